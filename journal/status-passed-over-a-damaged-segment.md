@@ -9,6 +9,6 @@
 **Fix.** The listing now compares each object's size and time of writing, and what has changed is read at once. The newest 360 segments and 360 MiB have a pass of their own, of 90 s, since a restored chain needs only those to start.
 A segment that was found damaged is marked in the archive, and a new leader reads it first.
 
-**Tests.** `a_segment_that_is_written_over_fails_status_long_before_the_scrub_comes_round`, and those of `scrub` and `suspects` in `kestrel-retention`.
+**Tests.** `a_segment_that_is_written_over_is_found_by_the_next_listing_and_fails_status`, and those of `scrub` and `suspects` in `kestrel-retention`.
 
 **Cost.** A leader reads up to 8 MiB a second, where it read 4, and keeps about 40 bytes for each segment. Decay with no write in an older segment is still found only by the slow pass. Nothing but reading it can show that.

@@ -93,6 +93,9 @@ impl<O: Owner> Scrub<'_, O> {
         for (segment, stamp) in suspects {
             self.check(segment).await?;
             stamps.note_read(segment, stamp);
+            if self.lost.lock().contains_key(&segment.first) {
+                tracing::warn!(name = segment.name(), "a listing has led to a damaged segment");
+            }
         }
         // What was wrong may have passed without a write.
         let first = self.lost.lock().values().next().map(|(segment, _)| *segment);

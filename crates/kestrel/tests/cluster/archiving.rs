@@ -67,7 +67,7 @@ pub async fn until_status_says(net: &Devnet, words: &str) {
         .await;
 }
 
-async fn until_logged(net: &Devnet, replicas: &[&str], words: &str) {
+pub async fn until_logged(net: &Devnet, replicas: &[&str], words: &str) {
     let has = |name: &&str| fs::read_to_string(net.node(name).log_file()).unwrap().contains(words);
     eventually(words, async || replicas.iter().any(has).then_some(())).await;
 }

@@ -133,8 +133,7 @@ async fn one_damaged_segment_shows_a_stranger_nothing() {
     let submission = group.list(std::slice::from_ref(&settled)).await.first_block();
     let ledger = group.builder().group(Role::Ledger);
     assert_eq!(ledger.call(&submission, TIMEOUT).await, Ok(Verdict::Committed));
-    let ask = async |bank, id| group.send(Some(bank), "getWithdrawal", json!([{ "id": id }])).await;
-    assert!(ask("birch", settled.id).await.unwrap().is_object());
+    assert!(group.read("birch", "getWithdrawal", json!({ "id": settled.id })).await.is_object());
 
     let has_leg =
         |path: &PathBuf| fs::read(path).is_ok_and(|it| it.windows(32).any(|it| it == settled.id));
@@ -142,18 +141,20 @@ async fn one_damaged_segment_shows_a_stranger_nothing() {
     until(|| !of_leg().is_empty() && has_dropped_all(&group)).await;
     let damaged = of_leg();
     group.write("alder", "createAllocation", offer()).await;
-    // Both answers need the damaged segment until that write's own has been dropped.
-    let shown = async {
-        let mut nulls = 0;
-        while nulls < 3 * group.nodes.len() {
+    let ask = async |bank, id| answers(&group, &(bank, "getWithdrawal", json!({ "id": id }))).await;
+    let nulls = vec![Ok(Value::Null); group.nodes.len()];
+    // Any null needs the damaged segment until that write's own has been dropped, which each replica
+    // does at its own moment.
+    let only_that_is_lost = async {
+        while ask("birch", settled.id).await.iter().any(Result::is_ok)
+            || ask("cedar", B256::ZERO).await != nulls
+        {
             damaged.iter().for_each(|path| fs::write(path, "damaged").unwrap());
-            let (old, absent) = (ask("cedar", settled.id).await, ask("cedar", B256::ZERO).await);
-            assert!(old.is_ok() || absent.is_err(), "a stranger can tell the withdrawal from none");
-            nulls += usize::from([old, absent] == [Ok(Value::Null), Ok(Value::Null)]);
             sleep(Duration::from_millis(50)).await;
         }
     };
-    timeout(TIMEOUT, shown).await.unwrap();
+    timeout(TIMEOUT, only_that_is_lost).await.unwrap();
+    assert_eq!(ask("cedar", settled.id).await, nulls, "a stranger can tell it from none");
     assert_unavailable(&group, &("birch", "getWithdrawal", json!({ "id": settled.id }))).await;
 }
 

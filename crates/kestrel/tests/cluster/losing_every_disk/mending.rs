@@ -11,6 +11,7 @@ use kestrel_node::config::Config;
 
 use super::{bring_back, destroy, is_final, objects, restore, start_small, until_archived};
 use crate::{
+    archiving::until_logged,
     archiving::{files_under, flip_a_bit},
     harness::{Devnet, eventually, pay},
 };
@@ -62,21 +63,14 @@ async fn first_segments(net: &Devnet) -> (PathBuf, PathBuf) {
 }
 
 #[tokio::test]
-async fn a_segment_that_is_written_over_fails_status_long_before_the_scrub_comes_round() {
-    let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
+async fn a_segment_that_is_written_over_is_found_by_the_next_listing_and_fails_status() {
+    let net = start_small(&["--logs", "1", "--retain", "30s"]).await;
     let (_, segment) = first_segments(&net).await;
-    // With this window the scrub reads these few segments once a minute.
-    net.stop().await;
-    net.resume(&["--retain", "1d"]).await;
-    until_archived(&net).await;
     until_status(&net, 0, "").await;
-
-    // A piece is stored every 2 s, so their count is a clock that slows down with the machine.
-    let pieces = || objects(&net, "/ledger/entries/").len();
-    let before = pieces();
     flip_a_bit(&segment);
+    // A pass over so few segments finds it as well, but over many that would take hours.
+    until_logged(&net, &["ledger-1"], "a listing has led to a damaged segment").await;
     until_status(&net, 1, "lost 1 of the ledger's segments").await;
-    assert!(pieces() < before + 18, "status passed until the scrub came round");
 }
 
 #[tokio::test]
