@@ -252,6 +252,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A standby that was cut off from Harrowgate cancelled every proof](a-cut-off-standby-cancelled-every-proof.md)
 - [One relay could stop the chain with truly signed batches](a-relay-could-stop-the-chain.md)
 - [No connection was ever made over a round trip of a second](a-round-trip-longer-than-a-dial.md)
+- [A log that was 500 ms away was called unreachable](a-far-log-was-called-unreachable.md)
 
 ### The archive and history
 
@@ -276,6 +277,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A block of the wrong version got `bad_proof`](version-checked-late.md)
 - [With provers short, a transaction sees a time after its acceptance](time-ahead-when-provers-are-short.md)
 - [Wallets that pay nothing can time out heavy calls, and give new wallets a price floor](free-refusals-crowd-out-new-wallets.md)
+- [Commits that took longer than an interval made a queue that only grew](slow-commits-made-a-growing-queue.md)
+- [Denied legs filled blocks that nobody paid for](denied-legs-filled-blocks.md)
 
 ### Wallets
 

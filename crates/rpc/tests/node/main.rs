@@ -9,6 +9,7 @@ mod batches;
 mod copies;
 mod cut_off;
 mod deferring;
+mod distance;
 mod doubting;
 mod estimating;
 mod filtering;

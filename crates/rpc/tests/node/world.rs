@@ -40,7 +40,8 @@ pub struct World {
     stores: Arc<Mutex<Stores>>,
     cluster: TestCluster,
     folder: tempfile::TempDir,
-    _servers: [Node; 2],
+    pub log: Node,
+    _ledger: Node,
 }
 
 impl World {
@@ -80,7 +81,7 @@ impl World {
             .await;
         stores::serve_ledger(&ledger.net, &stores);
 
-        Self { stores, cluster, folder, _servers: [log, ledger] }
+        Self { stores, cluster, folder, log, _ledger: ledger }
     }
 
     pub fn stores(&self) -> MutexGuard<'_, Stores> {
