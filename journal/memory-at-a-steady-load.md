@@ -1,6 +1,6 @@
 # Memory at a steady load
 
-**This is open.** An rpc node's memory was not shown to level off.
+**This is partly fixed.** A builder's memory levels off. An rpc node's heap does too, but its resident memory still creeps up.
 
 **Found by** long runs of the load generator.
 
@@ -35,3 +35,19 @@ The ledger's leader did not run away while the archive was gone. This load is fa
 | rpc | 552 | 602 | 683 | 701 | 744 |
 
 The rpc node took half as much, so much of the first run's growth may have come from its stalls. But only the verifier was flat. The ledger's leader grew by 56 MiB a minute while the archive was away, and stopped when it returned.
+
+## Rpc nodes and builders
+
+Both now keep freed memory for 30 s. A third run had the same load for 21 minutes, with the archive away from minute 5.5 to 15.5. It passed. Each figure is the peak of the minute before.
+
+| Minute | 3 | 5 | 10 | 15 | 17 | 19 | 21 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| rpc | 421 | 485 | 540 | 553 | 623 | 654 | 633 |
+| Builder | 108 | 116 | 133 | 140 | 140 | 135 | 139 |
+
+Their heaps were profiled with heaptrack for six minutes, on the system's allocator and with 500 edits a second.
+
+- An rpc node's heap is almost all its last 128 blocks, with the state that each replaced. Those took 270 MiB after two minutes, against their bound of 512 MiB. In the next 3.5 minutes the heap grew by 5 MiB.
+- Its resident memory grew by about 60 MiB in that time. So the creep is memory that the allocator holds, most likely fragmentation. Nothing bounds that.
+- The step when the archive returned was not profiled. The node then reads and uploads ten minutes of blocks.
+- A builder held 17 MiB that it had allocated in that time: trie nodes, and 4 MiB in the write buffer of its settled IDs.

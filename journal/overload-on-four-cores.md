@@ -1,6 +1,6 @@
 # An overload on four cores collapses the chain
 
-**This is partly fixed.** The head keeps moving and an rpc node takes far less memory, but the cluster still needs minutes to recover.
+**The collapse is fixed,** by [a second attempt](#the-second-attempt). An overloaded cluster still finalizes well below its peak.
 
 **Found by** the load generator.
 
@@ -34,13 +34,41 @@ Each row is one run of a debug build. The machine's other load varied, so only l
 2. Each block holds its own copy of the queue's indexes, and of the tombstones' nodes that it changed. The 512 MiB for an rpc node's recent blocks counted neither. It now counts both, by an estimate.
 
 **Tests.** `after_an_overload_a_send_behind_a_missing_nonce_is_turned_away_and_one_in_order_is_not` in `crates/rpc/tests/node/overload.rs`, and `an_empty_block_counts_its_copy_of_the_queue`.
-`some_node_settles_a_send_in_doubt_under_overload` and `a_full_backlog_fits_in_the_memory_that_the_manual_gives_an_rpc_node` are expected to fail.
 
 **Cost.** Around an overload, a wallet that sends its nonces out of order, or to several nodes at once, must send some again. After many refusals a node keeps the state of fewer past blocks.
 
-**What is left.** `busy` promises that the log lacks the transaction, so it needs a signature check and a node that has read the log to its end. A node that is short of CPU says `in doubt` instead, the wallet sends
-again, and the load feeds itself. Beside a second cluster, at 10,000 a second, 96% of such answers were `in doubt`. With batches sixteen times as large about half were, but that run had more CPU, so the change was not kept.
-The code also shows that a node which hears nothing from the log for 1 s starts its lag again, so a starved node can take itself for a healthy one.
+## The second attempt
 
-**A capped link.** `builders-capped` with 3 confirmers gave every accepted transaction its outcome, in one run. But blocks came up to 55 s apart while the cap lasted. The builder changed its source of the log
-about every 20 s, and took 5 to 12 s for each block of 2 s.
+Release builds had the four cores to themselves. The cluster carried 9,000 a second, and not 12,000. The workload is now `workloads/overload-four-cores.toml`.
+
+| Build | Offered | Sends with no outcome as the overload ended | An rpc node's peak | The wait's p99, from 45 s after it | End |
+| --- | --- | --- | --- | --- | --- |
+| Before | 30,000 | 2,100,000 | 3.2 GiB | Not reached | Stopped 45 s after the overload, with 1,540,000 open |
+| After | 20,000 | About 300,000 | 1.6 GiB | 17.1 s, as when calm | Every check passed |
+| After | 30,000 | About 300,000 | 1.6 GiB | 17.1 s | None open. The last check ran out of time, as it did not on a slightly earlier build. |
+
+**Causes and fixes.** The nodes did keep reading the log. Nearly every `in doubt` was a send that had waited 5 s for the signature check that `busy` needs.
+
+1. The checking threads had at most 512 sends each at hand, and the threads that hand them more were busy with resends. They now have 8,192, and a request's sends are turned away together. A commit during a check no longer makes every send in it take a slower path.
+2. Sends behind a missing nonce were turned away only while all nodes lagged, which was seldom. The rest filled the queue, and executing them took the CPU. Now they are also turned away for a client whose own sends have just found no room.
+3. A resend whose nonce was spent took a worker's turn for its look at the history, and held its whole batch for 5 s. After the first two fixes, 45,000 of these kept both nodes busy for 100 s with no other load. They are now looked up together.
+4. A node that is behind could not say `busy` at all. It now has the log search what it has not read.
+5. The log's limit on the backlog suits the largest machines. Each rpc node now has its own, from its memory. With the builders paused, 345,000 open transactions took an rpc node from 85 to 917 MiB at the peak, a builder to 722 and a verifier to 487.
+
+**The unexplained `nonce_gap` refusals** were the checker's mistake. In one run's history, all 33,838 that had no refused nonce below them had one that stayed in doubt for 29 s or more after they were sent. The checker now accepts that evidence. It still lists `busy` as unexplained, so that no such run counts as a measure of speed.
+
+**Tests.** `a_client_whose_sends_find_no_room_is_not_taken_behind_a_missing_nonce`, `some_node_settles_a_send_in_doubt_under_overload`, `a_full_backlog_fits_in_the_memory_that_the_manual_gives_an_rpc_node`
+and `a_nonce_gap_is_explained_by_a_lower_nonce_that_stayed_in_doubt_for_the_queues_time`. The first and third causes show only as rates, so only the workload covers them.
+
+**A failed attempt.** Giving up on a crowded client's send after 500 ms in the line for `busy` made two answers in five `in doubt`, and cleared the overload no sooner.
+
+**Cost.** A node of 2 GiB now turns sends away after about six minutes of an outage at 1,500 a second.
+
+### What is left
+
+The generator sends again whatever has no answer after 1 s. So the nodes answer most sends twice, with over 40% of the CPU, a fifth of the answers are `in doubt`, and the chain commits 4,300 to 5,200 a second. One run at 15,000 committed only 2,600.
+
+The generator's last check asks for the status of every send that was ever in doubt, 256 at a time, which is under 20,000 a second with the nodes nearly idle. It reports `no rpc node answered` if the drain ends first.
+That happened in three of the four runs of the final build: at 30,000 a second, and in two with a drain of 60 or 90 s. The check was left as it is.
+
+[A capped link](narrow-links-carry-abandoned-streams.md) has its own entry.
