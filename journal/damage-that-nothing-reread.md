@@ -13,3 +13,6 @@ knowledge of its format, but would read every byte back. A batch's number has no
 
 **Cost.** A resumed copy reads what it has already fetched, and each scrub reads the Raft log and the journals. A checkpoint can wait while the end of a journal is read. `journals_that_are_being_written_and_replaced_show_no_damage`
 fails if fjall changes its format.
+
+**A test was wrong.** `disks::a_flipped_bit_in_a_file_that_segments_point_into_is_found` failed once under load, because the replica gave a right answer. The test flipped the middle of a linked file, which also holds entries' headers and
+commands that were sent twice. No read touches those, and only the scrub finds them. Flipping a header on purpose gave the same failure; which bytes the failed run hit is not known. The test now flips a byte that a segment points to.

@@ -132,13 +132,34 @@ async fn an_empty_replica_joins_from_far_away() {
     group.verify().await;
 }
 
+/// The first place from `start` in a linked file that a segment points to. The file also has entries'
+/// headers and commands that were sent twice, which only the scrub reads.
+fn pointed_to(group: &Group, member: usize, linked: &[u8], start: usize) -> usize {
+    let read = |kind| Vec::from_iter(files_named(group, member, kind).iter().flat_map(fs::read));
+    let (links, segments, blobs) = (read("/links/"), read("/segments/"), read("/blobs/"));
+    let is_only_copy_of_a_row = |at: &usize| {
+        let count = |files: &[Vec<u8>]| {
+            let windows = files.iter().flat_map(|file| file.windows(32));
+            windows
+                .filter(|window| window[0] == linked[*at] && **window == linked[*at..][..32])
+                .count()
+        };
+        count(&links) == 1 && count(&segments) == 0 && count(&blobs) > 0
+    };
+    (start..linked.len() - 32).chain(0..start).step_by(50_000).find(is_only_copy_of_a_row).unwrap()
+}
+
 /// Flips a bit in the middle of the written part of a member's largest file of one kind.
 async fn a_flipped_bit_stops_the_replica(mut group: Group, member: usize, kind: &str) {
     group.kill(member);
     let files = files_named(&group, member, kind).into_iter();
     change_file(&files.max_by_key(|file| file.metadata().unwrap().len()).unwrap(), |bytes| {
         let written = bytes.iter().rposition(|byte| *byte != 0).unwrap();
-        bytes[written / 2] ^= 4;
+        let at = match kind {
+            "/links/" => pointed_to(&group, member, bytes, written / 2),
+            _ => written / 2,
+        };
+        bytes[at] ^= 4;
     });
     group.start(member);
     let read = async || match group.client.try_read(member).await {
