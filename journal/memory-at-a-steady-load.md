@@ -18,7 +18,7 @@ It had four cores, and two overloaded clusters took turns to share them, which s
 **Causes.** No heap was profiled, so these come from the code and from when the figures moved.
 
 - Nodes keep freed memory for ten minutes. The builder and the log fell back at minutes 10 and 20. The verifier, which keeps it for 4 s, stayed flat apart from one stall.
-- Each table's write buffer keeps every version of a row until it has 24 to 40 MiB, and a replica's cache takes 256 MiB. `memory_stays_flat_while_the_rows_do` in `crates/disk` shows the first, and is expected to fail.
+- Each table's write buffer keeps every version of a row until it has 24 to 40 MiB, and a replica's cache takes 256 MiB. [Replicas](a-replicas-memory-grew.md) have their own entry.
 - The rpc node's growth is unexplained. The run came before [its blocks' queues and tombstones were counted](overload-on-four-cores.md).
 
 The ledger's leader did not run away while the archive was gone. This load is far below the one at which it once did.

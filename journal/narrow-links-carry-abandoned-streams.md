@@ -18,6 +18,7 @@
 | Both, with groups of three | 21 s | 865,000 |
 | Both, with groups of five | 15 s | 876,000 |
 
+The first two rows used the old injector, and the last two the new one. So only the step between the first two is the product's own.
 The last run was short of CPU too, and failed [the generator's last check](overload-on-four-cores.md#what-is-left) for lack of time.
 
 **Tests.** `a_stream_that_is_left_at_once_does_not_keep_a_narrow_link_full` and `small_writes_get_their_share_of_a_capped_link_that_another_connection_fills`.

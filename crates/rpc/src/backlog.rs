@@ -55,6 +55,13 @@ mod tests {
     use super::*;
 
     #[test]
+    #[cfg(target_os = "linux")]
+    fn by_default_the_backlog_may_take_half_of_the_memory() {
+        let memory = memory_bytes(Path::new("/")).unwrap();
+        assert_eq!(Backlog::new(&Settings::default()).most_bytes, memory / 2);
+    }
+
+    #[test]
     fn a_node_has_the_least_of_its_machines_memory_and_its_groups_limits() {
         let root = tempfile::tempdir().unwrap();
         let after = |path: &str, text: &str| {

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use kestrel_chain::{Tx, testing};
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::world::{PAYEE, World, alice, bob, hex, request, until, withdrawal};
+use crate::world::{PAYEE, TIMEOUT, World, alice, bob, hex, request, withdrawal};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn after_an_overload_a_send_behind_a_missing_nonce_is_turned_away_and_one_in_order_is_not() {
@@ -19,7 +19,7 @@ async fn after_an_overload_a_send_behind_a_missing_nonce_is_turned_away_and_one_
     // This tells it where the log ends.
     rpc.error("kestrel_getTransactionStatus", json!([first.hash])).await;
     rpc.wait_for("kestrel_getPipeline", json!([]), |pipeline| pipeline["busy"] == true).await;
-    tokio::time::sleep(Duration::from_secs(8)).await;
+    sleep(Duration::from_secs(8)).await;
     world.stores().feed_stops_at = None;
     rpc.wait_for("kestrel_getPipeline", json!([]), |pipeline| pipeline["busy"] == false).await;
 
@@ -32,7 +32,7 @@ async fn after_an_overload_a_send_behind_a_missing_nonce_is_turned_away_and_one_
     world.stores().feed_stops_at = Some(end);
     rpc.send(&second).await;
     let resuming = async {
-        tokio::time::sleep(Duration::from_millis(100)).await;
+        sleep(Duration::from_millis(100)).await;
         world.stores().feed_stops_at = None;
     };
     assert_eq!(tokio::join!(rpc.resend(&early), resuming).0, Ok(json!(early.hash)));
@@ -52,13 +52,15 @@ async fn a_client_whose_sends_find_no_room_is_not_taken_behind_a_missing_nonce()
         }
     };
     let early = bob().pay(5, PAYEE, 1);
-    let is_told = async || {
-        let answer = timeout(Duration::from_secs(2), rpc.try_send(&early)).await;
-        matches!(answer, Ok(Err(error)) if error.to_string().contains("earlier nonces"))
-    };
+    // One that comes before the node is crowded waits for the log, so the next does not wait for it.
+    let tries = stream::repeat(()).then(|()| sleep(Duration::from_millis(200)));
+    let answers = tries.map(|()| rpc.try_send(&early)).buffer_unordered(64);
+    let is_told = answers.any(async |answer| {
+        answer.is_err_and(|error| error.to_string().contains("earlier nonces"))
+    });
     tokio::select! {
         never = flood => never,
-        () = until(is_told) => {}
+        is_told = timeout(TIMEOUT, is_told) => assert_eq!(is_told, Ok(true)),
     }
 }
 
