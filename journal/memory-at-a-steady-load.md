@@ -51,3 +51,5 @@ Their heaps were profiled with heaptrack for six minutes, on the system's alloca
 - Its resident memory grew by about 60 MiB in that time. So the creep is memory that the allocator holds, most likely fragmentation. Nothing bounds that.
 - The step when the archive returned was not profiled. The node then reads and uploads ten minutes of blocks.
 - A builder held 17 MiB that it had allocated in that time: trie nodes, and 4 MiB in the write buffer of its settled IDs.
+
+A run of 28 minutes with 500 edits a second, on busy shared cores, did not level off either. The larger rpc node went from 513 MiB at minute 4 to 732 at minute 26. Its one log replica went from 194 to 406.
