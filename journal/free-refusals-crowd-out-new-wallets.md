@@ -21,6 +21,7 @@ The other tests in that file have 200 wallets, the heaviest calls, a flood that 
 
 **A mistake in the first fix.** It made tries short whenever many waited. A model that tested it from outside sent a burst of 60 paying calls of 45 ms, which release 0.2.0 ran in full, and 25 timed out.
 Tries are now short only until paid work has matched the refused work, so a chain with no flood runs as before. `a_burst_of_calls_that_pay_runs_as_in_version_2_even_after_a_refusal` shows it.
+So long calls that pay still time out short ones behind them, as in release 0.2.0.
 
 **Cost.** In a flood, a call of over 40 ms wastes 44 ms in two tries. A sender whose refused calls took 400 ms in all waits behind everybody until it pays for a transaction.
 A wallet with no history and more tombstones than any flooder can now get a floor from a flood that comes after its refusals. The weights were not measured again.
