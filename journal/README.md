@@ -349,6 +349,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [An error that quoted a long string took fifty times its size](a-quoted-string-filled-memory.md)
 - [Large batches closed one another's connections](batches-closed-one-another.md)
 - [One socket's subscriptions turned others' queries away](subscriptions-filled-the-lookups.md)
+- [After a restart, a client's filters count against nobody](loaded-filters-count-against-nobody.md)
+- [A replica's memory grew at a steady load](a-replicas-memory-grew.md)
 
 ### The operator's tools and the manual
 

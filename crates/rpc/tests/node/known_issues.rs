@@ -77,3 +77,20 @@ async fn a_filter_outlasts_a_reboot() {
     assert!(!is_gone, "a reboot ended the filter");
     assert_eq!(changes, Ok(json!([block.hash()])));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a restart gave a client a second share")]
+async fn a_clients_filters_count_against_its_share_after_a_restart_too() {
+    let (world, mut installed) = (World::new(kestrel_chain::testing::params()).await, 0);
+    for _ in 0..2 {
+        let mut node = world.open("rpc-1").await;
+        // A client's share is 128 filters, and a connection has a reserve of 8.
+        node.limits.subscriptions_mib = 1.try_into().unwrap();
+        let rpc = world.run(node).ready().await;
+        for _ in 0..100 {
+            installed += usize::from(rpc.try_call("eth_newBlockFilter", json!([])).await.is_ok());
+        }
+        rpc.stop().await;
+    }
+    assert!(installed <= 128 + 8, "a restart gave a client a second share");
+}
