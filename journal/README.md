@@ -253,6 +253,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [One relay could stop the chain with truly signed batches](a-relay-could-stop-the-chain.md)
 - [No connection was ever made over a round trip of a second](a-round-trip-longer-than-a-dial.md)
 - [A log that was 500 ms away was called unreachable](a-far-log-was-called-unreachable.md)
+- [A narrow link carries streams that nobody reads](narrow-links-carry-abandoned-streams.md)
 
 ### The archive and history
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_faults::Fault;
+use kestrel_faults::{Fault, Syncs};
 use kestrel_raft::admin;
 
 use crate::{
@@ -71,6 +71,33 @@ async fn of_two_orders_the_later_prevails_although_the_earlier_is_already_waitin
     group.start(1);
     group.verify().await;
     assert!(group.output(0).contains("has lapsed"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "lost place")]
+async fn a_later_order_prevails_over_a_forced_start_that_was_killed_half_way() {
+    // The kill may come too late, which shows nothing.
+    for _ in 0..5 {
+        let mut group = Group::of(3).await;
+        group.kill(0);
+        group.client.put(1, 100).await;
+        group.verify().await;
+        (1..3).for_each(|member| group.kill(member));
+        admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+        group.inject(0, Fault::SlowSync { delay_ms: 1_000, only: Syncs::of("wal") });
+        (0..3).for_each(|member| group.start(member));
+        let manifest = group.data(0).join("raft/manifest.json");
+        let says = |word| std::fs::read_to_string(&manifest).unwrap().contains(word);
+        let begins = async || (!says("given")).then_some(());
+        eventually("the forced start to begin", begins).await;
+        (0..3).for_each(|member| group.kill(member));
+        if says("begun") {
+            group.heal(0);
+            admin::force_recovery::<Numbering>(&group.data(1)).unwrap();
+            [1, 0, 2].into_iter().for_each(|member| group.start(member));
+            group.verify().await;
+        }
+    }
 }
 
 #[tokio::test]
