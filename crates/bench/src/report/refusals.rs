@@ -6,7 +6,9 @@ use kestrel_protocol::Reason;
 use serde::Serialize;
 
 use crate::{
-    history::{AdmissionRefusal, AllocationId, Fate, History, Payment, Time, Tx, TxId, WalletId},
+    history::{
+        AdmissionRefusal, AllocationId, Block, Fate, History, Payment, Time, Tx, TxId, WalletId,
+    },
     workload::{BadLeg, EditKind, SHUFFLE_SPREAD},
 };
 
@@ -42,14 +44,23 @@ struct Gap {
     all_filled: Time,
 }
 
+/// A nonce that a finalized transaction used.
+struct Used {
+    nonce: u64,
+    /// An index into the history's blocks.
+    block: u32,
+    /// If its send was in doubt, the latest time at which the log can have taken it.
+    in_doubt_until: Option<Time>,
+}
+
 struct Evidence<'a> {
     history: &'a History,
     /// Harmful edits that Harrowgate took: kind, scheduled time, and time of completion.
     harm: HashMap<AllocationId, Vec<(EditKind, Time, Time)>>,
     /// In nonce order.
     gaps: HashMap<WalletId, Vec<Gap>>,
-    /// The nonces that were slow to be accepted, each with a time by which it had been.
-    slow: HashMap<WalletId, Vec<(u64, Time)>>,
+    /// Every finalized transaction of the wallets that were told of a missing nonce, in nonce order.
+    used: HashMap<WalletId, Vec<Used>>,
 }
 
 pub fn classify(history: &History, fates: &[Fate], completions: &[Option<Time>]) -> Vec<Refusal> {
@@ -61,13 +72,13 @@ pub fn classify(history: &History, fates: &[Fate], completions: &[Option<Time>])
         }
     }
     let evidence =
-        Evidence { history, harm, gaps: gaps(history, fates), slow: slow(history, fates) };
+        Evidence { history, harm, gaps: gaps(history, fates), used: used(history, fates) };
     let refusal = |((id, tx), fate): ((TxId, &Tx), &Fate)| {
         let (class, reason, at) = match *fate {
             _ if history.burst_of(tx).is_some() => return None,
             Fate::Refused { block, reason } => {
                 let at = history.blocks[block as usize].seen;
-                let class = reason.map_or(Class::Unexplained, |why| evidence.class(tx, why, at));
+                let class = reason.map_or(Class::Unexplained, |why| evidence.class(tx, why, block));
                 (class, reason.map_or("unknown", Reason::code), at)
             }
             Fate::NotAccepted(why) => {
@@ -124,28 +135,38 @@ fn gaps(history: &History, fates: &[Fate]) -> HashMap<WalletId, Vec<Gap>> {
     gaps
 }
 
-fn slow(history: &History, fates: &[Fate]) -> HashMap<WalletId, Vec<(u64, Time)>> {
-    let mut slow = HashMap::<_, Vec<_>>::new();
-    for (tx, fate) in history.txs.iter().zip(fates) {
-        if let Fate::Finalized { block, .. } = *fate {
-            let seen = history.blocks[block as usize].seen;
-            let accepted_by = tx.accepted_at().map_or(seen, |at| at.min(seen));
-            // A shuffled batch can send a later nonce first.
-            if tx.in_doubt && accepted_by + SHUFFLE_SPREAD + CLOCK_SKEW >= tx.scheduled + QUEUED_FOR
-            {
-                slow.entry(tx.sender).or_default().push((tx.nonce, accepted_by));
-            }
+fn used(history: &History, fates: &[Fate]) -> HashMap<WalletId, Vec<Used>> {
+    let txs = || history.txs.iter().zip(fates);
+    let told = txs()
+        .filter(|(_, fate)| matches!(fate, Fate::Refused { reason: Some(Reason::NonceGap), .. }));
+    let mut used: HashMap<_, _> = told.map(|(tx, _)| (tx.sender, Vec::new())).collect();
+    for (tx, fate) in txs() {
+        if let Fate::Finalized { block, .. } = *fate
+            && let Some(used) = used.get_mut(&tx.sender)
+        {
+            let closed = closed_by(&history.blocks[block as usize]);
+            let accepted_by = tx.accepted_at().map_or(closed, |at| at.min(closed));
+            let in_doubt_until = tx.in_doubt.then_some(accepted_by);
+            used.push(Used { nonce: tx.nonce, block, in_doubt_until });
         }
     }
-    slow
+    used.values_mut().for_each(|used| used.sort_unstable_by_key(|used| used.nonce));
+    used
+}
+
+/// A time by which the log had every record of this block.
+fn closed_by(block: &Block) -> Time {
+    block.times.cut.map_or(block.seen, Time::from_ms)
 }
 
 impl Evidence<'_> {
-    fn class(&self, tx: &Tx, reason: Reason, at: Time) -> Class {
+    fn class(&self, tx: &Tx, reason: Reason, block: u32) -> Class {
+        let at = self.history.blocks[block as usize].seen;
         let (class, explained) = match (reason, tx.payment) {
             (Reason::EarlierTransactionRefused, _) => (Class::Behind, self.was_behind_a_gap(tx)),
             (Reason::NonceGap, _) => {
-                (Class::Behind, self.was_behind_a_gap(tx) || self.was_behind_a_doubt(tx))
+                let has_cause = self.was_behind_a_gap(tx) || self.was_behind_a_doubt(tx, block);
+                (Class::Behind, has_cause && !self.was_next_before(tx, block))
             }
             (Reason::PriceFloor, _) => (Class::Behind, self.may_have_a_floor(tx)),
             (Reason::NonceUsed, _) => (Class::Behind, self.shares_nonce(tx)),
@@ -169,11 +190,25 @@ impl Evidence<'_> {
         lower.last().is_some_and(|gap| gap.all_filled >= tx.sent.unwrap_or(tx.scheduled))
     }
 
-    /// Whether a lower nonce was still in doubt when this one's time in the queue can have run out.
-    fn was_behind_a_doubt(&self, tx: &Tx) -> bool {
+    /// The wallet's lower nonces that were used, the highest first.
+    fn used_below(&self, tx: &Tx) -> impl Iterator<Item = &Used> {
+        let used = self.used.get(&tx.sender).map_or(&[][..], Vec::as_slice);
+        used[..used.partition_point(|used| used.nonce < tx.nonce)].iter().rev()
+    }
+
+    /// Whether earlier blocks had used every lower nonce, so that none was missing in this one.
+    fn was_next_before(&self, tx: &Tx, block: u32) -> bool {
+        self.used_below(tx).next().is_some_and(|it| it.nonce + 1 == tx.nonce && it.block < block)
+    }
+
+    /// Whether this one's time in the queue can have run out in this block, while a lower nonce that
+    /// no earlier block has was still in doubt.
+    fn was_behind_a_doubt(&self, tx: &Tx, block: u32) -> bool {
         let expired = tx.sent.unwrap_or(tx.scheduled) + QUEUED_FOR;
-        let mut slow = self.slow.get(&tx.sender).into_iter().flatten();
-        slow.any(|&(nonce, accepted_by)| nonce < tx.nonce && accepted_by + CLOCK_SKEW >= expired)
+        let reaches_expiry = |time: Time| time + CLOCK_SKEW >= expired;
+        let mut missing = self.used_below(tx).take_while(|used| used.block >= block);
+        reaches_expiry(closed_by(&self.history.blocks[block as usize]))
+            && missing.any(|used| used.in_doubt_until.is_some_and(reaches_expiry))
     }
 
     /// A wallet signs a nonce twice only after a refusal.
@@ -230,7 +265,7 @@ mod tests {
     use super::*;
     use crate::{
         check::tests::{BAD_LEG, BEHIND, BUSY, SECOND_LEG, TOKEN, at, honest},
-        history::Answer,
+        history::{Answer, Inclusion},
         report::edits::completions,
     };
 
@@ -267,17 +302,59 @@ mod tests {
         assert_eq!(class_of(SECOND_LEG, revoked_later), Class::Unexplained);
     }
 
+    /// The class of a `nonce_gap` in the second block, which then includes the nonce below it. That
+    /// one was in doubt for 40 s.
+    fn behind_a_doubt(change: impl FnOnce(&mut History)) -> Class {
+        class_of(SECOND_LEG, |h| {
+            refuse_second_leg(h, Reason::NonceGap);
+            let lower = h.blocks[0].included.remove(TOKEN as usize);
+            h.blocks[1].included.push(lower);
+            h.blocks.iter_mut().for_each(|block| block.seen = at(60_000));
+            let lower = &mut h.txs[TOKEN as usize];
+            (lower.in_doubt, lower.answer) = (true, Some((at(40_000), Answer::Accepted)));
+            change(h);
+        })
+    }
+
     #[test]
     fn a_nonce_gap_is_explained_by_a_lower_nonce_that_stayed_in_doubt_for_the_queues_time() {
         let in_doubt_until = |ms| {
-            class_of(SECOND_LEG, |h| {
-                refuse_second_leg(h, Reason::NonceGap);
-                h.blocks.iter_mut().for_each(|block| block.seen = at(60_000));
-                let lower = &mut h.txs[TOKEN as usize];
-                (lower.in_doubt, lower.answer) = (true, Some((at(ms), Answer::Accepted)));
-            })
+            behind_a_doubt(|h| h.txs[TOKEN as usize].answer = Some((at(ms), Answer::Accepted)))
         };
         assert_eq!([20_000, 40_000].map(in_doubt_until), [Class::Unexplained, Class::Behind]);
+    }
+
+    #[test]
+    fn a_long_doubt_does_not_excuse_a_nonce_gap_that_the_blocks_contradict() {
+        // The lower nonce was final before the refusal's block began.
+        let final_before = |h: &mut History| {
+            let lower = h.blocks[1].included.remove(0);
+            h.blocks[0].included.push(lower);
+        };
+        assert_eq!(behind_a_doubt(final_before), Class::Unexplained);
+        // The log had the lower nonce in time, and only its answer was late.
+        let cut_early = |h: &mut History| h.blocks[1].times.cut = Some(20_000);
+        assert_eq!(behind_a_doubt(cut_early), Class::Unexplained);
+        // The refusal came before the time in the queue was over.
+        let refused_early = |h: &mut History| {
+            h.blocks[0].refused.push((SECOND_LEG, Some(Reason::NonceGap)));
+            h.blocks[0].times.cut = Some(20_000);
+        };
+        assert_eq!(behind_a_doubt(refused_early), Class::Unexplained);
+    }
+
+    #[test]
+    fn a_refused_nonce_does_not_excuse_a_nonce_gap_once_an_earlier_block_has_used_it() {
+        let filled_in = |block: usize| {
+            class_of(BEHIND, |h| {
+                h.blocks[1].refused[1].1 = Some(Reason::NonceGap);
+                let answer = Some((at(500), Answer::Accepted));
+                let tx = Some(h.txs.len() as TxId);
+                h.txs.push(Tx { answer, ..h.tx(BAD_LEG).clone() });
+                h.blocks[block].included.push(Inclusion { tx, gas_used: 21_000, reverted: false });
+            })
+        };
+        assert_eq!([0, 1].map(filled_in), [Class::Unexplained, Class::Behind]);
     }
 
     #[test]
