@@ -69,6 +69,6 @@ and `a_nonce_gap_is_explained_by_a_lower_nonce_that_stayed_in_doubt_for_the_queu
 The generator sends again whatever has no answer after 1 s. So the nodes answer most sends twice, with over 40% of the CPU, a fifth of the answers are `in doubt`, and the chain commits 4,300 to 5,200 a second. One run at 15,000 committed only 2,600.
 
 The generator's last check asks for the status of every send that was ever in doubt, 256 at a time, which is under 20,000 a second with the nodes nearly idle. It reports `no rpc node answered` if the drain ends first.
-That happened in three of the four runs of the final build: at 30,000 a second, and in two with a drain of 60 or 90 s. The check was left as it is.
+That happened in three of the four runs of the final build: at 30,000 a second, and in two with a drain of 60 or 90 s. It has since been [fixed](the-generators-last-check-ran-out-of-time.md).
 
 [A capped link](narrow-links-carry-abandoned-streams.md) has its own entry.

@@ -8,7 +8,9 @@ use crate::history::{Answer, Fate, History, Receipt, Status, TxId};
 
 pub fn one_for_each_accepted(history: &History, fates: &[Fate], found: &mut Findings) {
     let rule = "the status of a send in doubt can be had after the drain";
-    found.require(history.doubts_resolved, P4, rule, || "no rpc node answered".into());
+    found.require(history.doubts_resolved, P4, rule, || {
+        "no rpc node answered for 30 s, or outcomes were still missing 30 s after the drain".into()
+    });
 
     let mut decided = vec![false; history.txs.len()];
     for block in &history.blocks {

@@ -6,6 +6,7 @@ mod arrivals;
 mod banks;
 mod bursts;
 mod calls;
+mod inquiries;
 mod nonces;
 mod player;
 mod polling;

@@ -15,6 +15,7 @@ use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use super::{
     arrivals::{Arrivals, Intent, Planned},
     banks::Banks,
+    inquiries::{Inquirer, ask_about_all},
     setup::BadAllocations,
     wallets::{Arriving, Counts, LegEnd, Wallets},
 };
@@ -25,8 +26,6 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(1);
-/// Old transactions are looked up in the archive. A batch of thousands would be late, and be sent again.
-const INQUIRIES_AT_ONCE: usize = 256;
 const POLL_TICKS: u64 = 10;
 /// The most arrivals between two flushes, so that a generator that is behind still sends and listens.
 const MAX_ARRIVALS_PER_TICK: usize = 2000;
@@ -289,17 +288,26 @@ impl Player {
             }
         }
         let chosen: Vec<_> = by_fate.into_iter().flat_map(|ids| sample(ids, SAMPLE_SIZE)).collect();
-        self.history.doubts_resolved = true;
-        let give_up_at = deadline.max(self.clock.now() + Duration::from_secs(30));
-        for ids in [&in_doubt[..], &chosen].concat().chunks(INQUIRIES_AT_ONCE) {
-            ids.iter().for_each(|&id| self.wallets.inquire(id));
-            if !self.wait(give_up_at, |this| !this.wallets.is_inquiring())? {
-                self.history.doubts_resolved = false;
-                break;
-            }
-        }
+        self.history.doubts_resolved =
+            ask_about_all(self, &[&in_doubt[..], &chosen].concat(), deadline)?;
         self.drain(deadline)?;
         self.next_progress = Time::MAX;
         Ok(chosen)
+    }
+}
+
+impl Inquirer for Player {
+    fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    fn is_draining(&self) -> bool {
+        !self.is_answered()
+    }
+
+    fn ask(&mut self, txs: &[TxId], give_up_at: Time) -> Result<bool, Interrupted> {
+        txs.iter().for_each(|&tx| self.wallets.inquire(tx));
+        self.wallets.flush_polls(&mut self.history, self.clock.now());
+        self.wait(give_up_at, |this| !this.wallets.is_inquiring())
     }
 }
