@@ -17,25 +17,27 @@ const DRAINED_AFTER: Duration = Duration::from_secs(2);
 pub(crate) struct Contact {
     log: Option<LogSilence>,
     ledger_silent_since: Option<Instant>,
-    /// The hold list's epoch and length.
-    list: (u64, u64),
+    list_len: u64,
     /// How far the log and the ledger have said that their feeds reach.
     ends: [u64; 2],
 }
 
 struct LogSilence {
     since: Instant,
-    /// The hold list's epoch then. A list that is cut back grows again without the log.
-    epoch: u64,
-    /// Whether the list has gone on growing, so that some builder still reads the log.
-    is_own: bool,
+    /// The longest that the hold list has been since. One that is cut back regains that without the log.
+    longest: u64,
+    /// The list's growth shows until then that some builder still reads the log. It may be growth
+    /// that this node heard of late, or the log may have stopped since, so it counts only so long.
+    own_until: Instant,
 }
 
 impl Contact {
     pub fn fell_silent(&mut self, group: Role) {
-        let (since, epoch) = (Instant::now(), self.list.0);
+        let (since, longest) = (Instant::now(), self.list_len);
         match group {
-            Role::Log => _ = self.log.get_or_insert(LogSilence { since, epoch, is_own: false }),
+            Role::Log => {
+                _ = self.log.get_or_insert(LogSilence { since, longest, own_until: since })
+            }
             _ => _ = self.ledger_silent_since.get_or_insert(since),
         }
     }
@@ -47,11 +49,15 @@ impl Contact {
         }
     }
 
-    pub fn saw_hold_list(&mut self, epoch: u64, len: u64) {
-        if let Some(log) = self.log.as_mut().filter(|_| (epoch, len) > self.list) {
-            log.is_own |= epoch == log.epoch && log.since.elapsed() >= DRAINED_AFTER;
+    /// While builders read the log, the list grows in every `block_interval`.
+    pub fn saw_hold_list(&mut self, len: u64, block_interval: Duration) {
+        self.list_len = len;
+        if let Some(log) = self.log.as_mut().filter(|log| len > log.longest) {
+            log.longest = len;
+            if log.since.elapsed() >= DRAINED_AFTER {
+                log.own_until = Instant::now() + SILENCE + 2 * block_interval;
+            }
         }
-        self.list = self.list.max((epoch, len));
     }
 
     pub fn end(&mut self, group: Role) -> &mut u64 {
@@ -61,7 +67,8 @@ impl Contact {
     fn is_cut_off(&self) -> bool {
         let is_long = |since: Instant| since.elapsed() >= SILENCE;
         self.log.as_ref().is_some_and(|log| {
-            is_long(log.since) && (log.is_own || self.ledger_silent_since.is_some_and(is_long))
+            let is_own = Instant::now() < log.own_until;
+            is_long(log.since) && (is_own || self.ledger_silent_since.is_some_and(is_long))
         })
     }
 }
@@ -84,13 +91,13 @@ impl Net {
 mod tests {
     use super::*;
 
-    /// The verdict after these groups have been silent for 5 s, with the hold list as given each second.
-    async fn is_cut_off(silent: &[Role], lists: [(u64, u64); 5]) -> bool {
+    /// The verdict after these groups have been silent, with the hold list's length in each second.
+    async fn is_cut_off(silent: &[Role], lens: &[u64]) -> bool {
         let mut contact = Contact::default();
         silent.iter().for_each(|group| contact.fell_silent(*group));
-        for (epoch, len) in lists {
+        for len in lens {
             tokio::time::advance(Duration::from_secs(1)).await;
-            contact.saw_hold_list(epoch, len);
+            contact.saw_hold_list(*len, Duration::from_secs(1));
         }
         let is_cut_off = contact.is_cut_off();
         contact.heard(Role::Log);
@@ -100,10 +107,17 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_a_node_that_misses_what_others_hear_or_hears_nothing_is_cut_off() {
-        assert!(is_cut_off(&[Role::Log, Role::Ledger], [(0, 0); 5]).await);
-        assert!(is_cut_off(&[Role::Log], [1, 2, 3, 4, 5].map(|len| (0, len))).await);
-        assert!(!is_cut_off(&[Role::Ledger], [(0, 0); 5]).await);
-        assert!(!is_cut_off(&[Role::Log], [(0, 9); 5]).await);
-        assert!(!is_cut_off(&[Role::Log], [(0, 9), (0, 9), (1, 0), (1, 4), (1, 9)]).await);
+        assert!(is_cut_off(&[Role::Log, Role::Ledger], &[0; 5]).await);
+        assert!(is_cut_off(&[Role::Log], &[1, 2, 3, 4, 5]).await);
+        assert!(!is_cut_off(&[Role::Ledger], &[0; 5]).await);
+        assert!(!is_cut_off(&[Role::Log], &[9; 5]).await);
+        assert!(!is_cut_off(&[Role::Log], &[9, 9, 0, 4, 9]).await);
+        assert!(is_cut_off(&[Role::Log], &[9, 9, 0, 9, 10]).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn growth_that_has_stopped_shows_no_more_that_others_read_the_log() {
+        assert!(is_cut_off(&[Role::Log], &[1, 1, 2, 2, 2, 2]).await);
+        assert!(!is_cut_off(&[Role::Log], &[1, 1, 2, 2, 2, 2, 2, 2]).await);
     }
 }

@@ -108,7 +108,8 @@ async fn followers_that_hear_nothing_are_not_ready_and_an_rpc_node_is_while_the_
     let cluster = &devnet.client.cluster;
     let everyone = Fault::cut(cluster.nodes.iter().map(|it| &it.name));
     let followers = ["builder-2", "verifier-1", "rpc-1"];
-    for name in followers.into_iter().chain(cluster.of_role(Role::Log).map(|node| &*node.name)) {
+    // The log goes first. A follower that lacked a committed block's records would be behind.
+    for name in cluster.of_role(Role::Log).map(|node| &*node.name).chain(followers) {
         set_fault(&devnet, name, Some(everyone.clone())).await;
     }
     for name in followers {
@@ -117,6 +118,21 @@ async fn followers_that_hear_nothing_are_not_ready_and_an_rpc_node_is_while_the_
     }
     // It hears Harrowgate again, and has not heard the log for seconds.
     set_fault(&devnet, "rpc-1", None).await;
+    until_shown(&devnet, "rpc-1", "state", "ready").await;
+}
+
+#[tokio::test]
+async fn an_rpc_node_that_lost_the_log_alone_is_ready_again_once_the_whole_log_is_away() {
+    // No block commits meanwhile, so the node is never behind.
+    let devnet =
+        Devnet::start(&["--faults", "--proof-latency", "600s", "--hold-time", "1800s"]).await;
+    let cluster = &devnet.client.cluster;
+    let logs = || cluster.of_role(Role::Log).map(|node| &node.name);
+    set_fault(&devnet, "rpc-1", Some(Fault::cut(logs()))).await;
+    until_shown(&devnet, "rpc-1", "slow", "cut_off").await;
+    for name in logs() {
+        set_fault(&devnet, name, Some(Fault::cut(cluster.nodes.iter().map(|it| &it.name)))).await;
+    }
     until_shown(&devnet, "rpc-1", "state", "ready").await;
 }
 

@@ -2,6 +2,8 @@
 //!
 //! Replicas do not lie, but a relay may. So whatever a relay passes on is signed at its source.
 
+use std::time::Duration;
+
 use kestrel_protocol::{
     Call, Params, PublicKey, Role,
     judge::{FollowSources, SourceBatch},
@@ -156,16 +158,18 @@ impl Followed for FollowSources {
     }
 }
 
-/// What Harrowgate's signatures on one chain are checked against.
+/// What Harrowgate's updates on one chain are judged by.
 #[derive(Clone, Copy, Debug)]
 pub struct LedgerKey {
     chain_id: u64,
     key: PublicKey,
+    block_interval: Duration,
 }
 
 impl From<&Params> for LedgerKey {
     fn from(params: &Params) -> Self {
-        Self { chain_id: params.chain_id, key: params.ledger_key }
+        let block_interval = Duration::from_millis(params.block_interval_ms);
+        Self { chain_id: params.chain_id, key: params.ledger_key, block_interval }
     }
 }
 
@@ -204,7 +208,7 @@ impl Followed for FollowLedger {
             return Err(BadBatch::OutOfOrder);
         }
         update.commits.retain(|commit| commit.header.number >= needed);
-        net.link.contact.lock().saw_hold_list(self.holds_epoch, self.holds_len);
+        net.link.contact.lock().saw_hold_list(self.holds_len, key.block_interval);
         let time_ms = Some(if repeats { STANDSTILL } else { update.heartbeat.time_ms });
         Ok((VerifiedUpdate { update, signed }, time_ms))
     }
