@@ -31,4 +31,4 @@ The next generation is above every one in the archive.
 
 **Test.** `a_drill_that_begins_after_the_chain_has_stopped_does_not_take_its_place`. It now expects the refusal, and then the payment.
 
-**Cost.** After a real restore of a backup, every later restore from the archive needs `--history` too, until the undone history is removed. `status` says so, and does not fail. A plan may read an earlier generation's snapshot and entries as well. A forced recovery that was reopened is still trusted.
+**Cost.** After a real restore of a backup, every later restore from the archive needs `--history` too, until the undone history is removed. `status` says so, and does not fail. A plan may read an earlier generation's snapshot and entries as well.

@@ -8,7 +8,7 @@ use std::{cmp::Reverse, fmt::Write};
 use alloy_primitives::{B128, keccak256};
 use anyhow::{Context, bail, ensure};
 use kestrel_archive::{Archive, Error, Location};
-use kestrel_ledger::backup::{Histories, History, Source, Summary, left_at_ms};
+use kestrel_ledger::backup::{Histories, History, Jump, Source, Summary};
 use kestrel_log::Log;
 use kestrel_protocol::{Genesis, Proposal, Role, log::LogReach};
 use kestrel_raft::{BackupId, Identity, admin::Place, encode};
@@ -74,12 +74,6 @@ impl Archives {
         };
         let others = histories.all.iter().map(|other| other.life).filter(|other| *other != life);
         if chosen.is_none()
-            && let Some(why) =
-                self.unreviewed_loss(genesis, &histories, life.lineage, &ledger.summary).await?
-        {
-            bail!(undecided(&histories, &format!("{why}, and was never reopened")));
-        }
-        if chosen.is_none()
             && let Some(why) = self.undone(genesis, (&histories, &logs), life, &ledger).await?
         {
             bail!(undecided(&histories, &format!("{why}, so it may be a drill")));
@@ -126,45 +120,8 @@ impl Archives {
         Ok(Plan { id, ledger, stop, log, losses, notes })
     }
 
-    /// The operator accepts what restores and recoveries undid by reopening the ledger. Until then
-    /// each may be a mistake, so this follows them back to the last history that was open.
-    async fn unreviewed_loss(
-        &self,
-        genesis: &Genesis,
-        histories: &Histories,
-        mut lineage: Lineage,
-        summary: &Summary,
-    ) -> anyhow::Result<Option<String>> {
-        let mut jumps = summary.unreviewed.map_or(Vec::new(), |_| summary.jumps.clone());
-        let mut earlier = Vec::from_iter(&histories.all);
-        earlier.sort_by_key(|it| Reverse(it.life.lineage.rank()));
-        while let Some(jump) = jumps.pop() {
-            earlier.retain(|it| it.life.lineage.rank() < lineage.rank());
-            let Some(last_ms) = earlier.iter().map(|it| it.life.last_ms).max() else { break };
-            match jump.from_ms {
-                None => return Ok(Some(format!("{lineage} went on from old disks"))),
-                Some(from_ms) if last_ms > from_ms + 2 * LOSS_MS => {
-                    return Ok(Some(format!("{lineage} went back to {}", date(from_ms))));
-                }
-                Some(_) if jumps.is_empty() => break,
-                Some(_) => {}
-            }
-            // If the history that it went on from cannot be read, nothing shows that it was open.
-            for history in &earlier {
-                if let Some(parent) = self.summary(genesis, history).await?
-                    && parent.jumps.iter().map(|it| it.base).eq(jumps.iter().map(|it| it.base))
-                {
-                    lineage = history.life.lineage;
-                    jumps = parent.unreviewed.map_or(Vec::new(), |_| parent.jumps);
-                    break;
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    /// A drill runs the same commands as a real restore, reopening included. So `life` takes the place
-    /// of earlier generations by itself only if it left each with all that a restore would bring back.
+    /// A drill runs the same commands as a real restore or recovery, reopening included. So `life` takes
+    /// the place of earlier lineages by itself only if it left each with all that a restore would bring back.
     async fn undone(
         &self,
         genesis: &Genesis,
@@ -172,18 +129,34 @@ impl Archives {
         life: Life,
         Source { summary, .. }: &Source,
     ) -> anyhow::Result<Option<String>> {
-        for earlier in &histories.all {
+        let own = life.lineage;
+        let earlier = || histories.all.iter().filter(|it| it.life.lineage.rank() < own.rank());
+        // Only the lineage that a jump began can tell that it came from old disks.
+        let mut jumps = summary.jumps.clone();
+        for history in earlier().filter(|it| it.life.lineage.forced_s > 0) {
+            if let Some(first) =
+                self.summary(genesis, history).await?.and_then(|mut it| it.jumps.pop())
+                && let Some(same) = jumps.iter_mut().find(|it| it.rank == first.rank)
+            {
+                same.from_ms = same.from_ms.min(first.from_ms);
+            }
+        }
+        for earlier in earlier() {
             let Life { lineage, last_ms, .. } = earlier.life;
-            let jumps = summary.jumps.iter().filter_map(|it| Some((it.base, it.from_ms?)));
-            let from_ms = left_at_ms(jumps, lineage).unwrap_or(life.first_ms);
-            if lineage.rank().0 >= life.lineage.rank().0 || last_ms <= from_ms + TICK_MS {
+            let jump = Jump::past(lineage, &jumps);
+            let from_ms = jump.map_or(life.first_ms, |it| it.from_ms);
+            // The best survivor of a group may be a little behind the archive.
+            let is_forced = jump.is_some_and(|it| !it.is_restore());
+            let allowed_ms = from_ms + if is_forced { LOSS_MS } else { TICK_MS };
+            if last_ms <= allowed_ms {
                 continue;
             }
             let pair =
                 self.pair(genesis, earlier, (logs, lineage.identity), &mut Vec::new()).await?;
             let reached_ms = pair.map_or(last_ms.saturating_sub(LOSS_MS), |it| it.stop.now_ms);
-            if reached_ms > from_ms + TICK_MS {
-                let (own, from) = (life.lineage, date(from_ms));
+            if reached_ms > allowed_ms {
+                let from =
+                    if from_ms == 0 { "old disks".into() } else { date(from_ms).to_string() };
                 return Ok(Some(format!("{own} went back to {from}, and {lineage} has more")));
             }
         }

@@ -9,9 +9,9 @@ use kestrel_retention::{Lineage, RESTORE_LOSS};
 use tokio::time::Instant;
 
 use super::{
-    Histories, History,
+    Histories, History, Jump,
     entries::{Piece, reach},
-    left_at_ms, lineage_of,
+    lineage_of,
 };
 use crate::rules::Ledger;
 
@@ -34,7 +34,7 @@ pub(super) struct Checker {
     /// The last piece that was read.
     piece: String,
     damaged: HashSet<String>,
-    /// Whether an earlier generation got further than this one went on from, as after a backup's restore.
+    /// Whether an earlier lineage got further than this one went on from, as after a backup's restore.
     pub has_gone_back: bool,
 }
 
@@ -53,9 +53,10 @@ impl Checker {
             return Ok(None);
         }
         let moving = histories.note_seen(archive, own).await?;
-        let jumps = replica.read(|ledger, _| Vec::from_iter(ledger.jumps()));
+        let forced_s = replica.forced_s();
+        let jumps = replica.read(|ledger, _| Jump::all(ledger, forced_s));
         self.has_gone_back = histories.all.iter().any(|History { life, .. }| {
-            let left_ms = left_at_ms(jumps.iter().copied(), life.lineage);
+            let left_ms = Jump::past(life.lineage, &jumps).map(|jump| jump.from_ms);
             left_ms.is_some_and(|left_ms| life.last_ms > left_ms + RESTORE_LOSS.as_millis() as u64)
         });
         let Some(stored) = stored else { return Ok(None) };

@@ -21,7 +21,7 @@ mod upload;
 pub use histories::{Histories, History};
 use kestrel_raft::{Bytes, Replica, encode};
 use kestrel_retention::Lineage;
-pub use restore::{Jump, LAST_BLOCKS, Picker, Source, Summary, left_at_ms};
+pub use restore::{Jump, LAST_BLOCKS, Picker, Source, Summary};
 use serde::{Serialize, de::DeserializeOwned};
 pub use snapshots::Snapshot;
 pub(crate) use upload::keep_current;

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use futures::TryStreamExt;
 use kestrel_archive::Archive;
 use kestrel_net::blocking;
-use kestrel_protocol::{Genesis, Position, Proposal, Role, ledger::Recovery};
+use kestrel_protocol::{Genesis, Position, Proposal, Role};
 use kestrel_raft::{
     Bytes, Machine, MemoryTables, Table, Tables,
     admin::{Contents, Origin, Place, Replay},
@@ -19,9 +19,7 @@ use super::{
     entries::Piece,
     snapshots::Snapshot,
 };
-use crate::rules::{
-    Command, Entry, GenesisConfig, Ledger, NUMBERS_PER_GENERATION, ROOT, read_proposal,
-};
+use crate::rules::{Command, Entry, GenesisConfig, Ledger, ROOT, read_proposal};
 
 /// How many of a copy's last blocks are kept, to compare with a log.
 pub const LAST_BLOCKS: usize = 9;
@@ -49,23 +47,35 @@ pub struct Summary {
     pub blocks: Vec<Proposal>,
     /// The restores and recoveries that it has been through, the oldest first.
     pub jumps: Vec<Jump>,
-    /// The last of them, unless the operator has reopened the ledger since.
-    pub unreviewed: Option<Recovery>,
 }
 
 #[derive(Clone, Copy)]
 pub struct Jump {
-    /// The number that it jumped to, which tells it from every other.
-    pub base: u64,
-    /// The time of the state that it went on from. That is unknown if the ledger had run on old disks.
-    pub from_ms: Option<u64>,
+    /// The [rank](Lineage::rank) of the lineage that it began, or more if clocks were wrong.
+    pub rank: (u64, u64),
+    /// The time of the state that it went on from, rounded up by as much as two seconds. It is 0 if
+    /// the ledger had run on old disks, whose age is unknown.
+    pub from_ms: u64,
 }
 
-/// The time of the state with which a ledger that has made these [jumps](Ledger::jumps) went past the
-/// generation of `earlier`, if it has. That has been rounded up, by as much as two seconds.
-pub fn left_at_ms(mut jumps: impl Iterator<Item = (u64, u64)>, earlier: Lineage) -> Option<u64> {
-    let is_past = |base| base / NUMBERS_PER_GENERATION > earlier.identity.generation;
-    jumps.find(|(base, _)| is_past(*base)).map(|(_, from_ms)| from_ms)
+impl Jump {
+    /// Those of a ledger whose group was last forced at `forced_s`.
+    pub(super) fn all(ledger: &Ledger, forced_s: u64) -> Vec<Self> {
+        let mut all = Vec::from_iter(ledger.jumps().map(|(rank, from_ms)| Self { rank, from_ms }));
+        if let Some(unforced) = all.last_mut().filter(|_| ledger.recovery().forced_s > forced_s) {
+            unforced.from_ms = 0;
+        }
+        all
+    }
+
+    /// The one with which a ledger went past `earlier`, if it has.
+    pub fn past(earlier: Lineage, all: &[Self]) -> Option<Self> {
+        all.iter().find(|jump| jump.rank > earlier.rank()).copied()
+    }
+
+    pub fn is_restore(&self) -> bool {
+        self.rank.1 == 0
+    }
 }
 
 impl Summary {
@@ -83,16 +93,7 @@ impl Summary {
         let head = ledger.record().number;
         let numbers = head.saturating_sub(LAST_BLOCKS as u64)..=head;
         let blocks = numbers.filter_map(|number| read_proposal(number, &last)).collect();
-        let jumps = ledger.jumps().map(|(base, from_ms)| Jump { base, from_ms: Some(from_ms) });
-        let (mut jumps, recovery) = (Vec::from_iter(jumps), ledger.recovery());
-        if let Some(unforced) = jumps.last_mut().filter(|_| recovery.forced_s > at.forced_s()) {
-            unforced.from_ms = None;
-        }
-        Self { blocks, jumps, unreviewed: ledger.is_closed().then_some(recovery) }
-    }
-
-    fn reopen(&mut self, is_reviewed: impl FnOnce(Recovery) -> bool) {
-        self.unreviewed.take_if(|recovery| is_reviewed(*recovery));
+        Self { blocks, jumps: Jump::all(ledger, at.forced_s()) }
     }
 }
 
@@ -137,12 +138,6 @@ impl Source {
             for (place, commands) in entries.after(before) {
                 for command in commands {
                     match postcard::from_bytes(command)? {
-                        Entry::V2(Command::Reopen { generation }) => {
-                            summary.reopen(|it| it.generation == generation)
-                        }
-                        Entry::V2(Command::ReopenAfter(reviewed)) => {
-                            summary.reopen(|it| it == reviewed)
-                        }
                         Entry::V2(Command::NoteLogRecovery(log)) => commits.note_log_recovery(log),
                         entry => {
                             if let Some(block) = entry.into_commit() {

@@ -188,7 +188,7 @@ impl BackingUp {
             }
             self.watch.note(checker.has_gone_back.then(|| {
                 format!(
-                    "The archive has more of an earlier generation, so restore with --history {own}"
+                    "The archive has more of an earlier history, so restore with --history {own}"
                 )
             }));
             let pause = began.elapsed() * CHECK_PAUSE_FACTOR;

@@ -105,12 +105,15 @@ impl Ledger {
         self.v2.restores.is_closed
     }
 
-    /// For each restore and recovery, the oldest first: the number that it jumped to, and the time
-    /// of the state that it went on from.
-    pub fn jumps(&self) -> impl Iterator<Item = (u64, u64)> {
-        self.v2.restores.kept.iter().map(|(jump, _)| {
-            let age_s = jump.foreign_after % NUMBERS_PER_GENERATION / NUMBERS_PER_SECOND;
-            (jump.base, self.genesis_config.params.created_ms + age_s * 1000)
+    /// For each restore and recovery, the oldest first: the generation that it began or went on in and
+    /// the Unix time of the recovery, or 0 for a restore; and the time of the state that it went on from.
+    pub fn jumps(&self) -> impl Iterator<Item = ((u64, u64), u64)> {
+        let created_ms = self.genesis_config.params.created_ms;
+        let age_s = |number: u64| number % NUMBERS_PER_GENERATION / NUMBERS_PER_SECOND;
+        self.v2.restores.kept.iter().map(move |(jump, _)| {
+            let forced_s = age_s(jump.base).checked_sub(1).map_or(0, |it| created_ms / 1000 + it);
+            let rank = (jump.base / NUMBERS_PER_GENERATION, forced_s);
+            (rank, created_ms + age_s(jump.foreign_after) * 1000)
         })
     }
 

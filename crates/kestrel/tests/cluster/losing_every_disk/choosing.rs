@@ -165,7 +165,7 @@ async fn a_backup_that_was_restored_by_mistake_does_not_hide_what_it_undid() {
     eventually("a note in the status", async || is_told().await.then_some(())).await;
     destroy(&mut net).await;
 
-    let first = refused_for_want_of_a_choice(&net, "never reopened").await;
+    let first = refused_for_want_of_a_choice(&net, "may be a drill").await;
     bring_back(&mut net, &["--history", &first]).await;
     assert!(is_final(&net, paid).await);
 }
@@ -216,8 +216,57 @@ async fn forced_recoveries_that_were_never_reopened_do_not_hide_what_the_first_u
     }
     destroy(&mut net).await;
 
-    let first = refused_for_want_of_a_choice(&net, "never reopened").await;
+    let first = refused_for_want_of_a_choice(&net, "may be a drill").await;
     bring_back(&mut net, &["--history", &first]).await;
+    assert!(is_final(&net, paid).await);
+}
+
+#[tokio::test]
+async fn a_trial_recovery_on_a_copied_disk_does_not_take_the_chains_place_by_being_reopened() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    let ledger = net.node("ledger-1").clone();
+    net.kill("ledger-1").await;
+    keep_disk(&ledger);
+    net.restart("ledger-1");
+    net.until_ready("ledger-1").await;
+    tokio::time::sleep(RESTORE_LOSS + Duration::from_secs(3)).await;
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&net).await;
+    net.kill("ledger-1").await;
+    fs::remove_dir_all(&ledger.data_dir).unwrap();
+    fs::rename(ledger.data_dir.with_extension("old"), &ledger.data_dir).unwrap();
+    let config = ledger.config.to_str().unwrap();
+    net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+    net.restart("ledger-1");
+    until_histories_have_snapshots(&net, 2).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+    let is_told = async || net.run(&["status"]).await.stdout.contains("restore with --history 0-");
+    eventually("a note in the status", async || is_told().await.then_some(())).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+
+    let first = refused_for_want_of_a_choice(&net, "may be a drill").await;
+    bring_back(&mut net, &["--history", &first]).await;
+    assert!(is_final(&net, paid).await);
+}
+
+#[tokio::test]
+async fn recoveries_that_lost_nothing_leave_no_choice_to_make() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    let config = net.node("ledger-1").config.to_str().unwrap().to_owned();
+    for count in [2, 3] {
+        // Each history outlives the loss that a recovery is allowed.
+        tokio::time::sleep(RESTORE_LOSS + Duration::from_secs(3)).await;
+        net.kill("ledger-1").await;
+        net.run(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
+        net.restart("ledger-1");
+        until_histories_have_snapshots(&net, count).await;
+    }
+    net.run(&["operator", "reopen"]).await.succeeded();
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    bring_back(&mut net, &[]).await;
     assert!(is_final(&net, paid).await);
 }
 
@@ -270,7 +319,7 @@ async fn a_ledger_that_comes_back_on_old_disks_does_not_write_over_the_history_t
     assert_eq!(net.run(&["status"]).await.code, Some(1));
     destroy(&mut net).await;
 
-    let first = refused_for_want_of_a_choice(&net, "never reopened").await;
+    let first = refused_for_want_of_a_choice(&net, "may be a drill").await;
     // The log may have heard from the old disks under that name, however much later they started.
     bring_back(&mut net, &["--history", &first, "--accept-loss"]).await;
     assert!(is_final(&net, paid).await);
