@@ -8,7 +8,7 @@ in one form and their numbers differ.
 import re
 from collections import defaultdict
 from collections.abc import Iterable
-from decimal import Decimal
+from decimal import Context, Decimal
 
 from payment import Payment, PayoutError
 
@@ -32,11 +32,12 @@ def check_respelt_ids(read: Iterable[Payment], known: Iterable[Payment]) -> None
         known_ids.add(payment.id)
         if may_be_read_as_value(payment.id):
             form, numbers = parse(payment.id)
-            forms_by_payee[payment.to.lower()].setdefault(form, {})[numbers] = payment.id
+            ids = forms_by_payee[payment.to.lower()].setdefault(form, {})
+            ids.update(dict.fromkeys(numbers, payment.id))
     for payment in read:
         if payment.id in known_ids or not may_be_written_value(payment.id):
             continue
-        own_form, numbers = parse(payment.id)
+        own_form, (numbers, *_) = parse(payment.id)
         for form, ids in forms_by_payee[payment.to.lower()].items():
             if other := ids.get(numbers) if form == own_form else next(iter(ids.values())):
                 raise PayoutError(
@@ -65,16 +66,21 @@ def may_be_written_value(payment_id: str) -> bool:
     return may_be_read_as_value(payment_id) or bool(re.fullmatch(pattern, payment_id))
 
 
-def parse(payment_id: str) -> tuple[str, object]:
-    """An ID's form, and whatever of its numbers a spreadsheet that kept the form would keep."""
+def parse(payment_id: str) -> tuple[str, list[object]]:
+    """An ID's form, and whatever of its numbers a spreadsheet that kept the form would keep.
+
+    After that comes what else rounding could make of them.
+    """
     if re.fullmatch(r"\d+(\.\d*)?", payment_id):
-        # It rounds a whole number to 15 digits, and may show no more than 9 of a fraction.
-        digits = len(payment_id.replace(".", "").strip("0"))
-        is_rounded = digits > (9 if "." in payment_id else 15)
-        return "long number" if is_rounded else "number", Decimal(payment_id)
+        # It may keep no more than 15 digits of a whole number, and show no more than 9 of a fraction.
+        kept = Context(prec=9 if "." in payment_id else 15)
+        value = kept.plus(Decimal(payment_id))
+        if value == Decimal(payment_id):
+            return "number", [value]
+        return "long number", [value, kept.next_minus(value), kept.next_plus(value)]
     form = re.sub(r"\d+", "#", re.sub(YEAR, "Y", payment_id, count=1))
     numbers = [int(part) for part in re.findall(r"\d+", payment_id)]
     if re.search(r":|\d[eE]", payment_id):
-        return form, None  # `1:75` is `2:15`, and `10E2` is `1E3`.
+        return form, [None]  # `1:75` is `2:15`, and `10E2` is `1E3`.
     # Any of three short parts may be the year, and move.
-    return form, tuple(sorted(numbers) if len(numbers) == 3 and "Y" not in form else numbers)
+    return form, [tuple(sorted(numbers) if len(numbers) == 3 and "Y" not in form else numbers)]

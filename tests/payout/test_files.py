@@ -76,6 +76,10 @@ class Files(unittest.TestCase):
             ("1:30PM", "13:30"),
             ("0.1234567891234", "0.123456789"),
             ("12345678901234567", "12345678901234600"),
+            ("12345678901234567", "12345678901234568"),
+            ("98765432109876543219", "98765432109876543216"),
+            ("98765432109876549999", "98765432109876550001"),
+            ("0.12345678912345678912345", "0.12345678912345678912"),
         ]:
             with self.assertRaisesRegex(PayoutError, f"may be {first} as a spreadsheet"):
                 check_respelt_ids([replace(ONE, id=second)], [replace(ONE, id=first)])
@@ -96,7 +100,7 @@ class Files(unittest.TestCase):
             ("123", "id_123"),
             ("Jan-15", "id_Jan-15"),
             ("2026-01-07", "2027-01-07"),
-            ("12345678901234567", "12345678901234568"),
+            ("12345678901234567", "12345678901244567"),
         ]:
             check_respelt_ids([replace(ONE, id=second)], [replace(ONE, id=first)])
 
