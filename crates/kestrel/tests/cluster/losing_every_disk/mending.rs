@@ -73,6 +73,24 @@ async fn a_segment_that_is_written_over_is_found_by_the_next_listing_and_fails_s
     until_status(&net, 1, "lost 1 of the ledger's segments").await;
 }
 
+/// Known issue: only reading a segment shows its decay, and the scrub reads each in its turn.
+#[tokio::test]
+#[should_panic(expected = "status passed over a decayed segment")]
+async fn status_fails_as_soon_as_an_archived_segment_has_decayed() {
+    let net = start_small(&["--logs", "1", "--retain", "30s"]).await;
+    let (_, segment) = first_segments(&net).await;
+    // Now and then it is that segment's turn.
+    for _ in 0..20 {
+        until_status(&net, 0, "").await;
+        let written = fs::metadata(&segment).unwrap().modified().unwrap();
+        flip_a_bit(&segment);
+        fs::File::open(&segment).unwrap().set_modified(written).unwrap();
+        let said = net.run(&["status"]).await.stdout;
+        assert!(said.contains("lost 1 of"), "status passed over a decayed segment");
+        flip_a_bit(&segment);
+    }
+}
+
 #[tokio::test]
 async fn a_segment_that_only_the_archive_has_fails_status_and_a_restore_while_it_is_damaged() {
     let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
