@@ -64,6 +64,7 @@ impl Api {
     /// Fails if the chain would refuse this sender's next transaction without running it.
     async fn check_sender(&self, from: Address, tip: u128) -> Result<()> {
         let end = self.locator.log_end().await?;
+        self.catch_up(end).await?;
         let sender = self.locator.pending_account(from, end).await?;
         let nonce = sender.account.nonce;
         if let Some(floor) = sender.price_floor.filter(|it| tip > 0 && it.covers(nonce, tip)) {

@@ -17,7 +17,8 @@ use kestrel_protocol::Position;
 use super::Api;
 use crate::{
     error::{Error, Result},
-    read::pending::PendingAccount,
+    limits::CATCH_UP_TIME,
+    read::{locator::BEHIND, pending::PendingAccount},
 };
 
 /// A read waits for this many cuts, and this much longer for execution to get through the last.
@@ -56,12 +57,22 @@ impl Subjects {
 }
 
 impl Api {
+    /// Waits until every record before `end` has been executed, or waits for the hold list.
+    pub(super) async fn catch_up(&self, end: Position) -> Result<()> {
+        self.shared
+            .progress
+            .reach_while_moving(end, CATCH_UP_TIME)
+            .await
+            .then_some(())
+            .ok_or(BEHIND)
+    }
+
     /// Waits until the pending block has run or refused what `subjects` depend on before `end`.
     pub(super) async fn await_deferred(&self, subjects: Subjects, end: Position) -> Result<()> {
         let shared = &self.shared;
         let interval = Duration::from_millis(shared.params.block_interval_ms);
         let deadline = Instant::now() + CUTS * interval + EXECUTION_TIME;
-        self.locator.reach(end).await?;
+        self.catch_up(end).await?;
         while subjects.is_whole && self.locator.has_deferred(end).await? {
             if Instant::now() >= deadline {
                 return Err(unrun("some sender", "waits for capacity"));

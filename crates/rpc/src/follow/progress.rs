@@ -34,6 +34,11 @@ const MAX_MARKS: usize = 1_024;
 /// A wall clock that is further than this from Harrowgate's time has leapt.
 const LEAP_MS: u64 = 60_000;
 
+/// So many waits of 2 s still end before viem gives up on a call.
+const CATCH_UP_ROUNDS: usize = 4;
+/// The most that one stall of the process counts as, in a wait for its own work.
+const STEP: Duration = Duration::from_millis(100);
+
 pub struct Progress {
     /// Every record before this position shows in the published view, or waits for the hold list.
     applied: watch::Sender<Position>,
@@ -80,6 +85,20 @@ impl Progress {
     /// Waits until every record before `end` is applied. False if that takes longer than `time`.
     pub async fn reach(&self, end: Position, time: Duration) -> bool {
         reach(&self.applied, end, time).await
+    }
+
+    /// As [`Self::reach`], but `time` starts again, a few times, if the node has got further meanwhile.
+    pub async fn reach_while_moving(&self, end: Position, time: Duration) -> bool {
+        let place = || (self.read().min(end), self.applied(), self.executed());
+        for _ in 0..CATCH_UP_ROUNDS {
+            let before = place();
+            if self.reach(end, time).await {
+                return true;
+            } else if place() == before {
+                break;
+            }
+        }
+        false
     }
 
     pub fn executed(&self) -> Position {
@@ -172,7 +191,22 @@ impl Progress {
 }
 
 async fn reach(cursor: &watch::Sender<Position>, end: Position, time: Duration) -> bool {
-    tokio::time::timeout(time, cursor.subscribe().wait_for(|at| *at >= end)).await.is_ok()
+    within(time, cursor.subscribe().wait_for(|at| *at >= end)).await.is_some()
+}
+
+/// A timeout for the work of this node's own threads. They do none while the process is paused or
+/// gets no CPU, so that time hardly counts.
+pub async fn within<T>(time: Duration, work: impl Future<Output = T>) -> Option<T> {
+    let running = async {
+        for _ in 0..time.div_duration_f32(STEP).ceil() as u32 {
+            tokio::time::sleep(STEP).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        done = work => Some(done),
+        () = running => None,
+    }
 }
 
 fn recent(at: Option<Instant>, within: Duration, now: Instant) -> bool {
@@ -219,6 +253,34 @@ mod tests {
             let end = Position(160_000 + 1_700 * u64::from(seconds));
             progress.heard_log(end, start + seconds * SECOND);
             assert!(progress.is_lag_light(end), "after {seconds} s");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_spent_frozen_is_not_time_to_catch_up() {
+        let progress = Progress::new(Position(0));
+        let waking = async {
+            tokio::time::advance(30 * SECOND).await;
+            tokio::time::sleep(SECOND).await;
+            progress.set_applied(Position(1));
+        };
+        assert!(tokio::join!(biased; progress.reach(Position(1), 2 * SECOND), waking).0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_goes_on_only_while_the_node_moves_and_never_for_long() {
+        for (steps, seconds) in [(0, 2), (1, 4), (100, 8)] {
+            let (progress, start) = (Progress::new(Position(0)), tokio::time::Instant::now());
+            let moving = async {
+                for step in 1..=steps {
+                    tokio::time::sleep(SECOND).await;
+                    progress.set_applied(Position(step));
+                }
+            };
+            let waiting = async {
+                (progress.reach_while_moving(Position(1_000), 2 * SECOND).await, start.elapsed())
+            };
+            assert_eq!(tokio::join!(waiting, moving).0, (false, seconds * SECOND));
         }
     }
 

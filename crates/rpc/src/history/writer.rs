@@ -2,6 +2,7 @@
 //! encodes each block while another stores the last.
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -21,8 +22,12 @@ use crate::{
     shared::Shared,
 };
 
-/// Blocks that may wait for the disk. Past this the node lags, and admission closes.
-const QUEUED_BLOCKS: usize = 16;
+/// Blocks that may always wait for the disk.
+const QUEUED_BLOCKS: usize = 18;
+/// Small blocks cost syncs rather than memory, so up to this many may wait while they take no more
+/// than this, unless the disk is stuck. Past that the node lags, and admission closes.
+const QUEUED_SMALL_BLOCKS: usize = 1_024;
+const QUEUED_BYTES: usize = 64 << 20;
 
 struct Job {
     block: Arc<LiveBlock>,
@@ -31,7 +36,11 @@ struct Job {
 
 /// The publisher's end.
 pub struct Writer {
-    jobs: mpsc::SyncSender<Job>,
+    shared: Arc<Shared>,
+    jobs: mpsc::Sender<Job>,
+    /// The memory of each block that is not known to be stored, oldest first.
+    queued_bytes: VecDeque<usize>,
+    stored: mpsc::Receiver<()>,
     written_below: Arc<AtomicU64>,
 }
 
@@ -47,6 +56,7 @@ pub struct Storing {
     debts: SavedDebts,
     /// With no file for a block that an earlier run stored.
     encoded: mpsc::Receiver<(Arc<LiveBlock>, Option<Encoded>)>,
+    stored: mpsc::Sender<()>,
     written_below: Arc<AtomicU64>,
 }
 
@@ -57,12 +67,23 @@ pub fn stages(
     checkpoints: Checkpoints,
     debts: SavedDebts,
 ) -> (Writer, Encoding, Storing) {
-    let (sender, jobs) = mpsc::sync_channel(QUEUED_BLOCKS);
+    // The writer bounds these two.
+    let ((sender, jobs), (stored, done)) = (mpsc::channel(), mpsc::channel());
     let (encoded, to_store) = mpsc::sync_channel(0);
     let written_below = Arc::new(AtomicU64::new(shared.started_from + 1));
-    let writer = Writer { jobs: sender, written_below: written_below.clone() };
+    let writer = Writer {
+        shared: shared.clone(),
+        jobs: sender,
+        queued_bytes: VecDeque::new(),
+        stored: done,
+        written_below: written_below.clone(),
+    };
     let encoding = Encoding { history: shared.history.clone(), jobs, encoded };
-    (writer, encoding, Storing { shared, checkpoints, debts, encoded: to_store, written_below })
+    (
+        writer,
+        encoding,
+        Storing { shared, checkpoints, debts, encoded: to_store, stored, written_below },
+    )
 }
 
 impl Writer {
@@ -71,12 +92,26 @@ impl Writer {
         self.written_below.load(Ordering::Acquire)
     }
 
+    /// Waits for room in the queue.
     pub fn write(
-        &self,
+        &mut self,
         block: Arc<LiveBlock>,
         evicted: Vec<Arc<LiveBlock>>,
     ) -> Result<(), Stopped> {
+        self.queued_bytes.drain(..self.stored.try_iter().count());
+        while !self.has_room() {
+            self.stored.recv().map_err(|_| Stopped)?;
+            self.queued_bytes.pop_front();
+        }
+        self.queued_bytes.push_back(block.memory_bytes());
         self.jobs.send(Job { block, evicted }).map_err(|_| Stopped)
+    }
+
+    fn has_room(&self) -> bool {
+        self.queued_bytes.len() < QUEUED_BLOCKS
+            || (self.queued_bytes.len() < QUEUED_SMALL_BLOCKS
+                && self.queued_bytes.iter().sum::<usize>() < QUEUED_BYTES
+                && !self.shared.is_disk_stuck.load(Ordering::Relaxed))
     }
 }
 
@@ -108,6 +143,7 @@ impl Storing {
             self.shared.open.close(&live.block);
             self.written_below.store(live.id().number + 1, Ordering::Release);
             self.checkpoints.offer(live.block.clone());
+            let _ = self.stored.send(());
         }
         Ok(())
     }

@@ -23,6 +23,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
     error::{Error, Result},
+    follow::progress::within,
     limits::{CATCH_UP_TIME, DRIVER_TIME, HOLD_LIST_TIME},
     read::{
         legs::{LegId, has_leg},
@@ -169,7 +170,7 @@ impl Pending {
                 self.questions.send(Question { needs, asked_at, answer: Box::new(reply) }).await;
             answer.await.map_err(|_| Error::Unavailable("this node is stopping".into()))
         };
-        tokio::time::timeout(DRIVER_TIME, asking).await.unwrap_or_else(|_| Err(stuck()))
+        within(DRIVER_TIME, asking).await.unwrap_or_else(|| Err(stuck()))
     }
 
     /// The accounts as they are now, unless the driver's turn lasts longer than `timeout`.
@@ -217,7 +218,7 @@ impl Pending {
         let (answer, turns) = self.ask(end, read).await?.ok_or(BEHIND)?;
         let mut published = self.published_turns.subscribe();
         let is_shown = published.wait_for(|published| *published >= turns);
-        tokio::time::timeout(CATCH_UP_TIME, is_shown).await.map(|_| answer).map_err(|_| BEHIND)
+        within(CATCH_UP_TIME, is_shown).await.map(|_| answer).ok_or(BEHIND)
     }
 
     /// Called once for each turn, when clients can see its events.

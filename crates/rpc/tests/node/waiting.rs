@@ -1,7 +1,9 @@
-//! While nothing extends the hold list, execution waits and wallets do not.
+//! While nothing extends the hold list, or the disk is slow, wallets go on.
+
+use std::{fs::File, path::PathBuf, process::Command, time::Duration};
 
 use kestrel_chain::testing::{BALANCE, Wallet};
-use kestrel_protocol::Reason;
+use kestrel_protocol::{Position, Reason};
 use serde_json::{Value, json};
 
 use crate::world::{PAYEE, World, alice, bob, hex, request, withdrawal};
@@ -49,7 +51,7 @@ async fn a_large_backlog_that_waits_for_the_hold_list_is_not_lag() {
     for nonce in 0..45 {
         rpc.send(&alice().pay(nonce, PAYEE, 1)).await;
         world.stores().pad(500);
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
     assert_eq!(rpc.pending_nonce(alice()).await, hex(45));
 }
@@ -79,4 +81,49 @@ async fn senders_with_no_coin_share_one_allowance_while_execution_waits() {
     // Somebody has paid to make this wallet, so it needs none of that allowance.
     rpc.send(&dusted.pay(0, PAYEE, 1)).await;
     rpc.send(&bob().pay(1, PAYEE, 1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_pending_read_waits_for_a_node_that_is_catching_up() {
+    let (world, rpc) = World::start().await;
+    let start = world.stores().end();
+    world.stores().feed_stops_at = Some(start);
+    (0..30).for_each(|nonce| _ = world.stores().append(alice().pay(nonce, PAYEE, 1)));
+    let trickling = async {
+        for count in 1..=30 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            world.stores().feed_stops_at = Some(Position(start.0 + count));
+        }
+    };
+    let estimate = rpc.call("eth_estimateGas", json!([{ "to": PAYEE }]));
+    let (nonce, gas, ()) = tokio::join!(rpc.pending_nonce(alice()), estimate, trickling);
+    assert_eq!((nonce, gas), (hex(30), hex(21_000)));
+}
+
+/// A named pipe, which holds up whoever writes to it until this is dropped.
+struct HeldFile(PathBuf);
+
+impl Drop for HeldFile {
+    fn drop(&mut self) {
+        File::options().read(true).write(true).open(&self.0).map(std::mem::forget).ok();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn small_blocks_that_wait_for_a_slow_disk_hold_up_no_answer() {
+    let (world, rpc) = World::start().await;
+    let held = HeldFile(world.block_file("rpc-1", 1).with_extension("tmp"));
+    assert!(Command::new("mkfifo").arg(&held.0).status().unwrap().success());
+    let payments = Vec::from_iter((0..150).map(|nonce| alice().pay_token(nonce, PAYEE, 1)));
+    for payment in &payments {
+        world.stores().append(payment.clone());
+        let block = world.stores().propose();
+        world.stores().commit(&block);
+    }
+    rpc.wait_for("eth_blockNumber", json!([]), |head| *head == hex(150)).await;
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(150));
+    assert_eq!(rpc.status(&payments[0]).await["blockNumber"], hex(1));
+    let logs = rpc.call("eth_getLogs", json!([{ "fromBlock": "0x0" }])).await;
+    assert_eq!(logs.as_array().unwrap().len(), 150);
+    assert!(!world.block_file("rpc-1", 1).exists());
 }
