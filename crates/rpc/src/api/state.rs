@@ -1,12 +1,16 @@
 //! Accounts, storage and proofs.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use alloy_eips::BlockId;
 use alloy_primitives::{Address, B256, U64, U256};
 use alloy_rpc_types_eth::{EIP1186AccountProofResponse, EIP1186StorageProof};
 use alloy_serde::storage::JsonStorageKey;
-use kestrel_chain::{Block, StateView};
+use kestrel_chain::{Block, CallError, StateView};
+use kestrel_protocol::Position;
 
 use super::{
     Api, Args, Json, Methods, Params,
@@ -15,10 +19,15 @@ use super::{
 };
 use crate::{
     error::{Error, Result},
+    follow::progress::within,
     limits::PROOF_SLOTS,
     read::{code_changes::may_create, head_check::mark_stale, pending::PendingAccount},
     shared::Shared,
 };
+
+/// How much longer a call that has failed waits for the hold list, while Harrowgate can be heard.
+const JUDGING_TIME: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(20);
 
 pub fn register(methods: &mut Methods) {
     methods.add("eth_getBalance", balance);
@@ -57,25 +66,46 @@ impl Api {
         &self,
         id: BlockId,
         subjects: Subjects,
-        read: impl FnOnce(&Shared, &dyn StateView) -> Result<T> + Send + 'static,
+        read: impl Fn(&Shared, &dyn StateView) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
-        let shared = self.shared.clone();
-        if id.is_pending() {
-            let end = self.locator.catch_up().await?;
+        if !id.is_pending() {
+            let (shared, block) = (self.shared.clone(), block_with_state(&self.shared, id).await?);
+            return self.shared.workers.run(move || read(&shared, &*block)).await;
+        }
+        let (read, end) = (Arc::new(read), self.locator.log_end().await?);
+        let attempt = async || {
             self.await_deferred(subjects, end).await?;
+            let (shared, read) = (self.shared.clone(), read.clone());
             let (asked_at, now_ms) = (Instant::now(), shared.progress.unix_ms());
             let reading = self.shared.workers.run(move || {
                 let copy = shared.pending.snapshot(asked_at, now_ms, end)?;
                 Ok((read(&shared, &*copy.state), copy.is_partial))
             });
-            let (result, is_partial) = reading.await?;
-            if is_partial {
-                mark_stale();
-            }
-            return result;
+            reading.await
+        };
+        let (mut result, mut is_partial) = attempt().await?;
+        if is_partial && may_lack_a_transaction(&result) && self.await_judging(end).await {
+            (result, is_partial) = attempt().await?;
         }
-        let block = block_with_state(&shared, id).await?;
-        self.shared.workers.run(move || read(&shared, &*block)).await
+        if is_partial {
+            mark_stale();
+        }
+        // Stock clients ignore that mark, and would take the failure for the transaction's own.
+        if is_partial && may_lack_a_transaction(&result) {
+            return Err(unrun("some sender", "waits for Harrowgate"));
+        }
+        result
+    }
+
+    /// Whether the hold list lets execution get to `end` soon.
+    async fn await_judging(&self, end: Position) -> bool {
+        let judged = async {
+            while self.shared.progress.executed() < end && self.shared.harrowgate_reachable() {
+                tokio::time::sleep(POLL).await;
+            }
+        };
+        within(JUDGING_TIME, judged).await;
+        self.shared.progress.executed() >= end
     }
 
     /// A pending nonce that is too low would have the wallet sign a nonce that is taken, so this
@@ -96,6 +126,11 @@ impl Api {
         let account = block_with_state(&self.shared, id).await?.account(address);
         Ok(PendingAccount { account, ..PendingAccount::default() })
     }
+}
+
+/// Whether it is a failure that an earlier transaction could prevent, as by paying the sender.
+fn may_lack_a_transaction<T>(result: &Result<T>) -> bool {
+    matches!(result, Err(Error::Call(error)) if !matches!(error, CallError::Rejected(_)))
 }
 
 async fn balance(api: Arc<Api>, params: Params) -> Result<U256> {

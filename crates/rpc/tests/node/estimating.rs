@@ -5,7 +5,7 @@ use alloy_primitives::{U128, U256};
 use kestrel_chain::testing;
 use serde_json::{from_value, json};
 
-use crate::world::{PAYEE, World, alice, hex};
+use crate::world::{PAYEE, World, alice, hex, withdrawal};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_price_floor_is_named_by_an_estimate_and_a_send_and_the_suggested_price_clears_it() {
@@ -49,4 +49,26 @@ async fn a_node_that_cannot_reach_harrowgates_head_is_stale_until_it_does() {
     world.stores().unfed_commits = 0;
     world.finalize(&rpc).await;
     rpc.wait_for("kestrel_checkHead", json!([]), is(false)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wallet_whose_funds_wait_for_the_hold_list_is_not_told_that_it_has_none() {
+    let (world, rpc) = World::start().await;
+    let newcomer = testing::Wallet::new(99).address;
+    world.stores().pause_builder();
+    rpc.send(&withdrawal(alice(), 0)).await;
+    rpc.send(&alice().pay(1, newcomer, 1_000)).await;
+    let paying = |value| json!([{ "from": newcomer, "to": PAYEE, "value": hex(value) }, "pending"]);
+    let errors = ["eth_estimateGas", "eth_call"].map(|method| rpc.error(method, paying(1)));
+    for error in futures::future::join_all(errors).await {
+        assert_eq!(error["code"], -32002, "{error}");
+    }
+
+    // A hold list that is only slow costs time.
+    let resuming = async {
+        tokio::time::sleep(std::time::Duration::from_millis(1_500)).await;
+        world.stores().resume_builder();
+    };
+    assert_eq!(tokio::join!(rpc.call("eth_estimateGas", paying(1)), resuming).0, hex(21_000));
+    assert_eq!(rpc.error("eth_estimateGas", paying(1_001)).await["code"], -32000);
 }
