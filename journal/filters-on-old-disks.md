@@ -19,4 +19,4 @@ an old disk, so only another machine could tell it. That would need a replicated
 **Tests.** `a_filter_repeats_nothing_on_an_old_disk_and_ends_with_a_reboot` replaces `a_power_cut_neither_loses_a_filter_nor_repeats_its_changes`. `a_poll_that_its_client_gives_up_takes_no_changes` now holds up the reply with
 a second call, and is also run across a restart. `two_polls_of_a_filter_in_one_batch_give_its_changes_once` is new.
 
-**Cost.** A reboot or a power cut ends a node's filters with an error, as in release 0.2.0. viem then goes on after its last log, or from its `fromBlock`. With neither it reports the error and starts at the head. `a_filter_outlasts_a_reboot` is expected to fail. No poll waits for a disk any more.
+**Cost.** A reboot or a power cut ends a node's filters with an error, as in release 0.2.0. viem then goes on after its last log, or from its `fromBlock`. With neither it reports the error and starts at the head. No poll waits for a disk any more. [A later fix](a-reboot-left-a-watcher-with-a-gap.md) ended that gap.

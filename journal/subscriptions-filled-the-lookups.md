@@ -10,6 +10,6 @@ The same tester found a second symptom. While a subscriber read nothing, nobody 
 
 **Fix.** Those lookups wait for a budget that is fair between clients, and go through the same code as a batch of queries, which reads the log's end once. The turn ends before anything is sent, so a client that never reads holds none.
 
-**Test.** `the_first_lookups_of_many_subscriptions_leave_room_for_other_queries`.
+**Test.** `the_first_lookups_of_many_subscriptions_leave_room_for_other_queries`, and `a_subscriber_that_stops_reading_holds_no_worker`.
 
 **Cost.** A client that lists over 4,096 hashes at once gets their first statuses in turn.

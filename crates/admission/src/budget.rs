@@ -128,9 +128,9 @@ impl Budget {
         self.try_take_for(Caller::current(), units)
     }
 
-    /// The same, for something whose client is not known. It counts against nobody's share.
-    pub fn try_take_unowned(&self, name: [u8; 32], units: usize) -> Result<Permit, Busy> {
-        self.try_take_for(Caller { client: Client::Token(name), ..Caller::default() }, units)
+    /// The same, for something that `client` has left here, and that no connection holds.
+    pub fn try_take_as(&self, client: Client, units: usize) -> Result<Permit, Busy> {
+        self.try_take_for(Caller { client, ..Caller::default() }, units)
     }
 
     fn try_take_for(&self, caller: Caller, units: usize) -> Result<Permit, Busy> {

@@ -6,11 +6,12 @@ use std::{
 };
 
 use http::HeaderMap;
+use serde::{Deserialize, Serialize};
 
 use crate::{Settings, connections::Connection};
 
 /// Budgets are shared first between these.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Client {
     /// The hash of a token that the port has checked.
     Token([u8; 32]),

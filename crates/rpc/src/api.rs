@@ -44,15 +44,17 @@ use crate::{
 
 const SEND: &str = "eth_sendRawTransaction";
 
-pub fn router(shared: Arc<Shared>, node: &Node) -> Router {
+/// Also returns the work that must go on while the router serves.
+pub fn router(shared: Arc<Shared>, node: &Node) -> (Router, impl Future<Output = ()> + use<>) {
     let (net, settings) = (&node.net, &node.limits);
-    let api = Api::spawn(shared, node);
+    let api = Arc::new(Api::spawn(shared, node));
     api.load_filters();
-    let methods = Methods::all(Arc::new(api), net);
+    let methods = Methods::all(api.clone(), net);
     let service = jsonrpc::Service { methods, limits: limits::SERVER, tokens: None, losable: SEND };
     let router = service.router(settings, net).layer(from_fn(page::serve));
     // The node holds no keys and takes no cookies, so a page from any origin may call it.
-    router.layer(from_fn(freshness::mark)).layer(CorsLayer::permissive())
+    let router = router.layer(from_fn(freshness::mark)).layer(CorsLayer::permissive());
+    (router, async move { api.filters.keep_spare().await })
 }
 
 struct Api {
@@ -64,6 +66,7 @@ struct Api {
     filters: Filters,
     /// The memory of subscriptions and filters.
     subscriptions: Budget,
+    old_statuses: Budget,
     head_block: HeadMemo,
     head_outcomes: HeadMemo,
 }
@@ -79,6 +82,7 @@ impl Api {
             ledger: net.group(Role::Ledger),
             filters: Filters::new(node),
             subscriptions: jsonrpc::subscription_budget(settings),
+            old_statuses: Budget::new(subscriptions::OLD_STATUSES),
             head_block: HeadMemo::default(),
             head_outcomes: HeadMemo::default(),
             locator,

@@ -53,6 +53,12 @@ pub enum Error {
     /// Clients know this wording and its code, and install the filter again.
     #[error("filter not found")]
     NoFilter,
+    /// With this code they do not, so a watcher reports it at every poll and leaves no gap.
+    #[error(
+        "filter not found, and a new one would skip the logs since its last poll; read those with \
+         eth_getLogs, or install a filter with a fromBlock"
+    )]
+    LostFilter,
     /// This node cannot tell. Another node, or this one later, may.
     #[error("{0}")]
     Unavailable(String),
@@ -96,7 +102,7 @@ impl Error {
         match self {
             Self::Call(CallError::Reverted(_)) => 3,
             Self::Call(_) | Self::LegDenied(_) | Self::NoFilter => -32000,
-            Self::NotFound(_) => -32001,
+            Self::NotFound(_) | Self::LostFilter => -32001,
             Self::History(error) if error.is_local() => -32603,
             Self::Unavailable(_) | Self::History(_) => -32002,
             Self::Rejected { .. } | Self::AlreadyRefused(_) => -32003,

@@ -77,8 +77,10 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
     let serving = async {
         // If the driver stops first, its own error is the one to report.
         if ready.await.is_ok() {
-            node.serve_public(api::router(shared.clone(), &node))?;
+            let (router, upkeep) = api::router(shared.clone(), &node);
+            node.serve_public(router)?;
             tokio::select! {
+                () = upkeep => {}
                 never = syncing::watch(&shared, &node.health) => never,
                 never = peer_heads::watch(&shared, &node.net) => never,
                 never = shedding::watch(&shared, &node.net, &node.health) => never,

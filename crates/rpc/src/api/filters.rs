@@ -1,21 +1,27 @@
 //! Filters that a client polls. They live at this node, and end when left idle.
 
+mod id;
 mod saved;
+mod spare;
 
 use std::{
+    collections::BTreeSet,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use alloy_primitives::{U128, keccak256, map::HashMap};
 use alloy_rpc_types_eth::Filter;
-use kestrel_admission::{Permit, jsonrpc::when_answered};
+use kestrel_admission::{Caller, Client, Permit, jsonrpc::when_answered};
 use kestrel_net::Net;
 use kestrel_node::Node;
 use kestrel_protocol::Role;
 use parking_lot::Mutex;
 
-use self::saved::{Cursor, Folder, Saved};
+use self::{
+    saved::{Cursor, Folder, Place, Terms},
+    spare::{Entry, Spare},
+};
 use super::{Api, Args, Json, Methods, Params, json, logs, watch_bytes};
 use crate::{
     error::{Error, Result},
@@ -28,49 +34,45 @@ use crate::{
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A poll begins no further old block after this. viem gives up on a call after 10 s.
 const POLL_TIME: Duration = Duration::from_secs(2);
+/// How many IDs [`Filters::replaceable`] holds.
+const REPLACEABLE: usize = 65_536;
 
 pub fn register(methods: &mut Methods) {
     methods.add("eth_newFilter", new_log_filter);
-    methods.add("eth_newBlockFilter", |api, _| async move {
-        api.install(Source::Blocks, api.shared.head_number() + 1)
-    });
+    methods.add("eth_newBlockFilter", |api, _| async move { api.install(None, None) });
     methods.add("eth_newPendingTransactionFilter", |api, _| async move {
         api.filters.expire();
         let watch = api.shared.watchers.watch(Interest::arrivals())?;
-        api.install(Source::Transactions(watch.into()), 0)
+        api.install(None, Some(watch))
     });
     methods.add_unchecked("eth_uninstallFilter", |api, params| async move {
-        api.filters.remove(&params)
+        let id = filter_id(&params)?;
+        Ok(api.filters.end(id).then(|| api.filters.note_replaceable(id)).is_some())
     });
     methods.add_unchecked("eth_getFilterChanges", poll);
     let api = methods.api.clone();
     methods.table.if_withheld("eth_getFilterChanges", move |params| {
         // The client never sees these changes, so no later poll may seem to follow on from them.
-        api.filters.remove(params).ok();
+        filter_id(params).map(|id| api.filters.end(id)).ok();
     });
     methods.add("eth_getFilterLogs", |api, params| async move {
         let polled = api.filters.get(&params)?;
-        api.work(move |shared: &Shared| match &polled.source {
-            Source::Logs(filter) => logs::search_all(shared, filter),
-            _ => Err(Error::param("filterId", "it is not a log filter")),
+        api.work(move |shared: &Shared| match &polled.terms.logs {
+            Some(filter) => logs::search_all(shared, filter),
+            None => Err(Error::param("filterId", "it is not a log filter")),
         })
         .await
     });
-}
-
-/// A filter's ID ends with this many random bits, so that no other client can guess it.
-const RANDOM_BITS: usize = 96;
-
-/// What the IDs of a node's filters start with.
-fn id_prefix(node: &str) -> U128 {
-    (U128::from_be_slice(&keccak256(node)[..16]) | U128::ONE << 127) >> RANDOM_BITS
 }
 
 pub struct Filters {
     net: Net,
     /// `None` on a system that has no place for one.
     folder: Option<Folder>,
+    spare: Spare,
     installed: Mutex<HashMap<U128, Installed>>,
+    /// Filters that have ended, and whose clients can install others that miss nothing.
+    replaceable: Mutex<BTreeSet<U128>>,
     expired_at: Mutex<Option<Instant>>,
 }
 
@@ -80,85 +82,157 @@ struct Installed {
     _room: Permit,
 }
 
+/// A filter of logs, of pending transactions, or else of blocks.
 struct Polled {
-    source: Source,
+    terms: Terms,
+    arrivals: Option<Mutex<Watch>>,
     cursor: Mutex<Cursor>,
     /// A poll has this until its request is answered or given up.
     turn: Arc<tokio::sync::Mutex<()>>,
 }
 
-enum Source {
-    Logs(Box<Filter>),
-    Blocks,
-    Transactions(Mutex<Watch>),
-}
-
 impl Api {
-    fn install(&self, source: Source, next: u64) -> Result<U128> {
+    fn install(&self, logs: Option<Box<Filter>>, arrivals: Option<Watch>) -> Result<U128> {
+        let head = self.shared.head_number();
+        let start = |head| match &logs {
+            Some(filter) => logs::followed(filter, head).map(|blocks| *blocks.start()),
+            None => Ok(head + 1),
+        };
+        let place = Place { next: start(head)?, has_given: false };
+        let starts_at_head = logs.is_some() && start(head + 1)? != place.next;
+        let terms = Terms {
+            id: id::new(self.filters.net.name(), starts_at_head),
+            client: Caller::current().client,
+            recovery: self.shared.data.recovery(),
+            logs,
+            unsure_before: 0,
+        };
         self.filters.expire();
-        let (room, id) = (self.room_to_watch(source.terms())?, self.filters.new_id());
-        let save = |logs| {
-            let saved =
-                self.filters.folder.as_ref()?.save(id, self.shared.data.recovery(), logs, next);
-            saved.inspect_err(|error| tracing::debug!(%error, "cannot save a filter")).ok()
-        };
-        let cursor = match &source {
-            Source::Logs(filter) => save(Some(filter)),
-            Source::Blocks => save(None),
+        let (room, id) = (self.room_to_watch(terms.count())?, terms.id);
+        let cursor = match arrivals {
             // Pending transactions are no history, so a filter of them ends with the process.
-            Source::Transactions(_) => None,
+            Some(_) => Cursor::unsaved(place),
+            None => self.filters.save(&terms, place),
         };
-        self.filters.insert(id, source, cursor.unwrap_or(Cursor::unsaved(next)), room);
+        self.filters.insert(terms, arrivals, cursor, room);
         Ok(id)
     }
 
     /// Installs the filters that an earlier run saved, which fitted the node then.
     pub(super) fn load_filters(&self) {
-        for Saved { id, recovery, logs, mut cursor } in
-            self.filters.folder.iter().flat_map(Folder::load)
-        {
-            let source = logs.map_or(Source::Blocks, |filter| Source::Logs(filter.into()));
-            let (name, bytes) = (keccak256(id.as_le_slice()).0, watch_bytes(source.terms()));
-            match self.subscriptions.try_take_unowned(name, bytes) {
-                Ok(room) if recovery == self.shared.data.recovery() => {
-                    self.filters.insert(id, source, cursor, room);
-                }
-                _ => cursor.delete_file(),
+        let filters = &self.filters;
+        let has_rebooted = !filters.folder.as_ref().is_some_and(Folder::exists);
+        for (terms, cursor) in filters.folder.iter().flat_map(Folder::load) {
+            self.reinstall(terms, cursor);
+        }
+        // No earlier run can have given a later block.
+        let unsure_before = self.shared.head_number() + 1;
+        for Entry { terms, place, is_saved } in filters.spare.load() {
+            // Within one boot, a filter whose file is gone has been removed.
+            if (has_rebooted || !is_saved) && !filters.installed.lock().contains_key(&terms.id) {
+                let terms = Terms { unsure_before, ..terms };
+                let cursor = filters.save(&terms, place);
+                self.reinstall(terms, cursor);
             }
         }
+    }
+
+    fn reinstall(&self, terms: Terms, mut cursor: Cursor) {
+        let take = |client| self.subscriptions.try_take_as(client, watch_bytes(terms.count()));
+        // What was in its connections' reserves may not fit a client's share, and is kept all the same.
+        let nobody = || Client::Token(keccak256(terms.id.as_le_slice()).0);
+        match take(terms.client).or_else(|_| take(nobody())) {
+            Ok(room) if terms.recovery == self.shared.data.recovery() => {
+                self.filters.insert(terms, None, cursor, room);
+            }
+            _ => {
+                self.filters.note_end(terms.id, &cursor);
+                cursor.delete_file();
+            }
+        }
+    }
+}
+
+impl Terms {
+    fn count(&self) -> usize {
+        self.logs.as_ref().map_or(0, |filter| logs::terms(filter).sum())
     }
 }
 
 impl Filters {
     pub fn new(node: &Node) -> Self {
         let folder = Folder::open(node)
-            .inspect_err(|error| tracing::warn!(%error, "no filter will outlast a restart"));
+            .inspect_err(|error| tracing::warn!(%error, "filters may not outlast a restart"));
         Self {
             net: node.net.clone(),
             folder: folder.ok(),
+            spare: Spare::of(node),
             installed: Mutex::default(),
+            replaceable: Mutex::default(),
             expired_at: Mutex::default(),
         }
     }
 
-    fn new_id(&self) -> U128 {
-        id_prefix(self.net.name()) << RANDOM_BITS
-            | U128::from(rand::random::<u128>() >> (128 - RANDOM_BITS))
+    /// Keeps the copy on the disk up to date.
+    pub async fn keep_spare(&self) -> ! {
+        let entry = |filter: Arc<Polled>| {
+            let (terms, cursor) = (filter.terms.clone(), filter.cursor.lock());
+            Entry { terms, place: cursor.place(), is_saved: cursor.is_saved() }
+        };
+        let entries = || {
+            let installed = self.installed.lock();
+            let of_logs = installed.values().filter(|it| it.filter.terms.logs.is_some());
+            Vec::from_iter(of_logs.map(|it| it.filter.clone())).into_iter().map(entry)
+        };
+        self.spare.keep(entries).await
     }
 
-    /// viem gives up a filter that is gone, which it must not do when a balancer has only sent one
-    /// poll to another node.
+    fn save(&self, terms: &Terms, place: Place) -> Cursor {
+        let saved = self.folder.as_ref().and_then(|folder| {
+            let saved = folder.save(terms, place);
+            saved.inspect_err(|error| tracing::debug!(%error, "cannot save a filter")).ok()
+        });
+        saved.unwrap_or(Cursor::unsaved(place))
+    }
+
+    /// On [`Error::NoFilter`], viem installs another filter: after its last log, or else from its
+    /// `fromBlock`, or else at the head. So it gets that only if it would then miss nothing, and not
+    /// when a balancer has only sent one poll to another node. On any other error it polls on.
     fn missing(&self, id: U128) -> Error {
         let topology = self.net.topology();
         let mut others = topology.of_role(Role::Rpc).filter(|node| node.name != self.net.name());
-        match others.any(|node| id_prefix(&node.name) == id >> RANDOM_BITS) {
-            true => Error::NotFound("this filter lives at another rpc node, so it was".into()),
+        if others.any(|node| id::is_of(&node.name, id)) {
+            return Error::NotFound("this filter lives at another rpc node, so it was".into());
+        }
+        let may_leave_gap = id::is_of(self.net.name(), id) && id::starts_at_head(id);
+        match may_leave_gap && !self.replaceable.lock().contains(&id) {
+            true => Error::LostFilter,
             false => Error::NoFilter,
         }
     }
 
-    fn insert(&self, id: U128, source: Source, cursor: Cursor, _room: Permit) {
-        let filter = Arc::new(Polled { source, cursor: cursor.into(), turn: Arc::default() });
+    fn note_end(&self, id: U128, cursor: &Cursor) {
+        if cursor.place().has_given {
+            self.note_replaceable(id);
+        }
+    }
+
+    fn note_replaceable(&self, id: U128) {
+        if !id::starts_at_head(id) {
+            return;
+        }
+        let mut replaceable = self.replaceable.lock();
+        if replaceable.len() >= REPLACEABLE {
+            // The first above it is as good as a random one.
+            let other = replaceable.range(id..).chain(&*replaceable).next().copied();
+            other.map(|other| replaceable.remove(&other));
+        }
+        replaceable.insert(id);
+    }
+
+    fn insert(&self, terms: Terms, arrivals: Option<Watch>, cursor: Cursor, _room: Permit) {
+        let (id, arrivals, turn) = (terms.id, arrivals.map(Mutex::new), Arc::default());
+        let filter = Arc::new(Polled { terms, arrivals, cursor: cursor.into(), turn });
         self.installed.lock().insert(id, Installed { filter, polled_at: Instant::now(), _room });
     }
 
@@ -170,6 +244,7 @@ impl Filters {
             *expired_at = Some(now);
             let mut installed = self.installed.lock();
             let idle = installed.extract_if(|_, it| now - it.polled_at >= FILTER_IDLE_TIME);
+            let idle = idle.inspect(|(id, it)| self.note_end(*id, &it.filter.cursor.lock()));
             let idle = Vec::from_iter(idle.map(|(_, filter)| filter));
             if !idle.is_empty() {
                 tokio::task::spawn_blocking(|| idle.into_iter().for_each(Installed::discard));
@@ -178,14 +253,14 @@ impl Filters {
     }
 
     /// Returns whether it was installed.
-    fn remove(&self, params: &Params) -> Result<bool> {
-        let id: U128 = Args::new(params).required("filterId")?;
+    fn end(&self, id: U128) -> bool {
         let removed = self.installed.lock().remove(&id);
-        Ok(removed.map(Installed::discard).is_some())
+        let removed = removed.inspect(|it| self.note_end(id, &it.filter.cursor.lock()));
+        removed.map(Installed::discard).is_some()
     }
 
     fn get(&self, params: &Params) -> Result<Arc<Polled>> {
-        let id: U128 = Args::new(params).required("filterId")?;
+        let id = filter_id(params)?;
         let mut filters = self.installed.lock();
         let Some(installed) = filters.get_mut(&id) else {
             drop(filters);
@@ -202,10 +277,13 @@ impl Installed {
     }
 }
 
+fn filter_id(params: &Params) -> Result<U128> {
+    Args::new(params).required("filterId")
+}
+
 async fn new_log_filter(api: Arc<Api>, params: Params) -> Result<U128> {
     let filter = logs::bounded(Args::new(&params).required("filter")?)?;
-    let next = *logs::followed(&filter, api.shared.head_number())?.start();
-    api.install(Source::Logs(Box::new(filter)), next)
+    api.install(Some(Box::new(filter)), None)
 }
 
 /// Stock clients give up on a slow request, and ask again unseen. So a poll is kept short, and the
@@ -218,47 +296,53 @@ async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
     if api.shared.has_missed_recovery() {
         return Err(left_behind());
     }
-    let (polled, from) = (filter.clone(), filter.cursor.lock().next());
-    let (changes, next) =
-        api.shared.work(move |shared: &Shared| polled.source.changes(shared, from)).await?;
+    let (polled, from) = (filter.clone(), filter.cursor.lock().place());
+    let found = api.shared.work(move |shared: &Shared| polled.changes(shared, from.next)).await?;
+    let Some((changes, next)) = found else {
+        api.filters.end(filter.terms.id);
+        return Err(api.filters.missing(filter.terms.id));
+    };
+    let has_given = from.has_given || changes.get() != "[]";
     when_answered(move || {
-        filter.cursor.lock().move_to(next);
+        filter.cursor.lock().move_to(Place { next, has_given });
         drop(turn);
     });
     Ok(changes)
 }
 
-impl Source {
-    fn terms(&self) -> usize {
-        if let Self::Logs(filter) = self { logs::terms(filter).sum() } else { 0 }
-    }
-
+impl Polled {
     /// What is new from block `next` on, and the first block left out. Whatever does not fit one
-    /// reply, or takes too long, waits for the next.
-    fn changes(&self, shared: &Shared, next: u64) -> Result<(Json, u64)> {
-        let view = shared.view();
+    /// reply, or takes too long, waits for the next. `None` if it might repeat or skip a change.
+    fn changes(&self, shared: &Shared, mut next: u64) -> Result<Option<(Json, u64)>> {
+        let (view, first) = (shared.view(), next);
         let (head, deadline) = (view.head_number(), Instant::now() + POLL_TIME);
         // A client that keeps up always gets as far as the head.
         let has_time_for =
-            |number| number == next || number >= view.oldest_number() || Instant::now() < deadline;
-        match self {
-            Self::Logs(filter) => {
-                let to = head.min(*logs::followed(filter, head)?.end());
-                let (found, after) = logs::search(shared, &view, filter, next..=to, has_time_for)?;
-                Ok((json(&found)?, after))
+            |number| number == first || number >= view.oldest_number() || Instant::now() < deadline;
+        if let Some(filter) = &self.terms.logs {
+            let to = head.min(*logs::followed(filter, head)?.end());
+            let search = |blocks| logs::search(shared, &view, filter, blocks, has_time_for);
+            if next < self.terms.unsure_before {
+                let (found, after) = search(next..=to.min(self.terms.unsure_before - 1))?;
+                if !found.is_empty() {
+                    return Ok(None);
+                } else if after < self.terms.unsure_before {
+                    return Ok(Some((json(&found)?, after)));
+                }
+                next = after;
             }
-            Self::Blocks => {
-                let numbers = (next..=head).take(LOG_RANGE_BLOCKS as usize);
-                let numbers = numbers.take_while(|number| has_time_for(*number));
-                let hash = |number| Ok(shared.finalized(&view, number)?.id().hash);
-                let hashes = numbers.map(hash).collect::<Result<Vec<_>>>()?;
-                Ok((json(&hashes)?, next + hashes.len() as u64))
-            }
-            Self::Transactions(watch) => {
-                let changes = watch.lock().drain().ok_or(Error::NoFilter)?;
-                let arrivals = changes.iter().filter(|it| it.is_arrival());
-                Ok((json(&Vec::from_iter(arrivals.map(|change| change.hash)))?, next))
-            }
+            let (found, after) = search(next..=to)?;
+            Ok(Some((json(&found)?, after)))
+        } else if let Some(watch) = &self.arrivals {
+            let changes = watch.lock().drain().ok_or(Error::NoFilter)?;
+            let arrivals = changes.iter().filter(|it| it.is_arrival());
+            Ok(Some((json(&Vec::from_iter(arrivals.map(|change| change.hash)))?, next)))
+        } else {
+            let numbers = (next..=head).take(LOG_RANGE_BLOCKS as usize);
+            let numbers = numbers.take_while(|number| has_time_for(*number));
+            let hash = |number| Ok(shared.finalized(&view, number)?.id().hash);
+            let hashes = numbers.map(hash).collect::<Result<Vec<_>>>()?;
+            Ok(Some((json(&hashes)?, next + hashes.len() as u64)))
         }
     }
 }

@@ -12,12 +12,13 @@ mod statuses;
 use std::{future::pending, ops::RangeInclusive, pin::pin, sync::Arc};
 
 use alloy_primitives::U64;
-use alloy_rpc_types_eth::Filter;
+use alloy_rpc_types_eth::{BlockNumberOrTag, Filter, FilterBlockOption};
 use futures::{FutureExt, future::select};
 use kestrel_admission::jsonrpc::{self, Push, Sink, SubscriptionNames};
 use kestrel_history::Summary;
 use serde::Deserialize;
 
+pub use self::statuses::OLD_STATUSES;
 use super::{Api, Args, Json, Methods, Params, json, logs, render};
 use crate::{
     error::{Error, Result},
@@ -38,6 +39,12 @@ const KESTREL: SubscriptionNames = SubscriptionNames {
     notification: "kestrel_subscription",
     unsubscribe: "kestrel_unsubscribe",
     can_notify_error: true,
+};
+
+/// What go-ethereum's client sends when it is given no range, and so wants only new logs.
+const NO_RANGE_IN_GO: FilterBlockOption = FilterBlockOption::Range {
+    from_block: Some(BlockNumberOrTag::Number(0)),
+    to_block: Some(BlockNumberOrTag::Latest),
 };
 
 pub fn register(methods: &mut Methods) {
@@ -64,7 +71,10 @@ fn open_eth(shared: &Shared, args: &mut Args) -> Result<Subscription> {
     match args.required::<String>("kind")?.as_str() {
         "newHeads" => Ok(Subscription::Heads { from }),
         "logs" => {
-            let filter = logs::bounded(args.optional("filter")?.unwrap_or_default())?;
+            let mut filter = logs::bounded(args.optional("filter")?.unwrap_or_default())?;
+            if filter.block_option == NO_RANGE_IN_GO {
+                filter.block_option = FilterBlockOption::default();
+            }
             let blocks = logs::followed(&filter, from - 1)?;
             if from.saturating_sub(*blocks.start()) > LOG_RANGE_BLOCKS {
                 let problem = format!("it may lie at most {LOG_RANGE_BLOCKS} blocks back");

@@ -14,6 +14,13 @@ use crate::{
 
 thread_local!(static REACH: Cell<Reach> = const { Cell::new(Reach::Memory) });
 
+tokio::task_local!(static SPARES_ARCHIVE: ());
+
+/// Runs `reads` so that each one which needs the archive fails as [out of reach](is_out_of_reach).
+pub async fn without_archive<T>(reads: impl Future<Output = T>) -> T {
+    SPARES_ARCHIVE.scope((), reads).await
+}
+
 pub fn current() -> Reach {
     REACH.get()
 }
@@ -68,7 +75,7 @@ impl Shared {
             true => self.workers.run_patiently(run.clone()).await,
             false => self.workers.run(run.clone()).await,
         };
-        if !is_out_of_reach(&result) {
+        if !is_out_of_reach(&result) || SPARES_ARCHIVE.try_with(|()| ()).is_ok() {
             return result;
         }
         let slow = || Error::Unavailable("cannot tell: too many reads wait for the archive".into());

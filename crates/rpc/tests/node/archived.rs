@@ -1,12 +1,14 @@
 //! A node whose old blocks are only in the archive.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command, time::Duration};
 
 use alloy_primitives::keccak256;
+use futures::future::{join_all, select_all};
 use kestrel_archive::{Location, Settings};
 use kestrel_chain::testing;
 use kestrel_protocol::Position;
 use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     restarting::{answers, some_history},
@@ -171,4 +173,49 @@ async fn a_wiped_node_does_not_replay_dropped_records_while_its_catalog_cannot_b
     world.stores().log_start.0 = Position(0);
     fs::rename(&away, &archive).unwrap();
     until(async || answers(&rpc, &txs).await.is_ok()).await;
+}
+
+/// Replaces each file with a named pipe, so that a read of it never ends.
+fn hang(folder: &Path) {
+    for path in folder.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        // The node asks for a catalog to see whether the archive is back.
+        if path.ends_with("catalogs") {
+            continue;
+        } else if path.is_dir() {
+            hang(&path);
+        } else if fs::remove_file(&path).is_ok() {
+            assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn subscriptions_that_wait_for_the_archive_hold_up_none_that_does_not() {
+    let (archive, world) = (tempfile::tempdir().unwrap(), World::new(testing::params()).await);
+    let rpc = launch(&world, "rpc-1", archive.path()).await;
+    let [old, ..] = some_history(&world, &rpc).await;
+    outlast_window(&world, rpc).await;
+    let rpc = launch(&world, "rpc-1", archive.path()).await;
+    let fresh = Vec::from_iter((0..32).map(|nonce| bob().pay(nonce, PAYEE, 1)));
+    fresh.iter().for_each(|tx| _ = world.stores().append(tx.clone()));
+    rpc.wait_for_status(&fresh[31], "accepted").await;
+    hang(archive.path());
+
+    let listing = |hashes: Vec<_>| json!(["transactionStatus", { "hashes": hashes }]);
+    let unknown = (1..1_024u64).map(|it| keccak256(it.to_be_bytes()));
+    let of_old = listing(unknown.chain([old.hash]).collect());
+    // The archive is given up after 3 s, and on a busy machine that may come first.
+    for _ in 0..10 {
+        let mut waiting =
+            join_all([(); 4].map(|()| rpc.subscribe("kestrel", of_old.clone()))).await;
+        sleep(Duration::from_millis(500)).await;
+        let of_fresh = listing(fresh.iter().map(|tx| tx.hash).collect());
+        assert_eq!(rpc.subscribe("kestrel", of_fresh).await.next().await["status"], "accepted");
+        let any_end = select_all(waiting.iter_mut().map(|it| Box::pin(it.end())));
+        if timeout(Duration::from_millis(500), any_end).await.is_err() {
+            return;
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
+    panic!("a subscription waited for others' reads of the archive");
 }

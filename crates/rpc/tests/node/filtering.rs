@@ -1,6 +1,6 @@
 //! Filters and subscriptions of logs miss nothing, from a past block or across a restart.
 
-use std::{fs, process::Command, time::Duration};
+use std::time::Duration;
 
 use alloy_primitives::B256;
 use serde_json::{Value, json};
@@ -9,7 +9,7 @@ use tokio::time::timeout;
 use crate::world::{PAYEE, Rpc, World, alice, hex, request};
 
 /// Commits a block with one log. Alice's nonce is one less than its number.
-fn commit_log(world: &World, number: u64) {
+pub fn commit_log(world: &World, number: u64) {
     world.stores().append(alice().pay_token(number - 1, PAYEE, 1));
     let block = world.stores().propose();
     world.stores().commit(&block);
@@ -19,19 +19,11 @@ async fn changes(rpc: &Rpc, filter: &Value) -> Vec<Value> {
     rpc.call("eth_getFilterChanges", json!([filter])).await.as_array().unwrap().clone()
 }
 
-async fn blocks_of_logs(rpc: &Rpc, filter: &Value) -> Vec<Value> {
+pub async fn blocks_of_logs(rpc: &Rpc, filter: &Value) -> Vec<Value> {
     changes(rpc, filter).await.iter().map(|log| log["blockNumber"].clone()).collect()
 }
 
-/// Takes from a stopped node what a reboot would take of this filter.
-pub fn lose_to_reboot(filter: &Value) {
-    let folders = kestrel_net::memory::folder("filters", 1).read_dir().unwrap().flatten();
-    let mut files = folders.flat_map(|it| it.path().read_dir()).flatten().flatten();
-    let file = files.find(|it| it.file_name().to_string_lossy().contains(filter.as_str().unwrap()));
-    file.into_iter().for_each(|it| fs::remove_file(it.path()).unwrap());
-}
-
-async fn reach(rpc: &Rpc, number: u64) {
+pub async fn reach(rpc: &Rpc, number: u64) {
     rpc.wait_for("eth_blockNumber", json!([]), |head| *head == hex(number)).await;
 }
 
@@ -57,6 +49,19 @@ async fn a_filter_and_a_subscription_give_the_logs_of_their_range() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_range_that_gos_client_sends_for_none_subscribes_to_new_logs_only() {
+    let (world, rpc) = World::start().await;
+    commit_log(&world, 1);
+    reach(&rpc, 1).await;
+    let from = |block| json!(["logs", { "topics": null, "fromBlock": block, "toBlock": "latest" }]);
+    let mut new = rpc.subscribe("eth", from("0x0")).await;
+    let mut all = rpc.subscribe("eth", from("earliest")).await;
+    commit_log(&world, 2);
+    assert_eq!(new.next().await["blockNumber"], hex(2));
+    assert_eq!(all.next().await["blockNumber"], hex(1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn filters_go_on_after_a_restart_unless_they_were_uninstalled() {
     let (world, rpc) = World::start().await;
     let logs = rpc.call("eth_newFilter", json!([{}])).await;
@@ -74,34 +79,7 @@ async fn filters_go_on_after_a_restart_unless_they_were_uninstalled() {
     assert_eq!(blocks_of_logs(&rpc, &logs).await, [hex(2)]);
     assert_eq!(changes(&rpc, &of_nobody).await.len(), 0);
     assert_eq!(changes(&rpc, &blocks).await.len(), 2);
-    assert_eq!(rpc.error("eth_getFilterChanges", json!([uninstalled])).await["code"], -32000);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_filter_repeats_nothing_on_an_old_disk_and_ends_with_a_reboot() {
-    let (world, rpc) = World::start().await;
-    let filters = [
-        rpc.call("eth_newFilter", json!([{}])).await,
-        rpc.call("eth_newFilter", json!([{}])).await,
-    ];
-    rpc.stop().await;
-    let (disk, old) = (world.data_dir("rpc-1"), world.data_dir("old"));
-    assert!(Command::new("cp").arg("-a").args([&disk, &old]).status().unwrap().success());
-    commit_log(&world, 1);
-    let rpc = world.launch("rpc-1").await.ready().await;
-    for filter in &filters {
-        assert_eq!(blocks_of_logs(&rpc, filter).await, [hex(1)]);
-    }
-    rpc.stop().await;
-    fs::rename(&disk, world.data_dir("lost")).unwrap();
-    fs::rename(&old, &disk).unwrap();
-    let [kept, rebooted] = filters;
-    lose_to_reboot(&rebooted);
-
-    commit_log(&world, 2);
-    let rpc = world.launch("rpc-1").await.ready().await;
-    assert_eq!(blocks_of_logs(&rpc, &kept).await, [hex(2)]);
-    assert_eq!(rpc.error("eth_getFilterChanges", json!([rebooted])).await["code"], -32000);
+    assert_eq!(rpc.error("eth_getFilterChanges", json!([uninstalled])).await["code"], -32001);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -158,15 +136,19 @@ async fn two_polls_of_a_filter_in_one_batch_give_its_changes_once() {
     assert_eq!(changes(&rpc, &filter).await.len(), 0);
 }
 
+/// A client's share is 128 filters, and a connection has a reserve of 8.
+async fn launch_small(world: &World) -> Rpc {
+    let mut node = world.open("rpc-1").await;
+    node.limits.subscriptions_mib = 1.try_into().unwrap();
+    world.run(node).ready().await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn more_filters_than_one_client_may_have_outlast_a_restart() {
     let world = World::new(kestrel_chain::testing::params()).await;
     let mut filters = Vec::new();
-    // A client's share is 128 of them.
-    for count in [100, 100, 0] {
-        let mut node = world.open("rpc-1").await;
-        node.limits.subscriptions_mib = 1.try_into().unwrap();
-        let rpc = world.run(node).ready().await;
+    for (client, count) in [(1, 100), (2, 100), (3, 0)] {
+        let rpc = launch_small(&world).await.used_by(client);
         let polls = filters.iter().map(|it| request(0, "eth_getFilterChanges", json!([it])));
         let other = request(0, "eth_accounts", json!([]));
         let replies = rpc.post(json!(Vec::from_iter(polls.chain([other]))).to_string()).await;
@@ -179,4 +161,17 @@ async fn more_filters_than_one_client_may_have_outlast_a_restart() {
         }
         rpc.stop().await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_clients_filters_count_against_its_share_after_a_restart_too() {
+    let (world, mut installed) = (World::new(kestrel_chain::testing::params()).await, 0);
+    for _ in 0..2 {
+        let rpc = launch_small(&world).await;
+        for _ in 0..100 {
+            installed += usize::from(rpc.try_call("eth_newBlockFilter", json!([])).await.is_ok());
+        }
+        rpc.stop().await;
+    }
+    assert!(installed <= 128 + 8, "a restart gave a client a second share");
 }

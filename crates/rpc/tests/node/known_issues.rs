@@ -8,7 +8,6 @@ use serde_json::{Value, json};
 
 use crate::{
     cut_off::PAST_REPEATS,
-    filtering::lose_to_reboot,
     restarting::some_history,
     world::{PAYEE, World, alice, bob},
 };
@@ -61,36 +60,4 @@ async fn a_copy_that_was_in_doubt_cannot_land_late_even_if_the_logs_clock_is_slo
     world.stores().backlog_is_full = false;
     copies.into_iter().for_each(|copy| _ = world.stores().take(copy));
     assert!(!world.stores().has(payment.hash), "a payment that was turned away reached the log");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a reboot ended the filter")]
-async fn a_filter_outlasts_a_reboot() {
-    let (world, rpc) = World::start().await;
-    let filter = rpc.call("eth_newBlockFilter", json!([])).await;
-    let block = world.finalize(&rpc).await;
-    rpc.stop().await;
-    lose_to_reboot(&filter);
-    let rpc = world.launch("rpc-1").await.ready().await;
-    let changes = rpc.try_call("eth_getFilterChanges", json!([filter])).await;
-    let is_gone = changes.as_ref().is_err_and(|error| error["code"] == -32000);
-    assert!(!is_gone, "a reboot ended the filter");
-    assert_eq!(changes, Ok(json!([block.hash()])));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a restart gave a client a second share")]
-async fn a_clients_filters_count_against_its_share_after_a_restart_too() {
-    let (world, mut installed) = (World::new(kestrel_chain::testing::params()).await, 0);
-    for _ in 0..2 {
-        let mut node = world.open("rpc-1").await;
-        // A client's share is 128 filters, and a connection has a reserve of 8.
-        node.limits.subscriptions_mib = 1.try_into().unwrap();
-        let rpc = world.run(node).ready().await;
-        for _ in 0..100 {
-            installed += usize::from(rpc.try_call("eth_newBlockFilter", json!([])).await.is_ok());
-        }
-        rpc.stop().await;
-    }
-    assert!(installed <= 128 + 8, "a restart gave a client a second share");
 }

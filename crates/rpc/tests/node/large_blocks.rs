@@ -72,7 +72,7 @@ async fn a_filter_whose_changes_were_withheld_ends_rather_than_skips_them() {
             assert_eq!((logs.len(), next), (1, Ok(json!([]))));
         } else {
             assert_advises(reply["error"].clone(), "the replies of one batch");
-            assert_eq!(next.map_err(|error| error["code"].clone()), Err(json!(-32000)));
+            assert_eq!(next.map_err(|error| error["code"].clone()), Err(json!(-32001)));
             withheld += 1;
         }
     }

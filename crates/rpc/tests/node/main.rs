@@ -19,6 +19,7 @@ mod overload;
 mod pushing;
 mod quota;
 mod reading;
+mod rebooting;
 mod restarting;
 mod rewinding;
 mod sending;

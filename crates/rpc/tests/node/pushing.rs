@@ -1,11 +1,15 @@
 //! Pushed statuses keep their order, and outlast Harrowgate's silence.
 
 use kestrel_protocol::{Reason, TxHash};
-use serde_json::json;
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpSocket, TcpStream},
+};
 
 use crate::{
     statuses::expect,
-    world::{PAYEE, World, alice, bob, withdrawal},
+    world::{PAYEE, Rpc, World, alice, bob, request, withdrawal},
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -68,4 +72,49 @@ async fn the_first_lookups_of_many_subscriptions_leave_room_for_other_queries() 
     assert_eq!(error["code"], -32002, "{error}");
     world.stores().holds_log_end = false;
     rpc.wait_for("kestrel_getTransactionStatus", other, |status| status.is_null()).await;
+}
+
+/// Opens a WebSocket, sends each request, and reads nothing more.
+async fn send_and_stop_reading(rpc: &Rpc, requests: impl Iterator<Item = Value>) -> TcpStream {
+    let (address, socket) = (rpc.url.trim_start_matches("http://"), TcpSocket::new_v4().unwrap());
+    socket.set_recv_buffer_size(4_096).unwrap();
+    let mut stream = socket.connect(address.parse().unwrap()).await.unwrap();
+    let opening = format!(
+        "GET / HTTP/1.1\r\nHost: {address}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+         Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+    );
+    stream.write_all(opening.as_bytes()).await.unwrap();
+    let mut reply = [0; 12];
+    stream.read_exact(&mut reply).await.unwrap();
+    assert_eq!(&reply, b"HTTP/1.1 101");
+    for text in requests.map(|request| request.to_string()) {
+        // A whole text frame with a length of 64 bits, and a mask of zeros.
+        let length = (text.len() as u64).to_be_bytes();
+        let frame = [&[0x81, 0xff][..], &length, &[0; 4], text.as_bytes()].concat();
+        stream.write_all(&frame).await.unwrap();
+    }
+    stream
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_subscriber_that_stops_reading_holds_no_worker() {
+    let (world, rpc) = World::start().await;
+    let payments = Vec::from_iter((0..1_000).map(|nonce| alice().pay(nonce, PAYEE, 1)));
+    payments.iter().for_each(|tx| _ = world.stores().append(tx.clone()));
+    // Then only the disk has them, and each lookup needs a worker.
+    while world.finalize(&rpc).await.header.number < 135 {}
+    rpc.wait_until_none_is_open().await;
+    let hashes = Vec::from_iter(payments.iter().map(|tx| tx.hash));
+    let filter = json!(["transactionStatus", { "hashes": hashes }]);
+    let subscriptions = (0..32).map(|id| request(id, "kestrel_subscribe", filter.clone()));
+    let _stuck = send_and_stop_reading(&rpc, subscriptions).await;
+
+    // More calls than a connection's reserve lets through at once.
+    let calls = (0..20).map(|id| request(id, "eth_call", json!([{ "to": PAYEE }])));
+    let calls = Value::from_iter(calls).to_string();
+    for _ in 0..30 {
+        let replies = rpc.post(calls.clone()).await;
+        assert!(replies.as_array().unwrap().iter().all(|it| it["result"] == "0x"), "{replies}");
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
 }

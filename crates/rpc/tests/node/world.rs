@@ -140,7 +140,7 @@ impl World {
 
 pub struct Rpc {
     pub node: Node,
-    url: String,
+    pub url: String,
     running: JoinHandle<anyhow::Result<()>>,
     http: reqwest::Client,
 }
@@ -152,6 +152,13 @@ impl Rpc {
             ended = &mut self.running => panic!("the node stopped: {ended:?}"),
             () = until(async || health.is_ready()) => self,
         }
+    }
+
+    /// Makes its HTTP calls from the loopback address that ends with `number`.
+    pub fn used_by(mut self, number: u8) -> Self {
+        let address = std::net::IpAddr::from([127, 0, 0, number]);
+        self.http = reqwest::Client::builder().local_address(address).build().unwrap();
+        self
     }
 
     /// Stops the node, and waits until it has closed its history.
@@ -239,6 +246,11 @@ pub struct Pushes {
 }
 
 impl Pushes {
+    /// Waits until the node ends the subscription.
+    pub async fn end(&mut self) {
+        while self.pushes.next().await.is_some() {}
+    }
+
     pub async fn next(&mut self) -> Value {
         tokio::time::timeout(TIMEOUT, self.pushes.next()).await.unwrap().unwrap().unwrap()
     }

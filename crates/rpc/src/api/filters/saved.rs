@@ -2,9 +2,8 @@
 //! another at the head, and either way miss what happened while the node was down.
 //!
 //! Each has a file in memory, which holds what it matches. The name says where it has got to, so a
-//! poll costs one rename, and waits for nothing. That is the only copy: a disk may come back older
-//! than its node left it, and after a reboot nothing would show that. So a filter either goes on
-//! from exactly where it was, or is gone and says so.
+//! poll costs one rename, and waits for nothing. Only this says exactly where a filter is, since a disk
+//! may come back older than its node left it.
 
 use std::{
     fs, io,
@@ -14,8 +13,11 @@ use std::{
 
 use alloy_primitives::{U128, keccak256};
 use alloy_rpc_types_eth::Filter;
+use kestrel_admission::Client;
 use kestrel_net::{boot_id, memory};
 use kestrel_node::Node;
+use nix::sys::statvfs::statvfs;
+use serde::{Deserialize, Serialize};
 
 const FORMAT: u32 = 1;
 /// A start deletes any node's folder that has not changed for this long. That only ends filters.
@@ -24,21 +26,33 @@ const LIFETIME: Duration = Duration::from_secs(60 * 60);
 /// One node's folder, for one boot.
 pub struct Folder(PathBuf);
 
-/// Where a filter has got to.
-pub struct Cursor {
-    /// The first block that it has not been given.
-    next: u64,
-    /// Its file's path, up to that number.
-    stem: Option<PathBuf>,
-}
-
-pub struct Saved {
+/// What never changes in a filter.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Terms {
     pub id: U128,
+    /// Whose share it counts against.
+    pub client: Client,
     /// A later recovery may have undone blocks before the cursor.
     pub recovery: u64,
-    /// A filter of blocks has none.
-    pub logs: Option<Filter>,
-    pub cursor: Cursor,
+    /// Only a filter of logs has this.
+    pub logs: Option<Box<Filter>>,
+    /// A run before a reboot may have given it the logs of the blocks before this one.
+    pub unsure_before: u64,
+}
+
+/// Where a filter has got to.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// The first block that it has not been given.
+    pub next: u64,
+    /// Whether any poll has had changes.
+    pub has_given: bool,
+}
+
+pub struct Cursor {
+    place: Place,
+    /// Its file's path, up to the place.
+    stem: Option<PathBuf>,
 }
 
 impl Folder {
@@ -57,32 +71,31 @@ impl Folder {
         Ok(Self(all.join(format!("{:x}", keccak256(owner.concat())))))
     }
 
-    pub fn save(
-        &self,
-        id: U128,
-        recovery: u64,
-        logs: Option<&Filter>,
-        next: u64,
-    ) -> io::Result<Cursor> {
+    pub fn exists(&self) -> bool {
+        self.0.exists()
+    }
+
+    pub fn save(&self, terms: &Terms, place: Place) -> io::Result<Cursor> {
         self.0.parent().map_or(Ok(()), memory::make)?;
         fs::create_dir_all(&self.0)?;
-        let stem = self.0.join(format!("{id:#x}-{recovery}"));
-        let written = fs::write(file(&stem, next), serde_json::to_vec(&logs)?);
-        written.inspect_err(|_| _ = fs::remove_file(file(&stem, next)))?;
-        Ok(Cursor { next, stem: Some(stem) })
+        let room = statvfs(&self.0)?;
+        let (blocks, files) = (room.blocks_available(), room.files_available());
+        if !(is_half_free(blocks, room.blocks()) && is_half_free(files, room.files())) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let stem = self.0.join(format!("{:#x}", terms.id));
+        let written = fs::write(file(&stem, place), serde_json::to_vec(terms)?);
+        written.inspect_err(|_| _ = fs::remove_file(file(&stem, place)))?;
+        Ok(Cursor { place, stem: Some(stem) })
     }
 
     /// It deletes what it cannot read.
-    pub fn load(&self) -> impl Iterator<Item = Saved> {
+    pub fn load(&self) -> impl Iterator<Item = (Terms, Cursor)> {
         let read = |path: &Path| {
-            let (id, recovery) = path.file_stem()?.to_str()?.split_once('-')?;
-            let next = path.extension()?.to_str()?.parse().ok()?;
-            Some(Saved {
-                id: id.parse().ok()?,
-                recovery: recovery.parse().ok()?,
-                logs: serde_json::from_slice(&fs::read(path).ok()?).ok()?,
-                cursor: Cursor { next, stem: Some(path.with_extension("")) },
-            })
+            let (next, has_given) = path.extension()?.to_str()?.split_once('-')?;
+            let place = Place { next: next.parse().ok()?, has_given: has_given.parse().ok()? };
+            let terms = serde_json::from_slice(&fs::read(path).ok()?).ok()?;
+            Some((terms, Cursor { place, stem: Some(path.with_extension("")) }))
         };
         fs::read_dir(&self.0).into_iter().flatten().flatten().filter_map(move |entry| {
             read(&entry.path()).or_else(|| fs::remove_file(entry.path()).ok().and(None))
@@ -90,33 +103,53 @@ impl Folder {
     }
 }
 
-fn file(stem: &Path, next: u64) -> PathBuf {
-    stem.with_extension(next.to_string())
+/// Filters leave the other half to the replicas' marks, and to other programs. A total of 0 is no limit.
+fn is_half_free<Count: Into<u64>>(free: Count, total: Count) -> bool {
+    free.into() >= total.into().div_ceil(2)
+}
+
+fn file(stem: &Path, Place { next, has_given }: Place) -> PathBuf {
+    stem.with_extension(format!("{next}-{has_given}"))
 }
 
 impl Cursor {
     /// One that ends with the process.
-    pub fn unsaved(next: u64) -> Self {
-        Self { next, stem: None }
+    pub fn unsaved(place: Place) -> Self {
+        Self { place, stem: None }
     }
 
-    pub fn next(&self) -> u64 {
-        self.next
+    pub fn is_saved(&self) -> bool {
+        self.stem.is_some()
     }
 
-    pub fn move_to(&mut self, next: u64) {
-        if let Some(stem) = self.stem.as_ref().filter(|_| next != self.next)
-            && let Err(error) = fs::rename(file(stem, self.next), file(stem, next))
+    pub fn place(&self) -> Place {
+        self.place
+    }
+
+    pub fn move_to(&mut self, place: Place) {
+        if let Some(stem) = self.stem.as_ref().filter(|_| place != self.place)
+            && let Err(error) = fs::rename(file(stem, self.place), file(stem, place))
         {
-            tracing::warn!(%error, "a filter will not outlast a restart");
+            tracing::warn!(%error, "a filter may not outlast a restart");
             self.delete_file();
         }
-        self.next = next;
+        self.place = place;
     }
 
     pub fn delete_file(&mut self) {
         if let Some(stem) = self.stem.take() {
-            fs::remove_file(file(&stem, self.next)).ok();
+            fs::remove_file(file(&stem, self.place)).ok();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn filters_take_no_more_than_half_of_a_file_system_that_has_a_limit() {
+        assert!(is_half_free(8_192u64, 16_384) && !is_half_free(8_191u64, 16_384));
+        assert!(!is_half_free(0u64, 1) && is_half_free(0u64, 0));
     }
 }

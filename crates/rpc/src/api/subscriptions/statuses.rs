@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use alloy_primitives::{Address, map::B256Map};
+use kestrel_admission::Shape;
 use kestrel_protocol::TxHash;
 use serde::Deserialize;
 use strum::VariantArray;
@@ -15,14 +16,20 @@ use super::{
 };
 use crate::{
     error::{Error, Result},
-    limits::SUBSCRIPTION_TERMS,
-    read::locator::Locator,
+    limits::{CALLS, SUBSCRIPTION_TERMS},
+    read::{
+        locator::Locator,
+        reach::{is_out_of_reach, without_archive},
+    },
     status::{Stage, Status},
     watchers::{Change, Interest, Occasion, Watch},
 };
 
 /// Current statuses that one subscription looks up at once.
 const LOOKUPS: usize = 1_024;
+/// The first lookups that need the archive.
+pub const OLD_STATUSES: Shape =
+    Shape { name: "old_statuses", capacity: 4_096, client_share: 2_048, ..CALLS };
 /// Changes whose senders are recovered at once.
 const AUTHENTICATED: usize = 256;
 /// Final refusals that may wait for a search of the history. Past this the subscription ends.
@@ -69,7 +76,7 @@ pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
     let mut subscriber = Subscriber { api, sink, stages, listed, doubted: VecDeque::new() };
 
     for hashes in hashes.chunks(LOOKUPS) {
-        let found = api.locator.first_statuses(hashes).await;
+        let found = first_statuses(api, hashes).await;
         // A queued change may be older than what was found. The changes then tell it all, in order.
         subscriber.forward(&watch.drain().ok_or_else(too_slow)?).await?;
         for (&hash, status) in hashes.iter().zip(found) {
@@ -97,6 +104,19 @@ pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
             }
         }
     }
+}
+
+/// Those that need the archive wait in a line of their own, so that no others wait for it.
+async fn first_statuses(api: &Api, hashes: &[TxHash]) -> Vec<Result<Option<Status>>> {
+    let mut found = without_archive(api.locator.first_statuses(hashes)).await;
+    let old = found.iter_mut().zip(hashes).filter(|(status, _)| is_out_of_reach(status));
+    let (places, hashes): (Vec<_>, Vec<TxHash>) = old.map(|(it, hash)| (it, *hash)).unzip();
+    if !hashes.is_empty() {
+        let _turn = api.old_statuses.take_patiently(hashes.len()).await;
+        let statuses = api.locator.statuses(&hashes).await;
+        places.into_iter().zip(statuses).for_each(|(place, status)| *place = status);
+    }
+    found
 }
 
 /// A doubted refusal, unless its hash has an earlier outcome.

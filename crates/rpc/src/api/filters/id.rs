@@ -1,0 +1,28 @@
+//! A filter's ID, which says all that a node needs to know of a filter that it does not have.
+
+use alloy_primitives::{U128, keccak256};
+
+/// An ID ends with this many random bits, so that no other client can guess it.
+const RANDOM_BITS: usize = 95;
+/// Set in a filter of logs that named no block to start from.
+const STARTS_AT_HEAD: usize = RANDOM_BITS;
+/// The bits from here up name the node.
+const NODE: usize = STARTS_AT_HEAD + 1;
+
+fn prefix(node: &str) -> U128 {
+    (U128::from_be_slice(&keccak256(node)[..16]) | U128::ONE << 127) >> NODE
+}
+
+pub fn new(node: &str, starts_at_head: bool) -> U128 {
+    let mut id = prefix(node) << NODE | U128::from(rand::random::<u128>() >> (128 - RANDOM_BITS));
+    id.set_bit(STARTS_AT_HEAD, starts_at_head);
+    id
+}
+
+pub fn is_of(node: &str, id: U128) -> bool {
+    prefix(node) == id >> NODE
+}
+
+pub fn starts_at_head(id: U128) -> bool {
+    id.bit(STARTS_AT_HEAD)
+}
