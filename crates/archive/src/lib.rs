@@ -34,7 +34,7 @@ use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 pub use s3::S3Access;
 pub use settings::{Location, Retention, Settings};
 use tokio::{
-    runtime::{Builder, Handle, Runtime},
+    runtime::{Handle, Runtime},
     sync::Semaphore,
     task::spawn_blocking,
     time::timeout,
@@ -48,7 +48,7 @@ const CALLS_AT_ONCE: usize = 8;
 const PROBE: &str = "probe/byte";
 
 static APART: LazyLock<Runtime> = LazyLock::new(|| {
-    let mut runtime = Builder::new_multi_thread();
+    let mut runtime = kestrel_net::threads::runtime();
     runtime.worker_threads(1).thread_name("archive").enable_all();
     runtime.on_thread_start(kestrel_faults::leave_syncs_unwatched).build().expect("a thread starts")
 });

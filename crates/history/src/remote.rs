@@ -12,8 +12,8 @@ use std::{
 
 use bytes::Bytes;
 use kestrel_archive::{Archive, Error};
-use kestrel_net::threads::yielding;
-use tokio::runtime::{Builder, Runtime};
+use kestrel_net::threads;
+use tokio::runtime::Runtime;
 
 use crate::{
     HistoryError,
@@ -41,7 +41,7 @@ pub(crate) struct Remote {
 
 impl Remote {
     pub fn new(bulk: Archive) -> std::io::Result<Self> {
-        let (mut runtime, yield_to_others) = (Builder::new_multi_thread(), yielding());
+        let (mut runtime, yield_to_others) = (threads::runtime(), threads::yielding());
         runtime.worker_threads(2).thread_name("archive").on_thread_start(move || {
             yield_to_others();
             kestrel_faults::leave_syncs_unwatched();

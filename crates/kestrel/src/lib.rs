@@ -18,7 +18,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod address;
-mod allocator;
+pub mod allocator;
 mod audit;
 pub mod cli;
 pub mod client;

@@ -4,10 +4,10 @@ use std::{io, process::ExitCode};
 
 use anstream::eprintln;
 use clap::Parser;
-use kestrel::cli::Cli;
+use kestrel::{allocator::Allocator, cli::Cli};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Allocator = Allocator;
 
 /// A listing stops when its reader does, as under `head`. Every other command prints through
 /// `anstream`, which ignores a closed pipe, and so finishes its work.

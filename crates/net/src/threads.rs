@@ -1,6 +1,6 @@
 //! Threads that are set apart for one kind of caller. They end with the runtime that started them.
 
-use std::{io, thread};
+use std::{io, thread, time::Duration};
 
 use rustix::process::{getpriority_process, setpriority_process};
 use tokio::{
@@ -8,6 +8,17 @@ use tokio::{
     runtime::{Builder, Handle},
     sync::oneshot,
 };
+
+/// How a node builds each of its runtimes with several threads.
+///
+/// A thread for blocking work holds some MiB of the allocator's until it ends. Idle ones take turns,
+/// so under Tokio's own limit of 10 s, a trickle of work would keep all that any burst had started.
+pub fn runtime() -> Builder {
+    const IDLE_LIMIT: Duration = Duration::from_millis(100);
+    let mut runtime = Builder::new_multi_thread();
+    runtime.thread_keep_alive(IDLE_LIMIT);
+    runtime
+}
 
 /// Starts the thread on which a replica talks to the others of its group.
 ///
@@ -19,7 +30,7 @@ pub fn for_group() -> io::Result<Handle> {
 }
 
 pub fn pool(name: &str, threads: usize) -> io::Result<Handle> {
-    start(Builder::new_multi_thread().worker_threads(threads).thread_name(name), name)
+    start(runtime().worker_threads(threads).thread_name(name), name)
 }
 
 /// Gives what a new thread calls to let those that serve requests and follow the chain go first. A
@@ -61,4 +72,35 @@ pub(crate) fn adopt(runtime: &Handle, socket: &mut TcpStream) -> io::Result<()> 
     let _inside = runtime.enter();
     *socket = TcpStream::from_std(copy.into())?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        sync::{Arc, Barrier, mpsc},
+        time::Instant,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_trickle_of_blocking_work_does_not_keep_the_threads_of_a_burst() {
+        const BURST: usize = 32;
+        let (stop, stops) = mpsc::channel();
+        let mut runtime = runtime();
+        runtime.worker_threads(1).on_thread_stop(move || stop.send(()).unwrap_or(()));
+        let (runtime, together) = (runtime.build().unwrap(), Arc::new(Barrier::new(BURST + 1)));
+        for together in vec![together.clone(); BURST] {
+            runtime.spawn_blocking(move || together.wait());
+        }
+        together.wait();
+
+        let (began, mut ended) = (Instant::now(), 0);
+        while ended < BURST / 2 {
+            assert!(began.elapsed() < Duration::from_secs(60), "only {ended} threads have ended");
+            runtime.spawn_blocking(|| ());
+            thread::sleep(Duration::from_millis(50));
+            ended += stops.try_iter().count();
+        }
+    }
 }

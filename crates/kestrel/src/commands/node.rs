@@ -53,7 +53,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .num_threads(compute_threads)
         .thread_name(|i| format!("compute-{i}"))
         .build_global()?;
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let mut runtime = kestrel_net::threads::runtime();
     let runtime = runtime.worker_threads(io_threads).enable_all().build()?;
     let ended = runtime.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
