@@ -19,6 +19,4 @@ matches what was given up, and is kept. A replica that stops answering is asked 
 
 **Cost.** Two orders that are given within a round trip of each other may both lapse.
 
-**Still open.** A model that read this fix killed the first replica in the few syncs between the moment at which its order can no longer lapse and the end of its forced start. The later order then lapsed, and its survivor was overwritten, in two runs of two.
-A start that has begun must not stop half way, so it resumes without asking anybody again. No fix has been tried. It would have to ask again before it lets others copy it.
-`a_later_order_prevails_over_a_forced_start_that_was_killed_half_way` is expected to fail.
+A kill in the middle of a forced start [got round this](a-killed-forced-start-beat-a-later-order.md).

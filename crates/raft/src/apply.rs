@@ -29,6 +29,7 @@ use crate::{
     clock::Clock,
     evidence::Write,
     forced,
+    order::DiskState,
     quorum::QuorumTracker,
     store::{
         disk::{Checkpoint, Disk},
@@ -266,7 +267,7 @@ impl<M: Machine> Applier<M> {
         &self,
         to: LogId,
         membership: StoredMembership,
-        given_up: Vec<(MemberId, Option<LogId>)>,
+        given_up: Vec<(MemberId, DiskState)>,
     ) {
         let mut state = self.state.write();
         let from = state.at.applied.replace(to);

@@ -88,10 +88,23 @@ pub async fn by_force<M: Machine>(
 
     let (node_id, members) = first_members(node)?;
     let log_id = LogId::new(LeaderId { term, node_id }, index);
-    log.save_vote(&Vote::new(term, node_id)).await.map_err(Fatal::raft)?;
     applier.go_on_by_force(node.data.generation(), term);
-    applier.jump(log_id, StoredMembership::new(Some(log_id), members), given_up.writes);
+    applier.jump(log_id, StoredMembership::new(Some(log_id), members), given_up.disks);
+    vote_for_jump(log, applier).await?;
     applier.folder.set_order(None)?;
     tracing::warn!(term, index, "bootstrapped the group anew from this replica's data");
     Ok(())
+}
+
+/// Raises the vote to that of a forced start, which may have been killed just after its checkpoint.
+/// The vote comes second, so that a start which is killed sooner has changed nothing.
+pub async fn vote_for_jump<M: Machine>(mut log: Log, applier: &Applier<M>) -> Result<(), Fatal> {
+    let vote = log.read_vote().await.map_err(Fatal::raft)?.map(|vote| vote.leader_id);
+    match applier.durable().applied {
+        Some(jump) if is_bootstrapping(Some(jump)) && vote < Some(jump.leader_id) => {
+            let vote = Vote { leader_id: jump.leader_id, committed: false };
+            log.save_vote(&vote).await.map_err(Fatal::raft)
+        }
+        _ => Ok(()),
+    }
 }

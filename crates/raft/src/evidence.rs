@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Fatal, Machine,
+    order::DiskState,
     quorum::QuorumTracker,
     replica::Raft,
     store::disk::Checkpoint,
@@ -63,8 +64,8 @@ impl Write {
 pub struct Recoveries {
     /// Each survivor's last entry, and the one that it jumped to.
     gaps: Vec<(Option<LogId>, LogId)>,
-    /// The last write of each other member, as it told the latest survivor.
-    given_up: Vec<(MemberId, Option<LogId>)>,
+    /// Each other member's disk, as it told the latest survivor.
+    given_up: Vec<(MemberId, DiskState)>,
 }
 
 impl Recoveries {
@@ -72,7 +73,7 @@ impl Recoveries {
         &mut self,
         from: Option<LogId>,
         to: LogId,
-        given_up: Vec<(MemberId, Option<LogId>)>,
+        given_up: Vec<(MemberId, DiskState)>,
     ) {
         self.gaps.push((from, to));
         if self.gaps.len() > MAX_GAPS {
@@ -82,9 +83,9 @@ impl Recoveries {
     }
 
     /// Whether `member`'s disk, which ends at `last`, is one that the operator has given up.
-    fn gave_up(&self, member: MemberId, write: Option<LogId>, last: Option<LogId>) -> bool {
+    fn gave_up(&self, member: MemberId, disk: DiskState, last: Option<LogId>) -> bool {
         self.gaps.last().is_some_and(|(_, to)| last < Some(*to))
-            && self.given_up.contains(&(member, write))
+            && self.given_up.contains(&(member, disk))
     }
 
     /// Whether the history jumps over this entry.
@@ -154,19 +155,18 @@ impl<M: Machine> HistoryCheck<M> {
     }
 
     /// It must be called before Raft is given the copy.
-    pub fn copy(&self, copy: &Checkpoint, write: Option<Write>) -> Result<(), CallError> {
+    pub fn copy(&self, copy: &Checkpoint, disk: DiskState) -> Result<(), CallError> {
         self.quorum.expect_copy(copy.applied);
         let applied = self.quorum.last_applied();
         let last = self.quorum.last_synced().max(applied);
-        let write = write.map(|write| write.entry);
-        if copy.recoveries.gave_up(*self.raft.node_id(), write, last) {
+        if copy.recoveries.gave_up(*self.raft.node_id(), disk, last) {
             return Ok(());
         }
-        let mut held = [write, applied, last].into_iter().flatten();
+        let mut held = [disk.write, applied, last].into_iter().flatten();
         if let Some(lost) = held.find(|entry| copy.recoveries.skip(*entry)) {
             return Err(self.raise(format!(
                 "This disk has {}, which a forced recovery left out. Either another disk took its \
-                 place then, or it was written since.",
+                 place then, or it was written to or given an order to force since.",
                 describe(lost)
             )));
         }
@@ -227,11 +227,12 @@ mod tests {
     #[test]
     fn no_number_of_recoveries_hides_what_the_first_left_out() {
         let mut all = Recoveries::default();
+        let disk = |write| DiskState { write: Some(write), order: None };
         for term in 1..100 {
-            all.add(Some(id(term, 5)), id(term + 1, 0), vec![(7, Some(id(term, 6)))]);
+            all.add(Some(id(term, 5)), id(term + 1, 0), vec![(7, disk(id(term, 6)))]);
             assert!((1..=term).all(|term| all.skip(id(term, 6))));
             assert!(!all.skip(id(1, 5)) && !all.skip(id(term, 5)) && all.gaps.len() <= MAX_GAPS);
-            let gave_up = |member, write| all.gave_up(member, Some(write), Some(write));
+            let gave_up = |member, write| all.gave_up(member, disk(write), Some(write));
             assert!(gave_up(7, id(term, 6)));
             assert!(!gave_up(8, id(term, 6)) && !gave_up(7, id(term, 7)));
             assert!(!gave_up(7, id(term - 1, 6)));

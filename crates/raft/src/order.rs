@@ -5,7 +5,9 @@
 //! for its last write. If one is younger than the order, the order lapses. Otherwise the tables
 //! record those writes as given up, and `evidence` lets no other disk with more be overwritten.
 //!
-//! Of two orders the earlier lapses, and a forced start counts as a write.
+//! Of two orders the earlier lapses, and a forced start counts as a write. An order can lapse until
+//! the one checkpoint that carries it out, so a start that is killed sooner asks everybody again.
+//! A disk that is given an order after it has answered is no longer the one that was given up.
 //!
 //! Only ages are compared, each measured on its own machine, so the clocks need not agree.
 
@@ -40,16 +42,25 @@ const ASK_INTERVAL: Duration = Duration::from_millis(50);
 /// A wait that is shorter than this is not logged.
 const REPORT_AFTER: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Order {
     /// It was given at this time, and may yet lapse.
     Given(Moment),
-    /// A forced start has begun, and must not stop half way.
-    Begun(GivenUp),
+    /// It was given at this time, and has lapsed.
+    Lapsed(Moment),
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// What tells one state of a replica's disk from any later one that may be worth more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskState {
+    /// The last entry with commands.
+    pub write: Option<LogId>,
+    /// The last order for it, unless that was carried out.
+    pub order: Option<Order>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moment {
     unix_ms: u64,
     uptime_ms: u64,
@@ -68,10 +79,9 @@ impl Moment {
 }
 
 /// What the other replicas held.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct GivenUp {
-    /// The last entry with commands on each one's disk.
-    pub writes: Vec<(MemberId, Option<LogId>)>,
+    pub disks: Vec<(MemberId, DiskState)>,
     /// The highest term and index among them.
     pub term: u64,
     pub index: u64,
@@ -88,10 +98,10 @@ call!(Release => (), "/raft/Release", &[Role::Log, Role::Ledger]);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Held {
-    write: Option<LogId>,
-    /// The least time that can have passed since that write.
+    disk: DiskState,
+    /// The least time that can have passed since its last write.
     age_ms: u64,
-    /// The age of an order of its own, which is 0 once that can no longer lapse.
+    /// The age of an order of its own, even one that has lapsed.
     order_age_ms: Option<u64>,
     term: u64,
     index: u64,
@@ -112,6 +122,9 @@ pub fn serve<M: Machine>(
         let is_of_group = caller.role == role && gate.admit(&caller).is_ok();
         // Two replicas with orders must not hold each other.
         if is_of_group && own.strong_count() == 0 {
+            if held.holder().is_none() {
+                tracing::info!("{} is being forced, so this replica is on hold", caller.name);
+            }
             held.hold_for(member_id(&caller.name));
         }
         let applier = applier.get().cloned();
@@ -128,15 +141,13 @@ pub fn serve<M: Machine>(
 async fn report<M: Machine>(applier: Option<Arc<Applier<M>>>) -> Result<Held, CallError> {
     let applier = applier.ok_or_else(|| stopped("the tables are not open yet"))?;
     // It is read first, since a forced start makes its write before it clears its order.
-    let order_age_ms = applier.folder.order().map_err(stopped)?.map(|order| match order {
-        Order::Given(moment) => moment.age_ms(Moment::now()),
-        Order::Begun(_) => 0,
-    });
+    let order = applier.folder.order().map_err(stopped)?;
+    let order_age_ms = order.map(|(Order::Given(at) | Order::Lapsed(at))| at.age_ms(Moment::now()));
     let write = applier.last_write().await.map_err(stopped)?;
     let (mut log, applied) = (applier.log(), applier.applied.borrow().index);
     let vote = log.read_vote().await.map_err(stopped)?;
     Ok(Held {
-        write: write.map(|write| write.entry),
+        disk: DiskState { write: write.map(|write| write.entry), order },
         age_ms: write.map_or(u64::MAX, |write| applier.clock.least_age_ms(write.clock_ms)),
         order_age_ms,
         term: vote.map_or(0, |vote| vote.leader_id.term),
@@ -162,9 +173,9 @@ impl Finding {
             Self::Younger => self,
             _ if held.order_age_ms.is_some_and(|age_ms| age_ms <= heard_ms) => Self::Younger,
             // That order is about to lapse.
-            _ if held.order_age_ms.is_some() => Self::Unknown,
-            Self::Older(was) | Self::Settled(was) if was.write == held.write => Self::Settled(held),
-            _ if held.write.is_none() || held.age_ms > heard_ms => Self::Older(held),
+            _ if matches!(held.disk.order, Some(Order::Given(_))) => Self::Unknown,
+            Self::Older(was) | Self::Settled(was) if was.disk == held.disk => Self::Settled(held),
+            _ if held.disk.write.is_none() || held.age_ms > heard_ms => Self::Older(held),
             _ if held.age_ms < asked_ms => Self::Younger,
             _ => Self::Unknown,
         }
@@ -218,7 +229,7 @@ impl Holds {
             for (name, finding) in &findings {
                 match finding {
                     Finding::Settled(held) => {
-                        given_up.writes.push((member_id(name), held.write));
+                        given_up.disks.push((member_id(name), held.disk));
                         given_up.term = given_up.term.max(held.term);
                         given_up.index = given_up.index.max(held.index);
                     }
@@ -295,7 +306,7 @@ mod tests {
     fn a_write_is_given_up_only_if_it_is_older_than_the_order_and_stays_the_last() {
         let held = |index, age_ms| {
             let write = Some(LogId::new(LeaderId { term: 1, node_id: 1 }, index));
-            Held { write, age_ms, ..Held::default() }
+            Held { disk: DiskState { write, order: None }, age_ms, ..Held::default() }
         };
         let after = |answers: &[Held]| {
             answers.iter().fold(Finding::Unknown, |was, held| was.after(*held, [500, 600]))
@@ -304,5 +315,17 @@ mod tests {
         assert!(matches!(after(&[held(1, 601), held(2, 601)]), Finding::Older(_)));
         assert!(matches!(after(&[held(1, 550), held(1, 550)]), Finding::Unknown));
         assert!(matches!(after(&[held(1, 601), held(2, 499), held(1, 601)]), Finding::Younger));
+    }
+
+    #[test]
+    fn an_order_that_has_lapsed_still_outranks_an_earlier_one() {
+        let after = |order: fn(Moment) -> Order, age_ms| {
+            let disk = DiskState { write: None, order: Some(order(Moment::now())) };
+            let held = Held { disk, order_age_ms: Some(age_ms), ..Held::default() };
+            Finding::Unknown.after(held, [500, 600])
+        };
+        assert!(matches!(after(Order::Lapsed, 600), Finding::Younger));
+        assert!(matches!(after(Order::Lapsed, 601), Finding::Older(_)));
+        assert!(matches!(after(Order::Given, 601), Finding::Unknown));
     }
 }

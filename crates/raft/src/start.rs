@@ -90,21 +90,23 @@ impl<M: Machine> Replica<M> {
         let opened = order::serve(node, identity, elections.clone(), holds.as_ref());
         let quorum = QuorumTracker::new(id, BootId(rand::random()));
         let (log, applier) = open(node, identity, folder, config, quorum.clone()).await?;
+        if applier.folder.is_forced()? {
+            bootstrap::vote_for_jump(log.clone(), &applier).await?;
+        }
         opened.get_or_init(|| applier.clone());
-        if let Some(Order::Given(_)) = order {
+        if let Some(Order::Given(moment)) = order {
             let given_up = tokio::select! {
                 given_up = review(node, holds.as_ref()) => given_up?,
                 never = node.turn_clients_away() => never,
             };
-            holds.take_if(|_| given_up.is_none());
-            applier.folder.set_order(given_up.map(Order::Begun))?;
-        }
-        if applier.folder.is_forced()? {
-            let given_up = match applier.folder.order()? {
-                Some(Order::Begun(given_up)) => given_up,
-                _ => GivenUp::default(),
-            };
-            bootstrap::by_force(node, log.clone(), &applier, given_up).await?;
+            if let Some(given_up) = given_up {
+                bootstrap::by_force(node, log.clone(), &applier, given_up).await?;
+            } else {
+                holds = None;
+                applier.folder.set_order(Some(Order::Lapsed(moment)))?;
+            }
+        } else if applier.folder.is_forced()? {
+            bootstrap::by_force(node, log.clone(), &applier, GivenUp::default()).await?;
         } else if applier.folder.is_first_member()? {
             bootstrap::from_nothing(node, &log).await?;
             applier.folder.set_state(FolderState::Member(identity), node.genesis.hash)?;

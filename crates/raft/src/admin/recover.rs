@@ -63,8 +63,8 @@ pub fn force_recovery<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError
     let now = Moment::now();
     let holding = holding::<M>(data_dir)?;
     let folder = Folder::of::<M>(data_dir);
-    // A restored backup has no other way to start, and a forced start that has begun must end.
-    if !folder.is_forced()? || matches!(folder.order()?, Some(Order::Given(_))) {
+    // A restored backup has no other way to start.
+    if !folder.is_forced()? || folder.order()?.is_some() {
         folder.set_order(Some(Order::Given(now)))?;
     }
     Alarm::clear(data_dir).map_err(|error| Fatal::io(data_dir, &error))?;

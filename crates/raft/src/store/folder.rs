@@ -286,9 +286,10 @@ impl Folder {
         Ok(self.read_header()?.and_then(|header| header.order))
     }
 
-    /// With none, the next start is an ordinary one.
+    /// With none that stands, the next start is an ordinary one.
     pub fn set_order(&self, order: Option<Order>) -> Result<(), Fatal> {
-        self.edit_header(|header| (header.forced, header.order) = (order.is_some(), order))
+        let is_forced = matches!(order, Some(Order::Given(_)));
+        self.edit_header(|header| (header.forced, header.order) = (is_forced, order))
     }
 
     fn edit_header(&self, edit: impl FnOnce(&mut FolderHeader)) -> Result<(), Fatal> {

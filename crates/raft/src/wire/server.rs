@@ -24,6 +24,7 @@ use crate::{
     elect, encode,
     evidence::HistoryCheck,
     identity::Gate,
+    order::DiskState,
     read_index::{ReadBallot, ReadIndex},
     rejoin::{Presence, is_new_ballot},
     types::{Types, Vote},
@@ -210,7 +211,10 @@ impl<M: Machine> Server<M> {
     async fn install(&self, order: OrderCopy) -> Result<Vote, CallError> {
         let (disk, kept_logs) = self.copies.fetcher.fetch(order.at_least).await?;
         let (at, disk) = blocking(move || (disk.checkpoint(&disk.snapshot()), disk)).await;
-        self.history.copy(&at, self.replica.0.applier.last_write().await.map_err(stopped)?)?;
+        let applier = &self.replica.0.applier;
+        let own_order = applier.folder.order().map_err(stopped)?;
+        let write = applier.last_write().await.map_err(stopped)?;
+        self.history.copy(&at, DiskState { write: write.map(|it| it.entry), order: own_order })?;
         if at.applied.is_some_and(|last| last.leader_id > order.vote.leader_id) {
             return Err(stopped("the copy is from after the caller's time as leader"));
         }

@@ -73,31 +73,60 @@ async fn of_two_orders_the_later_prevails_although_the_earlier_is_already_waitin
     assert!(group.output(0).contains("has lapsed"));
 }
 
+/// A replica stops at a sync that fails, and leaves its files as a kill at that moment would.
 #[tokio::test]
-#[should_panic(expected = "lost place")]
 async fn a_later_order_prevails_over_a_forced_start_that_was_killed_half_way() {
-    // The kill may come too late, which shows nothing.
-    for _ in 0..5 {
-        let mut group = Group::of(3).await;
+    let mut group = Group::of(3).await;
+    for after in 0.. {
         group.kill(0);
         group.client.put(1, 100).await;
         group.verify().await;
         (1..3).for_each(|member| group.kill(member));
         admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
-        group.inject(0, Fault::SlowSync { delay_ms: 1_000, only: Syncs::of("wal") });
-        (0..3).for_each(|member| group.start(member));
-        let manifest = group.data(0).join("raft/manifest.json");
-        let says = |word| std::fs::read_to_string(&manifest).unwrap().contains(word);
-        let begins = async || (!says("given")).then_some(());
-        eventually("the forced start to begin", begins).await;
+        let said_before = group.output(0).len();
+        let says = |group: &Group, words| group.output(0)[said_before..].contains(words);
+        group.start(0);
+        let waits = async || says(&group, "waiting for log-1, log-2").then_some(());
+        eventually("the first to wait", waits).await;
+        group.inject(0, Fault::FailSync { only: Syncs { path: String::new(), after } });
+        (1..3).for_each(|member| group.start(member));
+        eventually("its start to fail", async || group.has_stopped(0).then_some(())).await;
         (0..3).for_each(|member| group.kill(member));
-        if says("begun") {
-            group.heal(0);
-            admin::force_recovery::<Numbering>(&group.data(1)).unwrap();
-            [1, 0, 2].into_iter().for_each(|member| group.start(member));
-            group.verify().await;
+        assert!(!says(&group, "has lapsed"));
+        let had_ended = says(&group, "bootstrapped the group anew");
+
+        group.heal(0);
+        // A forced start counts as a write, and an order within milliseconds of a write may lapse.
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        admin::force_recovery::<Numbering>(&group.data(1)).unwrap();
+        [1, 0, 2].into_iter().for_each(|member| group.start(member));
+        group.verify().await;
+        if had_ended {
+            return assert!(after > 2, "a forced start has several syncs");
         }
     }
+}
+
+#[tokio::test]
+async fn a_disk_that_was_given_up_and_then_given_an_order_is_kept_although_that_lapses() {
+    let mut group = Group::of(3).await;
+    group.kill(0);
+    group.client.put(1, 100).await;
+    group.verify().await;
+    (1..3).for_each(|member| group.kill(member));
+    admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+    group.inject(1, Fault::StuckSync { only: Syncs::of(".partial") });
+    (0..3).for_each(|member| group.start(member));
+    let ends = async || group.output(0).contains("bootstrapped the group anew").then_some(());
+    eventually("the forced start to end", ends).await;
+    group.leader().await;
+    group.kill(1);
+    group.heal(1);
+    admin::force_recovery::<Numbering>(&group.data(1)).unwrap();
+    group.client.put(1, 100).await;
+    group.start(1);
+    let said = group.stopped(1).await;
+    assert!(said.contains("has lapsed") && said.contains("history_lost"), "{said}");
 }
 
 #[tokio::test]
