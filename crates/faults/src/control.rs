@@ -27,6 +27,7 @@ use crate::{
     durable::{Durable, unless_gone},
 };
 
+const RECORD: &str = "record";
 const POWER_CUT: &str = "power-cut";
 const BOOT: &str = "boot";
 const OK: &str = "ok\n";
@@ -75,6 +76,11 @@ impl Control {
     /// Turns the node's last stop into a power cut. Call it while the node is down.
     pub fn cut_power(&self) -> io::Result<()> {
         fs::write(self.0.join(POWER_CUT), "")
+    }
+
+    /// Does now to `data` what a power cut would do at the node's next start.
+    pub fn drop_unsynced(&self, data: &Path) -> io::Result<()> {
+        Durable::open(data, &self.0.join(RECORD))?.cut_power()
     }
 
     /// Returns once the node has the faults that are in the folder now, or with `false` if no node
@@ -130,7 +136,7 @@ impl Control {
 
     /// Carries out a power cut that has been ordered.
     fn boot(&self, data: &Path) -> io::Result<Durable> {
-        let durable = Durable::open(data, &self.0.join("record"))?;
+        let durable = Durable::open(data, &self.0.join(RECORD))?;
         if self.0.join(POWER_CUT).exists() {
             durable.cut_power()?;
             fs::write(self.0.join(BOOT), format!("{:032x}", rand::random::<u128>()))?;

@@ -59,15 +59,28 @@ pub struct Durable {
 }
 
 impl Durable {
-    /// A data folder that the record does not know, such as a copy, counts as wholly synced.
+    /// A data folder that the record does not know, such as a copy, counts as wholly synced. So
+    /// does one that returns after another has been used, since the record is of one folder only.
     pub fn open(data: &Path, record: &Path) -> io::Result<Self> {
         fs::create_dir_all(record)?;
         let (data, record) = (resolve(data)?, record.to_owned());
         let durable = Self { data, record, swept: Instant::now().into() };
-        if durable.data.exists() && !durable.path(&durable.root()?, "names").exists() {
-            durable.note_tree(&durable.data)?;
+        if !durable.data.exists() || !durable.path(&durable.root()?, "names").exists() {
+            durable.forget()?;
+            if durable.data.exists() {
+                durable.note_tree(&durable.data)?;
+            }
         }
         Ok(durable)
+    }
+
+    /// Empties the record in one step, since half of one would describe no disk.
+    fn forget(&self) -> io::Result<()> {
+        let old = self.record.with_extension("old");
+        unless_gone(fs::remove_dir_all(&old))?;
+        fs::rename(&self.record, &old)?;
+        fs::create_dir(&self.record)?;
+        fs::remove_dir_all(old)
     }
 
     pub fn data(&self) -> &Path {
@@ -171,8 +184,7 @@ impl Durable {
         self.rebuild(&self.root()?, &survivor)?;
         fs::remove_dir_all(&self.data)?;
         fs::rename(survivor, &self.data)?;
-        fs::remove_dir_all(&self.record)?;
-        fs::create_dir(&self.record)?;
+        self.forget()?;
         self.note_tree(&self.data)
     }
 

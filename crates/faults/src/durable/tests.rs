@@ -124,3 +124,18 @@ fn a_deleted_file_is_let_go_of_once_its_deletion_is_durable() {
     machine.sync_folder("");
     assert_eq!(links_after_a_sweep(), 0);
 }
+
+#[test]
+fn a_folder_that_returns_after_another_was_used_is_not_rebuilt_from_part_of_its_record() {
+    let machine = Machine::new();
+    let (record, aside) = (machine.dir.path().join("record"), machine.dir.path().join("aside"));
+    let old = id(&fs::metadata(machine.data.join("old")).unwrap());
+    fs::remove_file(machine.data.join("old")).unwrap();
+    fs::rename(&machine.data, &aside).unwrap();
+    let durable = Durable::open(&machine.data, &record).unwrap();
+    // This is what a sweep leaves if it is killed after its first file.
+    unless_gone(fs::remove_file(durable.path(&old, "file"))).unwrap();
+    fs::rename(aside, &machine.data).unwrap();
+    Durable::open(&machine.data, &record).unwrap().cut_power().unwrap();
+    assert!(!machine.data.join("old").is_dir());
+}

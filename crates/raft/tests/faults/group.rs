@@ -249,6 +249,12 @@ impl Group {
         self.control(member).cut_power().unwrap();
     }
 
+    /// The same for a folder that is about to be moved, which the member's next start would miss.
+    pub fn cut_power_at_once(&mut self, member: usize) {
+        self.cut_power(member);
+        self.control(member).drop_unsynced(&self.data(member)).unwrap();
+    }
+
     /// Starts a member that needs a copy, and cuts it off when it has part of one. There are more
     /// files than streams, so some have not been asked for by then.
     pub async fn start_and_cut_off_midway(&mut self, member: usize) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kestrel_faults::{Fault, Syncs};
 use kestrel_net::CallError;
 use kestrel_protocol::{BlockHash, Role};
 use kestrel_raft::{
@@ -135,8 +136,19 @@ async fn members_that_were_further_on_take_the_survivors_history(stop: fn(&mut G
 
     admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
     *group.client.acknowledged.lock() = kept;
+    // The other two would rightly go on without a survivor whose process has yet to run. So they
+    // are kept apart until they hear from it, and it is then kept from opening its tables.
+    group.inject(0, Fault::StuckSync { only: Syncs::of("tables-") });
+    group.inject(1, Fault::cut([name(2)]));
     (0..3).for_each(|member| group.start(member));
-    group.client.put(10, 100).await;
+    let let_go = async {
+        let are_held = async || (1..3).all(|it| group.output(it).contains("on hold")).then_some(());
+        eventually("the holds", are_held).await;
+        group.heal(1);
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        group.heal(0);
+    };
+    tokio::join!(group.client.put(10, 100), let_go);
     group.verify().await;
     assert_eq!(group.client.try_read(2).await.unwrap().len(), 60);
 }
@@ -162,7 +174,7 @@ async fn disks_turn_up_after(recoveries: usize) {
     let all = std::mem::replace(&mut *group.client.acknowledged.lock(), kept);
     let lost = |group: &Group, member: usize| group.file(&format!("lost-{member}"));
     for member in 1..3 {
-        group.cut_power(member);
+        group.cut_power_at_once(member);
         std::fs::rename(group.data(member), lost(&group, member)).unwrap();
     }
     for _ in 0..recoveries {
