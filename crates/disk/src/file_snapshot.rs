@@ -153,7 +153,7 @@ pub struct Blank {
 
 impl Blank {
     pub fn create(path: &Path, tables: &[Table]) -> Result<Self, Error> {
-        let store = Store::open(path, tables, 1 << 20)?;
+        let store = Store::create(path, tables, 1 << 20)?;
         let folders = store.keyspaces().map(|table| table.path().to_owned()).collect();
         Ok(Self { path: path.to_owned(), tables: tables.to_vec(), folders })
     }

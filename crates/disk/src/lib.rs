@@ -89,6 +89,19 @@ impl Store {
         Self::open_with_journal(path, tables, cache_bytes, JOURNAL_BYTES)
     }
 
+    /// Makes a store at a new path, which must never be opened again unless this has returned.
+    ///
+    /// fjall makes one table after another, with about twenty syncs each. Those are left out, and
+    /// the finished files are synced side by side.
+    pub fn create(path: &Path, tables: &[Table], cache_bytes: u64) -> Result<Self, Error> {
+        if path.try_exists()? {
+            return Err(Error::Io(std::io::ErrorKind::AlreadyExists.into()));
+        }
+        let store = kestrel_faults::without_syncs(|| Self::open(path, tables, cache_bytes))?;
+        reopen::sync_tree(path)?;
+        Ok(store)
+    }
+
     /// A smaller journal, down to 64 MiB, means a quicker start and more flushes.
     pub fn open_with_journal(
         path: &Path,

@@ -15,6 +15,8 @@ use crate::Error;
 const PIECE_BYTES: u64 = 1 << 20;
 /// As many zeros as a record can end with, which is with a checksum.
 const KEPT_ZEROS: u64 = 8;
+/// Each needs a file descriptor.
+const SYNCS_AT_ONCE: usize = 16;
 /// The least that a disk writes or loses.
 pub const SECTOR_BYTES: usize = 512;
 /// The last bytes of each batch in a journal.
@@ -130,7 +132,38 @@ pub(crate) fn sync_new_folders(store: &Path) -> io::Result<()> {
     sync_folder(&store.join(".."))
 }
 
-fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
+/// Makes all of a new store durable.
+pub(crate) fn sync_tree(store: &Path) -> io::Result<()> {
+    let all = parking_lot::Mutex::new([tree(store)?, vec![store.join("..")]].concat());
+    let next = || all.lock().pop();
+    let sync = || {
+        let files = std::iter::from_fn(next).map(File::open);
+        files.filter(|file| !is_gone(file)).try_for_each(|file| file?.sync_all())
+    };
+    std::thread::scope(|scope| {
+        let syncs: Vec<_> = (0..SYNCS_AT_ONCE).map(|_| scope.spawn(sync)).collect();
+        syncs.into_iter().try_for_each(|sync| sync.join().expect("it does not panic"))
+    })
+}
+
+/// fjall deletes its outdated files when it likes.
+pub(crate) fn is_gone<T>(result: &io::Result<T>) -> bool {
+    result.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+}
+
+/// A path and all that is under it.
+pub(crate) fn tree(path: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut all = vec![path.to_owned()];
+    let metadata = fs::metadata(path);
+    if !is_gone(&metadata) && metadata?.is_dir() {
+        for entry in entries(path)? {
+            all.extend(tree(&entry)?);
+        }
+    }
+    Ok(all)
+}
+
+pub(crate) fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
     match fs::read_dir(folder) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
         entries => entries?.map(|entry| Ok(entry?.path())).collect(),

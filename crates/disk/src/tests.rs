@@ -300,3 +300,26 @@ fn the_loss_of_a_table_that_was_only_ever_ingested_is_noticed() {
     fs::remove_file(table.join("current")).unwrap();
     assert!(matches!(open(folder.path()), Err(Error::Damaged(_))));
 }
+
+#[test]
+fn a_new_store_is_laid_out_before_it_waits_for_a_sync_and_outlasts_a_power_cut() {
+    let [data, record] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (injector, path) = (kestrel_faults::Injector::default(), data.path().join("store"));
+    let machine = injector.catch_syncs(data.path(), record.path()).unwrap();
+    let store = std::thread::scope(|scope| {
+        let stuck = injector.inject(kestrel_faults::Fault::StuckSync { only: Default::default() });
+        let making = scope.spawn(|| Store::create(&path, &APPEND_ONLY, 1 << 20).unwrap());
+        let is_laid_out = (0..6_000).any(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            // fjall has a table of its own, and the batch marks have one.
+            fs::read_dir(path.join("keyspaces")).is_ok_and(|it| it.count() == APPEND_ONLY.len() + 2)
+        });
+        assert!(is_laid_out && !making.is_finished(), "it waited for a sync before its last table");
+        drop(stuck);
+        making.join().unwrap()
+    });
+    write(&store, 0..3, 10_000);
+    drop(store);
+    machine.cut_power().unwrap();
+    assert_eq!(rows(&Store::open(&path, &APPEND_ONLY, 1 << 20).unwrap()), [3; 2]);
+}

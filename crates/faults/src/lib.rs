@@ -13,7 +13,8 @@
 //!
 //! # Invariants
 //!
-//! - A process with no injector is not affected. Its syncs are only timed.
+//! - A process with no injector is not affected. Its syncs are only timed, unless it asks to
+//!   have some left out.
 //! - A simulated power cut leaves a state that a real one could have left.
 
 mod control;
@@ -27,4 +28,4 @@ pub use control::{Control, clock_offset_ms, simulated_boot};
 pub use fault::{Fault, Syncs};
 pub use injector::{Injected, Injector};
 pub use link::{Remote, wrap};
-pub use syncs::{Caught, leave_syncs_unwatched, longest_open_sync};
+pub use syncs::{Caught, leave_syncs_unwatched, longest_open_sync, without_syncs};

@@ -35,6 +35,21 @@ pub fn leave_syncs_unwatched() {
     IS_WATCHED.set(false);
 }
 
+thread_local!(static IS_SKIPPED: Cell<bool> = const { Cell::new(false) });
+
+/// Runs `make` with this thread's syncs left out. The caller must sync all that it has made, and
+/// nothing durable may lead to any of it until then.
+pub fn without_syncs<T>(make: impl FnOnce() -> T) -> T {
+    struct Restore(bool);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            IS_SKIPPED.set(self.0);
+        }
+    }
+    let _restore = Restore(IS_SKIPPED.replace(true));
+    make()
+}
+
 struct Catcher {
     under: PathBuf,
     injector: Injector,
@@ -99,6 +114,9 @@ fn next(name: &CStr) -> SyncCall {
 }
 
 fn sync(descriptor: c_int, next: SyncCall) -> c_int {
+    if IS_SKIPPED.get() {
+        return 0;
+    }
     if !IS_WATCHED.get() {
         return next(descriptor);
     }

@@ -167,7 +167,6 @@ impl Waiting {
             if *self.state.borrow() == FolderState::Empty
                 && let Some(identity) = identity_of_peers(&node.net, node.role, limit).await
             {
-                // On a slow disk that takes minutes.
                 tracing::info!("a peer has the group's data, so this replica makes its tables");
                 node.health.set("waitingFor", "its disk, to make the tables");
                 let join = move |state| {
@@ -210,7 +209,7 @@ pub(crate) async fn establish(node: &Node, folder: &Folder) -> Result<Identity, 
         known.ok().and_then(|state| state.identity()).expect("the sender is held here")
     };
     let known = async {
-        if timeout(REPORT_AFTER, known()).await.is_err() {
+        if timeout(REPORT_AFTER, known()).await.is_err() && !waiting.changing.is_locked() {
             tracing::warn!("the data folder is {data}; waiting for {waiting_for}");
         }
         known().await

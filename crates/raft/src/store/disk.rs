@@ -133,8 +133,17 @@ impl BlankDisk {
 impl Disk {
     pub fn open(path: PathBuf, schema: Schema) -> Result<Self, Fatal> {
         let store = Store::open(&path, &layout(schema), CACHE_BYTES);
-        let store = store.map_err(|error| fatal(&path, error))?;
-        let home = Home { path, keep: true.into() };
+        Self::of(store, schema, Home { path, keep: true.into() })
+    }
+
+    /// Empty tables at an unused path, which are deleted when dropped unless they are kept.
+    pub fn create(path: PathBuf, schema: Schema) -> Result<Self, Fatal> {
+        let store = Store::create(&path, &layout(schema), CACHE_BYTES);
+        Self::of(store, schema, Home { path, keep: false.into() })
+    }
+
+    fn of(store: Result<Store, Error>, schema: Schema, home: Home) -> Result<Self, Fatal> {
+        let store = store.map_err(|error| fatal(&home.path, error))?;
         Ok(Self { store, schema, sweep: Sweep::default(), home })
     }
 

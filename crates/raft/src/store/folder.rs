@@ -169,9 +169,7 @@ impl Folder {
 
     /// Empty tables, which are deleted when dropped unless they have been selected.
     pub fn stage(&self) -> Result<Disk, Fatal> {
-        let disk = Disk::open(self.new_tables(), self.schema)?;
-        disk.keep(false);
-        Ok(disk)
+        Disk::create(self.new_tables(), self.schema)
     }
 
     /// Makes `disk` the tables that the next start opens, in one step.
@@ -318,7 +316,7 @@ impl Folder {
         Ok(Some(header))
     }
 
-    /// The tables that it names are durable already, since opening them syncs this folder.
+    /// The tables that it names are durable already, since making them syncs this folder.
     fn write_header(&self, header: &FolderHeader) -> io::Result<()> {
         files::replace(
             &self.path.join(HEADER),
