@@ -94,6 +94,16 @@ pub(crate) fn check_versions(store: &Path) -> Result<(), Error> {
     })
 }
 
+/// The same for one table of an open store, whose version may be replaced meanwhile.
+pub(crate) fn check_live_version(table: &Path) -> Result<(), Error> {
+    let current = || fs::read(table.join(CURRENT));
+    let before = current()?;
+    match Version::read(table) {
+        Err(error) if current()? == before => Err(error),
+        _ => Ok(()),
+    }
+}
+
 impl Store {
     /// Takes a snapshot. Batches wait while the last few of them are written out as files.
     pub fn file_snapshot(&self) -> Result<FileSnapshot, Error> {

@@ -25,6 +25,7 @@ mod pool;
 mod reclaim;
 mod reopen;
 mod segments;
+mod small_files;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -48,6 +49,7 @@ pub use pool::{Arriving, Pool};
 pub use reopen::{SECTOR_BYTES, rewrite, sync_folder};
 use segments::{Changes, Readers, Segments};
 pub use segments::{Loan, parse_segment, push_segment_row, segment_key};
+use small_files::Settings;
 pub use table::{Kind, Table};
 
 /// Bounds what a start has to read back.
@@ -66,6 +68,7 @@ pub struct Store {
     tables: Vec<Keyspace>,
     segments: BTreeMap<usize, Segments>,
     batch_marks: BatchMarks,
+    settings: Settings,
     db: Database,
 }
 
@@ -132,7 +135,8 @@ impl Store {
         let open = |index: usize| Ok((index, Segments::open(tables[index].clone(), &latest.rows)?));
         let segments = segmented.map(open).collect::<Result<_, Error>>()?;
         reopen::sync_new_folders(path)?;
-        Ok(Self { latest: RwLock::new(latest), tables, segments, batch_marks, db })
+        let settings = Settings::read(path)?;
+        Ok(Self { latest: RwLock::new(latest), tables, segments, batch_marks, settings, db })
     }
 
     /// The named tables, and the batch marks'.
@@ -256,7 +260,7 @@ impl Batch<'_> {
 
     /// Batches that write to one segmented table must commit one after another.
     pub fn commit(mut self) -> Result<(), Error> {
-        let Store { latest, tables, segments, batch_marks, db } = self.store;
+        let Store { latest, tables, segments, batch_marks, db, .. } = self.store;
         let mut dropped = Vec::new();
         for (table, changes) in self.segments {
             dropped.extend(segments[&table].write(changes, &mut self.writes)?);

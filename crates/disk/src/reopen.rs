@@ -163,7 +163,7 @@ pub(crate) fn tree(path: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(all)
 }
 
-pub(crate) fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
+fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
     match fs::read_dir(folder) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
         entries => entries?.map(|entry| Ok(entry?.path())).collect(),

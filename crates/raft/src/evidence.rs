@@ -69,12 +69,7 @@ pub struct Recoveries {
 }
 
 impl Recoveries {
-    pub fn add(
-        &mut self,
-        from: Option<LogId>,
-        to: LogId,
-        given_up: Vec<(MemberId, DiskState)>,
-    ) {
+    pub fn add(&mut self, from: Option<LogId>, to: LogId, given_up: Vec<(MemberId, DiskState)>) {
         self.gaps.push((from, to));
         if self.gaps.len() > MAX_GAPS {
             self.gaps[0].1 = self.gaps.remove(1).1;

@@ -1,14 +1,16 @@
-//! Reads the tables' files and journals and the Raft log against their checksums, so that damage is
-//! found while other members still have good copies, and not when the rows are needed.
+//! Reads the tables, the Raft log and the small files against their checksums, so that damage is
+//! found while other members still have good copies, and not when a start or a read needs them.
 
 use std::{
     fmt::Display,
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use kestrel_disk::{FileId, Files};
-use kestrel_net::{CallError, blocking};
+use kestrel_net::{CallError, SetupError, blocking};
+use kestrel_node::data_dir;
 use tokio::time::sleep;
 
 use crate::{
@@ -24,7 +26,7 @@ const LIST_LASTS: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_secs(10);
 
 /// Damage stops the process.
-pub async fn run<M: Machine>(replica: &Replica<M>) -> ! {
+pub async fn run<M: Machine>(replica: &Replica<M>, data_dir: PathBuf) -> ! {
     sleep(FIRST_PASS_AFTER).await;
     let mut last = None;
     loop {
@@ -34,6 +36,7 @@ pub async fn run<M: Machine>(replica: &Replica<M>) -> ! {
                 let disk = replica.0.applier.disk();
                 blocking(move || disk.check_journals()).await.unwrap_or_else(pass_over);
                 check_log(replica.0.applier.log()).await;
+                check_small_files(replica, data_dir.clone()).await;
                 metrics::counter!("kestrel_raft_scrubs_total").increment(1);
                 sleep(BETWEEN_PASSES).await;
             }
@@ -50,6 +53,29 @@ fn pass_over(error: impl Display) {
     metrics::counter!("kestrel_raft_scrub_failures_total").increment(1);
 }
 
+fn stop_at_damage(error: Fatal) {
+    match error {
+        Fatal::Damaged { .. } => error.stop(),
+        _ => pass_over(error),
+    }
+}
+
+/// These are the ones that would stop the next start, which may be that of every member at once.
+async fn check_small_files<M: Machine>(replica: &Replica<M>, data_dir: PathBuf) {
+    let applier = replica.0.applier.clone();
+    applier.log().check_state().await.unwrap_or_else(stop_at_damage);
+    let check = move || {
+        applier.disk().check_small_files().unwrap_or_else(pass_over);
+        applier.folder.check_header().unwrap_or_else(stop_at_damage);
+        match data_dir::generation(&data_dir) {
+            Ok(_) => {}
+            Err(error @ SetupError::Io { .. }) => pass_over(error),
+            Err(error) => Fatal::raft(error).stop(),
+        }
+    };
+    blocking(check).await;
+}
+
 /// It ends at the entries that the log had at first, since those can come faster than it reads.
 async fn check_log(log: Log) {
     let (mut last, end) = (None, log.span().end);
@@ -60,8 +86,7 @@ async fn check_log(log: Log) {
                 last = Some(number);
                 sleep(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)).await;
             }
-            Some(Err(damage @ Fatal::Damaged { .. })) => damage.stop(),
-            Some(Err(error)) => return pass_over(error),
+            Some(Err(error)) => return stop_at_damage(error),
             Some(Ok(_)) | None => return,
         }
     }

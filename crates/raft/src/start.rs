@@ -177,7 +177,7 @@ impl<M: Machine> Replica<M> {
             health.clone(),
         ));
         let electing = thread.spawn(elect::run(replica.clone(), node.net.clone(), health.clone()));
-        let (net, role) = (node.net.clone(), node.role);
+        let (net, role, data_dir) = (node.net.clone(), node.role, node.data_dir.clone());
         tokio::spawn(async move {
             let stopped = tokio::select! {
                 stopped = status::run(&this, &set_status, &health) => stopped,
@@ -191,7 +191,7 @@ impl<M: Machine> Replica<M> {
                 never = members::finish_changes(&this) => never,
                 never = release_once_led(holds, this.status()) => never,
                 never = lineage::run(&this, &net, role, &health, witness) => never,
-                never = scrub::run(&this) => never,
+                never = scrub::run(&this, data_dir) => never,
                 never = descriptors::keep_reserve() => never,
                 never = copies.tidy(&set_status) => never,
                 never = this.0.proposer.tick(&this.0.raft, &this.0.applier) => never,

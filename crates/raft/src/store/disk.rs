@@ -172,6 +172,10 @@ impl Disk {
         self.or_decline(self.store.check_journals(self.path()))
     }
 
+    pub fn check_small_files(&self) -> Result<(), CallError> {
+        self.or_decline(self.store.check_small_files())
+    }
+
     /// The last checkpoint, as files.
     pub fn file_snapshot(&self) -> Result<FileSnapshot, CallError> {
         self.or_decline(self.store.file_snapshot())

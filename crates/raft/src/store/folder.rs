@@ -276,6 +276,10 @@ impl Folder {
         })
     }
 
+    pub fn check_header(&self) -> Result<(), Fatal> {
+        self.read_header().map(drop)
+    }
+
     pub fn is_forced(&self) -> Result<bool, Fatal> {
         Ok(self.read_header()?.is_some_and(|header| header.forced))
     }

@@ -204,6 +204,15 @@ impl Log {
         })
     }
 
+    /// Checks the file that has the vote, between two writes.
+    pub async fn check_state(&self) -> Result<(), Fatal> {
+        let (path, (read, wait)) = (self.folder.join(files::STATE), oneshot::channel());
+        let of = path.clone();
+        self.writer.queue(Write::Then(Box::new(move || drop(read.send(std::fs::read(of))))));
+        let file = wait.await.map_err(Fatal::raft)?;
+        file.and_then(State::parse).map(drop).map_err(|error| Fatal::io(&path, &error))
+    }
+
     /// Tells the quorum tracker of the entries that a start finds unapplied.
     pub fn note_entries_after(&self, applied: Option<LogId>) {
         let mut entries = self.read_some(applied.map_or(0, |last| last.index + 1)..u64::MAX);

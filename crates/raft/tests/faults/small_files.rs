@@ -1,6 +1,6 @@
 //! One flipped bit in each kind of file, and commands that must leave a folder as it is.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, fs, os::unix::fs::FileExt, path::Path};
 
 use itertools::Itertools;
 use kestrel_raft::admin;
@@ -49,6 +49,30 @@ async fn a_flipped_generation_stops_only_its_own_replica() {
     group.verify().await;
     let manifest = fs::read_to_string(&files_named(&group, 0, "manifest.json")[0]).unwrap();
     assert!(manifest.contains("checksum"), "a start gives an earlier release's file its checksum");
+}
+
+#[tokio::test]
+async fn the_scrub_finds_a_flipped_bit_in_each_file_that_only_a_start_reads() {
+    let stops_at = async |part: &str| {
+        let mut group = Group::of(1).await;
+        // The scrub comes some seconds after a start, which has read these files by its first report.
+        group.kill(0);
+        let said_before = group.output(0).len();
+        group.start(0);
+        let reports = async || group.output(0)[said_before..].find("replica status changed");
+        eventually("its first report", reports).await;
+        for path in files_named(&group, 0, part) {
+            let file = fs::File::options().read(true).write(true).open(path).unwrap();
+            let (mut byte, place) = ([0], 20.min(file.metadata().unwrap().len() - 1));
+            file.read_exact_at(&mut byte, place).unwrap();
+            file.write_all_at(&[byte[0] ^ 1], place).unwrap();
+        }
+        let said = group.stopped(0).await;
+        assert!(said.lines().any(|line| line.contains("is damaged")), "{part}: {said}");
+    };
+    let parts =
+        ["stamp.json", "manifest.json", "wal/state", "/version", "/0/tables/", "/4/current"];
+    futures::future::join_all(parts.map(stops_at)).await;
 }
 
 #[tokio::test]

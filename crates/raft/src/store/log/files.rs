@@ -50,6 +50,12 @@ impl State {
         self.purged.map_or(0, |last| last.index + 1)
     }
 
+    pub fn parse(file: Vec<u8>) -> io::Result<Self> {
+        let last = records::split(&records::mend(file.into()), true)?.pop();
+        let last = last.ok_or_else(|| damaged("its state is empty"))?;
+        postcard::from_bytes(records::body(&last)).map_err(damaged)
+    }
+
     pub fn record(&self) -> Vec<u8> {
         let mut record = Vec::new();
         records::push(&mut record, self, &[]);
@@ -201,11 +207,7 @@ impl Files {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 Err(damaged("its state is missing"))?
             }
-            read => {
-                let last = records::split(&records::mend(read?.into()), true)?.pop();
-                let last = last.ok_or_else(|| damaged("its state is empty"))?;
-                postcard::from_bytes(records::body(&last)).map_err(damaged)?
-            }
+            read => State::parse(read?)?,
         };
         files.save(state, true)?;
         let mut last = state.purged;
