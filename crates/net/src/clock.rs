@@ -11,9 +11,13 @@ pub fn unix_ms() -> u64 {
 /// The same for every process until the machine restarts. If the kernel does not say, it is new for
 /// each process.
 pub fn boot_id() -> &'static str {
-    static KERNELS: LazyLock<String> = LazyLock::new(|| {
-        let read = std::fs::read_to_string("/proc/sys/kernel/random/boot_id");
-        read.unwrap_or_else(|_| rand::random::<u128>().to_string())
-    });
-    kestrel_faults::simulated_boot().unwrap_or_else(|| KERNELS.trim())
+    static DRAWN: LazyLock<String> = LazyLock::new(|| rand::random::<u128>().to_string());
+    kestrel_faults::simulated_boot().or_else(kernels_boot_id).unwrap_or_else(|| &DRAWN)
+}
+
+/// The boot from which uptime counts, if the kernel says. A simulated power cut changes neither.
+pub fn kernels_boot_id() -> Option<&'static str> {
+    static READ: LazyLock<Option<String>> =
+        LazyLock::new(|| std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok());
+    READ.as_deref().map(str::trim)
 }

@@ -46,7 +46,7 @@ pub mod topology;
 mod versions;
 
 pub use blocking::blocking;
-pub use clock::{boot_id, unix_ms};
+pub use clock::{boot_id, kernels_boot_id, unix_ms};
 pub use codec::{Encoded, MAX_MESSAGE_BYTES};
 pub use error::{CallError, SetupError};
 pub use feed::{BadBatch, Feed, Followed, HEARTBEAT_INTERVAL, LedgerKey, VerifiedUpdate};

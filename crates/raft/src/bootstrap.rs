@@ -8,7 +8,7 @@ use openraft::{EntryPayload, RaftLogReader, storage::RaftLogStorage};
 use crate::{
     Fatal, Machine,
     apply::Applier,
-    forced,
+    arrival, forced,
     order::GivenUp,
     store::log::Log,
     types::{
@@ -91,6 +91,7 @@ pub async fn by_force<M: Machine>(
     applier.go_on_by_force(node.data.generation(), term);
     applier.jump(log_id, StoredMembership::new(Some(log_id), members), given_up.disks);
     vote_for_jump(log, applier).await?;
+    arrival::note(applier).await?;
     applier.folder.set_order(None)?;
     tracing::warn!(term, index, "bootstrapped the group anew from this replica's data");
     Ok(())

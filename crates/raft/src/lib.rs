@@ -33,6 +33,7 @@
 
 pub mod admin;
 mod apply;
+mod arrival;
 mod bootstrap;
 mod clock;
 mod compact;

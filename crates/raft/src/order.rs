@@ -9,7 +9,8 @@
 //! the one checkpoint that carries it out, so a start that is killed sooner asks everybody again.
 //! A disk that is given an order after it has answered is no longer the one that was given up.
 //!
-//! Only ages are compared, each measured on its own machine, so the clocks need not agree.
+//! Only ages are compared, each measured on its own machine, so the clocks need not agree. An order
+//! stands only if its greatest age is below the least age of the rest, so any doubt makes it lapse.
 
 use std::{
     collections::BTreeMap,
@@ -19,7 +20,7 @@ use std::{
 };
 
 use itertools::Itertools;
-use kestrel_net::{CallError, Peer, unix_ms};
+use kestrel_net::{CallError, Peer, kernels_boot_id, unix_ms};
 use kestrel_node::Node;
 use kestrel_protocol::{Role, call};
 use openraft::RaftLogReader;
@@ -64,17 +65,24 @@ pub struct DiskState {
 pub struct Moment {
     unix_ms: u64,
     uptime_ms: u64,
+    /// A hash of the ID of the boot from which that counts.
+    boot: u32,
 }
 
 impl Moment {
     pub fn now() -> Self {
-        Self { unix_ms: unix_ms(), uptime_ms: uptime_ms() }
+        let boot = crc32fast::hash(kernels_boot_id().unwrap_or_default().as_bytes());
+        Self { unix_ms: unix_ms(), uptime_ms: uptime_ms(), boot }
     }
 
-    /// The wall clock may have leapt, and the machine may have rebooted, so the greater age counts.
-    fn age_ms(self, now: Self) -> u64 {
-        let by_uptime = now.uptime_ms.checked_sub(self.uptime_ms).unwrap_or(now.uptime_ms);
-        by_uptime.max(now.unix_ms.abs_diff(self.unix_ms))
+    /// `None` in another boot.
+    fn least_age_ms(self, now: Self) -> Option<u64> {
+        now.uptime_ms.checked_sub(self.uptime_ms).filter(|_| now.boot == self.boot)
+    }
+
+    /// Uptime may stand still while a virtual machine is paused, so the wall clock counts too.
+    fn greatest_age_ms(self, now: Self) -> Option<u64> {
+        Some(self.least_age_ms(now)?.max(now.unix_ms.abs_diff(self.unix_ms)))
     }
 }
 
@@ -101,7 +109,7 @@ struct Held {
     disk: DiskState,
     /// The least time that can have passed since its last write.
     age_ms: u64,
-    /// The age of an order of its own, even one that has lapsed.
+    /// The least age of an order of its own, even one that has lapsed.
     order_age_ms: Option<u64>,
     term: u64,
     index: u64,
@@ -142,13 +150,19 @@ async fn report<M: Machine>(applier: Option<Arc<Applier<M>>>) -> Result<Held, Ca
     let applier = applier.ok_or_else(|| stopped("the tables are not open yet"))?;
     // It is read first, since a forced start makes its write before it clears its order.
     let order = applier.folder.order().map_err(stopped)?;
-    let order_age_ms = order.map(|(Order::Given(at) | Order::Lapsed(at))| at.age_ms(Moment::now()));
+    let arrival = applier.folder.arrival().map_err(stopped)?;
+    let arrival = arrival.ok_or_else(|| stopped("its manifest has been replaced"))?;
+    let order_age_ms = order.map(|(Order::Given(at) | Order::Lapsed(at))| {
+        at.least_age_ms(Moment::now()).unwrap_or_else(|| arrival.age_ms())
+    });
     let write = applier.last_write().await.map_err(stopped)?;
     let (mut log, applied) = (applier.log(), applier.applied.borrow().index);
     let vote = log.read_vote().await.map_err(stopped)?;
     Ok(Held {
         disk: DiskState { write: write.map(|write| write.entry), order },
-        age_ms: write.map_or(u64::MAX, |write| applier.clock.least_age_ms(write.clock_ms)),
+        age_ms: write.map_or(u64::MAX, |write| {
+            applier.clock.least_age_ms(write.clock_ms, arrival.age_of_write_ms(write.entry))
+        }),
         order_age_ms,
         term: vote.map_or(0, |vote| vote.leader_id.term),
         index: log.span().end.max(applied),
@@ -188,9 +202,14 @@ type Findings = watch::Sender<BTreeMap<String, Finding>>;
 pub struct Holds(Arc<watch::Receiver<BTreeMap<String, Finding>>>);
 
 impl Holds {
-    /// `None` if the order is too old.
+    /// `None` if the order may be too old.
     pub fn start(node: &Node, given: Moment) -> Option<Self> {
-        let (age_ms, since_ms) = (given.age_ms(Moment::now()), uptime_ms());
+        let now = Moment::now();
+        let (Some(age_ms), since_ms) = (given.greatest_age_ms(now), now.uptime_ms) else {
+            return lapse(
+                "it was given on another machine or before a reboot, so its age is unknown",
+            );
+        };
         if age_ms > LIFETIME_MS {
             return lapse("it is over ten minutes old");
         }
@@ -296,10 +315,17 @@ mod tests {
 
     #[test]
     fn neither_a_leap_nor_a_reboot_makes_an_order_seem_younger() {
-        let at = |unix_ms, uptime_ms| Moment { unix_ms, uptime_ms };
-        let given = at(50_000, 9_000);
-        let later = [at(53_000, 12_000), at(50_000, 12_000), at(53_000, 1_000), at(50_000, 3_000)];
-        assert_eq!(later.map(|now| given.age_ms(now)), [3_000; 4]);
+        let at = |unix_ms, uptime_ms, boot| Moment { unix_ms, uptime_ms, boot };
+        let ages = |now| {
+            let given = at(50_000, 9_000, 1);
+            given.least_age_ms(now).zip(given.greatest_age_ms(now))
+        };
+        for (unix_ms, greatest_ms) in [(53_000, 3_000), (50_000, 3_000), (83_000, 33_000)] {
+            assert_eq!(ages(at(unix_ms, 12_000, 1)), Some((3_000, greatest_ms)));
+        }
+        for uptime_ms in [1_000, 3_000, 12_000] {
+            assert_eq!(ages(at(53_000, uptime_ms, 2)), None);
+        }
     }
 
     #[test]

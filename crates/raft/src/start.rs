@@ -11,7 +11,7 @@ use crate::{
     Fatal, FolderState, Identity, Machine, Replica, Status,
     admin::members,
     apply::{Applier, StateMachine},
-    bootstrap, clock, compact,
+    arrival, bootstrap, clock, compact,
     copy::Copies,
     descriptors,
     elect::{self, Elections, standing::has_a_later_leader},
@@ -93,6 +93,7 @@ impl<M: Machine> Replica<M> {
         if applier.folder.is_forced()? {
             bootstrap::vote_for_jump(log.clone(), &applier).await?;
         }
+        arrival::note(&applier).await?;
         opened.get_or_init(|| applier.clone());
         if let Some(Order::Given(moment)) = order {
             let given_up = tokio::select! {

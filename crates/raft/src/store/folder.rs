@@ -22,7 +22,9 @@ use kestrel_protocol::BlockHash;
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
-use crate::{BackupId, Fatal, FolderState, Identity, Machine, Table, order::Order};
+use crate::{
+    BackupId, Fatal, FolderState, Identity, Machine, Table, arrival::Arrival, order::Order,
+};
 
 /// The version of the layout, the Raft entries and the checkpoint record.
 pub const FORMAT: u32 = 3;
@@ -102,6 +104,9 @@ struct FolderHeader {
     /// Absent for a restored backup, which has no other way to start and gives up nobody's data.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     order: Option<Order>,
+    /// Absent until this release has started a replica on it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    arrival: Option<Arrival>,
     /// Absent before [`FIRST_FORMAT_WITH_IDENTITY`].
     state: Option<FolderState>,
     /// The chain that the tables are of. Absent until the folder has an identity or a backup.
@@ -200,6 +205,7 @@ impl Folder {
             tables: name_of(disk),
             forced: matches!(state, FolderState::Restored(_)),
             order: None,
+            arrival: None,
             state: Some(state),
             genesis,
             is_checked: true,
@@ -292,6 +298,14 @@ impl Folder {
     pub fn set_order(&self, order: Option<Order>) -> Result<(), Fatal> {
         let is_forced = matches!(order, Some(Order::Given(_)));
         self.edit_header(|header| (header.forced, header.order) = (is_forced, order))
+    }
+
+    pub fn arrival(&self) -> Result<Option<Arrival>, Fatal> {
+        Ok(self.read_header()?.and_then(|header| header.arrival))
+    }
+
+    pub fn set_arrival(&self, arrival: Arrival) -> Result<(), Fatal> {
+        self.edit_header(|header| header.arrival = Some(arrival))
     }
 
     fn edit_header(&self, edit: impl FnOnce(&mut FolderHeader)) -> Result<(), Fatal> {

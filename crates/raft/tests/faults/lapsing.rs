@@ -73,6 +73,46 @@ async fn of_two_orders_the_later_prevails_although_the_earlier_is_already_waitin
     assert!(group.output(0).contains("has lapsed"));
 }
 
+#[tokio::test]
+async fn no_step_of_a_wall_clock_lets_the_earlier_of_two_orders_prevail() {
+    let mut group = Group::of(3).await;
+    // The last makes the later order lapse before the earlier one can see it.
+    for offset_ms in [60_000, -60_000, 3_600_000] {
+        group.kill(0);
+        group.client.put(1, 100).await;
+        group.verify().await;
+        (1..3).for_each(|member| group.kill(member));
+        for member in 0..2 {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            admin::force_recovery::<Numbering>(&group.data(member)).unwrap();
+        }
+        group.inject(1, Fault::Clock { offset_ms });
+        [1, 0, 2].into_iter().for_each(|member| group.start(member));
+        group.verify().await;
+    }
+}
+
+#[tokio::test]
+async fn no_wall_clock_makes_a_write_seem_older_than_an_order_on_a_disk_that_has_lost_the_time() {
+    let mut group = Group::of(3).await;
+    for offset_ms in [-60_000, 60_000] {
+        group.kill(0);
+        admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+        group.client.put(1, 100).await;
+        group.verify().await;
+        (1..3).for_each(|member| group.kill(member));
+        group.wipe(2);
+        std::fs::write(group.data(1).join("raft/clock"), "damaged").unwrap();
+        group.inject(1, Fault::Clock { offset_ms });
+        let said_before = group.output(0).len();
+        (0..3).for_each(|member| group.start(member));
+        let ends = async || group.output(0)[said_before..].find("replica status changed");
+        eventually("the order to be judged", ends).await;
+        group.heal(1);
+        group.verify().await;
+    }
+}
+
 /// A replica stops at a sync that fails, and leaves its files as a kill at that moment would.
 #[tokio::test]
 async fn a_later_order_prevails_over_a_forced_start_that_was_killed_half_way() {
