@@ -9,7 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{StreamExt, stream};
@@ -90,12 +90,23 @@ impl Client {
         let one = async |_| {
             let (put, aim) = (self.new_put(bytes), self.aim.lock().clone());
             let place = match aim {
-                Some(member) => self.net.peer(&member).call(&put, PATIENCE).await,
+                Some(member) => self.put_through(&member, &put).await,
                 None => self.net.group(Role::Log).call(&put, PATIENCE).await,
             };
             self.acknowledged.lock().insert(put.id, place.expect("the group takes a command"));
         };
         stream::iter(0..count).for_each_concurrent(32, one).await;
+    }
+
+    /// A member tries for only a few seconds, which an election on a busy machine can outlast.
+    async fn put_through(&self, member: &str, put: &Put) -> Result<u64, CallError> {
+        let (peer, started) = (self.net.peer(member), Instant::now());
+        loop {
+            match peer.call(put, PATIENCE).await {
+                Err(_) if started.elapsed() < PATIENCE => sleep(Duration::from_millis(20)).await,
+                answer => return answer,
+            }
+        }
     }
 
     pub async fn look(&self, member: usize) -> Option<Seen> {
