@@ -12,7 +12,10 @@ use serde_json::{Value, json};
 
 use crate::client::{Client, JsonRpc};
 
-const PIPELINE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The node has just said that it is ready, so this only has to end a call to one that hangs.
+const PIPELINE_TIMEOUT: Duration = Duration::from_secs(10);
+/// What a builder waits for once the next block has every confirmation.
+const COMMIT: &str = "Harrowgate to commit";
 /// The most blocks or node names on one screen. `--json` has them all.
 const SHOWN: usize = 12;
 
@@ -113,7 +116,10 @@ impl Report {
         if pipeline.is_none() {
             missing.push("an rpc node (none answers)".into());
         }
-        let (pipeline, unarchived) = (pipeline.unwrap_or_default(), unarchived(&nodes));
+        let (mut pipeline, unarchived) = (pipeline.unwrap_or_default(), unarchived(&nodes));
+        if pipeline.waiting_for == "confirmations" && has_confirmations(&nodes) {
+            pipeline.waiting_for = COMMIT.into();
+        }
         Ok(Self {
             stalled: pipeline.stalled || !missing.is_empty(),
             waiting_for: if missing.is_empty() { pipeline.waiting_for } else { missing.join("; ") },
@@ -133,6 +139,15 @@ impl Report {
             nodes,
         })
     }
+}
+
+/// Whether the next block has them all. An rpc node cannot tell, since only builders see them.
+fn has_confirmations(nodes: &[NodeReport]) -> bool {
+    let builders = nodes.iter().filter(|node| node.role == Role::Builder);
+    let head = |node: &NodeReport| node.details.get("head").and_then(Value::as_u64);
+    let newest = builders.clone().map(head).max().flatten();
+    let mut current = builders.filter(|node| head(node) == newest);
+    current.any(|node| node.details.get("waitingFor").is_some_and(|it| it == COMMIT))
 }
 
 /// The participants in the status of Harrowgate's leader, for a caller with no operator's keys.
@@ -228,5 +243,26 @@ fn write_names(
         0 => Ok(()),
         count if count <= SHOWN => write!(f, "; {label}: {}", names.join(" ")),
         count => write!(f, "; {label}: {} and {} more", names[..SHOWN].join(" "), count - SHOWN),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_builder::WaitingFor;
+    use kestrel_node::Health;
+
+    use super::*;
+
+    #[test]
+    fn a_block_that_a_current_builder_is_committing_waits_for_no_confirmation() {
+        let builder = |(head, waiting_for): (u64, WaitingFor)| {
+            let health = Health::new("builder", Role::Builder);
+            health.set("head", head);
+            health.set("waitingFor", waiting_for.to_string());
+            NodeReport::new("builder", Role::Builder, None, Some(health.status()))
+        };
+        let unconfirmed = || (7, WaitingFor::Confirmations(vec!["east".into()]));
+        assert!(has_confirmations(&[unconfirmed(), (7, WaitingFor::Commit)].map(builder)));
+        assert!(!has_confirmations(&[unconfirmed(), (6, WaitingFor::Commit)].map(builder)));
     }
 }

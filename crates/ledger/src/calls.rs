@@ -6,7 +6,7 @@ use kestrel_archive::Error as ArchiveError;
 use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_protocol::{
     Denial, Submission,
-    holds::{ExtendHolds, Extended, MAX_EXTENSION, Object, ProvingLate},
+    holds::{ExtendHolds, Extended, MAX_EXTENSION, Object, ProvingLate, Stopped},
     judge::GetSettledIds,
     ledger::{
         CheckArchived, CheckLegs, GetConfirmers, GetHead, GetReview, GetSettledAt, NoteLogRecovery,
@@ -15,17 +15,20 @@ use kestrel_protocol::{
 };
 use kestrel_raft::{Error, ReadTables, Replica};
 use metrics::counter;
+use tokio::sync::Mutex;
 
 use crate::{
     reader::Reader,
     rules::{
-        Command, GenesisConfig, Ledger, has_only_new_ids, is_within_bounds, read_context,
+        Command, GenesisConfig, Ledger, extension_size, has_only_new_ids, read_context,
         read_settled_ids, read_settlement,
     },
 };
 
 /// To look up this many IDs takes less time than to hand them to another thread.
 const FEW_LEGS: usize = 32;
+/// An extension of this size is worth a wait to save replicating it twice.
+const MANY_LEGS: usize = 256;
 
 pub fn serve(
     net: &Net,
@@ -33,7 +36,8 @@ pub fn serve(
     genesis_config: &Arc<GenesisConfig>,
     reader: &Arc<Reader>,
 ) {
-    let server = Server { replica: replica.clone(), genesis_config: genesis_config.clone() };
+    let (replica, genesis_config) = (replica.clone(), genesis_config.clone());
+    let server = Server { replica, genesis_config, extending: Arc::default() };
     let this = server.clone();
     net.handle(move |caller: Caller, call: ExtendHolds| this.clone().extend(caller, call));
     let (this, topology) = (server.clone(), net.watch_topology());
@@ -67,7 +71,7 @@ pub fn serve(
     });
     let (this, reader) = (server.clone(), reader.clone());
     net.handle(move |_: Caller, submission: Submission| {
-        let (Server { replica, genesis_config }, reader) = (this.clone(), reader.clone());
+        let (Server { replica, genesis_config, .. }, reader) = (this.clone(), reader.clone());
         async move {
             commit(&replica, &reader, genesis_config, submission).await.map_err(|failure| {
                 match failure {
@@ -107,6 +111,8 @@ pub fn serve(
 struct Server {
     replica: Replica<Ledger>,
     genesis_config: Arc<GenesisConfig>,
+    /// Held for each large extension until it has been applied.
+    extending: Arc<Mutex<()>>,
 }
 
 impl Server {
@@ -137,10 +143,43 @@ impl Server {
     }
 
     async fn extend(self, caller: Caller, call: ExtendHolds) -> Result<Extended, CallError> {
-        if !is_within_bounds(&call) {
+        let size = extension_size(&call);
+        if size > MAX_EXTENSION {
             let problem = format!("a call may carry {MAX_EXTENSION} legs and block ends");
             return Err(CallError::Invalid(problem));
         }
+        if size < MANY_LEGS {
+            return self.replicate(caller, call).await;
+        }
+        // The turn outlasts a caller that gives up, since its entry stays in the log.
+        let turn = self.extending.clone().lock_owned().await;
+        let extended = tokio::spawn(async move {
+            let _turn = turn;
+            self.replicate_what_is_new(caller, call).await
+        });
+        extended.await.unwrap_or_else(|_| Err(Error::InDoubt.into()))
+    }
+
+    /// A standby, or a builder that has had no answer, sends what is already on its way. On a narrow
+    /// link each copy would hold up every other command for seconds.
+    async fn replicate_what_is_new(
+        &self,
+        caller: Caller,
+        mut call: ExtendHolds,
+    ) -> Result<Extended, CallError> {
+        self.replica.await_large_commands().await?;
+        let listed = match self.replica.read(|it, _| it.take_listed(&caller.name, &mut call)) {
+            Ok(listed) => listed,
+            Err(stale) => return Ok(stale),
+        };
+        let mut reply = self.replicate(caller, call).await?;
+        if !matches!(reply.stopped, Some(Stopped::Stale | Stopped::Barred | Stopped::AwaitingLog)) {
+            reply.answers.splice(..0, listed);
+        }
+        Ok(reply)
+    }
+
+    async fn replicate(&self, caller: Caller, call: ExtendHolds) -> Result<Extended, CallError> {
         let (replica, is_small) = (self.replica.clone(), call.predictions.len() <= FEW_LEGS);
         let screen = move || {
             let screened = replica.read(|ledger, _| ledger.screened());

@@ -107,6 +107,7 @@ async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
         let confirmers =
             replica.read(|ledger, _| Vec::from_iter(ledger.confirmers().keys().cloned()));
         health.set("confirmers", confirmers);
+        health.set("versionInForce", replica.read(|ledger, _| ledger.heartbeat().protocol_version));
         barred = report_bars(replica, health, &barred);
         sleep(REPORT_INTERVAL).await;
     }

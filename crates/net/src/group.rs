@@ -135,6 +135,9 @@ impl Group {
                         let leader = self.net.peer(&name).named_leader().unwrap_or(name);
                         experience.follow(self.role, leader);
                         let hedging = experience.hedging.entry((self.role, C::PATH)).or_default();
+                        if search.has_timed_out {
+                            hedging.outlasted(sent.elapsed());
+                        }
                         hedging.answered(sent.elapsed(), launched - number);
                         return Ok((reply, search.in_doubt || !attempts.is_empty()));
                     }

@@ -2,7 +2,10 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -46,6 +49,7 @@ pub(crate) struct Link {
     pub suspects: Mutex<HashMap<String, Offence>>,
     pub refusals: Refusals,
     pub contact: Mutex<Contact>,
+    pub slow_bytes: AtomicU64,
     /// The leader of this replica's group, which each of its replies names.
     pub leader: Mutex<Option<HeaderValue>>,
     /// The only generation of the chain that this node's feeds take, once it has chosen one.
@@ -89,6 +93,7 @@ impl Net {
             suspects: Mutex::default(),
             refusals: Refusals::default(),
             contact: Mutex::default(),
+            slow_bytes: AtomicU64::default(),
             leader: Mutex::default(),
             generation: OnceLock::new(),
             group: OnceLock::new(),
@@ -137,6 +142,16 @@ impl Net {
     /// passed on goes straight there next time.
     pub fn name_leader(&self, leader: Option<&str>) {
         *self.link.leader.lock() = leader.and_then(|name| name.parse().ok());
+    }
+
+    /// How many bytes have come in large requests that took a while to arrive.
+    pub fn slow_bytes(&self) -> u64 {
+        self.link.slow_bytes.load(Relaxed)
+    }
+
+    /// Tells the callers of the large requests that are open, other than `C`, that they still move.
+    pub fn prolong_calls_except<C: Call>(&self) {
+        self.routes.prolong_except(C::PATH);
     }
 
     /// The nodes as of now.

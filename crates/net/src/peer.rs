@@ -64,7 +64,8 @@ const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// A silent connection with calls open is replaced, not left to TCP's ever longer retransmissions.
 const PING_AFTER: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// A node that has sent nothing for this long since it was called is out of reach.
+/// A node that has sent nothing for this long since it was called, and for two round trips, is out
+/// of reach.
 const OUT_OF_REACH_AFTER: Duration = Duration::from_millis(750);
 
 static ORIGIN: LazyLock<Uri> = LazyLock::new(|| {
@@ -88,6 +89,15 @@ struct Reach {
     /// The first call since anything last arrived.
     unanswered_since: Option<Instant>,
     knocked_at: Option<Instant>,
+    /// What the last knock took, or any call since that was quicker. Other calls cannot raise it,
+    /// since they may have waited for a disk.
+    round_trip: Duration,
+}
+
+impl Reach {
+    fn answered(&mut self, path: &str, took: Duration) {
+        self.round_trip = if path == Knock::PATH { took } else { self.round_trip.min(took) };
+    }
 }
 
 /// Takes a connection out of use if an exchange is abandoned with much on its way. Those bytes would
@@ -203,13 +213,14 @@ impl Peer {
     /// Whether the node has left this one's calls without any answer. If so it is asked again, in the
     /// background, so that a caller who now avoids it still learns of its return.
     pub(crate) fn is_out_of_reach(&self) -> bool {
-        let is_long = |since: Instant| since.elapsed() >= OUT_OF_REACH_AFTER;
         let mut reach = self.reach.lock();
+        let limit = OUT_OF_REACH_AFTER.max(2 * reach.round_trip);
+        let is_long = |since: Instant| since.elapsed() >= limit;
         let is_out = reach.unanswered_since.is_some_and(is_long);
         if is_out && reach.knocked_at.is_none_or(is_long) {
             reach.knocked_at = Some(Instant::now());
             let peer = self.clone();
-            tokio::spawn(async move { peer.call(&Knock, OUT_OF_REACH_AFTER).await });
+            tokio::spawn(async move { peer.call(&Knock, PING_TIMEOUT).await });
         }
         is_out
     }
@@ -323,8 +334,9 @@ impl Peer {
             if is_large {
                 request.headers_mut().insert(receipts::HEADER, receipts::YES);
             }
-            let mut same = sender.clone();
-            let watch = |response| {
+            let (mut same, sent) = (sender.clone(), Instant::now());
+            let watch = move |response| {
+                self.reach.lock().answered(C::PATH, sent.elapsed());
                 receipts::watch(response, is_large, progress.clone(), move || knock(&mut same))
             };
             sender.send_request(request).map_ok(|it| self.unless_incompatible(it)).map_ok(watch)

@@ -28,7 +28,7 @@ impl Progress {
         self.0.lock().0
     }
 
-    pub(crate) fn has_moved_within(&self, time: Duration) -> bool {
+    pub fn has_moved_within(&self, time: Duration) -> bool {
         self.moved_at().is_some_and(|at| at.elapsed() < time)
     }
 

@@ -3,11 +3,19 @@
 //! A sender cannot tell for itself, since sockets and proxies take megabytes at once. So it asks for
 //! *receipts*: single bytes that the callee puts ahead of its reply while the request comes in. For a
 //! reply the caller knocks, since the callee's pings wait behind that reply, and it would hang up.
+//! Receipts also go on while the callee passes megabytes on, so that the request is not sent again.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::{Buf, Bytes};
-use futures::{Stream, StreamExt, future::BoxFuture, stream};
+use futures::{
+    Stream, StreamExt,
+    future::{BoxFuture, select_all},
+    stream,
+};
 use http::HeaderValue;
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use hyper::body::Frame;
@@ -17,7 +25,7 @@ use tokio::{
 };
 use tonic::{Status, body::Body};
 
-use crate::{Progress, peer::FRAME_BYTES};
+use crate::{Progress, net::Link, peer::FRAME_BYTES};
 
 /// On a request it asks for receipts, and on a response it says that they come first.
 pub(crate) const HEADER: &str = "kestrel-receipts";
@@ -28,35 +36,47 @@ const RECEIPT: u8 = 0xff;
 const GAP: Duration = Duration::from_millis(25);
 /// The least time between two knocks for one reply. It is well under the callee's patience.
 const KNOCK_GAP: Duration = Duration::from_secs(5);
+/// A request that is still arriving after this long counts as slow.
+const SLOW_AFTER: Duration = Duration::from_millis(50);
 
 type Response = http::Response<Body>;
 
-/// Answers `request` by `serve`, with receipts if it asks for them.
+/// Answers `request` by `serve`, with receipts if it asks for them: as it arrives, and each time
+/// that it is `prolonged`.
 pub(crate) async fn answer(
     request: http::Request<Body>,
+    link: &Arc<Link>,
+    prolonged: &Arc<Notify>,
     serve: impl FnOnce(http::Request<Body>) -> BoxFuture<'static, Response>,
 ) -> Response {
     if !request.headers().contains_key(HEADER) {
         return serve(request).await;
     }
     let arrived = Arc::new(Notify::new());
-    let tell = arrived.clone();
-    let note = move |frame| {
+    let (tell, link, started, mut uncounted) = (arrived.clone(), link.clone(), Instant::now(), 0);
+    let note = move |frame: Frame<Bytes>| {
         tell.notify_one();
+        uncounted += frame.data_ref().map_or(0, |data| data.len() as u64);
+        if started.elapsed() >= SLOW_AFTER {
+            link.slow_bytes.fetch_add(std::mem::take(&mut uncounted), Relaxed);
+        }
         frame
     };
     let response = serve(request.map(|body| Body::new(body.map_frame(note))));
-    let frames = stream::unfold(Some((response, arrived)), |state| async move {
-        let (mut response, arrived) = state?;
-        let receipt = Ok(Frame::data(Bytes::from_static(&[RECEIPT])));
-        Some(tokio::select! {
-            biased;
-            response = &mut response => (frames(response).left_stream(), None),
-            () = async { sleep(GAP).await; arrived.notified().await } => {
-                (stream::iter([receipt]).right_stream(), Some((response, arrived)))
-            }
-        })
-    });
+    let frames =
+        stream::unfold(Some((response, [arrived, prolonged.clone()])), |state| async move {
+            let (mut response, causes) = state?;
+            let is_due = async {
+                sleep(GAP).await;
+                select_all(causes.iter().map(|cause| Box::pin(cause.notified()))).await;
+            };
+            let receipt = Ok(Frame::data(Bytes::from_static(&[RECEIPT])));
+            Some(tokio::select! {
+                biased;
+                response = &mut response => (frames(response).left_stream(), None),
+                () = is_due => (stream::iter([receipt]).right_stream(), Some((response, causes))),
+            })
+        });
     let mut response = Response::new(Body::new(StreamBody::new(frames.flatten())));
     response.headers_mut().insert(HEADER, YES);
     response

@@ -11,6 +11,7 @@ use parking_lot::RwLock;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
+    sync::Notify,
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tokio_util::{io::InspectReader, task::AbortOnDropHandle};
@@ -63,6 +64,7 @@ type Response = http::Response<Body>;
 
 struct Route {
     callers: &'static [Role],
+    prolonged: Arc<Notify>,
     serve: Box<dyn Fn(Caller, Request) -> BoxFuture<'static, Response> + Send + Sync>,
 }
 
@@ -139,9 +141,15 @@ impl Routes {
                 Grpc::new(Postcard::<C>::default()).max_decoding_message_size(MAX_MESSAGE_BYTES);
             async move { grpc.streaming(service, request).await }.boxed()
         };
-        self.0
-            .write()
-            .insert(C::PATH, Arc::new(Route { callers: C::CALLERS, serve: Box::new(serve) }));
+        let route =
+            Route { callers: C::CALLERS, prolonged: Arc::default(), serve: Box::new(serve) };
+        self.0.write().insert(C::PATH, Arc::new(route));
+    }
+
+    pub fn prolong_except(&self, except: &str) {
+        for (_, route) in self.0.read().iter().filter(|(path, _)| **path != except) {
+            route.prolonged.notify_waiters();
+        }
     }
 
     pub fn clear(&self) {
@@ -227,7 +235,10 @@ async fn serve_calls(
         let link = net.link.clone();
         async move {
             let mut response = match route {
-                Ok(route) => receipts::answer(request, |it| (route.serve)(caller, it)).await,
+                Ok(route) => {
+                    let serve = |request| (route.serve)(caller, request);
+                    receipts::answer(request, &link, &route.prolonged, serve).await
+                }
                 Err(error) => Status::from(error).into_http(),
             };
             versions::state_ours(response.headers_mut());

@@ -203,3 +203,45 @@ async fn a_leader_out_of_reach_is_named_and_called_through_another_replica_until
     };
     timeout(LONG, back).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_leader_that_is_only_far_away_is_not_out_of_reach_while_its_answer_travels() {
+    let rig = Rig::start().await;
+    let net = &rig.caller.0.net;
+    rig.call_group(Swap::default()).await.unwrap();
+    let _far = rig.caller.1.inject(Fault::SlowLink { delay_ms: 500, except: [].into() });
+    let is_never_named = async || {
+        let is_named = async {
+            while net.leaders_out_of_reach().is_empty() {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let (leader, swap) = (net.peer("log-0"), Swap::default());
+        tokio::select! { () = is_named => false, _ = leader.call(&swap, LONG) => true }
+    };
+    let learns = async {
+        while !is_never_named().await {
+            // Answers to earlier calls would hide the silence.
+            sleep(LIMIT).await;
+        }
+    };
+    timeout(LONG, learns).await.expect("a leader that answers stayed out of reach");
+}
+
+#[tokio::test]
+async fn a_large_request_is_not_given_up_while_its_callee_prolongs_it() {
+    let rig = Rig::start().await;
+    let callee = rig.logs[0].0.net.clone();
+    rig.logs[0].0.net.handle(move |_, _: Swap| {
+        let callee = callee.clone();
+        async move {
+            for _ in 0..40 {
+                sleep(HEARTBEAT_INTERVAL).await;
+                callee.prolong_calls_except::<FollowLog>();
+            }
+            Ok(zeros(7))
+        }
+    });
+    let leader = rig.caller.0.net.peer("log-0");
+    assert_eq!(leader.call(&Swap(zeros(SECOND), 7), LIMIT).await, Ok(zeros(7)));
+}

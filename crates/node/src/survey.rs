@@ -101,8 +101,11 @@ pub async fn protocol_version(net: &Net, nodes: &[NodeReport]) -> Option<u32> {
     if leader.is_release_0_1() {
         return Some(1);
     }
-    let head = net.group(Role::Ledger).call(&GetHead, TIMEOUT).await.ok()?;
-    Some(head.protocol_version)
+    // A leader that is far away may not answer a first call in time, but its status has come.
+    match net.group(Role::Ledger).call(&GetHead, TIMEOUT).await {
+        Ok(head) => Some(head.protocol_version),
+        Err(_) => leader.details.get("versionInForce")?.as_u64()?.try_into().ok(),
+    }
 }
 
 /// A sentence for each node that is of the last release, that another cannot work with or reach,
@@ -268,7 +271,10 @@ fn missing_quorum(group: &str, replicas: &[&NodeReport]) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Health;
+    use crate::{
+        Health,
+        testing::{TestCluster, empty_genesis},
+    };
 
     #[test]
     fn a_group_with_a_ready_leader_has_its_quorum_however_many_newcomers_wait() {
@@ -282,6 +288,19 @@ mod tests {
             let reports = [0, 1, 2, 3].map(report);
             assert_eq!(missing_quorum("the log", &reports.each_ref()).is_none(), leads);
         }
+    }
+
+    #[tokio::test]
+    async fn the_protocol_version_is_known_from_a_leader_too_far_away_to_answer_a_call_in_time() {
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = TestCluster::new(dir.path(), &empty_genesis().0, &[("a", Role::Ledger)]);
+        let health = Health::new("a", Role::Ledger);
+        health.set_ready(true);
+        health.set("leader", true);
+        health.set("versionInForce", 2);
+        let nodes = [NodeReport::new("a", Role::Ledger, None, Some(health.status()))];
+        let net = cluster.client("operator", Role::Operator);
+        assert_eq!(protocol_version(&net, &nodes).await, Some(2));
     }
 
     #[test]

@@ -13,6 +13,7 @@ mod policy;
 #[cfg(test)]
 mod simulation;
 pub mod standing;
+mod width;
 
 use std::{sync::Arc, time::Duration};
 
@@ -31,11 +32,12 @@ use crate::{
     bootstrap::awaits_forced_replica,
     replica::Raft,
     types::{LeaderId, LogId, MemberId, Vote, member_id},
-    wire::client::CALL_LIMIT,
+    wire::{calls::Parcel, client::CALL_LIMIT},
 };
 use backlog::Backlog;
-use peers::{PROBE_INTERVAL_MS, Peers, Report};
+use peers::{PROBE_INTERVAL_MS, Peers, Report, TURN_ON_LINK_MS};
 use policy::Policy;
+use width::Inflow;
 
 const STEP: Duration = Duration::from_millis(10);
 /// A leader serves nobody until it has applied its whole log, so a replica with more than this left
@@ -57,6 +59,8 @@ pub struct Comparison {
     pub behind: Duration,
     /// How long a majority takes to sync an entry.
     pub quorum_sync: Duration,
+    /// It has applied all that the others have, and the next entry is large and on its way.
+    pub awaits_parcels: bool,
 }
 
 /// The policy, on this process's clock. Clones share it.
@@ -116,7 +120,14 @@ impl Elections {
             slowness: policy.peers.slowness(),
             behind: Duration::from_millis(policy.peers.behind_ms()),
             quorum_sync: Duration::from_millis(policy.sync_ms()),
+            awaits_parcels: policy.awaits_parcels(),
         }
+    }
+
+    async fn try_out(self, fellow: Option<Peer>, load: u64) {
+        let rate = async { width::try_out(fellow?, load).await }.await;
+        metrics::counter!("kestrel_raft_link_trials_total").increment(1);
+        self.with(|policy, now_ms| policy.trials.ended(rate, now_ms));
     }
 
     async fn probe(&self, peer: Peer) {
@@ -137,6 +148,7 @@ pub async fn release<M: Machine>(raft: &Raft<M>, vote: Vote) -> Result<(), Fatal
 
 /// Runs until Raft stops. It makes connections, so it runs on the group's thread.
 pub async fn run<M: Machine>(replica: Replica<M>, net: Net, health: Health) -> Result<(), Fatal> {
+    width::serve(&net);
     tokio::select! {
         stopped = stand_when_due(&replica) => stopped,
         never = measure(&replica, &net, &health) => never,
@@ -205,10 +217,14 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health) -
             _ = steps.tick() => {}
         }
         let is_stuck = health.is_disk_stuck();
+        let sends_parcels =
+            replica.0.carriers.have_moved_within(Duration::from_millis(TURN_ON_LINK_MS));
         let is_due = elections.with(|policy, now_ms| {
             let opposed = policy.peers.own.opposes;
             meter.read(replica, policy, now_ms);
-            policy.peers.own.is_stuck = is_stuck;
+            let own = &mut policy.peers.own;
+            (own.is_stuck, own.sends_parcels) = (is_stuck, sends_parcels);
+            own.inflow = meter.inflow.observe(net.slow_bytes(), now_ms);
             if policy.step(now_ms) {
                 tracing::warn!("a majority finds the leader slow, so this replica now ignores it");
                 metrics::counter!("kestrel_raft_leaders_deserted_total").increment(1);
@@ -224,6 +240,17 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health) -
             let members =
                 replica.0.raft.server_metrics().borrow_watched().membership_config.clone();
             let voters = members.voter_ids().filter_map(|id| members.get_node(&id));
+            let (trial, awaits_parcels) = elections.with(|policy, now_ms| {
+                (policy.start_trial(rand::random::<u16>().into(), now_ms), policy.awaits_parcels())
+            });
+            if let Some((fellow, load)) = trial {
+                let fellow = members.get_node(&fellow).map(|member| net.peer(&member.name));
+                replica.0.carriers.pool.spawn(elections.clone().try_out(fellow, load));
+            }
+            if awaits_parcels {
+                // A parcel that only waited would otherwise seem to move, and prolong itself.
+                net.prolong_calls_except::<Parcel>();
+            }
             let others = voters.filter(|member| member.name != net.name());
             probes
                 .extend(others.map(|member| {
@@ -238,6 +265,7 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health) -
 struct Meter {
     syncing: Backlog,
     applying: Backlog,
+    inflow: Inflow,
 }
 
 impl Meter {

@@ -22,7 +22,7 @@ use crate::{
     queue::{Done, Priority, Queue},
     quorum::QuorumTracker,
     replica::Raft,
-    status::{TICK, has_applied_own_term},
+    status::{TICK, deposed, has_applied_own_term},
     types::Batch,
     wire::calls::Forward,
 };
@@ -136,12 +136,10 @@ async fn replicate<M: Machine>(
     status: watch::Receiver<Status>,
 ) -> Outcome<M> {
     let started = Instant::now();
-    // A leader that is cut off is never told so, and its callers must be free to go elsewhere.
+    // The callers of a leader that is cut off must be free to go elsewhere.
     let deposed = async {
         sleep(TICK).await;
-        while status.borrow().leading {
-            sleep(TICK).await;
-        }
+        deposed(&status).await
     };
     let written = tokio::select! {
         written = raft.client_write(batch) => written,

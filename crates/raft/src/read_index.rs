@@ -15,10 +15,7 @@ use kestrel_net::Net;
 use kestrel_protocol::{Role, call};
 use openraft::raft::AppendEntriesRequest;
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::{sync::watch, time::sleep};
 
 use crate::{
     Error, Machine, Status,
@@ -26,12 +23,13 @@ use crate::{
     propose::ask_leader,
     queue::{Done, Priority, Queue},
     rejoin::{Count, Quorum, Sender},
+    status::deposed,
     types::{LeaderId, LogId, MemberId, Membership, Vote},
     wire::client::CALL_LIMIT,
 };
 
-/// Over any round trip between sites.
-const ROUND_LIMIT: Duration = Duration::from_secs(1);
+/// A round is given this long, and beyond that for as long as the replica leads.
+const ROUND_TIME: Duration = Duration::from_secs(1);
 /// How often a follower looks whether the entry has come that it knows to be committed.
 const ARRIVAL_POLL: Duration = Duration::from_millis(2);
 /// After that many looks, the leader's own news of the commit is due.
@@ -59,12 +57,15 @@ impl Reads {
         net: Net,
         status: watch::Receiver<Status>,
     ) -> Self {
-        let (leader, leaders_net) = (replica.clone(), net.clone());
+        let shared = (replica.clone(), net.clone(), status.clone());
         let as_leader = Queue::start(Duration::ZERO, move |_, _| {
-            let (leader, net) = (leader.clone(), leaders_net.clone());
+            let (leader, net, status) = shared.clone();
             async move {
-                let entry = timeout(ROUND_LIMIT, confirmed_commit(&leader, &net)).await;
-                Ok(Done { entry: entry.ok().flatten().ok_or(Error::NoQuorum)?, replies: vec![] })
+                let entry = tokio::select! {
+                    entry = confirmed_commit(&leader, &net) => entry,
+                    () = async { sleep(ROUND_TIME).await; deposed(&status).await } => None,
+                };
+                Ok(Done { entry: entry.ok_or(Error::NoQuorum)?, replies: vec![] })
             }
         });
         let as_follower = Queue::start(Duration::ZERO, move |_, _| {

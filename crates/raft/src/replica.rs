@@ -84,12 +84,26 @@ impl<M: Machine> Replica<M> {
     pub async fn barrier(&self) -> Result<(), Error> {
         let Status { leading, in_touch, .. } = *self.0.status.borrow();
         let read = if in_touch { self.0.reads.last_commit(leading).await.ok() } else { None };
-        let entry = match read {
-            Some(entry) => entry,
-            None => match self.0.proposer.anywhere(Vec::new(), Priority::Urgent).await {
-                Err(Error::InDoubt) => return Err(Error::NoQuorum),
-                written => written?.0.entry,
-            },
+        match read {
+            Some(entry) => self.until(|applied| applied.index >= entry.index).await,
+            None => self.apply_an_empty_entry().await,
+        }
+    }
+
+    /// Returns once this replica has applied the large commands that others have put in the leader's
+    /// log, so that a copy of one can be recognised before it follows. Only time depends on this.
+    pub async fn await_large_commands(&self) -> Result<(), Error> {
+        let is_leading = self.0.status.borrow().leading;
+        match is_leading && !self.0.elections.compare().awaits_parcels {
+            true => Ok(()),
+            false => self.apply_an_empty_entry().await,
+        }
+    }
+
+    async fn apply_an_empty_entry(&self) -> Result<(), Error> {
+        let entry = match self.0.proposer.anywhere(Vec::new(), Priority::Urgent).await {
+            Err(Error::InDoubt) => return Err(Error::NoQuorum),
+            written => written?.0.entry,
         };
         self.until(|applied| applied.index >= entry.index).await
     }

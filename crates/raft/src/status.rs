@@ -1,7 +1,8 @@
 //! What a replica may do right now, judged by whether entries keep committing.
 //!
 //! A leader commits an entry at least every [`TICK`], so progress proves a quorum under the
-//! bad-disk rule, which openraft's own leases know nothing of. No safety depends on these timers.
+//! bad-disk rule, which openraft's own leases know nothing of. An entry of megabytes counts as progress
+//! while its bytes move. No safety depends on these timers.
 
 use std::time::{Duration, Instant};
 
@@ -130,6 +131,13 @@ impl Status {
     }
 }
 
+/// Returns once this replica does not lead. A leader that is cut off is never told so by Raft.
+pub async fn deposed(status: &watch::Receiver<Status>) {
+    while status.borrow().leading {
+        tokio::time::sleep(TICK).await;
+    }
+}
+
 pub fn has_applied_own_term(raft: &RaftMetrics<Types>) -> bool {
     raft.last_applied.is_some_and(|id| id.leader_id == raft.vote.leader_id)
 }
@@ -174,6 +182,9 @@ pub async fn run<M: Machine>(
                 metrics::gauge!("kestrel_raft_applied_index")
                     .set(applied.map_or(0, |id| id.index) as f64);
                 metrics::gauge!("kestrel_raft_term").set(raft.current_term as f64);
+            }
+            if peers.awaits_parcels {
+                moved = Instant::now();
             }
             if members.as_ref() != Some(&raft.membership_config) {
                 let members = members.insert(raft.membership_config.clone());

@@ -85,6 +85,8 @@ pub const HEAD_CHECK_TIME: Duration = Duration::from_secs(1);
 pub const QUEUED_LOOKUPS: usize = 65_536;
 /// How long a read waits for the log's leader.
 pub const LOOKUP_TIME: Duration = Duration::from_secs(3);
+/// The same while the log's feed shows that it is at work, and so is only far away or slow.
+pub const LONGEST_LOOKUP_TIME: Duration = Duration::from_secs(15);
 /// How long an answer that needs the end of the log waits for this node to get there.
 pub const CATCH_UP_TIME: Duration = Duration::from_secs(2);
 /// How long a read of the pending block waits for the driver, which answers within

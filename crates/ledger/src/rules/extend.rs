@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kestrel_protocol::{
     Answer, Leg, Position, Question,
     gateway::MAX_RECIPIENT_BYTES,
-    holds::{ExtendHolds, Extended, HoldEntry, MAX_EXTENSION, Stopped, latest_end_ms},
+    holds::{ExtendHolds, Extended, HoldEntry, Stopped, latest_end_ms},
 };
 use kestrel_raft::{ReadTables, Tables};
 
@@ -17,13 +17,13 @@ const FULL_BLOCKS_IN_LIST: usize = 32;
 /// For a leg's payment reference and beneficiary together. The gateway allows less.
 const MAX_DETAILS_BYTES: usize = 512;
 
-/// Whether a call is small enough to be replicated.
-pub fn is_within_bounds(call: &ExtendHolds) -> bool {
+/// The legs and block ends of a call, of which only so many may be replicated.
+pub fn extension_size(call: &ExtendHolds) -> usize {
     let size = |(question, _): &(Question, Answer)| match question {
         Question::Open { .. } => 1,
         Question::Legs { legs, .. } => legs.legs.len().max(1),
     };
-    call.predictions.iter().map(size).sum::<usize>() <= MAX_EXTENSION
+    call.predictions.iter().map(size).sum()
 }
 
 impl Ledger {
@@ -72,6 +72,27 @@ impl Ledger {
             self.list.root.lead = Some(builder);
         }
         reply
+    }
+
+    /// Takes from a call the predictions that the list has already, and returns their answers. The
+    /// error is the reply to a call that the list has passed for good, which need not be replicated.
+    pub fn take_listed(
+        &self,
+        builder: &str,
+        call: &mut ExtendHolds,
+    ) -> Result<Vec<Answer>, Extended> {
+        let is_passed = call.epoch == self.list.root.epoch && call.after.len < self.list.tip().len;
+        if !is_passed || self.v2.bars.contains_key(builder) || self.log_forced_s().is_none() {
+            return Ok(Vec::new());
+        }
+        let listed = self.already_listed(call).ok_or_else(|| Extended {
+            answers: Vec::new(),
+            stopped: Some(Stopped::Stale),
+            sources_version: self.book.changes.version(),
+        })?;
+        call.predictions.drain(..listed.len());
+        call.after = self.list.tip();
+        Ok(listed)
     }
 
     /// The answers to the call's first predictions, if another builder has just added the same.

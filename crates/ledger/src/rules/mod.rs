@@ -56,7 +56,7 @@ pub use cut_back::Bar;
 pub use edit_wait::{LONGEST_EDIT_WAIT_MS, WRONG_PREDICTIONS_BEFORE_WAIT, Written};
 pub use edits::Edit;
 pub use examine::{ChainRecord, Examined, ValidationContext};
-pub use extend::is_within_bounds;
+pub use extend::extension_size;
 pub use follow::{MAX_ENTRIES_PER_UPDATE, add_commits};
 pub use genesis_config::{BankId, GenesisConfig, GenesisConfigError, Party, token_hash};
 pub use history::DATED_GRACE_MS;

@@ -1,8 +1,8 @@
 //! Kestrel's nodes on a real group.
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, keccak256};
 use kestrel_net::{CallError, Net};
 use kestrel_protocol::{
     Answer, Denial, Leg, PaymentDetails, Question, Reason, Role,
@@ -17,7 +17,7 @@ use crate::{
     blocks::{self, key},
     builder::{Builder, DENIED},
     feeds::{FROM_GENESIS, SourceCopy},
-    group::{Group, LEDGERS, TIMEOUT, until},
+    group::{Group, LEDGERS, TIMEOUT, folder, until},
     world::{HOLD_MS, leg},
 };
 
@@ -181,4 +181,37 @@ async fn the_operator_can_read_the_confirmers_that_each_block_faced() {
     assert_eq!(of_block("0x1").await, then);
     assert_ne!(group.read("operator", "getConfirmers", json!({})).await, then);
     assert!(of_block("0x2").await.is_null());
+}
+
+/// How often `bytes` occur in the files of the Raft log under `path`.
+fn count_in_raft_log(path: &Path, bytes: &[u8]) -> usize {
+    if let Ok(folder) = path.read_dir() {
+        return folder.flatten().map(|entry| count_in_raft_log(&entry.path(), bytes)).sum();
+    }
+    let is_log = path.parent().is_some_and(|folder| folder.ends_with("wal"));
+    let held = if is_log { std::fs::read(path).unwrap_or_default() } else { Vec::new() };
+    held.windows(bytes.len()).filter(|window| *window == bytes).count()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_legs_of_a_large_extension_are_replicated_once_however_often_they_are_sent() {
+    let group = Group::start().await;
+    let (mut builder, net, missing) = (group.list(&[]).await, group.builder(), keccak256("none"));
+    let ask = |reference| (builder.legs(0, &[leg(reference, missing, 1)]), DENIED);
+    let asked = Vec::from_iter((0..1_000).map(ask));
+    let (leads, standbys) = (builder.call(asked[..600].to_vec()), builder.call(asked));
+    let leader = net.peer(LEDGERS[0]);
+    let copies = [(); 3].map(|()| leader.call(&leads, TIMEOUT));
+    let replies = futures::future::try_join_all(copies).await.unwrap();
+    let mut stopped = Vec::from_iter(replies.iter().map(|reply| reply.stopped));
+    stopped.sort_by_key(Option::is_some);
+    assert_eq!(stopped, [None, Some(Stopped::Stale), Some(Stopped::Stale)]);
+
+    let reply = net.peer(LEDGERS[1]).call(&standbys, TIMEOUT).await.unwrap();
+    assert_eq!((reply.answers.len(), reply.stopped), (1_000, None));
+    builder.on_reply(standbys, &reply);
+    assert_eq!(extend(&net, &mut builder, vec![]).await.stopped, None);
+    let logged = || count_in_raft_log(&folder(), missing.as_slice());
+    until(|| logged() >= LEDGERS.len() * 1_000).await;
+    assert_eq!(logged(), LEDGERS.len() * 1_000);
 }

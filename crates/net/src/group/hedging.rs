@@ -41,6 +41,11 @@ impl Hedging {
         self.backed_off = 2 * self.timeout();
     }
 
+    /// Notes what an attempt took after others had run out of time, so that the next call's do not.
+    pub fn outlasted(&mut self, took: Duration) {
+        self.backed_off = 2 * took;
+    }
+
     /// Notes an attempt that was answered, and how many were made after it.
     pub fn answered(&mut self, took: Duration, needless: u32) {
         self.backed_off = self.backed_off.min(2 * took);

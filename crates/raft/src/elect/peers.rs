@@ -19,6 +19,8 @@ pub const LONGEST_MS: u64 = 5_000;
 const OWN_SYNC_DISCOUNT: u64 = 4;
 /// An opinion is ignored once its holder has been silent for this long.
 const FRESH_MS: u64 = 500;
+/// On a full link, a connection's bytes may come this far apart.
+pub const TURN_ON_LINK_MS: u64 = 1_000;
 /// By how much a replica must exceed twice the group's median to be called slow.
 const SLOW_LINK_MS: u64 = 100;
 const SLOW_DISK_MS: u64 = 250;
@@ -40,6 +42,10 @@ pub struct Report {
     pub opposes: Option<LeaderId>,
     /// It has heard no leader for so long that it would help to elect another.
     pub hears_no_leader: bool,
+    /// The bytes a second of the large requests that have lately been slow to reach it.
+    pub inflow: u64,
+    /// Its parcels are moving.
+    pub sends_parcels: bool,
 }
 
 #[derive(Default)]
@@ -125,8 +131,13 @@ impl Peers {
 
     /// The reports of this replica and of those that it has just heard from.
     fn fresh_reports(&self) -> impl Iterator<Item = (MemberId, &Report)> {
-        let is_fresh =
-            |peer: &Peer| peer.reported_ms.is_some_and(|at_ms| self.measured_ms < at_ms + FRESH_MS);
+        self.reports_within(FRESH_MS)
+    }
+
+    fn reports_within(&self, age_ms: u64) -> impl Iterator<Item = (MemberId, &Report)> {
+        let is_fresh = move |peer: &Peer| {
+            peer.reported_ms.is_some_and(|at_ms| self.measured_ms < at_ms + age_ms)
+        };
         self.reports().filter(move |(id, _)| self.others.get(id).is_none_or(is_fresh))
     }
 
@@ -161,9 +172,53 @@ impl Peers {
 
     /// How long a command would take if `id` led.
     pub fn commit_ms(&self, id: MemberId) -> u64 {
+        self.commit_ms_with(id, self.quorum_sync_ms(id))
+    }
+
+    /// The same if its links took no time.
+    pub fn work_ms(&self, id: MemberId) -> u64 {
+        self.commit_ms_with(id, median(self.reports().map(|(_, report)| report.sync_ms)))
+    }
+
+    fn commit_ms_with(&self, id: MemberId, quorum_sync_ms: u64) -> u64 {
         let Report { sync_ms, apply_ms, is_stuck, .. } = *self.report(id);
         let own_sync_ms = if is_stuck { sync_ms.max(LONGEST_MS) } else { sync_ms };
-        self.quorum_sync_ms(id).max(own_sync_ms / OWN_SYNC_DISCOUNT) + apply_ms
+        quorum_sync_ms.max(own_sync_ms / OWN_SYNC_DISCOUNT) + apply_ms
+    }
+
+    /// The reports that are as fresh as a full link allows.
+    fn recent_reports(&self) -> impl Iterator<Item = (MemberId, &Report)> {
+        self.reports_within(TURN_ON_LINK_MS)
+    }
+
+    /// The bytes a second that `leader`'s link carries in slow transfers, in its busier direction.
+    pub fn load(&self, leader: MemberId) -> u64 {
+        let followers = self.recent_reports().filter(|(id, _)| *id != leader);
+        self.report(leader).inflow.max(followers.map(|(_, report)| report.inflow).sum())
+    }
+
+    /// Whether `leader` and the voters that hear it are a majority.
+    pub fn majority_follows(&self, leader: MemberId) -> bool {
+        let follows = |(id, report): &(_, &Report)| *id != leader && !report.hears_no_leader;
+        1 + self.recent_reports().filter(follows).count() > self.reports().count() / 2
+    }
+
+    /// Whether `leader` is passing on large entries slowly, and nobody has applied more than this replica.
+    pub fn awaits_parcels(&self, leader: MemberId) -> bool {
+        self.recent_reports().any(|(id, report)| id == leader && report.sends_parcels)
+            && self.load(leader) > 0
+            && self.majority_follows(leader)
+            && self.recent_reports().all(|(_, report)| report.applied_ms <= self.own.applied_ms)
+    }
+
+    /// The longest that one of the last probes of `id` took.
+    pub fn longest_probe_ms(&self, id: MemberId) -> u64 {
+        self.others.get(&id).and_then(|peer| peer.samples_ms.iter().copied().max()).unwrap_or(0)
+    }
+
+    /// The other voters but `leader` that this replica hears from.
+    pub fn fellows(&self, leader: MemberId) -> impl Iterator<Item = MemberId> {
+        self.recent_reports().map(|(id, _)| id).filter(move |id| ![leader, self.me].contains(id))
     }
 
     /// Each voter but `except` whose vote counts in full, with its [`Peers::commit_ms`].

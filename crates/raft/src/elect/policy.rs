@@ -3,8 +3,11 @@
 
 use kestrel_node::excess::{Tolerance, excess_ms};
 
-use super::peers::{LONGEST_MS, Peers};
-use crate::types::LeaderId;
+use super::{
+    peers::{LONGEST_MS, Peers, TURN_ON_LINK_MS},
+    width::Trials,
+};
+use crate::types::{LeaderId, MemberId};
 
 /// A follower refuses pre-votes for this long after it last heard its leader, plus two round trips.
 const LOYALTY_MS: u64 = 250;
@@ -35,6 +38,9 @@ struct Ballot {
 
 pub struct Policy {
     pub peers: Peers,
+    pub trials: Trials,
+    /// Only a trial can tell whether the leader is slow.
+    wants_trial: bool,
     ballot: Ballot,
     /// Ballots in a row that gave no leader.
     failed: u32,
@@ -51,6 +57,8 @@ impl Policy {
         let ballot = Ballot::default();
         Self {
             peers,
+            trials: Trials::default(),
+            wants_trial: false,
             ballot,
             failed: 0,
             has_stood: false,
@@ -121,7 +129,10 @@ impl Policy {
     }
 
     fn loyal_until_ms(&self) -> u64 {
-        let silence_ms = LOYALTY_MS + 2 * self.round_trip_ms();
+        // Heartbeats wait their turn on the leader's link, as probes do.
+        let loaded = self.leader().filter(|leader| self.peers.load(*leader) > 0);
+        let queued_ms = loaded.map_or(0, |it| self.peers.longest_probe_ms(it).min(TURN_ON_LINK_MS));
+        let silence_ms = LOYALTY_MS + 2 * self.round_trip_ms().max(queued_ms);
         self.ballot.heard_ms + if self.ballot.has_leader { silence_ms } else { self.election_ms() }
     }
 
@@ -165,6 +176,7 @@ impl Policy {
     pub fn step(&mut self, now_ms: u64) -> bool {
         let step_ms = now_ms - std::mem::replace(&mut self.stepped_ms, now_ms);
         self.peers.measure(now_ms);
+        self.wants_trial = false;
         self.peers.own.hears_no_leader = now_ms >= self.loyal_until_ms();
         let Some(leader) = self.ballot.id.filter(|_| self.ballot.has_leader) else { return false };
         if let Some(deserted_ms) = self.ballot.deserted_ms {
@@ -175,7 +187,7 @@ impl Policy {
             }
             return false;
         }
-        self.judge(leader, step_ms);
+        self.judge(leader, step_ms, now_ms);
         // Those that the leader cannot reach have nothing to judge it by, and wait for this replica.
         let own = &self.peers.own;
         let is_awaited =
@@ -191,12 +203,30 @@ impl Policy {
         deserts && leader.node_id != self.peers.me
     }
 
-    fn judge(&mut self, leader: LeaderId, step_ms: u64) {
-        let is_own = leader.node_id == self.peers.me;
-        let leader_ms = self.peers.commit_ms(leader.node_id);
-        let best_ms = self.peers.rivals(leader.node_id).map(|(_, rival_ms)| rival_ms).min();
-        let excess_ms = best_ms.map_or(0, |best_ms| excess_ms(leader_ms, best_ms));
+    fn judge(&mut self, leader: LeaderId, step_ms: u64, now_ms: u64) {
+        let (id, peers) = (leader.node_id, &self.peers);
+        let best_ms = peers.rivals(id).map(|(_, rival_ms)| rival_ms).min();
+        let excess_of = |leader_ms| best_ms.map_or(0, |best_ms| excess_ms(leader_ms, best_ms));
+        let (is_own, mut excess_ms) = (id == peers.me, excess_of(peers.commit_ms(id)));
+        // A load is no excuse for a leader that most voters do not hear.
+        if !self.trials.links_count(peers.load(id), now_ms) && peers.majority_follows(id) {
+            self.wants_trial = excess_ms > 0 && !is_own;
+            excess_ms = excess_of(peers.work_ms(id));
+        }
         let is_too_slow = self.tolerance.is_exceeded(excess_ms, step_ms);
         self.peers.own.opposes = (is_too_slow && !is_own).then_some(leader);
+    }
+
+    /// Starts a trial if one is due, and says with whom and against what load.
+    pub fn start_trial(&mut self, chance: usize, now_ms: u64) -> Option<(MemberId, u64)> {
+        let leader = self.leader().filter(|_| self.wants_trial)?;
+        let fellows: Vec<_> = self.peers.fellows(leader).collect();
+        let fellow = fellows[chance.checked_rem(fellows.len())?];
+        self.trials.start(now_ms).then(|| (fellow, self.peers.load(leader)))
+    }
+
+    /// Whether the group's next entry is large, and on its way.
+    pub fn awaits_parcels(&self) -> bool {
+        self.leader().is_some_and(|leader| self.peers.awaits_parcels(leader))
     }
 }

@@ -16,6 +16,7 @@ use crate::types::LeaderId;
 
 const STEP_MS: u64 = 10;
 const SEEDS: u64 = 10;
+const FULL_RATE: u64 = 1_000_000;
 
 #[derive(Clone)]
 enum Message {
@@ -34,6 +35,10 @@ struct Machine {
     apply_ms: u64,
     /// Added to `apply_ms` while it leads.
     load_ms: u64,
+    /// Added to `link_ms` while it leads, when its link carries [`FULL_RATE`].
+    queue_ms: u64,
+    /// The bytes a second that it shows in a trial.
+    width: u64,
     is_dead: bool,
 }
 
@@ -127,7 +132,7 @@ impl World {
         let (sender, receiver) = (&self.replicas[from], &self.replicas[to]);
         let is_probe = matches!(message, Message::Probe(..) | Message::Reply(..));
         let sent_ms = if is_probe { self.now_ms } else { self.now_ms.max(sender.synced_ms) };
-        let link_ms = sender.machine.link_ms + receiver.machine.link_ms;
+        let link_ms = sender.link_ms() + receiver.link_ms();
         if !sender.machine.is_dead && !receiver.machine.is_dead && !self.cuts.contains(&(from, to))
         {
             let due_ms = sent_ms + link_ms + self.random.random_range(0..most_ms);
@@ -147,6 +152,7 @@ impl World {
         let (opposed, own) = (policy.peers.own.opposes, &mut policy.peers.own);
         own.sync_ms = machine.sync_ms / 2 + self.random.random_range(0..=machine.sync_ms);
         (own.apply_ms, own.vouches) = (machine.apply_ms, true);
+        own.inflow = if *leads && machine.queue_ms > 0 { FULL_RATE } else { 0 };
         if *leads {
             policy.peers.own.apply_ms += machine.load_ms;
             policy.listens_to(*vote, now_ms);
@@ -154,6 +160,9 @@ impl World {
         let (mut sent, is_synced) = (Vec::new(), *synced_ms <= now_ms);
         is_synced.then(|| policy.saw(*vote, now_ms));
         policy.step(now_ms);
+        if policy.start_trial(0, now_ms).is_some() {
+            policy.trials.ended(Some(machine.width), now_ms);
+        }
         if now_ms.is_multiple_of(PROBE_INTERVAL_MS) || policy.peers.own.opposes != opposed {
             sent.push(Message::Probe(policy.peers.own.clone(), now_ms));
         }
@@ -235,6 +244,10 @@ impl World {
 }
 
 impl Replica {
+    fn link_ms(&self) -> u64 {
+        self.machine.link_ms + if self.leads { self.machine.queue_ms } else { 0 }
+    }
+
     fn take(&mut self, ballot: LeaderId, now_ms: u64) {
         self.asking = None;
         if ballot > self.vote {
@@ -329,6 +342,32 @@ fn a_load_that_slows_every_leader_soon_stops_causing_elections() {
         world.replicas.iter_mut().for_each(|replica| replica.machine.load_ms = 300);
         let counts = [world.run(60_000).len(), world.run(120_000).len()];
         assert!(counts[0] <= 6 && counts[1] <= 1, "seed {seed}: {counts:?}");
+    }
+}
+
+#[test]
+fn a_leader_whose_link_is_full_is_replaced_only_by_a_wider_one_or_for_another_fault() {
+    let full = Machine { queue_ms: 100, ..healthy() };
+    let cases = [
+        (full, FULL_RATE, None),
+        (full, 3 * FULL_RATE, Some(2_500)),
+        (Machine { apply_ms: 500, ..full }, FULL_RATE, Some(1_000)),
+        (Machine { is_dead: true, ..full }, FULL_RATE, Some(1_500)),
+    ];
+    for (seed, (case, (then, width, within_ms))) in itertools::iproduct!(0..SEEDS, (0..).zip(cases))
+    {
+        let mut world = World::new(seed, Machine { width, ..healthy() });
+        let leader = world.leader();
+        world.replicas[leader].machine = full;
+        assert_eq!(world.run(400), [], "seed {seed}, case {case}");
+        world.replicas[leader].machine = then;
+        let wins = world.run(30_000);
+        let is_right = match wins[..] {
+            [] => within_ms.is_none(),
+            [(at_ms, next)] => Some(at_ms) <= within_ms && next != leader,
+            _ => false,
+        };
+        assert!(is_right, "seed {seed}, case {case}: {wins:?}");
     }
 }
 

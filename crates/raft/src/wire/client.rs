@@ -39,8 +39,8 @@ pub const CALL_LIMIT: Duration = Duration::from_secs(4);
 const SYNC_LIMIT: Duration = Duration::from_secs(10);
 /// An answer is held back for its quorum for this much longer than an election may take.
 const HOLD_MARGIN: Duration = Duration::from_millis(750);
-/// The follower gives up much sooner on a copy that has stopped moving.
-const COPY_LIMIT: Duration = Duration::from_secs(24 * 60 * 60);
+/// For a call that is given up much sooner, once the copy or the parcels beside it have stopped moving.
+const NO_LIMIT: Duration = Duration::from_secs(24 * 60 * 60);
 
 type Sent<T> = Result<T, RPCError<Types>>;
 
@@ -148,7 +148,10 @@ impl Link {
             first.get_or_init(|| request.vote.leader_id);
             carrier.clone().send(request, stream.clone())
         });
-        let answers = self.peer.duplex(appends, CALL_LIMIT).await.map_err(unreachable)?;
+        // The first parcels leave at once, and the stream's opening may wait behind them.
+        let opening = self.peer.duplex(appends, NO_LIMIT);
+        let opened = self.carrier.progress.unless_silent(CALL_LIMIT, opening).await;
+        let answers = opened.ok_or_else(|| gave_up("the stream to open"))?.map_err(unreachable)?;
         let unless_lost = async move {
             let is_lost = open.token().is_cancelled();
             drop(open);
@@ -225,7 +228,7 @@ impl RaftNetworkV2<Types> for Link {
         let order = OrderCopy { vote, at_least };
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            vote = self.peer.call(&order, COPY_LIMIT) => {
+            vote = self.peer.call(&order, NO_LIMIT) => {
                 Ok(SnapshotResponse::new(vote.map_err(unreachable)?))
             }
         }

@@ -40,7 +40,7 @@ type Request = AppendEntriesRequest<Types>;
 #[derive(Clone)]
 pub struct Carriers {
     net: Net,
-    pool: Handle,
+    pub pool: Handle,
     by_member: Arc<Mutex<HashMap<String, Arc<Carrier>>>>,
 }
 
@@ -67,6 +67,11 @@ impl Carriers {
             pool: self.pool.clone(),
         };
         self.by_member.lock().entry(member.to_owned()).or_insert_with(|| new().into()).clone()
+    }
+
+    /// Whether some member has had more of a parcel within `time`.
+    pub fn have_moved_within(&self, time: Duration) -> bool {
+        self.by_member.lock().values().any(|carrier| carrier.progress.has_moved_within(time))
     }
 
     /// The connection on which a call to `member` waits as long as the next append would.

@@ -104,9 +104,8 @@ async fn members_that_are_all_300_ms_apart_elect_a_leader_and_commit() {
     group.verify().await;
 }
 
-/// A known issue: the leader's probes wait behind the command, so its rivals' idle links seem quicker.
+/// The leader's probes wait behind the command, so its rivals' idle links seem quicker.
 #[tokio::test]
-#[should_panic(expected = "the large command deposed the leader")]
 async fn a_large_command_over_equally_narrow_links_does_not_depose_the_leader() {
     let group = Group::of(3).await;
     let cap = Fault::CappedLink { kbit_s: 4_000.try_into().unwrap() };
@@ -115,13 +114,30 @@ async fn a_large_command_over_equally_narrow_links_does_not_depose_the_leader() 
     let term = async || group.client.look(leader).await.map(|seen| seen.term);
     let before = eventually("the leader to answer", term).await;
     let rises = async || term().await.filter(|term| *term > before);
-    let five_in_turn = async {
-        for _ in 0..5 {
-            group.client.put(1, 4 << 20).await;
+    group.client.put(1, 100).await;
+    // Each takes the links 25 s. The second is answered only if the leader leads throughout.
+    for is_aimed in [false, true] {
+        is_aimed.then(|| group.client.aim_at(leader));
+        tokio::select! {
+            () = group.client.put(1, 4 << 20) => {}
+            _ = eventually("another term", rises) => panic!("the large command deposed the leader"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_leader_whose_link_alone_is_too_narrow_for_its_load_is_replaced() {
+    let group = Group::of(3).await;
+    let leader = group.leader().await;
+    group.inject(leader, Fault::CappedLink { kbit_s: 4_000.try_into().unwrap() });
+    let load = async {
+        loop {
+            group.client.put(2, 1 << 20).await;
         }
     };
     tokio::select! {
-        () = five_in_turn => {}
-        _ = eventually("another term", rises) => panic!("the large command deposed the leader"),
+        never = load => never,
+        () = group.until_another_leads(leader) => {}
     }
+    group.verify().await;
 }

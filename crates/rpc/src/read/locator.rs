@@ -8,14 +8,17 @@ use futures::future::join_all;
 use kestrel_admission::Budget;
 use kestrel_chain::StateView;
 use kestrel_net::{
-    Group,
+    Group, HEARTBEAT_INTERVAL,
     batcher::{Batcher, Full, Shape},
 };
 use kestrel_protocol::{Position, TxHash, log::GetLogEnd};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     error::{Error, Result},
-    limits::{CALLS, CATCH_UP_TIME, LOOKUP_TIME, MISSING_NONCE_TIME, QUEUED_LOOKUPS},
+    limits::{
+        CALLS, CATCH_UP_TIME, LONGEST_LOOKUP_TIME, LOOKUP_TIME, MISSING_NONCE_TIME, QUEUED_LOOKUPS,
+    },
     read::{first::First, lookup::FoundTx, open::OpenTx, pending::PendingAccount, reach::Read},
     shared::Shared,
     status::Status,
@@ -78,9 +81,9 @@ impl Locator {
     /// Everything that any node has accepted so far lies before this.
     pub async fn log_end(&self) -> Result<Position> {
         // The batch has its own limit; this one also covers the wait in the queue.
-        match tokio::time::timeout(LOOKUP_TIME, self.log_ends.submit(())).await {
-            Ok(Ok(Some(end))) => Ok(end),
-            Ok(Err(Full)) => Err(CROWDED),
+        match unless_log_is_away(&self.shared, self.log_ends.submit(())).await {
+            Some(Ok(Some(end))) => Ok(end),
+            Some(Err(Full)) => Err(CROWDED),
             _ => Err(Error::Unavailable("cannot tell: the log cannot be reached".into())),
         }
     }
@@ -228,7 +231,7 @@ impl Locator {
     /// Names what an accepted transaction waits for, if this node can tell in time.
     async fn accepted_status(&self, OpenTx { tx, .. }: &OpenTx) -> Status {
         let reading = self.pending_account(tx.sender, tx.position.next());
-        let pending = tokio::time::timeout(MISSING_NONCE_TIME, reading).await;
+        let pending = timeout(MISSING_NONCE_TIME, reading).await;
         // Executing it may have changed its status meanwhile.
         let head_number = self.shared.head_number();
         match (self.shared.open.read(tx.hash, |open| open.status(head_number)), pending) {
@@ -291,8 +294,22 @@ async fn find_deferred(shared: Arc<Shared>, ends: Vec<Position>) -> Vec<Option<b
     ends.into_iter().map(is_before).collect()
 }
 
+async fn unless_log_is_away<T>(shared: &Shared, asking: impl Future<Output = T>) -> Option<T> {
+    let is_away = async {
+        sleep(LOOKUP_TIME).await;
+        while shared.progress.log_reachable(Instant::now()) {
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        answer = timeout(LONGEST_LOOKUP_TIME, asking) => answer.ok(),
+        () = is_away => None,
+    }
+}
+
 async fn ask_log_end(shared: Arc<Shared>, log: Group) -> Option<Position> {
-    let end = log.call(&GetLogEnd, LOOKUP_TIME).await.ok()?;
+    let end = unless_log_is_away(&shared, log.call(&GetLogEnd, LONGEST_LOOKUP_TIME)).await?.ok()?;
     shared.progress.heard_log(end, Instant::now());
     Some(end)
 }

@@ -18,11 +18,11 @@ use kestrel_protocol::{
     log::{Append, AppendBy, Appended, REMEMBERED_MS, SignedTx},
 };
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use super::{QUEUED_GROUPS, backoff::LetIn, call_size::CallSize, in_groups};
 use crate::{
-    limits::{CATCH_UP_TIME, REPEAT_TIME, SEND_TIME},
+    limits::{CATCH_UP_TIME, LONGEST_LOOKUP_TIME, REPEAT_TIME, SEND_TIME},
     shared::Shared,
 };
 
@@ -74,6 +74,8 @@ pub struct Appender {
     next_id: AtomicU32,
     /// What the log's clock said, and when this node heard it.
     reading: Mutex<Option<(u64, Instant)>>,
+    /// Held by the one call that only reads that clock.
+    asking_time: Arc<tokio::sync::Mutex<()>>,
     call_size: Mutex<CallSize>,
 }
 
@@ -81,15 +83,15 @@ impl Appender {
     /// Takes groups of requests, and answers each request.
     pub fn spawn(shared: Arc<Shared>, log: Group) -> Batcher<Vec<Request>, Vec<Answer>> {
         let (next_id, reading) = (rand::random::<u32>().into(), Mutex::default());
-        let appender =
-            Arc::new(Self { shared, log, next_id, reading, call_size: Mutex::default() });
+        let (asking_time, call_size) = Default::default();
+        let appender = Arc::new(Self { shared, log, next_id, reading, asking_time, call_size });
         Batcher::spawn_overtaking(SHAPE, EXTRA_SLOTS, move |groups| {
             let (appender, (requests, regroup)) = (appender.clone(), in_groups(groups));
             async move { regroup(appender.append_all(requests).await) }
         })
     }
 
-    async fn append_all(&self, requests: Vec<Request>) -> Vec<Answer> {
+    async fn append_all(self: &Arc<Self>, requests: Vec<Request>) -> Vec<Answer> {
         let mut answers = Vec::with_capacity(requests.len());
         let mut requests = requests.into_iter().peekable();
         while let Some(first) = requests.next() {
@@ -107,7 +109,7 @@ impl Appender {
         answers
     }
 
-    async fn append(&self, requests: Vec<Request>, bytes: usize) -> Vec<Answer> {
+    async fn append(self: &Arc<Self>, requests: Vec<Request>, bytes: usize) -> Vec<Answer> {
         let (count, started, progress) = (requests.len(), Instant::now(), &self.shared.progress);
         let (txs, arrivals, mut let_in, unread): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) = requests
             .into_iter()
@@ -164,7 +166,7 @@ impl Appender {
     /// Asks for the repeats of the last `window` before `by`. A call that is too late on the log's
     /// clock brings back a reading with which to try again.
     async fn call(
-        &self,
+        self: &Arc<Self>,
         txs: PackedTxs,
         window: Duration,
         by: Instant,
@@ -174,15 +176,14 @@ impl Appender {
         let mut call = AppendBy { append: Append { txs, settled, id, since_ms: 0 }, by_ms: 0 };
         let mut was_retried = false;
         loop {
-            call.by_ms = self.log_time_at(by);
+            let late = |_| CallError::InDoubt("the log has not answered in time".into());
+            call.by_ms = timeout_at(by.into(), self.log_time_at(by)).await.map_err(late)??;
             call.append.since_ms = call.by_ms.saturating_sub(window.as_millis() as u64);
             let limit = by.saturating_duration_since(Instant::now());
             // A call that moves outlasts its limit, but the log takes nothing after `by`.
-            let late = |_| CallError::InDoubt("the log has not answered in time".into());
             let answered = timeout(limit, self.log.call_noting_repeats(&call, limit)).await;
             let (reply, is_repeated) = answered.map_err(late)??;
-            // A call with no deadline yet only reads the clock.
-            was_retried |= is_repeated && call.by_ms > 0;
+            was_retried |= is_repeated;
             *self.reading.lock() = Some((reply.now_ms, Instant::now()));
             if let Some(answer) = reply.answer {
                 return Ok(Reply { answer, now_ms: reply.now_ms, was_retried });
@@ -191,12 +192,37 @@ impl Appender {
     }
 
     /// The least that the log's clock can say at `moment`.
-    fn log_time_at(&self, moment: Instant) -> u64 {
-        let reading = self.reading.lock().filter(|(_, heard)| heard.elapsed() < READING_LASTS);
-        reading.map_or(0, |(then_ms, heard)| {
-            let elapsed_ms = moment.saturating_duration_since(heard).as_millis() as u64;
-            // A group's clock runs up to 1% slow while it slews.
-            then_ms + elapsed_ms - elapsed_ms / 100
-        })
+    async fn log_time_at(self: &Arc<Self>, moment: Instant) -> Result<u64, CallError> {
+        let (then_ms, heard) = self.recent_reading().await?;
+        let elapsed_ms = moment.saturating_duration_since(heard).as_millis() as u64;
+        // A group's clock runs up to 1% slow while it slews.
+        Ok(then_ms + elapsed_ms - elapsed_ms / 100)
     }
+
+    /// If there is none it asks, by a call that outlasts the send. So even where a send has no time
+    /// for two calls, its resend finds the clock read and the leader known.
+    async fn recent_reading(self: &Arc<Self>) -> Result<(u64, Instant), CallError> {
+        let recent = || self.reading.lock().filter(|(_, heard)| heard.elapsed() < READING_LASTS);
+        if let Some(reading) = recent() {
+            return Ok(reading);
+        }
+        let (turn, this) = (self.asking_time.clone().lock_owned().await, self.clone());
+        if let Some(reading) = recent() {
+            return Ok(reading);
+        }
+        let asking = tokio::spawn(async move {
+            let reply = this.log.call(&too_late(), LONGEST_LOOKUP_TIME).await?;
+            let reading = *this.reading.lock().insert((reply.now_ms, Instant::now()));
+            drop(turn);
+            Ok(reading)
+        });
+        asking.await.unwrap_or_else(|ended| Err(CallError::Unavailable(ended.to_string())))
+    }
+}
+
+/// The smallest append that the log would consider. It takes nothing, since its time has passed.
+fn too_late() -> AppendBy {
+    let (hash, sender, key, raw, origin) = Default::default();
+    let txs = PackedTxs::pack(&[SignedTx { hash, sender, key, raw, origin }]);
+    AppendBy { append: Append { txs, settled: Position(0), id: 0, since_ms: 0 }, by_ms: 0 }
 }

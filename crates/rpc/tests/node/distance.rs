@@ -1,18 +1,21 @@
-//! A node that is far from the log. The test is expected to fail, and shows a known issue.
+//! A node that is far from the log.
 
 use std::time::Duration;
 
 use kestrel_net::Caller;
-use kestrel_protocol::log::GetLogEnd;
+use kestrel_protocol::{
+    NodeTag,
+    log::{AppendBy, GetLogEnd},
+};
 use serde_json::json;
+use tokio::sync::{mpsc, oneshot};
 
-use crate::world::{World, alice};
+use crate::world::{PAYEE, TIMEOUT, World, alice, bob, request, until};
 
 /// Three round trips of just over a second: to a follower, on to the leader, and to its quorum.
 const ANSWER_TIME: Duration = Duration::from_millis(3_300);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a log that answers was called unreachable")]
 async fn the_pending_nonce_can_be_read_however_far_away_the_log_is() {
     let (world, rpc) = World::start().await;
     let end = world.stores().end();
@@ -27,4 +30,37 @@ async fn the_pending_nonce_can_be_read_however_far_away_the_log_is() {
         }
     }
     panic!("a log that answers was called unreachable");
+}
+
+/// A send has time for one call to this log, and its node has yet to read the log's clock.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_first_send_to_a_far_log_is_settled_by_resending_it() {
+    let (world, rpc) = World::start().await;
+    let (arrived, mut calls) = mpsc::unbounded_channel();
+    world.log.net.handle(move |caller: Caller, call: AppendBy| {
+        // A batch also has to connect and to cross the link, which leaves no time for a second call.
+        let is_lost = call.append.txs.fingerprints().count() > 1 && call.by_ms == 0;
+        let (answer, answered) = oneshot::channel();
+        arrived.send(((NodeTag::of(&caller.name), call), answer)).unwrap();
+        async move {
+            let reply = answered.await.unwrap();
+            tokio::time::sleep(if is_lost { TIMEOUT } else { ANSWER_TIME }).await;
+            Ok(reply)
+        }
+    });
+    let log = async {
+        while let Some((call, answer)) = calls.recv().await {
+            answer.send(world.stores().take(call)).ok();
+        }
+    };
+    let txs = [alice(), bob()].map(|wallet| wallet.pay(0, PAYEE, 1));
+    let sends = [0, 1].map(|id| request(id, "eth_sendRawTransaction", json!([txs[id].raw])));
+    let is_settled = async || {
+        let answers = rpc.post(json!(sends).to_string()).await;
+        [0, 1].iter().all(|id| answers[id]["result"].is_string())
+    };
+    tokio::select! {
+        () = log => unreachable!(),
+        () = until(is_settled) => assert!(txs.iter().all(|tx| world.stores().has(tx.hash))),
+    }
 }
