@@ -38,6 +38,11 @@ fn debt_limit(params: &Params) -> Work {
     params.block_interval_ms * MS / 40
 }
 
+/// What a deferred run takes of the budget. A node starts a long one twice.
+pub(crate) fn deferred_cost(work: Work) -> Work {
+    if work > LONG { work + LONG } else { work }
+}
+
 /// What pays for a transaction's work.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Funding {
@@ -108,6 +113,16 @@ impl Budgets {
         self.deferred = std::mem::take(&mut self.saved);
     }
 
+    /// Gives back what `work` took of the deferred budget. A cut that has cost `since_cut` gets no
+    /// more by that than the highest income would have given it.
+    pub fn refund(&mut self, params: &Params, work: Work, since_cut: Work) {
+        let cost = deferred_cost(work);
+        let restored = self.overdraft.min(cost);
+        let most = params.block_interval_ms * MOST_PER_MS;
+        self.overdraft -= restored;
+        self.deferred += (cost - restored).min(most.saturating_sub(since_cut + self.deferred));
+    }
+
     /// For a queued transaction whose nonce has been reached.
     pub fn funding_after_waiting(&self, params: &Params, accepted_ms: u64) -> Funding {
         if self.clock_ms.saturating_sub(accepted_ms) < BROUGHT_FOR_MS {
@@ -134,7 +149,7 @@ impl Budgets {
             self.released += work.min(SMALL);
         }
         if funding == Funding::Deferred {
-            let work = if work > LONG { work + LONG } else { work };
+            let work = deferred_cost(work);
             self.overdraft += work.saturating_sub(self.deferred);
             self.deferred = self.deferred.saturating_sub(work);
         } else {

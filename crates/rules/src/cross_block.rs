@@ -23,7 +23,7 @@ use queue::Queue;
 pub use tombstones::PriceFloor;
 use tombstones::{Standing, Tombstone, Tombstones};
 use turns::{Served, Turns};
-pub(crate) use turns::{Try, line_for};
+pub(crate) use turns::{excused, line_for};
 
 /// The most senders with a [`SenderLimit`]. Past it, the oldest is forgotten.
 const MAX_SENDER_LIMITS: usize = 65_536;

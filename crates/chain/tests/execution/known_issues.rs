@@ -3,7 +3,7 @@
 use kestrel_chain::testing::{BALANCE, Wallet};
 
 use crate::harness::*;
-use crate::unpaid::{Flood, HEAVIEST};
+use crate::unpaid::{Flood, HEAVIEST, runs_behind_paid_calls};
 
 #[test]
 #[should_panic(expected = "new wallets that paid nothing starved a heavy call")]
@@ -12,6 +12,13 @@ fn a_floods_first_wave_cannot_time_out_a_call_as_heavy_as_its_own() {
     flood.send();
     let wait = flood.wait_for(0, HEAVIEST);
     assert!(wait.is_some(), "new wallets that paid nothing starved a heavy call");
+}
+
+#[test]
+#[should_panic(expected = "calls that paid took all the room for long ones")]
+fn long_calls_that_pay_cannot_time_out_another_long_one() {
+    let runs = runs_behind_paid_calls(20, 1, HEAVIEST, HEAVIEST);
+    assert!(runs, "calls that paid took all the room for long ones");
 }
 
 #[test]

@@ -1,4 +1,5 @@
-//! What wallets that pay nothing can do to others: to their heavy calls, and to their tombstones.
+//! What other wallets, above all those that pay nothing, can do to a wallet: to its heavy calls,
+//! and to its tombstones.
 
 use kestrel_chain::testing::{BALANCE, Then, Wallet};
 use kestrel_chain::{Block, Stop, meter::LARGE};
@@ -116,6 +117,47 @@ fn short_calls_that_fill_every_cut_do_not_starve_a_long_one() {
     }
     assert!((0..8).any(|_| included(&chain.block()).contains(&long.hash)));
     assert!(chain.head.queued().count() > 1_000);
+}
+
+/// Whether a call with this much gas runs, behind `wallets` that each pay for `calls` of `their_gas`.
+pub fn runs_behind_paid_calls(wallets: u64, calls: u64, their_gas: u64, gas: u64) -> bool {
+    let mut chain = Flood::new(3, wallets).chain;
+    for wallet in chain.wallets.clone().iter().skip(1) {
+        (0..calls).for_each(|it| drop(chain.send(wallet.charged_for(it, their_gas, Then::Stop))));
+    }
+    let call = chain.send(chain.wallets[0].charged_for(0, gas, Then::Stop));
+    (0..20).any(|_| included(&chain.block()).contains(&call.hash))
+}
+
+#[test]
+fn long_calls_that_pay_cannot_time_out_a_shorter_one() {
+    let (short, longer) = (HEAVIEST / 200, HEAVIEST / 20);
+    for (wallets, their_gas, gas) in [
+        (20, HEAVIEST, longer),
+        (200, HEAVIEST, short),
+        (200, 1_400_000, short),
+        (200, longer, short),
+    ] {
+        assert!(runs_behind_paid_calls(wallets, 1, their_gas, gas), "{wallets} of {their_gas}");
+    }
+}
+
+#[test]
+fn wallets_that_pay_for_many_short_calls_cannot_time_out_anothers() {
+    assert!(runs_behind_paid_calls(20, 120, HEAVIEST / 200, HEAVIEST / 200));
+}
+
+#[test]
+fn tries_that_were_saved_up_give_no_cut_more_than_the_highest_income() {
+    let mut chain = Flood::new(3, 40).chain;
+    let wallets = chain.wallets.clone();
+    for then in [Then::Withdraw(REVOKED), Then::Stop] {
+        wallets.iter().for_each(|it| drop(chain.send(it.charged_for(0, 1_300_000, then))));
+        let most = (0..20).map(|_| chain.block().txs.len()).max().unwrap();
+        // Each takes over 40 ms, and is refunded about as much. The last may overdraw.
+        assert!(most <= 750 / 45 + 1, "{most} calls in one block");
+    }
+    assert_eq!(chain.head.queued().count(), 0);
 }
 
 #[test]

@@ -9,35 +9,34 @@ use alloy_primitives::Address;
 use alloy_primitives::map::AddressMap;
 use serde::{Deserialize, Serialize};
 
+use crate::budgets::deferred_cost;
 use crate::meter::Work;
 
 /// The unpaid work from which a sender stands in each line after the first.
 const UNPAID: [Work; LAST] = [4_000_000, 40_000_000, 400_000_000];
 /// This line is served only while the others are empty.
 const LAST: usize = 3;
-/// While no more senders than this wait, each transaction runs to its end at the first try.
+/// While no more senders than this wait, each transaction runs to its end at the first try, and a
+/// turn in the first line has no limit.
 const FEW: usize = 3;
 /// A ticket is its line, and then this many bits for its place there.
 const PLACE_BITS: u32 = 56;
-
-/// The most refused work that is remembered.
-const MOST_REFUSED: Work = 400_000_000;
 
 /// What deferred work has lately gone to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Served {
     /// How much more each line but the last has had than the one that was served last had then.
     lines: [Work; LAST],
-    /// The work of transactions that were refused, less that of the ones that have paid since.
-    refused: Work,
+    /// What the last sender that was served in the first line has had in that turn.
+    turn: Work,
+    /// What all have cost the budget since the last cut, before any refund.
+    pub since_cut: Work,
 }
 
-/// How a deferred transaction's run ended.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Try {
-    Paid,
-    Refused,
-    GivenUp,
+/// The part of a sender's `unpaid` work that it is excused for a transaction that has paid after this
+/// much `work`: what the tries that were given up on its way can have taken.
+pub(crate) fn excused(unpaid: Work, work: Work) -> Work {
+    unpaid.min(UNPAID[..LAST - 1].iter().filter(|limit| **limit < work).sum())
 }
 
 /// The line for a sender that has had this much work and not paid for it.
@@ -92,26 +91,31 @@ impl Turns {
     }
 
     /// What `served` becomes when `line` has had `work`. An empty line saves up no claim.
-    pub fn after_serving(&self, line: usize, work: Work, end: Try) -> Served {
-        let Served { mut lines, refused } = self.served;
+    pub fn after_serving(&self, line: usize, work: Work, is_turn_begun: bool) -> Served {
+        let Served { mut lines, mut turn, since_cut } = self.served;
         if let Some(&least) = lines.get(line) {
             lines = lines.map(|it| it.saturating_sub(least));
             lines[line] = work;
         }
-        let refused = match end {
-            Try::Paid => refused.saturating_sub(work),
-            Try::Refused => (refused + work).min(MOST_REFUSED),
-            Try::GivenUp => refused,
-        };
-        Served { lines, refused }
+        if line == 0 {
+            turn = if is_turn_begun { turn + work } else { work };
+        }
+        Served { lines, turn, since_cut: since_cut + deferred_cost(work) }
+    }
+
+    /// Whether the sender that was just served in the first line has had as much as one try may use.
+    pub fn is_turn_over(&self) -> bool {
+        self.are_many() && self.served.turn >= UNPAID[0]
+    }
+
+    fn are_many(&self) -> bool {
+        self.tickets.len() > FEW
     }
 
     /// The most work that `sender`'s next try may do. One that needs more moves on to the next line,
-    /// so that a short call does not wait for a flood of long ones. That wastes work, so it is done
-    /// only while refusals waste it too.
+    /// so that a short call does not wait for many long ones.
     pub fn limit(&self, sender: Address) -> Work {
-        let is_flooded = self.tickets.len() > FEW && self.served.refused > 0;
-        let line = self.line(sender).filter(|line| line + 1 < LAST && is_flooded);
+        let line = self.line(sender).filter(|line| line + 1 < LAST && self.are_many());
         line.map_or(Work::MAX, |line| UNPAID[line])
     }
 

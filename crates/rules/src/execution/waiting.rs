@@ -10,7 +10,7 @@ use kestrel_protocol::{Position, Reason};
 
 use super::{Answers, Execution, Stop};
 use crate::budgets::{Funding, longest_wait_ms};
-use crate::cross_block::{Edit, Try, line_for};
+use crate::cross_block::{Edit, excused, line_for};
 use crate::meter::{Work, weights};
 use crate::{Executor, Step, Tx};
 
@@ -26,12 +26,21 @@ impl<E: Executor> Execution<E> {
             let verdict = self.judge(&tx, funding, answers)?;
             let line =
                 self.cross_block.turns.line(tx.sender).filter(|_| funding == Funding::Deferred);
+            let was_turn_begun = self.progress.budgets.is_turn_begun;
             self.progress.budgets.is_turn_begun |= line == Some(0);
-            let before = self.progress.work;
+            let (before, unpaid) =
+                (self.progress.work, line.map(|_| self.cross_block.unpaid(tx.sender)));
             self.dequeue(tx.position);
             self.carry_out(&tx, funding, verdict);
-            if let Some(line) = line.filter(|_| self.env.is_v3()) {
-                self.note_served(&tx, line, self.progress.work - before);
+            if let Some((line, unpaid)) = line.zip(unpaid).filter(|_| self.env.is_v3()) {
+                let work = self.progress.work - before;
+                self.edit(Edit::Served(self.cross_block.turns.after_serving(
+                    line,
+                    work,
+                    was_turn_begun,
+                )));
+                self.settle_try(&tx, unpaid, work);
+                self.pass_turn_if_due(tx.sender, line);
             }
         }
         // What is deferred from here on waits for the next cut.
@@ -39,22 +48,24 @@ impl<E: Executor> Execution<E> {
         Ok(())
     }
 
-    /// Counts the `work` that the deferred `tx` has just had against its line, and against its sender
-    /// unless it paid. Only in the first line does a sender keep its turn.
-    fn note_served(&mut self, tx: &Tx, line: usize, work: Work) {
-        let end = match self.cross_block.is_queued(tx.position) {
-            true => Try::GivenUp,
-            false if self.nonce(tx.sender) == tx.nonce => Try::Refused,
-            false => Try::Paid,
-        };
-        self.edit(Edit::Served(self.cross_block.turns.after_serving(line, work, end)));
-        if end != Try::Paid {
+    /// Counts the `work` that the deferred `tx` has just had against its sender, unless it paid. If
+    /// it did, its earlier tries are refunded, so that they take no room from calls that pay.
+    fn settle_try(&mut self, tx: &Tx, unpaid: Work, work: Work) {
+        if self.nonce(tx.sender) == tx.nonce {
             self.cross_block.add_unpaid(tx.sender, work, &mut self.cross_block_undo);
+        } else {
+            let since_cut = self.cross_block.turns.served.since_cut;
+            self.progress.budgets.refund(&self.env.params, excused(unpaid, work), since_cut);
         }
-        let keeps_turn = line == 0 && line_for(self.cross_block.unpaid(tx.sender)) == 0;
-        if !keeps_turn && self.cross_block.turns.has(tx.sender) {
+    }
+
+    /// Only in the first line does a sender keep its turn.
+    fn pass_turn_if_due(&mut self, sender: Address, line: usize) {
+        let turns = &self.cross_block.turns;
+        let stays = line == 0 && line_for(self.cross_block.unpaid(sender)) == 0;
+        if turns.has(sender) && (!stays || turns.is_turn_over()) {
             self.progress.budgets.is_turn_begun &= line > 0;
-            self.send_to_back(tx.sender);
+            self.send_to_back(sender);
         }
     }
 
@@ -85,6 +96,10 @@ impl<E: Executor> Execution<E> {
         self.funded_by(Funding::Debt, Self::expire);
         if is_cut {
             self.progress.budgets.refill_at_cut();
+            let mut served = self.cross_block.turns.served;
+            if std::mem::take(&mut served.since_cut) > 0 {
+                self.edit(Edit::Served(served));
+            }
             // The sender that the last budget ended on goes to the back.
             if std::mem::take(&mut self.progress.budgets.is_turn_begun) {
                 self.cross_block.turns.first(0).into_iter().for_each(|it| self.send_to_back(it));
