@@ -15,7 +15,7 @@ mod turn;
 
 use kestrel_chain::{Chain, Decoded, Diverged, Event};
 use kestrel_protocol::judge::SourceBatch;
-use kestrel_protocol::proving::{Cancel, Prove};
+use kestrel_protocol::proving::Cancel;
 use kestrel_protocol::{BlockHash, Position, Proof, Question};
 
 pub use book::Fingerprints;
@@ -28,7 +28,7 @@ use ends::{Ends, LostEnds};
 use holds::Holds;
 use pace::Pace;
 use predictor::Predictions;
-use provers::Provers;
+use provers::{Provers, order_for};
 use turn::{Task, Turn};
 
 /// With more of the log than this unread, a builder knows too little of the time and the provers.
@@ -102,9 +102,13 @@ impl Builder {
         events.iter().for_each(|event| self.observe(now_ms, event));
         self.holds.send(now_ms, &self.chain, extends_list, &mut self.requests);
 
-        if !self.chain.is_behind_ledger() && !self.holds.is_barred() {
+        if self.holds.is_barred() {
+            self.provers.tidy(now_ms, &mut self.requests);
+        } else if !self.chain.is_behind_ledger() {
             if !self.waits_for_log(now_ms) {
-                self.release_provers(now_ms);
+                self.provers.tidy(now_ms, &mut self.requests);
+                self.claim_prover(now_ms);
+                self.provers.probe(now_ms, &self.chain, &mut self.requests);
                 self.order_proofs(now_ms);
                 self.order_late_copies(now_ms);
             }
@@ -266,13 +270,13 @@ impl Builder {
                 self.report_late_proof(*block, *timestamp_ms);
             }
             Event::Proposed(block) => self.provers.want(block.hash(), &block.params),
-            Event::Proved(block) => self.provers.finish(now_ms, *block),
+            Event::Proved(block) => self.provers.finish(*block),
             Event::Superseded(block) => {
-                self.provers.abandon(now_ms, block.hash());
+                self.provers.abandon(block.hash());
                 self.lost_ends.insert(block.start, ends::end_ms(block));
             }
             Event::Finalized(block) => {
-                self.provers.finish(now_ms, block.hash());
+                self.provers.finish(block.hash());
                 self.book.on_finalized(block);
                 self.pace.on_commit(now_ms, &self.chain);
                 self.lost_ends = self.lost_ends.split_off(&block.end());
@@ -293,12 +297,15 @@ impl Builder {
         }
     }
 
-    /// Cancels work that nobody needs, and asks after the provers that nobody watches.
-    fn release_provers(&mut self, now_ms: u64) {
-        // A lost block is often built again unchanged, which a standby may be the last to see.
-        let may_cancel = |block| self.turn.is_due(Task::Cancel(block));
-        self.provers.tidy(now_ms, may_cancel, &mut self.requests);
-        self.provers.probe(now_ms, &self.chain, &mut self.requests);
+    /// Another builder may fill every prover with false orders, or take back a true one just before
+    /// it is done. So the oldest unproved block cannot be left to orders that are not this one's.
+    fn claim_prover(&mut self, now_ms: u64) {
+        let mut runs = self.chain.branch().split(|sealed| sealed.proof.is_some());
+        let Some(unproved @ [oldest, ..]) = runs.find(|run| !run.is_empty()) else { return };
+        if !self.provers.has_own_job(oldest.hash()) && self.turn.is_due(Task::Claim(oldest.hash()))
+        {
+            self.provers.claim(now_ms, unproved, &mut self.requests);
+        }
     }
 
     /// Finds a prover for the blocks that have none, oldest first, and watches those at work.
@@ -307,8 +314,7 @@ impl Builder {
         self.provers.watch(now_ms, &self.chain, self.turn.is_lead(), &mut self.requests);
         for blocks in self.provers.wanted_jobs(now_ms, self.chain.branch()) {
             if self.turn.is_due(Task::Prove(blocks[0].hash())) && self.provers.has_free(now_ms) {
-                let mut earlier = Vec::from_iter(blocks.iter().map(|it| it.block.header.clone()));
-                let call = Prove { header: earlier.pop().expect("a job has a block"), earlier };
+                let call = order_for(blocks).expect("a job has a block");
                 let is_new = !self.provers.is_proving(call.header.hash());
                 self.provers.add_one(now_ms, &call, &mut self.requests);
                 if is_new && call.header.hash() == self.chain.tip().hash() {

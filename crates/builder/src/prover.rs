@@ -1,6 +1,6 @@
 //! A prover: one job at a time, through a [`ProofSystem`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_protocol::log::ControlRecord;
@@ -9,6 +9,8 @@ use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof, SecretKey};
 
 /// How many finished jobs a prover keeps for builders that ask late.
 const MAX_DONE: usize = 64;
+/// How long a turn is kept for a builder that has stopped asking. A distant one needs seconds to ask.
+const CLAIM_MS: u64 = 5_000;
 
 /// What makes proofs. A real zkVM would read the blocks' range from the log and prove `derive` for
 /// each in turn. A job has at most one block's limit of gas, however many blocks share it.
@@ -48,28 +50,78 @@ impl ProofSystem for StandIn {
     }
 }
 
-/// Which block a prover is working on, and what it has finished.
+/// What a prover is working on and for whom, whose turn is next, and what it has finished.
+///
+/// No builder is trusted, so none can stop work that another wants, or keep the prover to itself.
 #[derive(Default)]
 pub struct Prover {
-    job: Option<BlockHash>,
-    done: VecDeque<(BlockHash, Proofs)>,
+    job: Option<Job>,
+    /// The builders that wait for a turn, once each and in order, with when they last asked.
+    claims: VecDeque<(String, u64)>,
+    done: VecDeque<Done>,
+}
+
+struct Job {
+    block: BlockHash,
+    earlier: BTreeSet<BlockHash>,
+    started_by: String,
+    wanted_by: BTreeSet<String>,
+}
+
+struct Done {
+    block: BlockHash,
+    proofs: Proofs,
+    /// The builders that would have the work done again.
+    rejected_by: BTreeSet<String>,
 }
 
 impl Prover {
-    /// Answers an order, and says whether the caller must now start the work.
-    pub fn order(&mut self, block: BlockHash) -> (Proving, bool) {
-        if let Some((_, proofs)) = self.done.iter().find(|(hash, _)| *hash == block) {
-            return (Proving::Done(proofs.clone()), false);
+    /// Answers `builder`'s order, and says whether the caller must now start the work.
+    pub fn order(&mut self, now_ms: u64, builder: &str, call: &Prove) -> (Proving, bool) {
+        let block = call.header.hash();
+        let is_usable = |done: &&Done| done.block == block && !done.rejected_by.contains(builder);
+        if let Some(done) = self.done.iter().find(is_usable) {
+            return (Proving::Done(done.proofs.clone()), false);
         }
-        let is_new = self.job.is_none();
-        let job = *self.job.get_or_insert(block);
-        (if job == block { Proving::Started } else { Proving::Busy }, is_new)
+        let earlier = BTreeSet::from_iter(call.earlier.iter().map(BlockHeader::hash));
+        self.claims.retain(|(_, asked_ms)| now_ms < asked_ms + CLAIM_MS);
+        let place = self.claims.iter().position(|(name, _)| name == builder);
+        match &mut self.job {
+            None if self.claims.is_empty() || place == Some(0) => {
+                self.claims.pop_front();
+                let (started_by, wanted_by) = (builder.into(), [builder.into()].into());
+                self.job = Some(Job { block, earlier, started_by, wanted_by });
+                (Proving::Started, true)
+            }
+            Some(job) if job.block == block && job.earlier.is_superset(&earlier) => {
+                job.wanted_by.insert(builder.into());
+                if call.claims_turn {
+                    self.claims.retain(|(name, _)| name != builder);
+                }
+                (Proving::Started, false)
+            }
+            job => {
+                let has_turn = job.as_ref().is_some_and(|job| job.started_by == builder);
+                match place {
+                    _ if has_turn || !call.claims_turn => {}
+                    Some(place) => self.claims[place].1 = now_ms,
+                    None => self.claims.push_back((builder.into(), now_ms)),
+                }
+                (Proving::Busy, false)
+            }
+        }
     }
 
-    /// Forgets the block, and any proof of it. Says whether the caller must now stop the work.
-    pub fn cancel(&mut self, block: BlockHash) -> bool {
-        self.done.retain(|(hash, _)| *hash != block);
-        self.job.take_if(|job| *job == block).is_some()
+    /// Notes that `builder` has no use for a job or its proofs. Says whether the caller must now
+    /// stop the work.
+    pub fn cancel(&mut self, builder: &str, block: BlockHash) -> bool {
+        if let Some(done) = self.done.iter_mut().find(|done| done.block == block) {
+            done.rejected_by.insert(builder.into());
+        }
+        let is_unwanted = |job: &mut Job| {
+            job.block == block && job.wanted_by.remove(builder) && job.wanted_by.is_empty()
+        };
+        self.job.take_if(is_unwanted).is_some()
     }
 
     /// What the prover called `name` publishes when it starts a job.
@@ -83,13 +135,14 @@ impl Prover {
 
     /// Returns what to publish.
     pub fn finish(&mut self, block: BlockHash, proofs: Proofs) -> Vec<ControlRecord> {
-        self.cancel(block);
+        self.job.take_if(|job| job.block == block);
+        self.done.retain(|done| done.block != block);
         self.done.truncate(MAX_DONE - 1);
-        self.done.push_front((block, proofs.clone()));
+        self.done.push_front(Done { block, proofs: proofs.clone(), rejected_by: BTreeSet::new() });
         proofs.into_iter().map(|(block, proof)| ControlRecord::Proof { block, proof }).collect()
     }
 
     pub fn job(&self) -> Option<BlockHash> {
-        self.job
+        self.job.as_ref().map(|job| job.block)
     }
 }

@@ -12,10 +12,18 @@ pub struct Prove {
     pub header: BlockHeader,
     /// The blocks before it that the same job proves, oldest first. They waited for a prover.
     pub earlier: Vec<BlockHeader>,
+    /// If the prover is busy, it keeps a turn for this builder for as long as that goes on asking.
+    pub claims_turn: bool,
 }
 call!(Prove => Proving, "/prover/Prove", &[Role::Builder]);
 
 impl Prove {
+    /// An order for these blocks, oldest first, unless there are none.
+    pub fn of(headers: impl IntoIterator<Item = BlockHeader>) -> Option<Self> {
+        let mut earlier = Vec::from_iter(headers);
+        Some(Self { header: earlier.pop()?, earlier, claims_turn: false })
+    }
+
     /// Oldest first.
     pub fn headers(&self) -> impl Iterator<Item = &BlockHeader> {
         self.earlier.iter().chain([&self.header])
@@ -27,14 +35,15 @@ pub type Proofs = Vec<(BlockHash, Proof)>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Proving {
-    /// Working on this block.
+    /// Working on these blocks.
     Started,
-    /// Working on another.
+    /// Working on others, or keeping a turn for another builder.
     Busy,
     Done(Proofs),
 }
 
-/// Makes a prover stop working on this block, and forget any proof of it.
+/// Takes back the caller's own orders for the job that this block names, and its use of any proof
+/// that this has made. The work stops once no builder that asked for it still wants it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cancel {
     pub block: BlockHash,

@@ -32,9 +32,6 @@ const UNACKNOWLEDGED_MS: u64 = 150;
 const MOST_UNACKNOWLEDGED: usize = 3;
 /// How many blocks that need no proof are remembered, against orders that are announced late.
 const MAX_CLOSED: usize = 512;
-/// A job that starts over this long after its block was closed is not a late order. Another builder
-/// wants it, and this one may be the one that is behind, so it is left to run.
-const LATE_ORDER_MS: u64 = 2_000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Closed {
@@ -45,8 +42,7 @@ enum Closed {
 pub struct Provers {
     slots: BTreeMap<String, Slot>,
     params: Arc<Params>,
-    /// Each with the time at which it was closed.
-    closed: VecDeque<(BlockHash, Closed, u64)>,
+    closed: VecDeque<(BlockHash, Closed)>,
     pub distance: Distance,
 }
 
@@ -96,16 +92,37 @@ impl Provers {
             |it: &UncommittedBlock| it.proof.is_some() || !self.is_in_doubt(now_ms, it.hash());
         let mut jobs = Vec::new();
         for mut rest in branch.split(is_served) {
-            while let [first, later @ ..] = rest {
-                let mut gas = first.block.header.gas_used;
-                let fits = |next: &&UncommittedBlock| {
-                    gas += next.block.header.gas_used;
-                    gas <= self.params.limits.block_gas
-                };
-                jobs.extend(rest.split_off(..=later.iter().take_while(fits).count()));
+            while !rest.is_empty() {
+                jobs.extend(rest.split_off(..self.first_job(rest).len()));
             }
         }
         jobs
+    }
+
+    /// As many of these neighbours as share the first job.
+    fn first_job<'a>(&self, blocks: &'a [UncommittedBlock]) -> &'a [UncommittedBlock] {
+        let mut gas = 0;
+        let fits = |(index, next): &(usize, &UncommittedBlock)| {
+            gas += next.block.header.gas_used;
+            *index == 0 || gas <= self.params.limits.block_gas
+        };
+        &blocks[..blocks.iter().enumerate().take_while(fits).count()]
+    }
+
+    /// Whether a prover has told this builder that it works on the block. No other can stop that.
+    pub fn has_own_job(&self, block: BlockHash) -> bool {
+        self.jobs_on(block).any(|job| job.is_own)
+    }
+
+    /// Asks one prover, however busy, to give the first of these neighbours a turn. It is the same
+    /// prover each time, since a turn is kept only for a builder that goes on asking.
+    pub fn claim(&mut self, now_ms: u64, unproved: &[UncommittedBlock], out: &mut Vec<Request>) {
+        let (blocks, count) = (self.first_job(unproved), self.slots.len());
+        let answering = self.slots.iter_mut().enumerate().filter(|(_, (_, it))| !it.is_silent());
+        let best = answering.min_by_key(|(place, (_, slot))| {
+            (slot.suspicion(now_ms), place_in_ring(blocks[0].hash(), *place, count))
+        });
+        out.extend(best.and_then(|(_, (name, slot))| slot.claim(name, now_ms, blocks)));
     }
 
     /// Whether each of a block's provers, if it has any, has yet to acknowledge its order or is taking too long.
@@ -191,12 +208,16 @@ impl Provers {
     /// least on another machine, and then the first from a place in the ring that the block's hash sets.
     fn pick(&self, now_ms: u64, block: BlockHash, avoid: &[Place]) -> Option<String> {
         let count = self.slots.len();
-        let turn = usize::from(u16::from_be_bytes([block[0], block[1]]));
         let free = self.slots.iter().enumerate().filter(|(_, (_, slot))| slot.is_free(now_ms));
         let best = free.min_by_key(|(place, (_, slot))| {
             let suspicion = slot.suspicion(now_ms);
             let shares_site = avoid.iter().any(|other| other.site == slot.place.site);
-            (suspicion, avoid.contains(&slot.place), shares_site, (place + turn) % count)
+            (
+                suspicion,
+                avoid.contains(&slot.place),
+                shares_site,
+                place_in_ring(block, *place, count),
+            )
         });
         best.map(|(_, (name, _))| name.clone())
     }
@@ -215,25 +236,17 @@ impl Provers {
         }
     }
 
-    /// Cancels work that nobody needs, and frees provers whose work is over.
-    pub fn tidy(
-        &mut self,
-        now_ms: u64,
-        mut may_cancel: impl FnMut(BlockHash) -> bool,
-        out: &mut Vec<Request>,
-    ) {
+    /// Takes back its orders for work that it does not need, and frees provers whose work is over.
+    pub fn tidy(&mut self, now_ms: u64, out: &mut Vec<Request>) {
         for (name, slot) in &mut self.slots {
             let Some(job @ Job { block, .. }) = slot.job else { continue };
-            let closed = self.closed.iter().find(|(hash, ..)| *hash == block);
-            let Some((_, why, _)) =
-                closed.filter(|(.., at_ms)| job.started_ms <= at_ms + LATE_ORDER_MS)
-            else {
+            let Some((_, why)) = self.closed.iter().find(|(hash, _)| *hash == block) else {
                 continue;
             };
             // A copy that started late is still at work when the block is proved.
             let is_at_work = now_ms + FINISHING_MS < job.started_ms + self.params.proof_ms.1;
             if *why == Closed::Abandoned || is_at_work || job.progress == Progress::Overdue {
-                if !may_cancel(block) || slot.asked_ms.is_some() {
+                if slot.asked_ms.is_some() {
                     continue; // The cancellation must not overtake the order.
                 }
                 out.push(Request::Cancel { prover: name.clone(), call: Cancel { block } });
@@ -317,33 +330,40 @@ impl Provers {
     }
 
     /// The block needs no more proving.
-    pub fn finish(&mut self, now_ms: u64, block: BlockHash) {
-        self.close(now_ms, block, Closed::Proved);
+    pub fn finish(&mut self, block: BlockHash) {
+        self.close(block, Closed::Proved);
     }
 
-    pub fn abandon(&mut self, now_ms: u64, block: BlockHash) {
-        self.close(now_ms, block, Closed::Abandoned);
+    pub fn abandon(&mut self, block: BlockHash) {
+        self.close(block, Closed::Abandoned);
     }
 
     /// The block was sealed, perhaps again, under these rules.
     pub fn want(&mut self, block: BlockHash, params: &Arc<Params>) {
-        self.closed.retain(|(hash, ..)| *hash != block);
+        self.closed.retain(|(hash, _)| *hash != block);
         self.params = params.clone();
     }
 
-    fn close(&mut self, now_ms: u64, block: BlockHash, why: Closed) {
+    fn close(&mut self, block: BlockHash, why: Closed) {
         self.closed.truncate(MAX_CLOSED - 1);
-        self.closed.push_front((block, why, now_ms));
+        self.closed.push_front((block, why));
     }
+}
+
+/// Where a prover comes, of `count`, counting from a place in the ring that the block's hash sets.
+fn place_in_ring(block: BlockHash, place: usize, count: usize) -> usize {
+    (place + usize::from(u16::from_be_bytes([block[0], block[1]]))) % count
+}
+
+pub fn order_for<'a>(blocks: impl IntoIterator<Item = &'a UncommittedBlock>) -> Option<Prove> {
+    Prove::of(blocks.into_iter().map(|sealed| sealed.block.header.clone()))
 }
 
 /// The order for a prover's job, unless its last block is not in flight here or has its proof.
 fn order_of(slot: &Slot, chain: &Chain) -> Option<Prove> {
     let unproved = chain.branch().iter().filter(|sealed| sealed.proof.is_none());
     let own = unproved.filter(|sealed| slot.is_on(sealed.hash()));
-    let mut earlier = Vec::from_iter(own.map(|sealed| sealed.block.header.clone()));
-    let header = earlier.pop().filter(|last| slot.job_on(last.hash()).is_some())?;
-    Some(Prove { header, earlier })
+    order_for(own).filter(|call| slot.job_on(call.header.hash()).is_some())
 }
 
 #[cfg(test)]
@@ -353,7 +373,7 @@ mod tests {
     use super::*;
 
     fn job(number: u64) -> Prove {
-        Prove { header: Header { number, ..Header::default() }.into(), earlier: Vec::new() }
+        Prove::of([Header { number, ..Header::default() }.into()]).unwrap()
     }
 
     #[test]

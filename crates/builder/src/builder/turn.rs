@@ -21,6 +21,8 @@ const STAGGER_MS: u64 = 300;
 const ROUND_TRIPS: u64 = 5;
 /// Harrowgate takes longer to commit a block with many legs, and a copy would double that work.
 const LEGS_PER_COMMIT_MS: usize = 50;
+/// In this time and a stagger, any builder has joined a job that another honestly ordered.
+const CLAIM_AFTER_MS: u64 = 1_500;
 
 /// A step that some builder must take.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +31,8 @@ pub enum Task {
     Extend(u64, u64),
     Prove(BlockHash),
     Copy(BlockHash),
-    Cancel(BlockHash),
+    /// Having an order of its own for the oldest unproved block. Every builder does this.
+    Claim(BlockHash),
     Commit(BlockHash),
 }
 
@@ -112,8 +115,12 @@ impl Turn {
     pub fn is_due(&mut self, task: Task) -> bool {
         let since_ms = self.undone_before.get(&task).copied().unwrap_or(self.now_ms);
         self.undone.insert(task, since_ms);
-        let extra_ms = if matches!(task, Task::Commit(_)) { self.commit_ms } else { 0 };
-        self.rank.is_some_and(|rank| self.now_ms >= since_ms + rank * (self.stagger_ms + extra_ms))
+        let (first_ms, each_ms) = match task {
+            Task::Commit(_) => (0, self.stagger_ms + self.commit_ms),
+            Task::Claim(_) => (CLAIM_AFTER_MS + self.stagger_ms, self.stagger_ms),
+            _ => (0, self.stagger_ms),
+        };
+        self.rank.is_some_and(|rank| self.now_ms >= since_ms + first_ms + rank * each_ms)
     }
 
     pub fn rank(&self) -> Option<u64> {

@@ -1,10 +1,10 @@
 //! The prover's process.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use kestrel_net::Net;
+use kestrel_net::{Caller, Net};
 use kestrel_node::{Health, Node};
 use kestrel_protocol::log::{ControlRecord, Publish};
 use kestrel_protocol::proving::{Cancel, GetJob, Prove};
@@ -36,10 +36,11 @@ pub async fn run_prover(node: Node) -> anyhow::Result<()> {
         state: Mutex::default(),
     });
 
-    let shop = workshop.clone();
-    node.net.handle(move |_, call: Prove| {
+    let (shop, began) = (workshop.clone(), Instant::now());
+    node.net.handle(move |caller: Caller, call: Prove| {
         let (prover, task) = &mut *shop.state.lock();
-        let (answer, is_new) = prover.order(call.header.hash());
+        let (answer, is_new) =
+            prover.order(began.elapsed().as_millis() as u64, &caller.name, &call);
         if is_new {
             *task = Some(tokio::spawn(shop.clone().work(call)).abort_handle());
         }
@@ -47,9 +48,9 @@ pub async fn run_prover(node: Node) -> anyhow::Result<()> {
     });
     let shop = workshop.clone();
     node.net.handle(move |_, GetJob| std::future::ready(Ok(shop.state.lock().0.job())));
-    node.net.handle(move |_, Cancel { block }| {
+    node.net.handle(move |caller: Caller, Cancel { block }| {
         let (prover, task) = &mut *workshop.state.lock();
-        if prover.cancel(block) {
+        if prover.cancel(&caller.name, block) {
             task.take().inspect(AbortHandle::abort);
             workshop.report(None);
             metrics::counter!("kestrel_proofs_cancelled_total").increment(1);

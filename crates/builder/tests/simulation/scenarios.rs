@@ -1,6 +1,7 @@
 //! Particular failures, and what each may cost in simulated time.
 
 mod ends;
+mod hostile_orders;
 mod legs;
 mod lies;
 mod provers;

@@ -1,9 +1,10 @@
 //! What a builder knows of one prover.
 
-use kestrel_chain::MAX_DEPTH;
+use kestrel_chain::{MAX_DEPTH, UncommittedBlock};
 use kestrel_protocol::proving::{Prove, Proving};
 use kestrel_protocol::{BlockHash, BlockHeader};
 
+use super::order_for;
 use crate::builder::retry::pause_ms;
 use crate::{Place, Request};
 
@@ -32,6 +33,8 @@ pub struct Slot {
     batch: (BlockHash, Vec<BlockHash>),
     /// When the call that awaits its answer was made. There is one at a time.
     pub asked_ms: Option<u64>,
+    /// That call, if it claims a turn. The prover keeps its job here unless it takes this one.
+    claim: Option<Prove>,
     /// Whether its last call timed out along with all the others.
     pub is_excused: bool,
     silence: Option<Silence>,
@@ -51,6 +54,8 @@ pub struct Job {
     /// When it started on the log's clock, once the log has said so.
     pub logged_ms: Option<u64>,
     pub progress: Progress,
+    /// Whether the prover has acknowledged an order of this builder's for it.
+    pub is_own: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -134,6 +139,7 @@ impl Slot {
             heard_ms: now_ms,
             logged_ms: None,
             progress: Progress::Ordered,
+            is_own: false,
         };
         let job = self.job_on(block).unwrap_or(new);
         self.job.insert(Job { heard_ms: now_ms, ..job })
@@ -146,12 +152,33 @@ impl Slot {
         job
     }
 
-    pub fn ask(&mut self, name: &str, now_ms: u64, call: Prove) -> Request {
+    fn record_order(&mut self, now_ms: u64, call: &Prove) {
         let job = call.header.hash();
         self.record_job(now_ms, job);
         self.batch = (job, call.earlier.iter().map(BlockHeader::hash).collect());
+    }
+
+    pub fn ask(&mut self, name: &str, now_ms: u64, call: Prove) -> Request {
+        self.record_order(now_ms, &call);
         self.asked_ms = Some(now_ms);
         Request::Prove { prover: name.to_owned(), call }
+    }
+
+    /// Claims a turn for these blocks, unless it is too soon to ask again.
+    pub fn claim(
+        &mut self,
+        name: &str,
+        now_ms: u64,
+        blocks: &[UncommittedBlock],
+    ) -> Option<Request> {
+        // Asking after its job meanwhile could start that again, and use up the turn.
+        self.job.iter_mut().for_each(|job| job.heard_ms = now_ms);
+        if self.asked_ms.is_some() || now_ms < self.rests_until_ms {
+            return None;
+        }
+        let call = Prove { claims_turn: true, ..order_for(blocks)? };
+        (self.asked_ms, self.claim) = (Some(now_ms), Some(call.clone()));
+        Some(Request::Prove { prover: name.to_owned(), call })
     }
 
     pub fn on_answer(
@@ -162,6 +189,9 @@ impl Slot {
         longest_ms: u64,
     ) {
         let asked_ms = self.asked_ms.take().unwrap_or(now_ms);
+        if let Some(call) = self.claim.take().filter(|_| answer == Some(&Proving::Started)) {
+            self.record_order(now_ms, &call);
+        }
         let ended = self.job.take_if(|job| job.block == block && answer != Some(&Proving::Started));
         self.silence = answer.is_none().then_some(Silence {
             since_ms: self.silence.as_ref().map_or(now_ms, |silence| silence.since_ms),
@@ -174,7 +204,7 @@ impl Slot {
             Some(Proving::Started) => {
                 self.suspect_until_ms = 0;
                 if let Some(job) = self.job.as_mut().filter(|job| job.block == block) {
-                    job.progress = Progress::AtWork;
+                    (job.progress, job.is_own) = (Progress::AtWork, true);
                     if asked_ms > job.started_ms + longest_ms + OVERDUE_MS {
                         job.progress = Progress::Overdue;
                         self.suspect_until_ms = now_ms + SLOW_PROOFS * longest_ms;

@@ -1,11 +1,8 @@
 //! Provers that die, return or cannot be reached.
 
-use kestrel_builder::Request;
 use kestrel_protocol::BlockHash;
-use kestrel_protocol::proving::Cancel;
 
 use super::*;
-use crate::world::Message;
 
 /// The names of the provers that are working on a block.
 fn provers_of(world: &World, block: BlockHash) -> Vec<String> {
@@ -20,7 +17,7 @@ fn tip(world: &mut World) -> BlockHash {
     world.node("observer").chain().unwrap().tip().hash()
 }
 
-fn names(provers: std::ops::Range<usize>) -> impl Iterator<Item = String> {
+pub fn names(provers: std::ops::Range<usize>) -> impl Iterator<Item = String> {
     provers.map(|n| format!("prover-{n}"))
 }
 
@@ -161,21 +158,4 @@ fn a_standby_that_hears_of_a_lapse_but_not_of_the_rebuilt_blocks_lets_them_be_pr
     verifiers.iter().for_each(|name| restart(&mut world, name));
     world.run_idle(3 * FLOOR_MS);
     assert!(world.promises.count(Blocks) > stuck_at + 25, "{:?}", world.promises.counts());
-}
-
-/// This bug is still open.
-#[test]
-#[should_panic(expected = "one builder's cancellations stopped the chain")]
-fn a_hostile_builder_cannot_stop_the_chain_by_cancelling_proofs() {
-    let mut world = idle(4);
-    for _ in 0..4 * FLOOR_MS / 1_000 {
-        world.run_idle(1_000);
-        for prover in names(0..4) {
-            let Some(Process::Prover(machine, _)) = &world.node(&prover).process else { continue };
-            let Some(block) = machine.job() else { continue };
-            let request = Request::Cancel { prover, call: Cancel { block } };
-            world.send(Message::Request { from: 2, life: None, request });
-        }
-    }
-    assert!(world.promises.count(Blocks) > 0, "one builder's cancellations stopped the chain");
 }

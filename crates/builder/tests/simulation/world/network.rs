@@ -209,13 +209,13 @@ impl World {
     fn serve(&mut self, from: usize, request: Request) -> Option<Reply> {
         let now_ms = self.now_ms;
         self.trace.update(format!("{now_ms} {:?}", request.unanswered()));
+        let caller = self.nodes[from].name.clone();
         let reaches_ledger = now_ms >= self.nodes[from].until.no_ledger_ms;
         let ledger_is_up = (self.weather.ledger_is_up(now_ms) && reaches_ledger).then_some(());
         Some(match request {
             Request::Extend(call) => {
                 ledger_is_up?;
-                let builder = self.nodes[from].name.clone();
-                Reply::Extended(Some(self.extend(&builder, (*call).clone())))
+                Reply::Extended(Some(self.extend(&caller, (*call).clone())))
             }
             Request::Ping { builder } => {
                 self.reach(&builder)?;
@@ -255,7 +255,7 @@ impl World {
                 let done_ms = now_ms + self.stand_in.latency_ms(block);
                 let done_ms = done_ms + self.node(&prover).extra_proof_ms;
                 let Process::Prover(machine, job) = self.reach(&prover)? else { return None };
-                let (answer, is_new) = machine.order(block);
+                let (answer, is_new) = machine.order(now_ms, &caller, &call);
                 if is_new {
                     *job = Some((call.clone(), done_ms));
                     call.headers().for_each(|it| self.promises.on_proof_started(it.hash()));
@@ -271,7 +271,7 @@ impl World {
             }
             Request::Cancel { prover, call } => {
                 let Process::Prover(machine, job) = self.reach(&prover)? else { return None };
-                if machine.cancel(call.block) {
+                if machine.cancel(&caller, call.block) {
                     *job = None;
                 }
                 Reply::Cancelled

@@ -1,0 +1,87 @@
+//! A builder that writes nothing to the hold list, and only tells provers what to do.
+
+use kestrel_builder::Request;
+use kestrel_protocol::BlockHeader;
+use kestrel_protocol::proving::{Cancel, Prove};
+
+use super::provers::names;
+use super::*;
+use crate::world::Message;
+
+#[test]
+fn a_hostile_builder_cannot_stop_the_chain_by_cancelling_proofs() {
+    let mut world = idle(4);
+    for _ in 0..4 * FLOOR_MS / 1_000 {
+        world.run_idle(1_000);
+        for prover in names(0..4) {
+            let Some(Process::Prover(machine, _)) = &world.node(&prover).process else { continue };
+            let Some(block) = machine.job() else { continue };
+            let request = Request::Cancel { prover, call: Cancel { block } };
+            world.send(Message::Request { from: 2, life: None, request });
+        }
+    }
+    assert!(world.promises.count(Blocks) > 0, "one builder's cancellations stopped the chain");
+}
+
+/// The longest wait while the builder that would lead gives every prover, at each tick, the order
+/// that `choose` makes of the unproved blocks and a false one. It cancels each job at `cancel_ms`.
+fn longest_wait_ms(
+    provers: usize,
+    cancel_ms: u64,
+    choose: impl Fn(Vec<BlockHeader>, BlockHeader) -> Vec<BlockHeader>,
+) -> u64 {
+    let mut world = idle(provers);
+    kill(&mut world, "builder-0");
+    for tick in 0..8 * FLOOR_MS / TICK_MS {
+        if tick % 100 == 0 {
+            world.post(0, Wallet::new(0).pay(tick / 100, Wallet::new(1).address, 1));
+        }
+        let chain = world.promises.truth();
+        let unproved = chain.branch().iter().filter(|sealed| sealed.proof.is_none());
+        let unproved = unproved.map(|sealed| sealed.block.header.clone()).collect();
+        let mut made_up = (*chain.head().header).clone();
+        made_up.gas_limit = tick;
+        let call = Prove::of(choose(unproved, made_up.into()));
+        for prover in names(0..provers) {
+            let mut requests = Vec::new();
+            if let Some(Process::Prover(_, Some((job, done_ms)))) = &world.node(&prover).process {
+                let (block, due_ms) = (job.header.hash(), done_ms + cancel_ms - PROOF_MS);
+                let cancel = Request::Cancel { prover: prover.clone(), call: Cancel { block } };
+                requests.extend((world.now_ms >= due_ms).then_some(cancel));
+            }
+            let call = call.clone().map(|call| Prove { claims_turn: true, ..call });
+            requests.extend(call.map(|call| Request::Prove { prover, call }));
+            for request in requests {
+                world.send(Message::Request { from: 0, life: None, request });
+            }
+        }
+        world.run_idle(TICK_MS);
+    }
+    world.drain();
+    world.promises.observer.longest_wait_ms
+}
+
+/// A transaction just misses one job, and the next waits for its claim and for a hostile job.
+const HOSTILE_WAIT_MS: u64 = FLOOR_MS + 2 * PROOF_MS + 2_500 + SLACK_MS;
+
+#[test]
+fn a_hostile_builder_cannot_keep_provers_busy_with_false_blocks() {
+    for provers in [1, 4] {
+        let wait_ms = longest_wait_ms(provers, PROOF_MS, |_, made_up| vec![made_up]);
+        assert!(wait_ms <= HOSTILE_WAIT_MS, "{provers} provers: {wait_ms} ms");
+    }
+}
+
+#[test]
+fn a_hostile_builder_cannot_stop_the_chain_by_taking_back_true_orders() {
+    let late_ms = PROOF_MS - 100;
+    let waits_ms = [
+        longest_wait_ms(2, 0, |unproved, _| unproved),
+        longest_wait_ms(2, late_ms, |unproved, _| unproved),
+        // No honest builder can repeat an order that a false block names.
+        longest_wait_ms(2, late_ms, |unproved, made_up| [unproved, vec![made_up]].concat()),
+        // This one has the name of an honest order, and leaves its other blocks out.
+        longest_wait_ms(1, late_ms, |mut unproved, _| Vec::from_iter(unproved.pop())),
+    ];
+    assert!(waits_ms.iter().all(|wait_ms| *wait_ms <= HOSTILE_WAIT_MS), "{waits_ms:?}");
+}
