@@ -347,8 +347,9 @@ impl Builder {
             let (hash, is_next) = (sealed.hash(), depth == 0);
             if (is_next || self.turn.is_lead()) && self.turn.is_due(Task::Commit(hash)) {
                 self.committer.gather(now_ms, hash, proof, &mut self.requests);
-                if is_next {
-                    self.committer.submit(now_ms, &sealed.block, &mut self.requests);
+                if is_next && let Some(submission) = self.committer.submit(now_ms, &sealed.block) {
+                    self.pace.on_submit(now_ms);
+                    self.requests.push(submission);
                 }
             }
         }

@@ -79,20 +79,20 @@ impl Committer {
     }
 
     /// Submits the head's child once every participant has confirmed it.
-    pub fn submit(&mut self, now_ms: u64, block: &Block, out: &mut Vec<Request>) {
-        let Some(gathering) = self.blocks.get_mut(&block.header.hash()) else { return };
+    pub fn submit(&mut self, now_ms: u64, block: &Block) -> Option<Request> {
+        let gathering = self.blocks.get_mut(&block.header.hash())?;
         let is_confirmed = self.confirmers_epoch.is_some()
             && gathering.confirmations.len() == self.confirmers.len();
-        if is_confirmed && gathering.submit.start(now_ms) {
-            out.push(Request::Submit(Box::new(Submission {
+        (is_confirmed && gathering.submit.start(now_ms)).then(|| {
+            Request::Submit(Box::new(Submission {
                 header: block.header.clone(),
                 manifest: block.manifest.clone(),
                 proof: gathering.proof,
                 confirmations: gathering.confirmations.values().cloned().collect(),
                 gateway_proof: block.gateway_proof(),
                 legs: block.legs.iter().flat_map(|tx| tx.legs.iter().cloned()).collect(),
-            })));
-        }
+            }))
+        })
     }
 
     pub fn waiting_for(&self, block: BlockHash) -> WaitingFor {

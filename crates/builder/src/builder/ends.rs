@@ -48,7 +48,7 @@ impl Ends {
         Some(Self {
             interval_ms,
             wanted_ms: last_cut(log_ms),
-            least_span_ms: pace.least_span_ms(),
+            least_span_ms: pace.least_span_ms(chain),
             lost_ms: lost.get(&parent.position).copied(),
             latest_ms: last_cut(latest_end_ms(params, chain.ledger().time_ms)),
             parent_end_ms: parent.end_ms,

@@ -214,3 +214,23 @@ fn commits_that_take_longer_than_an_interval_make_no_queue_that_grows() {
         assert_waits_at_most(&world, 4 * FLOOR_MS);
     }
 }
+
+#[test]
+fn commits_that_take_longer_than_a_finality_time_make_no_queue_that_lasts() {
+    const COMMIT_MS: u64 = 3_000;
+    let mut world = World::new(1, Shape { proof_ms: (1_000, 1_000), ..shape(1, 4) });
+    world.node("builder-0").extra_commit_ms = COMMIT_MS;
+    let payer = Wallet::new(0);
+    (0..240).for_each(|nonce| world.post(1_000 * nonce, payer.pay(nonce, payer.address, 0)));
+    // The blocks that opened before any commit had been timed are worked off first.
+    world.run_idle(120_000);
+    world.promises.observer.longest_wait_ms = 0;
+    world.run_idle(100_000);
+    assert_waits_at_most(&world, 4 * COMMIT_MS);
+
+    world.node("builder-0").extra_commit_ms = 0;
+    world.run_idle(4 * COMMIT_MS);
+    world.promises.observer.longest_wait_ms = 0;
+    world.drain();
+    assert_waits_at_most(&world, 2_000 + SLACK_MS);
+}
