@@ -5,7 +5,8 @@
 use std::{fs, path::PathBuf};
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{Address, B256, TxKind, b256, hex};
+use alloy_primitives::{Address, B256, TxKind, U64, b256, hex};
+use kestrel::wallet::DEV_KEYS;
 use kestrel_chain::testing::{Then, Wallet, unsigned};
 use kestrel_protocol::log::SignedTx;
 use serde_json::{Value, json};
@@ -15,7 +16,7 @@ use crate::{
     auditing::chain_with_history,
     following::ONE_OF_EACH,
     forging::append,
-    harness::{Devnet, eventually, outcome},
+    harness::{Devnet, eventually, outcome, pay},
     leaving_version_1::{Outcome, assert_goes_on, write_in_flight},
     upgrading::{restore_everything, start_on_fixture, unpack},
 };
@@ -27,8 +28,25 @@ const ARCHIVE: &str = ".kestrel/archive";
 async fn the_folders_and_the_backup_of_release_0_2_open_whole() {
     let mut net = start_on_fixture(FIXTURE).await;
     assert_goes_on(&net).await;
+    assert_refusal_by_an_old_rule_stands(&net).await;
     restore_everything(&mut net).await;
     assert_goes_on(&net).await;
+    assert_refusal_by_an_old_rule_stands(&net).await;
+}
+
+/// Version 2 refused this for an earlier refusal of its sender's. Version 3 would have run it.
+fn blocked_payment() -> SignedTx {
+    Wallet::new(6).pay(1, Address::repeat_byte(7), 1)
+}
+
+async fn assert_refusal_by_an_old_rule_stands(net: &Devnet) {
+    let (client, copy) = (&net.client, blocked_payment());
+    append(&net.acting_as("rpc-1"), std::slice::from_ref(&copy)).await;
+    pay(client, DEV_KEYS[0], Address::repeat_byte(9)).await;
+    let nonce = client.rpc::<U64>("eth_getTransactionCount", json!([copy.sender, "latest"])).await;
+    assert_eq!(nonce.unwrap(), U64::from(1), "only its tombstone keeps it from running");
+    let reason = outcome(client, copy.hash).await.reason;
+    assert_eq!(reason.as_deref(), Some("earlier_transaction_refused"));
 }
 
 #[tokio::test]
@@ -90,7 +108,7 @@ async fn write_the_fixture() {
 
     // A heavy second attempt left its sender blocked.
     let bad = retries.withdraw(0, B256::ZERO, B256::ZERO, "bank-02", 1);
-    let txs = [bad.clone(), retries.heavy(0, 100_000, Then::Stop), retries.pay(1, payee, 1)];
+    let txs = [bad.clone(), retries.heavy(0, 100_000, Then::Stop), blocked_payment()];
     let blocked = refused(&net, &txs, 2, "earlier_transaction_refused").await;
 
     // A transaction that waited only for deferred ones was told of a gap.
