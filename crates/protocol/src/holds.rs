@@ -188,7 +188,7 @@ call!(Object => (), "/ledger/Object", &[Role::Verifier]);
 
 /// The proof of the head's child starts only now, long after that block ended. If a waiting edit
 /// would empty the list within [`Params::floor_ms`], Harrowgate empties it at once, so that the proof
-/// is not wasted.
+/// is not wasted. It does so only once between commits, since it cannot check this.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ProvingLate;
 call!(ProvingLate => (), "/ledger/ProvingLate", &[Role::Builder]);

@@ -118,7 +118,14 @@ impl Ledger {
                 Reply::Nothing
             }
             Command::ProvingLate => {
-                self.lapse_holds_within(self.genesis_config.params.floor_ms(), tables);
+                // Only once between commits, or a hostile builder could void proof after proof.
+                if self.v3.as_ref().is_none_or(|v3| !v3.has_lapsed_early) {
+                    let epoch = self.list.root.epoch;
+                    self.lapse_holds_within(self.genesis_config.params.floor_ms(), tables);
+                    self.v3
+                        .iter_mut()
+                        .for_each(|v3| v3.has_lapsed_early = self.list.root.epoch > epoch);
+                }
                 Reply::Nothing
             }
             Command::Commit(admitted) => Reply::Commit(self.commit(*admitted, tables)),

@@ -179,7 +179,7 @@ impl Ledger {
         let (hash, end) = (submission.header.hash(), submission.manifest.end());
         self.root.record = ChainRecord { number, hash, end, running_hash: *running_hash };
         if let Some(v3) = &mut self.v3 {
-            v3.head_version = submission.manifest.version();
+            (v3.head_version, v3.has_lapsed_early) = (submission.manifest.version(), false);
         }
         self.book.changes.record(None);
         let moved = self.root.backing.abs_diff(backing_before);

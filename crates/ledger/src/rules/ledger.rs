@@ -91,11 +91,18 @@ pub(super) struct RootV3 {
     pub earliest_end_ms: u64,
     /// The time of the first command after the last restore or recovery.
     pub review_began_ms: Option<u64>,
+    /// Whether a builder's word has emptied the hold list since the last commit.
+    pub has_lapsed_early: bool,
 }
 
 impl RootV3 {
-    pub const OPENING: Self =
-        Self { head_version: 2, log_forced_s: Some(0), earliest_end_ms: 0, review_began_ms: None };
+    pub const OPENING: Self = Self {
+        head_version: 2,
+        log_forced_s: Some(0),
+        earliest_end_ms: 0,
+        review_began_ms: None,
+        has_lapsed_early: false,
+    };
 }
 
 impl Root {

@@ -55,6 +55,8 @@ pub struct HoldList {
     pub losses: BTreeSet<u64>,
     /// How many entries are committed.
     head: usize,
+    /// How many were when a late proof last emptied the list.
+    lapsed_early_at: Option<usize>,
     epoch: u64,
     /// Every point that the list has had.
     points: BTreeSet<B256>,
@@ -183,7 +185,9 @@ impl HoldList {
         };
         let cut_to = match cause {
             Cause::Time => lapses_by(now_ms + LAPSE_AHEAD_MS).then_some(self.head),
-            Cause::ProvingLate => lapses_by(now_ms + params.floor_ms()).then_some(self.head),
+            Cause::ProvingLate => (lapses_by(now_ms + params.floor_ms())
+                && self.lapsed_early_at.replace(self.head) != Some(self.head))
+            .then_some(self.head),
             Cause::Freeze(bank) => (self.head..self.entries.len()).find(|index| {
                 let source = |leg| ledger.allocation(source_of(leg)).expect("a hold has a source");
                 self.entries[*index].held().iter().any(|leg| source(leg).involves(bank))

@@ -23,39 +23,42 @@ fn a_hostile_builder_cannot_stop_the_chain_by_cancelling_proofs() {
     assert!(world.promises.count(Blocks) > 0, "one builder's cancellations stopped the chain");
 }
 
-/// The longest wait while the builder that would lead gives every prover, at each tick, the order
-/// that `choose` makes of the unproved blocks and a false one. It cancels each job at `cancel_ms`.
-fn longest_wait_ms(
-    provers: usize,
-    cancel_ms: u64,
-    choose: impl Fn(Vec<BlockHeader>, BlockHeader) -> Vec<BlockHeader>,
-) -> u64 {
+/// Which blocks an order names, given the unproved ones and a false one.
+type Choice = fn(Vec<BlockHeader>, BlockHeader) -> Vec<BlockHeader>;
+
+/// For one tick, the first builder gives every prover that order, and cancels jobs at `cancel_ms`.
+fn give_orders(world: &mut World, provers: usize, cancel_ms: u64, choose: Choice) {
+    let chain = world.promises.truth();
+    let unproved = chain.branch().iter().filter(|sealed| sealed.proof.is_none());
+    let unproved = unproved.map(|sealed| sealed.block.header.clone()).collect();
+    let mut made_up = (*chain.head().header).clone();
+    made_up.gas_limit = world.now_ms;
+    let call = Prove::of(choose(unproved, made_up.into()));
+    for prover in names(0..provers) {
+        let mut requests = Vec::new();
+        if let Some(Process::Prover(_, Some((job, done_ms)))) = &world.node(&prover).process {
+            let (block, due_ms) = (job.header.hash(), done_ms + cancel_ms - PROOF_MS);
+            let cancel = Request::Cancel { prover: prover.clone(), call: Cancel { block } };
+            requests.extend((world.now_ms >= due_ms).then_some(cancel));
+        }
+        let call = call.clone().map(|call| Prove { claims_turn: true, ..call });
+        requests.extend(call.map(|call| Request::Prove { prover, call }));
+        for request in requests {
+            world.send(Message::Request { from: 0, life: None, request });
+        }
+    }
+    world.run_idle(TICK_MS);
+}
+
+/// The longest wait while the builder that would lead does only that.
+fn longest_wait_ms(provers: usize, cancel_ms: u64, choose: Choice) -> u64 {
     let mut world = idle(provers);
     kill(&mut world, "builder-0");
     for tick in 0..8 * FLOOR_MS / TICK_MS {
         if tick % 100 == 0 {
             world.post(0, Wallet::new(0).pay(tick / 100, Wallet::new(1).address, 1));
         }
-        let chain = world.promises.truth();
-        let unproved = chain.branch().iter().filter(|sealed| sealed.proof.is_none());
-        let unproved = unproved.map(|sealed| sealed.block.header.clone()).collect();
-        let mut made_up = (*chain.head().header).clone();
-        made_up.gas_limit = tick;
-        let call = Prove::of(choose(unproved, made_up.into()));
-        for prover in names(0..provers) {
-            let mut requests = Vec::new();
-            if let Some(Process::Prover(_, Some((job, done_ms)))) = &world.node(&prover).process {
-                let (block, due_ms) = (job.header.hash(), done_ms + cancel_ms - PROOF_MS);
-                let cancel = Request::Cancel { prover: prover.clone(), call: Cancel { block } };
-                requests.extend((world.now_ms >= due_ms).then_some(cancel));
-            }
-            let call = call.clone().map(|call| Prove { claims_turn: true, ..call });
-            requests.extend(call.map(|call| Request::Prove { prover, call }));
-            for request in requests {
-                world.send(Message::Request { from: 0, life: None, request });
-            }
-        }
-        world.run_idle(TICK_MS);
+        give_orders(&mut world, provers, cancel_ms, choose);
     }
     world.drain();
     world.promises.observer.longest_wait_ms
@@ -84,4 +87,26 @@ fn a_hostile_builder_cannot_stop_the_chain_by_taking_back_true_orders() {
         longest_wait_ms(1, late_ms, |mut unproved, _| Vec::from_iter(unproved.pop())),
     ];
     assert!(waits_ms.iter().all(|wait_ms| *wait_ms <= HOSTILE_WAIT_MS), "{waits_ms:?}");
+}
+
+#[test]
+fn calling_a_proof_late_empties_the_hold_list_only_once_between_commits() {
+    let mut world = idle(1);
+    let lapses_early = |world: &mut World, wallet: u64| {
+        let id = lasting_allocation(world, 100);
+        world.post(0, Wallet::new(wallet).withdraw(0, B256::ZERO, id, BANKS[0], 1));
+        world.run_idle(2_000);
+        let before = world.promises.count(Lapses);
+        edit(world, id, Edit::Revoke);
+        world.run_idle(10_000);
+        world.send(Message::Request { from: 2, life: None, request: Request::ProvingLate });
+        world.run_idle(100);
+        world.promises.count(Lapses) > before
+    };
+    kill(&mut world, "prover-0");
+    assert_eq!([0, 1].map(|wallet| lapses_early(&mut world, wallet)), [true, false]);
+    restart(&mut world, "prover-0");
+    world.drain();
+    kill(&mut world, "prover-0");
+    assert!(lapses_early(&mut world, 2));
 }
