@@ -14,5 +14,4 @@ With the provers down, the rebuilt blocks shared a job that a new block named. W
 
 **Cost.** An order for a lost block that is over 2 s late keeps its prover for one proof's time.
 
-**Still open.** Provers obey every builder, so a hostile one can do this on purpose, and is not barred. Ignoring its cancellations would not be enough, since it could keep provers busy with blocks that do not exist.
-That needs provers to share their time between builders, which was not tried. `a_hostile_builder_cannot_stop_the_chain_by_cancelling_proofs` is expected to fail.
+Provers still obeyed every builder, so a hostile one could do this on purpose. [The fix for that](a-hostile-builder-cancelled-every-proof.md) has replaced the rule of 2 s, and the test is unchanged.

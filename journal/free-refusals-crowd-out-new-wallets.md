@@ -9,7 +9,7 @@ And five wallets could leave over 262,144 tombstones. Those never expire, so fro
 
 ## The fix, in protocol version 3
 
-[Four lines](../docs/chain.md#turns) replace the one. A sender's line follows the work that it has had since it last paid, and a first try is short while many wait and refusals are wasting work.
+[Four lines](../docs/chain.md#turns) replace the one. A sender's line follows the work that it has had since it last paid, and a first try is short while many wait.
 A wallet that pays nothing so gets under a second of work ahead of others, once, and a short call passes long ones that have not been found out yet. The first three lines share the budget,
 because with strict priority one wallet's stream of short paying calls would starve every long one.
 
@@ -20,10 +20,10 @@ We had feared that this would put the floor on a bank's payroll. It does not, si
 The other tests in that file have 200 wallets, the heaviest calls, a flood that pays, a flood that comes second, and checkpoints.
 
 **A mistake in the first fix.** It made tries short whenever many waited. A model that tested it from outside sent a burst of 60 paying calls of 45 ms, which release 0.2.0 ran in full, and 25 timed out.
-Tries are now short only until paid work has matched the refused work, so a chain with no flood runs as before. `a_burst_of_calls_that_pay_runs_as_in_version_2_even_after_a_refusal` shows it.
-So long calls that pay still time out short ones behind them, as in release 0.2.0.
+`a_burst_of_calls_that_pay_runs_as_in_version_2_even_after_a_refusal` shows it. The second fix made tries short only after refusals, so that
+[long calls that pay timed out short ones](long-calls-that-paid-timed-out-short-ones.md). Tries are now refunded instead.
 
-**Cost.** In a flood, a call of over 40 ms wastes 44 ms in two tries. A sender whose refused calls took 400 ms in all waits behind everybody until it pays for a transaction.
+**Cost.** While many wait, a call of over 40 ms wastes 44 ms in two tries. A sender whose refused calls took 400 ms in all waits behind everybody until it pays for a transaction.
 A wallet with no history and more tombstones than any flooder can now get a floor from a flood that comes after its refusals. The weights were not measured again.
 
 ## What no rule can end

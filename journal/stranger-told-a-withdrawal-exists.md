@@ -23,4 +23,17 @@ read the row first, and would have let one bad bit stop every bank's polling.
 
 **Cost.** Three to five bytes for each settled leg, for good.
 
-**What is left.** The index does not have the banks of legs that settled under earlier releases, so the difference remains for those. `one_damaged_segment_of_release_0_2_shows_a_stranger_nothing` shows it, and is expected to fail. Filling them in would take a pass over the whole archive, and a new replicated command. A settled leg is public on Kestrel in any case.
+**What is left.** The index does not have the banks of legs that settled under earlier releases, so the difference remains for those. `one_damaged_segment_of_release_0_2_shows_a_stranger_nothing` shows it, and is expected to fail.
+
+No rule of Harrowgate's ends it. Take a segment that is lost before the upgrade, and that has every row which names an ID, and three histories.
+In A the ID is another bank's, in B it is the caller's, and in C it never settled. A and B can have two equal withdrawals in one block, with their IDs swapped, so nothing that Harrowgate can read tells them apart.
+B must not get `null`, which would be false, so A cannot either. To hide A, C must then get the same error. So every bank's `null` for every ID would have to fail while any such segment is lost,
+and each would have to read them all to know that. One bad bit would then stop every bank's polling, for good if there is no other copy.
+
+| Short of that | What it leaves |
+| --- | --- |
+| Fill the banks in, by a pass over the archive | Segments that are damaged before the pass reaches them |
+| Fail every `null` once a read has met the damage | The first reader learns it all the same, and any stranger can then stop all polling. |
+| Have an unknown ID read a random old row | A stranger who knows roughly when the withdrawal was made still learns it, and banks' polls fail at random. |
+
+The error is true, and what it shows is public: `kestrel_getWithdrawalStatus` tells anybody whether an ID has settled.

@@ -20,6 +20,10 @@ A node that cannot reach the log answers `in doubt` once its copy's deadline has
 | Have the node that turns a resend away fence the copy | It cannot know that there is one. Every rejection would need a write to the log, and `busy` is said when the log takes no writes. |
 | Make every rejection wait 5 s of the log's time | The deadline was itself worked out from a rate, and every rejection would take 5 s. |
 
+No other rule does better. Node B turns the bytes away with no write, while the log's clock stands. In one run, node A sent its copy before that, and the network held it. In another, a wallet gave A the bytes
+only afterwards. A was silent in between in both, so B sees the same in both, and the log gets the same message, in the same state and at the same time on its clock. It must take the second, or no send would ever be accepted, so it takes the first.
+A further round trip between A and the log only makes its last message the one that is held. A node could remember its own doubts, but that leaves every resend through a balancer, or after a restart.
+
 So the promise needs either a clock or a replicated write for each rejection. A wallet that signs any replacement with the same nonce pays once whatever the clocks do.
 
 The test is `a_copy_that_was_in_doubt_cannot_land_late_even_if_the_logs_clock_is_slow`, which stops the log's clock.

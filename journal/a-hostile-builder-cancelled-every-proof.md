@@ -1,0 +1,30 @@
+# A hostile builder cancelled every proof
+
+**Found by** a model that tested builders from outside. Release 0.2.0 has it too.
+
+**How it showed.** A process with a builder's certificate asked each prover for its job, and cancelled that. It wrote no entry, so nothing barred it, and the head stood still.
+
+**Cause.** Provers did not know who was calling, and builders believed that any job which the log announced would end in a proof. Cancelling was one of five ways to use that.
+
+| A hostile builder | Now |
+| --- | --- |
+| Cancels another's job | A cancellation takes back only the caller's own order. The job stops when nobody wants it. A finished proof is withheld only from the builder that rejected it. |
+| Keeps every prover busy with false blocks | A builder with no order of its own for the oldest unproved block [claims a turn](../docs/architecture.md#provers-trust-no-builder), which the prover keeps for it. |
+| Orders true blocks, and takes the order back | Watching a job makes a builder one of those that want it. If it cannot join, because the job never lasts or a false block names it, it claims a turn. |
+| Orders a job under an honest one's name, without its earlier blocks | A prover says that it has started only if its job has every block of the order. |
+| Tells Harrowgate that a proof starts late, so that a waiting edit empties the hold list early | Harrowgate believes that once between commits. |
+
+A builder no longer waits for its rank to cancel, and the rule that it left later jobs alone is gone, since its word now binds only itself.
+
+| Not chosen (argued) | Why |
+| --- | --- |
+| Only the builder that started a job may cancel it | A hostile one starts the true job first. |
+| A builder's wish for a job ends after a silence | A hostile builder could then void the work of one that is slow or far away. |
+| No cancellations | Every lost block and late copy would keep its prover for a whole proof. |
+| Bar the builder | A prover cannot tell a false block from one that was lost, and so has no evidence. |
+
+**Tests.** `hostile_orders`, in the simulation. `a_hostile_builder_cannot_stop_the_chain_by_cancelling_proofs` was expected to fail, and passes unchanged. Without claims, false orders made transactions wait for as long as they went on.
+We first tried to show the early lapse as a halt. It voided proofs, but a simple attacker did not keep that up, so its test checks the rule itself.
+
+**Cost.** An order has one more field, and Harrowgate one more bit. A lost block's job runs to its end if a builder that asked for it has died. A claim that is no longer needed can keep one prover from other builders for 5 s.
+Under false orders only one honest job at a time is sure to run, and a transaction can wait for two more proofs, and for the seconds of a claim, until the operator removes that builder.
