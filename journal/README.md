@@ -214,6 +214,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A restore's plan took rejected commits for blocks](a-rejected-commit-counted-as-a-block.md)
 - [`replica recover` and the manual misled the operator in four cases](recover-misled-the-operator.md)
 - [An earlier order to force a recovery could overwrite the later one's survivor](an-earlier-order-beat-a-later-one.md)
+- [A trial of a forced recovery took the chain's place once it was reopened](a-trial-recovery-took-the-chains-place.md)
 
 ### Replicas, disks and clocks
 
@@ -254,6 +255,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [No connection was ever made over a round trip of a second](a-round-trip-longer-than-a-dial.md)
 - [A log that was 500 ms away was called unreachable](a-far-log-was-called-unreachable.md)
 - [A narrow link carries streams that nobody reads](narrow-links-carry-abandoned-streams.md)
+- [An rpc node stayed unready through an outage of the whole log](an-rpc-node-stayed-unready-through-the-logs-outage.md)
 
 ### The archive and history
 
@@ -310,6 +312,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A stranger's heavy calls failed Hardhat Ignition's simulation](a-strangers-heavy-calls-failed-deployments.md)
 - [Saved filters repeated logs on an old disk, and skipped them after a hang-up](filters-on-old-disks.md)
 - [The payout program paid twice for a month's long name](payout-long-month-names.md)
+- [The payout program paid twice for a long number that was rounded](payout-rounded-long-ids.md)
 
 ### Banks
 

@@ -37,9 +37,9 @@ def check_respelt_ids(read: Iterable[Payment], known: Iterable[Payment]) -> None
     for payment in read:
         if payment.id in known_ids or not may_be_written_value(payment.id):
             continue
-        own_form, (numbers, *_) = parse(payment.id)
+        own_form, (own, *_) = parse(payment.id)
         for form, ids in forms_by_payee[payment.to.lower()].items():
-            if other := ids.get(numbers) if form == own_form else next(iter(ids.values())):
+            if other := ids.get(own) if form == own_form else next(iter(ids.values())):
                 raise PayoutError(
                     f"the ID {payment.id} may be {other} as a spreadsheet rewrote it, and would "
                     f"pay {payment.to} twice: restore the ID, or put id_ before a new payment's"
