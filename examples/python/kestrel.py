@@ -2,13 +2,14 @@
 
 import json
 import os
+import time
 from pathlib import Path
 
 from eth_account import Account
 from hexbytes import HexBytes
 from web3 import Web3
 from web3.contract import Contract
-from web3.exceptions import TimeExhausted
+from web3.exceptions import TimeExhausted, Web3RPCError
 from web3.middleware import SignAndSendRawMiddlewareBuilder
 from web3.types import TxReceipt
 
@@ -41,7 +42,9 @@ def until_final(w3: Web3, tx_hash: HexBytes) -> TxReceipt:
     while True:
         try:
             receipt = w3.eth.wait_for_transaction_receipt(tx_hash)
-        except TimeExhausted:
+        except (TimeExhausted, Web3RPCError, OSError):
+            # A node that is down, or cannot tell, has said nothing about the transaction.
+            time.sleep(1)
             continue
         if reason := receipt.get("refusalReason"):
             raise Refused(reason)

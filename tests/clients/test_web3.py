@@ -5,15 +5,17 @@ import json
 import os
 import unittest
 from pathlib import Path
+from unittest.mock import patch
 
 from eth_typing import BlockNumber
 from kestrel import Refused, connect, gateway, until_final
 from web3 import AsyncWeb3, Web3, WebSocketProvider
 from web3.exceptions import ContractLogicError, Web3Exception
-from web3.types import Wei
+from web3.types import RPCEndpoint, Wei
 
 PAYEE = Web3.to_checksum_address("0x000000000000000000000000000000000000dead")
 OTHER = Web3.to_checksum_address("0x000000000000000000000000000000000000beef")
+RECEIPT = RPCEndpoint("eth_getTransactionReceipt")
 ABI = json.loads(Path("contracts/compiled/DevToken.abi.json").read_text())
 
 w3 = connect()
@@ -78,6 +80,16 @@ class Defaults(unittest.TestCase):
                 {"to": OTHER, "maxFeePerGas": cap, "maxPriorityFeePerGas": tip}
             )
         self.assertEqual(until_final(w3, sent)["status"], 1)
+
+    def test_the_examples_wait_outlasts_a_node_that_cannot_tell_or_is_down(self) -> None:
+        sent = w3.eth.send_transaction({"to": OTHER})
+        cannot_tell = {"jsonrpc": "2.0", "id": 1, "error": {"code": -32002, "message": "behind"}}
+        waiter = connect()
+        final = w3.provider.make_request
+        until_final(w3, sent)
+        answers = [cannot_tell, OSError(), final(RECEIPT, [sent.to_0x_hex()])]
+        with patch.object(waiter.provider, "make_request", side_effect=answers):
+            self.assertEqual(until_final(waiter, sent)["status"], 1)
 
 
 if __name__ == "__main__":

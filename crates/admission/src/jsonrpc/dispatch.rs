@@ -27,6 +27,12 @@ const SMALL_REPLY_BYTES: usize = 1_024;
 
 tokio::task_local! {
     static WHEN_ANSWERED: RefCell<Vec<Box<dyn FnOnce() + Send>>>;
+    static HAS_WRITE: bool;
+}
+
+/// Whether the present request holds a call of its service's [`losable`](super::Service::losable) method.
+pub fn is_beside_write() -> bool {
+    HAS_WRITE.try_with(|has_write| *has_write).unwrap_or(false)
 }
 
 /// Has `effect` run once every call of the present request has its answer. If the client hangs up
@@ -86,17 +92,16 @@ impl Server {
         let batch = is_batch.then(|| Caller::current().connection.begin_batch());
         let made = Mutex::new(Made { batch, ..Made::default() });
         let running = Running { server: self, socket, is_batch, made };
+        let losable = self.service.losable;
+        let has_write = calls.iter().any(|call| call.method.as_deref() == Some(losable));
         let (answers, effects) = match refusal {
             Some(refusal) => (vec![Err(refusal); calls.len()], Vec::new()),
             None => {
                 let run = async { (running.run(&calls).await, WHEN_ANSWERED.with(RefCell::take)) };
-                WHEN_ANSWERED.scope(RefCell::default(), run).await
+                HAS_WRITE.scope(has_write, WHEN_ANSWERED.scope(RefCell::default(), run)).await
             }
         };
-        let losable = self.service.losable;
-        if calls.iter().any(|call| call.method.as_deref() == Some(losable))
-            && self.net.drops_reply(losable)
-        {
+        if has_write && self.net.drops_reply(losable) {
             std::future::pending().await
         }
         let reply = self.reply(write_all(&calls, answers, is_batch), running.made.into_inner());

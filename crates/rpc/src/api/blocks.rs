@@ -5,6 +5,7 @@ use std::sync::Arc;
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::{BlockTransactions, Index, Transaction};
+use kestrel_admission::jsonrpc::is_beside_write;
 use kestrel_history::{HistoryError, Reach};
 use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
 
@@ -25,7 +26,7 @@ const RECEIPTS_ADVICE: &str = "get its hashes from eth_getBlockByNumber, then ca
      eth_getTransactionReceipt for them in batches";
 
 pub fn register(methods: &mut Methods) {
-    methods.add("eth_blockNumber", |api, _| async move { Ok(U64::from(api.shared.head_number())) });
+    methods.add_unchecked("eth_blockNumber", block_number);
     methods.add("eth_getBlockByNumber", |api, params| block(api, params, by_number));
     methods.add("eth_getBlockByHash", |api, params| block(api, params, by_hash));
     methods
@@ -37,6 +38,15 @@ pub fn register(methods: &mut Methods) {
     methods.add("eth_getBlockReceipts", block_receipts);
     methods.add("eth_getTransactionByHash", transaction);
     methods.add("eth_getTransactionReceipt", receipt);
+}
+
+/// ethers asks this in one batch with every send. If it fails, ethers throws and keeps the hash from its
+/// caller, who pays again. It only looks for the receipt from that block on, so an old head does no harm.
+async fn block_number(api: Arc<Api>, _: Params) -> Result<U64> {
+    match api.head_check.before_read().await {
+        Err(error) if !is_beside_write() => Err(error),
+        _ => Ok(U64::from(api.shared.head_number())),
+    }
 }
 
 /// Reads a method's first parameter, which names a block.

@@ -59,6 +59,16 @@ async fn a_node_that_alone_has_lost_harrowgate_is_not_ready_and_cannot_tell() {
     assert_eq!(rpc.call("eth_syncing", json!([])).await["highestBlock"], hex(1));
     rpc.send(&alice().pay(1, PAYEE, 1)).await;
 
+    // ethers sends this batch, and keeps the hash from its caller if the other call fails.
+    assert_eq!(rpc.error("eth_blockNumber", json!([])).await["code"], -32002);
+    let next = alice().pay(2, PAYEE, 1);
+    let batch = json!([
+        { "jsonrpc": "2.0", "id": 1, "method": "eth_blockNumber", "params": [] },
+        { "jsonrpc": "2.0", "id": 2, "method": "eth_sendRawTransaction", "params": [next.raw] },
+    ]);
+    let replies = rpc.post(batch.to_string()).await;
+    assert_eq!([&replies[0]["result"], &replies[1]["result"]], [&hex(0), &json!(next.hash)]);
+
     world.stores().ledger_is_down_for = None;
     rpc.wait_for("eth_getTransactionCount", nonce, |nonce| *nonce == hex(1)).await;
     until(async || rpc.node.health.is_ready()).await;
