@@ -26,6 +26,7 @@ const READS_AT_ONCE: usize = 128;
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// Any name will do to see whether the archive answers.
 const PROBE: &str = "catalogs/-";
+const UNTRIED: &str = "its last read failed";
 const PROBE_PAUSE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Remote {
@@ -69,7 +70,7 @@ impl Remote {
         check: impl FnOnce(Bytes) -> Option<T> + Send + 'static,
     ) -> Result<T> {
         if self.is_away.load(Relaxed) {
-            return Err(Error::Unavailable("its last read failed".into()).into());
+            return Err(Error::Unavailable(UNTRIED.into()).into());
         }
         metrics::counter!("kestrel_rpc_archive_reads_total").increment(1);
         let archive = self.quick.clone();
@@ -93,7 +94,14 @@ impl Remote {
 
     pub async fn answers(&self) -> bool {
         let archive = self.quick.clone();
-        self.run(async move { archive.find(PROBE).await }).await.is_ok()
+        let answers = self.run(async move { archive.find(PROBE).await }).await.is_ok();
+        self.is_away.fetch_and(!answers, Relaxed);
+        answers
+    }
+
+    /// Whether a read failed only because an earlier one had, which says nothing about its object.
+    pub fn was_untried(error: &Error) -> bool {
+        matches!(error, Error::Unavailable(why) if why == UNTRIED)
     }
 
     /// Reads an object, and fails unless it is `whole`.

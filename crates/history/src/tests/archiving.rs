@@ -1,3 +1,5 @@
+use std::sync::atomic::Ordering::Relaxed;
+
 use super::*;
 
 fn local_blocks(history: &History) -> Vec<u64> {
@@ -139,6 +141,24 @@ fn an_archive_that_is_away_costs_disk_and_is_reported_until_it_is_back() {
     until_settled(&history, 260, &[64; 4]);
     until("the report go", || upkeep.problem().is_none());
     until("reads pass again", || check(&history, 0..260).is_ok());
+}
+
+#[test]
+fn the_scrub_takes_no_outage_for_damage_just_as_it_ends() {
+    let site = archived_site();
+    let (history, away) = (Arc::new(History::open(site.setup("a")).unwrap()), site.folder("away"));
+    history.scrubbed_to.store(0, Relaxed);
+    fs::rename(site.archive(), &away).unwrap();
+    read(&history, Place { number: 5, index: 0 }, Reach::Archive).unwrap_err();
+    // Reads fail untried until the next probe.
+    std::thread::sleep(Duration::from_millis(100));
+    fs::rename(away, site.archive()).unwrap();
+    let upkeep = Upkeep::start(history.clone()).unwrap();
+    until("the old blocks scrubbed", || {
+        let has_passed = history.scrubbed_to.load(Relaxed) >= 100;
+        assert!(!problem_has(&upkeep, "has found"), "{:?}", upkeep.problem());
+        has_passed
+    });
 }
 
 #[test]

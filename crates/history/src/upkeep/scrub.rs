@@ -13,6 +13,7 @@ use super::ROUND;
 use crate::{
     History, HistoryError, Reach,
     error::Result,
+    remote::Remote,
     storage::{Hash, Object, Page, read_local},
 };
 
@@ -112,9 +113,16 @@ impl Scrub {
     /// It fails only if it cannot tell.
     fn check(&mut self, history: &History, target: Target) -> Result<Duration> {
         let checked = match history.check(target) {
-            // If it fails again while the archive answers, the fault is this object's.
+            // If it fails again between two answers of the archive, the fault is this object's.
             Err(HistoryError::Archive(Error::Unavailable(_))) if history.archive_answers() => {
-                history.check(target)
+                match history.check(target) {
+                    Err(HistoryError::Archive(error @ Error::Unavailable(_)))
+                        if Remote::was_untried(&error) || !history.archive_answers() =>
+                    {
+                        return Err(error.into());
+                    }
+                    checked => checked,
+                }
             }
             Err(error @ (HistoryError::Archive(Error::Unavailable(_)) | HistoryError::Closed)) => {
                 return Err(error);
