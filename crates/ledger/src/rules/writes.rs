@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     About, Allocation, BankId, Drawer, Edit, Kind, Ledger, Party, Payee, Written,
     history::{Key, Subject},
+    tables::ROOT,
 };
 
 const MAX_CONFIRMERS: usize = 1024;
@@ -124,7 +125,7 @@ pub enum CommandError {
     LastConfirmer,
     #[error("there are already {MAX_CONFIRMERS} confirming participants")]
     TooManyConfirmers,
-    #[error("this token is in use")]
+    #[error("this token is in use, or was and has been rotated away; make a new one")]
     TokenInUse,
     #[error("this bank has as many open allocations and deposits as it may; close some first")]
     TooManyOpen,
@@ -281,8 +282,15 @@ impl Ledger {
     }
 
     fn rotate_token(&mut self, party: Party, hash: B256, tables: &mut dyn Tables) -> Outcome {
-        if self.root.tokens.contains_key(&hash) {
+        let retired = |hash: &B256| [b"retired-", hash.as_slice()].concat();
+        if self.root.tokens.contains_key(&hash) || tables.get(ROOT, &retired(&hash)).is_some() {
             return Err(CommandError::TokenInUse);
+        }
+        // Rotations from before version 3 must replay as they applied.
+        if self.v3.is_some() {
+            for (old, _) in self.root.tokens.iter().filter(|(_, holder)| **holder == party) {
+                tables.put(ROOT, &retired(old), encode(&party));
+            }
         }
         self.root.tokens.retain(|_, holder| *holder != party);
         self.root.tokens.insert(hash, party);

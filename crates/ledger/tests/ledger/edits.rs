@@ -80,6 +80,20 @@ fn a_rotated_token_stops_working_inside_the_machine() {
 }
 
 #[test]
+fn a_token_that_was_rotated_away_never_comes_back() {
+    let mut world = World::new();
+    world.execute(kestrel_ledger::rules::Command::BeginVersion3);
+    let [alder, birch] = ["alder", "birch"].map(|name| Party::Bank(world.bank(name)));
+    let mut rotate =
+        |party, token| world.write("operator", Action::RotateToken(party, token_hash(token)));
+    rotate(alder, "leaked").unwrap();
+    rotate(alder, "new").unwrap();
+    for (party, token) in [(alder, "leaked"), (alder, "alder"), (birch, "leaked")] {
+        assert_eq!(rotate(party, token), Err(CommandError::TokenInUse), "{token}");
+    }
+}
+
+#[test]
 fn the_last_confirmer_stays() {
     let mut world = World::new();
     let mut remove = |name: &str| world.write("operator", Action::SetConfirmer(name.into(), None));
