@@ -14,3 +14,13 @@
 
 The same run failed `followers_recover_from_any_disk`. That test damages a follower's oldest checkpoint, and took it for the only one, but a slow run leaves time to save another. It now removes the others first.
 It also failed `a_ledger_that_goes_back_or_forks_stops_a_running_follower`, whose forked ledger reached past the end of its log. Either alarm was then right, and they raced. That log is now long enough.
+
+## One fault at the first rpc node
+
+**Found by** a model that read this fix and tried to break it. With a healthy second node, the demo still failed if the first lost a send's reply, could not tell, or was frozen.
+
+**Fix.** A resend that is called `refused` has been taken. The client goes on to the next node after -32002, and starts past a node that was silent.
+
+**Tests.** `an_rpc_node_that_cannot_tell_or_is_silent_is_passed_over` and `a_send_whose_reply_was_lost_succeeds_if_the_next_node_calls_it_refused`.
+
+**Cost.** A frozen node still costs the first call 30 s.

@@ -21,6 +21,8 @@ const IN_DOUBT: [i64; 2] = [-32010, -32603];
 /// `busy` and `unauthenticated`. They speak of one attempt, and say nothing of another.
 const TURNED_AWAY: [i64; 2] = [-32005, UNAUTHENTICATED];
 const UNAUTHENTICATED: i64 = -32001;
+/// An rpc node is behind or cut off, and another may know.
+const CANNOT_TELL: i64 = -32002;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -81,8 +83,9 @@ async fn answer(reply: reqwest::Response) -> anyhow::Result<Result<Box<RawValue>
 #[derive(Clone)]
 pub struct JsonRpc {
     pub(super) http: reqwest::Client,
-    /// The ledger replica that last gave a result.
-    preferred: Arc<Mutex<String>>,
+    /// Where calls start: the rpc node after the last that was silent, and the ledger replica that
+    /// last gave a result.
+    preferred: Arc<Mutex<[String; 2]>>,
 }
 
 impl JsonRpc {
@@ -133,7 +136,8 @@ impl JsonRpc {
         let is_read = token.is_some() && params[0].get("commandId").is_none();
         let body = request(method, params);
         let preferred = || self.preferred.lock().expect("nothing panics with the lock");
-        let first = urls.iter().position(|url| *url == *preferred()).unwrap_or(0);
+        let kind = usize::from(token.is_some());
+        let first = urls.iter().position(|url| *url == preferred()[kind]).unwrap_or(0);
         let mut untried = (first..urls.len()).chain(0..first);
         let mut attempts = FuturesUnordered::new();
         let (method, mut last) = (method.to_owned(), "there are none".to_owned());
@@ -153,17 +157,23 @@ impl JsonRpc {
             };
             let Some((index, sent)) = ended else { break };
             let is_unsent = sent.as_ref().is_err_and(reqwest::Error::is_connect);
+            if token.is_none() && sent.as_ref().is_err_and(reqwest::Error::is_timeout) {
+                preferred()[kind].clone_from(&urls[(index + 1) % urls.len()]);
+            }
             // No other attempt starts while a reply arrives, since it would share the same link.
             match async { answer(sent?).await }.await {
                 Ok(Ok(result)) => {
                     if token.is_some() {
-                        preferred().clone_from(&urls[index]);
+                        preferred()[kind].clone_from(&urls[index]);
                     }
                     return serde_json::from_str(result.get())
                         .map_err(|cause| ClientError::Unexpected { method, cause });
                 }
                 Ok(Err(error)) if IN_DOUBT.contains(&error.code) => {
                     (is_in_doubt, last) = (true, error.message);
+                }
+                Ok(Err(error)) if token.is_none() && error.code == CANNOT_TELL => {
+                    turned_away = Some(error);
                 }
                 // Every replica knows the same tokens, and a read leaves nothing to be in doubt.
                 Ok(Err(error)) if is_read && error.code == UNAUTHENTICATED => {
@@ -190,10 +200,13 @@ impl JsonRpc {
     }
 
     /// A node may take the transaction and be slow to say so, and the next then calls it a repeat.
-    /// Its status settles that.
+    /// Its status settles that. Bytes that are finally refused were taken too.
     pub async fn send_transaction(&self, urls: &[String], raw: Bytes) -> Result<B256, ClientError> {
         let (hash, sent) =
             (keccak256(&raw), self.call(urls, None, "eth_sendRawTransaction", json!([raw])).await);
+        if matches!(&sent, Err(ClientError::Refused(error)) if error.data["reason"] == "refused") {
+            return Ok(hash);
+        }
         if let Err(ClientError::Unreachable { .. } | ClientError::InDoubt { .. }) = sent
             && let Ok(Value::Object(_)) =
                 self.call(urls, None, "kestrel_getTransactionStatus", json!([hash])).await
@@ -275,6 +288,33 @@ mod tests {
             let sent = JsonRpc::new(None).unwrap().send_transaction(&urls, [1].into()).await;
             assert_eq!(sent.ok(), is_accepted.then(|| keccak256([1])));
         }
+    }
+
+    #[tokio::test]
+    async fn an_rpc_node_that_cannot_tell_or_is_silent_is_passed_over() {
+        let (behind, _) = endpoint(Duration::ZERO, 200, error(-32002)).await;
+        let (silent, calls) = endpoint(CALL_TIMEOUT * 2, 200, result("late")).await;
+        let (healthy, _) = endpoint(Duration::ZERO, 200, result("true")).await;
+        let rpc = JsonRpc::new(None).unwrap();
+        let call = async |urls: &[String]| rpc.call::<Value>(urls, None, "method", json!([])).await;
+        let urls = [behind, healthy.clone()];
+        assert!(matches!(call(&urls[..1]).await, Err(ClientError::Refused(_))));
+        assert_eq!(call(&urls).await.unwrap(), "true");
+        let urls = [silent, healthy];
+        for _ in 0..2 {
+            assert_eq!(call(&urls).await.unwrap(), "true");
+        }
+        assert_eq!(calls.load(Ordering::Relaxed), 1);
+    }
+
+    #[tokio::test]
+    async fn a_send_whose_reply_was_lost_succeeds_if_the_next_node_calls_it_refused() {
+        let mut refused = error(-32003);
+        refused["error"]["data"] = json!({ "reason": "refused" });
+        let (lost, _) = endpoint(Duration::ZERO, 504, Value::Null).await;
+        let (healthy, _) = endpoint(Duration::ZERO, 200, refused).await;
+        let (rpc, urls) = (JsonRpc::new(None).unwrap(), [lost, healthy]);
+        assert_eq!(rpc.send_transaction(&urls, [1].into()).await.unwrap(), keccak256([1]));
     }
 
     #[tokio::test]
