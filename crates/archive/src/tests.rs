@@ -74,6 +74,15 @@ fn a_bucket_needs_its_endpoint_and_both_keys() {
 }
 
 #[test]
+fn the_documented_variable_names_the_endpoint_even_if_the_older_one_is_set() {
+    let with = |url: &'static str, older: &'static str| {
+        S3Access::read(|name| Some(if name == "AWS_ENDPOINT" { older } else { url }.into()))
+    };
+    assert!(with("http://127.0.0.1:1", "no endpoint").is_ok());
+    assert!(with("no endpoint", "http://127.0.0.1:1").is_err());
+}
+
+#[test]
 fn settings_are_read_as_they_are_written_and_mistakes_are_refused() {
     for text in ["file:///mnt/my%20archive", "s3://bucket/a/b", "s3://bucket/", "../../archive"] {
         assert_eq!(text.parse::<Location>().unwrap().to_string(), text);

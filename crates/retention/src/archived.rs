@@ -248,3 +248,20 @@ impl Tree {
         leaves.into_values()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_two_histories_of_release_0_1_that_end_together_neither_is_taken_for_a_later_ones_start() {
+        let segment = |first, end, tag| Segment {
+            end: Position(end),
+            hash: [tag; 32],
+            ..Segment::starting(Position(first))
+        };
+        let (old, rival, later) = (segment(0, 10, 1), segment(0, 10, 2), segment(10, 20, 3));
+        assert!(Tree::grow(&[old, later]).before(later.start()) == Some(old));
+        assert!(!Tree::grow(&[old, rival, later]).reaches(later.start()));
+    }
+}
