@@ -215,6 +215,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [`replica recover` and the manual misled the operator in four cases](recover-misled-the-operator.md)
 - [An earlier order to force a recovery could overwrite the later one's survivor](an-earlier-order-beat-a-later-one.md)
 - [A trial of a forced recovery took the chain's place once it was reopened](a-trial-recovery-took-the-chains-place.md)
+- [A restore during a replacement made four voters](a-restore-during-a-replacement.md)
+- [A forced start that was killed half way beat a later order](a-killed-forced-start-beat-a-later-order.md)
+- [A wrong wall clock let an order to force a recovery overwrite later data](wall-clocks-fooled-an-order-to-force.md)
+- [Two tests of forced recovery could fail with nothing wrong](two-recovery-tests-failed-now-and-then.md)
+- [Any segment with the right end was taken at the boundary with 0.1.0](the-boundary-with-the-first-release.md)
 
 ### Replicas, disks and clocks
 
@@ -234,6 +239,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Behind 3 Mbit/s a copy never ended](a-source-hung-up-on-a-slow-copy.md)
 - [One stuck disk kept the healthy replicas from trimming their logs](a-stuck-disk-kept-every-log.md)
 - [An empty replica on a slow disk said that it was waiting for a peer](an-empty-replica-seemed-to-wait-for-a-peer.md)
+- [The scrub missed the files that only a start reads](the-scrub-missed-the-small-files.md)
 
 ### Links and followers
 
@@ -271,6 +277,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [`status` passed while missing segments waited to be mended](missing-segments-were-mended-in-silence.md)
 - [A lack of file handles was taken for damage](a-lack-of-file-handles-was-damage.md)
 - [`status` passed over a damaged segment for hours](status-passed-over-a-damaged-segment.md)
+- [The history's scrub took the end of an outage for damage](the-scrub-took-an-outage-for-damage.md)
+- [An older variable overrode the archive's endpoint](an-older-variable-overrode-the-endpoint.md)
 
 ### Rules of the chain
 
@@ -313,6 +321,12 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Saved filters repeated logs on an old disk, and skipped them after a hang-up](filters-on-old-disks.md)
 - [The payout program paid twice for a month's long name](payout-long-month-names.md)
 - [The payout program paid twice for a long number that was rounded](payout-rounded-long-ids.md)
+- [A Go program's subscription replayed every old log](gos-subscription-replayed-all-logs.md)
+- [Slow syncs, or a lack of CPU, failed reads of the pending state](a-node-that-could-keep-up-said-it-was-behind.md)
+- [ethers threw for a payment that was made](ethers-threw-for-a-payment-that-was-made.md)
+- [New subscriptions waited for others' reads of the archive](first-statuses-waited-for-the-archive.md)
+- [A wallet that had just been funded was told that it had no funds](a-funded-wallet-had-insufficient-funds.md)
+- [A reboot left viem's watcher with a gap](a-reboot-left-a-watcher-with-a-gap.md)
 
 ### Banks
 
@@ -330,6 +344,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A long error could end a batch's other writes as `busy`](a-long-error-ended-other-writes.md)
 - [Two leads in the ledger's history that were no bugs](two-leads-in-the-ledgers-history.md)
 - [`kestrel bank` took a mistyped address](a-mistyped-address-was-taken.md)
+- [A rotation revived a leaked token](a-rotation-revived-a-leaked-token.md)
 
 ### Admission and load
 
@@ -380,3 +395,5 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Nothing warned that a shared contract's customers can spend each other's cash](shared-contracts-had-no-warning.md)
 - [An audit forgot what it had not checked](an-audit-forgot-what-it-had-not-checked.md)
 - [The demo's client called an accepted send a failure](the-demos-client-gave-up-on-a-slow-send.md)
+- [A long doubt excused any `nonce_gap`](a-long-doubt-excused-any-nonce-gap.md)
+- [The generator blamed the nodes for its own deadline](the-generators-last-check-ran-out-of-time.md)

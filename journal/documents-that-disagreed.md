@@ -9,7 +9,7 @@
 | The stronger statement | The other | Now |
 | --- | --- | --- |
 | Only a restore or a forced recovery undoes a block, and both show. | A group on old disks goes on by itself. | The code changed: [a witness closes the ledger](old-disks-with-a-witness.md), and clients see a recovery. |
-| No safety promise depends on a clock. | Update numbers came from a wall clock. | The code changed: [they are raised past every earlier one](recovery-numbers-came-from-the-operators-clock.md). One case is a known issue. |
+| No safety promise depends on a clock. | Update numbers came from a wall clock. | The code changed: [they are raised past every earlier one](recovery-numbers-came-from-the-operators-clock.md). |
 | Followers start from an archived state. | After a restore they began at block 0. | [The code changed](a-restore-ignored-the-archived-state.md). |
 | `pending` counts everything accepted. | It left out deferred and queued transactions. | [The code changed](pending-reads-and-deferred-transactions.md) for deferred ones, [other senders' too](another-senders-deferred-payment.md). A queued one cannot run before its gap is filled, and counting it would hide the gap. |
 | A price floor comes past 65,536 refusals. | In a flood it comes past 8. | [A known issue](free-refusals-crowd-out-new-wallets.md). The changelog now gives both numbers. |
