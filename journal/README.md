@@ -262,6 +262,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A log that was 500 ms away was called unreachable](a-far-log-was-called-unreachable.md)
 - [A narrow link carries streams that nobody reads](narrow-links-carry-abandoned-streams.md)
 - [An rpc node stayed unready through an outage of the whole log](an-rpc-node-stayed-unready-through-the-logs-outage.md)
+- [A large command deposed the leader, and a large block was replicated many times](a-large-command-deposed-the-leader.md)
 
 ### The archive and history
 
@@ -290,6 +291,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Wallets that pay nothing can time out heavy calls, and give new wallets a price floor](free-refusals-crowd-out-new-wallets.md)
 - [Commits that took longer than an interval made a queue that only grew](slow-commits-made-a-growing-queue.md)
 - [Denied legs filled blocks that nobody paid for](denied-legs-filled-blocks.md)
+- [A hostile builder cancelled every proof](a-hostile-builder-cancelled-every-proof.md)
+- [Long calls that paid timed out short ones](long-calls-that-paid-timed-out-short-ones.md)
 
 ### Wallets
 
