@@ -41,10 +41,16 @@ impl Arrival {
         uptime_ms().saturating_sub(self.uptime_ms)
     }
 
-    /// The least age of the folder's last write.
-    pub fn age_of_write_ms(&self, write: LogId) -> u64 {
-        let known = self.write.filter(|(entry, _)| *entry == write);
-        known.map_or(0, |(_, since_ms)| uptime_ms().saturating_sub(since_ms))
+    /// The most that the clocks may be believed about the age of the folder's last write. The
+    /// group's time can have taken a step since the last start that did not know it.
+    pub fn trusted_age_ms(&self, write: LogId, has_time: bool) -> u64 {
+        match self.write {
+            Some((known, since_ms)) if has_time || known == write => {
+                uptime_ms().saturating_sub(since_ms)
+            }
+            None if has_time => self.age_ms(),
+            _ => 0,
+        }
     }
 }
 

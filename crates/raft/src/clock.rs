@@ -151,17 +151,17 @@ impl Clock {
         self.state.lock().offset_ms().is_some()
     }
 
-    /// The least time that can have passed since the group's time was `then_ms`. While this clock
-    /// is not set, it is no more than `proven_ms`.
-    pub fn least_age_ms(&self, then_ms: u64, proven_ms: u64) -> u64 {
+    /// The least time that can have passed since the group's time was `then_ms`, unless that or the
+    /// wall clock has taken a step, or the folder has been moved. `arrival` allows for those.
+    pub fn least_age_ms(&self, then_ms: u64) -> u64 {
         let by_wall_ms = unix_ms().saturating_sub(then_ms);
         match self.is_set().then(|| self.now_ms().saturating_sub(then_ms)) {
             // The group's time runs fast only to catch up with the wall clocks.
             Some(age_ms) if by_wall_ms.abs_diff(age_ms) <= SAVED_ERROR_MS => age_ms.min(by_wall_ms),
             Some(age_ms) => age_ms - age_ms / SLEW_DIVISOR,
             // A wall clock that is plainly slow says nothing.
-            None if unix_ms() + PLAINLY_SLOW_MS < then_ms => proven_ms,
-            None => by_wall_ms.min(proven_ms),
+            None if unix_ms() + PLAINLY_SLOW_MS < then_ms => uptime_ms(),
+            None => by_wall_ms.min(uptime_ms()),
         }
     }
 

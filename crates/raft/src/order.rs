@@ -161,7 +161,8 @@ async fn report<M: Machine>(applier: Option<Arc<Applier<M>>>) -> Result<Held, Ca
     Ok(Held {
         disk: DiskState { write: write.map(|write| write.entry), order },
         age_ms: write.map_or(u64::MAX, |write| {
-            applier.clock.least_age_ms(write.clock_ms, arrival.age_of_write_ms(write.entry))
+            let trusted_ms = arrival.trusted_age_ms(write.entry, applier.clock.is_set());
+            applier.clock.least_age_ms(write.clock_ms).min(trusted_ms)
         }),
         order_age_ms,
         term: vote.map_or(0, |vote| vote.leader_id.term),

@@ -392,7 +392,7 @@ fn after_a_reboot_a_write_is_as_old_as_the_boot_however_slow_the_wall_clock_is()
     let folder = tempfile::tempdir().unwrap();
     let clock = super::Clock::open(&folder.path().join("clock"), 0).unwrap();
     let uptime_ms = super::uptime_ms();
-    assert_eq!(clock.least_age_ms(kestrel_net::unix_ms() + HOUR_MS as u64, uptime_ms), uptime_ms);
+    assert!(clock.least_age_ms(kestrel_net::unix_ms() + HOUR_MS as u64) >= uptime_ms);
 }
 
 /// No rule passes both this and `after_every_machine_has_rebooted_the_time_steps_to_what_a_majority_shows`:

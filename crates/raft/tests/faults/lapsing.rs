@@ -113,6 +113,23 @@ async fn no_wall_clock_makes_a_write_seem_older_than_an_order_on_a_disk_that_has
     }
 }
 
+#[tokio::test]
+async fn a_step_of_the_groups_time_does_not_make_a_write_seem_older_than_an_order() {
+    let mut group = Group::of(3).await;
+    group.kill(0);
+    admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+    group.client.put(1, 100).await;
+    (1..3).for_each(|member| group.kill(member));
+    for member in 1..3 {
+        std::fs::remove_file(group.data(member).join("raft/clock")).unwrap();
+        group.inject(member, Fault::Clock { offset_ms: 600_000 });
+        group.start(member);
+    }
+    group.verify().await;
+    group.start(0);
+    group.verify().await;
+}
+
 /// A replica stops at a sync that fails, and leaves its files as a kill at that moment would.
 #[tokio::test]
 async fn a_later_order_prevails_over_a_forced_start_that_was_killed_half_way() {
