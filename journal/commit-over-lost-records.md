@@ -28,3 +28,9 @@ My first plan for the gate was to wait until the watchdog had seen the same reco
 force the log. The log's leader reads Harrowgate's head four times a second. The ledger's format is 3.
 
 **Left.** A block can commit while the log is down, over records that are then lost with its disks. Nothing short of making commits wait for the log prevents that. Followers raise their alarm, and both groups must be restored.
+
+With `--config` that lasts until the forced log has reached Harrowgate, and `forcing::no_block_commits_over_lost_records_before_a_forced_log_has_reached_harrowgate` is expected to fail. Until Harrowgate hears, it sees exactly what it sees while the log is merely away, when it must commit.
+So making the forced start wait for Harrowgate would stop no commit (argued). Making commits wait for the log would not end it either, since a block can commit a moment before a majority's disks are lost.
+
+For the same reason `replica recover` does not compare Harrowgate's head with the surviving log. No choice that it could offer brings those records back, except the archive, and it says so when that reaches further. Followers find the gap and stop,
+as `losing_history::followers_stop_when_the_log_loses_records_until_a_restore` shows.

@@ -132,6 +132,31 @@ async fn followers_that_are_cut_off_from_a_forced_log_commit_nothing_over_its_lo
     assert_eq!(operator(&net, "harrowgate_getWithdrawal", json!({ "id": id })).await, Value::Null);
 }
 
+/// See `journal/commit-over-lost-records.md` for why no rule passes this.
+#[tokio::test]
+#[should_panic(expected = "a block committed over lost records")]
+async fn no_block_commits_over_lost_records_before_a_forced_log_has_reached_harrowgate() {
+    // Nothing shows when the verifier has sealed the block, and a cut before that shows nothing.
+    for wait_s in [2, 10, 30] {
+        let mut net = start().await;
+        let (_, id) = hold_what_will_be_lost(&mut net).await;
+        tokio::time::sleep(Duration::from_secs(wait_s)).await;
+        let logs = names(&net, Role::Log);
+        for name in names(&net, Role::Ledger).iter().map(String::as_str).chain(["builder-1"]) {
+            set_fault(&net, name, Some(Fault::cut(&logs))).await;
+        }
+        let both = logs.iter().map(String::as_str).chain(["builder-1"]);
+        set_fault(&net, "verifier-1", Some(Fault::cut(both))).await;
+        force(&mut net, Role::Log, "log-3").await;
+        set_fault(&net, "verifier-1", Some(Fault::cut(&logs))).await;
+        for _ in 0..60 {
+            let paid = operator(&net, "harrowgate_getWithdrawal", json!({ "id": id })).await;
+            assert!(paid.is_null(), "a block committed over lost records");
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_builder_is_not_barred_for_records_that_the_log_lost_even_before_harrowgate_has_heard() {
     let mut net = start().await;

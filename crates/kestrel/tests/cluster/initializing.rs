@@ -124,6 +124,24 @@ async fn voters_stay_although_the_chain_was_bootstrapped_from_a_copy_of_the_fold
     hosts.try_init(&layout, &[]).await.failed_naming(&["this would remove", " on b"]);
 }
 
+/// See `journal/init-removed-voters.md`.
+#[tokio::test]
+#[should_panic(expected = "init removed voters")]
+async fn voters_stay_although_the_record_is_old_and_no_replica_can_be_reached() {
+    let hosts = Hosts::new().await;
+    let mut layout = vec![("a", REPLICAS), ("workers", WORKERS)];
+    let (home, cluster) = (hosts.home(), hosts.init(&layout).await);
+    let record = home.join("deployment/bootstrap.json");
+    let new = fs::read(&record).unwrap();
+    let mut running = hosts.spawn(&cluster, "a");
+    kestrel(home, &["bootstrap", "--cluster", "deployment"]).await.succeeded();
+    Hosts::kill(&mut running).await;
+    fs::write(record, new).unwrap();
+
+    layout[0].0 = "first";
+    assert_ne!(hosts.try_init(&layout, &[]).await.code, Some(0), "init removed voters");
+}
+
 #[tokio::test]
 async fn a_removed_nodes_name_is_not_used_again_although_its_folder_is_gone() {
     let home = TempDir::new().unwrap();
