@@ -13,7 +13,9 @@ Only the order to a prover changed, and one kind of record in the log, which tel
 Full blocks, which each take a second, could also put the time a finality time ahead. The next block now opens only once the log's clock has reached its parent's timestamp.
 
 **What remains.** A transaction that has had to wait, in the queue or through an outage, sees the time at which it ran. That time has come, as for one that waits in Ethereum's mempool.
-A hostile builder can still name an end up to one finality time and 5 s ahead.
+A hostile builder can still name an end up to one finality time and 5 s ahead, and `a_hostile_builder_cannot_date_a_block_ahead` is expected to fail. Unless that block fills, it is sealed only when its time has come, so its
+transactions fare as if they had waited. Harrowgate cannot see the log's clock, so it must allow some lead. Honest builders now need only an interval and the clocks' skew, but a tighter limit would leave those seconds,
+and would delay the blocks of a chain whose clocks are further apart. We did not try it.
 
 **Tests.** `with_provers_short_no_transaction_sees_a_time_far_past_its_acceptance`, in the simulation, was expected to fail and passes unchanged. Two tests there demanded that blocks grow. They now demand that no prover
 idles beside a waiting block, that no block is long or ahead, and that the queue is bounded. That last test caught a mistake in the first attempt: each unanswered order to a paused prover made room for more blocks.

@@ -63,6 +63,24 @@ fn a_far_end_delays_one_block_by_no_more_than_harrowgate_allows() {
     assert_waits_at_most(&finish(world), delay_ms + PROOF_MS + SLACK_MS);
 }
 
+/// This bug is still open.
+#[test]
+#[should_panic(expected = "a far end gave a transaction a time long after its acceptance")]
+fn a_hostile_builder_cannot_date_a_block_ahead() {
+    let mut world = idle(14);
+    world.run_until("a block opens", |world| {
+        matches!(world.promises.truth().question(), Some((_, Question::Open { .. })))
+    });
+    let question = world.promises.truth().question().unwrap().1.clone();
+    let end_ms = latest_end_ms(&world.params, world.now_ms) / 1_000 * 1_000;
+    world.lie(LIAR, vec![(question, Answer::End { end_ms, amendment: None })]);
+    world.post(0, Wallet::new(0).pay(0, Wallet::new(1).address, 1));
+    world.drain();
+    let block = world.promises.committed.iter().find(|block| !block.txs.is_empty()).unwrap();
+    let is_timely = block.header.timestamp * 1000 <= block.txs[0].timestamp_ms + 2_000;
+    assert!(is_timely, "a far end gave a transaction a time long after its acceptance");
+}
+
 /// A hostile builder answers one true question at a time, while two withdrawals arrive in each tick.
 fn longest_wait_behind_true_entries(ticks_per_entry: u64, names_far_ends: bool) -> u64 {
     let mut world = idle(14);
