@@ -23,7 +23,8 @@ use crate::{
 
 async fn extend(net: &Net, builder: &mut Builder, asked: Vec<(Question, Answer)>) -> Extended {
     let call = builder.call(asked);
-    let reply = net.group(Role::Ledger).call(&call, TIMEOUT).await.unwrap();
+    // One replica, since a group's call may be hedged, and the second copy is stale.
+    let reply = net.peer(LEDGERS[0]).call(&call, TIMEOUT).await.unwrap();
     builder.on_reply(call, &reply);
     reply
 }

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Instant};
 
 use alloy_primitives::Address;
-use futures::future::join_all;
+use futures::future::{join_all, pending};
 use kestrel_admission::Budget;
 use kestrel_chain::StateView;
 use kestrel_net::{
@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     error::{Error, Result},
+    follow::progress::within,
     limits::{
         CALLS, CATCH_UP_TIME, LONGEST_LOOKUP_TIME, LOOKUP_TIME, MISSING_NONCE_TIME, QUEUED_LOOKUPS,
     },
@@ -296,14 +297,14 @@ async fn find_deferred(shared: Arc<Shared>, ends: Vec<Position>) -> Vec<Option<b
 
 async fn unless_log_is_away<T>(shared: &Shared, asking: impl Future<Output = T>) -> Option<T> {
     let is_away = async {
-        sleep(LOOKUP_TIME).await;
+        within(LOOKUP_TIME, pending::<()>()).await;
         while shared.progress.log_reachable(Instant::now()) {
             sleep(HEARTBEAT_INTERVAL).await;
         }
     };
     tokio::select! {
         biased;
-        answer = timeout(LONGEST_LOOKUP_TIME, asking) => answer.ok(),
+        answer = within(LONGEST_LOOKUP_TIME, asking) => answer,
         () = is_away => None,
     }
 }
