@@ -221,9 +221,11 @@ async fn a_leader_that_is_only_far_away_is_not_out_of_reach_while_its_answer_tra
         tokio::select! { () = is_named => false, _ = leader.call(&swap, LONG) => true }
     };
     let learns = async {
-        while !is_never_named().await {
-            // Answers to earlier calls would hide the silence.
-            sleep(LIMIT).await;
+        // Answers to other calls hide the silence now and then.
+        let mut in_a_row = 0;
+        while in_a_row < 6 {
+            in_a_row = if is_never_named().await { in_a_row + 1 } else { 0 };
+            sleep(if in_a_row == 0 { LIMIT } else { Duration::ZERO }).await;
         }
     };
     timeout(LONG, learns).await.expect("a leader that answers stayed out of reach");

@@ -109,7 +109,33 @@ impl Trials {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_faults::{Fault, Injector};
+    use kestrel_node::{
+        Secrets,
+        testing::{TestCluster, empty_genesis},
+    };
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_trial_passes_only_on_a_link_that_is_twice_as_wide_as_the_load() {
+        const LOAD: u64 = 500_000;
+        let (dir, injector) = (tempfile::tempdir().unwrap(), Injector::default());
+        let nodes = [("a", Role::Log), ("b", Role::Log)];
+        let cluster = TestCluster::new(dir.path(), &empty_genesis().0, &nodes);
+        let fellow = cluster.open("b", Secrets::default(), Some(injector.clone())).await;
+        serve(&fellow.net);
+        let peer = cluster.client("a", Role::Log).peer("b");
+        // On a busy machine a trial can go either way by chance.
+        let until_passing_is = async |wanted: bool| {
+            let passes = async || try_out(peer.clone(), LOAD).await >= Some(2 * LOAD);
+            let tries = async { while passes().await != wanted {} };
+            timeout(Duration::from_secs(60), tries).await.unwrap();
+        };
+        until_passing_is(true).await;
+        let _cap = injector.inject(Fault::CappedLink { kbit_s: 4_000.try_into().unwrap() });
+        until_passing_is(false).await;
+    }
 
     #[test]
     fn a_rate_shows_at_once_outlasts_a_pause_and_then_ends() {
