@@ -22,7 +22,7 @@
 | Largest log replica | 216 | 197 | 200 | 183 | 260 | 285 | 300 |
 
 Nothing grew while the archive was away. Within 20 s of its return each ledger replica rose by a step, and was level for the four minutes that were left. That step was not profiled. The sweep of ten minutes' command IDs and
-the leader's new snapshot both read through the cache, which would explain part of it. The log's leader was still rising by about 10 MiB a minute at the end.
+the leader's new snapshot both read through the cache, which would explain part of it. The log's leader was still rising by about 10 MiB a minute at the end. [Later profiles](memory-at-a-steady-load.md#the-creep) explain both.
 
 **Test.** `memory_stays_flat_while_the_rows_do`. It now compares the buffer's peaks, since one that is flushed fills and empties. The other two fixes have only that run.
 

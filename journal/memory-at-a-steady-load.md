@@ -1,6 +1,6 @@
 # Memory at a steady load
 
-**This is partly fixed.** A builder's memory levels off. An rpc node's heap does too, but its resident memory still creeps up.
+**This is fixed.** The last cause was in [the allocator's threads](#the-creep).
 
 **Found by** long runs of the load generator.
 
@@ -53,3 +53,34 @@ Their heaps were profiled with heaptrack for six minutes, on the system's alloca
 - A builder held 17 MiB that it had allocated in that time: trie nodes, and 4 MiB in the write buffer of its settled IDs.
 
 A run of 28 minutes with 500 edits a second, on busy shared cores, did not level off either. The larger rpc node went from 513 MiB at minute 4 to 732 at minute 26. Its one log replica went from 194 to 406.
+
+## The creep
+
+heaptrack had replaced the allocator, and so hid the cause. This time a sampling profiler sat on top of mimalloc, and a script read mimalloc's pages from the running nodes. This is the same load after about six minutes, in MiB.
+
+| | Resident | In pages that a thread owned | Of that, in use | Threads |
+| --- | --- | --- | --- | --- |
+| Ledger's leader | 494 | 392 | 28 | About 60 |
+| rpc | 473 | 190 | 55 | 45 |
+| Log's leader | 140 | 120 | 24 | About 40 |
+
+Three minutes later the rpc node's threads owned 229 MiB, of which 57 were in use.
+
+| Growth | Cause | Bound now |
+| --- | --- | --- |
+| Resident memory over a flat heap | A thread keeps a page of up to 4 MiB for each size that it has asked for, often cut from memory that is already resident. It looks for empty ones only after 10,000 refills of its lists. | It looks every 250 ms while it takes blocks of 4 KiB or more. |
+| The same, many times over | Tokio's idle blocking threads take turns, so a trickle of work kept every one that a burst had started. | One ends after 100 ms without work. The three nodes above have 21 to 27 threads. |
+| The ledger's step when the archive returned | In the profile, the leader's heap rose by 133 MiB, of which the tables' cache took 125: 100 for the snapshot, and 25 for the sweep of command IDs. The rest of the step was the allocator's. | Unchanged: 256 MiB |
+| The heaps of the log and a builder, by about 1 MiB a minute at first | Write buffers that had yet to be flushed | Unchanged: 40 MiB a table |
+| An rpc node's heap, by about 2 MiB a minute at first | Trie nodes, most likely as the gateway's 65,536 slots filled | It was level from minute 6. |
+
+[Performance](../docs/performance.md#memory-and-overload) has the run with both fixes. From minute 6 to minute 15 an rpc node went from 447 to 450 MiB. It then rose by about 30 MiB as it caught up with the archive, and was level again.
+No run was long enough to fill a ledger replica's cache.
+
+**A first attempt** had only the first fix. The ledger's leader fell from 560 to 350 MiB, but the log's leader stayed at 160, in the pages of threads that were asleep.
+
+**Tests.** `a_quiet_thread_gives_up_the_pages_of_sizes_that_it_no_longer_uses` in `crates/kestrel/src/allocator.rs`, and `a_trickle_of_blocking_work_does_not_keep_the_threads_of_a_burst` in `crates/net/src/threads.rs`. Each fails without its fix.
+
+**Cost.** None showed. `50k.toml` ran for 30 s, three times on each build in turn, on an idle 32-core machine, which that load overloaded in five of the six runs.
+The machine took 2,013 to 2,140 CPU-seconds before, and 1,815 to 2,213 after. The two rpc nodes' peak fell from 9,395 to 7,863 MiB, and the five ledgers' from 2,972 to 2,328, as medians.
+At 20 transactions a second, where threads end and start most often, no role took more CPU than before, in one run of each build.
