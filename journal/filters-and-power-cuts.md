@@ -8,7 +8,7 @@
 
 **Fix.** Installing a filter waits for its file to be synced, and a poll that gives changes waits for the folder. Calls share those syncs, on a thread of their own, so that a stuck disk takes no worker.
 
-**Test.** `a_power_cut_neither_loses_a_filter_nor_repeats_its_changes`.
+**Test.** It went with the fix. [Today's tests](a-reboot-left-a-watcher-with-a-gap.md) are of another design.
 
 **Cost.** Those calls wait for the disk, for at most 3 s. After that an install fails, and a poll answers all the same, since its cursor has moved.
 

@@ -16,7 +16,7 @@ The test is `more_filters_than_one_client_may_have_outlast_a_restart`.
 **Rejected.** Keeping the disk's copy for reboots, with a mark in memory to show old disks, still repeats logs when a machine is restored from a snapshot of its disk. After a reboot, a node has the same files whether it lost power or was given
 an old disk, so only another machine could tell it. That would need a replicated write for each poll.
 
-**Tests.** `a_filter_repeats_nothing_on_an_old_disk_and_ends_with_a_reboot` replaces `a_power_cut_neither_loses_a_filter_nor_repeats_its_changes`. `a_poll_that_its_client_gives_up_takes_no_changes` now holds up the reply with
+**Tests.** The test of power cuts gave way to what is now `a_filter_repeats_nothing_on_an_old_disk_with_or_without_a_reboot`. `a_poll_that_its_client_gives_up_takes_no_changes` now holds up the reply with
 a second call, and is also run across a restart. `two_polls_of_a_filter_in_one_batch_give_its_changes_once` is new.
 
 **Cost.** A reboot or a power cut ends a node's filters with an error, as in release 0.2.0. viem then goes on after its last log, or from its `fromBlock`. With neither it reports the error and starts at the head. No poll waits for a disk any more. [A later fix](a-reboot-left-a-watcher-with-a-gap.md) ended that gap.
