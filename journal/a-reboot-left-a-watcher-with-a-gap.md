@@ -12,6 +12,9 @@
 - A filter that has ended gets -32000 only if viem would then miss nothing: it had a `fromBlock`, which a bit of its ID says, or it is known to have given a log. Otherwise every poll gets -32001, so the watcher keeps reporting an error, and its events have no hole.
 - Filters use `/dev/shm` only while half of it is free, so they cannot take the room of the replicas' marks. In one of 256 pages, 600 filters had left none free, and 346 of them ended with a restart. They now leave 127, and all go on.
 
+A model that tried to break this found that a filter of a node which had been removed from the deployment still got -32000, so a watcher missed 3 of 4 events. Any node now reads that bit, and an ID of release 0.2.0 gets -32001, as it did there.
+The test is `a_filter_of_a_removed_node_or_of_release_0_2_is_not_replaced_with_a_gap`.
+
 **What cannot be done.** A node that finds a log past its disk's bound has the same files and the same chain whether it went down before that log, or gave it and was then put on an old disk. Only another machine could tell it which.
 That would need a write to a quorum before a poll is answered, and would still fail when every machine loses power unless the write is synced. So that filter ends, as does a filter of blocks, which always has changes.
 

@@ -10,7 +10,9 @@ use kestrel_protocol::{Leg, genesis::BASE_FEE, ledger::CheckLegs};
 use serde::de::IgnoredAny;
 use serde_json::Value;
 
-use super::{Api, Args, Json, Methods, Params, deferred::Subjects, json};
+use super::{
+    Api, Args, Json, Methods, Params, deferred::Subjects, json, state::may_lack_a_transaction,
+};
 use crate::{
     error::{Error, Result},
     limits::CHECK_LEGS_TIME,
@@ -49,9 +51,13 @@ async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
 
 async fn access_list(api: Arc<Api>, params: Params) -> Result<Json> {
     let Parsed { request, id, .. } = parse(&api, &params, BlockId::pending())?;
-    let accessed = api.read_state(id, Subjects::estimate(&request), move |_, state| {
-        Ok(kestrel_chain::access_list(&state.env().params, state, &request)?)
-    });
+    let has_failed = |tried: &Result<Accessed>| {
+        may_lack_a_transaction(tried) || tried.as_ref().is_ok_and(|it| it.result.is_err())
+    };
+    let accessed =
+        api.try_on_state(id, Subjects::estimate(&request), has_failed, move |_, state| {
+            Ok(kestrel_chain::access_list(&state.env().params, state, &request)?)
+        });
     let Accessed { list, gas_used, result } = accessed.await?;
     let error = match result {
         Ok(called) => api.check_legs(id, called.legs).await.err().map(|error| error.to_string()),

@@ -12,7 +12,7 @@ use std::{
 
 use alloy_primitives::Address;
 use kestrel_chain::{CallRequest, StateView};
-use kestrel_protocol::Position;
+use kestrel_protocol::{Position, gateway};
 
 use super::Api;
 use crate::{
@@ -35,6 +35,7 @@ pub struct Subjects {
     code: Option<Address>,
     /// Whether no sender's deferred transaction may be left out.
     is_whole: bool,
+    has_authorizations: bool,
 }
 
 impl Subjects {
@@ -44,7 +45,7 @@ impl Subjects {
     }
 
     pub fn nonce(address: Address) -> Self {
-        Self { account: None, code: Some(address), is_whole: false }
+        Self { account: None, code: Some(address), is_whole: false, has_authorizations: false }
     }
 
     pub fn call(request: &CallRequest) -> Self {
@@ -52,7 +53,16 @@ impl Subjects {
     }
 
     pub fn estimate(request: &CallRequest) -> Self {
-        Self { account: Some(request.from), code: request.to, is_whole: false }
+        let has_authorizations = !request.authorizations.is_empty();
+        Self { account: Some(request.from), code: request.to, is_whole: false, has_authorizations }
+    }
+
+    /// The sender of a transaction that is about to be sent, if its earlier ones can raise the gas
+    /// that this one needs. They cannot for a plain payment, or for a call of the gateway.
+    pub fn sender_who_counts(&self, state: &dyn StateView) -> Option<Address> {
+        let is_contract = |to| to != gateway::ADDRESS && state.account(to).has_code();
+        let runs_code = self.has_authorizations || self.code.is_none_or(is_contract);
+        self.account.filter(|_| runs_code && !self.is_whole)
     }
 }
 

@@ -204,8 +204,7 @@ impl Filters {
         if others.any(|node| id::is_of(&node.name, id)) {
             return Error::NotFound("this filter lives at another rpc node, so it was".into());
         }
-        let may_leave_gap = id::is_of(self.net.name(), id) && id::starts_at_head(id);
-        match may_leave_gap && !self.replaceable.lock().contains(&id) {
+        match id::may_start_at_head(id) && !self.replaceable.lock().contains(&id) {
             true => Error::LostFilter,
             false => Error::NoFilter,
         }
@@ -218,7 +217,7 @@ impl Filters {
     }
 
     fn note_replaceable(&self, id: U128) {
-        if !id::starts_at_head(id) {
+        if !id::may_start_at_head(id) {
             return;
         }
         let mut replaceable = self.replaceable.lock();

@@ -25,7 +25,7 @@ use crate::{
     shared::Shared,
 };
 
-/// How much longer a call that has failed waits for the hold list, while Harrowgate can be heard.
+/// How much longer a call whose result is in doubt waits for the hold list, while Harrowgate can be heard.
 const JUDGING_TIME: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(20);
 
@@ -68,6 +68,17 @@ impl Api {
         subjects: Subjects,
         read: impl Fn(&Shared, &dyn StateView) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
+        self.try_on_state(id, subjects, may_lack_a_transaction, read).await
+    }
+
+    /// As [`Self::read_state`]. `has_failed` picks the results that only the whole state may give.
+    pub(super) async fn try_on_state<T: Send + 'static>(
+        &self,
+        id: BlockId,
+        subjects: Subjects,
+        has_failed: fn(&Result<T>) -> bool,
+        read: impl Fn(&Shared, &dyn StateView) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
         if !id.is_pending() {
             let (shared, block) = (self.shared.clone(), block_with_state(&self.shared, id).await?);
             return self.shared.workers.run(move || read(&shared, &*block)).await;
@@ -79,20 +90,31 @@ impl Api {
             let (asked_at, now_ms) = (Instant::now(), shared.progress.unix_ms());
             let reading = self.shared.workers.run(move || {
                 let copy = shared.pending.snapshot(asked_at, now_ms, end)?;
-                Ok((read(&shared, &*copy.state), copy.is_partial))
+                let sender = subjects.sender_who_counts(&*copy.state);
+                let sender = sender.map(|it| (it, copy.state.account(it).nonce));
+                Ok((read(&shared, &*copy.state), copy.is_partial, sender))
             });
-            reading.await
+            let (result, is_partial, sender) = reading.await?;
+            // Stock clients ignore the stale mark. They would take a failure for the transaction's
+            // own, and send it with too little gas for what its sender has done just before.
+            let is_doubtful = match sender {
+                _ if !is_partial => false,
+                _ if has_failed(&result) => true,
+                Some((sender, nonce)) => {
+                    self.locator.pending_account(sender, end).await?.account.nonce > nonce
+                }
+                None => false,
+            };
+            Ok::<_, Error>((!is_doubtful).then_some((result, is_partial)))
         };
-        let (mut result, mut is_partial) = attempt().await?;
-        if is_partial && may_lack_a_transaction(&result) && self.await_judging(end).await {
-            (result, is_partial) = attempt().await?;
+        let mut answer = attempt().await?;
+        if answer.is_none() && self.await_judging(end).await {
+            answer = attempt().await?;
         }
+        let (result, is_partial) =
+            answer.ok_or_else(|| unrun("some sender", "waits for Harrowgate"))?;
         if is_partial {
             mark_stale();
-        }
-        // Stock clients ignore that mark, and would take the failure for the transaction's own.
-        if is_partial && may_lack_a_transaction(&result) {
-            return Err(unrun("some sender", "waits for Harrowgate"));
         }
         result
     }
@@ -129,7 +151,7 @@ impl Api {
 }
 
 /// Whether it is a failure that an earlier transaction could prevent, as by paying the sender.
-fn may_lack_a_transaction<T>(result: &Result<T>) -> bool {
+pub fn may_lack_a_transaction<T>(result: &Result<T>) -> bool {
     matches!(result, Err(Error::Call(error)) if !matches!(error, CallError::Rejected(_)))
 }
 

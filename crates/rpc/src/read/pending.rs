@@ -71,7 +71,7 @@ pub struct PendingAccount {
 /// The pending block's whole state.
 pub struct PendingCopy {
     pub state: Arc<kestrel_chain::PendingState>,
-    /// Whether it stops short of the position that was asked for, to wait for the hold list.
+    /// Whether a transaction before the position that was asked for waits for the hold list.
     pub is_partial: bool,
 }
 
@@ -94,7 +94,8 @@ pub struct Questions {
 
 struct Snapshot {
     state: Arc<kestrel_chain::PendingState>,
-    judged_to: Position,
+    /// The first transaction that the copy lacks.
+    first_unjudged: Option<Position>,
     reach: Reach,
     taken_at: Instant,
     next_at: Instant,
@@ -102,7 +103,8 @@ struct Snapshot {
 
 impl Snapshot {
     fn reaching(&self, end: Position) -> Result<PendingCopy> {
-        let copy = || PendingCopy { state: self.state.clone(), is_partial: self.judged_to < end };
+        let is_partial = self.first_unjudged.is_some_and(|first| first < end);
+        let copy = || PendingCopy { state: self.state.clone(), is_partial };
         (self.reach.end >= end).then(copy).ok_or(BEHIND)
     }
 }
@@ -241,7 +243,9 @@ impl Pending {
             let now_ms = now_ms + asked_at.elapsed().as_millis() as u64;
             let (taken_at, state) = (Instant::now(), Arc::new(chain.pending().snapshot_at(now_ms)));
             let next_at = taken_at + (taken_at.elapsed() * COPY_SPACING).min(LONGEST_SPACING);
-            Snapshot { state, judged_to: chain.executed_to(), reach, taken_at, next_at }
+            let first_unjudged =
+                chain.steps_from(chain.executed_to()).find_map(Step::tx).map(|tx| tx.position);
+            Snapshot { state, first_unjudged, reach, taken_at, next_at }
         };
         latest.insert(futures::executor::block_on(self.ask(end, copy))?).reaching(end)
     }

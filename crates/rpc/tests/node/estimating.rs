@@ -1,11 +1,12 @@
 //! What estimates and reads say in states that a cluster is slow to reach.
 
 use alloy_consensus::TxLegacy;
-use alloy_primitives::{U128, U256};
+use alloy_primitives::{B256, Bytes, U128, U256};
 use kestrel_chain::testing;
+use kestrel_protocol::{gateway, genesis::BulkWallets};
 use serde_json::{from_value, json};
 
-use crate::world::{PAYEE, World, alice, hex, withdrawal};
+use crate::world::{PAYEE, World, alice, bob, hex, withdrawal};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_price_floor_is_named_by_an_estimate_and_a_send_and_the_suggested_price_clears_it() {
@@ -71,4 +72,40 @@ async fn a_wallet_whose_funds_wait_for_the_hold_list_is_not_told_that_it_has_non
     };
     assert_eq!(tokio::join!(rpc.call("eth_estimateGas", paying(1)), resuming).0, hex(21_000));
     assert_eq!(rpc.error("eth_estimateGas", paying(1_001)).await["code"], -32000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn without_the_hold_list_only_what_accepted_transactions_can_change_is_in_doubt() {
+    let (world, rpc) = World::start().await;
+    let estimate = async |call: &serde_json::Value| {
+        let answer = rpc.try_call("eth_estimateGas", json!([call])).await;
+        answer.map(drop).map_err(|error| error["code"].as_i64().unwrap())
+    };
+    world.stores().pause_builder();
+    world.stores().propose();
+    let reverting = json!({ "from": alice().address, "to": gateway::ADDRESS, "value": "0x1" });
+    assert_eq!(estimate(&reverting).await, Err(3), "only a cut waits");
+
+    rpc.send(&alice().pay_token(0, PAYEE, 1)).await;
+    let from = |wallet: testing::Wallet, to, data: Vec<u8>, value: u64| json!({ "from": wallet.address, "to": to, "data": Bytes::from(data), "value": hex(value) });
+    // `transfer(PAYEE, 1)`
+    let transfer =
+        [&[0xa9, 0x05, 0x9c, 0xbb], &PAYEE.into_word()[..], &B256::with_last_byte(1)[..]].concat();
+    let leg = testing::withdraw_input(B256::ZERO, B256::repeat_byte(9), "bank-02");
+    let cases = [
+        (from(alice(), BulkWallets::TOKEN, transfer.clone(), 0), Err(-32002)),
+        (from(bob(), BulkWallets::TOKEN, transfer, 0), Ok(())),
+        (from(alice(), PAYEE, Vec::new(), 1), Ok(())),
+        (from(alice(), gateway::ADDRESS, leg, 1), Ok(())),
+    ];
+    let estimating = futures::future::join_all(cases.iter().map(async |(call, expected)| {
+        assert_eq!(estimate(call).await, *expected, "{call}");
+    }));
+    let reverting = from(bob(), gateway::ADDRESS, Vec::new(), 1);
+    let (listed, _) =
+        tokio::join!(rpc.error("eth_createAccessList", json!([reverting])), estimating);
+    assert_eq!(listed["code"], -32002);
+
+    world.stores().resume_builder();
+    assert_eq!(estimate(&cases[0].0).await, Ok(()));
 }

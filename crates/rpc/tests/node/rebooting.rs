@@ -2,7 +2,8 @@
 
 use std::{fs, process::Command};
 
-use serde_json::{Value, json};
+use alloy_primitives::U128;
+use serde_json::{Value, from_value, json};
 
 use crate::{
     filtering::{blocks_of_logs, commit_log, reach},
@@ -133,4 +134,15 @@ async fn a_damaged_copy_on_the_disk_skips_no_log() {
     commit_log(&world, 1);
     let rpc = world.launch("rpc-1").await.ready().await;
     assert_eq!(code_of_poll(&rpc, &filter).await, LOST);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_filter_of_a_removed_node_or_of_release_0_2_is_not_replaced_with_a_gap() {
+    let (_world, rpc) = World::start().await;
+    for (terms, code) in [(json!({}), LOST), (json!({ "fromBlock": "0x1" }), REPLACE)] {
+        let id: U128 = from_value(rpc.call("eth_newFilter", json!([terms])).await).unwrap();
+        // This bit is part of its node's name.
+        assert_eq!(code_of_poll(&rpc, &json!(id ^ U128::from(1u128 << 100))).await, code);
+    }
+    assert_eq!(code_of_poll(&rpc, &json!(U128::from(1u128 << 127))).await, LOST);
 }

@@ -9,8 +9,13 @@ const STARTS_AT_HEAD: usize = RANDOM_BITS;
 /// The bits from here up name the node.
 const NODE: usize = STARTS_AT_HEAD + 1;
 
+/// Set in every ID that has the layout above.
+const MARK: usize = 126;
+/// Set in every ID of release 0.2.0 and earlier, whose other bits are random.
+const OLD_MARK: usize = 127;
+
 fn prefix(node: &str) -> U128 {
-    (U128::from_be_slice(&keccak256(node)[..16]) | U128::ONE << 127) >> NODE
+    (U128::from_be_slice(&keccak256(node)[..16]) >> 2 | U128::ONE << MARK) >> NODE
 }
 
 pub fn new(node: &str, starts_at_head: bool) -> U128 {
@@ -23,6 +28,7 @@ pub fn is_of(node: &str, id: U128) -> bool {
     prefix(node) == id >> NODE
 }
 
-pub fn starts_at_head(id: U128) -> bool {
-    id.bit(STARTS_AT_HEAD)
+/// Whichever node gave it out, even one that is no longer in the deployment.
+pub fn may_start_at_head(id: U128) -> bool {
+    id.bit(OLD_MARK) || (id.bit(MARK) && id.bit(STARTS_AT_HEAD))
 }
