@@ -14,7 +14,11 @@ A forced recovery is allowed the 10 s that a restore may lose anyway, since the 
 **What was considered.** Running the second rule without its stop at a reopening was the shortest change. It judged by when a history ended, and not by what can be restored of it,
 so a restore that had rightly accepted a loss would have needed `--history` for good.
 
-**Tests.** `a_trial_recovery_on_a_copied_disk_does_not_take_the_chains_place_by_being_reopened`, and `recoveries_that_lost_nothing_leave_no_choice_to_make` for the other direction.
+**A first version** compared a history only with those of lower rank. A model that tried to break it forced a disk that had been moved aside for an earlier restore. That trial was of the older generation,
+and the restore dropped the whole newer one. A recovery's number is above every other in the archive, so it now says which began first, whatever the generations.
+Old hosts that merely run again after a restored chain has died still look like a restore that was given up. Their history is taken, and a note names the other.
+
+**Tests.** `a_trial_recovery_on_a_disk_from_before_a_restore_does_not_take_the_chains_place`, `a_trial_recovery_on_a_copied_disk_does_not_take_the_chains_place_by_being_reopened`, and `recoveries_that_lost_nothing_leave_no_choice_to_make` for the other direction.
 
 **Cost.** After a real recovery that undid over 10 s, every later restore from the archive needs `--history` until the undone history is removed, and `status` gives the name.
 A plan reads the snapshot and entries of each earlier history that began with a recovery.

@@ -130,7 +130,11 @@ impl Archives {
         Source { summary, .. }: &Source,
     ) -> anyhow::Result<Option<String>> {
         let own = life.lineage;
-        let earlier = || histories.all.iter().filter(|it| it.life.lineage.rank() < own.rank());
+        let is_earlier = |other: Lineage| {
+            other != own
+                && (other.rank() < own.rank() || Jump::past(other, &summary.jumps).is_some())
+        };
+        let earlier = || histories.all.iter().filter(|it| is_earlier(it.life.lineage));
         // Only the lineage that a jump began can tell that it came from old disks.
         let mut jumps = summary.jumps.clone();
         for history in earlier().filter(|it| it.life.lineage.forced_s > 0) {

@@ -56,7 +56,8 @@ impl Checker {
         let forced_s = replica.forced_s();
         let jumps = replica.read(|ledger, _| Jump::all(ledger, forced_s));
         self.has_gone_back = histories.all.iter().any(|History { life, .. }| {
-            let left_ms = Jump::past(life.lineage, &jumps).map(|jump| jump.from_ms);
+            let jump = Jump::past(life.lineage, &jumps).filter(|_| life.lineage != own);
+            let left_ms = jump.map(|jump| jump.from_ms);
             left_ms.is_some_and(|left_ms| life.last_ms > left_ms + RESTORE_LOSS.as_millis() as u64)
         });
         let Some(stored) = stored else { return Ok(None) };

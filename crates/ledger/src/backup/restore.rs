@@ -68,9 +68,11 @@ impl Jump {
         all
     }
 
-    /// The one with which a ledger went past `earlier`, if it has.
-    pub fn past(earlier: Lineage, all: &[Self]) -> Option<Self> {
-        all.iter().find(|jump| jump.rank > earlier.rank()).copied()
+    /// The first that a ledger made after `other` had begun, if it has made one. A recovery's number
+    /// is above every other in the archive, so that shows even against a later generation.
+    pub fn past(other: Lineage, all: &[Self]) -> Option<Self> {
+        let outranking = all.iter().find(|jump| jump.rank > other.rank());
+        outranking.or_else(|| all.iter().find(|jump| jump.rank.1 > other.forced_s)).copied()
     }
 
     pub fn is_restore(&self) -> bool {

@@ -86,6 +86,7 @@ async fn a_drill_that_begins_after_the_chain_has_stopped_does_not_take_its_place
     let listed = refused.stderr.lines().find(|line| line.contains("(generation 1"));
     bring_back(&mut net, &["--history", listed.unwrap().split_whitespace().next().unwrap()]).await;
     until_histories_have_snapshots(&net, 3).await;
+    until_archived(&net).await;
     destroy(&mut net).await;
     let first = refused_for_want_of_a_choice(&net, "may be a drill").await;
     bring_back(&mut net, &["--history", &first]).await;
@@ -163,6 +164,7 @@ async fn a_backup_that_was_restored_by_mistake_does_not_hide_what_it_undid() {
     eventually("a snapshot", async || objects(&net, "/ledger/snapshots/1-").pop()).await;
     let is_told = async || net.run(&["status"]).await.stdout.contains("restore with --history 1-");
     eventually("a note in the status", async || is_told().await.then_some(())).await;
+    until_archived(&net).await;
     destroy(&mut net).await;
 
     let first = refused_for_want_of_a_choice(&net, "may be a drill").await;
@@ -212,6 +214,7 @@ async fn forced_recoveries_that_were_never_reopened_do_not_hide_what_the_first_u
         net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
         net.restart("ledger-1");
         until_histories_have_snapshots(&net, count).await;
+        until_archived(&net).await;
         net.kill("ledger-1").await;
     }
     destroy(&mut net).await;
@@ -247,6 +250,40 @@ async fn a_trial_recovery_on_a_copied_disk_does_not_take_the_chains_place_by_bei
 
     let first = refused_for_want_of_a_choice(&net, "may be a drill").await;
     bring_back(&mut net, &["--history", &first]).await;
+    assert!(is_final(&net, paid).await);
+}
+
+#[tokio::test]
+async fn a_trial_recovery_on_a_disk_from_before_a_restore_does_not_take_the_chains_place() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    let ledger = net.node("ledger-1").clone();
+    net.kill("ledger-1").await;
+    keep_disk(&ledger);
+    net.restart("ledger-1");
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    bring_back(&mut net, &[]).await;
+    tokio::time::sleep(RESTORE_LOSS + Duration::from_secs(3)).await;
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+
+    fs::remove_dir_all(&ledger.data_dir).ok();
+    fs::rename(ledger.data_dir.with_extension("old"), &ledger.data_dir).unwrap();
+    let config = ledger.config.to_str().unwrap();
+    net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+    net.restart("ledger-1");
+    until_histories_have_snapshots(&net, 3).await;
+    let has_noted = async || (objects(&net, "/ledger/seen/0-").len() >= 2).then_some(());
+    eventually("its notes of both others", has_noted).await;
+    net.kill("ledger-1").await;
+    fs::remove_dir_all(&ledger.data_dir).unwrap();
+
+    let refused = restore(&net, "ledger-1").await;
+    let listed = refused.stderr.lines().find(|line| line.contains("(generation 1"));
+    let name = listed.and_then(|line| line.split_whitespace().next()).map(str::to_owned);
+    refused.failed_naming(&["may be a drill", "--history"]);
+    bring_back(&mut net, &["--history", &name.unwrap()]).await;
     assert!(is_final(&net, paid).await);
 }
 
@@ -316,6 +353,8 @@ async fn a_ledger_that_comes_back_on_old_disks_does_not_write_over_the_history_t
     }
     net.resume(&[]).await;
     until_histories_have_snapshots(&net, 2).await;
+    // A snapshot is of no use until the archived log has its blocks.
+    until_archived(&net).await;
     assert_eq!(net.run(&["status"]).await.code, Some(1));
     destroy(&mut net).await;
 
