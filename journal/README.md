@@ -240,6 +240,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [One stuck disk kept the healthy replicas from trimming their logs](a-stuck-disk-kept-every-log.md)
 - [An empty replica on a slow disk said that it was waiting for a peer](an-empty-replica-seemed-to-wait-for-a-peer.md)
 - [The scrub missed the files that only a start reads](the-scrub-missed-the-small-files.md)
+- [A clock's leap is taken if every machine has rebooted (open)](a-leap-after-every-machine-rebooted.md)
 
 ### Links and followers
 
