@@ -17,3 +17,7 @@ Noting the synced length in each record was rejected: replicas would no longer w
 **Tests.** `kestrel_disk`'s `a_lost_page_is_a_torn_write_only_in_the_last_batch`, and `disks::a_hole_in_the_last_write_is_fetched_again_unless_it_was_synced_or_is_the_only_copy`.
 
 **Cost.** After a reboot, a zeroed block in the Raft log's last file gives a warning and a refill, where it used to stop the replica.
+
+**A hole under the tables.** A model that tested disks from outside then zeroed a sector of an entry that the tables had borrowed. The replica took it for a torn write, rejoined, could lead, and was stopped by its scrub 10 s later. Nothing was lost.
+A start that finds the log damaged now checks the file that the tables borrowed last, and refuses at once if that is damaged too. Refusing any hole below the checkpoint was rejected (argued): a replica can apply an entry before it has synced it, so a real tear can lie there.
+The test is `disks::a_hole_that_the_tables_point_into_is_damage_even_after_a_reboot`.

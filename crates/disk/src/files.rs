@@ -105,6 +105,18 @@ impl Store {
         }
         Ok(files)
     }
+
+    /// Checks the file that each table borrowed last, which its owner may still be appending to.
+    pub fn check_last_loans(&self) -> Result<(), Error> {
+        for table in self.segments.values() {
+            let [_, mut links] = table.files(&self.snapshot().rows)?;
+            for (id, path) in table.paths(&[Vec::new(), Vec::from_iter(links.pop())]) {
+                let mut file = FileReader::open(&path, id)?;
+                while file.next_piece()?.is_some() {}
+            }
+        }
+        Ok(())
+    }
 }
 
 /// A file, piece by piece. It ends with an error if the file no longer matches its checksum.

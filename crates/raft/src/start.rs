@@ -292,6 +292,10 @@ async fn open<M: Machine>(
             let has_peers = disk.checkpoint(&disk.snapshot()).membership.voter_ids().count() > 1;
             let synced = mark.and_then(|mark| mark.position.last);
             let is_damaged = matches!(refusal, Fatal::Damaged { .. });
+            if is_damaged {
+                // No append mends bytes that the tables point to.
+                disk.check_last_loans()?;
+            }
             match is_damaged && has_peers && Log::cut_at_hole(&folder.wal(), synced)? {
                 true => Log::open(folder.wal(), quorum.clone()),
                 false => Err(refusal),

@@ -172,6 +172,10 @@ impl Disk {
         self.or_decline(self.store.check_journals(self.path()))
     }
 
+    pub fn check_last_loans(&self) -> Result<(), Fatal> {
+        self.store.check_last_loans().map_err(|error| fatal(self.path(), error))
+    }
+
     pub fn check_small_files(&self) -> Result<(), CallError> {
         self.or_decline(self.store.check_small_files())
     }

@@ -123,6 +123,28 @@ async fn a_hole_in_the_last_write_is_fetched_again_unless_it_was_synced_or_is_th
 }
 
 #[tokio::test]
+async fn a_hole_that_the_tables_point_into_is_damage_even_after_a_reboot() {
+    let mut group = Group::of(3).await;
+    group.client.put(1, 40_000).await;
+    let is_linked = async || files_named(&group, 0, "/links/").pop();
+    let linked = eventually("the tables to borrow the entry", is_linked).await;
+    // Each checkpoint is noted in this file once it is synced.
+    let state = files_named(&group, 0, "wal/state").remove(0);
+    for _ in 0..2 {
+        let before = state.metadata().unwrap().len();
+        let grows = async || (state.metadata().unwrap().len() > before).then_some(());
+        eventually("a checkpoint", grows).await;
+    }
+    group.kill(0);
+    admin::erase_mark(&group.data(0)).unwrap();
+    change_file(&linked, |bytes| bytes[16_384..][..4096].fill(0));
+    group.start(0);
+    let said = group.stopped(0).await;
+    assert!(said.contains("is damaged") && !said.contains("fetching those entries"), "{said}");
+    group.verify().await;
+}
+
+#[tokio::test]
 async fn an_empty_replica_joins_from_far_away() {
     let mut group = Group::of(3).await;
     group.kill(0);
