@@ -15,6 +15,9 @@
 A model that tried to break this found that a filter of a node which had been removed from the deployment still got -32000, so a watcher missed 3 of 4 events. Any node now reads that bit, and an ID of release 0.2.0 gets -32001, as it did there.
 The test is `a_filter_of_a_removed_node_or_of_release_0_2_is_not_replaced_with_a_gap`.
 
+It also found that after a restore, a watcher got -32000 and installed a filter after its last log, in a block that had been undone. It so skipped the restored chain's logs up to that height, where release 0.2.0 stops it with errors.
+An ID now holds 20 bits of the recovery number, and one of another recovery gets -32001. The test is `no_filter_from_before_a_recovery_is_replaced_after_a_block_that_may_be_undone`.
+
 **What cannot be done.** A node that finds a log past its disk's bound has the same files and the same chain whether it went down before that log, or gave it and was then put on an old disk. Only another machine could tell it which.
 That would need a write to a quorum before a poll is answered, and would still fail when every machine loses power unless the write is synced. So that filter ends, as does a filter of blocks, which always has changes.
 
@@ -22,4 +25,4 @@ That would need a write to a quorum before a poll is answered, and would still f
 Two tests expect -32001 in place of -32000: for a filter whose first logs were withheld, and for one that was uninstalled before a restart.
 
 **Cost.** A watcher with no `fromBlock` stops, with errors, where it used to skip. It also does so needlessly if the node lost its disk with its memory, or went down within a second of the watcher's first log.
-While filters of logs are polled, their node writes and syncs one more file, at most once a second and 1 MiB a second. An ID has 95 random bits in place of 96.
+While filters of logs are polled, their node writes and syncs one more file, at most once a second and 1 MiB a second. An ID has 75 random bits in place of 96.

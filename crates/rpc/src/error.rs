@@ -59,6 +59,11 @@ pub enum Error {
          eth_getLogs, or install a filter with a fromBlock"
     )]
     LostFilter,
+    #[error(
+        "filter not found, since a restore or a forced recovery may have undone blocks that it gave; \
+         see kestrel_getRecovery, and read the logs again"
+    )]
+    UndoneFilter,
     /// This node cannot tell. Another node, or this one later, may.
     #[error("{0}")]
     Unavailable(String),
@@ -102,7 +107,7 @@ impl Error {
         match self {
             Self::Call(CallError::Reverted(_)) => 3,
             Self::Call(_) | Self::LegDenied(_) | Self::NoFilter => -32000,
-            Self::NotFound(_) | Self::LostFilter => -32001,
+            Self::NotFound(_) | Self::LostFilter | Self::UndoneFilter => -32001,
             Self::History(error) if error.is_local() => -32603,
             Self::Unavailable(_) | Self::History(_) => -32002,
             Self::Rejected { .. } | Self::AlreadyRefused(_) => -32003,

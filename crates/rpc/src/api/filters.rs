@@ -14,7 +14,7 @@ use alloy_primitives::{U128, keccak256, map::HashMap};
 use alloy_rpc_types_eth::Filter;
 use kestrel_admission::{Caller, Client, Permit, jsonrpc::when_answered};
 use kestrel_net::Net;
-use kestrel_node::Node;
+use kestrel_node::{Node, data_dir::DataIdentity};
 use kestrel_protocol::Role;
 use parking_lot::Mutex;
 
@@ -67,6 +67,7 @@ pub fn register(methods: &mut Methods) {
 
 pub struct Filters {
     net: Net,
+    data: DataIdentity,
     /// `None` on a system that has no place for one.
     folder: Option<Folder>,
     spare: Spare,
@@ -100,10 +101,11 @@ impl Api {
         };
         let place = Place { next: start(head)?, has_given: false };
         let starts_at_head = logs.is_some() && start(head + 1)? != place.next;
+        let recovery = self.shared.data.recovery();
         let terms = Terms {
-            id: id::new(self.filters.net.name(), starts_at_head),
+            id: id::new(self.filters.net.name(), recovery, starts_at_head),
             client: Caller::current().client,
-            recovery: self.shared.data.recovery(),
+            recovery,
             logs,
             unsure_before: 0,
         };
@@ -165,6 +167,7 @@ impl Filters {
             .inspect_err(|error| tracing::warn!(%error, "filters may not outlast a restart"));
         Self {
             net: node.net.clone(),
+            data: node.data.clone(),
             folder: folder.ok(),
             spare: Spare::of(node),
             installed: Mutex::default(),
@@ -203,6 +206,10 @@ impl Filters {
         let mut others = topology.of_role(Role::Rpc).filter(|node| node.name != self.net.name());
         if others.any(|node| id::is_of(&node.name, id)) {
             return Error::NotFound("this filter lives at another rpc node, so it was".into());
+        }
+        // The block of its last log may have been undone, and viem would wait for that number.
+        if id::is_of_another_recovery(self.data.recovery(), id) {
+            return Error::UndoneFilter;
         }
         match id::may_start_at_head(id) && !self.replaceable.lock().contains(&id) {
             true => Error::LostFilter,

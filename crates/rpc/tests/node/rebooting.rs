@@ -146,3 +146,23 @@ async fn a_filter_of_a_removed_node_or_of_release_0_2_is_not_replaced_with_a_gap
     }
     assert_eq!(code_of_poll(&rpc, &json!(U128::from(1u128 << 127))).await, LOST);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_filter_from_before_a_recovery_is_replaced_after_a_block_that_may_be_undone() {
+    let (world, rpc) = World::start().await;
+    let used = rpc.call("eth_newFilter", json!([{}])).await;
+    let anchored = rpc.call("eth_newFilter", json!([{ "fromBlock": "0x1" }])).await;
+    commit_log(&world, 1);
+    reach(&rpc, 1).await;
+    assert_eq!(blocks_of_logs(&rpc, &used).await, [hex(1)]);
+    rpc.stop().await;
+    world.stores().forced_s = 1;
+
+    let rpc = world.launch("rpc-1").await.ready().await;
+    for filter in [used, anchored] {
+        assert_eq!(code_of_poll(&rpc, &filter).await, LOST);
+    }
+    let later = rpc.call("eth_newFilter", json!([{ "fromBlock": "0x1" }])).await;
+    rpc.call("eth_uninstallFilter", json!([later])).await;
+    assert_eq!(code_of_poll(&rpc, &later).await, REPLACE);
+}
