@@ -210,7 +210,7 @@ impl Machine for Ledger {
     }
 
     fn go_on_by_force(&mut self, generation: Option<u64>, unix_s: u64, tables: &mut dyn Tables) {
-        self.go_on_in(generation.unwrap_or(self.v2.generation), unix_s, tables);
+        self.go_on_in(generation, unix_s, tables);
         self.history.end_row(self.root.now_ms, tables);
     }
 

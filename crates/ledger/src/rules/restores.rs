@@ -150,7 +150,7 @@ impl Ledger {
     pub(super) fn admit_lost_head(&mut self, signed_after: Recovery, tables: &mut dyn Tables) {
         if self.is_unexplained(signed_after) {
             let unix_s = (self.root.now_ms / 1000).max(signed_after.forced_s + 1);
-            self.go_on_in(self.v2.generation, unix_s, tables);
+            self.go_on_in(None, unix_s, tables);
         }
     }
 
@@ -164,11 +164,13 @@ impl Ledger {
     }
 
     /// Goes on from tables that may lack the end of what followers and clients have seen. That is
-    /// after a restore if the generation is new, and otherwise after a forced recovery.
-    pub(super) fn go_on_in(&mut self, generation: u64, unix_s: u64, tables: &mut dyn Tables) {
+    /// after a restore if the generation is new, and otherwise after a forced recovery. Only a forced
+    /// start names a generation, and other replicas copy its result and do not work it out again.
+    pub(super) fn go_on_in(&mut self, named: Option<u64>, unix_s: u64, tables: &mut dyn Tables) {
+        let generation = named.unwrap_or(self.v2.generation);
         let base = match generation > self.v2.generation {
             true => generation.saturating_mul(NUMBERS_PER_GENERATION),
-            false => self.base_after_recovery(unix_s),
+            false => self.base_after_recovery(unix_s, named.is_some()),
         };
         let jump = Jump { base, foreign_after: self.base_at(self.root.now_ms / 1000) };
         self.v2.generation = self.v2.generation.max(generation);
@@ -188,14 +190,17 @@ impl Ledger {
     }
 
     /// Only the time is beyond what was lost, since that may include other recoveries.
-    fn base_after_recovery(&self, unix_s: u64) -> u64 {
+    fn base_after_recovery(&self, unix_s: u64, is_forced_start: bool) -> u64 {
         let last = |party: Party| self.numbering(party).number(self.feeds[party.index()].last());
         let used =
             self.genesis_config.parties().map(last).fold(self.root.allocations_made, u64::max);
         let own_s = self.root.now_ms / 1000;
         let base = self.base_at(unix_s.max(own_s));
+        // A start that is repeated finds the time from before the outage, which shows no clock wrong.
+        let last_jump = self.v2.restores.kept.last().filter(|_| is_forced_start);
+        let is_repeated = last_jump.is_some_and(|(it, _)| it.foreign_after == self.base_at(own_s));
         // Otherwise an earlier recovery's clock was ahead, and the time has yet to catch up.
-        let is_beyond = used < base.min(self.base_at(own_s + CLOCK_SLACK_S));
+        let is_beyond = used < base && (is_repeated || used < self.base_at(own_s + CLOCK_SLACK_S));
         if is_beyond { base } else { base.max(used.saturating_add(BLIND_JUMP)) }
     }
 

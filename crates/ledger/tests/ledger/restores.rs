@@ -104,6 +104,21 @@ fn a_forced_recovery_outruns_what_was_lost_even_if_that_was_a_recovery() {
 }
 
 #[test]
+fn a_forced_start_that_is_repeated_after_an_outage_keeps_the_numbers_in_step_with_the_time() {
+    let mut disk = World::new();
+    let unix_s = disk.ledger.heartbeat().time_ms / 1000 + 3_600;
+    let force = |world: &mut World, unix_s| {
+        world.ledger.go_on_by_force(Some(0), unix_s, &mut world.tables);
+        world.reload();
+        world.ledger.numbering(Party::Operator).base()
+    };
+    let mut twice = disk.clone();
+    let [first, second] = [unix_s, unix_s + 1].map(|unix_s| force(&mut twice, unix_s));
+    let from_the_old_disk = force(&mut disk, unix_s + 2);
+    assert!(first < second && second < from_the_old_disk, "{first} {second} {from_the_old_disk}");
+}
+
+#[test]
 fn numbers_still_jump_within_their_generation_after_a_recovery_whose_clock_was_far_ahead() {
     for ahead_s in [86_400, 1 << 40] {
         let mut world = World::new();
