@@ -16,3 +16,6 @@ So a wall clock can now only make an order lapse, with one exception (argued): a
 **Tests.** In `lapsing`, `a_step_of_the_groups_time_does_not_make_a_write_seem_older_than_an_order`, `no_step_of_a_wall_clock_lets_the_earlier_of_two_orders_prevail` and `no_wall_clock_makes_a_write_seem_older_than_an_order_on_a_disk_that_has_lost_the_time`, and the tests in `arrival`.
 
 **Cost.** An order has to be given again in those cases. The first start in each boot rewrites the manifest.
+
+**The injector.** A second model still lost writes with simulated power cuts and fast clocks. A simulated cut left the uptime running, so "as old as the boot" meant hours. It now counts from the cut, as a real one would, and
+`a_write_from_before_a_reboot_is_no_older_than_the_boot_however_fast_the_wall_clock_is` shows it. No real reboot was tried.

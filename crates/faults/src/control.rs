@@ -18,6 +18,7 @@ use std::{
         OnceLock,
         atomic::{AtomicI64, Ordering::Relaxed},
     },
+    time::{Duration, SystemTime},
 };
 
 use tokio::{io::AsyncReadExt, net::UnixStream};
@@ -33,7 +34,7 @@ const BOOT: &str = "boot";
 const OK: &str = "ok\n";
 
 static CLOCK_OFFSET_MS: AtomicI64 = AtomicI64::new(0);
-static SIMULATED_BOOT: OnceLock<String> = OnceLock::new();
+static SIMULATED_BOOT: OnceLock<(String, SystemTime)> = OnceLock::new();
 
 /// What this process must add to the wall clock.
 pub fn clock_offset_ms() -> i64 {
@@ -42,7 +43,12 @@ pub fn clock_offset_ms() -> i64 {
 
 /// What this process must take for the ID of the machine's boot, once it has had a power cut.
 pub fn simulated_boot() -> Option<&'static str> {
-    SIMULATED_BOOT.get().map(String::as_str)
+    SIMULATED_BOOT.get().map(|(id, _)| id.as_str())
+}
+
+/// The time since that power cut was ordered. A real one would have reset the uptime.
+pub fn since_simulated_boot() -> Option<Duration> {
+    SIMULATED_BOOT.get().map(|(_, at)| at.elapsed().unwrap_or_default())
 }
 
 /// One node's folder of faults.
@@ -121,7 +127,7 @@ impl Control {
             let _held = (folder, caught);
             for caller in listener.incoming() {
                 let Ok(mut caller) = caller else {
-                    std::thread::sleep(std::time::Duration::from_millis(10));
+                    std::thread::sleep(Duration::from_millis(10));
                     continue;
                 };
                 let loaded = this.load(&shared, &mut in_force);
@@ -140,12 +146,18 @@ impl Control {
         if self.0.join(POWER_CUT).exists() {
             durable.cut_power()?;
             fs::write(self.0.join(BOOT), format!("{:032x}", rand::random::<u128>()))?;
+            File::open(self.0.join(BOOT))?.set_modified(self.modified(POWER_CUT)?)?;
             fs::remove_file(self.0.join(POWER_CUT))?;
         }
         if let Ok(boot) = fs::read_to_string(self.0.join(BOOT)) {
-            SIMULATED_BOOT.get_or_init(|| boot);
+            let at = self.modified(BOOT)?;
+            SIMULATED_BOOT.get_or_init(|| (boot, at));
         }
         Ok(durable)
+    }
+
+    fn modified(&self, name: &str) -> io::Result<SystemTime> {
+        self.0.join(name).metadata()?.modified()
     }
 
     /// Makes the injector's faults those of the folder. If a file is wrong, nothing changes.

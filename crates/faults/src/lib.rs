@@ -24,7 +24,7 @@ mod injector;
 mod link;
 mod syncs;
 
-pub use control::{Control, clock_offset_ms, simulated_boot};
+pub use control::{Control, clock_offset_ms, simulated_boot, since_simulated_boot};
 pub use fault::{Fault, Syncs};
 pub use injector::{Injected, Injector};
 pub use link::{Remote, wrap};

@@ -30,7 +30,11 @@ impl Arrival {
                 Self { write: last.write.filter(is_known).or(self.write), ..last }
             }
             Some(last) if last.machine == self.machine => {
-                Self { uptime_ms: 0, write: self.write.map(|(entry, _)| (entry, 0)), ..self }
+                let up = kestrel_faults::since_simulated_boot();
+                let booted_ms =
+                    up.map_or(0, |up| uptime_ms().saturating_sub(up.as_millis() as u64));
+                let write = self.write.map(|(entry, _)| (entry, booted_ms));
+                Self { uptime_ms: booted_ms, write, ..self }
             }
             _ => self,
         }

@@ -130,6 +130,20 @@ async fn a_step_of_the_groups_time_does_not_make_a_write_seem_older_than_an_orde
     group.verify().await;
 }
 
+#[tokio::test]
+async fn a_write_from_before_a_reboot_is_no_older_than_the_boot_however_fast_the_wall_clock_is() {
+    let mut group = Group::of(3).await;
+    group.kill(0);
+    admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+    group.client.put(1, 100).await;
+    for member in 1..3 {
+        group.cut_power(member);
+        group.inject(member, Fault::Clock { offset_ms: 600_000 });
+    }
+    (0..3).for_each(|member| group.start(member));
+    group.verify().await;
+}
+
 /// A replica stops at a sync that fails, and leaves its files as a kill at that moment would.
 #[tokio::test]
 async fn a_later_order_prevails_over_a_forced_start_that_was_killed_half_way() {
