@@ -11,4 +11,7 @@ It sent one batch of 256 at a time, each on its next 10 ms timer, so it could ne
 
 **Tests.** `nodes_that_keep_answering_are_asked_to_the_end` and `silent_nodes_and_a_late_outcome_get_no_more_time` in `crates/bench/src/play/inquiries.rs`. Both fail with one deadline.
 
+**After.** The overload of 30,000 a second with a drain of 90 s, which had failed, turned 3.1 million sends away. Its queries ended over 40 s after the drain's deadline, and found no violation.
+`overload-four-cores.toml` and `builders-capped.toml` found none either. In all three, `busy` was the only unexplained refusal, under [the stricter classifier](a-long-doubt-excused-any-nonce-gap.md).
+
 **Cost.** A run after a large overload can end later than its `drain_s`.
