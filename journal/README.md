@@ -220,6 +220,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A wrong wall clock let an order to force a recovery overwrite later data](wall-clocks-fooled-an-order-to-force.md)
 - [Two tests of forced recovery could fail with nothing wrong](two-recovery-tests-failed-now-and-then.md)
 - [Any segment with the right end was taken at the boundary with 0.1.0](the-boundary-with-the-first-release.md)
+- [A repeated forced start put the ledger's numbers days ahead](a-repeated-forced-start-put-the-numbers-ahead.md)
 
 ### Replicas, disks and clocks
 

@@ -26,7 +26,12 @@ impl Store {
     pub fn check_small_files(&self) -> Result<(), Error> {
         for (path, checksum) in &self.settings.0 {
             let read = fs::read(path);
-            if !reopen::is_gone(&read) && xxh3_128(&read?) != *checksum {
+            let is_harmed = match reopen::is_gone(&read) {
+                // The others can go in a compaction that the start set off.
+                true => path.ends_with("version") || path.ends_with("current"),
+                false => xxh3_128(&read?) != *checksum,
+            };
+            if is_harmed {
                 return Err(Error::checksum(path));
             }
         }

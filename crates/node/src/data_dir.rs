@@ -18,7 +18,7 @@ use tokio::sync::watch;
 
 use crate::Health;
 
-const FILE: &str = "stamp.json";
+pub const FILE: &str = "stamp.json";
 const VERSION: u32 = 2;
 /// It had no generation, and is read as generation 0.
 const VERSION_WITHOUT_GENERATION: u32 = 1;

@@ -68,6 +68,9 @@ async fn check_small_files<M: Machine>(replica: &Replica<M>, data_dir: PathBuf) 
         applier.disk().check_small_files().unwrap_or_else(pass_over);
         applier.folder.check_header().unwrap_or_else(stop_at_damage);
         match data_dir::generation(&data_dir) {
+            Ok(_) if data_dir.join(data_dir::FILE).try_exists().is_ok_and(|exists| !exists) => {
+                Fatal::damaged(&data_dir.join(data_dir::FILE), "the file is missing").stop()
+            }
             Ok(_) => {}
             Err(error @ SetupError::Io { .. }) => pass_over(error),
             Err(error) => Fatal::raft(error).stop(),

@@ -210,6 +210,9 @@ impl Log {
         let of = path.clone();
         self.writer.queue(Write::Then(Box::new(move || drop(read.send(std::fs::read(of))))));
         let file = wait.await.map_err(Fatal::raft)?;
+        if file.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound) {
+            return Err(Fatal::damaged(&path, "the file is missing"));
+        }
         file.and_then(State::parse).map(drop).map_err(|error| Fatal::io(&path, &error))
     }
 

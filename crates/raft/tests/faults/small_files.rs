@@ -51,28 +51,38 @@ async fn a_flipped_generation_stops_only_its_own_replica() {
     assert!(manifest.contains("checksum"), "a start gives an earlier release's file its checksum");
 }
 
+/// Harms the files of a running replica whose names have this part, and waits for it to stop.
+async fn stops_at(part: &str, harm: fn(&Path)) {
+    let mut group = Group::of(1).await;
+    // The scrub comes some seconds after a start, which has read these files by its first report.
+    group.kill(0);
+    let said_before = group.output(0).len();
+    group.start(0);
+    let reports = async || group.output(0)[said_before..].find("replica status changed");
+    eventually("its first report", reports).await;
+    files_named(&group, 0, part).iter().for_each(|path| harm(path));
+    let said = group.stopped(0).await;
+    assert!(said.lines().any(|line| line.contains("is damaged")), "{part}: {said}");
+}
+
 #[tokio::test]
 async fn the_scrub_finds_a_flipped_bit_in_each_file_that_only_a_start_reads() {
-    let stops_at = async |part: &str| {
-        let mut group = Group::of(1).await;
-        // The scrub comes some seconds after a start, which has read these files by its first report.
-        group.kill(0);
-        let said_before = group.output(0).len();
-        group.start(0);
-        let reports = async || group.output(0)[said_before..].find("replica status changed");
-        eventually("its first report", reports).await;
-        for path in files_named(&group, 0, part) {
-            let file = fs::File::options().read(true).write(true).open(path).unwrap();
-            let (mut byte, place) = ([0], 20.min(file.metadata().unwrap().len() - 1));
-            file.read_exact_at(&mut byte, place).unwrap();
-            file.write_all_at(&[byte[0] ^ 1], place).unwrap();
-        }
-        let said = group.stopped(0).await;
-        assert!(said.lines().any(|line| line.contains("is damaged")), "{part}: {said}");
+    let flip = |path: &Path| {
+        let file = fs::File::options().read(true).write(true).open(path).unwrap();
+        let (mut byte, place) = ([0], 20.min(file.metadata().unwrap().len() - 1));
+        file.read_exact_at(&mut byte, place).unwrap();
+        file.write_all_at(&[byte[0] ^ 1], place).unwrap();
     };
     let parts =
         ["stamp.json", "manifest.json", "wal/state", "/version", "/0/tables/", "/4/current"];
-    futures::future::join_all(parts.map(stops_at)).await;
+    futures::future::join_all(parts.map(|part| stops_at(part, flip))).await;
+}
+
+#[tokio::test]
+async fn the_scrub_misses_no_deleted_file_that_a_start_needs() {
+    let delete = |path: &Path| fs::remove_file(path).unwrap();
+    let parts = ["stamp.json", "manifest.json", "wal/state", "/version", "/0/current"];
+    futures::future::join_all(parts.map(|part| stops_at(part, delete))).await;
 }
 
 #[tokio::test]
