@@ -57,8 +57,10 @@ async fn a_restarted_or_wiped_node_gives_its_old_answers_at_once() {
 async fn what_one_node_accepts_the_other_counts_at_once() {
     let net = Devnet::start(&[]).await;
     let sender = address_of(DEV_KEYS[0]).unwrap();
+    let mut only_first = net.client.clone();
+    std::sync::Arc::make_mut(&mut only_first.cluster).rpc.truncate(1);
     for sent in 1..=20 {
-        let hash = net.client.send(DEV_KEYS[0], PAYEE, coins(1), Bytes::new()).await.unwrap();
+        let hash = only_first.send(DEV_KEYS[0], PAYEE, coins(1), Bytes::new()).await.unwrap();
         let (status, nonce) = tokio::join!(
             ask(&net, 1, "kestrel_getTransactionStatus", json!([hash])),
             ask(&net, 1, "eth_getTransactionCount", json!([sender, "pending"])),

@@ -153,6 +153,7 @@ async fn a_later_order_prevails_over_a_forced_start_that_was_killed_half_way() {
         group.client.put(1, 100).await;
         group.verify().await;
         (1..3).for_each(|member| group.kill(member));
+        tokio::time::sleep(Duration::from_millis(300)).await;
         admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
         let said_before = group.output(0).len();
         let says = |group: &Group, words| group.output(0)[said_before..].contains(words);
@@ -185,6 +186,7 @@ async fn a_disk_that_was_given_up_and_then_given_an_order_is_kept_although_that_
     group.client.put(1, 100).await;
     group.verify().await;
     (1..3).for_each(|member| group.kill(member));
+    tokio::time::sleep(Duration::from_millis(300)).await;
     admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
     group.inject(1, Fault::StuckSync { only: Syncs::of(".partial") });
     (0..3).for_each(|member| group.start(member));

@@ -115,7 +115,7 @@ async fn a_large_command_over_equally_narrow_links_does_not_depose_the_leader() 
     let before = eventually("the leader to answer", term).await;
     let rises = async || term().await.filter(|term| *term > before);
     group.client.put(1, 100).await;
-    // Each takes the links 25 s. The second is answered only if the leader leads throughout.
+    // Each takes the links 25 s. The second goes straight to the leader.
     for is_aimed in [false, true] {
         is_aimed.then(|| group.client.aim_at(leader));
         tokio::select! {
@@ -123,6 +123,7 @@ async fn a_large_command_over_equally_narrow_links_does_not_depose_the_leader() 
             _ = eventually("another term", rises) => panic!("the large command deposed the leader"),
         }
     }
+    assert_eq!(eventually("the leader to answer", term).await, before);
 }
 
 #[tokio::test]
