@@ -77,14 +77,14 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc
     net.handle(move |_, call: SearchLog| {
         let (log, tail, reader) = held.clone();
         async move {
-            log.barrier().await?;
+            log.barrier_past_parcels().await?;
             search(&tail, &reader, call).await
         }
     });
     let (log, tail) = (replica.clone(), tail.clone());
     net.handle(move |_, GetLogEnd| {
         let (log, tail) = (log.clone(), tail.clone());
-        async move { Ok(log.barrier().await.map(|()| tail.end())?) }
+        async move { Ok(log.barrier_past_parcels().await.map(|()| tail.end())?) }
     });
     let log = replica.clone();
     net.handle(move |_, GetLogStart| {

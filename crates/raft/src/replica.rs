@@ -90,6 +90,15 @@ impl<M: Machine> Replica<M> {
         }
     }
 
+    /// As [`Self::barrier`], but it also waits for the entries that a large one is holding up. Those
+    /// may yet commit, so a reader that concludes anything from an absence needs this.
+    pub async fn barrier_past_parcels(&self) -> Result<(), Error> {
+        match self.0.elections.compare().awaits_parcels {
+            true => self.apply_an_empty_entry().await,
+            false => self.barrier().await,
+        }
+    }
+
     /// Returns once this replica has applied the large commands that others have put in the leader's
     /// log, so that a copy of one can be recognised before it follows. Only time depends on this.
     pub async fn await_large_commands(&self) -> Result<(), Error> {
