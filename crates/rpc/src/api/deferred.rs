@@ -36,6 +36,7 @@ pub struct Subjects {
     /// Whether no sender's deferred transaction may be left out.
     is_whole: bool,
     has_authorizations: bool,
+    has_data: bool,
 }
 
 impl Subjects {
@@ -45,7 +46,13 @@ impl Subjects {
     }
 
     pub fn nonce(address: Address) -> Self {
-        Self { account: None, code: Some(address), is_whole: false, has_authorizations: false }
+        Self {
+            account: None,
+            code: Some(address),
+            is_whole: false,
+            has_authorizations: false,
+            has_data: false,
+        }
     }
 
     pub fn call(request: &CallRequest) -> Self {
@@ -54,13 +61,21 @@ impl Subjects {
 
     pub fn estimate(request: &CallRequest) -> Self {
         let has_authorizations = !request.authorizations.is_empty();
-        Self { account: Some(request.from), code: request.to, is_whole: false, has_authorizations }
+        Self {
+            account: Some(request.from),
+            code: request.to,
+            is_whole: false,
+            has_authorizations,
+            has_data: !request.data.is_empty(),
+        }
     }
 
     /// The sender of a transaction that is about to be sent, if its earlier ones can raise the gas
     /// that this one needs. They cannot for a plain payment, or for a call of the gateway.
     pub fn sender_who_counts(&self, state: &dyn StateView) -> Option<Address> {
-        let is_contract = |to| to != gateway::ADDRESS && state.account(to).has_code();
+        // One of them may be what gives the callee its code.
+        let is_contract =
+            |to| to != gateway::ADDRESS && (self.has_data || state.account(to).has_code());
         let runs_code = self.has_authorizations || self.code.is_none_or(is_contract);
         self.account.filter(|_| runs_code && !self.is_whole)
     }
