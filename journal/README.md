@@ -332,6 +332,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [New subscriptions waited for others' reads of the archive](first-statuses-waited-for-the-archive.md)
 - [A wallet that had just been funded was told that it had no funds](a-funded-wallet-had-insufficient-funds.md)
 - [A reboot left viem's watcher with a gap](a-reboot-left-a-watcher-with-a-gap.md)
+- [A send behind a large entry ran after its resend was turned away](a-send-ran-after-it-was-turned-away.md)
+- [A call of a contract that a factory was about to make was estimated as a payment](an-estimate-for-a-factorys-contract.md)
 
 ### Banks
 

@@ -287,6 +287,38 @@ async fn a_trial_recovery_on_a_disk_from_before_a_restore_does_not_take_the_chai
     assert!(is_final(&net, paid).await);
 }
 
+/// Known issue: they look like a chain that goes on after a restore was given up.
+#[tokio::test]
+#[should_panic(expected = "the old folders took the chain's place")]
+async fn folders_from_before_a_restore_that_merely_run_again_do_not_take_the_chains_place() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    let ledger = net.node("ledger-1").clone();
+    until_archived(&net).await;
+    net.kill("ledger-1").await;
+    keep_disk(&ledger);
+    // The log archives the records of the ledger's last blocks.
+    tokio::time::sleep(RESTORE_LOSS / 2).await;
+    destroy(&mut net).await;
+    bring_back(&mut net, &[]).await;
+    tokio::time::sleep(RESTORE_LOSS + Duration::from_secs(3)).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+
+    fs::rename(ledger.data_dir.with_extension("old"), &ledger.data_dir).unwrap();
+    kestrel_raft::admin::erase_mark(&ledger.data_dir).unwrap();
+    let before = objects(&net, "/ledger/entries/0-").len();
+    net.restart("ledger-1");
+    let has_run = async || {
+        let has_noted = !objects(&net, "/ledger/seen/0-").is_empty();
+        (has_noted && objects(&net, "/ledger/entries/0-").len() > before).then_some(())
+    };
+    eventually("it to archive again", has_run).await;
+    net.kill("ledger-1").await;
+    fs::remove_dir_all(&ledger.data_dir).unwrap();
+    let ran = restore(&net, "ledger-1").await;
+    assert!(ran.code != Some(0), "the old folders took the chain's place: {ran:?}");
+}
+
 #[tokio::test]
 async fn recoveries_that_lost_nothing_leave_no_choice_to_make() {
     let mut net = start_small(&["--logs", "1"]).await;
