@@ -28,3 +28,6 @@ We first tried to show the early lapse as a halt. It voided proofs, but a simple
 
 **Cost.** An order has one more field, and Harrowgate one more bit. A lost block's job runs to its end if a builder that asked for it has died. A claim that is no longer needed can keep one prover from other builders for 5 s.
 Under false orders only one honest job at a time is sure to run, and a transaction can wait for two more proofs, and for the seconds of a claim, until the operator removes that builder.
+
+**Still open.** A model that tried to break this had its false jobs also prove every other true block. A builder claims only the first run of unproved blocks, which is then one block,
+so with 15 s proofs a wait reached 161 s and was still rising, against 48 s with false jobs alone. No fix has been tried.

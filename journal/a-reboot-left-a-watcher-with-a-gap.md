@@ -26,3 +26,5 @@ Two tests expect -32001 in place of -32000: for a filter whose first logs were w
 
 **Cost.** A watcher with no `fromBlock` stops, with errors, where it used to skip. It also does so needlessly if the node lost its disk with its memory, or went down within a second of the watcher's first log.
 While filters of logs are polled, their node writes and syncs one more file, at most once a second and 1 MiB a second. An ID has 75 random bits in place of 96.
+
+**Still open.** A model that tried to break the rule for recoveries found that after one which undid no block, filters go on until their node restarts, and then end with -32001. Nothing is skipped in silence.

@@ -12,3 +12,5 @@ used to lose its quick reads within a second, so the search queued behind the co
 **Test.** It has none yet. The finder's script now gets `already known` for every resend, in both of its forms.
 
 **Cost.** Pending reads wait behind a large entry again. The rule still rests on a replica noticing that entries stand still. A read that waits for the leader's last entry would not, and has not been tried.
+
+**Still open.** The finder also showed it with no narrow link, and log syncs of 6 s, on release 0.2.0 too. The fix above does not reach that case, since no large entry is moving.

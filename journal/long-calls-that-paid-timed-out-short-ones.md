@@ -28,3 +28,5 @@ The tries of calls that time out are not refunded, so an overload of long calls 
 
 **Still open.** Calls of over 40 ms share one line, in order of arrival. When more of them come than 30 s of income can run, some must be refused, and the last are. Finer lines would move the 40 ms and waste more,
 but no order helps a call that is as long as the others. `known_issues::long_calls_that_pay_cannot_time_out_another_long_one` is expected to fail.
+
+A model that tried to break this measured the last cost with honest bursts past capacity: of 500 calls of 10 ms, 177 ran, against 252 on release 0.2.0. Bursts that fit ran in full.
