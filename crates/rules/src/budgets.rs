@@ -113,10 +113,9 @@ impl Budgets {
         self.deferred = std::mem::take(&mut self.saved);
     }
 
-    /// Gives back what `work` took of the deferred budget. A cut that has cost `since_cut` gets no
+    /// Gives `cost` back to the deferred budget. A cut that has cost `since_cut` gets no
     /// more by that than the highest income would have given it.
-    pub fn refund(&mut self, params: &Params, work: Work, since_cut: Work) {
-        let cost = deferred_cost(work);
+    pub fn refund(&mut self, params: &Params, cost: Work, since_cut: Work) {
         let restored = self.overdraft.min(cost);
         let most = params.block_interval_ms * MOST_PER_MS;
         self.overdraft -= restored;

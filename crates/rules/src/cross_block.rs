@@ -22,8 +22,8 @@ pub use changes::TombstoneChanges;
 use queue::Queue;
 pub use tombstones::PriceFloor;
 use tombstones::{Standing, Tombstone, Tombstones};
+pub(crate) use turns::line_for;
 use turns::{Served, Turns};
-pub(crate) use turns::{excused, line_for};
 
 /// The most senders with a [`SenderLimit`]. Past it, the oldest is forgotten.
 const MAX_SENDER_LIMITS: usize = 65_536;

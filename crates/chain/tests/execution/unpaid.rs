@@ -180,6 +180,33 @@ fn a_burst_of_calls_that_pay_runs_as_in_version_2_even_after_a_refusal() {
     }
 }
 
+/// How many calls of a burst run before the rest time out, and the work that the burst takes.
+fn outcome_of_burst(version: u32, calls: u64, gas: u64) -> (usize, u64) {
+    let mut chain = Flood::new(version, calls).chain;
+    for wallet in chain.wallets.clone().iter().skip(1) {
+        chain.send(wallet.charged_for(0, gas, Then::Stop));
+    }
+    let ran = (0..20).map(|_| chain.block().txs.len()).sum();
+    assert!(ran < calls as usize && chain.head.queued().count() == 0);
+    (ran, chain.head.heavy_work())
+}
+
+#[test]
+fn a_burst_that_cannot_all_run_in_time_runs_as_many_calls_as_in_version_2() {
+    for (calls, gas) in [(500, 320_000), (300, 640_000), (60, 3_200_000), (30, HEAVIEST)] {
+        let [old, new] = [2, 3].map(|version| outcome_of_burst(version, calls, gas).0);
+        assert!(new >= old, "{new} of {calls} calls ran, against {old}");
+    }
+}
+
+#[test]
+fn refunds_at_most_about_double_the_work_of_a_burst() {
+    for (calls, gas) in [(1_500, 140_000), (150, 1_250_000), (300, 3_200_000), (100, HEAVIEST)] {
+        let [old, new] = [2, 3].map(|version| outcome_of_burst(version, calls, gas).1);
+        assert!(new <= old * 21 / 10, "{calls} calls took {new} ns, against {old}");
+    }
+}
+
 #[test]
 fn tries_give_the_same_blocks_aside_after_a_rewind_and_from_a_checkpoint() {
     let wallets = Vec::from_iter((0..8).map(Wallet::new));

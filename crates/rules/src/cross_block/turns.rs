@@ -31,12 +31,25 @@ pub(crate) struct Served {
     turn: Work,
     /// What all have cost the budget since the last cut, before any refund.
     pub since_cut: Work,
+    /// What tries that were given up have cost the budget, and no call has yet made good.
+    given_up: Work,
 }
 
-/// The part of a sender's `unpaid` work that it is excused for a transaction that has paid after this
-/// much `work`: what the tries that were given up on its way can have taken.
-pub(crate) fn excused(unpaid: Work, work: Work) -> Work {
-    unpaid.min(UNPAID[..LAST - 1].iter().filter(|limit| **limit < work).sum())
+impl Served {
+    /// Notes a try that was given up after this much work.
+    pub fn give_up(&mut self, work: Work) {
+        self.given_up = self.given_up.saturating_add(deferred_cost(work));
+    }
+
+    /// What the budget gets back for a call that has paid after this much work: as much as it cost,
+    /// or as its own tries can have. Those may be anybody's, since no call can run until the ones
+    /// before it have been tried.
+    pub fn take_refund(&mut self, work: Work) -> Work {
+        let own_tries = UNPAID[..LAST - 1].iter().filter(|limit| **limit < work).sum();
+        let refund = self.given_up.min(deferred_cost(work.max(own_tries)));
+        self.given_up -= refund;
+        refund
+    }
 }
 
 /// The line for a sender that has had this much work and not paid for it.
@@ -92,7 +105,7 @@ impl Turns {
 
     /// What `served` becomes when `line` has had `work`. An empty line saves up no claim.
     pub fn after_serving(&self, line: usize, work: Work, is_turn_begun: bool) -> Served {
-        let Served { mut lines, mut turn, since_cut } = self.served;
+        let Served { mut lines, mut turn, since_cut, given_up } = self.served;
         if let Some(&least) = lines.get(line) {
             lines = lines.map(|it| it.saturating_sub(least));
             lines[line] = work;
@@ -100,7 +113,13 @@ impl Turns {
         if line == 0 {
             turn = if is_turn_begun { turn + work } else { work };
         }
-        Served { lines, turn, since_cut: since_cut + deferred_cost(work) }
+        Served { lines, turn, since_cut: since_cut + deferred_cost(work), given_up }
+    }
+
+    /// What `served` becomes at a cut. Tries are made good only while somebody waits.
+    pub fn after_cut(&self) -> Served {
+        let given_up = if self.tickets.is_empty() { 0 } else { self.served.given_up };
+        Served { since_cut: 0, given_up, ..self.served }
     }
 
     /// Whether the sender that was just served in the first line has had as much as one try may use.

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use alloy_primitives::Address;
 use kestrel_protocol::{Position, Reason};
 
+use super::transactions::Verdict;
 use super::{Answers, Execution, Stop};
 use crate::budgets::{Funding, longest_wait_ms};
-use crate::cross_block::{Edit, excused, line_for};
+use crate::cross_block::{Edit, line_for};
 use crate::meter::{Work, weights};
 use crate::{Executor, Step, Tx};
 
@@ -28,18 +29,18 @@ impl<E: Executor> Execution<E> {
                 self.cross_block.turns.line(tx.sender).filter(|_| funding == Funding::Deferred);
             let was_turn_begun = self.progress.budgets.is_turn_begun;
             self.progress.budgets.is_turn_begun |= line == Some(0);
-            let (before, unpaid) =
-                (self.progress.work, line.map(|_| self.cross_block.unpaid(tx.sender)));
+            let (before, is_given_up) =
+                (self.progress.work, matches!(verdict, Verdict::Defer { .. }));
             self.dequeue(tx.position);
             self.carry_out(&tx, funding, verdict);
-            if let Some((line, unpaid)) = line.zip(unpaid).filter(|_| self.env.is_v3()) {
+            if let Some(line) = line.filter(|_| self.env.is_v3()) {
                 let work = self.progress.work - before;
                 self.edit(Edit::Served(self.cross_block.turns.after_serving(
                     line,
                     work,
                     was_turn_begun,
                 )));
-                self.settle_try(&tx, unpaid, work);
+                self.settle_try(&tx, work, is_given_up);
                 self.pass_turn_if_due(tx.sender, line);
             }
         }
@@ -49,14 +50,19 @@ impl<E: Executor> Execution<E> {
     }
 
     /// Counts the `work` that the deferred `tx` has just had against its sender, unless it paid. If
-    /// it did, its earlier tries are refunded, so that they take no room from calls that pay.
-    fn settle_try(&mut self, tx: &Tx, unpaid: Work, work: Work) {
+    /// it did, tries that were given up are refunded, so that they take no room from calls that pay.
+    fn settle_try(&mut self, tx: &Tx, work: Work, is_given_up: bool) {
+        let mut served = self.cross_block.turns.served;
+        if is_given_up {
+            served.give_up(work);
+        }
         if self.nonce(tx.sender) == tx.nonce {
             self.cross_block.add_unpaid(tx.sender, work, &mut self.cross_block_undo);
         } else {
-            let since_cut = self.cross_block.turns.served.since_cut;
-            self.progress.budgets.refund(&self.env.params, excused(unpaid, work), since_cut);
+            let refund = served.take_refund(work);
+            self.progress.budgets.refund(&self.env.params, refund, served.since_cut);
         }
+        self.edit(Edit::Served(served));
     }
 
     /// Only in the first line does a sender keep its turn.
@@ -96,8 +102,8 @@ impl<E: Executor> Execution<E> {
         self.funded_by(Funding::Debt, Self::expire);
         if is_cut {
             self.progress.budgets.refill_at_cut();
-            let mut served = self.cross_block.turns.served;
-            if std::mem::take(&mut served.since_cut) > 0 {
+            let served = self.cross_block.turns.after_cut();
+            if served != self.cross_block.turns.served {
                 self.edit(Edit::Served(served));
             }
             // The sender that the last budget ended on goes to the back.
