@@ -29,5 +29,28 @@ We first tried to show the early lapse as a halt. It voided proofs, but a simple
 **Cost.** An order has one more field, and Harrowgate one more bit. A lost block's job runs to its end if a builder that asked for it has died. A claim that is no longer needed can keep one prover from other builders for 5 s.
 Under false orders only one honest job at a time is sure to run, and a transaction can wait for two more proofs, and for the seconds of a claim, until the operator removes that builder.
 
-**Still open.** A model that tried to break this had its false jobs also prove every other true block. A builder claims only the first run of unproved blocks, which is then one block,
-so with 15 s proofs a wait reached 161 s and was still rising, against 48 s with false jobs alone. No fix has been tried.
+## Proving only some blocks
+
+**Found by** a model that tried to break that fix. Its false jobs also proved every other true block. A builder claimed only the first run of unproved blocks, which was then one block,
+so with 15 s proofs a wait reached 161 s and was still rising, against 48 s with false jobs alone.
+
+**Cause.** We had made sure that the oldest block moves, and taken that for a bounded wait. One block for each proof is movement too. Looking for other ways to that pace gave four more.
+
+| A hostile builder | Longest simulated wait before | Now |
+| --- | --- | --- |
+| Proves every other block | 101 s | A claim is for every block that lacks an order of the builder's own, across any gaps. |
+| Honestly proves the oldest block alone, again and again, so that nobody claims | 47 s | Any block that ended over a proof's time ago is a reason to claim. Each has its own timer. |
+| Orders false blocks under more load than one job holds | 68 s | A builder claims as many provers as the blocks need, and stays with those that keep a turn for it. |
+| Gets the last block of an honest job proved first, so that its builder cancels it | One more proof | A job goes on until all its blocks are proved. |
+| Orders a job of any number of blocks, each of which puts two records in the log | | A prover takes at most 128. |
+
+The attacks lasted 52 s, or 80 s for the third, with proofs of 5.5 s. All now stay within the old limit of two more proofs and a claim, which is 20.35 s there.
+Claiming for every block that waits at all would be simpler, but honest builders would then claim whenever provers are short. We did not try it.
+
+**Tests.** In `hostile_orders`, these failed without the fix: `a_hostile_builder_cannot_make_waits_grow_by_proving_every_other_block`, `a_hostile_builder_cannot_make_waits_grow_by_proving_one_block_at_a_time`,
+`false_jobs_make_no_queue_under_a_load_that_needs_several_provers`, `a_job_goes_on_when_only_its_last_block_is_proved_elsewhere`, `a_prover_takes_no_job_of_more_blocks_than_can_be_in_flight` and
+`no_mix_of_true_and_false_jobs_makes_waits_grow`, which draws its orders at random.
+
+**Cost.** Honest builders also claim when there is more gas to prove than the provers can take. A hostile builder still gets every other turn at each prover, so the bound needs a load under half of what they can prove.
+
+The same model asked whether the limit of one early lapse between commits could bar an honest builder after two outages. By the code it cannot, since only a verifier's objection bars. The second outage can cost one proof more.

@@ -103,11 +103,11 @@ impl Builder {
         self.holds.send(now_ms, &self.chain, extends_list, &mut self.requests);
 
         if self.holds.is_barred() {
-            self.provers.tidy(now_ms, &mut self.requests);
+            self.provers.tidy(now_ms, &self.chain, &mut self.requests);
         } else if !self.chain.is_behind_ledger() {
             if !self.waits_for_log(now_ms) {
-                self.provers.tidy(now_ms, &mut self.requests);
-                self.claim_prover(now_ms);
+                self.provers.tidy(now_ms, &self.chain, &mut self.requests);
+                self.claim_provers(now_ms);
                 self.provers.probe(now_ms, &self.chain, &mut self.requests);
                 self.order_proofs(now_ms);
                 self.order_late_copies(now_ms);
@@ -297,15 +297,23 @@ impl Builder {
         }
     }
 
-    /// Another builder may fill every prover with false orders, or take back a true one just before
-    /// it is done. So the oldest unproved block cannot be left to orders that are not this one's.
-    fn claim_prover(&mut self, now_ms: u64) {
-        let mut runs = self.chain.branch().split(|sealed| sealed.proof.is_some());
-        let Some(unproved @ [oldest, ..]) = runs.find(|run| !run.is_empty()) else { return };
-        if !self.provers.has_own_job(oldest.hash()) && self.turn.is_due(Task::Claim(oldest.hash()))
-        {
-            self.provers.claim(now_ms, unproved, &mut self.requests);
+    /// Another builder may fill every prover with false orders, take back a true one just before it
+    /// is done, or prove only some blocks. So the oldest unproved block cannot be left to orders that
+    /// are not this one's, and nor can any that has waited longer than a busy prover explains.
+    fn claim_provers(&mut self, now_ms: u64) {
+        let late_ms = self.chain.log_time_ms().saturating_sub(self.chain.params().proof_ms.1);
+        let unproved = self.chain.branch().iter().filter(|sealed| sealed.proof.is_none());
+        let (mut blocks, mut due) = (Vec::new(), 0);
+        for (index, sealed) in unproved.enumerate() {
+            if !self.provers.has_own_job(sealed.hash()) {
+                blocks.push(sealed);
+                let is_urgent = index == 0 || ends::end_ms(&sealed.block) <= late_ms;
+                if is_urgent && self.turn.is_due(Task::Claim(sealed.hash())) {
+                    due = blocks.len();
+                }
+            }
         }
+        self.provers.claim(now_ms, &blocks, due, &mut self.requests);
     }
 
     /// Finds a prover for the blocks that have none, oldest first, and watches those at work.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use kestrel_chain::MAX_DEPTH;
 use kestrel_protocol::log::ControlRecord;
 use kestrel_protocol::proving::{Proofs, Prove, Proving};
 use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof, SecretKey};
@@ -10,7 +11,7 @@ use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof, SecretKey};
 /// How many finished jobs a prover keeps for builders that ask late.
 const MAX_DONE: usize = 64;
 /// How long a turn is kept for a builder that has stopped asking. A distant one needs seconds to ask.
-const CLAIM_MS: u64 = 5_000;
+pub(crate) const CLAIM_MS: u64 = 5_000;
 
 /// What makes proofs. A real zkVM would read the blocks' range from the log and prove `derive` for
 /// each in turn. A job has at most one block's limit of gas, however many blocks share it.
@@ -78,6 +79,10 @@ struct Done {
 impl Prover {
     /// Answers `builder`'s order, and says whether the caller must now start the work.
     pub fn order(&mut self, now_ms: u64, builder: &str, call: &Prove) -> (Proving, bool) {
+        // No more blocks can be in flight, and each would put two records in the log.
+        if call.earlier.len() >= MAX_DEPTH {
+            return (Proving::Busy, false);
+        }
         let block = call.header.hash();
         let is_usable = |done: &&Done| done.block == block && !done.rejected_by.contains(builder);
         if let Some(done) = self.done.iter().find(is_usable) {

@@ -11,6 +11,7 @@ pub struct Prove {
     /// The block that names the job.
     pub header: BlockHeader,
     /// The blocks before it that the same job proves, oldest first. They waited for a prover.
+    /// No prover starts a job of more blocks than can be in flight.
     pub earlier: Vec<BlockHeader>,
     /// If the prover is busy, it keeps a turn for this builder for as long as that goes on asking.
     pub claims_turn: bool,

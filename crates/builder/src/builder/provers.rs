@@ -93,20 +93,20 @@ impl Provers {
         let mut jobs = Vec::new();
         for mut rest in branch.split(is_served) {
             while !rest.is_empty() {
-                jobs.extend(rest.split_off(..self.first_job(rest).len()));
+                jobs.extend(rest.split_off(..self.first_job_len(rest.iter())));
             }
         }
         jobs
     }
 
-    /// As many of these neighbours as share the first job.
-    fn first_job<'a>(&self, blocks: &'a [UncommittedBlock]) -> &'a [UncommittedBlock] {
+    /// How many of these blocks share the first job.
+    fn first_job_len<'a>(&self, blocks: impl Iterator<Item = &'a UncommittedBlock>) -> usize {
         let mut gas = 0;
         let fits = |(index, next): &(usize, &UncommittedBlock)| {
             gas += next.block.header.gas_used;
             *index == 0 || gas <= self.params.limits.block_gas
         };
-        &blocks[..blocks.iter().enumerate().take_while(fits).count()]
+        blocks.enumerate().take_while(fits).count()
     }
 
     /// Whether a prover has told this builder that it works on the block. No other can stop that.
@@ -114,15 +114,36 @@ impl Provers {
         self.jobs_on(block).any(|job| job.is_own)
     }
 
-    /// Asks one prover, however busy, to give the first of these neighbours a turn. It is the same
-    /// prover each time, since a turn is kept only for a builder that goes on asking.
-    pub fn claim(&mut self, now_ms: u64, unproved: &[UncommittedBlock], out: &mut Vec<Request>) {
-        let (blocks, count) = (self.first_job(unproved), self.slots.len());
-        let answering = self.slots.iter_mut().enumerate().filter(|(_, (_, it))| !it.is_silent());
-        let best = answering.min_by_key(|(place, (_, slot))| {
-            (slot.suspicion(now_ms), place_in_ring(blocks[0].hash(), *place, count))
+    /// Asks provers, however busy, for a turn for each job that the first `due` of these blocks
+    /// need. A turn is kept only for a builder that goes on asking, so the oldest claims come first.
+    pub fn claim(
+        &mut self,
+        now_ms: u64,
+        blocks: &[&UncommittedBlock],
+        due: usize,
+        out: &mut Vec<Request>,
+    ) {
+        let Some(oldest) = blocks[..due].first() else { return };
+        let mut answering =
+            Vec::from_iter(self.slots.iter().enumerate().filter(|(_, (_, it))| !it.is_silent()));
+        answering.sort_by_key(|(place, (_, slot))| {
+            (
+                slot.suspicion(now_ms),
+                slot.claimed_since_ms(now_ms).unwrap_or(u64::MAX),
+                slot.job.is_some_and(|job| job.is_own),
+                place_in_ring(oldest.hash(), *place, self.slots.len()),
+            )
         });
-        out.extend(best.and_then(|(_, (name, slot))| slot.claim(name, now_ms, blocks)));
+        let mut start = 0;
+        for name in Vec::from_iter(answering.into_iter().map(|(_, (name, _))| name.clone())) {
+            let job = &blocks[start..][..self.first_job_len(blocks[start..].iter().copied())];
+            let slot = self.slots.get_mut(&name).expect("it was just picked");
+            out.extend(slot.claim(&name, now_ms, job));
+            start += job.len();
+            if start >= due {
+                break;
+            }
+        }
     }
 
     /// Whether each of a block's provers, if it has any, has yet to acknowledge its order or is taking too long.
@@ -237,12 +258,15 @@ impl Provers {
     }
 
     /// Takes back its orders for work that it does not need, and frees provers whose work is over.
-    pub fn tidy(&mut self, now_ms: u64, out: &mut Vec<Request>) {
+    pub fn tidy(&mut self, now_ms: u64, chain: &Chain, out: &mut Vec<Request>) {
         for (name, slot) in &mut self.slots {
             let Some(job @ Job { block, .. }) = slot.job else { continue };
             let Some((_, why)) = self.closed.iter().find(|(hash, _)| *hash == block) else {
                 continue;
             };
+            if order_of(slot, chain).is_some() {
+                continue; // Its last block was proved elsewhere, but not all the others.
+            }
             // A copy that started late is still at work when the block is proved.
             let is_at_work = now_ms + FINISHING_MS < job.started_ms + self.params.proof_ms.1;
             if *why == Closed::Abandoned || is_at_work || job.progress == Progress::Overdue {
@@ -359,10 +383,11 @@ pub fn order_for<'a>(blocks: impl IntoIterator<Item = &'a UncommittedBlock>) -> 
     Prove::of(blocks.into_iter().map(|sealed| sealed.block.header.clone()))
 }
 
-/// The order for a prover's job, unless its last block is not in flight here or has its proof.
+/// The order for a prover's job, unless its last block is not in flight here or all have proofs.
 fn order_of(slot: &Slot, chain: &Chain) -> Option<Prove> {
-    let unproved = chain.branch().iter().filter(|sealed| sealed.proof.is_none());
-    let own = unproved.filter(|sealed| slot.is_on(sealed.hash()));
+    let is_needed = |it: &UncommittedBlock| it.proof.is_none() && slot.is_on(it.hash());
+    chain.branch().iter().any(is_needed).then_some(())?;
+    let own = chain.branch().iter().filter(|it| is_needed(it) || slot.job_on(it.hash()).is_some());
     order_for(own).filter(|call| slot.job_on(call.header.hash()).is_some())
 }
 

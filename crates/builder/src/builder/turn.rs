@@ -31,7 +31,7 @@ pub enum Task {
     Extend(u64, u64),
     Prove(BlockHash),
     Copy(BlockHash),
-    /// Having an order of its own for the oldest unproved block. Every builder does this.
+    /// Having an order of its own for a block that has waited. Every builder does this.
     Claim(BlockHash),
     Commit(BlockHash),
 }

@@ -6,6 +6,7 @@ use kestrel_protocol::{BlockHash, BlockHeader};
 
 use super::order_for;
 use crate::builder::retry::pause_ms;
+use crate::prover::CLAIM_MS;
 use crate::{Place, Request};
 
 /// How long a prover is left alone after first saying that it is busy, or after returning garbage.
@@ -35,6 +36,8 @@ pub struct Slot {
     pub asked_ms: Option<u64>,
     /// That call, if it claims a turn. The prover keeps its job here unless it takes this one.
     claim: Option<Prove>,
+    /// When it first and last answered a claim with a wait, until it serves one.
+    claimed_ms: Option<(u64, u64)>,
     /// Whether its last call timed out along with all the others.
     pub is_excused: bool,
     silence: Option<Silence>,
@@ -164,19 +167,26 @@ impl Slot {
         Request::Prove { prover: name.to_owned(), call }
     }
 
+    /// Since when it has kept a turn for this builder, if it still does.
+    pub fn claimed_since_ms(&self, now_ms: u64) -> Option<u64> {
+        self.claimed_ms
+            .filter(|(_, last_ms)| now_ms < last_ms + CLAIM_MS)
+            .map(|(first_ms, _)| first_ms)
+    }
+
     /// Claims a turn for these blocks, unless it is too soon to ask again.
     pub fn claim(
         &mut self,
         name: &str,
         now_ms: u64,
-        blocks: &[UncommittedBlock],
+        blocks: &[&UncommittedBlock],
     ) -> Option<Request> {
-        // Asking after its job meanwhile could start that again, and use up the turn.
-        self.job.iter_mut().for_each(|job| job.heard_ms = now_ms);
+        // Asking after another's job meanwhile could start that again, and use up the turn.
+        self.job.iter_mut().filter(|job| !job.is_own).for_each(|job| job.heard_ms = now_ms);
         if self.asked_ms.is_some() || now_ms < self.rests_until_ms {
             return None;
         }
-        let call = Prove { claims_turn: true, ..order_for(blocks)? };
+        let call = Prove { claims_turn: true, ..order_for(blocks.iter().copied())? };
         (self.asked_ms, self.claim) = (Some(now_ms), Some(call.clone()));
         Some(Request::Prove { prover: name.to_owned(), call })
     }
@@ -189,8 +199,15 @@ impl Slot {
         longest_ms: u64,
     ) {
         let asked_ms = self.asked_ms.take().unwrap_or(now_ms);
-        if let Some(call) = self.claim.take().filter(|_| answer == Some(&Proving::Started)) {
-            self.record_order(now_ms, &call);
+        match (self.claim.take(), answer) {
+            (Some(call), Some(Proving::Started)) => {
+                self.claimed_ms = None;
+                self.record_order(now_ms, &call);
+            }
+            (Some(_), Some(Proving::Busy)) => {
+                self.claimed_ms = Some((self.claimed_since_ms(now_ms).unwrap_or(now_ms), now_ms));
+            }
+            _ => {}
         }
         let ended = self.job.take_if(|job| job.block == block && answer != Some(&Proving::Started));
         self.silence = answer.is_none().then_some(Silence {

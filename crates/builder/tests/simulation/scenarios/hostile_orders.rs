@@ -1,8 +1,11 @@
 //! A builder that writes nothing to the hold list, and only tells provers what to do.
 
-use kestrel_builder::Request;
-use kestrel_protocol::BlockHeader;
-use kestrel_protocol::proving::{Cancel, Prove};
+use alloy_consensus::Header;
+use kestrel_builder::{Prover, Request};
+use kestrel_chain::MAX_DEPTH;
+use kestrel_protocol::log::ControlRecord;
+use kestrel_protocol::proving::{Cancel, Prove, Proving};
+use kestrel_protocol::{BlockHeader, Role};
 
 use super::provers::names;
 use super::*;
@@ -87,6 +90,92 @@ fn a_hostile_builder_cannot_stop_the_chain_by_taking_back_true_orders() {
         longest_wait_ms(1, late_ms, |mut unproved, _| Vec::from_iter(unproved.pop())),
     ];
     assert!(waits_ms.iter().all(|wait_ms| *wait_ms <= HOSTILE_WAIT_MS), "{waits_ms:?}");
+}
+
+#[track_caller]
+fn assert_waits_are_bounded(choose: Choice) {
+    let waits_ms = [1, 2, 4].map(|provers| longest_wait_ms(provers, PROOF_MS, choose));
+    assert!(waits_ms.iter().all(|wait_ms| *wait_ms <= HOSTILE_WAIT_MS), "{waits_ms:?}");
+}
+
+#[test]
+fn a_hostile_builder_cannot_make_waits_grow_by_proving_every_other_block() {
+    assert_waits_are_bounded(|unproved, made_up| {
+        unproved.into_iter().filter(|header| header.number % 2 == 0).chain([made_up]).collect()
+    });
+}
+
+#[test]
+fn a_hostile_builder_cannot_make_waits_grow_by_proving_one_block_at_a_time() {
+    assert_waits_are_bounded(|unproved, made_up| {
+        vec![unproved.into_iter().next().unwrap_or(made_up)]
+    });
+    assert_waits_are_bounded(|mut unproved, made_up| vec![unproved.pop().unwrap_or(made_up)]);
+}
+
+/// Each order has some of the blocks, in either order, with or without a false one.
+fn draw_blocks(mut unproved: Vec<BlockHeader>, made_up: BlockHeader) -> Vec<BlockHeader> {
+    let dice = made_up.hash();
+    unproved.retain(|header| dice[header.number as usize % 28] < dice[28]);
+    unproved.truncate(1 << (dice[29] % 5));
+    if dice[30].is_multiple_of(4) {
+        unproved.reverse();
+    }
+    unproved.extend((unproved.is_empty() || dice[31].is_multiple_of(3)).then_some(made_up));
+    unproved
+}
+
+#[test]
+fn no_mix_of_true_and_false_jobs_makes_waits_grow() {
+    for provers in [1, 2, 3, 4, 8, 14] {
+        let waits_ms = [300, 1_400, PROOF_MS - 100, PROOF_MS]
+            .map(|cancel_ms| longest_wait_ms(provers, cancel_ms, draw_blocks));
+        let is_bounded = waits_ms.iter().all(|wait_ms| *wait_ms <= HOSTILE_WAIT_MS);
+        assert!(is_bounded, "{provers} provers: {waits_ms:?}");
+    }
+}
+
+#[test]
+fn false_jobs_make_no_queue_under_a_load_that_needs_several_provers() {
+    let mut world = World::new(1, Shape { has_small_blocks: true, ..shape(3, 14) });
+    kill(&mut world, "builder-0");
+    let payer = Wallet::new(0);
+    // A job has room for under 4 s of these.
+    (0..800).for_each(|nonce| world.post(100 * nonce, payer.pay(nonce, payer.address, 0)));
+    for _ in 0..80_000 / TICK_MS {
+        give_orders(&mut world, 14, PROOF_MS, |_, made_up| vec![made_up]);
+    }
+    world.drain();
+    assert_waits_at_most(&world, HOSTILE_WAIT_MS);
+}
+
+#[test]
+fn a_job_goes_on_when_only_its_last_block_is_proved_elsewhere() {
+    let mut world = with_builders(1, 1);
+    let shared_job = |world: &World| {
+        world.nodes.iter().find_map(|node| match &node.process {
+            Some(Process::Prover(_, Some((job, _)))) if job.earlier.len() > 1 => Some(job.clone()),
+            _ => None,
+        })
+    };
+    world.run_until("blocks share a job", |world| shared_job(world).is_some());
+    let job = shared_job(&world).unwrap();
+    world.run_idle(PROOF_MS / 2);
+    let proof = world.stand_in.sign(&job.header);
+    let records = vec![ControlRecord::Proof { block: job.header.hash(), proof }];
+    world.send(Message::Publish { from: 1, role: Role::Prover, records });
+    world.run_idle(PROOF_MS / 2 + 2 * SLACK_MS);
+    let head = world.promises.truth().head().header.number;
+    assert_eq!(head, job.header.number, "the work on the earlier blocks was thrown away");
+}
+
+#[test]
+fn a_prover_takes_no_job_of_more_blocks_than_can_be_in_flight() {
+    let answers = [MAX_DEPTH, MAX_DEPTH + 1].map(|blocks| {
+        let header = |number| Header { number, ..Header::default() }.into();
+        Prover::default().order(0, "builder-0", &Prove::of((0..blocks as u64).map(header)).unwrap())
+    });
+    assert_eq!(answers, [(Proving::Started, true), (Proving::Busy, false)]);
 }
 
 #[test]
