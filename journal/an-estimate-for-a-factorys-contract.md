@@ -6,8 +6,18 @@
 
 **Cause.** Only an estimate that runs code waits for its sender's earlier transactions. Whether the callee has code was asked of the very state that lacked them.
 
-**Fix.** A request with data counts as running code, unless it is for the gateway.
+**The first fix** counted a request with data as running code. A payment with no data to such a contract was still estimated at 21,000, and that fix had no test.
 
-**Test.** It has none yet. The finder's script now gets -32002.
+**Fix.** One rule now says whether a transaction may run code, and it is applied to the sender's waiting transactions as well as to the request. If one of those may, the node cannot tell what even a plain payment needs, and answers -32002.
+The rule covers a factory that is called with no data, a call that was queued until a waiting payment filled its gap, and a `claim` by a wallet with an EIP-7702 delegate, whose code the gateway runs when it pays.
+Transactions that have run, or that lie beyond a gap in the nonces, do not count.
 
-**Cost.** In an outage, a payment with a note in its data cannot be estimated behind its sender's waiting transaction. A payment with no data to such a contract is still estimated at 21,000.
+Reading the callee's code for opcodes that create or call would have spared senders of simple tokens. It was not tried, since most real tokens are proxies, which call.
+
+**Tests.** In `estimating` of `crates/rpc/tests/node`, `a_payment_to_what_its_senders_waiting_call_of_a_factory_will_make_is_in_doubt` and `a_payment_to_what_a_delegated_wallets_waiting_claim_will_make_is_in_doubt` ask with and without data.
+Both got 21,000 before the fix. `a_payment_is_estimated_behind_its_senders_waiting_payments_and_legs` shows what is still answered.
+One case of `without_the_hold_list_only_what_accepted_transactions_can_change_is_in_doubt` expected an estimate for a payment behind its sender's token transfer. It now expects -32002, and a new case expects the estimate for another sender.
+
+**Cost.** In an outage, a wallet whose call of a contract waits must name the gas of its payments too. So must one whose payment with a note in its data waits. A read of such a wallet's pending account decodes its waiting transactions.
+
+An estimate still leaves out other senders' waiting transactions, unless one deploys or delegates the callee directly. Counting them would let any wallet stop every estimate in an outage, and such a transaction can as well arrive just after the estimate.

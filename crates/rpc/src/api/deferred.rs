@@ -18,7 +18,7 @@ use super::Api;
 use crate::{
     error::{Error, Result},
     limits::CATCH_UP_TIME,
-    read::{locator::BEHIND, pending::PendingAccount},
+    read::{code_changes::Outline, locator::BEHIND, pending::PendingAccount},
 };
 
 /// A read waits for this many cuts, and this much longer for execution to get through the last.
@@ -29,14 +29,27 @@ const POLL: Duration = Duration::from_millis(50);
 /// What a read depends on.
 #[derive(Clone, Copy)]
 pub struct Subjects {
-    /// All its accepted transactions must have run.
-    account: Option<Address>,
+    /// The transaction that it tries. All its sender's accepted ones must have run.
+    tried: Option<Outline>,
     /// Only its code and its nonce must be right.
     code: Option<Address>,
     /// Whether no sender's deferred transaction may be left out.
     is_whole: bool,
-    has_authorizations: bool,
-    has_data: bool,
+}
+
+/// The sender of a transaction that is about to be sent, as a state that lacks some has it.
+pub struct Basis {
+    pub sender: Address,
+    nonce: u64,
+    runs_code: bool,
+}
+
+impl Basis {
+    /// Whether the state lacks a transaction of the sender that can raise the gas of this one. Any can
+    /// if this one runs code. For a payment, only one that runs code can, by giving the payee some.
+    pub fn lacks_any_of(&self, sender: &PendingAccount) -> bool {
+        self.nonce < if self.runs_code { sender.account.nonce } else { sender.plain_from }
+    }
 }
 
 impl Subjects {
@@ -46,13 +59,7 @@ impl Subjects {
     }
 
     pub fn nonce(address: Address) -> Self {
-        Self {
-            account: None,
-            code: Some(address),
-            is_whole: false,
-            has_authorizations: false,
-            has_data: false,
-        }
+        Self { tried: None, code: Some(address), is_whole: false }
     }
 
     pub fn call(request: &CallRequest) -> Self {
@@ -60,24 +67,23 @@ impl Subjects {
     }
 
     pub fn estimate(request: &CallRequest) -> Self {
-        let has_authorizations = !request.authorizations.is_empty();
-        Self {
-            account: Some(request.from),
-            code: request.to,
-            is_whole: false,
-            has_authorizations,
-            has_data: !request.data.is_empty(),
-        }
+        Self { tried: Some(Outline::of_request(request)), code: request.to, is_whole: false }
     }
 
-    /// The sender of a transaction that is about to be sent, if its earlier ones can raise the gas
-    /// that this one needs. They cannot for a plain payment, or for a call of the gateway.
-    pub fn sender_who_counts(&self, state: &dyn StateView) -> Option<Address> {
-        // One of them may be what gives the callee its code.
-        let is_contract =
-            |to| to != gateway::ADDRESS && (self.has_data || state.account(to).has_code());
-        let runs_code = self.has_authorizations || self.code.is_none_or(is_contract);
-        self.account.filter(|_| runs_code && !self.is_whole)
+    fn sender(&self) -> Option<Address> {
+        self.tried.map(|it| it.from)
+    }
+
+    /// `None` unless this is for a transaction whose gas its sender's earlier ones can raise.
+    pub fn basis(&self, state: &dyn StateView) -> Option<Basis> {
+        let tried = self.tried.filter(|_| !self.is_whole)?;
+        let runs_code = tried.may_run_code(|it| state.account(it).has_code());
+        let (sender, nonce) = (tried.from, state.account(tried.from).nonce);
+        (runs_code || tried.to != Some(gateway::ADDRESS)).then_some(Basis {
+            sender,
+            nonce,
+            runs_code,
+        })
     }
 }
 
@@ -104,7 +110,7 @@ impl Api {
             }
             tokio::time::sleep(POLL).await;
         }
-        for address in subjects.account.into_iter().chain(subjects.code) {
+        for address in subjects.sender().into_iter().chain(subjects.code) {
             let sealed_nonce = || shared.view().tip().block.account(address).nonce;
             for tx in shared.open.code_changes.of(address, sealed_nonce) {
                 if tx.position < end {
@@ -116,11 +122,11 @@ impl Api {
             }
         }
         // An account's own code can spend further nonces, by creating contracts.
-        let own = subjects.account.or(subjects.code);
+        let own = subjects.sender().or(subjects.code);
         if let Some(sender) = own.filter(|it| shared.open.sender(*it).is_some()) {
             let PendingAccount { account, deferred_from, .. } =
                 self.locator.pending_account(sender, end).await?;
-            if deferred_from.is_some() && (subjects.account.is_some() || account.has_code()) {
+            if deferred_from.is_some() && (subjects.sender().is_some() || account.has_code()) {
                 self.await_turn(sender, account.nonce - 1, end, deadline).await?;
             }
         }

@@ -90,18 +90,16 @@ impl Api {
             let (asked_at, now_ms) = (Instant::now(), shared.progress.unix_ms());
             let reading = self.shared.workers.run(move || {
                 let copy = shared.pending.snapshot(asked_at, now_ms, end)?;
-                let sender = subjects.sender_who_counts(&*copy.state);
-                let sender = sender.map(|it| (it, copy.state.account(it).nonce));
-                Ok((read(&shared, &*copy.state), copy.is_partial, sender))
+                Ok((read(&shared, &*copy.state), copy.is_partial, subjects.basis(&*copy.state)))
             });
-            let (result, is_partial, sender) = reading.await?;
+            let (result, is_partial, basis) = reading.await?;
             // Stock clients ignore the stale mark. They would take a failure for the transaction's
             // own, and send it with too little gas for what its sender has done just before.
-            let is_doubtful = match sender {
+            let is_doubtful = match basis {
                 _ if !is_partial => false,
                 _ if has_failed(&result) => true,
-                Some((sender, nonce)) => {
-                    self.locator.pending_account(sender, end).await?.account.nonce > nonce
+                Some(basis) => {
+                    basis.lacks_any_of(&self.locator.pending_account(basis.sender, end).await?)
                 }
                 None => false,
             };

@@ -8,8 +8,10 @@ use std::sync::Arc;
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_eips::eip7702::constants::EIP7702_DELEGATION_DESIGNATOR;
 use alloy_primitives::{Address, B256, map::DefaultHashBuilder};
+use alloy_sol_types::SolCall;
 use dashmap::DashMap;
-use kestrel_chain::{StateView, Tx};
+use kestrel_chain::{CallRequest, StateView, Tx};
+use kestrel_protocol::gateway;
 
 /// The authorizations of one transaction whose signers a read may recover.
 const RECOVERED: usize = 8;
@@ -59,6 +61,45 @@ impl CodeChanges {
             .into_iter()
             .flatten()
             .collect()
+    }
+}
+
+/// What tells whether a transaction may run code, without running it.
+#[derive(Clone, Copy)]
+pub struct Outline {
+    pub from: Address,
+    pub to: Option<Address>,
+    has_authorizations: bool,
+    has_data: bool,
+    is_claim: bool,
+}
+
+impl Outline {
+    fn new(from: Address, to: Option<Address>, data: &[u8], has_authorizations: bool) -> Self {
+        let is_claim = data.starts_with(&gateway::claimCall::SELECTOR);
+        Self { from, to, has_authorizations, has_data: !data.is_empty(), is_claim }
+    }
+
+    pub fn of_request(request: &CallRequest) -> Self {
+        Self::new(request.from, request.to, &request.data, !request.authorizations.is_empty())
+    }
+
+    /// `None` for bytes that do not decode, which never run.
+    pub fn of_tx(tx: &Tx) -> Option<Self> {
+        let it = tx.envelope()?;
+        Some(Self::new(tx.sender, it.to(), it.input(), it.authorization_list().is_some()))
+    }
+
+    /// The gateway's own code does not count, since it creates nothing and its gas is allowed for.
+    pub fn may_run_code(&self, has_code: impl Fn(Address) -> bool) -> bool {
+        self.has_authorizations
+            || match self.to {
+                None => true,
+                // A claim pays its sender by a call.
+                Some(gateway::ADDRESS) => self.is_claim && has_code(self.from),
+                // Data is meant for code, which another sender's transaction may be about to deploy.
+                Some(to) => self.has_data || has_code(to),
+            }
     }
 }
 

@@ -1,12 +1,15 @@
 //! What estimates and reads say in states that a cluster is slow to reach.
 
 use alloy_consensus::TxLegacy;
-use alloy_primitives::{B256, Bytes, U128, U256};
-use kestrel_chain::testing;
+use alloy_primitives::{Address, B256, Bytes, TxKind, U64, U128, U256, hex};
+use kestrel_chain::testing::{self, unsigned};
 use kestrel_protocol::{gateway, genesis::BulkWallets};
 use serde_json::{from_value, json};
 
-use crate::world::{PAYEE, World, alice, bob, hex, withdrawal};
+use crate::{
+    deferring::delegation,
+    world::{PAYEE, Rpc, World, alice, bob, hex, withdrawal},
+};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_price_floor_is_named_by_an_estimate_and_a_send_and_the_suggested_price_clears_it() {
@@ -95,7 +98,8 @@ async fn without_the_hold_list_only_what_accepted_transactions_can_change_is_in_
     let cases = [
         (from(alice(), BulkWallets::TOKEN, transfer.clone(), 0), Err(-32002)),
         (from(bob(), BulkWallets::TOKEN, transfer, 0), Ok(())),
-        (from(alice(), PAYEE, Vec::new(), 1), Ok(())),
+        (from(alice(), PAYEE, Vec::new(), 1), Err(-32002)),
+        (from(bob(), PAYEE, Vec::new(), 1), Ok(())),
         (from(alice(), gateway::ADDRESS, leg, 1), Ok(())),
     ];
     let estimating = futures::future::join_all(cases.iter().map(async |(call, expected)| {
@@ -108,4 +112,85 @@ async fn without_the_hold_list_only_what_accepted_transactions_can_change_is_in_
 
     world.stores().resume_builder();
     assert_eq!(estimate(&cases[0].0).await, Ok(()));
+}
+
+/// Deploys a factory. Whatever calls that makes a contract which stores 1 in slot 0.
+const FACTORY: [u8; 30] = hex!("756c6460015f55005f526005601bf35f52600d60135ff05f526016600af3");
+
+async fn with_factory() -> (World, Rpc, Address) {
+    let (world, rpc) = World::start().await;
+    world.stores().append(bob().sign(unsigned(0, TxKind::Create, 0, FACTORY.into())));
+    world.finalize(&rpc).await;
+    (world, rpc, bob().address.create(0))
+}
+
+async fn begin_outage(world: &World, rpc: &Rpc, bobs_nonce: u64) {
+    world.stores().pause_builder();
+    rpc.send(&withdrawal(bob(), bobs_nonce)).await;
+}
+
+/// The gas of Alice's payment, or the error's code.
+async fn gas_to_pay(rpc: &Rpc, to: Address, data: &str) -> Result<u64, i64> {
+    let payment = json!([{ "from": alice().address, "to": to, "value": "0x1", "data": data }]);
+    let gas = rpc.try_call("eth_estimateGas", payment).await;
+    gas.map(|gas| from_value::<U64>(gas).unwrap().to()).map_err(|it| it["code"].as_i64().unwrap())
+}
+
+/// Checks payments to a contract that one of Alice's accepted transactions will make.
+async fn assert_in_doubt_until_made(world: &World, rpc: &Rpc, made: Address) {
+    let (bare, with_data) =
+        tokio::join!(gas_to_pay(rpc, made, "0x"), gas_to_pay(rpc, made, "0x01"));
+    assert_eq!([bare, with_data], [Err(-32002); 2], "it was estimated as a plain payment");
+    world.stores().resume_builder();
+    rpc.wait_for("eth_getCode", json!([made, "pending"]), |code| code != "0x").await;
+    for data in ["0x", "0x01"] {
+        let gas = gas_to_pay(rpc, made, data).await.unwrap();
+        assert!(gas > 43_000, "{gas} gas cannot store a slot");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_payment_to_what_its_senders_waiting_call_of_a_factory_will_make_is_in_doubt() {
+    let check = async |data: &[u8], is_queued: bool| {
+        let (world, rpc, factory) = with_factory().await;
+        let making = alice().sign(unsigned(1, factory.into(), 0, data.into()));
+        if is_queued {
+            rpc.send(&making).await;
+            assert_eq!(gas_to_pay(&rpc, PAYEE, "0x").await, Ok(21_000));
+        }
+        begin_outage(&world, &rpc, 1).await;
+        rpc.send(&alice().pay(0, PAYEE, 1)).await;
+        if !is_queued {
+            rpc.send(&making).await;
+        }
+        rpc.send(&alice().pay(2, PAYEE, 1)).await;
+        assert_in_doubt_until_made(&world, &rpc, factory.create(1)).await;
+    };
+    tokio::join!(check(&[1], false), check(&[], false), check(&[], true));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_payment_to_what_a_delegated_wallets_waiting_claim_will_make_is_in_doubt() {
+    let (world, rpc, factory) = with_factory().await;
+    // The authorization spends her nonce 0, and the call that comes with it nonce 1.
+    world.stores().append(delegation(bob(), 1, alice(), 0, factory));
+    world.finalize(&rpc).await;
+    begin_outage(&world, &rpc, 2).await;
+    rpc.send(&alice().claim(2, B256::repeat_byte(7), 1)).await;
+    assert_in_doubt_until_made(&world, &rpc, alice().address.create(3)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_payment_is_estimated_behind_its_senders_waiting_payments_and_legs() {
+    let (world, rpc, factory) = with_factory().await;
+    let making = |nonce| alice().sign(unsigned(nonce, factory.into(), 0, Vec::new()));
+    // One call has run already, and the other would run only after the payment.
+    rpc.send(&making(0)).await;
+    world.finalize(&rpc).await;
+    begin_outage(&world, &rpc, 1).await;
+    let claim = alice().claim(3, B256::repeat_byte(7), 1);
+    for tx in [alice().pay(1, PAYEE, 1), withdrawal(alice(), 2), claim, making(5)] {
+        rpc.send(&tx).await;
+    }
+    assert_eq!(gas_to_pay(&rpc, PAYEE, "0x").await, Ok(21_000));
 }
