@@ -27,4 +27,19 @@ Two tests expect -32001 in place of -32000: for a filter whose first logs were w
 **Cost.** A watcher with no `fromBlock` stops, with errors, where it used to skip. It also does so needlessly if the node lost its disk with its memory, or went down within a second of the watcher's first log.
 While filters of logs are polled, their node writes and syncs one more file, at most once a second and 1 MiB a second. An ID has 75 random bits in place of 96.
 
-**Still open.** A model that tried to break the rule for recoveries found that after one which undid no block, filters go on until their node restarts, and then end with -32001. Nothing is skipped in silence.
+## After a recovery that undid nothing
+
+**Found by** a model that tried to break the rule for recoveries.
+
+**How it showed.** After a forced recovery that undid no block, filters went on, and then ended with -32001 at their node's next restart, so viem's watcher stopped. Nothing was skipped in silence.
+
+**Cause.** A filter kept the recovery number of its installation for good, and a start dropped every filter with another number.
+
+**Fix.** The number is now part of the cursor. A poll reads it before its check of Harrowgate's head, and stores it only if that check passes, which shows that the recovery undid none of the node's blocks.
+If such a filter ends later for another reason, its node remembers that viem may replace it, although its ID has the old number.
+
+Storing the number at every poll would have been wrong, since a node hears of a recovery before it knows whether its blocks were undone.
+
+**Tests.** `a_filter_that_went_on_after_a_recovery_outlasts_a_restart_and_a_reboot` got -32001 before the fix. `a_poll_that_cannot_check_the_head_does_not_carry_a_filter_past_a_recovery` guards the other side, and passed before it too.
+
+**Cost.** The names of the files in `/dev/shm` and the lines of `DATA/filters` changed, and no release had either. A filter whose node restarts before its first poll after a recovery still ends with -32001, as the manual says.

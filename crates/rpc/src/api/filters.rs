@@ -5,7 +5,7 @@ mod saved;
 mod spare;
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -47,7 +47,8 @@ pub fn register(methods: &mut Methods) {
     });
     methods.add_unchecked("eth_uninstallFilter", |api, params| async move {
         let id = filter_id(&params)?;
-        Ok(api.filters.end(id).then(|| api.filters.note_replaceable(id)).is_some())
+        let recovery = api.shared.data.recovery();
+        Ok(api.filters.end(id).then(|| api.filters.note_replaceable(id, recovery)).is_some())
     });
     methods.add_unchecked("eth_getFilterChanges", poll);
     let api = methods.api.clone();
@@ -72,8 +73,9 @@ pub struct Filters {
     folder: Option<Folder>,
     spare: Spare,
     installed: Mutex<HashMap<U128, Installed>>,
-    /// Filters that have ended, and whose clients can install others that miss nothing.
-    replaceable: Mutex<BTreeSet<U128>>,
+    /// Filters that have ended, and whose clients can install others that miss nothing, though
+    /// their IDs do not say so. That holds until a recovery after the one given here.
+    replaceable: Mutex<BTreeMap<U128, u64>>,
     expired_at: Mutex<Option<Instant>>,
 }
 
@@ -99,13 +101,12 @@ impl Api {
             Some(filter) => logs::followed(filter, head).map(|blocks| *blocks.start()),
             None => Ok(head + 1),
         };
-        let place = Place { next: start(head)?, has_given: false };
-        let starts_at_head = logs.is_some() && start(head + 1)? != place.next;
         let recovery = self.shared.data.recovery();
+        let place = Place { next: start(head)?, has_given: false, recovery };
+        let starts_at_head = logs.is_some() && start(head + 1)? != place.next;
         let terms = Terms {
             id: id::new(self.filters.net.name(), recovery, starts_at_head),
             client: Caller::current().client,
-            recovery,
             logs,
             unsure_before: 0,
         };
@@ -144,7 +145,7 @@ impl Api {
         // What was in its connections' reserves may not fit a client's share, and is kept all the same.
         let nobody = || Client::Token(keccak256(terms.id.as_le_slice()).0);
         match take(terms.client).or_else(|_| take(nobody())) {
-            Ok(room) if terms.recovery == self.shared.data.recovery() => {
+            Ok(room) if cursor.place().recovery == self.shared.data.recovery() => {
                 self.filters.insert(terms, None, cursor, room);
             }
             _ => {
@@ -207,33 +208,37 @@ impl Filters {
         if others.any(|node| id::is_of(&node.name, id)) {
             return Error::NotFound("this filter lives at another rpc node, so it was".into());
         }
-        // The block of its last log may have been undone, and viem would wait for that number.
-        if id::is_of_another_recovery(self.data.recovery(), id) {
-            return Error::UndoneFilter;
-        }
-        match id::may_start_at_head(id) && !self.replaceable.lock().contains(&id) {
-            true => Error::LostFilter,
-            false => Error::NoFilter,
+        let recovery = self.data.recovery();
+        if self.replaceable.lock().get(&id) == Some(&recovery) {
+            Error::NoFilter
+        } else if id::is_of_another_recovery(recovery, id) {
+            // The block of its last log may have been undone, and viem would wait for that number.
+            Error::UndoneFilter
+        } else if id::may_start_at_head(id) {
+            Error::LostFilter
+        } else {
+            Error::NoFilter
         }
     }
 
     fn note_end(&self, id: U128, cursor: &Cursor) {
-        if cursor.place().has_given {
-            self.note_replaceable(id);
+        let Place { has_given, recovery, .. } = cursor.place();
+        if has_given || !id::may_start_at_head(id) {
+            self.note_replaceable(id, recovery);
         }
     }
 
-    fn note_replaceable(&self, id: U128) {
-        if !id::may_start_at_head(id) {
+    fn note_replaceable(&self, id: U128, recovery: u64) {
+        if !id::may_start_at_head(id) && !id::is_of_another_recovery(recovery, id) {
             return;
         }
         let mut replaceable = self.replaceable.lock();
         if replaceable.len() >= REPLACEABLE {
             // The first above it is as good as a random one.
-            let other = replaceable.range(id..).chain(&*replaceable).next().copied();
+            let other = replaceable.range(id..).chain(&*replaceable).next().map(|it| *it.0);
             other.map(|other| replaceable.remove(&other));
         }
-        replaceable.insert(id);
+        replaceable.insert(id, recovery);
     }
 
     fn insert(&self, terms: Terms, arrivals: Option<Watch>, cursor: Cursor, _room: Permit) {
@@ -298,7 +303,9 @@ async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
     let filter = api.filters.get(&params)?;
     // The other poll has the changes. It may be of this batch, so this one cannot wait for it.
     let Ok(turn) = filter.turn.clone().try_lock_owned() else { return json(&[(); 0]) };
-    api.head_check.wait().await;
+    // A check that begins after a recovery, and passes, shows that it undid none of this node's blocks.
+    let heard_of = api.shared.data.recovery();
+    let outlasted = api.head_check.wait().await.then_some(heard_of);
     if api.shared.has_missed_recovery() {
         return Err(left_behind());
     }
@@ -309,8 +316,9 @@ async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
         return Err(api.filters.missing(filter.terms.id));
     };
     let has_given = from.has_given || changes.get() != "[]";
+    let recovery = outlasted.unwrap_or(from.recovery);
     when_answered(move || {
-        filter.cursor.lock().move_to(Place { next, has_given });
+        filter.cursor.lock().move_to(Place { next, has_given, recovery });
         drop(turn);
     });
     Ok(changes)

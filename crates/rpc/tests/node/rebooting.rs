@@ -7,7 +7,7 @@ use serde_json::{Value, from_value, json};
 
 use crate::{
     filtering::{blocks_of_logs, commit_log, reach},
-    world::{PAYEE, Rpc, World, alice, hex, until},
+    world::{PAYEE, Rpc, World, alice, hex, request, until},
 };
 
 /// On this viem installs another filter.
@@ -165,4 +165,81 @@ async fn no_filter_from_before_a_recovery_is_replaced_after_a_block_that_may_be_
     let later = rpc.call("eth_newFilter", json!([{ "fromBlock": "0x1" }])).await;
     rpc.call("eth_uninstallFilter", json!([later])).await;
     assert_eq!(code_of_poll(&rpc, &later).await, REPLACE);
+}
+
+/// Has the ledger say that it was forced, and waits until `rpc` has heard of that.
+async fn force(world: &World, rpc: &Rpc) {
+    world.stores().forced_s = 1;
+    rpc.wait_for("kestrel_getRecovery", json!([]), |it| *it == hex(1)).await;
+}
+
+/// Polls a filter that has no changes until a reply is not marked stale.
+async fn poll_until_current(rpc: &Rpc, filter: &Value) {
+    let (http, poll) =
+        (reqwest::Client::new(), request(0, "eth_getFilterChanges", json!([filter])));
+    until(async || {
+        let reply = http.post(&rpc.url).json(&poll).send().await.unwrap();
+        let is_stale = reply.headers().contains_key("kestrel-stale");
+        assert_eq!(reply.json::<Value>().await.unwrap()["result"], json!([]));
+        !is_stale
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_filter_that_went_on_after_a_recovery_outlasts_a_restart_and_a_reboot() {
+    let (world, rpc) = World::start().await;
+    let used = rpc.call("eth_newFilter", json!([{}])).await;
+    let anchored = rpc.call("eth_newFilter", json!([{ "fromBlock": "0x1" }])).await;
+    let filters = [&used, &anchored];
+    let assert_given = async |rpc: &Rpc, number| {
+        reach(rpc, number).await;
+        for filter in filters {
+            assert_eq!(blocks_of_logs(rpc, filter).await, [hex(number)]);
+        }
+    };
+    commit_log(&world, 1);
+    assert_given(&rpc, 1).await;
+    force(&world, &rpc).await;
+    for filter in filters {
+        poll_until_current(&rpc, filter).await;
+    }
+    rpc.stop().await;
+    commit_log(&world, 2);
+
+    let rpc = world.launch("rpc-1").await.ready().await;
+    assert_given(&rpc, 2).await;
+    for filter in filters {
+        until_on_disk(&world, filter, 3).await;
+    }
+    rpc.stop().await;
+    reboot(&used);
+
+    let rpc = world.launch("rpc-1").await.ready().await;
+    commit_log(&world, 3);
+    assert_given(&rpc, 3).await;
+    rpc.stop().await;
+    reboot(&used);
+    commit_log(&world, 4);
+
+    // Only a log during a reboot ends them, and viem may replace them as it would any others.
+    let rpc = world.launch("rpc-1").await.ready().await;
+    for filter in filters {
+        assert_eq!(code_of_poll(&rpc, filter).await, REPLACE);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_poll_that_cannot_check_the_head_does_not_carry_a_filter_past_a_recovery() {
+    let (world, rpc) = World::start().await;
+    let filter = rpc.call("eth_newFilter", json!([{ "fromBlock": "0x1" }])).await;
+    // The node cannot reach this head, so it cannot tell whether its own blocks lead there.
+    world.stores().unfed_commits = 1;
+    force(&world, &rpc).await;
+    assert!(blocks_of_logs(&rpc, &filter).await.is_empty());
+    rpc.stop().await;
+    world.stores().unfed_commits = 0;
+
+    let rpc = world.launch("rpc-1").await.ready().await;
+    assert_eq!(code_of_poll(&rpc, &filter).await, LOST);
 }

@@ -32,8 +32,6 @@ pub struct Terms {
     pub id: U128,
     /// Whose share it counts against.
     pub client: Client,
-    /// A later recovery may have undone blocks before the cursor.
-    pub recovery: u64,
     /// Only a filter of logs has this.
     pub logs: Option<Box<Filter>>,
     /// A run before a reboot may have given it the logs of the blocks before this one.
@@ -47,6 +45,8 @@ pub struct Place {
     pub next: u64,
     /// Whether any poll has had changes.
     pub has_given: bool,
+    /// Blocks before `next` are known to have outlasted this recovery. A later one may have undone them.
+    pub recovery: u64,
 }
 
 pub struct Cursor {
@@ -92,8 +92,12 @@ impl Folder {
     /// It deletes what it cannot read.
     pub fn load(&self) -> impl Iterator<Item = (Terms, Cursor)> {
         let read = |path: &Path| {
-            let (next, has_given) = path.extension()?.to_str()?.split_once('-')?;
-            let place = Place { next: next.parse().ok()?, has_given: has_given.parse().ok()? };
+            let mut parts = path.extension()?.to_str()?.split('-');
+            let place = Place {
+                next: parts.next()?.parse().ok()?,
+                has_given: parts.next()?.parse().ok()?,
+                recovery: parts.next()?.parse().ok()?,
+            };
             let terms = serde_json::from_slice(&fs::read(path).ok()?).ok()?;
             Some((terms, Cursor { place, stem: Some(path.with_extension("")) }))
         };
@@ -108,8 +112,8 @@ fn is_half_free<Count: Into<u64>>(free: Count, total: Count) -> bool {
     free.into() >= total.into().div_ceil(2)
 }
 
-fn file(stem: &Path, Place { next, has_given }: Place) -> PathBuf {
-    stem.with_extension(format!("{next}-{has_given}"))
+fn file(stem: &Path, Place { next, has_given, recovery }: Place) -> PathBuf {
+    stem.with_extension(format!("{next}-{has_given}-{recovery}"))
 }
 
 impl Cursor {
