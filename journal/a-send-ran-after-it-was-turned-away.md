@@ -1,16 +1,30 @@
-# A send behind a large entry ran after its resend was turned away
+# A send ran after its resend was turned away
 
-**Found by** a model that tried to break [the fix for large commands](a-large-command-deposed-the-leader.md), which had brought it in. It was never released.
+**Found by** a model that tried to break [the fix for large commands](a-large-command-deposed-the-leader.md). That fix had brought in the first form below. Release 0.2.0 has the second.
 
 **How it showed.** The log's followers were capped at 2.5 Mbit/s, and a batch of 3.5 MB was in doubt after 5 s. Its resend got `busy`, or `sender_backoff`, and then all 29 transactions ran.
+The finder then showed the same with one payment and no narrow link, while the log's syncs took 6 s.
 
-**Cause.** The log judges a send's deadline when the leader stamps the entry, and not when it commits. A node turns a resend away on a search of committed entries. A leader whose entries stood still
-used to lose its quick reads within a second, so the search queued behind the copy. That fix kept them quick for as long as a large entry moved.
+**Cause.** The log judges a send's deadline when the leader stamps the entry, and not when it commits. A node turned a resend away after a read of the committed entries, which waits for no write.
 
-**Fix.** While a large entry is on its way, a search of the log and a read of its end wait for an empty entry behind it.
+**A first fix** made every read of the log's end wait for an empty entry while a large entry was on its way. It rested on a replica noticing that, so it missed slow syncs. It also made pending reads wait.
 
-**Test.** It has none yet. The finder's script now gets `already known` for every resend, in both of its forms.
+**Fix.** Before a node turns a send away for state or load, it has the log commit an empty entry, reads up to that, and looks for the transaction again. The entry is stamped after the resend arrived, and so after the first copy's deadline.
+A copy that is ahead of it has committed, and one that is behind it is late, since the log's time never goes back. That holds whoever leads. The log's search for a node that is behind does the same.
+If the entry does not commit, the resend is in doubt. Reads of the pending state and of statuses are plain reads again.
 
-**Cost.** Pending reads wait behind a large entry again. The rule still rests on a replica noticing that entries stand still. A read that waits for the leader's last entry would not, and has not been tried.
+These are all the ways in which a send is turned away:
 
-**Still open.** The finder also showed it with no narrow link, and log syncs of 6 s, on release 0.2.0 too. The fix above does not reach that case, since no large entry is moving.
+| Answer | What it rests on |
+| --- | --- |
+| `busy`, for any reason | The settled log |
+| `nonce_too_low`, `nonce_pending`, `insufficient_funds`, `price_floor`, `sender_quota`, `sender_backoff` | The settled log. A send that passes these checks does not wait for it. |
+| `refused` | A committed block that refused these bytes |
+| The other reasons of -32003 | The bytes and the chain's parameters, which no amendment has changed |
+
+**Rejected.** A read that waits for the leader's last entry would save the write. But each stamped batch reaches Raft on a task of its own, so the last entry need not be the last that was stamped.
+
+**Tests.** `a_resend_is_not_turned_away_while_its_first_copy_waits_for_slow_syncs` and `a_resend_is_not_turned_away_while_its_first_copy_crosses_narrow_links` run on real processes.
+`an_append_past_its_deadline_lies_before_the_settled_end_or_nowhere_whoever_leads` cuts the leader off. `no_send_is_turned_away_while_the_log_may_yet_commit_a_copy_and_reads_go_on` covers both kinds of rejection, and pending reads.
+
+**Cost.** Such a rejection takes one commit longer, and is in doubt while the log commits nothing. Rejections alone can make the log write an empty entry every 3 ms. Under load they share the entries of appends. There is one new call between nodes, `SettleLog`.

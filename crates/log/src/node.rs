@@ -10,7 +10,7 @@ use kestrel_protocol::{
     Position,
     log::{
         CheckLog, FollowLog, FollowSignedLog, GetLogEnd, GetLogReach, GetLogStart, LogChecked,
-        LogReach, SearchLog,
+        LogReach, SearchLog, SettleLog,
     },
 };
 use kestrel_raft::Replica;
@@ -77,14 +77,19 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc
     net.handle(move |_, call: SearchLog| {
         let (log, tail, reader) = held.clone();
         async move {
-            log.barrier_past_parcels().await?;
+            log.settle().await?;
             search(&tail, &reader, call).await
         }
+    });
+    let held = (replica.clone(), tail.clone());
+    net.handle(move |_, SettleLog| {
+        let (log, tail) = held.clone();
+        async move { Ok(log.settle().await.map(|()| tail.end())?) }
     });
     let (log, tail) = (replica.clone(), tail.clone());
     net.handle(move |_, GetLogEnd| {
         let (log, tail) = (log.clone(), tail.clone());
-        async move { Ok(log.barrier_past_parcels().await.map(|()| tail.end())?) }
+        async move { Ok(log.barrier().await.map(|()| tail.end())?) }
     });
     let log = replica.clone();
     net.handle(move |_, GetLogStart| {

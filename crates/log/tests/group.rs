@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use alloy_primitives::{Address, B512, keccak256};
 use kestrel_archive::{Location, Settings};
-use kestrel_faults::{Fault, Injector};
+use kestrel_faults::{Fault, Injector, Syncs};
 use kestrel_net::CallError;
 use kestrel_node::{
     Node, Secrets,
@@ -13,7 +13,9 @@ use kestrel_node::{
 use kestrel_protocol::{
     NodeTag, Position, Role,
     batch::PackedTxs,
-    log::{Append, AppendBy, Appended, Entry, FollowLog, GetLogEnd, SearchLog, SignedTx},
+    log::{
+        Append, AppendBy, Appended, Entry, FollowLog, GetLogEnd, SearchLog, SettleLog, SignedTx,
+    },
 };
 use kestrel_raft::{
     BackupId, Identity,
@@ -141,6 +143,43 @@ fn a_replica_behind_a_slow_link_sends_followers_elsewhere_until_it_catches_up() 
         while follow().await.is_err() {}
     };
     runtime.block_on(async { tokio::time::timeout(LIMIT, test).await }).expect("it never happened");
+}
+
+/// The leader has stamped an append in time, and no replica can sync it. Its caller then gives up.
+#[test]
+fn an_append_past_its_deadline_lies_before_the_settled_end_or_nowhere_whoever_leads() {
+    let dir = tempfile::tempdir().unwrap();
+    let (cluster, faults) = (cluster(&dir), LOGS.map(|_| Injector::default()));
+    let _replicas = [0, 1, 2].map(|at| start(&cluster, LOGS[at], Some(faults[at].clone())));
+    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    let test = async {
+        let rpc = cluster.client("rpc-1", Role::Rpc);
+        let log = rpc.group(Role::Log);
+        for (id, loses_leader) in [(2, false), (3, true)] {
+            let by_ms = log.call(&append(&[1]), LIMIT).await.unwrap().now_ms + 200;
+            let (call, leader) = (AppendBy { by_ms, ..append(&[id]) }, log.leader().unwrap());
+            let stuck = Fault::StuckSync { only: Syncs::of(".wal") };
+            let stuck = faults.each_ref().map(|it| it.inject(stuck.clone()));
+            rpc.peer(&leader).call(&call, Duration::from_millis(300)).await.ok();
+            let of_leader = &faults[LOGS.iter().position(|name| *name == leader).unwrap()];
+            let cut = loses_leader.then(|| of_leader.inject(Fault::cut(LOGS)));
+
+            let wanted = Vec::from_iter(call.append.txs.fingerprints());
+            let search = |from| SearchLog { from, wanted: wanted.clone() };
+            let (everywhere, healing) = (search(Position(0)), async {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                drop(stuck);
+            });
+            let (end, found, ()) =
+                tokio::join!(log.call(&SettleLog, LIMIT), log.call(&everywhere, LIMIT), healing);
+            drop(cut);
+            log.call(&append(&[1]), LIMIT).await.unwrap();
+            let late = log.call(&search(end.unwrap()), LIMIT).await.unwrap();
+            assert!(late.is_empty(), "the append landed after the settled end");
+            assert_eq!(found, log.call(&everywhere, LIMIT).await, "the search missed it");
+        }
+    };
+    runtime.block_on(test);
 }
 
 #[test]

@@ -203,7 +203,14 @@ call!(Publish => (), "/log/Publish", &[Role::Prover, Role::Verifier]);
 pub struct GetLogEnd;
 call!(GetLogEnd => Position, "/log/GetEnd", Role::FOLLOWERS);
 
-/// Asks which of these transactions the log may have from a position on, as linearizably.
+/// As [`GetLogEnd`], but an [`AppendBy`] whose deadline passed before the call is also decided: it
+/// lies before that end, or is never taken. It costs a write, and a rejection needs it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SettleLog;
+call!(SettleLog => Position, "/log/Settle", &[Role::Rpc]);
+
+/// Asks which of these transactions the log may have from a position on, up to the end that
+/// [`SettleLog`] would give.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SearchLog {
     pub from: Position,

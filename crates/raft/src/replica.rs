@@ -90,13 +90,13 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    /// As [`Self::barrier`], but it also waits for the entries that a large one is holding up. Those
-    /// may yet commit, so a reader that concludes anything from an absence needs this.
-    pub async fn barrier_past_parcels(&self) -> Result<(), Error> {
-        match self.0.elections.compare().awaits_parcels {
-            true => self.apply_an_empty_entry().await,
-            false => self.barrier().await,
-        }
+    /// As [`Self::barrier`], but it first commits an entry that is stamped after the call. A command
+    /// that this or any earlier leader has taken is then applied, lost, or applied at a later time
+    /// than that stamp, since the group's time never goes back.
+    pub async fn settle(&self) -> Result<(), Error> {
+        // Under load a routine entry is shared with commands, and so costs no sync of its own.
+        self.commit_an_empty_entry(Priority::Routine).await?;
+        self.barrier().await
     }
 
     /// Returns once this replica has applied the large commands that others have put in the leader's
@@ -110,11 +110,16 @@ impl<M: Machine> Replica<M> {
     }
 
     async fn apply_an_empty_entry(&self) -> Result<(), Error> {
-        let entry = match self.0.proposer.anywhere(Vec::new(), Priority::Urgent).await {
-            Err(Error::InDoubt) => return Err(Error::NoQuorum),
-            written => written?.0.entry,
-        };
-        self.until(|applied| applied.index >= entry.index).await
+        let index = self.commit_an_empty_entry(Priority::Urgent).await?;
+        self.until(|applied| applied.index >= index).await
+    }
+
+    /// Returns its index.
+    async fn commit_an_empty_entry(&self, priority: Priority) -> Result<u64, Error> {
+        match self.0.proposer.anywhere(Vec::new(), priority).await {
+            Err(Error::InDoubt) => Err(Error::NoQuorum),
+            written => Ok(written?.0.entry.index),
+        }
     }
 
     /// The tables on disk, once they have entry `index`.

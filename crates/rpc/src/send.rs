@@ -159,7 +159,7 @@ impl Admission {
             Err(why) => (None, raws.iter().map(|_| Reached::Closed(why)).collect()),
         };
         // Those that are turned away share one reading of the log, which starts when one needs it.
-        let has_read = self.locator.read_log().map(|end| end.is_ok()).boxed().shared();
+        let has_read = self.locator.read_settled_log().map(|end| end.is_ok()).boxed().shared();
         self.identify_closed(raws, &mut reached, now, has_read.clone()).await;
         let mut answers: Vec<_> = raws.iter().map(|_| Ok(TxHash::ZERO)).collect();
         let mut alone = Vec::new();

@@ -33,6 +33,7 @@ mod outlasting;
 mod piping;
 mod reading;
 mod recovering;
+mod resending;
 mod restoring;
 mod standing_by;
 mod upgrading;

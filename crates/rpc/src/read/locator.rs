@@ -11,7 +11,10 @@ use kestrel_net::{
     Group, HEARTBEAT_INTERVAL,
     batcher::{Batcher, Full, Shape},
 };
-use kestrel_protocol::{Position, TxHash, log::GetLogEnd};
+use kestrel_protocol::{
+    Call, Position, TxHash,
+    log::{GetLogEnd, SettleLog},
+};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -49,9 +52,13 @@ pub const BEHIND: Error = Error::Busy("this node is behind the log");
 /// Where a status goes, and whose it is.
 type Query<'a> = (&'a mut Result<Option<Status>>, &'a TxHash);
 
+type LogEnds = Batcher<(), Option<Position>>;
+
 pub struct Locator {
     shared: Arc<Shared>,
-    log_ends: Batcher<(), Option<Position>>,
+    log_ends: LogEnds,
+    /// These wait for the log's disks, so they have slots of their own.
+    settled_ends: LogEnds,
     pending_reads: Batcher<(Address, Position), Option<PendingAccount>>,
     /// For each end, whether a transaction before it is deferred.
     deferrals: Batcher<Position, Option<bool>>,
@@ -60,11 +67,8 @@ pub struct Locator {
 
 impl Locator {
     pub fn spawn(shared: Arc<Shared>, log: Group) -> Self {
-        let node = shared.clone();
-        let log_ends = Batcher::spawn(LOG_ENDS, move |askers: Vec<()>| {
-            let asking = ask_log_end(node.clone(), log.clone());
-            async move { vec![asking.await; askers.len()] }
-        });
+        let log_ends = spawn_log_ends(shared.clone(), log.clone(), GetLogEnd);
+        let settled_ends = spawn_log_ends(shared.clone(), log, SettleLog);
         let node = shared.clone();
         let pending_reads =
             Batcher::spawn(PENDING_READS, move |reads| read_all(node.clone(), reads));
@@ -73,6 +77,7 @@ impl Locator {
         Self {
             shared,
             log_ends,
+            settled_ends,
             pending_reads,
             deferrals,
             first_statuses: Budget::new(FIRST_STATUSES),
@@ -81,8 +86,12 @@ impl Locator {
 
     /// Everything that any node has accepted so far lies before this.
     pub async fn log_end(&self) -> Result<Position> {
+        self.end_from(&self.log_ends).await
+    }
+
+    async fn end_from(&self, ends: &LogEnds) -> Result<Position> {
         // The batch has its own limit; this one also covers the wait in the queue.
-        match unless_log_is_away(&self.shared, self.log_ends.submit(())).await {
+        match unless_log_is_away(&self.shared, ends.submit(())).await {
             Some(Ok(Some(end))) => Ok(end),
             Some(Err(Full)) => Err(CROWDED),
             _ => Err(Error::Unavailable("cannot tell: the log cannot be reached".into())),
@@ -91,7 +100,15 @@ impl Locator {
 
     /// Waits until this node has read everything accepted so far, and says where that ends.
     pub async fn read_log(&self) -> Result<Position> {
-        let end = self.log_end().await?;
+        self.read_to(self.log_end().await?).await
+    }
+
+    /// As [`Self::read_log`], and it also takes in each send that was in doubt and can yet be accepted.
+    pub async fn read_settled_log(&self) -> Result<Position> {
+        self.read_to(self.end_from(&self.settled_ends).await?).await
+    }
+
+    async fn read_to(&self, end: Position) -> Result<Position> {
         match self.shared.progress.read_to(end, CATCH_UP_TIME).await {
             true => Ok(end),
             false => {
@@ -309,8 +326,14 @@ async fn unless_log_is_away<T>(shared: &Shared, asking: impl Future<Output = T>)
     }
 }
 
-async fn ask_log_end(shared: Arc<Shared>, log: Group) -> Option<Position> {
-    let end = unless_log_is_away(&shared, log.call(&GetLogEnd, LONGEST_LOOKUP_TIME)).await?.ok()?;
-    shared.progress.heard_log(end, Instant::now());
-    Some(end)
+fn spawn_log_ends(shared: Arc<Shared>, log: Group, call: impl Call<Reply = Position>) -> LogEnds {
+    Batcher::spawn(LOG_ENDS, move |askers: Vec<()>| {
+        let (shared, log, call) = (shared.clone(), log.clone(), call.clone());
+        async move {
+            let asking = unless_log_is_away(&shared, log.call(&call, LONGEST_LOOKUP_TIME));
+            let end = asking.await.and_then(Result::ok);
+            end.inspect(|end| shared.progress.heard_log(*end, Instant::now()));
+            vec![end; askers.len()]
+        }
+    })
 }

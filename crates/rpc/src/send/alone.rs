@@ -2,13 +2,10 @@
 //!
 //! Any error but those with the code for "in doubt" promises that the transaction is not accepted.
 //! The bytes may be a resend of what another node took, so before this node turns them away for any
-//! reason that depends on state or load, it reads the log to its end and looks for them.
+//! reason that depends on state or load, it reads the log to its end and looks for them. A copy that
+//! was in doubt may be in an entry that has yet to commit, so that must be the *settled* end.
 
-use std::{
-    ops::ControlFlow::{self, Break, Continue},
-    sync::Arc,
-    time::Instant,
-};
+use std::{sync::Arc, time::Instant};
 
 use alloy_primitives::{Bytes, keccak256};
 use kestrel_admission::Permit;
@@ -37,6 +34,13 @@ const LOG_IS_FULL: &str = "the log's backlog is at its limit";
 pub(super) struct Arrival {
     pub at: Instant,
     pub head_number: u64,
+}
+
+/// How a send stands against everything accepted so far.
+enum Afresh {
+    Known(Known),
+    Passes(LetIn),
+    Fails(Error),
 }
 
 impl Admission {
@@ -91,48 +95,49 @@ impl Admission {
         has_read: impl Future<Output = bool> + Clone,
     ) -> Result<TxHash> {
         let hash = keccak256(raw);
-        let (checked, why) = match reached {
+        let (checked, rejection) = match reached {
             Reached::Answer(answer) => return *answer,
             Reached::Known(known) => return self.answer_resend(*known, arrival).await,
             Reached::Log(_, appended) => return self.answer(hash, appended, arrival).await,
             Reached::Closed(_) => return Err(Error::InDoubt(hash)),
-            Reached::Shed(checked, why) => (checked, why),
+            Reached::Shed(checked, why) => (checked, Error::Busy(why)),
             // The missing nonce may have been accepted a moment ago.
             Reached::Early(checked)
                 if !has_read.clone().await || checked.leaves_a_gap(&self.shared) =>
             {
-                (checked, EARLY)
+                (checked, Error::Busy(EARLY))
             }
             Reached::Early(checked) | Reached::Suspect(checked) => {
-                let let_in = match Box::pin(self.check_afresh(&checked)).await? {
-                    Continue(counted) => counted,
-                    Break(known) => return self.answer_resend(known, arrival).await,
-                };
-                let (tx, arrived_at) = (Checked::clone(&checked).into_signed(), arrival.at);
-                let request = append::Request { tx, arrived_at, let_in, unread_from: None };
-                let appended = self.appends.submit_holding(vec![request], permit).await;
-                match appended.map(|mut it| it.remove(0)) {
-                    Ok(Answer::Busy) => (checked, LOG_IS_FULL),
-                    Ok(appended) => return self.answer(hash, appended, arrival).await,
-                    Err(Full) => (checked, CROWDED),
+                match Box::pin(self.check_afresh(&checked)).await? {
+                    Afresh::Known(known) => return self.answer_resend(known, arrival).await,
+                    Afresh::Fails(rejection) => (checked, rejection),
+                    Afresh::Passes(let_in) => {
+                        let (tx, arrived_at) = (Checked::clone(&checked).into_signed(), arrival.at);
+                        let request = append::Request { tx, arrived_at, let_in, unread_from: None };
+                        let appended = self.appends.submit_holding(vec![request], permit).await;
+                        match appended.map(|mut it| it.remove(0)) {
+                            Ok(Answer::Busy) => (checked, Error::Busy(LOG_IS_FULL)),
+                            Ok(appended) => return self.answer(hash, appended, arrival).await,
+                            Err(Full) => (checked, Error::Busy(CROWDED)),
+                        }
+                    }
                 }
             }
         };
-        Box::pin(self.turn_away(arrival, &checked, why, has_read)).await
+        Box::pin(self.turn_away(arrival, &checked, rejection, has_read)).await
     }
 
-    /// Checks a transaction against everything accepted so far. It continues if it may be appended.
-    async fn check_afresh(&self, checked: &Checked) -> Result<ControlFlow<Known, LetIn>> {
+    async fn check_afresh(&self, checked: &Checked) -> Result<Afresh> {
         let in_doubt = |_| Error::InDoubt(checked.hash());
         // A node that cannot read the log still knows the outcomes in its history.
         if checked.verdict == Verdict::Old
             && let Some(known) = self.checker.known(checked).await?
         {
-            return Ok(Break(known));
+            return Ok(Afresh::Known(known));
         }
         let end = self.locator.read_log().await.map_err(in_doubt)?;
         if let Some(known) = self.checker.known(checked).await? {
-            return Ok(Break(known));
+            return Ok(Afresh::Known(known));
         }
         let judge = async || {
             let account = self.locator.pending_account(checked.record.sender, end).await?;
@@ -144,26 +149,26 @@ impl Admission {
             self.head_check.before_read().await.map_err(in_doubt)?;
             (account, passed) = judge().await.map_err(in_doubt)?;
         }
-        let rejection = match passed.and_then(|()| checked.let_in(&self.shared, true)) {
+        Ok(match passed.and_then(|()| checked.let_in(&self.shared, true)) {
             Ok(_)
                 if checked.has_no_coin(&account)
                     && !self.unfunded.take(weight(&checked.record), Instant::now()) =>
             {
-                Error::InDoubt(checked.hash())
+                let known = self.checker.known(checked).await?;
+                Afresh::Known(known.ok_or(Error::InDoubt(checked.hash()))?)
             }
-            Ok(counted) => return Ok(Continue(counted)),
-            Err(rejection) => rejection,
-        };
-        // A copy may have come in by another rpc node meanwhile, and be what took the nonce.
-        self.checker.known(checked).await?.map(Break).ok_or(rejection)
+            Ok(counted) => Afresh::Passes(counted),
+            Err(rejection) => Afresh::Fails(rejection),
+        })
     }
 
-    /// Says `busy`, once it is sure that the log does not have the transaction.
+    /// Gives the rejection, once it is sure that the log does not have the transaction and will take
+    /// no copy that was in doubt. A copy may be the very thing that took its nonce or its quota.
     async fn turn_away(
         &self,
         arrival: Arrival,
         checked: &Checked,
-        why: &'static str,
+        rejection: Error,
         has_read: impl Future<Output = bool>,
     ) -> Result<TxHash> {
         if let Some(known) = self.checker.known(checked).await? {
@@ -171,7 +176,7 @@ impl Admission {
         } else if !has_read.await && !self.unread.lacks(checked.clone().into_signed()).await {
             return Err(Error::InDoubt(checked.hash()));
         }
-        let known = self.checker.known(checked).await?.ok_or(Error::Busy(why))?;
+        let known = self.checker.known(checked).await?.ok_or(rejection)?;
         self.answer_resend(known, arrival).await
     }
 

@@ -35,7 +35,8 @@ impl Unread {
         }))
     }
 
-    /// True only if this node has by now read every copy of `tx` that was accepted before the call.
+    /// True only if this node has by now read every copy of `tx` that was accepted before the call,
+    /// or was in doubt by then and can yet be accepted.
     pub async fn lacks(&self, tx: SignedTx) -> bool {
         let Some(wanted) = PackedTxs::pack(&[tx]).fingerprints().next() else { return false };
         timeout(CATCH_UP_TIME, self.0.submit(wanted)).await == Ok(Ok(true))

@@ -224,6 +224,36 @@ async fn a_node_that_has_not_read_the_log_denies_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_send_is_turned_away_while_the_log_may_yet_commit_a_copy_and_reads_go_on() {
+    let mut params = testing::params();
+    params.limits.sender_open = 1;
+    let (world, rpc) = World::with(params).await;
+    rpc.send(&alice().pay(0, PAYEE, 1)).await;
+    let cases = [
+        (alice().pay(0, PAYEE, 2), "nonce_pending"),
+        (alice().pay(1, PAYEE, 1), "sender_quota"),
+        (Wallet::new(99).pay(0, PAYEE, 1), "insufficient_funds"),
+        (bob().pay(0, PAYEE, 1), "busy"),
+    ];
+    world.stores().backlog_is_full = true;
+    world.stores().is_unsettled = true;
+    let sends = join_all(cases.iter().map(async |(tx, reason)| {
+        let error = rpc.try_send(tx).await.unwrap_err();
+        assert_eq!(error["code"], -32010, "{reason}: {error}");
+    }));
+    let reads = async {
+        assert_eq!(rpc.pending_nonce(alice()).await, hex(1));
+        assert_eq!(rpc.status(&cases[0].0).await, Value::Null);
+    };
+    tokio::join!(sends, reads);
+
+    world.stores().is_unsettled = false;
+    for (tx, reason) in &cases {
+        assert_eq!(rpc.resend(tx).await.unwrap_err()["data"]["reason"], *reason);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_is_behind_sheds_only_once_no_other_keeps_up() {
     #[derive(Clone, serde::Serialize, serde::Deserialize)]
     struct KeepsUp;

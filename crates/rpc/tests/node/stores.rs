@@ -20,7 +20,7 @@ use kestrel_protocol::{
     ledger::{CheckLegs, FollowLedger, GetHead, Heartbeat, LedgerUpdate, SignedUpdate},
     log::{
         AppendBy, AppendReply, Appended, CheckLog, ControlRecord, Entry, FollowLog, GetLogEnd,
-        GetLogStart, LogBatch, LogChecked, Record, SearchLog, SignedTx,
+        GetLogStart, LogBatch, LogChecked, Record, SearchLog, SettleLog, SignedTx,
     },
 };
 use parking_lot::Mutex;
@@ -56,6 +56,8 @@ pub struct Stores {
     pub was_read_from_start: bool,
     /// The log does not say where it ends, though its feed goes on.
     pub holds_log_end: bool,
+    /// The log says where it ends, but has entries that are slow to commit.
+    pub is_unsettled: bool,
     pub backlog_is_full: bool,
     /// An append of several transactions never arrives, as if the link were too narrow for it.
     pub carries_only_single_appends: bool,
@@ -128,6 +130,7 @@ impl Stores {
             log_start: Default::default(),
             was_read_from_start: false,
             holds_log_end: false,
+            is_unsettled: false,
             backlog_is_full: false,
             carries_only_single_appends: false,
             loses_replies: false,
@@ -330,6 +333,10 @@ impl Stores {
         }
     }
 
+    fn settled_end(&self) -> Result<Position, CallError> {
+        unless(self.log_is_down || self.holds_log_end || self.is_unsettled).map(|()| self.end())
+    }
+
     fn reach_ledger(&self, caller: NodeTag) -> Result<(), CallError> {
         unless(self.ledger_is_down || self.ledger_is_down_for == Some(caller))
     }
@@ -397,8 +404,9 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
     answer(net, stores, |stores, (_, GetLogEnd)| {
         unless(stores.log_is_down || stores.holds_log_end).map(|()| stores.end())
     });
+    answer(net, stores, |stores, (_, SettleLog)| stores.settled_end());
     answer(net, stores, |stores, (_, SearchLog { from, mut wanted })| {
-        unless(stores.log_is_down || stores.holds_log_end)?;
+        stores.settled_end()?;
         let unread = stores.records[from.0 as usize..].iter().filter_map(|it| match &it.entry {
             Entry::Transaction(tx) => Some(tx.clone()),
             _ => None,

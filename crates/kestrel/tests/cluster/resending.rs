@@ -1,0 +1,118 @@
+//! A send that is in doubt because the log is slow, and its resend to a node that is full.
+
+use std::time::Duration;
+
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{Address, B256, Bytes, U128};
+use futures::future::join_all;
+use kestrel::wallet::{self, DEV_KEYS};
+use kestrel_faults::{Fault, Syncs};
+use kestrel_protocol::{Role, log::Publish};
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Devnet, eventually},
+    limping::set_fault,
+};
+
+const IN_DOUBT: i64 = -32010;
+const BUSY: i64 = -32005;
+
+/// Payments from nonce 0 on, each with so much data that does not compress.
+async fn payments(devnet: &Devnet, key: B256, count: u64, bytes: usize) -> Vec<Bytes> {
+    let price = devnet.client.rpc::<U128>("eth_gasPrice", json!([])).await.unwrap().to();
+    let payment = |nonce| TxEip1559 {
+        chain_id: devnet.client.cluster.chain_id,
+        nonce,
+        gas_limit: 21_000 + 40 * bytes as u64,
+        max_fee_per_gas: price,
+        max_priority_fee_per_gas: price,
+        to: Address::repeat_byte(0x10).into(),
+        input: rand::random_iter::<u8>().take(bytes).collect(),
+        ..TxEip1559::default()
+    };
+    (0..count).map(|nonce| wallet::sign(key, payment(nonce)).unwrap()).collect()
+}
+
+/// Sends one batch, and gives the error code of each answer, or `None` for a hash.
+async fn send(devnet: &Devnet, node: &str, raws: &[Bytes]) -> Vec<Option<i64>> {
+    let call = |(id, raw)| json!({ "jsonrpc": "2.0", "id": id, "method": "eth_sendRawTransaction", "params": [raw] });
+    let batch = Value::from_iter(raws.iter().enumerate().map(call));
+    let reply = reqwest::Client::new().post(devnet.node(node).url.as_ref().unwrap()).json(&batch);
+    let answers: Vec<Value> = reply.send().await.unwrap().json().await.unwrap();
+    answers.iter().map(|answer| answer["error"]["code"].as_i64()).collect()
+}
+
+async fn send_until_settled(devnet: &Devnet, node: &str, raws: &[Bytes]) -> Vec<Option<i64>> {
+    let settled = async || {
+        Some(send(devnet, node, raws).await).filter(|codes| !codes.contains(&Some(IN_DOUBT)))
+    };
+    eventually("answers that are not in doubt", settled).await
+}
+
+/// No block commits, so rpc-2 stays full and turns away every send that the log lacks.
+async fn with_a_full_node() -> Devnet {
+    let mut devnet =
+        Devnet::start(&["--faults", "--proof-latency", "600s", "--hold-time", "1800s"]).await;
+    devnet.kill("rpc-2").await;
+    let config = &devnet.node("rpc-2").config;
+    let text = std::fs::read_to_string(config).unwrap();
+    std::fs::write(config, text + "\n[public.limits]\nbacklog_mib = 1\n").unwrap();
+    devnet.restart("rpc-2");
+    devnet.until_ready("rpc-2").await;
+    let filling = payments(&devnet, DEV_KEYS[0], 12, 100_000).await;
+    assert_eq!(send_until_settled(&devnet, "rpc-1", &filling).await, [None; 12]);
+    assert_eq!(send_until_settled(&devnet, "rpc-2", &filling).await, [None; 12]);
+    devnet
+}
+
+/// The fault is on every log replica but perhaps the leader.
+async fn nothing_that_is_turned_away_is_accepted(
+    (fault, spares_leader): (Fault, bool),
+    (count, bytes): (u64, usize),
+) {
+    let devnet = with_a_full_node().await;
+    let log = devnet.acting_as("prover-1").group(Role::Log);
+    // On a busy machine an election may drop the first copy, which shows nothing.
+    for key in &DEV_KEYS[1..] {
+        let raws = payments(&devnet, *key, count, bytes).await;
+        let leader = devnet.leader(Role::Log).await;
+        let logs = devnet.client.cluster.of_role(Role::Log).map(|node| &node.name);
+        let slow = Vec::from_iter(logs.filter(|name| !spares_leader || **name != leader));
+        join_all(slow.iter().map(|name| set_fault(&devnet, name, Some(fault.clone())))).await;
+        // The leader learns from these how long a write takes.
+        for _ in 0..2 {
+            log.call(&Publish(Vec::new()), Duration::from_secs(30)).await.ok();
+        }
+        let first = send(&devnet, "rpc-1", &raws).await;
+        let second = send(&devnet, "rpc-2", &raws).await;
+        join_all(slow.iter().map(|name| set_fault(&devnet, name, None))).await;
+
+        log.call(&Publish(Vec::new()), Duration::from_secs(120)).await.unwrap();
+        let last = send_until_settled(&devnet, "rpc-2", &raws).await;
+        let mut has_landed_in_doubt = false;
+        for ((first, second), last) in first.into_iter().zip(second).zip(last) {
+            assert!(matches!(last, None | Some(BUSY)), "{last:?}");
+            if second.is_some_and(|code| code != IN_DOUBT) {
+                assert_eq!(last, Some(BUSY), "a send was accepted after it was turned away");
+            }
+            has_landed_in_doubt |= first == Some(IN_DOUBT) && last.is_none();
+        }
+        if has_landed_in_doubt {
+            return;
+        }
+    }
+    panic!("no send that was in doubt was ever accepted");
+}
+
+#[tokio::test]
+async fn a_resend_is_not_turned_away_while_its_first_copy_waits_for_slow_syncs() {
+    let slow = Fault::SlowSync { delay_ms: 6_000, only: Syncs::default() };
+    nothing_that_is_turned_away_is_accepted((slow, false), (1, 0)).await;
+}
+
+#[tokio::test]
+async fn a_resend_is_not_turned_away_while_its_first_copy_crosses_narrow_links() {
+    let narrow = Fault::CappedLink { kbit_s: 2_500.try_into().unwrap() };
+    nothing_that_is_turned_away_is_accepted((narrow, true), (29, 120_000)).await;
+}
