@@ -51,7 +51,13 @@ impl State {
     }
 
     pub fn parse(file: Vec<u8>) -> io::Result<Self> {
-        let last = records::split(&records::mend(file.into()), true)?.pop();
+        let file = records::mend(file.into());
+        // Checkpoints are noted with no sync, so a power cut can lose a sector among them. Each record
+        // is the whole state, so those in the hole are of no use beside a later one.
+        let last = match records::before_hole(&file) {
+            Some(_) => records::last_whole(&file),
+            None => records::split(&file, true)?.pop(),
+        };
         let last = last.ok_or_else(|| damaged("its state is empty"))?;
         postcard::from_bytes(records::body(&last)).map_err(damaged)
     }

@@ -133,3 +133,8 @@ pub fn before_hole(file: &Bytes) -> Option<Vec<Bytes>> {
     };
     sectors.any(is_blank).then_some(records)
 }
+
+/// The last whole record, wherever it starts. A command could imitate one, so it is not for entries.
+pub fn last_whole(file: &Bytes) -> Option<Bytes> {
+    (0..file.len()).rev().find_map(|start| scan(&file.slice(start..)).0.pop())
+}

@@ -4,6 +4,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use kestrel_disk::SECTOR_BYTES;
 use kestrel_faults::{Fault, Injector, Syncs};
 use openraft::EntryPayload;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -369,4 +370,28 @@ async fn a_last_entry_and_a_last_vote_outlast_a_zeroed_last_byte() {
         let mut log = open(folder.path()).unwrap();
         assert_eq!((log.span(), log.read_vote().await.unwrap()), (0..3, Some(Vote::new(5, 7))));
     }
+}
+
+#[tokio::test]
+async fn a_sector_that_the_states_unsynced_end_has_lost_costs_no_vote() {
+    let folder = tempdir().unwrap();
+    let (path, vote) = (folder.path().join(files::STATE), Vote::new(5, 7));
+    let mut log = open(folder.path()).unwrap();
+    log.save_vote(&vote).await.unwrap();
+    (0..100).for_each(|checkpoint| log.vouch_for(checkpoint));
+    drop(log);
+    let whole = fs::read(&path).unwrap();
+    // The last cut leaves only a part of a record after the hole.
+    for (sector, end) in [(1, whole.len()), (2, whole.len()), (1, 2 * SECTOR_BYTES + 9)] {
+        let mut bytes = whole[..end].to_vec();
+        bytes[sector * SECTOR_BYTES..][..SECTOR_BYTES].fill(0);
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(open(folder.path()).unwrap().read_vote().await.unwrap(), Some(vote));
+    }
+    // If the sector was synced after all, a later vote must not go with it.
+    let later = files::State { vote: Some(Vote::new(6, 7)), ..Default::default() };
+    let mut bytes = [whole, later.record()].concat();
+    bytes[SECTOR_BYTES..][..SECTOR_BYTES].fill(0);
+    fs::write(&path, bytes).unwrap();
+    assert_eq!(open(folder.path()).unwrap().read_vote().await.unwrap(), later.vote);
 }
