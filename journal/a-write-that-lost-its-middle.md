@@ -21,3 +21,6 @@ Noting the synced length in each record was rejected: replicas would no longer w
 **A hole under the tables.** A model that tested disks from outside then zeroed a sector of an entry that the tables had borrowed. The replica took it for a torn write, rejoined, could lead, and was stopped by its scrub 10 s later. Nothing was lost.
 A start that finds the log damaged now checks the file that the tables borrowed last, and refuses at once if that is damaged too. Refusing any hole below the checkpoint was rejected (argued): a replica can apply an entry before it has synced it, so a real tear can lie there.
 The test is `disks::a_hole_that_the_tables_point_into_is_damage_even_after_a_reboot`.
+
+**Zeros to the end.** A model that read that fix zeroed the file from a borrowed sector to its end. The log opened, since that looks like a plain tear, so the check never ran, and the scrub again stopped the replica after it had rejoined.
+Every start now checks that file first, which reads up to 10 MiB more. The test is `disks::zeros_that_the_tables_point_into_are_no_torn_write`.

@@ -286,16 +286,14 @@ async fn open<M: Machine>(
         // A start that has failed so far has left the folder to the release that wrote it.
         folder.convert(identity, genesis)?;
         data.set_generation(identity.generation).map_err(Fatal::raft)?;
+        // No append mends bytes that the tables point to, even if the log takes them for a torn write.
+        disk.check_last_loans()?;
         let log = Log::open(folder.wal(), quorum.clone()).or_else(|refusal| {
             // A hole may also be a synced block that was lost. That makes this an old disk, which
             // is safe only where other voters can refill it.
             let has_peers = disk.checkpoint(&disk.snapshot()).membership.voter_ids().count() > 1;
             let synced = mark.and_then(|mark| mark.position.last);
             let is_damaged = matches!(refusal, Fatal::Damaged { .. });
-            if is_damaged {
-                // No append mends bytes that the tables point to.
-                disk.check_last_loans()?;
-            }
             match is_damaged && has_peers && Log::cut_at_hole(&folder.wal(), synced)? {
                 true => Log::open(folder.wal(), quorum.clone()),
                 false => Err(refusal),

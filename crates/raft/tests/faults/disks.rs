@@ -124,6 +124,18 @@ async fn a_hole_in_the_last_write_is_fetched_again_unless_it_was_synced_or_is_th
 
 #[tokio::test]
 async fn a_hole_that_the_tables_point_into_is_damage_even_after_a_reboot() {
+    let said = start_on_damaged_loan(|bytes| bytes[16_384..][..4096].fill(0)).await;
+    assert!(said.contains("is damaged") && !said.contains("fetching those entries"), "{said}");
+}
+
+#[tokio::test]
+async fn zeros_that_the_tables_point_into_are_no_torn_write() {
+    let said = start_on_damaged_loan(|bytes| bytes[16_384..].fill(0)).await;
+    assert!(said.contains("is damaged") && !said.contains("replica status changed"), "{said}");
+}
+
+/// What a rebooted replica says until it stops, if the file that its tables borrowed last is damaged.
+async fn start_on_damaged_loan(damage: fn(&mut Vec<u8>)) -> String {
     let mut group = Group::of(3).await;
     group.client.put(1, 40_000).await;
     let is_linked = async || files_named(&group, 0, "/links/").pop();
@@ -137,11 +149,12 @@ async fn a_hole_that_the_tables_point_into_is_damage_even_after_a_reboot() {
     }
     group.kill(0);
     admin::erase_mark(&group.data(0)).unwrap();
-    change_file(&linked, |bytes| bytes[16_384..][..4096].fill(0));
+    change_file(&linked, damage);
+    let said_before = group.output(0).len();
     group.start(0);
-    let said = group.stopped(0).await;
-    assert!(said.contains("is damaged") && !said.contains("fetching those entries"), "{said}");
+    let said = group.stopped(0).await.split_off(said_before);
     group.verify().await;
+    said
 }
 
 #[tokio::test]
