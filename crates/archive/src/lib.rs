@@ -35,7 +35,7 @@ pub use s3::S3Access;
 pub use settings::{Location, Retention, Settings};
 use tokio::{
     runtime::{Handle, Runtime},
-    sync::Semaphore,
+    sync::{Semaphore, watch},
     task::spawn_blocking,
     time::timeout,
 };
@@ -90,6 +90,7 @@ pub struct Archive {
     turns: Arc<Semaphore>,
     patience: Arc<Patience>,
     is_apart: bool,
+    last_stored: Arc<watch::Sender<Option<String>>>,
 }
 
 impl Archive {
@@ -116,6 +117,7 @@ impl Archive {
             turns: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
             patience: Patience::new(TIMEOUT).into(),
             is_apart: false,
+            last_stored: Arc::default(),
         })
     }
 
@@ -136,7 +138,16 @@ impl Archive {
         let payload = bytes.clone().into();
         self.call(name, |store, path| async move { store.put(&path, payload).await }).await?;
         metrics::counter!("kestrel_archive_stored_bytes_total").increment(bytes.len() as u64);
-        self.fetch(name, bytes.len() as u64, move |found| (found == bytes).then_some(())).await
+        self.fetch(name, bytes.len() as u64, move |found| (found == bytes).then_some(())).await?;
+        if name != PROBE {
+            self.last_stored.send_replace(Some(name.to_owned()));
+        }
+        Ok(())
+    }
+
+    /// The object that [`Archive::store`] stored last, through this or a clone.
+    pub fn last_stored(&self) -> Option<String> {
+        self.last_stored.borrow().clone()
     }
 
     /// Stores one byte. After a failure this comes first, so that a retry prepares no megabytes for an

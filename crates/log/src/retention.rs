@@ -64,7 +64,11 @@ pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Ar
             watch.upload_problem(stored.err().map(|error| error.to_string()));
         }
     };
-    tokio::join!(store, watch.report(&node, replica), witness_ledger(&node, replica, &witness));
+    tokio::join!(
+        store,
+        watch.run(&node, replica, &archive),
+        witness_ledger(&node, replica, &witness)
+    );
 }
 
 /// Notes until when Harrowgate ran, so that a restore can tell if its newest entries are missing.

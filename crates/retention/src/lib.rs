@@ -18,6 +18,7 @@ mod leader;
 mod lineage;
 mod scrub;
 mod segments;
+mod sharing;
 mod suspects;
 mod tail;
 mod watch;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kestrel_archive::Archive;
 use kestrel_node::Node;
 use kestrel_raft::{Machine, Replica};
 use tokio::{
@@ -9,11 +10,14 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+use crate::sharing;
+
 /// How often a leader stores what its group has gained.
 pub const PIECE_INTERVAL: Duration = Duration::from_secs(2);
 /// The most that a restore from the archive loses without being told to.
 pub const RESTORE_LOSS: Duration = Duration::from_secs(10);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+const SHARING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a leader's uploads and checks have found.
 #[derive(Default)]
@@ -25,12 +29,13 @@ struct Found {
     current_at: Instant,
     upload: Option<String>,
     check: Option<String>,
+    sharing: Option<String>,
     note: Option<String>,
 }
 
 impl Default for Found {
     fn default() -> Self {
-        Self { current_at: Instant::now(), upload: None, check: None, note: None }
+        Self { current_at: Instant::now(), upload: None, check: None, sharing: None, note: None }
     }
 }
 
@@ -53,7 +58,30 @@ impl Watch {
     }
 
     /// It is apart from the work, so that an upload which hangs is reported as one that fails is.
-    pub async fn report<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
+    pub async fn run<M: Machine>(&self, node: &Node, replica: &Replica<M>, archive: &Archive) -> ! {
+        sharing::serve(node);
+        tokio::select! {
+            never = self.report(node, replica) => never,
+            never = self.check_sharing(node, replica, archive) => never,
+        }
+    }
+
+    async fn check_sharing<M: Machine>(
+        &self,
+        node: &Node,
+        replica: &Replica<M>,
+        archive: &Archive,
+    ) -> ! {
+        loop {
+            sleep(SHARING_INTERVAL).await;
+            if replica.status().borrow().leading {
+                let problem = sharing::problem(node, archive).await;
+                self.0.send_modify(|found| found.sharing = problem);
+            }
+        }
+    }
+
+    async fn report<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
         let failing = metrics::gauge!(format!("kestrel_{}_archive_tail_failing", node.role));
         node.health.set("hasArchive", true);
         loop {
@@ -64,7 +92,7 @@ impl Watch {
             let found = self.0.borrow().clone();
             let behind = Some(found.current_at.elapsed()).filter(|it| *it > RESTORE_LOSS);
             let behind = behind.map(|it| format!("it is {} s behind", it.as_secs()));
-            let problem = found.upload.or(found.check).or(behind);
+            let problem = found.upload.or(found.check).or(behind).or(found.sharing);
             let problem = problem
                 .map(|why| format!("the {} cannot be restored from the archive: {why}", node.role));
             failing.set(u8::from(problem.is_some()));

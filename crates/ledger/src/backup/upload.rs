@@ -46,7 +46,7 @@ pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive
         never = backing_up.upload() => never,
         never = backing_up.check() => never,
         never = backing_up.witness_log(node) => never,
-        never = backing_up.watch.report(node, &backing_up.replica) => never,
+        never = backing_up.watch.run(node, &backing_up.replica, &backing_up.archive) => never,
     }
 }
 

@@ -134,6 +134,34 @@ async fn status_fails_while_the_archive_is_away_or_a_leader_has_none() {
 }
 
 #[tokio::test]
+async fn status_fails_while_a_move_of_the_archive_has_missed_a_replica() {
+    let mut net = start_small(&["--logs", "3"]).await;
+    let [old, new] = [".kestrel/archive", "moved"].map(|path| net.home().join(path));
+    until_status(&net, 0, "").await;
+    // An upload's temporary file can go while it is copied.
+    for file in files_under(&old) {
+        let copy = new.join(file.strip_prefix(&old).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(file, copy).ok();
+    }
+    let move_one = async |net: &mut Devnet, name: &str| {
+        let path = net.node(name).config.clone();
+        let mut config = Config::read(&path).unwrap();
+        config.archive.as_mut().unwrap().url = kestrel_archive::Location::Folder(new.clone());
+        fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+        net.kill(name).await;
+        net.restart(name);
+        net.until_ready(name).await;
+    };
+    for name in ["log-1", "log-2", "log-3"] {
+        move_one(&mut net, name).await;
+    }
+    until_status(&net, 1, "its archive is not that of ledger-1").await;
+    move_one(&mut net, "ledger-1").await;
+    until_status(&net, 0, "").await;
+}
+
+#[tokio::test]
 async fn status_fails_until_the_last_of_several_missing_segments_is_mended() {
     let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
     let three = async || Some(objects(&net, "/log/0")).filter(|found| found.len() >= 3);
