@@ -24,3 +24,6 @@ It also failed `a_ledger_that_goes_back_or_forks_stops_a_running_follower`, whos
 **Tests.** `an_rpc_node_that_cannot_tell_or_is_silent_is_passed_over` and `a_send_whose_reply_was_lost_succeeds_if_the_next_node_calls_it_refused`.
 
 **Cost.** A frozen node still costs the first call 30 s.
+
+**A first node that had lost the log.** A model that read that fix cut only the first rpc node off from the log. Every call started there and waited 5 to 8 s for its error, so with short blocks the demo ran out of time. The client moved on only after a timeout.
+It now starts at the rpc node that it asked last, which costs nothing. `an_rpc_node_that_cannot_tell_or_is_silent_is_passed_over` counts the calls.

@@ -83,8 +83,8 @@ async fn answer(reply: reqwest::Response) -> anyhow::Result<Result<Box<RawValue>
 #[derive(Clone)]
 pub struct JsonRpc {
     pub(super) http: reqwest::Client,
-    /// Where calls start: the rpc node after the last that was silent, and the ledger replica that
-    /// last gave a result.
+    /// Where calls start: the rpc node that was last asked, and the ledger replica that last gave a
+    /// result.
     preferred: Arc<Mutex<[String; 2]>>,
 }
 
@@ -145,8 +145,9 @@ impl JsonRpc {
         loop {
             if let Some(index) = untried.next() {
                 let mut request = self.http.post(&urls[index]).json(&body);
-                if let Some(token) = token {
-                    request = request.bearer_auth(token);
+                match token {
+                    Some(token) => request = request.bearer_auth(token),
+                    None => preferred()[kind].clone_from(&urls[index]),
                 }
                 attempts.push(async move { (index, request.send().await) });
             }
@@ -157,9 +158,6 @@ impl JsonRpc {
             };
             let Some((index, sent)) = ended else { break };
             let is_unsent = sent.as_ref().is_err_and(reqwest::Error::is_connect);
-            if token.is_none() && sent.as_ref().is_err_and(reqwest::Error::is_timeout) {
-                preferred()[kind].clone_from(&urls[(index + 1) % urls.len()]);
-            }
             // No other attempt starts while a reply arrives, since it would share the same link.
             match async { answer(sent?).await }.await {
                 Ok(Ok(result)) => {
@@ -292,14 +290,19 @@ mod tests {
 
     #[tokio::test]
     async fn an_rpc_node_that_cannot_tell_or_is_silent_is_passed_over() {
-        let (behind, _) = endpoint(Duration::ZERO, 200, error(-32002)).await;
+        let (behind, asked) = endpoint(Duration::ZERO, 200, error(-32002)).await;
         let (silent, calls) = endpoint(CALL_TIMEOUT * 2, 200, result("late")).await;
         let (healthy, _) = endpoint(Duration::ZERO, 200, result("true")).await;
         let rpc = JsonRpc::new(None).unwrap();
         let call = async |urls: &[String]| rpc.call::<Value>(urls, None, "method", json!([])).await;
         let urls = [behind, healthy.clone()];
         assert!(matches!(call(&urls[..1]).await, Err(ClientError::Refused(_))));
-        assert_eq!(call(&urls).await.unwrap(), "true");
+        for _ in 0..2 {
+            assert_eq!(call(&urls).await.unwrap(), "true");
+        }
+        assert_eq!(asked.load(Ordering::Relaxed), 2);
+        let rpc = JsonRpc::new(None).unwrap();
+        let call = async |urls: &[String]| rpc.call::<Value>(urls, None, "method", json!([])).await;
         let urls = [silent, healthy];
         for _ in 0..2 {
             assert_eq!(call(&urls).await.unwrap(), "true");
