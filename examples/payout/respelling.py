@@ -23,6 +23,7 @@ MONTHS = """
     syy sze tac tam tem tet tou tra urr urt uzt vas vee vel wrz xan xul yan
 """
 YEAR = r"(?<!\d)(?:19|20)\d\d(?!\d)"
+WITH_WEEKDAY = "a date with its weekday"
 
 
 def check_respelt_ids(read: Iterable[Payment], known: Iterable[Payment]) -> None:
@@ -34,11 +35,15 @@ def check_respelt_ids(read: Iterable[Payment], known: Iterable[Payment]) -> None
             form, numbers = parse(payment.id)
             ids = forms_by_payee[payment.to.lower()].setdefault(form, {})
             ids.update(dict.fromkeys(numbers, payment.id))
+        elif may_have_weekday(payment.id):
+            forms_by_payee[payment.to.lower()][WITH_WEEKDAY] = {None: payment.id}
     for payment in read:
         if payment.id in known_ids or not may_be_written_value(payment.id):
             continue
         own_form, (own, *_) = parse(payment.id)
         for form, ids in forms_by_payee[payment.to.lower()].items():
+            if form == WITH_WEEKDAY and not may_be_read_as_value(payment.id):
+                continue
             if other := ids.get(own) if form == own_form else next(iter(ids.values())):
                 raise PayoutError(
                     f"the ID {payment.id} may be {other} as a spreadsheet rewrote it, and would "
@@ -48,7 +53,8 @@ def check_respelt_ids(read: Iterable[Payment], known: Iterable[Payment]) -> None
 
 def words(payment_id: str) -> list[str]:
     """Apart from the letters that follow a digit in an exponent, a time or an ordinal."""
-    text = re.sub(r"(?<=\d)([etz]|[ap]m?|st|[nr]d|th)(?![a-z])", "", payment_id.lower())
+    letters = r"((?<=\d)([etz]|[ap]m?|st|[nr]d|th)|(?<=\d\.)e|(?<=\d:)[ap]m?)(?![a-z])"
+    text = re.sub(letters, "", payment_id.lower())
     return re.findall("[a-z]+", text)
 
 
@@ -58,6 +64,14 @@ def may_be_read_as_value(payment_id: str) -> bool:
     found = words(payment_id)
     is_date = len(found) == 1 and found[0][:3] in MONTHS.split()
     return "_" not in payment_id and (is_date or not found)
+
+
+def may_have_weekday(payment_id: str) -> bool:
+    """Any one word beside a date may be its weekday, which a spreadsheet drops."""
+    others = [word for word in words(payment_id) if word[:3] not in MONTHS.split()]
+    parts = len(re.findall(r"\d+", payment_id)) + len(words(payment_id))
+    stands_apart = set(others) <= set(re.split(r"\W", payment_id.lower()))
+    return "_" not in payment_id and len(others) <= 1 and stands_apart and parts >= 3
 
 
 def may_be_written_value(payment_id: str) -> bool:
@@ -75,12 +89,16 @@ def parse(payment_id: str) -> tuple[str, list[object]]:
         # It may keep no more than 15 digits of a whole number, and show no more than 9 of a fraction.
         kept = Context(prec=9 if "." in payment_id else 15)
         value = kept.plus(Decimal(payment_id))
+        # Its point may go, as a German spreadsheet reads `2027.001` as `2027001`, or come.
+        form = "fraction" if "." in payment_id else "number"
         if value == Decimal(payment_id):
-            return "number", [value]
-        return "long number", [value, kept.next_minus(value), kept.next_plus(value)]
+            return form, [value]
+        return f"long {form}", [value, kept.next_minus(value), kept.next_plus(value)]
     form = re.sub(r"\d+", "#", re.sub(YEAR, "Y", payment_id, count=1))
     numbers = [int(part) for part in re.findall(r"\d+", payment_id)]
-    if re.search(r":|\d[eE]", payment_id):
+    if re.search(r":|\d\.?[eE]", payment_id):
         return form, [None]  # `1:75` is `2:15`, and `10E2` is `1E3`.
-    # Any of three short parts may be the year, and move.
-    return form, [tuple(sorted(numbers) if len(numbers) == 3 and "Y" not in form else numbers)]
+    if len(numbers) == 3 and "Y" not in form:
+        # Any of three parts may be the year, which may move and lose its century.
+        numbers = sorted(number % 100 if 1000 <= number <= 9999 else number for number in numbers)
+    return form, [tuple(numbers)]
