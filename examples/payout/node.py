@@ -61,7 +61,7 @@ class Node:
             time.sleep(attempt * self.timeout_s / 100)
             try:
                 replies.update(zip(left, self.post([calls[i] for i in left]), strict=True))
-                left = [i for i in left if replies[i].get("error", {}).get("code") in ASK_ANOTHER]
+                left = [i for i in left if is_for_another(replies[i].get("error", {}))]
             except NoAnswer as error:
                 failure = error
         if len(replies) < len(calls):
@@ -88,6 +88,11 @@ class Node:
                 replies = self.replies([(method, [each]) for each in part])
                 found.update(zip(part, (reply.get("result") for reply in replies), strict=True))
         return found
+
+
+def is_for_another(error: Any) -> bool:
+    is_in_doubt = error.get("code") == -32010 and error["message"].startswith("in doubt")
+    return is_in_doubt or error.get("code") in ASK_ANOTHER
 
 
 def result(reply: Any) -> Any:

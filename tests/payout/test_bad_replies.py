@@ -98,6 +98,16 @@ class BadReplies(unittest.TestCase):
         self.balancer.drops = lambda: next(turns)
         self.assertEqual(self.pay(GOOD), PAID)
 
+    def test_a_send_in_doubt_goes_to_the_balancers_next_node_at_once(self) -> None:
+        errors = iter([{"error": {"code": -32010, "message": "in doubt: cannot tell"}}])
+        self.balancer.answers = lambda call, ask: next(errors, None) or ask()
+        account = self.example.account
+        fields = {"chainId": 7447, "nonce": 0, "to": account.address, "gas": 21_000}
+        signed = account.sign_transaction(fields | {"gasPrice": 10**10})
+        send = ("eth_sendRawTransaction", [signed.raw_transaction.to_0x_hex()])
+        (reply,) = Node(self.balancer.url, 60).replies([send])
+        self.assertEqual(reply.get("result"), signed.hash.to_0x_hex(), reply)
+
     def test_a_hash_that_only_the_archive_could_rule_out_stops_nothing(self) -> None:
         self.balancer.answers = lambda call, ask: (
             CANNOT_TELL if (reply := ask()).get("result", 0) is None else reply
