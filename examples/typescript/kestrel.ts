@@ -1,5 +1,6 @@
 // What a viem wallet needs for Kestrel: the chain, the gateway, and waiting for an outcome.
 
+import { setTimeout as sleep } from "node:timers/promises";
 import {
   type Address,
   type Hex,
@@ -54,7 +55,11 @@ export function withdrawalId(sender: Address, reference: Hex) {
 /** Returns the block in which a transaction became final. Throws if it was refused or reverted. */
 export async function untilFinal(wallet: ReturnType<typeof connect>, hash: Hex) {
   // An accepted transaction always ends, so never give up and sign it again: both could settle.
-  const receipt = await wallet.waitForTransactionReceipt({ hash, timeout: 0 });
+  let receipt;
+  // A node that is down, cannot tell, or has no receipt yet has said nothing about the transaction.
+  while (!(receipt = await wallet.getTransactionReceipt({ hash }).catch(() => undefined))) {
+    await sleep(wallet.pollingInterval);
+  }
   if ("refusalReason" in receipt) throw new Error(`refused: ${String(receipt.refusalReason)}`);
   if (receipt.status === "reverted") throw new Error("reverted");
   return receipt.blockNumber;

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { connect } from "../../examples/typescript/kestrel.ts";
+import { connect, untilFinal } from "../../examples/typescript/kestrel.ts";
 import { startDevnet } from "../devnet.ts";
 
 const net = await startDevnet();
@@ -33,6 +33,21 @@ for (const [program, path] of [
     );
   });
 }
+
+test("viem's wait outlasts a node that cannot tell, and one that is down", async (t) => {
+  const wallet = connect(net.url);
+  const hash = await wallet.sendTransaction({ to: address, value: 1n });
+  const block = await untilFinal(wallet, hash);
+  const { fetch } = globalThis;
+  let calls = 0;
+  t.mock.method(globalThis, "fetch", async (...call: Parameters<typeof fetch>) => {
+    const asksForReceipt = JSON.stringify(call).includes("eth_getTransactionReceipt");
+    if (!asksForReceipt || ++calls > 8) return fetch(...call);
+    if (calls > 3) throw new TypeError("fetch failed");
+    return Response.json({ jsonrpc: "2.0", id: 1, error: { code: -32002, message: "behind" } });
+  });
+  assert.equal(await untilFinal(connect(net.url), hash), block);
+});
 
 test("the audit finds nothing wrong afterwards", async () => {
   assert.match(await net.kestrel("audit"), /Legs: 4\..*No findings/s);
