@@ -16,8 +16,7 @@ so a restore that had rightly accepted a loss would have needed `--history` for 
 
 **A first version** compared a history only with those of lower rank. A model that tried to break it forced a disk that had been moved aside for an earlier restore. That trial was of the older generation,
 and the restore dropped the whole newer one. A recovery's number is above every other in the archive, so it now says which began first, whatever the generations.
-Old hosts that merely run again after a restored chain has died still look like a restore that was given up. Their history is taken, and a note names the other.
-A second model showed that, with 20 of 20 allocations lost. No fix has been tried, and `folders_from_before_a_restore_that_merely_run_again_do_not_take_the_chains_place` is expected to fail.
+Old hosts that merely run again after a restored chain has died were [a bug of their own](old-folders-took-the-chains-place.md).
 
 **Tests.** `a_trial_recovery_on_a_disk_from_before_a_restore_does_not_take_the_chains_place`, `a_trial_recovery_on_a_copied_disk_does_not_take_the_chains_place_by_being_reopened`, and `recoveries_that_lost_nothing_leave_no_choice_to_make` for the other direction.
 

@@ -14,9 +14,9 @@ use kestrel_protocol::{Genesis, Proposal, Role, log::LogReach};
 use kestrel_raft::{BackupId, Identity, admin::Place, encode};
 use kestrel_retention::{Archived, Life, Lineage, RESTORE_LOSS, Survey, Witness, group_archive};
 
-use super::{date, pairing::LastBlocks};
+use super::{date, given_up, pairing::LastBlocks};
 
-const LOSS_MS: u64 = RESTORE_LOSS.as_millis() as u64;
+pub(super) const LOSS_MS: u64 = RESTORE_LOSS.as_millis() as u64;
 /// A ledger's own time can be this far behind that of its last entry.
 const TICK_MS: u64 = 100;
 
@@ -77,6 +77,12 @@ impl Archives {
             && let Some(why) = self.undone(genesis, (&histories, &logs), life, &ledger).await?
         {
             bail!(undecided(&histories, &format!("{why}, so it may be a drill")));
+        }
+        if chosen.is_none()
+            && let Some(why) =
+                given_up::in_doubt((&self.ledger, genesis), &histories, life.lineage).await?
+        {
+            bail!(undecided(&histories, &why));
         }
         let later = others.filter(|other| other.last_ms > life.first_ms);
         notes.extend(later.map(|other| format!("the history {} is left out", describe(other))));

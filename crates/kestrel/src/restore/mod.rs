@@ -4,10 +4,12 @@
 //! | --- | --- |
 //! | `pairing` | whether a log has the very records that a ledger's blocks were made from |
 //! | `backup` | checks a backup's two files |
+//! | `given_up` | whether a history that an older one has outlived may be the chain's |
 //! | `archive` | picks a ledger and a log from the archive, and says what they would lose |
 
 pub mod archive;
 pub mod backup;
+mod given_up;
 mod pairing;
 
 use std::time::{Duration, UNIX_EPOCH};

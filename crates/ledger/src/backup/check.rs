@@ -34,8 +34,8 @@ pub(super) struct Checker {
     /// The last piece that was read.
     piece: String,
     damaged: HashSet<String>,
-    /// Whether an earlier lineage got further than this one went on from, as after a backup's restore.
-    pub has_gone_back: bool,
+    /// What the operator must know for a restore, although nothing is wrong.
+    pub note: Option<String>,
 }
 
 impl Checker {
@@ -55,11 +55,27 @@ impl Checker {
         let moving = histories.note_seen(archive, own).await?;
         let forced_s = replica.forced_s();
         let jumps = replica.read(|ledger, _| Jump::all(ledger, forced_s));
-        self.has_gone_back = histories.all.iter().any(|History { life, .. }| {
+        // An earlier lineage got further than this one went on from, as after a backup's restore.
+        let has_gone_back = histories.all.iter().any(|History { life, .. }| {
             let jump = Jump::past(life.lineage, &jumps).filter(|_| life.lineage != own);
             let left_ms = jump.map(|jump| jump.from_ms);
             left_ms.is_some_and(|left_ms| life.last_ms > left_ms + RESTORE_LOSS.as_millis() as u64)
         });
+        let outlived = histories
+            .all
+            .iter()
+            .rfind(|it| it.life.lineage != own && histories.older_survivors(it).next().is_some());
+        self.note = match outlived.map(|it| it.life.lineage) {
+            _ if has_gone_back => Some(format!(
+                "The archive has more of an earlier history, so restore with --history {own}"
+            )),
+            Some(other) => Some(format!(
+                "The archive also has the history {other}, after which older folders went on. If \
+                 that was a drill or was given up, restore with --history {own}. If it was the \
+                 chain, stop these nodes and restore it"
+            )),
+            None => None,
+        };
         let Some(stored) = stored else { return Ok(None) };
         if let Some(why) = self.find_break((archive, origin), &histories, own, stored).await? {
             return Ok(Some(Finding::Broken(why)));

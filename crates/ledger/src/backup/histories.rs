@@ -18,6 +18,8 @@ use super::{
 const SEEN: &str = "seen";
 /// A later lineage that has run beside an earlier one may be a drill, until it has outlived it by this.
 const SETTLED_AFTER_MS: u64 = 24 * 3_600_000;
+/// As many pieces as a restore may lose. Counting them measures a silence with no clock.
+const MISSED_PIECES: u128 = RESTORE_LOSS.as_millis() / PIECE_INTERVAL.as_millis();
 
 #[derive(Clone, Debug)]
 pub struct History {
@@ -33,8 +35,8 @@ pub struct History {
 #[derive(Debug, Default)]
 pub struct Histories {
     pub all: Vec<History>,
-    /// The last index of the second lineage that the first has seen.
-    seen: BTreeMap<(Lineage, Lineage), u64>,
+    /// Each index at which the first lineage has seen the second, in order.
+    seen: BTreeMap<(Lineage, Lineage), Vec<u64>>,
 }
 
 async fn lineages(archive: &Archive, of: &[Snapshot]) -> Result<BTreeSet<Lineage>, Error> {
@@ -87,8 +89,10 @@ impl Histories {
                 let [own, other, index] = Vec::from_iter(name.split('_')).try_into().ok()?;
                 Some(((own.parse().ok()?, other.parse().ok()?), index.parse().ok()?))
             };
-            // The names are in order, so the highest index stays.
-            found.seen.extend(parse());
+            // The names are in order.
+            if let Some((pair, index)) = parse() {
+                found.seen.entry(pair).or_default().push(index);
+            }
         }
         for lineage in lineages(archive, &snapshots).await? {
             found.all.extend(History::read(archive, lineage, &snapshots).await?);
@@ -100,6 +104,23 @@ impl Histories {
         self.all.iter().find(|it| it.life.lineage == lineage)
     }
 
+    /// The indexes at which `by` has seen `of`, in order.
+    fn notes(&self, by: Lineage, of: Lineage) -> &[u64] {
+        self.seen.get(&(by, of)).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether `own` ran for all of `other`'s life, as a chain does beside a drill. Folders that
+    /// were given up for `other`, and have merely run again, have missed some of it.
+    pub async fn ran_beside(
+        &self,
+        archive: &Archive,
+        own: Lineage,
+        other: Lineage,
+    ) -> Result<bool, Error> {
+        let pieces = Piece::after(archive, other, 0).await?;
+        Ok(saw_all(self.notes(own, other), pieces.iter().map(|piece| piece.last)))
+    }
+
     /// Notes how far `own` has seen the others get. Returns one that has moved since the last note.
     pub(super) async fn note_seen(
         &mut self,
@@ -108,10 +129,12 @@ impl Histories {
     ) -> Result<Option<Lineage>, Error> {
         let mut moving = None;
         for History { life: Life { lineage: other, .. }, last_index, .. } in &self.all {
-            if *other != own && self.seen.get(&(own, *other)) < Some(last_index) {
+            let before = self.notes(own, *other).last().copied();
+            if *other != own && before < Some(*last_index) {
                 let name = format!("{SEEN}/{own}_{other}_{last_index:020}");
                 archive.store(&name, Default::default()).await?;
-                moving = moving.or(self.seen.insert((own, *other), *last_index).and(Some(*other)));
+                self.seen.entry((own, *other)).or_default().push(*last_index);
+                moving = moving.or(before.and(Some(*other)));
             }
         }
         Ok(moving)
@@ -125,11 +148,21 @@ impl Histories {
         current.next().filter(|_| current.next().is_none())
     }
 
+    /// The lineages of a lower rank that have had the last word over `newer`.
+    pub fn older_survivors<'a>(&'a self, newer: &'a History) -> impl Iterator<Item = Lineage> {
+        let survivors = self.all.iter().filter(|it| self.outlived(it, newer));
+        survivors.map(|it| it.life.lineage).filter(|it| it.rank() < newer.life.lineage.rank())
+    }
+
+    /// Whether `by` was running when `of` had stored its last entry.
+    fn outlived(&self, by: &History, of: &History) -> bool {
+        self.notes(by.life.lineage, of.life.lineage).last() >= Some(&of.last_index)
+    }
+
     fn replaces(&self, new: &History, old: &History) -> bool {
-        let seen = |by: &History, of: &History| self.seen.get(&(by.life.lineage, of.life.lineage));
-        let outlived = |by, of: &History| seen(by, of) >= Some(&of.last_index);
+        let outlived = |by, of| self.outlived(by, of);
         let rank = |it: &History| it.life.lineage.rank();
-        if seen(old, new).is_some() {
+        if !self.notes(old.life.lineage, new.life.lineage).is_empty() {
             let is_settled = new.life.last_ms > old.life.last_ms + SETTLED_AFTER_MS;
             return outlived(new, old)
                 && !outlived(old, new)
@@ -139,6 +172,13 @@ impl Histories {
         let began_after = new.life.first_ms + RESTORE_LOSS.as_millis() as u64 >= old.life.last_ms;
         outlived(new, old) || rank(new) > rank(old) && began_after
     }
+}
+
+/// Whether `notes` show a lineage moving, and none came after more than [`MISSED_PIECES`] of its `ends`.
+fn saw_all(notes: &[u64], ends: impl Iterator<Item = u64>) -> bool {
+    let mut missed = vec![0; notes.len() + 1];
+    ends.for_each(|end| missed[notes.partition_point(|note| *note < end)] += 1);
+    notes.len() > 1 && missed.iter().all(|count| *count <= MISSED_PIECES)
 }
 
 #[cfg(test)]
@@ -158,7 +198,8 @@ mod tests {
         };
         let all = Vec::from_iter(all.iter().map(history));
         let name = |index: usize| all[index].life.lineage;
-        let seen = notes.iter().map(|&(by, of, index)| ((name(by), name(of)), index)).collect();
+        let seen =
+            notes.iter().map(|&(by, of, index)| ((name(by), name(of)), vec![index])).collect();
         let histories = Histories { all: all.clone(), seen };
         let current = histories.current()?.life.lineage;
         all.iter().position(|it| it.life.lineage == current)
@@ -177,6 +218,15 @@ mod tests {
     fn a_chain_that_goes_on_replaces_a_drill_or_a_restore_that_was_given_up() {
         let all = [(0, 0, 0, 100), (1, 5, 50, 60)];
         assert_eq!(current(&all, &[(1, 0, 58), (0, 1, 60)]), Some(0));
+    }
+
+    #[test]
+    fn a_lineage_that_was_silent_for_part_of_anothers_life_did_not_run_beside_it() {
+        let saw = |notes: &[u64], last| saw_all(notes, 1..=last);
+        assert!(saw(&[1, 2, 7, 9, 12], 12));
+        // It missed the start, the middle, the end, or the whole of a short life.
+        assert!(!saw(&[9, 10, 12], 12) && !saw(&[1, 2, 11, 12], 12) && !saw(&[1, 2], 12));
+        assert!(!saw(&[3], 3));
     }
 
     #[test]

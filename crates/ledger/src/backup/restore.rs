@@ -105,6 +105,10 @@ pub struct Source {
     pub summary: Summary,
     /// The names of the damaged pieces that would have led further.
     pub damaged: Vec<String>,
+    /// For how long it had been closed for review at the snapshot, if it was.
+    pub closed_ms: Option<u64>,
+    /// Whether any of the entries edits something, or commits a transaction.
+    pub has_changes: bool,
     /// Where the entries stand before each of those commits, and then where they end.
     stops: Vec<Place>,
     snapshot: Snapshot,
@@ -129,6 +133,7 @@ impl Source {
         let (mut summary, mut commits) =
             (Summary::of_ledger(&ledger, at, picker), Commits::after(&ledger));
         let (mut stops, mut pieces, mut unread) = (Vec::new(), Vec::new(), Vec::new());
+        let (closed_ms, mut has_changes) = (ledger.review().map(|(_, age_ms)| age_ms), false);
         let listed = Piece::after(archive, snapshot.label.lineage, at.index()).await?;
         let mut fetched = Piece::fetch_each(archive, listed);
         while let Some((piece, entries)) = fetched.try_next().await? {
@@ -140,6 +145,7 @@ impl Source {
             for (place, commands) in entries.after(before) {
                 for command in commands {
                     match postcard::from_bytes(command)? {
+                        Entry::V2(command) if command.is_routine() => has_changes = true,
                         Entry::V2(Command::NoteLogRecovery(log)) => commits.note_log_recovery(log),
                         entry => {
                             if let Some(block) = entry.into_commit() {
@@ -153,13 +159,22 @@ impl Source {
             pieces.extend((at != before).then_some(piece));
         }
         for (block, before) in commits.finish() {
+            has_changes |= block.header.gas_used > 0;
             summary.blocks.push(block);
             stops.push(before);
         }
         stops.push(at);
         let damaged =
             unread.into_iter().filter(|it| it.last > at.index()).map(|it| it.name).collect();
-        Ok(Ok(Self { summary, damaged, stops, snapshot: snapshot.clone(), pieces }))
+        Ok(Ok(Self {
+            summary,
+            damaged,
+            closed_ms,
+            has_changes,
+            stops,
+            snapshot: snapshot.clone(),
+            pieces,
+        }))
     }
 
     /// How far the entries may be applied if only the first `count` of the blocks may be committed.

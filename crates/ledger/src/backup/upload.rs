@@ -186,11 +186,7 @@ impl BackingUp {
                 Ok(None) if is_broken && last.is_none() => {}
                 checked => self.watch.check_problem(problem(checked)),
             }
-            self.watch.note(checker.has_gone_back.then(|| {
-                format!(
-                    "The archive has more of an earlier history, so restore with --history {own}"
-                )
-            }));
+            self.watch.note(checker.note.clone());
             let pause = began.elapsed() * CHECK_PAUSE_FACTOR;
             sleep(pause.clamp(PIECE_INTERVAL, LONGEST_CHECK_PAUSE)).await;
         }

@@ -67,7 +67,7 @@ pub enum Command {
 }
 
 impl Command {
-    pub(super) fn is_routine(&self) -> bool {
+    pub(crate) fn is_routine(&self) -> bool {
         match self {
             Self::Screened(_, command) => command.is_routine(),
             command => matches!(command, Self::Writes(_)),

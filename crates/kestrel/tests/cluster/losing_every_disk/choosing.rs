@@ -13,9 +13,10 @@ use kestrel_protocol::{
 use kestrel_retention::RESTORE_LOSS;
 
 use super::{bring_back, destroy, is_final, objects, restore, start_small, until_archived};
-use crate::harness::{Devnet, eventually, pay};
+use crate::harness::{Devnet, coins, eventually, pay};
 
 const PAYEE: Address = Address::repeat_byte(1);
+pub const RAN_AGAIN: &str = "old folders merely ran again";
 const REACHES_FURTHER: &str = "The archive reaches further";
 
 /// Moves every data folder of a stopped devnet from one extension to another.
@@ -54,6 +55,11 @@ async fn a_restore_that_was_given_up_does_not_take_the_chains_place() {
     until_archived(&net).await;
     end_the_drill(&mut net).await;
     let paid = pay(&net.client, DEV_KEYS[1], PAYEE).await;
+    let is_told = async || {
+        let ran = net.run(&["status"]).await;
+        (ran.code == Some(0) && ran.stdout.contains("restore with --history 0-")).then_some(())
+    };
+    eventually("a note in a status that does not fail", is_told).await;
     until_archived(&net).await;
     destroy(&mut net).await;
 
@@ -64,7 +70,9 @@ async fn a_restore_that_was_given_up_does_not_take_the_chains_place() {
     notes.iter().for_each(|note| fs::write(note, "").unwrap());
     refused.failed_naming(&["--history", "generation 0", "generation 1"]);
 
-    bring_back(&mut net, &[]).await;
+    // Each has a final payment, and old hosts that return after the chain's death leave the same.
+    let first = refused_for_want_of_a_choice(&net, RAN_AGAIN).await;
+    bring_back(&mut net, &["--history", &first]).await;
     assert!(is_final(&net, paid).await && !is_final(&net, given_up).await);
     assert_eq!(net.status().await["generation"], 2);
 }
@@ -287,9 +295,7 @@ async fn a_trial_recovery_on_a_disk_from_before_a_restore_does_not_take_the_chai
     assert!(is_final(&net, paid).await);
 }
 
-/// Known issue: they look like a chain that goes on after a restore was given up.
 #[tokio::test]
-#[should_panic(expected = "the old folders took the chain's place")]
 async fn folders_from_before_a_restore_that_merely_run_again_do_not_take_the_chains_place() {
     let mut net = start_small(&["--logs", "1"]).await;
     let ledger = net.node("ledger-1").clone();
@@ -301,6 +307,7 @@ async fn folders_from_before_a_restore_that_merely_run_again_do_not_take_the_cha
     destroy(&mut net).await;
     bring_back(&mut net, &[]).await;
     tokio::time::sleep(RESTORE_LOSS + Duration::from_secs(3)).await;
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
     until_archived(&net).await;
     destroy(&mut net).await;
 
@@ -317,6 +324,47 @@ async fn folders_from_before_a_restore_that_merely_run_again_do_not_take_the_cha
     fs::remove_dir_all(&ledger.data_dir).unwrap();
     let ran = restore(&net, "ledger-1").await;
     assert!(ran.code != Some(0), "the old folders took the chain's place: {ran:?}");
+    let listed = ran.stderr.lines().find(|line| line.contains("(generation 1"));
+    let name = listed.and_then(|line| line.split_whitespace().next()).map(str::to_owned);
+    ran.failed_naming(&[RAN_AGAIN, "--history"]);
+    bring_back(&mut net, &["--history", &name.unwrap()]).await;
+    assert!(is_final(&net, paid).await);
+}
+
+#[tokio::test]
+async fn old_hosts_that_take_a_payment_and_are_forced_do_not_take_the_chains_place() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    start_a_drill(&mut net).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+    net.client.live_allocation(0, 1, coins(1)).await.unwrap();
+    until_archived(&net).await;
+    end_the_drill(&mut net).await;
+    pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&net).await;
+    net.kill("ledger-1").await;
+    let config = net.node("ledger-1").config.to_str().unwrap();
+    net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+    net.restart("ledger-1");
+    until_histories_have_snapshots(&net, 3).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    restore(&net, "log-1").await.failed_naming(&[RAN_AGAIN, "--history", "generation 1"]);
+}
+
+#[tokio::test]
+async fn a_restore_that_was_given_up_unused_leaves_no_choice_to_make() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    start_a_drill(&mut net).await;
+    until_histories_have_snapshots(&net, 2).await;
+    until_archived(&net).await;
+    end_the_drill(&mut net).await;
+    let paid = pay(&net.client, DEV_KEYS[1], PAYEE).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    bring_back(&mut net, &[]).await;
+    assert!(is_final(&net, paid).await);
 }
 
 #[tokio::test]

@@ -21,8 +21,8 @@ use rand::{
 };
 
 use super::{
-    choosing::{end_the_drill, start_a_drill},
-    destroy, is_final, objects, restore, start_small, until_archived,
+    choosing::{RAN_AGAIN, end_the_drill, start_a_drill},
+    destroy, is_final, objects, restore_with, start_small, until_archived,
 };
 use crate::harness::{Devnet, pay};
 
@@ -138,13 +138,22 @@ async fn whatever_the_archive_has_been_through_a_restore_is_right_or_refused() {
     until_archived(&net).await;
     destroy(&mut net).await;
 
-    let whole = copy(&net);
+    let (whole, snapshots) = (copy(&net), objects(&net, "/ledger/snapshots/0-").into_iter());
+    let name = |path: PathBuf| Some(path.file_name()?.to_str()?.split_once('_')?.0.to_owned());
+    let chain = snapshots.filter_map(name).max().unwrap();
     for harms in 0..RESTORES {
         fs::remove_dir_all(net.home().join(".kestrel/archive")).unwrap();
         whole.keys().for_each(|path| fs::create_dir_all(path.parent().unwrap()).unwrap());
         put_back(&whole);
         (0..harms.min(2)).for_each(|_| harm(&net, &KINDS, rng));
-        let restored = [restore(&net, "log-1").await, restore(&net, "ledger-1").await];
+        let both = async |flags: &[&str]| {
+            [restore_with(&net, "log-1", flags).await, restore_with(&net, "ledger-1", flags).await]
+        };
+        let mut restored = both(&[]).await;
+        // The drill has finalized a payment while the chain was stopped.
+        if restored.iter().all(|ran| ran.stderr.contains(RAN_AGAIN)) {
+            restored = both(&["--history", &chain]).await;
+        }
         println!("{restored:#?}");
         if restored.iter().any(|ran| ran.code != Some(0)) {
             assert!(harms > 0, "an archive that the chain has kept whole restores it");
