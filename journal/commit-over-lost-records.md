@@ -29,8 +29,19 @@ force the log. The log's leader reads Harrowgate's head four times a second. The
 
 **Left.** A block can commit while the log is down, over records that are then lost with its disks. Nothing short of making commits wait for the log prevents that. Followers raise their alarm, and both groups must be restored.
 
-With `--config` that lasts until the forced log has reached Harrowgate, and `forcing::no_block_commits_over_lost_records_before_a_forced_log_has_reached_harrowgate` is expected to fail. Until Harrowgate hears, it sees exactly what it sees while the log is merely away, when it must commit.
-So making the forced start wait for Harrowgate would stop no commit (argued). Making commits wait for the log would not end it either, since a block can commit a moment before a majority's disks are lost.
-
-For the same reason `replica recover` does not compare Harrowgate's head with the surviving log. No choice that it could offer brings those records back, except the archive, and it says so when that reaches further. Followers find the gap and stop,
+So `replica recover` does not compare Harrowgate's head with the surviving log. No choice that it could offer brings those records back, except the archive, and it says so when that reaches further. Followers find the gap and stop,
 as `losing_history::followers_stop_when_the_log_loses_records_until_a_restore` shows.
+
+## Forcing the log with `--config`
+
+**How it showed.** With `--config`, a block could still commit over lost records after the order, until the forced log had reached Harrowgate.
+
+**A wrong guess.** This was first put down as impossible to fix, because making the forced *start* wait for Harrowgate stops no commit. That overlooked the order, which can be refused.
+
+**Fix.** The command first has Harrowgate drop the blocks in flight, as `--cluster` does, and calls with the survivor's own certificate. Nothing then commits until a leader of the log reports, which also happens if the order lapses.
+If Harrowgate does not answer in 15 s, no order is given, unless `--without-harrowgate` accepts the risk.
+
+**Test.** `forcing::no_block_commits_over_lost_records_before_a_forced_log_has_reached_harrowgate` failed before. It now expects the refusal, lets the command through, and keeps the forced log cut off from Harrowgate.
+Two tests that force the log with Harrowgate cut off or stopped now give the flag.
+
+**Cost.** Forcing both groups while all is stopped takes the flag, and 15 s more. A trial on a copy of a log's disk, with the live topology, makes the live chain build its blocks in flight again.

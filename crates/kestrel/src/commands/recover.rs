@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
-use anstream::println;
+use anstream::{eprintln, println};
 use anyhow::{Context, bail};
 use kestrel_ledger::rules::Ledger;
 use kestrel_log::Log;
-use kestrel_net::Net;
-use kestrel_node::{Status, cluster::Cluster, config::Config};
+use kestrel_net::{CallError, Net, Topology};
+use kestrel_node::{
+    Status,
+    cluster::Cluster,
+    config::{Config, Keys},
+};
 use kestrel_protocol::{Role, ledger::NoteLogRecovery};
 use kestrel_raft::admin::{self, GroupSurvey, Holding, Inspection};
 
@@ -19,6 +23,8 @@ use crate::{
 
 /// How long the command watches a group that it has told to go on.
 const RESUME_LIMIT: Duration = Duration::from_secs(120);
+/// How long a stopped log replica's order waits for Harrowgate, which may be electing a leader.
+const TELL_LIMIT: Duration = Duration::from_secs(15);
 const REVIEW: &str = "After a forced recovery, Harrowgate is closed to banks and legs. Redo any token rotation, \
     freeze or change of confirmers that was lost, and then run `kestrel operator reopen`.";
 const POLL: Duration = Duration::from_millis(200);
@@ -71,7 +77,7 @@ pub async fn running_replicas(cluster: Cluster, force: bool) -> anyhow::Result<(
         let past = Past::ask(&net, group.present().map(|(name, _)| name)).await;
         let number = past.context("run this again")?.next_recovery(client.cluster.folder())?;
         if role == Role::Log {
-            let stopped = net.group(Role::Ledger).call(&NoteLogRecovery(None), RESUME_LIMIT).await;
+            let stopped = stop_blocks(&net, RESUME_LIMIT).await;
             stopped.context("Harrowgate has not stopped the blocks in flight; run this again")?;
         }
         group
@@ -86,6 +92,31 @@ pub async fn running_replicas(cluster: Cluster, force: bool) -> anyhow::Result<(
             }
         }
         println!("The {role} group is running again.");
+    }
+    Ok(())
+}
+
+/// Once this returns, no block commits until a leader of the log has reported to Harrowgate.
+async fn stop_blocks(net: &Net, limit: Duration) -> Result<(), CallError> {
+    net.group(Role::Ledger).call(&NoteLogRecovery(None), limit).await
+}
+
+/// The survivor's host need not have the operator's files, so this calls as the survivor.
+async fn stop_blocks_as(survivor: &Config, without_harrowgate: bool) -> anyhow::Result<()> {
+    let identity = Keys::read(&survivor.keys)?.identity;
+    let net = Net::client(&identity, Topology::read(&survivor.topology)?)?;
+    match stop_blocks(&net, TELL_LIMIT).await {
+        Ok(()) => println!("Harrowgate has stopped the blocks in flight."),
+        Err(error) if without_harrowgate => {
+            eprintln!("warning: Harrowgate has not stopped the blocks in flight: {error}");
+        }
+        Err(error) => bail!(
+            "Harrowgate has not stopped the blocks in flight ({error}), so one could commit over \
+             records that the log loses, and no node could derive it. Nothing was changed on {}. \
+             Run this again once it reaches a running ledger. To accept that risk, or if you are \
+             forcing the ledger too, give --without-harrowgate",
+            survivor.name
+        ),
     }
     Ok(())
 }
@@ -210,7 +241,11 @@ fn print_archive(past: &Past, (role, generation): (Role, u64), last: Holding) {
 }
 
 /// Shows how far one stopped replica got, and with `force` makes it its group's only source.
-pub async fn stopped_replica(config: &Config, force: bool) -> anyhow::Result<()> {
+pub async fn stopped_replica(
+    config: &Config,
+    force: bool,
+    without_harrowgate: bool,
+) -> anyhow::Result<()> {
     let Config { name, role, data_dir, .. } = config;
     let holding = match role {
         Role::Log => admin::holding::<Log>(data_dir),
@@ -222,6 +257,9 @@ pub async fn stopped_replica(config: &Config, force: bool) -> anyhow::Result<()>
     let past = Past::read(config.archive.as_ref(), genesis).await;
     print_archive(&past, (*role, kestrel_node::data_dir::generation(data_dir)?), holding);
     if force {
+        if *role == Role::Log {
+            stop_blocks_as(config, without_harrowgate).await?;
+        }
         past.next_recovery(data_dir)?;
         match role {
             Role::Log => admin::force_recovery::<Log>(data_dir),

@@ -69,6 +69,10 @@ enum Action {
         /// topology lists now
         #[arg(long, value_name = "FILE")]
         config: Option<PathBuf>,
+        /// Force a log replica although Harrowgate cannot be told, and accept that a block may
+        /// commit over lost records. Nothing is risked if the ledger is being forced too
+        #[arg(long, requires_all = ["config", "force"])]
+        without_harrowgate: bool,
         #[command(flatten)]
         cluster: ClusterArg,
     },
@@ -79,10 +83,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::List { cluster } => list(&cluster.read()?.operator_net()?).await,
         Action::Replace { old, new, cluster } => replace(&cluster.read()?, old, new).await,
         Action::ConfirmTime { cluster } => confirm_time(&cluster.read()?.operator_net()?).await,
-        Action::Recover { config: Some(config), force, .. } => {
-            recover::stopped_replica(&Config::read(&config)?, force).await
+        Action::Recover { config: Some(config), force, without_harrowgate, .. } => {
+            recover::stopped_replica(&Config::read(&config)?, force, without_harrowgate).await
         }
-        Action::Recover { config: None, force, cluster } => {
+        Action::Recover { config: None, force, cluster, .. } => {
             recover::running_replicas(cluster.read()?, force).await
         }
     }

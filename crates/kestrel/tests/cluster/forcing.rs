@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::{
     following::{FOLLOWERS, ONE_OF_EACH},
-    harness::{Devnet, coins, eventually, kestrel, outcome, pay},
+    harness::{Devnet, Ran, coins, eventually, kestrel, outcome, pay},
     limping::set_fault,
     restoring::ask,
 };
@@ -55,16 +55,28 @@ async fn stop_commits(net: &Devnet) {
     }
 }
 
-/// Loses every disk of a group but that of `survivor`, which has been killed, and goes on from it.
-async fn force(net: &mut Devnet, role: Role, survivor: &str) {
+async fn lose_all_but(net: &mut Devnet, role: Role, survivor: &str) {
     for name in names(net, role).iter().filter(|name| *name != survivor) {
         net.kill(name).await;
         fs::remove_dir_all(&net.node(name).data_dir).unwrap();
     }
+}
+
+async fn order(net: &Devnet, survivor: &str, flags: &[&str]) -> Ran {
     let config = net.node(survivor).config.to_str().unwrap();
-    net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+    net.run(&[&["replica", "recover", "--config", config, "--force"], flags].concat()).await
+}
+
+async fn start_group(net: &mut Devnet, role: Role) {
     names(net, role).iter().for_each(|name| net.restart(name));
     net.leader(role).await;
+}
+
+/// Loses every disk of a group but that of `survivor`, which has been killed, and goes on from it.
+async fn force(net: &mut Devnet, role: Role, survivor: &str) {
+    lose_all_but(net, role, survivor).await;
+    order(net, survivor, &[]).await.succeeded();
+    start_group(net, role).await;
 }
 
 /// Has Harrowgate hold a withdrawal that `log-3` lacks, in a block that has been sealed.
@@ -132,9 +144,7 @@ async fn followers_that_are_cut_off_from_a_forced_log_commit_nothing_over_its_lo
     assert_eq!(operator(&net, "harrowgate_getWithdrawal", json!({ "id": id })).await, Value::Null);
 }
 
-/// See `journal/commit-over-lost-records.md` for why no rule passes this.
 #[tokio::test]
-#[should_panic(expected = "a block committed over lost records")]
 async fn no_block_commits_over_lost_records_before_a_forced_log_has_reached_harrowgate() {
     // Nothing shows when the verifier has sealed the block, and a cut before that shows nothing.
     for wait_s in [2, 10, 30] {
@@ -142,12 +152,26 @@ async fn no_block_commits_over_lost_records_before_a_forced_log_has_reached_harr
         let (_, id) = hold_what_will_be_lost(&mut net).await;
         tokio::time::sleep(Duration::from_secs(wait_s)).await;
         let logs = names(&net, Role::Log);
-        for name in names(&net, Role::Ledger).iter().map(String::as_str).chain(["builder-1"]) {
+        let ledgers = names(&net, Role::Ledger);
+        for name in ledgers.iter().map(String::as_str).chain(["builder-1"]) {
             set_fault(&net, name, Some(Fault::cut(&logs))).await;
         }
         let both = logs.iter().map(String::as_str).chain(["builder-1"]);
         set_fault(&net, "verifier-1", Some(Fault::cut(both))).await;
-        force(&mut net, Role::Log, "log-3").await;
+        lose_all_but(&mut net, Role::Log, "log-3").await;
+        let unheard = order(&net, "log-3", &[]).await;
+        if unheard.code != Some(0) {
+            unheard.failed_naming(&["Nothing was changed", "--without-harrowgate"]);
+            // The command reaches Harrowgate, and the forced log never does.
+            for name in &ledgers {
+                set_fault(&net, name, None).await;
+            }
+            order(&net, "log-3", &[]).await.succeeded();
+            for name in &ledgers {
+                set_fault(&net, name, Some(Fault::cut(&logs))).await;
+            }
+        }
+        start_group(&mut net, Role::Log).await;
         set_fault(&net, "verifier-1", Some(Fault::cut(&logs))).await;
         for _ in 0..60 {
             let paid = operator(&net, "harrowgate_getWithdrawal", json!({ "id": id })).await;
@@ -165,7 +189,9 @@ async fn a_builder_is_not_barred_for_records_that_the_log_lost_even_before_harro
     for name in &ledgers {
         set_fault(&net, name, Some(Fault::cut(names(&net, Role::Log)))).await;
     }
-    force(&mut net, Role::Log, "log-3").await;
+    lose_all_but(&mut net, Role::Log, "log-3").await;
+    order(&net, "log-3", &["--without-harrowgate"]).await.succeeded();
+    start_group(&mut net, Role::Log).await;
     net.kill("verifier-1").await;
     fs::remove_dir_all(&net.node("verifier-1").data_dir).unwrap();
     net.restart("verifier-1");

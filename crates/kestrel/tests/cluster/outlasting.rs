@@ -251,7 +251,8 @@ async fn a_refill_waits_while_its_sources_are_short_of_descriptors() {
     for node in devnet.client.cluster.nodes.iter() {
         if survivors.contains(&node.name) {
             let config = node.config.to_str().unwrap();
-            devnet.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+            let force = ["replica", "recover", "--config", config, "--force"];
+            devnet.run(&[&force[..], &["--without-harrowgate"]].concat()).await.succeeded();
         } else {
             fs::remove_dir_all(&node.data_dir).unwrap();
         }
