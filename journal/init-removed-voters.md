@@ -6,12 +6,10 @@
 
 **Cause.** It skipped its check whenever its own `bootstrap.json` said that the chain was new.
 
-**Fix.** It believes that file only if no replica answers that it has data.
+**A first fix** believed that file unless a replica answered that it had data. With no replica in reach it still removed voters, since the folder is then byte for byte that of a chain which has not started.
 
-**Test.** `initializing::voters_stay_although_the_chain_was_bootstrapped_from_a_copy_of_the_folder`.
+**Fix.** `init` believes the file only if every replica answers that it is empty. Otherwise it cannot tell, so it asks the group as for any chain, and refuses unless each removed replica is named with `--lost`. The refusal prints that flag in full.
 
-**Cost.** Removing a replica from a chain that has not started can wait 5 s for hosts that are silent. If no replica can be reached at all, the file is still believed.
+**Tests.** `initializing::voters_stay_although_the_chain_was_bootstrapped_from_a_copy_of_the_folder`, and `voters_stay_although_the_record_is_old_and_no_replica_can_be_reached`, which failed before. The first used to rename a host while nothing ran, and now starts the empty replicas for that.
 
-**Still open.** That last case removes voters, and halts their group with nothing lost. `voters_stay_although_the_record_is_old_and_no_replica_can_be_reached` is expected to fail. No fix has been tried, for these reasons (argued).
-The operator's folder is then byte for byte that of a chain which has not started, whose hosts may be changed freely, as in 0.2.0. Refusing both would break that. The nodes' data lies on other hosts, and the archive is optional and may be out of reach too,
-so looking at either would only narrow the case.
+**Cost.** Removing a replica from a deployment that has never run now takes `--lost`, and waits up to 10 s for silent hosts.

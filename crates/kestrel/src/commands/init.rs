@@ -38,7 +38,7 @@ pub struct Args {
     /// Print a description with every key explained
     #[arg(long, conflicts_with = "description")]
     example: bool,
-    /// A replica to remove although its group cannot answer, before a forced recovery or a restore
+    /// A replica to remove although its group cannot answer: before the chain's first start, a forced recovery or a restore
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     lost: Vec<String>,
     /// Replace the archive or the window in the nodes' configs with the description's

@@ -20,13 +20,13 @@ fn is_replica(node: &NodeInfo) -> bool {
     matches!(node.role, Role::Ledger | Role::Log)
 }
 
-/// Whether any replica of either group answers that its folder is not empty.
-async fn has_data(net: &Net) -> bool {
+/// Whether every replica of both groups answers that its folder is empty.
+async fn are_all_empty(net: &Net) -> bool {
     let ask = async |node: &NodeInfo| net.peer(&node.name).call(&Identify, ASK_LIMIT).await;
     let topology = net.topology();
     let replicas = topology.nodes.iter().filter(|node| is_replica(node));
     let states = futures::future::join_all(replicas.map(ask)).await;
-    states.into_iter().flatten().any(|state| state != FolderState::Empty)
+    states.into_iter().all(|state| state == Ok(FolderState::Empty))
 }
 
 /// Fails if the replicas that `nodes` leaves out may have a vote. The running group is asked. If it
@@ -47,7 +47,8 @@ pub async fn check_removals(
 
     let net = Cluster::read(&folder.cluster_file())?.operator_net()?;
     // The chain may have been bootstrapped from a copy of this folder, which the record here misses.
-    if Record::read(&folder.path)? == Some(Record::New) && !has_data(&net).await {
+    let seems_new = Record::read(&folder.path)? == Some(Record::New);
+    if seems_new && are_all_empty(&net).await {
         return Ok(());
     }
     let may_vote =
@@ -71,11 +72,18 @@ pub async fn check_removals(
         "this would remove voting replicas: {voters}. {RENAME} To move a replica, add the new one, \
          run `kestrel replica replace`, and only then remove the old one."
     );
+    let or_new = match seems_new {
+        true => {
+            " The same goes if the chain has never started, as bootstrap.json says unless it is an old copy."
+        }
+        false => "",
+    };
     ensure!(
         unknown.is_empty(),
         "this would remove {unknown}, whose group does not answer to say who has a vote. {RENAME} \
-         If they are gone for good and you will force a recovery or restore a backup, name each \
-         with --lost."
+         If they are gone for good and you will force a recovery or restore a backup, give \
+         --lost {}.{or_new}",
+        Vec::from_iter(removed.iter().map(|old| &*old.name)).join(",")
     );
     Ok(())
 }

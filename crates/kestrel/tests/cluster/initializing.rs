@@ -107,9 +107,13 @@ async fn a_voter_leaves_the_topology_only_after_it_is_replaced_or_given_up() {
 async fn voters_stay_although_the_chain_was_bootstrapped_from_a_copy_of_the_folder() {
     let hosts = Hosts::new().await;
     let mut layout = vec![("a", REPLICAS), ("b", REPLICAS), ("c", REPLICAS), ("workers", WORKERS)];
-    hosts.init(&layout).await;
-    // Until the chain starts, its replicas come and go freely.
+    let cluster = hosts.init(&layout).await;
+    // Replicas that all answer that they are empty come and go freely.
+    let mut empty = Vec::from_iter(layout[..3].iter().flat_map(|it| hosts.spawn(&cluster, it.0)));
     layout[0].0 = "first";
+    let is_free = async || hosts.try_init(&layout, &[]).await.code.filter(|code| *code == 0);
+    eventually("every replica to answer", is_free).await;
+    Hosts::kill(&mut empty).await;
     let (home, cluster) = (hosts.home(), hosts.init(&layout).await);
     let copy = std::process::Command::new("cp")
         .current_dir(home)
@@ -124,9 +128,7 @@ async fn voters_stay_although_the_chain_was_bootstrapped_from_a_copy_of_the_fold
     hosts.try_init(&layout, &[]).await.failed_naming(&["this would remove", " on b"]);
 }
 
-/// See `journal/init-removed-voters.md`.
 #[tokio::test]
-#[should_panic(expected = "init removed voters")]
 async fn voters_stay_although_the_record_is_old_and_no_replica_can_be_reached() {
     let hosts = Hosts::new().await;
     let mut layout = vec![("a", REPLICAS), ("workers", WORKERS)];
@@ -139,7 +141,10 @@ async fn voters_stay_although_the_record_is_old_and_no_replica_can_be_reached() 
     fs::write(record, new).unwrap();
 
     layout[0].0 = "first";
-    assert_ne!(hosts.try_init(&layout, &[]).await.code, Some(0), "init removed voters");
+    let refused = hosts.try_init(&layout, &[]).await;
+    assert_ne!(refused.code, Some(0), "init removed voters");
+    refused.failed_naming(&["old copy", "--lost ledger-1,log-1"]);
+    hosts.try_init(&layout, &["--lost", "ledger-1,log-1"]).await.succeeded();
 }
 
 #[tokio::test]
