@@ -11,6 +11,7 @@ shared a number, and `status` asked for a choice of history without cause.
 
 **Test.** `restores::a_forced_start_that_is_repeated_after_an_outage_keeps_the_numbers_in_step_with_the_time`, in the ledger.
 
-**Left** (argued, not run). A recovery of running replicas is a replicated entry that 0.2.0 may have applied, so its rule is unchanged: it still jumps blindly if it follows a forced start before the ledger's time has moved.
+**The same for running replicas.** The first fix left a recovery of running replicas alone, since that is a replicated entry which 0.2.0 may have applied. Just after a forced start it still jumped blindly, by 2 × 10^10.
+It now follows the new rule once version 3 has begun, which 0.2.0 never saw. `a_recovery_of_running_replicas_just_after_a_forced_start_keeps_the_numbers_in_step_too` failed before. This was shown in memory, and not on real processes.
 
 **Cost** (argued). If the first recovery's clock really was ahead, the survivor stopped at that very jump, and the lost history gave one party over 64,000 updates, the next recovery's numbers may not be beyond those.

@@ -170,7 +170,8 @@ impl Ledger {
         let generation = named.unwrap_or(self.v2.generation);
         let base = match generation > self.v2.generation {
             true => generation.saturating_mul(NUMBERS_PER_GENERATION),
-            false => self.base_after_recovery(unix_s, named.is_some()),
+            // Release 0.2.0 may have applied a recovery of running replicas, by its own rule.
+            false => self.base_after_recovery(unix_s, named.is_some() || self.v3.is_some()),
         };
         let jump = Jump { base, foreign_after: self.base_at(self.root.now_ms / 1000) };
         self.v2.generation = self.v2.generation.max(generation);
@@ -190,14 +191,14 @@ impl Ledger {
     }
 
     /// Only the time is beyond what was lost, since that may include other recoveries.
-    fn base_after_recovery(&self, unix_s: u64, is_forced_start: bool) -> u64 {
+    fn base_after_recovery(&self, unix_s: u64, notices_repeats: bool) -> u64 {
         let last = |party: Party| self.numbering(party).number(self.feeds[party.index()].last());
         let used =
             self.genesis_config.parties().map(last).fold(self.root.allocations_made, u64::max);
         let own_s = self.root.now_ms / 1000;
         let base = self.base_at(unix_s.max(own_s));
-        // A start that is repeated finds the time from before the outage, which shows no clock wrong.
-        let last_jump = self.v2.restores.kept.last().filter(|_| is_forced_start);
+        // A recovery that is repeated finds the time from before the outage, which shows no clock wrong.
+        let last_jump = self.v2.restores.kept.last().filter(|_| notices_repeats);
         let is_repeated = last_jump.is_some_and(|(it, _)| it.foreign_after == self.base_at(own_s));
         // Otherwise an earlier recovery's clock was ahead, and the time has yet to catch up.
         let is_beyond = used < base && (is_repeated || used < self.base_at(own_s + CLOCK_SLACK_S));

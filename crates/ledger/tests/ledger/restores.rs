@@ -119,6 +119,22 @@ fn a_forced_start_that_is_repeated_after_an_outage_keeps_the_numbers_in_step_wit
 }
 
 #[test]
+fn a_recovery_of_running_replicas_just_after_a_forced_start_keeps_the_numbers_in_step_too() {
+    let mut disk = World::new();
+    disk.execute(Command::BeginVersion3);
+    let unix_s = disk.ledger.heartbeat().time_ms / 1000 + 3_600;
+    let force = |world: &mut World, generation, unix_s| {
+        world.ledger.go_on_by_force(generation, unix_s, &mut world.tables);
+        world.reload();
+        world.ledger.numbering(Party::Operator).base()
+    };
+    let mut twice = disk.clone();
+    let (first, second) = (force(&mut twice, Some(0), unix_s), force(&mut twice, None, unix_s + 1));
+    let from_the_old_disk = force(&mut disk, Some(0), unix_s + 2);
+    assert!(first < second && second < from_the_old_disk, "{first} {second} {from_the_old_disk}");
+}
+
+#[test]
 fn numbers_still_jump_within_their_generation_after_a_recovery_whose_clock_was_far_ahead() {
     for ahead_s in [86_400, 1 << 40] {
         let mut world = World::new();
