@@ -12,3 +12,6 @@ Making the operator type the recovery's number would be exact, but would break e
 **Tests.** `forcing::a_reopen_that_was_waiting_does_not_open_the_recovery_that_ends_its_wait`, and `version_3::the_review_of_one_recovery_does_not_reopen_the_next`.
 
 **Cost.** A script that starts `reopen` more than a second before the recovered ledger runs must run it again.
+
+**A lead that was dismissed** (argued, not run). `reopen` straight after `bootstrap` can be refused for the same reason, since `bootstrap` does not wait for the ledger to run. That is the rule at work: nobody can have reviewed a ledger that has yet to answer.
+The documented order puts `kestrel operator updates` between the two, which needs the running ledger. The refusal changes nothing, and says to run the command again.

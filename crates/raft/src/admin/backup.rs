@@ -13,7 +13,6 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use kestrel_net::{CallError, Net, Replies};
 use kestrel_node::{Health, data_dir};
-use kestrel_protocol::Role;
 use tokio::{sync::mpsc, task::spawn_blocking};
 use tokio_stream::wrappers::ReceiverStream;
 
@@ -44,38 +43,35 @@ pub(crate) fn rows(disk: Arc<Disk>) -> impl Stream<Item = Chunk> {
     ReceiverStream::new(chunks)
 }
 
-async fn fetch_from_any(
-    net: &Net,
-    role: Role,
-    schema: Schema,
-) -> Result<(Identity, Replies<Chunk>), CallError> {
-    let mut last_error = CallError::Unavailable(format!("the topology lists no {role}"));
-    let fetch = FetchTables { formats: schema.formats() };
-    for node in net.topology().of_role(role) {
-        let peer = net.peer(&node.name);
-        let opened = async {
-            let chunks = peer.for_bulk().download(&fetch, SILENCE).await?;
-            let identity = peer.call(&Identify, SILENCE).await?.identity();
-            let emptied = || CallError::Unavailable(format!("{} has lost its data", node.name));
-            Ok((identity.ok_or_else(emptied)?, chunks))
-        };
-        match opened.await {
-            Ok(opened) => return Ok(opened),
-            Err(error) => last_error = error,
-        }
-    }
-    Err(last_error)
-}
-
 /// Writes and syncs all that the running group had acknowledged, as its file of the backup `id`.
+/// Each replica is tried once, and one that fails midway leaves the next to begin the file anew.
 pub async fn backup<M: Machine>(
     net: &Net,
     origin: Origin,
     id: B128,
     path: &Path,
 ) -> Result<(), AdminError> {
+    let mut last_error = CallError::Unavailable(format!("the topology lists no {}", origin.role));
+    for node in net.topology().of_role(origin.role) {
+        match copy_from::<M>(net, &node.name, (origin, id), path).await {
+            Err(AdminError::Call(error)) => last_error = error,
+            ended => return ended,
+        }
+    }
+    Err(last_error.into())
+}
+
+async fn copy_from<M: Machine>(
+    net: &Net,
+    name: &str,
+    (origin, id): (Origin, B128),
+    path: &Path,
+) -> Result<(), AdminError> {
     let (failed, schema) = (|error| AdminError::backup(path, error), Schema::of::<M>());
-    let (of, mut chunks) = fetch_from_any(net, origin.role, schema).await?;
+    let (peer, fetch) = (net.peer(name), FetchTables { formats: schema.formats() });
+    let mut chunks: Replies<Chunk> = peer.for_bulk().download(&fetch, SILENCE).await?;
+    let of = peer.call(&Identify, SILENCE).await?.identity();
+    let of = of.ok_or_else(|| CallError::Unavailable(format!("{name} has lost its data")))?;
     let mut file = Writer::create(path, schema, origin, BackupId { id, of }).map_err(failed)?;
     while let Some(chunk) = chunks.try_next().await? {
         file.frame(&chunk).map_err(failed)?;
@@ -83,7 +79,7 @@ pub async fn backup<M: Machine>(
             return file.sync().map_err(failed);
         }
     }
-    Err(AdminError::backup(path, "the copy broke off"))
+    Err(CallError::Unavailable(format!("the copy from {name} broke off")).into())
 }
 
 /// What a whole file of a backup holds.

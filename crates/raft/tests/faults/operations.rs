@@ -12,7 +12,7 @@ use kestrel_raft::{
 
 use crate::{
     group::{Group, eventually, name},
-    member::{COUNTERS, Numbering},
+    member::{BALLAST_BYTES, COUNTERS, Numbering},
 };
 
 const ORIGIN: Origin = Origin { role: Role::Log, genesis: BlockHash::repeat_byte(2) };
@@ -241,5 +241,21 @@ async fn a_backup_outlasts_a_power_cut() {
     let file = folder.join("log.backup");
     admin::backup::<Numbering>(&group.client.net, ORIGIN, Default::default(), &file).await.unwrap();
     machine.cut_power().unwrap();
+    Contents::read::<Numbering>(&file, ORIGIN, COUNTERS).unwrap();
+}
+
+#[tokio::test]
+async fn a_backup_goes_on_from_another_replica_when_its_source_dies() {
+    let mut group = Group::of(3).await;
+    group.client.put(4, BALLAST_BYTES).await;
+    // The first replica is asked first, and would take five minutes.
+    group.inject(0, Fault::CappedLink { kbit_s: 100.try_into().unwrap() });
+    let (net, file) = (group.client.net.clone(), group.file("log.backup"));
+    let backup = admin::backup::<Numbering>(&net, ORIGIN, Default::default(), &file);
+    let (backup, ()) = tokio::join!(backup, async {
+        eventually("the copy to begin", async || file.exists().then_some(())).await;
+        group.kill(0);
+    });
+    backup.expect("the backup died with its source");
     Contents::read::<Numbering>(&file, ORIGIN, COUNTERS).unwrap();
 }
