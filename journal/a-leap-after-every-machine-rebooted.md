@@ -11,4 +11,4 @@ Believing the disks would let legs draw on expired allocations after every real 
 
 **What was fixed.** The stop for an upgrade from 0.2.0 counted as such a reboot, and no longer does. That test is `a_leap_during_the_upgrade_from_an_unchecked_file_does_not_move_the_time`.
 
-**Test.** `a_leap_does_not_move_the_time_even_if_every_machine_has_rebooted`, which is expected to fail.
+**Test.** `a_leap_does_not_move_the_time_even_if_every_machine_has_rebooted`, which is expected to fail. `a_leap_after_every_machine_has_rebooted_gives_the_same_inputs_as_a_longer_outage` checks the proof's premise.

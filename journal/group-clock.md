@@ -43,6 +43,11 @@ A replica's inputs are its disk, its uptime, its wall clock and its peers' messa
 lasted, since every machine has rebooted. So give the messages equal delays and the replicas equal random draws, and by induction on the events each replica sends the same messages and takes the same steps in both runs, for as long as
 the clocks stay as they are. A rule therefore serves a time t at uptime u in A exactly if it does in B, where the true times are 10 minutes apart. It is wrong by at least 5 minutes in one of them, or it serves in neither.
 
+The proof assumes three things. Every node's machine has rebooted, so that no follower's uptime spans the outage. Nothing outside those machines, such as a client or an object store, is trusted for the time. And the wrong clocks run at the right rate.
+It holds for any rule, since it uses only the inputs. `a_leap_after_every_machine_has_rebooted_gives_the_same_inputs_as_a_longer_outage` runs A and B side by side, and checks that the inputs are equal at each step and that the errors end exactly 10 minutes apart.
+
+It does not cover a reboot of all replicas' machines while some follower's stays up. That follower could vouch for the time, but followers are not trusted, and one that lied could hold the time back and let legs draw on expired allocations.
+
 That leaves three rules, and mixtures of them:
 
 | Rule | In A | In B |

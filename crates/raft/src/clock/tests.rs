@@ -395,6 +395,25 @@ fn after_a_reboot_a_write_is_as_old_as_the_boot_however_slow_the_wall_clock_is()
     assert!(clock.least_age_ms(kestrel_net::unix_ms() + HOUR_MS as u64) >= uptime_ms);
 }
 
+/// The premise of the proof in `journal/group-clock.md`.
+#[test]
+fn a_leap_after_every_machine_has_rebooted_gives_the_same_inputs_as_a_longer_outage() {
+    let mut worlds = [after_downtime(660_000, &[0; 5]), after_downtime(60_000, &[600_000; 5])];
+    for _ in 0..2 * STEADY_TO_SET_MS / STEP_MS {
+        let [outage, leap] = worlds.each_mut().map(|world| {
+            world.run(STEP_MS);
+            let inputs = |it: &Machine| {
+                let wall_ms = world.true_ms.saturating_add_signed(it.wall_error_ms);
+                (world.true_ms - it.booted_ms, wall_ms, it.saved_offset_ms, world.entry_ms)
+            };
+            Vec::from_iter(world.machines.iter().map(inputs))
+        });
+        assert_eq!(outage, leap);
+    }
+    let [outage_ms, leap_ms] = worlds.each_ref().map(|world| world.error_ms().unwrap());
+    assert_eq!(leap_ms - outage_ms, 600_000);
+}
+
 /// No rule passes both this and `after_every_machine_has_rebooted_the_time_steps_to_what_a_majority_shows`:
 /// see `journal/group-clock.md`.
 #[test]
