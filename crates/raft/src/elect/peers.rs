@@ -7,6 +7,7 @@ use itertools::Itertools;
 use kestrel_node::Slowness;
 use serde::{Deserialize, Serialize};
 
+use super::width::MEMORY_MS;
 use crate::types::{LeaderId, MemberId};
 
 /// Each voter probes each other one this often, without waiting for replies.
@@ -194,7 +195,10 @@ impl Peers {
     /// The bytes a second that `leader`'s link carries in slow transfers, in its busier direction.
     pub fn load(&self, leader: MemberId) -> u64 {
         let followers = self.recent_reports().filter(|(id, _)| *id != leader);
-        self.report(leader).inflow.max(followers.map(|(_, report)| report.inflow).sum())
+        // A full link holds up the leader's reports, so one stands for as long as the rate in it would.
+        let own = self.reports_within(MEMORY_MS).find(|(id, _)| *id == leader);
+        let own = own.map_or(0, |(_, report)| report.inflow);
+        own.max(followers.map(|(_, report)| report.inflow).sum())
     }
 
     /// Whether `leader` and the voters that hear it are a majority.

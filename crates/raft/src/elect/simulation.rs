@@ -62,6 +62,7 @@ struct World {
     wins: Vec<(u64, usize)>,
     /// The senders and receivers between which nothing arrives.
     cuts: BTreeSet<(usize, usize)>,
+    trials: usize,
     now_ms: u64,
     random: StdRng,
 }
@@ -78,8 +79,15 @@ impl World {
             Replica { policy, machine, vote, synced_ms: 0, asking: None, leads: false, last: None }
         });
         let (replicas, messages) = (replicas.collect(), BTreeMap::new());
-        let mut world =
-            Self { replicas, messages, wins: Vec::new(), cuts: BTreeSet::new(), now_ms: 0, random };
+        let mut world = Self {
+            replicas,
+            messages,
+            wins: Vec::new(),
+            cuts: BTreeSet::new(),
+            trials: 0,
+            now_ms: 0,
+            random,
+        };
         world.run(20_000);
         world
     }
@@ -162,6 +170,7 @@ impl World {
         policy.step(now_ms);
         if policy.start_trial(0, now_ms).is_some() {
             policy.trials.ended(Some(machine.width), now_ms);
+            self.trials += 1;
         }
         if now_ms.is_multiple_of(PROBE_INTERVAL_MS) || policy.peers.own.opposes != opposed {
             sent.push(Message::Probe(policy.peers.own.clone(), now_ms));
@@ -368,6 +377,23 @@ fn a_leader_whose_link_is_full_is_replaced_only_by_a_wider_one_or_for_another_fa
             _ => false,
         };
         assert!(is_right, "seed {seed}, case {case}: {wins:?}");
+    }
+}
+
+#[test]
+fn a_follower_that_is_cut_off_from_a_loaded_leader_does_not_try_links_for_ever() {
+    for seed in 0..SEEDS {
+        let mut world = World::new(seed, Machine { width: FULL_RATE, ..healthy() });
+        let leader = world.leader();
+        world.replicas[leader].machine.queue_ms = 100;
+        world.run(400);
+        let follower = (leader + 1) % world.replicas.len();
+        world.cuts.extend([(leader, follower), (follower, leader)]);
+        world.replicas[leader].machine.queue_ms = 0;
+        world.run(5_000);
+        world.trials = 0;
+        world.run(30_000);
+        assert_eq!(world.trials, 0, "seed {seed}: trials went on with no load");
     }
 }
 

@@ -18,7 +18,7 @@ const BUCKET_MS: u64 = 100;
 /// A rate is taken over this long, and no trial starts before the leader's has been.
 const WINDOW_MS: u64 = 500;
 /// The highest rate of this long counts, since a command pauses between arriving and leaving.
-const MEMORY_MS: u64 = 3_000;
+pub const MEMORY_MS: u64 = 3_000;
 /// How long the result of a trial stands. So trials take at most a tenth of a link.
 const RESULT_LASTS_MS: u64 = 5_000;
 const LEAST_TRIAL_BYTES: u64 = 128 << 10;
