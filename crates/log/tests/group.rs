@@ -5,7 +5,7 @@ use std::{path::Path, time::Duration};
 use alloy_primitives::{Address, B512, keccak256};
 use kestrel_archive::{Location, Settings};
 use kestrel_faults::{Fault, Injector, Syncs};
-use kestrel_net::CallError;
+use kestrel_net::{CallError, Net};
 use kestrel_node::{
     Node, Secrets,
     testing::{TestCluster, empty_genesis},
@@ -145,41 +145,55 @@ fn a_replica_behind_a_slow_link_sends_followers_elsewhere_until_it_catches_up() 
     runtime.block_on(async { tokio::time::timeout(LIMIT, test).await }).expect("it never happened");
 }
 
-/// The leader has stamped an append in time, and no replica can sync it. Its caller then gives up.
+/// The leader stamps an append in time, no follower can sync it, and its caller gives up.
 #[test]
 fn an_append_past_its_deadline_lies_before_the_settled_end_or_nowhere_whoever_leads() {
     let dir = tempfile::tempdir().unwrap();
     let (cluster, faults) = (cluster(&dir), LOGS.map(|_| Injector::default()));
-    let _replicas = [0, 1, 2].map(|at| start(&cluster, LOGS[at], Some(faults[at].clone())));
+    let _caught = [0, 1, 2].map(|at| {
+        let data = dir.path().join(LOGS[at]);
+        faults[at].catch_syncs(&data, &data.with_extension("synced")).unwrap()
+    });
+    let replicas = [0, 1, 2].map(|at| start(&cluster, LOGS[at], Some(faults[at].clone())));
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
-    let test = async {
-        let rpc = cluster.client("rpc-1", Role::Rpc);
-        let log = rpc.group(Role::Log);
-        for (id, loses_leader) in [(2, false), (3, true)] {
-            let by_ms = log.call(&append(&[1]), LIMIT).await.unwrap().now_ms + 200;
-            let (call, leader) = (AppendBy { by_ms, ..append(&[id]) }, log.leader().unwrap());
-            let stuck = Fault::StuckSync { only: Syncs::of(".wal") };
-            let stuck = faults.each_ref().map(|it| it.inject(stuck.clone()));
-            rpc.peer(&leader).call(&call, Duration::from_millis(300)).await.ok();
-            let of_leader = &faults[LOGS.iter().position(|name| *name == leader).unwrap()];
-            let cut = loses_leader.then(|| of_leader.inject(Fault::cut(LOGS)));
-
-            let wanted = Vec::from_iter(call.append.txs.fingerprints());
-            let search = |from| SearchLog { from, wanted: wanted.clone() };
-            let (everywhere, healing) = (search(Position(0)), async {
-                tokio::time::sleep(Duration::from_millis(200)).await;
-                drop(stuck);
-            });
-            let (end, found, ()) =
-                tokio::join!(log.call(&SettleLog, LIMIT), log.call(&everywhere, LIMIT), healing);
-            drop(cut);
-            log.call(&append(&[1]), LIMIT).await.unwrap();
-            let late = log.call(&search(end.unwrap()), LIMIT).await.unwrap();
-            assert!(late.is_empty(), "the append landed after the settled end");
-            assert_eq!(found, log.call(&everywhere, LIMIT).await, "the search missed it");
+    let has_landed = async |rpc: &Net, id, loses_leader: bool| {
+        while !replicas.iter().all(|(node, _)| node.health.is_ready()) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
         }
+        let log = rpc.group(Role::Log);
+        let by_ms = log.call(&append(&[1]), LIMIT).await.unwrap().now_ms + 200;
+        let (call, leader) = (AppendBy { by_ms, ..append(&[id]) }, log.leader().unwrap());
+        let at = LOGS.iter().position(|name| *name == leader).unwrap();
+        let stuck = [1, 2].map(|step| {
+            faults[(at + step) % 3].inject(Fault::StuckSync { only: Syncs::of(".wal") })
+        });
+        let giving_up = tokio::time::sleep(Duration::from_millis(250));
+        let peer = rpc.peer(&leader);
+        _ = tokio::join!(peer.call(&call, Duration::from_millis(250)), giving_up);
+        let cut = loses_leader.then(|| faults[at].inject(Fault::cut(LOGS)));
+
+        let wanted = Vec::from_iter(call.append.txs.fingerprints());
+        let search = |from| SearchLog { from, wanted: wanted.clone() };
+        let (everywhere, healing) = (search(Position(0)), async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            drop(stuck);
+        });
+        let (end, found, ()) =
+            tokio::join!(log.call(&SettleLog, LIMIT), log.call(&everywhere, LIMIT), healing);
+        drop(cut);
+        log.call(&append(&[1]), LIMIT).await.unwrap();
+        let late = log.call(&search(end.unwrap()), LIMIT).await.unwrap();
+        assert!(late.is_empty(), "the append landed after the settled end");
+        assert_eq!(found, log.call(&everywhere, LIMIT).await, "the search missed it");
+        !found.unwrap().is_empty()
     };
-    runtime.block_on(test);
+    runtime.block_on(async {
+        let (rpc, mut ids) = (cluster.client("rpc-1", Role::Rpc), 2..40);
+        for loses_leader in [false, true] {
+            // On a busy machine the append may come too late, which shows nothing.
+            while !has_landed(&rpc, ids.next().expect("no append landed"), loses_leader).await {}
+        }
+    });
 }
 
 #[test]
