@@ -7,9 +7,9 @@ use kestrel_rpc::{FetchBlock, Page};
 use serde_json::{Value, json};
 
 use crate::{
-    cut_off::PAST_REPEATS,
+    cut_off::{PAST_REPEATS, commit_unheard},
     restarting::some_history,
-    world::{PAYEE, World, alice, bob},
+    world::{PAYEE, World, alice, bob, until},
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -60,4 +60,18 @@ async fn a_copy_that_was_in_doubt_cannot_land_late_even_if_the_logs_clock_is_slo
     world.stores().backlog_is_full = false;
     copies.into_iter().for_each(|copy| _ = world.stores().take(copy));
     assert!(!world.stores().has(payment.hash), "a payment that was turned away reached the log");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "ethers would throw for a payment that was accepted")]
+async fn the_head_that_ethers_reads_apart_from_its_send_does_not_fail_at_a_node_that_is_cut_off() {
+    let (world, rpc) = World::start().await;
+    let _peer = world.launch("rpc-2").await.ready().await;
+    commit_unheard(&world);
+    until(async || rpc.try_call("eth_blockNumber", json!([])).await.is_err()).await;
+    let payment = alice().pay(0, PAYEE, 1);
+    let (head, sent) =
+        tokio::join!(rpc.try_call("eth_blockNumber", json!([])), rpc.resend(&payment));
+    assert_eq!(sent, Ok(json!(payment.hash)));
+    assert!(head.is_ok(), "ethers would throw for a payment that was accepted");
 }
