@@ -8,6 +8,7 @@ The finder then showed the same with one payment and no narrow link, while the l
 **Cause.** The log judges a send's deadline when the leader stamps the entry, and not when it commits. A node turned a resend away after a read of the committed entries, which waits for no write.
 
 **A first fix** made every read of the log's end wait for an empty entry while a large entry was on its way. It rested on a replica noticing that, so it missed slow syncs. It also made pending reads wait.
+A second model showed that it missed a queue of many large entries too, since a follower that trailed by one answered at once.
 
 **Fix.** Before a node turns a send away for state or load, it has the log commit an empty entry, reads up to that, and looks for the transaction again. The entry is stamped after the resend arrived, and so after the first copy's deadline.
 A copy that is ahead of it has committed, and one that is behind it is late, since the log's time never goes back. That holds whoever leads. The log's search for a node that is behind does the same.
@@ -27,4 +28,4 @@ These are all the ways in which a send is turned away:
 **Tests.** `a_resend_is_not_turned_away_while_its_first_copy_waits_for_slow_syncs` and `a_resend_is_not_turned_away_while_its_first_copy_crosses_narrow_links` run on real processes.
 `an_append_past_its_deadline_lies_before_the_settled_end_or_nowhere_whoever_leads` cuts the leader off. `no_send_is_turned_away_while_the_log_may_yet_commit_a_copy_and_reads_go_on` covers both kinds of rejection, and pending reads.
 
-**Cost.** Such a rejection takes one commit longer, and is in doubt while the log commits nothing. Rejections alone can make the log write an empty entry every 3 ms. Under load they share the entries of appends. There is one new call between nodes, `SettleLog`.
+**Cost.** Such a rejection takes one commit longer, and is in doubt while the log commits nothing. That answer can take 17 s. Rejections alone can make the log write an empty entry every 3 ms. Under load they share the entries of appends. There is one new call between nodes, `SettleLog`.
