@@ -252,7 +252,11 @@ fn missing_quorum(group: &str, replicas: &[&NodeReport]) -> Option<String> {
     let (running, minority) = (count(&|node| node.state != State::Down), all / 2);
     let (vouching, unproven) = (says("vouches", true), says("vouches", false));
     let cause = if says("lostData", true) > minority {
-        format!(": {} have an empty or old disk, which is too many", says("lostData", true))
+        format!(
+            ": {} have an empty or old disk, which is too many unless they are still copying after \
+             a restore or a recovery",
+            says("lostData", true)
+        )
     } else if vouching <= minority && (minority + 1..all).contains(&(vouching + unproven)) {
         format!(
             ": {unproven} cannot vouch for their disks after a reboot or a change of disk, so \
@@ -288,6 +292,17 @@ mod tests {
             let reports = [0, 1, 2, 3].map(report);
             assert_eq!(missing_quorum("the log", &reports.each_ref()).is_none(), leads);
         }
+    }
+
+    #[test]
+    fn empty_disks_are_not_called_lost_without_a_word_on_copies() {
+        let reports = [false, true, true].map(|is_empty| {
+            let health = Health::new("log", Role::Log);
+            health.set("lostData", is_empty);
+            NodeReport::new("log", Role::Log, None, Some(health.status()))
+        });
+        let said = missing_quorum("the log", &reports.each_ref()).unwrap();
+        assert!(said.contains("too many unless they are still copying"), "{said}");
     }
 
     #[tokio::test]

@@ -184,6 +184,8 @@ impl JsonRpc {
                     turned_away = Some(error);
                 }
                 Ok(Err(error)) => return Err(ClientError::Refused(error)),
+                // An endpoint that is down says less than one that took the call.
+                Err(_) if is_unsent && is_in_doubt => {}
                 Err(error) => {
                     is_in_doubt |= !is_unsent;
                     last = format!("{error:#}");
@@ -268,6 +270,17 @@ mod tests {
             assert!(matches!(alone, Err(ClientError::Unreachable { .. })), "{reply}: {alone:?}");
             assert_eq!(call(&rpc, &urls).await.unwrap(), "true", "{reply}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_replica_that_is_down_does_not_hide_what_another_said() {
+        let (running, _) = endpoint(Duration::ZERO, 200, error(-32010)).await;
+        // Bound and not listening, so it refuses connections and no other test can take it.
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let down = format!("http://{}", socket.local_addr().unwrap());
+        let failure = call(&JsonRpc::new(None).unwrap(), &[running, down]).await.unwrap_err();
+        assert!(failure.to_string().ends_with("said: no"), "{failure}");
     }
 
     #[tokio::test]
