@@ -17,8 +17,9 @@ async fn sends_and_pending_reads_go_on_while_execution_waits_for_the_hold_list()
     rpc.send(&alice().pay(0, PAYEE, 5)).await;
     world.stores().pause_builder();
     rpc.send(&withdrawal(alice(), 1)).await;
-    rpc.send(&alice().pay(2, newcomer.address, BALANCE / 2)).await;
     rpc.send(&alice().pay(4, PAYEE, 1)).await;
+    // It comes last, since a node that is short of CPU may accept a rival for any but the latest.
+    rpc.send(&alice().pay(2, newcomer.address, BALANCE / 2)).await;
     world.stores().append(refused);
 
     // Its funds are on their way, behind a leg that has not been judged.
