@@ -398,7 +398,14 @@ fn after_a_reboot_a_write_is_as_old_as_the_boot_however_slow_the_wall_clock_is()
 /// The premise of the proof in `journal/group-clock.md`.
 #[test]
 fn a_leap_after_every_machine_has_rebooted_gives_the_same_inputs_as_a_longer_outage() {
-    let mut worlds = [after_downtime(660_000, &[0; 5]), after_downtime(60_000, &[600_000; 5])];
+    let mut worlds = [(660_000, 0), (60_000, 600_000)].map(|(down_ms, error_ms)| {
+        // The machines are off meanwhile, so their uptime does not show for how long.
+        let mut world = after_downtime(down_ms, &[]);
+        (0..5).for_each(|index| world.stop(index, true));
+        world.set_walls(&[error_ms; 5]);
+        (0..5).for_each(|index| world.start(index));
+        world
+    });
     for _ in 0..2 * STEADY_TO_SET_MS / STEP_MS {
         let [outage, leap] = worlds.each_mut().map(|world| {
             world.run(STEP_MS);
