@@ -28,4 +28,4 @@ pub use control::{Control, clock_offset_ms, simulated_boot, since_simulated_boot
 pub use fault::{Fault, Syncs};
 pub use injector::{Injected, Injector};
 pub use link::{Remote, wrap};
-pub use syncs::{Caught, leave_syncs_unwatched, longest_open_sync, without_syncs};
+pub use syncs::{Caught, leave_syncs_unwatched, longest_open_sync, timed_as_sync, without_syncs};

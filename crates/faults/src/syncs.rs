@@ -28,6 +28,25 @@ pub fn longest_open_sync() -> Duration {
     UNDER_WAY.lock().first().map_or(Duration::ZERO, Instant::elapsed)
 }
 
+/// Counts one call on a file as a sync for [`longest_open_sync`]. A frozen filesystem holds up the
+/// write that comes before a sync, so the sync never begins.
+pub fn timed_as_sync<T>(call: impl FnOnce() -> T) -> T {
+    struct Began(Instant);
+    impl Drop for Began {
+        fn drop(&mut self) {
+            let mut under_way = UNDER_WAY.lock();
+            let place = under_way.iter().position(|at| *at == self.0);
+            place.map(|place| under_way.remove(place));
+        }
+    }
+    let _began = IS_WATCHED.get().then(|| {
+        let (mut under_way, now) = (UNDER_WAY.lock(), Instant::now());
+        under_way.push(now);
+        Began(now)
+    });
+    call()
+}
+
 thread_local!(static IS_WATCHED: Cell<bool> = const { Cell::new(true) });
 
 /// For a thread that writes only to the archive, whose slowness says nothing about this node's disk.
@@ -120,20 +139,10 @@ fn sync(descriptor: c_int, next: SyncCall) -> c_int {
     if !IS_WATCHED.get() {
         return next(descriptor);
     }
-    let began = {
-        let (mut under_way, now) = (UNDER_WAY.lock(), Instant::now());
-        under_way.push(now);
-        now
-    };
-    let (result, errno) = match before_sync(descriptor) {
+    let (result, errno) = timed_as_sync(|| match before_sync(descriptor) {
         Ok(()) => (next(descriptor), Errno::last_raw()),
         Err(error) => (-1, error.raw_os_error().unwrap_or(libc::EIO)),
-    };
-    {
-        let mut under_way = UNDER_WAY.lock();
-        let place = under_way.iter().position(|at| *at == began);
-        place.map(|place| under_way.remove(place));
-    }
+    });
     Errno::set_raw(errno);
     result
 }

@@ -136,7 +136,7 @@ impl Storage {
     pub fn write(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
         let folder = path.parent().expect("a file is in a folder");
         if !folder.exists() {
-            fs::create_dir(folder)?;
+            kestrel_faults::timed_as_sync(|| fs::create_dir(folder))?;
             kestrel_disk::sync_folder(&folder.join(".."))?;
         }
         files::replace(path, bytes, Access::Everyone)

@@ -7,6 +7,7 @@ use std::{
     path::Path,
 };
 
+use kestrel_faults::timed_as_sync;
 use kestrel_protocol::{Genesis, genesis};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -77,14 +78,14 @@ pub fn write(path: &Path, contents: &[u8], access: Access) -> Result<(), SetupEr
 pub fn replace(path: &Path, contents: &[u8], access: Access) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let folder = path.parent().unwrap_or(&path);
-    fs::create_dir_all(folder)?;
+    timed_as_sync(|| fs::create_dir_all(folder))?;
     let temporary = path.with_added_extension("tmp");
     let mut options = fs::File::options();
     options.write(true).create(true).truncate(true).mode(access as u32);
-    let mut file = options.open(&temporary)?;
-    file.write_all(contents)?;
+    let mut file = timed_as_sync(|| options.open(&temporary))?;
+    timed_as_sync(|| file.write_all(contents))?;
     file.sync_all()?;
-    fs::rename(temporary, &path)?;
+    timed_as_sync(|| fs::rename(temporary, &path))?;
     fs::File::open(folder)?.sync_all()
 }
 

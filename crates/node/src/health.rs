@@ -37,7 +37,7 @@ impl Slowness {
             Self::Cpu => "lacks CPU: its timers fire late",
             Self::CutOff => "is cut off: it does not hear the log",
             Self::Disk => "syncs much more slowly than its peers",
-            Self::StuckDisk => "has a stuck disk: a sync has not returned for seconds",
+            Self::StuckDisk => "has a stuck disk: a sync or a write has not returned for seconds",
             Self::Behind => "is behind its peers",
         }
     }

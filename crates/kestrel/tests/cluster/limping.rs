@@ -1,6 +1,6 @@
 //! Nodes that are slow, stuck or cut off for good, while the rest carry on.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256, U128};
@@ -8,6 +8,7 @@ use futures::future::join_all;
 use kestrel::wallet::{self, DEV_KEYS};
 use kestrel_faults::{Control, Fault, Syncs};
 use kestrel_protocol::Role;
+use nix::{errno::Errno, sys::stat::Mode, unistd::mkfifo};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -219,7 +220,24 @@ async fn an_rpc_node_whose_disk_is_stuck_is_not_ready_and_still_takes_sends() {
     }
     set_fault(&devnet, "rpc-1", None).await;
     until_shown(&devnet, "rpc-1", "state", "ready").await;
+    let mut only_first = client.clone();
+    Arc::make_mut(&mut only_first.cluster).rpc.truncate(1);
     for hash in hashes {
-        assert_eq!(outcome(client, hash).await.status, "finalized");
+        assert_eq!(outcome(&only_first, hash).await.status, "finalized");
     }
+}
+
+#[tokio::test]
+async fn an_rpc_node_whose_disk_hangs_before_any_sync_is_named_and_not_ready() {
+    let mut devnet = Devnet::start(&[]).await;
+    let folder = devnet.node("rpc-1").data_dir.join(format!("history/blocks/{:012}", 0));
+    eventually("its first block", async || folder.exists().then_some(())).await;
+    // Opening a pipe that nobody reads hangs, as opening a file on a frozen filesystem does.
+    for number in 0..1_024 {
+        let made = mkfifo(&folder.join(format!("{number:012}.tmp")), Mode::S_IRWXU);
+        assert!(matches!(made, Ok(()) | Err(Errno::EEXIST)), "{made:?}");
+    }
+    until_shown(&devnet, "rpc-1", "slow", "stuck_disk").await;
+    until_shown(&devnet, "rpc-1", "state", "not_ready").await;
+    devnet.kill("rpc-1").await;
 }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use kestrel_disk::sync_folder;
+use kestrel_faults::timed_as_sync;
 
 /// This process has written all of the file, so a sync that succeeds covers all of it.
 pub struct Appender {
@@ -18,7 +19,7 @@ pub struct Appender {
 impl Appender {
     /// Its folder is yet to be synced.
     pub fn create(path: &Path) -> io::Result<Self> {
-        Ok(Self { file: File::create_new(path)?, synced_bytes: 0, bytes: 0 })
+        Ok(Self { file: timed_as_sync(|| File::create_new(path))?, synced_bytes: 0, bytes: 0 })
     }
 
     /// Replaces a file with a new one, durably. That sheds the pages of a sync that failed, which
@@ -35,7 +36,7 @@ impl Appender {
 
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.bytes += bytes.len() as u64;
-        self.file.write_all(bytes).inspect_err(|_| self.drop_unsynced())
+        timed_as_sync(|| self.file.write_all(bytes)).inspect_err(|_| self.drop_unsynced())
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
