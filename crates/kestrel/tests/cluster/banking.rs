@@ -1,12 +1,14 @@
 //! A bank and the operator at the command line.
 
+use std::{process::Stdio, time::Duration};
+
 use alloy_primitives::{B256, U256};
 use alloy_sol_types::SolCall;
 use kestrel::wallet;
 use kestrel_protocol::{gateway, genesis::BulkWallets};
 use serde_json::Value;
 
-use crate::harness::{Devnet, Ran, coins, outcome, pay};
+use crate::harness::{Devnet, KESTREL, Ran, coins, outcome, pay};
 
 async fn run(devnet: &Devnet, line: &str) -> Ran {
     devnet.run(&line.split(' ').collect::<Vec<_>>()).await
@@ -139,5 +141,26 @@ async fn a_change_that_one_replica_left_in_doubt_is_not_reported_as_refused_by_t
     std::fs::write(home.path().join("token"), "secret").unwrap();
     let (urls, id) = (urls.join(","), B256::ZERO.to_string());
     let top_up = ["bank", "--url", &urls, "--token-file", "token", "top-up", &id, "5"];
-    crate::harness::kestrel(home.path(), &top_up).await.failed_naming(&["--command-id"]);
+    crate::harness::kestrel(home.path(), &top_up).await.failed_naming(&["again with --command-id"]);
+}
+
+#[tokio::test]
+async fn a_change_that_is_killed_on_its_way_has_already_shown_its_command_id() {
+    let (arrived, mut calls) = tokio::sync::mpsc::unbounded_channel();
+    let replica = axum::Router::new().fallback(async move |axum::Json(call): axum::Json<Value>| {
+        arrived.send(call).unwrap();
+        std::future::pending::<()>().await;
+    });
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, replica).into_future());
+    let mut command = tokio::process::Command::new(KESTREL);
+    command.args(["bank", "--url", &url, "top-up", &B256::ZERO.to_string(), "5"]);
+    command.env("HARROWGATE_TOKEN", "secret").stderr(Stdio::piped()).kill_on_drop(true);
+    let mut child = command.spawn().unwrap();
+    let call = tokio::time::timeout(Duration::from_secs(120), calls.recv()).await.unwrap().unwrap();
+    child.kill().await.unwrap();
+    let said = String::from_utf8(child.wait_with_output().await.unwrap().stderr).unwrap();
+    let advice = format!("--command-id {}", call["params"][0]["commandId"]);
+    assert!(said.contains(&advice), "it was killed before it showed its ID: {said:?}");
 }

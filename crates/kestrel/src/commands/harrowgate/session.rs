@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::eprintln;
 use anyhow::{Context, anyhow, bail};
 use kestrel_node::cluster::{self, Cluster};
 use serde_json::{Value, json};
@@ -33,6 +34,8 @@ pub struct Session {
     urls: Vec<String>,
     token: String,
     command_id: String,
+    /// Whether the user has yet to see that ID.
+    is_id_new: bool,
     pub output: Output,
 }
 
@@ -62,6 +65,7 @@ impl Session {
             rpc: JsonRpc::new(Some(options.credentials.authorities(&authority)?.as_bytes()))?,
             urls,
             token,
+            is_id_new: options.command_id.is_none(),
             command_id: options.command_id.unwrap_or_else(crate::client::new_command_id),
             output: Output { json: options.json },
         })
@@ -78,6 +82,10 @@ impl Session {
 
     pub async fn write(&self, method: &str, mut params: Value) -> anyhow::Result<Value> {
         params["commandId"] = self.command_id.as_str().into();
+        // Before it is sent, since a command that is killed can say nothing.
+        if self.is_id_new {
+            eprintln!("note: to repeat this change safely, add --command-id {:?}", self.command_id);
+        }
         self.call(method, params).await.map_err(|error| match error {
             ClientError::Refused(_) => explain(error),
             _ => anyhow!(
