@@ -7,12 +7,13 @@ use std::{
 };
 
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// Peers whose `X-Forwarded-For` names the client.
+    #[serde(deserialize_with = "networks")]
     pub trusted_proxies: Vec<IpNet>,
     /// Never more than half of the process's file descriptors.
     pub connections: NonZeroUsize,
@@ -73,10 +74,39 @@ impl Settings {
     }
 }
 
+fn networks<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<IpNet>, D::Error> {
+    let parse = |text: &String| {
+        text.parse().map_err(|_| match text.parse::<IpAddr>().map(IpNet::from) {
+            Ok(one) => format!("{text:?} is not a network; for that one address, write \"{one}\""),
+            Err(_) => format!("{text:?} is not a network, such as \"10.0.0.0/8\""),
+        })
+    };
+    Vec::deserialize(input)?.iter().map(|text| parse(text).map_err(D::Error::custom)).collect()
+}
+
 pub(crate) fn seconds(count: NonZeroU32) -> Duration {
     Duration::from_secs(count.get().into())
 }
 
 pub(crate) fn mebibytes(count: NonZeroUsize) -> usize {
     count.get().saturating_mul(1 << 20)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_proxy_that_is_not_a_network_is_told_how_to_write_one() {
+        let read = |text: &str| Settings::deserialize(json!({ "trusted_proxies": [text] }));
+        for (text, advice) in
+            [("192.0.2.7", "192.0.2.7/32"), ("::1", "::1/128"), ("balancer", "10.0.0.0/8")]
+        {
+            let error = read(text).unwrap_err().to_string();
+            assert!(error.contains(text) && error.contains(advice), "{error}");
+            assert_eq!(read(advice).unwrap().trusted_proxies, [advice.parse().unwrap()]);
+        }
+    }
 }
