@@ -30,7 +30,8 @@ To Raft and to the bad-disk rule, all of this only changes when a message is los
 **Tests.** In `crates/raft`, `a_large_command_over_equally_narrow_links_does_not_depose_the_leader`, `a_leader_whose_link_alone_is_too_narrow_for_its_load_is_replaced`,
 `a_trial_passes_only_on_a_link_that_is_twice_as_wide_as_the_load` and, in the simulation,
 `a_leader_whose_link_is_full_is_replaced_only_by_a_wider_one_or_for_another_fault`. In `crates/net`, `a_large_request_is_not_given_up_while_its_callee_prolongs_it`.
-In `crates/ledger`, `the_legs_of_a_large_extension_are_replicated_once_however_often_they_are_sent`. The stream's opening has no test of its own.
+In `crates/ledger`, `the_legs_of_a_large_extension_are_replicated_once_however_often_they_are_sent`.
+The fourth cause had no test at first. `a_stream_has_time_to_open_for_as_long_as_parcels_move_and_no_longer` now holds an opening behind a parcel for twice the limit.
 
 The same runs now take 27 s and 40 s, with no election and 7 MiB in the log.
 

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    calls::{Answer, Appended, AskVote, Heartbeat, OrderCopy},
+    calls::{Answer, Append, Appended, AskVote, Heartbeat, OrderCopy},
     notices,
     parcels::{Carrier, Carriers},
 };
@@ -50,6 +50,16 @@ fn unreachable(error: CallError) -> Unreachable<Types> {
 
 fn gave_up(waiting_for: &str) -> RPCError<Types> {
     unreachable(CallError::Unavailable(format!("gave up waiting for {waiting_for}"))).into()
+}
+
+/// The first `parcels` leave at once, and the stream's opening may wait behind them.
+async fn open_stream(
+    peer: &Peer,
+    appends: impl Stream<Item = Append> + Send + 'static,
+    parcels: &Progress,
+) -> Sent<Replies<Answer<Appended>>> {
+    let opened = parcels.unless_silent(CALL_LIMIT, peer.duplex(appends, NO_LIMIT)).await;
+    Ok(opened.ok_or_else(|| gave_up("the stream to open"))?.map_err(unreachable)?)
 }
 
 /// `answers`, with an error in place of any that takes too long while none of the `parcels` moves.
@@ -148,10 +158,7 @@ impl Link {
             first.get_or_init(|| request.vote.leader_id);
             carrier.clone().send(request, stream.clone())
         });
-        // The first parcels leave at once, and the stream's opening may wait behind them.
-        let opening = self.peer.duplex(appends, NO_LIMIT);
-        let opened = self.carrier.progress.unless_silent(CALL_LIMIT, opening).await;
-        let answers = opened.ok_or_else(|| gave_up("the stream to open"))?.map_err(unreachable)?;
+        let answers = open_stream(&self.peer, appends, &self.carrier.progress).await?;
         let unless_lost = async move {
             let is_lost = open.token().is_cancelled();
             drop(open);
@@ -232,5 +239,58 @@ impl RaftNetworkV2<Types> for Link {
                 Ok(SnapshotResponse::new(vote.map_err(unreachable)?))
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use futures::stream;
+    use kestrel_faults::{Fault, Injector};
+    use kestrel_node::{
+        Secrets,
+        testing::{TestCluster, empty_genesis},
+    };
+    use kestrel_protocol::{Role, call};
+    use serde::{Deserialize, Serialize};
+    use tokio::{sync::Notify, time::timeout};
+
+    use super::*;
+
+    const LONG: Duration = Duration::from_secs(60);
+
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Load(Bytes);
+    call!(Load => (), "/test/Load", &[Role::Log]);
+
+    #[tokio::test]
+    async fn a_stream_has_time_to_open_for_as_long_as_parcels_move_and_no_longer() {
+        let (dir, injector) = (tempfile::tempdir().unwrap(), Injector::default());
+        let nodes = [("a", Role::Log), ("b", Role::Log)];
+        let cluster = TestCluster::new(dir.path(), &empty_genesis().0, &nodes);
+        let follower = cluster.open("b", Secrets::default(), Some(injector.clone())).await;
+        // A stream opens only behind a whole parcel.
+        let arrived = Arc::new(Notify::new());
+        let tell = arrived.clone();
+        follower.net.handle(move |_, _: Load| {
+            tell.notify_one();
+            ready(Ok(()))
+        });
+        follower.net.handle_duplex(move |_, _: Replies<Append>| {
+            arrived.clone().notified_owned().map(|()| Ok(stream::pending()))
+        });
+        let _cap = injector.inject(Fault::CappedLink { kbit_s: 4_000.try_into().unwrap() });
+        let (peer, parcels) = (cluster.client("a", Role::Log).peer("b"), Progress::default());
+        let open = || open_stream(&peer, stream::pending(), &parcels).map(|it| it.map(drop));
+
+        // This takes the link twice the limit.
+        let load = Load(vec![0; 2 * 500_000 * CALL_LIMIT.as_secs() as usize].into());
+        let bulk = peer.for_bulk();
+        let (opened, sent) = tokio::join!(open(), bulk.call_as_part(&load, LONG, &parcels));
+        sent.unwrap();
+        opened.expect("the opening was given up while a parcel moved");
+
+        let error = timeout(LONG, open()).await.expect("it waits for ever").unwrap_err();
+        assert!(error.to_string().contains("the stream to open"), "{error}");
     }
 }
