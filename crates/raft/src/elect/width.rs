@@ -126,15 +126,21 @@ mod tests {
         let fellow = cluster.open("b", Secrets::default(), Some(injector.clone())).await;
         serve(&fellow.net);
         let peer = cluster.client("a", Role::Log).peer("b");
-        // On a busy machine a trial can go either way by chance.
-        let until_passing_is = async |wanted: bool| {
-            let passes = async || try_out(peer.clone(), LOAD).await >= Some(2 * LOAD);
-            let tries = async { while passes().await != wanted {} };
-            timeout(Duration::from_secs(60), tries).await.unwrap();
-        };
-        until_passing_is(true).await;
+        let passes = async || try_out(peer.clone(), LOAD).await >= Some(2 * LOAD);
+        // On a busy machine a trial can fail by chance.
+        timeout(Duration::from_secs(60), async { while !passes().await {} }).await.unwrap();
+
+        // This link needs 500 ms for a trial's bytes, which have 250 ms and a round trip. So it can
+        // pass only if the machine has held up both earlier calls, and then it takes a second in all.
         let _cap = injector.inject(Fault::CappedLink { kbit_s: 4_000.try_into().unwrap() });
-        until_passing_is(false).await;
+        for _ in 0..10 {
+            let began = Instant::now();
+            let has_passed = passes().await;
+            assert!(
+                !has_passed || began.elapsed() >= Duration::from_secs(1),
+                "a narrow link passed"
+            );
+        }
     }
 
     #[test]
