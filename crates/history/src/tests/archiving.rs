@@ -346,3 +346,43 @@ fn the_scrub_names_an_object_that_cannot_be_read_and_goes_on() {
     let (_history, upkeep) = start(eager(&site));
     until("both found", || problem_has(&upkeep, "a has found 2 of"));
 }
+
+#[test]
+fn what_the_archive_loses_within_the_window_is_put_back_before_a_catalog_names_it() {
+    for lost in [&["blocks", "index"][..], &["blocks"], &["index"]] {
+        let site = Site::new();
+        let setup = || Setup { window: Duration::from_secs(9_999), ..site.setup("a") };
+        let (history, upkeep) = start(setup());
+        history.adopt(Vec::new()).unwrap();
+        let archive_to = |end: u64| {
+            put(&history, history.complete_below()..end);
+            let count = (end / 8) as usize;
+            until("its catalog", || history.recall().is_ok_and(|it| it.parts.len() == count));
+        };
+        let objects =
+            || lost.iter().flat_map(|it| files_under(&site.archive().join("chain").join(it)));
+        archive_to(8);
+        let older = Vec::from_iter(objects());
+        archive_to(40);
+        objects().filter(|it| !older.contains(it)).for_each(|it| fs::remove_file(it).unwrap());
+        archive_to(48);
+        drop((history, upkeep));
+
+        fs::remove_dir_all(site.folder("a")).unwrap();
+        let history = History::open(setup()).unwrap();
+        history.adopt(history.recall().unwrap().parts).unwrap();
+        check(&history, 0..48).expect("the catalog names what the archive has lost");
+    }
+}
+
+#[test]
+fn a_node_that_takes_back_its_catalog_scrubs_it_without_waiting_for_a_window() {
+    let site = archived_site();
+    fs::remove_dir_all(site.folder("a")).unwrap();
+    fs::remove_file(&archived_blocks(&site)[5]).unwrap();
+    let (history, upkeep) = start(Setup { window: Duration::from_secs(9_999), ..site.setup("a") });
+    // The scrub has its first look while the history is empty.
+    std::thread::sleep(30 * upkeep::ROUND);
+    history.adopt(history.recall().unwrap().parts).unwrap();
+    until("the report", || problem_has(&upkeep, "a has found 1 of"));
+}

@@ -2,9 +2,10 @@
 //!
 //! Every rpc node makes the same objects, so they take turns to upload them, and one steps in only
 //! if those before it have not. Each reads every object back for itself,
-//! just before it drops its own copy, and mends it if need be.
+//! just before it drops its own copy, and mends it if need be. It also puts back what an archive
+//! that has gone back in time lacks, before it writes a catalog that names any of that.
 
-use std::{fs, sync::Arc, time::Duration};
+use std::{fs, iter::repeat, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -29,6 +30,8 @@ const MOST_TURNS: u64 = 15;
 pub(super) struct Retention {
     /// The parts in this node's catalog in the archive, as this run last wrote it.
     published: Vec<Hash>,
+    /// Where that catalog ends.
+    published_below: Option<u64>,
 }
 
 struct Step<'a> {
@@ -43,11 +46,10 @@ impl Retention {
         let has_more_to_upload =
             Step { history, remote, contents: history.contents() }.upload_blocks()?;
         let step = Step { history, remote, contents: history.contents() };
-        if step.upload_parts()? {
-            self.publish(&step)?;
-        }
+        let published = if step.upload_parts()? { self.publish(&step) } else { Ok(()) };
         let has_more_to_drop = step.drop_blocks()?;
         step.drop_parts()?;
+        published?;
         Ok(if has_more_to_upload || has_more_to_drop { Duration::ZERO } else { ROUND })
     }
 
@@ -59,12 +61,17 @@ impl Retention {
         // While a merged part waits for its last blocks, the older catalog covers more.
         let is_whole = parts.last().is_some_and(|last| last.blocks.end == archived_below);
         if is_whole && self.published != ids && history.changes()?.has_recalled {
+            // An archive that has gone back lacks the end of the last catalog, or something since.
+            let since = self.published_below.unwrap_or(archived_below).saturating_sub(2 * FAN_OUT);
+            if !step.has_kept(since)? {
+                step.put_back()?;
+            }
             let is_one_chain = step.contents.is_one_chain;
             let sealed = Catalog { parts, archived_below, is_one_chain, ..Catalog::default() }
                 .seal(&history.setup.secret)?;
             Reach::Archive
                 .wait(step.remote.store(&history.archived_catalog_name(), sealed.into()))?;
-            self.published = ids;
+            (self.published, self.published_below) = (ids, Some(archived_below));
         }
         Ok(())
     }
@@ -94,11 +101,7 @@ impl Step<'_> {
         let waiting = (self.contents.last().map_or(0, |last| last + 1)).saturating_sub(first);
         metrics::gauge!("kestrel_rpc_history_unarchived_blocks").set(waiting as f64);
         let end = indexed_below.min(first + BLOCKS_PER_STEP);
-        let object = |number| {
-            let record = history.block(number, Reach::Archive)?.record;
-            Ok((record.object(&history.storage), record.whole))
-        };
-        let objects = (first..end).map(object).collect::<Result<Vec<_>>>()?;
+        let objects = self.objects_of(first..end)?;
         let is_due =
             |number| self.contents.part_with(number).is_some_and(|it| self.is_due(number, it));
         let archived = self.upload(&objects, (first..end).map(is_due))? as u64 / FAN_OUT * FAN_OUT;
@@ -109,6 +112,43 @@ impl Step<'_> {
             })?;
         }
         Ok(archived == BLOCKS_PER_STEP)
+    }
+
+    fn objects_of(&self, blocks: impl Iterator<Item = u64>) -> Result<Vec<(Object, Page)>> {
+        let object = |number| {
+            let record = self.history.block(number, Reach::Archive)?.record;
+            Ok((record.object(&self.history.storage), record.whole))
+        };
+        blocks.map(object).collect()
+    }
+
+    fn local_parts(&self) -> impl Iterator<Item = &Arc<Part>> {
+        self.archived_parts().filter(|part| part.is_local(&self.history.storage))
+    }
+
+    /// Whether the archive still has this disk's blocks from `since` on, and each part's last object.
+    fn has_kept(&self, since: u64) -> Result<bool> {
+        let storage = &self.history.storage;
+        let mut objects =
+            self.objects_of(storage.blocks_in(since..self.contents.archived_below)?)?;
+        objects
+            .extend(self.local_parts().map(|it| (it.object(storage, it.outline.pack), it.outline)));
+        Ok(self.upload(&objects, repeat(false))? == objects.len())
+    }
+
+    /// Uploads whatever this disk has and the archive has lost. The newest blocks go last, so that
+    /// an attempt that fails is repeated.
+    fn put_back(&self) -> Result<()> {
+        tracing::warn!("the archive has lost some of the history, which this node now puts back");
+        let storage = &self.history.storage;
+        for part in self.local_parts() {
+            self.upload(&part.objects(storage)?, repeat(true))?;
+        }
+        let blocks = Vec::from_iter(storage.blocks_in(0..self.contents.archived_below)?);
+        for blocks in blocks.chunks(BLOCKS_PER_STEP as usize) {
+            self.upload(&self.objects_of(blocks.iter().copied())?, repeat(true))?;
+        }
+        Ok(())
     }
 
     /// Returns whether the archive has them all.

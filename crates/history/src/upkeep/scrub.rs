@@ -85,7 +85,8 @@ impl Scrub {
         if number >= self.end {
             // After the clock has gone back, a pass is due.
             let age = self.kept.pass_began_at.and_then(|at| at.elapsed().ok());
-            if age.is_some_and(|age| age < history.setup.window) {
+            // A pass over nothing would put off the first look at a catalog that is taken back.
+            if age.is_some_and(|age| age < history.setup.window) || history.indexed_below() == 0 {
                 return Ok(ROUND);
             }
             (self.kept.pass_began_at, self.is_saved) = (Some(SystemTime::now()), false);
