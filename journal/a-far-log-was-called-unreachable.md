@@ -28,3 +28,6 @@ On real processes at 500 ms and 10 Mbit/s, every read was answered, and the firs
 **Cost.** A node that hears the log's feed, but whose calls get no answer, says so after 15 s and not 3 s. `status` waits 10 s for an rpc node that is ready and hangs.
 
 **Left.** The check of Harrowgate's head still has 1 s, so at this distance reads are marked stale, which is true to what the node knows. `status` gives a node 2 s to connect and answer, so it must run within about 450 ms of each.
+
+A later model reproduced both on real processes, through a delaying proxy and the fault injector. At 400 ms each way `status` exited with 0 and no read was stale. At 500 ms it called every node down, and five reads of five were answered and marked stale.
+Both were left as they are. Silence is all that tells a far node from a frozen one, so some distance fails under any limit. A longer one would delay every `status` that meets a frozen node, and hold up reads at the start of every outage. The manual now gives the limit of `status`.

@@ -36,4 +36,6 @@ and each would have to read them all to know that. One bad bit would then stop e
 | Fail every `null` once a read has met the damage | The first reader learns it all the same, and any stranger can then stop all polling. |
 | Have an unknown ID read a random old row | A stranger who knows roughly when the withdrawal was made still learns it, and banks' polls fail at random. |
 
+The first of these would cover a segment that is damaged well after the upgrade. It was not tried, since it rewrites replicated rows of every old leg, and leaves the case above.
+
 The error is true, and what it shows is public: `kestrel_getWithdrawalStatus` tells anybody whether an ID has settled.
