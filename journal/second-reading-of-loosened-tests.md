@@ -29,3 +29,17 @@ The same reader went through every change to an existing test. Three had lost so
 - An outsider's objection was sent to one replica, where it had gone to the group. It now goes to each.
 
 **Cost.** None at run time.
+
+## The last changes before release 0.3.0
+
+A model that had written none of them read these.
+
+| Change | Verdict |
+| --- | --- |
+| `reading` (`6ceba00`) | Stricter. Its sends can no longer go to the node that is then asked. |
+| `slowness` (`6ceba00`) | Stricter. It also compares the term at the end. |
+| `slowness` (`89eaea5`) | The workload went from five large commands to two, in the commit that fixed its bug. One run with five, and a sixth sent straight to the leader, passed, so that hid nothing. |
+| `lapsing` (`6ceba00`) | Every assertion is as it was. Two pauses of 300 ms keep an order clear of the last write, since an order that cannot be shown to be the later may rightly lapse. Both tests need it not to. The tests of a write just after an order have no such pause. |
+
+It also made two tests strict. The test of a link's trial passed as soon as one trial of a narrow link had failed, and now requires that of ten, excusing only one that the machine has held up.
+The test of an rpc node with a stuck disk could take its outcomes from the other node, and now asks only the one that was stuck.
