@@ -13,6 +13,7 @@ An archive that goes back takes the catalog back with it, so no catalog names a 
 Leaving a missing part out of a catalog that is taken back was considered and not tried. One lost object of an old part would make the node check every later block again, for days, and overwrite the catalog that putting the object back would have made whole.
 
 **Tests.** In `kestrel-history`, `what_the_archive_loses_within_the_window_is_put_back_before_a_catalog_names_it` and `a_node_that_takes_back_its_catalog_scrubs_it_without_waiting_for_a_window`.
+On a devnet whose archived history went back 12 s, and whose first rpc node was then wiped, 11 of 27 statuses failed before the fix, and none after it. That was one run of each. A restore was not tried.
 
 **Cost.** Every 8 blocks, a node asks the archive for the sizes of about 24 blocks and of one object for each part on its disk.
 
