@@ -23,6 +23,14 @@ pub fn latest_end_ms(params: &Params, now_ms: u64) -> u64 {
     now_ms.saturating_add(params.floor_ms() + CLOCK_SKEW_MS)
 }
 
+/// The latest end that does not date a block ahead, once `time_ms` has come. It is the next cut, but
+/// blocks of about a second may need two intervals to bring back a timestamp that full ones moved on.
+pub fn timely_end_ms(params: &Params, time_ms: u64) -> u64 {
+    let interval_ms = params.block_interval_ms;
+    let cuts = if (1000..2000).contains(&interval_ms) { 2 } else { 1 };
+    (time_ms - time_ms % interval_ms).saturating_add(cuts * interval_ms)
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
     /// When does the block end whose first record lies at `position`, and has this timestamp?
@@ -162,7 +170,7 @@ pub enum Stopped {
     /// The last answer is not the predicted one, so the questions after it may be false.
     WrongPrediction,
     /// The next question names an end that is off the grid, not after its first record, or past
-    /// [`latest_end_ms`].
+    /// [`latest_end_ms`] or [`timely_end_ms`].
     BadEnd,
     /// No execution asks the next question, as when it has no legs.
     BadQuestion,

@@ -24,6 +24,7 @@ pub type LostEnds = BTreeMap<Position, u64>;
 pub struct Ends {
     interval_ms: u64,
     /// The log's last cut. A later one than the next would give the block a time that has not come.
+    /// Harrowgate goes by its own clock, so this is never past the next cut on that.
     wanted_ms: u64,
     least_span_ms: u64,
     lost_ms: Option<u64>,
@@ -47,7 +48,7 @@ impl Ends {
         let last_cut = |time_ms| time_ms - time_ms % interval_ms;
         Some(Self {
             interval_ms,
-            wanted_ms: last_cut(log_ms),
+            wanted_ms: last_cut(log_ms).min(next_cut_ms(params, chain.ledger().time_ms)),
             least_span_ms: pace.least_span_ms(chain),
             lost_ms: lost.get(&parent.position).copied(),
             latest_ms: last_cut(latest_end_ms(params, chain.ledger().time_ms)),

@@ -3,7 +3,7 @@
 use alloy_primitives::{Address, B256, U256};
 use kestrel_chain::testing::Wallet;
 use kestrel_ledger::rules::{Action, Party};
-use kestrel_protocol::holds::{ExtendHolds, Extended, latest_end_ms};
+use kestrel_protocol::holds::{ExtendHolds, Extended, latest_end_ms, timely_end_ms};
 use kestrel_protocol::log::SignedTx;
 use kestrel_protocol::{Amendment, Amount, Answer, Leg, LegKind, Position, Question, TxLegs};
 use rand::Rng;
@@ -96,7 +96,8 @@ impl World {
             0 => farthest_ms + 1_000 * interval_ms,
             1 => farthest_ms - 1,
             2 => interval_ms,
-            _ => farthest_ms,
+            3 => farthest_ms,
+            _ => timely_end_ms(&self.params, self.ledger.clock.now_ms),
         };
         let amendment = Amendment { version: 99, params: self.params.clone() };
         Answer::End { end_ms, amendment: self.rng.random_bool(0.2).then_some(amendment) }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kestrel_protocol::{
     Answer, Leg, Position, Question,
     gateway::MAX_RECIPIENT_BYTES,
-    holds::{ExtendHolds, Extended, HoldEntry, Stopped, latest_end_ms},
+    holds::{ExtendHolds, Extended, HoldEntry, Stopped, latest_end_ms, timely_end_ms},
 };
 use kestrel_raft::{ReadTables, Tables};
 
@@ -153,12 +153,19 @@ impl Ledger {
     /// one's end, and so its time, because what executes may depend on both.
     fn name_end(&mut self, timestamp_ms: u64, wanted_ms: u64) -> Result<u64, Stopped> {
         let (params, kept) = (&self.genesis_config.params, &mut self.list.root.kept_ends_ms);
-        if let Some(index) = kept.iter().position(|end_ms| *end_ms > timestamp_ms) {
+        // Verifiers check the record's timestamp, so a block commits only with a time that had come.
+        // Nobody may have checked the question that a kept end answered.
+        let timely_ms = self.v3.as_ref().map_or(u64::MAX, |v3| {
+            timely_end_ms(params, timestamp_ms.max(self.root.now_ms)).max(v3.earliest_end_ms)
+        });
+        let index = kept.iter().position(|end_ms| *end_ms > timestamp_ms);
+        if let Some(index) = index.filter(|index| kept[*index] <= timely_ms) {
             let end_ms = kept[index];
             kept.drain(..=index);
             return Ok(end_ms);
         }
         if !wanted_ms.is_multiple_of(params.block_interval_ms)
+            || wanted_ms > timely_ms
             || wanted_ms <= timestamp_ms
             || wanted_ms > latest_end_ms(params, self.root.now_ms)
         {

@@ -170,3 +170,39 @@ fn the_review_of_one_recovery_does_not_reopen_the_next() {
     world.execute(Command::ReopenAfter(second));
     assert_eq!(world.ledger.review(), None);
 }
+
+/// The end that Harrowgate gives a block whose first record has this timestamp, if it gives one.
+fn named_end(world: &mut World, timestamp_ms: u64, end_ms: u64) -> Option<u64> {
+    let open = world.builder.open(timestamp_ms, end_ms);
+    match world.extend(vec![open]).answers[..] {
+        [Answer::End { end_ms, .. }] => Some(end_ms),
+        _ => None,
+    }
+}
+
+#[test]
+fn an_end_is_at_most_the_next_cut_after_its_first_record_or_harrowgates_time() {
+    let mut world = under_version_3();
+    world.pass(9_000 - world.now_ms);
+    assert_eq!(
+        [12_000, 10_000].map(|end_ms| named_end(&mut world, 2_000, end_ms)),
+        [None, Some(10_000)]
+    );
+    // The log's clock may be ahead.
+    assert_eq!(
+        [18_000, 16_000].map(|end_ms| named_end(&mut world, 14_000, end_ms)),
+        [None, Some(16_000)]
+    );
+}
+
+#[test]
+fn a_far_end_that_a_false_timestamp_gained_is_not_kept_for_the_true_block() {
+    let mut world = under_version_3();
+    world.pass(9_000 - world.now_ms);
+    let id = world.live(10, None);
+    assert_eq!(named_end(&mut world, 8_000, 10_000), Some(10_000));
+    world.hold(&[leg(0, id, 1)]).unwrap();
+    assert_eq!(named_end(&mut world, 28_000, 30_000), Some(30_000));
+    world.freeze("birch", true);
+    assert_eq!(named_end(&mut world, 10_000, 12_000), Some(12_000));
+}

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
 use kestrel_ledger::rules::{BankId, Ledger, State};
-use kestrel_protocol::holds::{ExtendHolds, Extended, HoldEntry, Object, latest_end_ms};
+use kestrel_protocol::holds::{
+    ExtendHolds, Extended, HoldEntry, Object, latest_end_ms, timely_end_ms,
+};
 use kestrel_protocol::{Amendment, Answer, HoldPoint, Leg, Position, Question, VERSION};
 
 use super::oracle::{Earlier, could_settle, source_of};
@@ -149,6 +151,10 @@ impl HoldList {
     fn check_end(&mut self, question: &Question, end_ms: u64, ledger: &Store<Ledger>) {
         let latest_ms = latest_end_ms(ledger.genesis_config().params(), ledger.clock.now_ms);
         assert!(end_ms <= latest_ms, "P4: a block was given an end that is too far away");
+        let Question::Open { timestamp_ms, .. } = question else { panic!("it names an end") };
+        let come_ms = ledger.clock.now_ms.max(*timestamp_ms);
+        let timely_ms = timely_end_ms(ledger.genesis_config().params(), come_ms);
+        assert!(end_ms <= timely_ms, "P4: a block was given a time that has not come");
         // A false entry may have taken this block's end, and is about to be cut.
         let is_true = !self.is_lying && !self.entries[self.head..].iter().any(|e| e.is_liars);
         // Where blocks fill up, a new denial moves the starts of those after it.

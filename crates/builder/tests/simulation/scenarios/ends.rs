@@ -216,6 +216,22 @@ fn commits_that_take_longer_than_an_interval_make_no_queue_that_grows() {
 }
 
 #[test]
+fn blocks_still_grow_for_slow_commits_and_outages_while_the_logs_clock_is_ahead() {
+    let mut world = with_builders(1, 14);
+    world.log.clock.skew_ms = 4_000;
+    world.log.clock.now_ms += 4_000;
+    world.node("builder-0").extra_commit_ms = 1_500;
+    world.weather.ledger_away_until_ms = world.now_ms + 10_000;
+    let payer = Wallet::new(0);
+    (0..120).for_each(|nonce| world.post(1_000 * nonce, payer.pay(nonce, payer.address, 0)));
+    world.run_idle(60_000);
+    world.promises.observer.longest_wait_ms = 0;
+    world.run_idle(60_000);
+    world.drain();
+    assert_waits_at_most(&world, 4 * FLOOR_MS);
+}
+
+#[test]
 fn commits_that_take_longer_than_a_finality_time_make_no_queue_that_lasts() {
     const COMMIT_MS: u64 = 3_000;
     let mut world = World::new(1, Shape { proof_ms: (1_000, 1_000), ..shape(1, 4) });

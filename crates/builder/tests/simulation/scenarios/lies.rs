@@ -1,6 +1,6 @@
 //! A builder that lies, and an rpc node that forges.
 
-use kestrel_protocol::holds::{CLOCK_SKEW_MS, ExtendHolds, Stopped, latest_end_ms};
+use kestrel_protocol::holds::{ExtendHolds, Stopped, latest_end_ms, timely_end_ms};
 use kestrel_protocol::{Answer, Position, Question};
 
 use super::*;
@@ -54,7 +54,7 @@ fn a_far_end_delays_one_block_by_no_more_than_harrowgate_allows() {
         matches!(world.promises.truth().question(), Some((_, Question::Open { .. })))
     });
     let question = world.promises.truth().question().unwrap().1.clone();
-    let farthest_ms = latest_end_ms(&world.params, world.now_ms) / 1_000 * 1_000;
+    let farthest_ms = timely_end_ms(&world.params, world.now_ms);
     let delay_ms = farthest_ms - world.now_ms;
     for (end_ms, stopped) in [(farthest_ms + 1_000, Some(Stopped::BadEnd)), (farthest_ms, None)] {
         let end = Answer::End { end_ms, amendment: None };
@@ -63,17 +63,19 @@ fn a_far_end_delays_one_block_by_no_more_than_harrowgate_allows() {
     assert_waits_at_most(&finish(world), delay_ms + PROOF_MS + SLACK_MS);
 }
 
-/// This bug is still open.
 #[test]
-#[should_panic(expected = "a far end gave a transaction a time long after its acceptance")]
 fn a_hostile_builder_cannot_date_a_block_ahead() {
     let mut world = idle(14);
     world.run_until("a block opens", |world| {
         matches!(world.promises.truth().question(), Some((_, Question::Open { .. })))
     });
     let question = world.promises.truth().question().unwrap().1.clone();
-    let end_ms = latest_end_ms(&world.params, world.now_ms) / 1_000 * 1_000;
-    world.lie(LIAR, vec![(question, Answer::End { end_ms, amendment: None })]);
+    // It takes the farthest end that it can get.
+    let mut end_ms = latest_end_ms(&world.params, world.now_ms) / 1_000 * 1_000;
+    let named = |end_ms| vec![(question.clone(), Answer::End { end_ms, amendment: None })];
+    while world.lie(LIAR, named(end_ms)).answers.is_empty() {
+        end_ms -= 1_000;
+    }
     world.post(0, Wallet::new(0).pay(0, Wallet::new(1).address, 1));
     world.drain();
     let block = world.promises.committed.iter().find(|block| !block.txs.is_empty()).unwrap();
@@ -97,7 +99,7 @@ fn longest_wait_behind_true_entries(ticks_per_entry: u64, names_far_ends: bool) 
         let is_next = |(at, _): &_| *at == world.ledger.machine.holds_tip().1.len;
         if let Some((_, question)) = asked.filter(is_next).filter(|_| tick % ticks_per_entry == 0) {
             let end_ms = match names_far_ends {
-                true => latest_end_ms(&world.params, world.now_ms) / 1_000 * 1_000,
+                true => timely_end_ms(&world.params, world.now_ms),
                 false => (world.now_ms + 1).next_multiple_of(1_000),
             };
             let answer = match question {
@@ -121,10 +123,9 @@ fn a_builder_that_adds_true_entries_one_at_a_time_cannot_hold_the_list_back() {
 }
 
 #[test]
-fn a_builder_that_names_every_end_far_adds_one_finality_time_and_the_skew() {
+fn a_builder_that_names_every_end_far_adds_at_most_one_interval() {
     let wait_ms = longest_wait_behind_true_entries(1, true);
-    let far_ms = FLOOR_MS + CLOCK_SKEW_MS;
-    assert!((far_ms..=far_ms + PROOF_MS + 2_000 + SLACK_MS).contains(&wait_ms), "{wait_ms} ms");
+    assert!(wait_ms <= FLOOR_MS + 1_000 + 2_000 + SLACK_MS, "{wait_ms} ms");
 }
 
 #[test]
