@@ -45,6 +45,8 @@ so with 15 s proofs a wait reached 161 s and was still rising, against 48 s with
 | Orders a job of any number of blocks, each of which puts two records in the log | | A prover takes at most 128. |
 
 The attacks lasted 52 s, or 80 s for the third, with proofs of 5.5 s. All now stay within the old limit of two more proofs and a claim, which is 20.35 s there.
+Our first fix let only claims cross gaps. In one of 27 longer runs a wait reached 23 s, when an ordinary order could spend a turn on part of the blocks. Every order now crosses proved blocks.
+Crossing those that are being proved as well changed the orders in an outage, and failed `requests_that_keep_failing_slow_down` by one request.
 Claiming for every block that waits at all would be simpler, but honest builders would then claim whenever provers are short. We did not try it.
 
 **Tests.** In `hostile_orders`, these failed without the fix: `a_hostile_builder_cannot_make_waits_grow_by_proving_every_other_block`, `a_hostile_builder_cannot_make_waits_grow_by_proving_one_block_at_a_time`,

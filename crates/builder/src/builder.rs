@@ -303,17 +303,19 @@ impl Builder {
     fn claim_provers(&mut self, now_ms: u64) {
         let late_ms = self.chain.log_time_ms().saturating_sub(self.chain.params().proof_ms.1);
         let unproved = self.chain.branch().iter().filter(|sealed| sealed.proof.is_none());
-        let (mut blocks, mut due) = (Vec::new(), 0);
+        let (mut blocks, mut last_due) = (Vec::new(), None);
         for (index, sealed) in unproved.enumerate() {
             if !self.provers.has_own_job(sealed.hash()) {
                 blocks.push(sealed);
                 let is_urgent = index == 0 || ends::end_ms(&sealed.block) <= late_ms;
                 if is_urgent && self.turn.is_due(Task::Claim(sealed.hash())) {
-                    due = blocks.len();
+                    last_due = Some(sealed.block.header.number);
                 }
             }
         }
-        self.provers.claim(now_ms, &blocks, due, &mut self.requests);
+        let mut jobs = self.provers.jobs_for(blocks);
+        jobs.retain(|job| Some(job[0].block.header.number) <= last_due);
+        self.provers.claim(now_ms, &jobs, &mut self.requests);
     }
 
     /// Finds a prover for the blocks that have none, oldest first, and watches those at work.

@@ -81,32 +81,35 @@ impl Provers {
         self.slots.values().any(|slot| slot.is_free(now_ms))
     }
 
-    /// The blocks that need a prover, or one more. Neighbours share a job, up to one block's limit of
-    /// gas. So a shortage of provers makes jobs longer, and no block has to be.
+    /// The blocks that need a prover, or one more. A proved block does not part their job.
     pub fn wanted_jobs<'a>(
         &self,
         now_ms: u64,
         branch: &'a [UncommittedBlock],
-    ) -> Vec<&'a [UncommittedBlock]> {
-        let is_served =
-            |it: &UncommittedBlock| it.proof.is_some() || !self.is_in_doubt(now_ms, it.hash());
-        let mut jobs = Vec::new();
-        for mut rest in branch.split(is_served) {
-            while !rest.is_empty() {
-                jobs.extend(rest.split_off(..self.first_job_len(rest.iter())));
+    ) -> Vec<Vec<&'a UncommittedBlock>> {
+        let unproved = Vec::from_iter(branch.iter().filter(|sealed| sealed.proof.is_none()));
+        let runs = unproved.split(|sealed| !self.is_in_doubt(now_ms, sealed.hash()));
+        runs.flat_map(|run| self.jobs_for(run.iter().copied())).collect()
+    }
+
+    /// Blocks share a job, up to one block's limit of gas. So a shortage of provers makes jobs
+    /// longer, and no block has to be.
+    pub fn jobs_for<'a>(
+        &self,
+        blocks: impl IntoIterator<Item = &'a UncommittedBlock>,
+    ) -> Vec<Vec<&'a UncommittedBlock>> {
+        let (mut jobs, mut gas) = (Vec::<Vec<_>>::new(), 0);
+        for sealed in blocks {
+            gas += sealed.block.header.gas_used;
+            match jobs.last_mut().filter(|_| gas <= self.params.limits.block_gas) {
+                Some(job) => job.push(sealed),
+                None => {
+                    gas = sealed.block.header.gas_used;
+                    jobs.push(vec![sealed]);
+                }
             }
         }
         jobs
-    }
-
-    /// How many of these blocks share the first job.
-    fn first_job_len<'a>(&self, blocks: impl Iterator<Item = &'a UncommittedBlock>) -> usize {
-        let mut gas = 0;
-        let fits = |(index, next): &(usize, &UncommittedBlock)| {
-            gas += next.block.header.gas_used;
-            *index == 0 || gas <= self.params.limits.block_gas
-        };
-        blocks.enumerate().take_while(fits).count()
     }
 
     /// Whether a prover has told this builder that it works on the block. No other can stop that.
@@ -114,16 +117,10 @@ impl Provers {
         self.jobs_on(block).any(|job| job.is_own)
     }
 
-    /// Asks provers, however busy, for a turn for each job that the first `due` of these blocks
-    /// need. A turn is kept only for a builder that goes on asking, so the oldest claims come first.
-    pub fn claim(
-        &mut self,
-        now_ms: u64,
-        blocks: &[&UncommittedBlock],
-        due: usize,
-        out: &mut Vec<Request>,
-    ) {
-        let Some(oldest) = blocks[..due].first() else { return };
+    /// Asks a prover, however busy, for a turn for each job. A turn is kept only for a builder that
+    /// goes on asking, so the provers that were asked first come first.
+    pub fn claim(&mut self, now_ms: u64, jobs: &[Vec<&UncommittedBlock>], out: &mut Vec<Request>) {
+        let Some(oldest) = jobs.first().map(|job| job[0]) else { return };
         let mut answering =
             Vec::from_iter(self.slots.iter().enumerate().filter(|(_, (_, it))| !it.is_silent()));
         answering.sort_by_key(|(place, (_, slot))| {
@@ -134,15 +131,10 @@ impl Provers {
                 place_in_ring(oldest.hash(), *place, self.slots.len()),
             )
         });
-        let mut start = 0;
-        for name in Vec::from_iter(answering.into_iter().map(|(_, (name, _))| name.clone())) {
-            let job = &blocks[start..][..self.first_job_len(blocks[start..].iter().copied())];
-            let slot = self.slots.get_mut(&name).expect("it was just picked");
-            out.extend(slot.claim(&name, now_ms, job));
-            start += job.len();
-            if start >= due {
-                break;
-            }
+        let names = Vec::from_iter(answering.into_iter().map(|(_, (name, _))| name.clone()));
+        for (name, job) in names.iter().zip(jobs) {
+            let slot = self.slots.get_mut(name).expect("it was just picked");
+            out.extend(slot.claim(name, now_ms, job));
         }
     }
 
