@@ -28,4 +28,8 @@ These are all the ways in which a send is turned away:
 **Tests.** `a_resend_is_not_turned_away_while_its_first_copy_waits_for_slow_syncs` and `a_resend_is_not_turned_away_while_its_first_copy_crosses_narrow_links` run on real processes.
 `an_append_past_its_deadline_lies_before_the_settled_end_or_nowhere_whoever_leads` cuts the leader off. `no_send_is_turned_away_while_the_log_may_yet_commit_a_copy_and_reads_go_on` covers both kinds of rejection, and pending reads.
 
-**Cost.** Such a rejection takes one commit longer, and is in doubt while the log commits nothing. That answer can take 17 s. Rejections alone can make the log write an empty entry every 3 ms. Under load they share the entries of appends. There is one new call between nodes, `SettleLog`.
+**Two bugs of that fix.** A model that tried to break it found both, and neither was released. One wallet's rejected sends made each replica store 151 empty entries a second, or 0.5 GB a day. A replica now starts them at most every 100 ms
+(`rejections_cannot_make_a_replica_write_more_often_than_an_idle_leader`). And with stuck syncs a rejection was in doubt only after 17 s, by when viem would have given up. The log now gets 5 s, and then 2 s for a search
+(`a_rejection_does_not_wait_for_the_log_until_its_wallet_has_given_up`). The finder's scripts then showed 7 entries a second, and a median of 7.3 s.
+
+**Cost.** Such a rejection takes one commit longer, and up to 100 ms more if another has just been made. It is in doubt for as long as commits take over 5 s. Under load they share the entries of appends. There is one new call between nodes, `SettleLog`.

@@ -15,7 +15,8 @@ use kestrel_protocol::{
 };
 use kestrel_raft::Replica;
 use kestrel_retention::{Retention, open_archive};
-use tokio::time::{sleep, timeout};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
     Command, Config, Log,
@@ -30,6 +31,9 @@ use crate::{
 /// How long the leader waits for a tick to commit before it sends another.
 const TICK_TIMEOUT: Duration = Duration::from_millis(250);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// Each settling stores an entry, and anybody can cause one for free. So they start no closer together
+/// than an idle leader's own entries.
+const SETTLE_SPACING: Duration = Duration::from_millis(100);
 
 /// Runs a log replica until it has to stop.
 pub async fn run(node: Node) -> anyhow::Result<()> {
@@ -73,7 +77,8 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 
 fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc<Reader>) {
     writes::serve(net, replica);
-    let held = (replica.clone(), tail.clone(), reader.clone());
+    let settler = Arc::new(Settler { log: replica.clone(), start: Instant::now().into() });
+    let held = (settler.clone(), tail.clone(), reader.clone());
     net.handle(move |_, call: SearchLog| {
         let (log, tail, reader) = held.clone();
         async move {
@@ -81,7 +86,7 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc
             search(&tail, &reader, call).await
         }
     });
-    let held = (replica.clone(), tail.clone());
+    let held = (settler, tail.clone());
     net.handle(move |_, SettleLog| {
         let (log, tail) = held.clone();
         async move { Ok(log.settle().await.map(|()| tail.end())?) }
@@ -104,6 +109,28 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc
     net.handle(move |_, GetLogReach| reach(log.clone(), records.clone()));
     let (log, reader) = (replica.clone(), reader.clone());
     net.handle(move |_, CheckLog { before }| check(log.clone(), reader.clone(), before));
+}
+
+struct Settler {
+    log: Replica<Log>,
+    /// When the last settling started, or the next will.
+    start: Mutex<Instant>,
+}
+
+impl Settler {
+    async fn settle(&self) -> Result<(), kestrel_raft::Error> {
+        sleep_until(self.next_start()).await;
+        self.log.settle().await
+    }
+
+    /// Calls that wait start together, and so share their entries.
+    fn next_start(&self) -> Instant {
+        let (mut start, now) = (self.start.lock(), Instant::now());
+        if *start <= now {
+            *start = now.max(*start + SETTLE_SPACING);
+        }
+        *start
+    }
 }
 
 async fn reach(log: Replica<Log>, reader: Arc<Reader>) -> Result<LogReach, CallError> {

@@ -197,6 +197,24 @@ fn an_append_past_its_deadline_lies_before_the_settled_end_or_nowhere_whoever_le
 }
 
 #[test]
+fn rejections_cannot_make_a_replica_write_more_often_than_an_idle_leader() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = cluster(&dir);
+    let _replicas = LOGS.map(|name| start(&cluster, name, None));
+    Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let rpc = cluster.client("rpc-1", Role::Rpc);
+        let log = rpc.group(Role::Log);
+        log.call(&append(&[1]), LIMIT).await.unwrap();
+        let (leader, started) = (rpc.peer(&log.leader().unwrap()), std::time::Instant::now());
+        for _ in 0..15 {
+            leader.call(&SettleLog, LIMIT).await.ok();
+            leader.call(&SearchLog { from: Position(0), wanted: Vec::new() }, LIMIT).await.ok();
+        }
+        assert!(started.elapsed() >= 29 * Duration::from_millis(100), "each wrote at once");
+    });
+}
+
+#[test]
 fn a_log_is_rebuilt_from_its_archive_alone() {
     let [dir, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let cluster = cluster(&dir);

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Instant};
 
 use alloy_primitives::Address;
-use futures::future::{join_all, pending};
+use futures::future::{BoxFuture, join_all, pending};
 use kestrel_admission::Budget;
 use kestrel_chain::StateView;
 use kestrel_net::{
@@ -22,6 +22,7 @@ use crate::{
     follow::progress::within,
     limits::{
         CALLS, CATCH_UP_TIME, LONGEST_LOOKUP_TIME, LOOKUP_TIME, MISSING_NONCE_TIME, QUEUED_LOOKUPS,
+        SEND_TIME,
     },
     read::{first::First, lookup::FoundTx, open::OpenTx, pending::PendingAccount, reach::Read},
     shared::Shared,
@@ -30,6 +31,8 @@ use crate::{
 
 /// One call answers all who waited for it, so a flood of reads costs the log's leader nothing more.
 const LOG_ENDS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, slots: 2 };
+/// So that a rejection waits for one commit of a slow log, and not for a slot too.
+const EXTRA_SETTLINGS: usize = 128;
 /// Small batches, because the driver reads them.
 const PENDING_READS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 256, slots: 1 };
 /// One look at the queue answers all who waited for it.
@@ -67,8 +70,9 @@ pub struct Locator {
 
 impl Locator {
     pub fn spawn(shared: Arc<Shared>, log: Group) -> Self {
-        let log_ends = spawn_log_ends(shared.clone(), log.clone(), GetLogEnd);
-        let settled_ends = spawn_log_ends(shared.clone(), log, SettleLog);
+        let log_ends = Batcher::spawn(LOG_ENDS, end_asker(shared.clone(), log.clone(), GetLogEnd));
+        let settling = end_asker(shared.clone(), log, SettleLog);
+        let settled_ends = Batcher::spawn_overtaking(LOG_ENDS, EXTRA_SETTLINGS, settling);
         let node = shared.clone();
         let pending_reads =
             Batcher::spawn(PENDING_READS, move |reads| read_all(node.clone(), reads));
@@ -105,7 +109,10 @@ impl Locator {
 
     /// As [`Self::read_log`], and it also takes in each send that was in doubt and can yet be accepted.
     pub async fn read_settled_log(&self) -> Result<Position> {
-        self.read_to(self.end_from(&self.settled_ends).await?).await
+        // The log gets as long as for an append, so that the wallet is answered before it gives up.
+        let end = timeout(SEND_TIME, self.end_from(&self.settled_ends)).await;
+        let slow = |_| Error::Unavailable("cannot tell: the log is slow to commit".into());
+        self.read_to(end.map_err(slow)??).await
     }
 
     async fn read_to(&self, end: Position) -> Result<Position> {
@@ -326,14 +333,18 @@ async fn unless_log_is_away<T>(shared: &Shared, asking: impl Future<Output = T>)
     }
 }
 
-fn spawn_log_ends(shared: Arc<Shared>, log: Group, call: impl Call<Reply = Position>) -> LogEnds {
-    Batcher::spawn(LOG_ENDS, move |askers: Vec<()>| {
+fn end_asker(
+    shared: Arc<Shared>,
+    log: Group,
+    call: impl Call<Reply = Position>,
+) -> impl Fn(Vec<()>) -> BoxFuture<'static, Vec<Option<Position>>> {
+    move |askers| {
         let (shared, log, call) = (shared.clone(), log.clone(), call.clone());
-        async move {
+        Box::pin(async move {
             let asking = unless_log_is_away(&shared, log.call(&call, LONGEST_LOOKUP_TIME));
             let end = asking.await.and_then(Result::ok);
             end.inspect(|end| shared.progress.heard_log(*end, Instant::now()));
             vec![end; askers.len()]
-        }
-    })
+        })
+    }
 }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use kestrel_chain::testing::Wallet;
 use kestrel_net::Caller;
 use kestrel_protocol::{
     NodeTag,
-    log::{AppendBy, GetLogEnd},
+    log::{AppendBy, GetLogEnd, SettleLog},
 };
 use serde_json::json;
 use tokio::sync::{mpsc, oneshot};
@@ -63,4 +64,25 @@ async fn a_first_send_to_a_far_log_is_settled_by_resending_it() {
         () = log => unreachable!(),
         () = until(is_settled) => assert!(txs.iter().all(|tx| world.stores().has(tx.hash))),
     }
+}
+
+/// viem gives up on a call after 10 s, and a send with no answer promises nothing.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rejection_does_not_wait_for_the_log_until_its_wallet_has_given_up() {
+    let (world, rpc) = World::start().await;
+    let end = world.stores().end();
+    world.stores().is_unsettled = true;
+    let settled = tokio::sync::watch::Sender::new(false);
+    let waiting = settled.clone();
+    world.log.net.handle(move |_: Caller, SettleLog| {
+        let mut settled = waiting.subscribe();
+        async move { Ok(settled.wait_for(|it| *it).await.map(|_| end).unwrap()) }
+    });
+    let unfunded = Wallet::new(99).pay(0, PAYEE, 1);
+    let (answer, ()) = tokio::join!(rpc.try_send(&unfunded), async {
+        tokio::time::sleep(Duration::from_secs(12)).await;
+        settled.send_replace(true);
+    });
+    assert_eq!(answer.unwrap_err()["code"], -32010, "the rejection waited for the log");
+    assert_eq!(rpc.resend(&unfunded).await.unwrap_err()["data"]["reason"], "insufficient_funds");
 }
