@@ -70,7 +70,8 @@ pub async fn check_removals(
     ensure!(
         voters.is_empty(),
         "this would remove voting replicas: {voters}. {RENAME} To move a replica, add the new one, \
-         run `kestrel replica replace`, and only then remove the old one."
+         run `kestrel replica replace`, and only then remove the old one. On the same machine, \
+         the new one needs a [[host]] of its own."
     );
     let or_new = match seems_new {
         true => {

@@ -148,6 +148,20 @@ async fn voters_stay_although_the_record_is_old_and_no_replica_can_be_reached() 
 }
 
 #[tokio::test]
+async fn a_replica_is_replaced_on_its_own_machine_through_a_second_entry_for_that() {
+    let (hosts, both) = (Hosts::new().await, format!("{REPLICAS}\n{WORKERS}"));
+    let (home, cluster) = (hosts.home(), hosts.init(&[("a", &both)]).await);
+    let _running = hosts.start(&cluster, "a").await;
+    let _new = hosts.spawn(&hosts.init(&[("a", &both), ("a-2", "logs = 1")]).await, "a-2");
+    let replace = ["replica", "replace", "log-1", "log-2", "--cluster", "deployment"];
+    kestrel(home, &replace).await.succeeded();
+    let rest = format!("ledgers = 1\n{WORKERS}");
+    let cluster = hosts.init(&[("a", &rest), ("a-2", "logs = 1")]).await;
+    assert_eq!(Vec::from_iter(cluster.of_role(Role::Log).map(|node| &node.name)), ["log-2"]);
+    pay(&Client::new(cluster).unwrap(), DEV_KEYS[0], PAYEE).await;
+}
+
+#[tokio::test]
 async fn a_removed_nodes_name_is_not_used_again_although_its_folder_is_gone() {
     let home = TempDir::new().unwrap();
     let first = format!("[[host]]\nname = 'one'\n{REPLICAS}\n{WORKERS}\n");
