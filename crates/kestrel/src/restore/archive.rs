@@ -80,7 +80,7 @@ impl Archives {
         }
         if chosen.is_none()
             && let Some(why) =
-                given_up::in_doubt((&self.ledger, genesis), &histories, life.lineage).await?
+                given_up::in_doubt((self, genesis), (&histories, &logs), life.lineage).await?
         {
             bail!(undecided(&histories, &why));
         }

@@ -107,6 +107,8 @@ pub struct Source {
     pub damaged: Vec<String>,
     /// For how long it had been closed for review at the snapshot, if it was.
     pub closed_ms: Option<u64>,
+    /// Where the snapshot's head ends in the log.
+    pub head_end: Position,
     /// Whether any of the entries edits something, or commits a transaction.
     pub has_changes: bool,
     /// Where the entries stand before each of those commits, and then where they end.
@@ -170,6 +172,7 @@ impl Source {
             summary,
             damaged,
             closed_ms,
+            head_end: ledger.record().end,
             has_changes,
             stops,
             snapshot: snapshot.clone(),

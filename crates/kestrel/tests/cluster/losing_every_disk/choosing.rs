@@ -353,6 +353,20 @@ async fn old_hosts_that_take_a_payment_and_are_forced_do_not_take_the_chains_pla
 }
 
 #[tokio::test]
+async fn old_folders_do_not_drop_what_a_restored_log_accepted_during_the_review() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    let allocation = net.client.live_allocation(0, 1, coins(1)).await.unwrap();
+    net.run(&["backup", "monday"]).await.succeeded();
+    start_a_drill(&mut net).await;
+    net.client.withdraw(DEV_KEYS[0], allocation, "bank-02", coins(1)).await.unwrap();
+    until_archived(&net).await;
+    end_the_drill(&mut net).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    restore(&net, "log-1").await.failed_naming(&[RAN_AGAIN, "--history", "generation 1"]);
+}
+
+#[tokio::test]
 async fn a_restore_that_was_given_up_unused_leaves_no_choice_to_make() {
     let mut net = start_small(&["--logs", "1"]).await;
     net.run(&["backup", "monday"]).await.succeeded();
