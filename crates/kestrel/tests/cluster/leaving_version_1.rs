@@ -41,11 +41,19 @@ fn refused_withdrawal(allocation: B256) -> SignedTx {
 }
 
 pub async fn assert_goes_on(net: &Devnet) {
+    assert_goes_on_with_holds(net, false).await;
+}
+
+/// If its holds `may_last`, the leg that a revocation waits for may still commit.
+pub async fn assert_goes_on_with_holds(net: &Devnet, may_last: bool) {
     let InFlight { accepted_late, open } = files::read_json(&net.home().join("open.json")).unwrap();
     let client = &net.client;
     for (hash, status, reason) in open {
         let ended = outcome(client, hash).await;
-        assert_eq!((ended.status, ended.reason), (status, reason), "{hash}");
+        let is_held = may_last && reason.as_deref() == Some("allocation_revoked");
+        if !(is_held && ended.status == "finalized") {
+            assert_eq!((ended.status, ended.reason), (status, reason), "{hash}");
+        }
     }
     let paid: U256 = client.rpc("eth_getBalance", json!([PAYEE, "latest"])).await.unwrap();
     assert_eq!(paid, coins(1));

@@ -22,7 +22,7 @@ use crate::{
 };
 
 const FIXTURE: &str = "0.2.0-in-flight";
-const ARCHIVE: &str = ".kestrel/archive";
+pub const ARCHIVE: &str = ".kestrel/archive";
 
 #[tokio::test]
 async fn the_folders_and_the_backup_of_release_0_2_open_whole() {
@@ -51,19 +51,24 @@ async fn assert_refusal_by_an_old_rule_stands(net: &Devnet) {
 
 #[tokio::test]
 async fn the_archive_of_release_0_2_brings_its_chain_back() {
+    assert_goes_on(&start_on_archive(FIXTURE).await).await;
+}
+
+/// Restores a fixture's chain from its archive alone.
+pub async fn start_on_archive(fixture: &str) -> Devnet {
     // Only a start gives the nodes their ports and paths on this machine.
-    let mut net = start_on_fixture(FIXTURE).await;
+    let mut net = start_on_fixture(fixture).await;
     net.stop().await;
     net.client.cluster.nodes.iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
     fs::remove_dir_all(net.home().join(ARCHIVE)).unwrap();
-    unpack(FIXTURE, net.home(), &[ARCHIVE]).await;
+    unpack(fixture, net.home(), &[ARCHIVE]).await;
     for name in ["log-1", "ledger-1"] {
         let config = net.node(name).config.to_str().unwrap();
         net.run(&["restore", "--from-archive", "--config", config]).await.succeeded();
     }
     net.resume(&[]).await;
     net.run(&["operator", "reopen"]).await.succeeded();
-    assert_goes_on(&net).await;
+    net
 }
 
 /// A known issue. Only its segment says whose a withdrawal of that release is.
@@ -92,7 +97,7 @@ async fn one_damaged_segment_of_release_0_2_shows_a_stranger_nothing() {
 }
 
 /// Appends `txs` at once. The one at `index` must be refused with `reason`.
-async fn refused(net: &Devnet, txs: &[SignedTx], index: usize, reason: &str) -> Outcome {
+pub async fn refused(net: &Devnet, txs: &[SignedTx], index: usize, reason: &str) -> Outcome {
     append(&net.acting_as("rpc-1"), txs).await;
     let ended = outcome(&net.client, txs[index].hash).await;
     assert_eq!(ended.reason.as_deref(), Some(reason));

@@ -21,6 +21,7 @@ mod injecting;
 mod keeping_time;
 mod leaving_version_1;
 mod leaving_version_2;
+mod leaving_version_3;
 mod limping;
 mod load;
 mod losing_disks;
