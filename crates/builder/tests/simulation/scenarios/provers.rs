@@ -159,3 +159,39 @@ fn a_standby_that_hears_of_a_lapse_but_not_of_the_rebuilt_blocks_lets_them_be_pr
     world.run_idle(3 * FLOOR_MS);
     assert!(world.promises.count(Blocks) > stuck_at + 25, "{:?}", world.promises.counts());
 }
+
+/// This bug is still open.
+#[test]
+#[should_panic(expected = "a standby took its own timeouts for a long round trip")]
+fn a_standby_that_has_just_got_its_provers_back_takes_over_as_soon_as_any_other() {
+    let [usual_ms, wait_ms] = [(0, "builder-0"), (7_000, "builder-1")].map(|(cut_ms, lead)| {
+        let mut world = World::new(1, Shape { proof_ms: (500, 500), ..shape(2, 1) });
+        world.run_idle(3_000);
+        world.node("builder-0").until.no_provers_ms = world.now_ms + cut_ms;
+        world.run_idle(9_000);
+        assert_eq!(world.node(lead).builder().unwrap().rank(), Some(0));
+        world.node(lead).until.no_provers_ms = u64::MAX;
+        world.post(0, Wallet::new(0).pay(0, Wallet::new(1).address, 1));
+        world.drain();
+        world.promises.observer.longest_wait_ms
+    });
+    assert!(
+        wait_ms <= usual_ms + SLACK_MS,
+        "a standby took its own timeouts for a long round trip"
+    );
+}
+
+/// This bug is still open.
+#[test]
+#[should_panic(expected = "two provers had the same blocks while none was spare")]
+fn builders_that_work_off_a_backlog_of_full_jobs_prove_no_block_twice() {
+    let mut world = World::new(1, Shape { has_small_blocks: true, ..shape(2, 4) });
+    let payer = Wallet::new(0);
+    (0..428).for_each(|nonce| world.post(70 * nonce, payer.pay(nonce, payer.address, 0)));
+    names(0..4).for_each(|name| kill(&mut world, &name));
+    world.run_idle(10_000);
+    names(0..4).for_each(|name| restart(&mut world, &name));
+    world.drain();
+    let [proofs, blocks] = [Proofs, Blocks].map(|count| world.promises.count(count));
+    assert_eq!(proofs, blocks, "two provers had the same blocks while none was spare");
+}
