@@ -221,6 +221,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Two tests of forced recovery could fail with nothing wrong](two-recovery-tests-failed-now-and-then.md)
 - [Any segment with the right end was taken at the boundary with 0.1.0](the-boundary-with-the-first-release.md)
 - [A repeated forced start put the ledger's numbers days ahead](a-repeated-forced-start-put-the-numbers-ahead.md)
+- [A move of the archive that missed one host went unseen](a-move-of-the-archive-missed-a-host.md)
+- [Old folders that merely ran again took the chain's place](old-folders-took-the-chains-place.md)
+- [A backup failed when its source died during the download](a-backup-died-with-its-source.md)
 
 ### Replicas, disks and clocks
 
@@ -242,6 +245,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [An empty replica on a slow disk said that it was waiting for a peer](an-empty-replica-seemed-to-wait-for-a-peer.md)
 - [The scrub missed the files that only a start reads](the-scrub-missed-the-small-files.md)
 - [A clock's leap is taken if every machine has rebooted (open)](a-leap-after-every-machine-rebooted.md)
+- [A hole in the file of votes kept a group down after a power cut](a-hole-in-the-file-of-votes.md)
+- [A disk that hung before its sync was not named](a-disk-that-hung-before-its-sync.md)
+- [A follower that was cut off from a loaded leader tried its links for ever](a-cut-off-follower-tried-links-for-ever.md)
 
 ### Links and followers
 
@@ -282,6 +288,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [`status` passed over a damaged segment for hours](status-passed-over-a-damaged-segment.md)
 - [The history's scrub took the end of an outage for damage](the-scrub-took-an-outage-for-damage.md)
 - [An older variable overrode the archive's endpoint](an-older-variable-overrode-the-endpoint.md)
+- [An rpc node's catalog named what the archive had lost](a-catalog-named-what-the-archive-had-lost.md)
 
 ### Rules of the chain
 
@@ -289,7 +296,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [`nonce_gap` with no gap](nonce-gap-without-a-gap.md)
 - [Refused transactions filled blocks with gas that nobody paid for](refused-gas-filled-blocks.md)
 - [A block of the wrong version got `bad_proof`](version-checked-late.md)
-- [With provers short, a transaction sees a time after its acceptance](time-ahead-when-provers-are-short.md)
+- [With provers short, a transaction saw a time after its acceptance](time-ahead-when-provers-are-short.md)
 - [Wallets that pay nothing can time out heavy calls, and give new wallets a price floor](free-refusals-crowd-out-new-wallets.md)
 - [Commits that took longer than an interval made a queue that only grew](slow-commits-made-a-growing-queue.md)
 - [Denied legs filled blocks that nobody paid for](denied-legs-filled-blocks.md)
@@ -316,7 +323,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The pending state left out another sender's deferred payment](another-senders-deferred-payment.md)
 - [A power cut lost filters](filters-and-power-cuts.md)
 - [viem's watcher lost events behind a balancer](a-filter-behind-a-balancer.md)
-- [Three answers to wallets that cannot be mended](three-limits-of-a-wallets-answers.md)
+- [Three answers to wallets that are not mended](three-limits-of-a-wallets-answers.md)
 - [A poll that its client gave up skipped logs](a-poll-that-was-given-up.md)
 - [The pending nonce missed a delegated wallet's creation](a-delegated-wallets-deferred-creation.md)
 - [The payout program paid twice for a reordered date](payout-reordered-dates.md)
@@ -332,8 +339,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [New subscriptions waited for others' reads of the archive](first-statuses-waited-for-the-archive.md)
 - [A wallet that had just been funded was told that it had no funds](a-funded-wallet-had-insufficient-funds.md)
 - [A reboot left viem's watcher with a gap](a-reboot-left-a-watcher-with-a-gap.md)
-- [A send behind a large entry ran after its resend was turned away](a-send-ran-after-it-was-turned-away.md)
+- [A send ran after its resend was turned away](a-send-ran-after-it-was-turned-away.md)
 - [A call of a contract that a factory was about to make was estimated as a payment](an-estimate-for-a-factorys-contract.md)
+- [The payout program paid twice for an ID with a point or a weekday](payout-ids-with-a-point.md)
+- [A payout worker stalled behind a node that had lost Harrowgate](payout-stalled-behind-a-send-in-doubt.md)
+- [The viem example failed for a withdrawal that settled](the-viem-example-gave-up-its-wait.md)
 
 ### Banks
 
@@ -352,6 +362,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Two leads in the ledger's history that were no bugs](two-leads-in-the-ledgers-history.md)
 - [`kestrel bank` took a mistyped address](a-mistyped-address-was-taken.md)
 - [A rotation revived a leaked token](a-rotation-revived-a-leaked-token.md)
+- [An interrupted `kestrel bank` showed no command ID](an-interrupted-change-showed-no-id.md)
 
 ### Admission and load
 
@@ -377,6 +388,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [One socket's subscriptions turned others' queries away](subscriptions-filled-the-lookups.md)
 - [After a restart, a client's filters count against nobody](loaded-filters-count-against-nobody.md)
 - [A replica's memory grew at a steady load](a-replicas-memory-grew.md)
+- [A bare address in `trusted_proxies` was called an invalid address](a-bare-address-as-a-proxy.md)
 
 ### The operator's tools and the manual
 
@@ -404,3 +416,5 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The demo's client called an accepted send a failure](the-demos-client-gave-up-on-a-slow-send.md)
 - [A long doubt excused any `nonce_gap`](a-long-doubt-excused-any-nonce-gap.md)
 - [The generator blamed the nodes for its own deadline](the-generators-last-check-ran-out-of-time.md)
+- [A replacement on the same host could not be finished](a-replacement-on-the-same-host.md)
+- [`status` and `audit` named the wrong cause](two-misleading-messages.md)

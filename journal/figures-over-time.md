@@ -176,3 +176,30 @@ In the independent check, on one overloaded machine, seeds 1, 201, 203 to 205, 2
 the log's time [lagged](../docs/replication.md#time) by 0.3 s from its start, and `timestamps_keep_their_rules` allows 0.25 s.
 `one-by-one` under a crowd of 3,000 a second passed on an earlier build. `snapshots` and `old-journal` last passed before protocol
 version 2, as did the check on [five machines](../docs/scale.md#three-sites), under real partitions and power cuts.
+
+## Earlier builds of 0.3.0
+
+These passages stood in the manual's pages on performance and faults, until later runs replaced them. In order, they are the reference load and a lost machine beside 0.2.0, half an hour's memory in MiB with the archive away from minute 5 to 15, and narrow links.
+
+    | Wait, as the p99 of the worst 10 s | 17.07, 17.05, 17.05 s | 17.06, 17.06, 17.06 s |
+    | Wait for acceptance, p99 | 17.8, 16.8, 16.3 ms | 16.3, 15.9, 15.9 ms |
+    | The machine's CPU seconds | 1,755, 1,655, 1,623 | 1,717, 1,913, 1,777 |
+    | The ledgers' peak memory | 2,791, 2,905, 2,933 MiB | 2,563, 2,482, 2,566 MiB |
+    | The logs' peak memory | 544, 499, 525 MiB | 533, 542, 526 MiB |
+    | Wait, as the p99 of the worst 10 s | 17.11, 17.10, 17.09 s | 17.24, 17.08, 17.07 s |
+    | Longest wait for acceptance | 391, 404, 403 ms | 419, 392, 393 ms |
+    | Longest wait for an edit's answer | 1.02, 1.01, 1.01 s | 1.02, 1.01, 1.01 s |
+    | Minute | 5 | 10 | 15 | 20 | 25 | 30 | Peak |
+    | --- | --- | --- | --- | --- | --- | --- | --- |
+    | rpc | 455 | 441 | 440 | 477 | 463 | 472 | 534 |
+    | Builder | 120 | 118 | 121 | 126 | 129 | 131 | 139 |
+    | Verifier | 63 | 64 | 64 | 68 | 68 | 68 | 95 |
+    | Log: the leader | 98 | 77 | 74 | 102 | 104 | 104 | 137 |
+    | Log: the others | 70 | 68 | 68 | 77 | 81 | 99 | 119 |
+    | Ledger: the leader | 314 | 222 | 230 | 546 | 578 | 595 | 688 |
+    | Ledger: the others | 221 | 219 | 223 | 340 | 367 | 408 | 498 |
+    | Links | Syncs | Archive | Legs | Accepted after | Final after a further | The last wiped node was ready after |
+    | --- | --- | --- | --- | --- | --- | --- |
+    | 10 Mbit/s, with 20 s blocks | | | 102,000 | 4 s | 192 s | 34 s |
+    | 10 Mbit/s, 500 ms each way | | | 18,000 | 21 s | 50 s | 17 s |
+    | 10 Mbit/s, 500 ms each way, in two runs | 1 s | 5 s | 18,000 | 24 and 27 s | 55 and 53 s | 55 s |

@@ -84,3 +84,8 @@ No run was long enough to fill a ledger replica's cache.
 **Cost.** None showed. `50k.toml` ran for 30 s, three times on each build in turn, on an idle 32-core machine, which that load overloaded in five of the six runs.
 The machine took 2,013 to 2,140 CPU-seconds before, and 1,815 to 2,213 after. The two rpc nodes' peak fell from 9,395 to 7,863 MiB, and the five ledgers' from 2,972 to 2,328, as medians.
 At 20 transactions a second, where threads end and start most often, no role took more CPU than before, in one run of each build.
+
+## Seventy minutes
+
+A longer run, on four cores that builds also used, had the archive away from minute 40 to 50. The largest ledger replica grew to 573 MiB by minute 30, had 569 at minute 40 and 592 at minute 50.
+Within five minutes of the archive's return it had 725, and 702 at minute 70. The other roles stayed level until that return, and then rose by up to 60 MiB. That step was not profiled, and the machine was also at its busiest then. Whether each further outage adds another is not known.
