@@ -85,3 +85,19 @@ fn load(
     }
     Ok(seeds.into_iter().map(SecretKey::from).collect())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_of_keys_that_cannot_be_examined_is_not_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(FILE);
+        std::os::unix::fs::symlink(FILE, &path).unwrap();
+        let participant = Participant { name: "one".into(), key: B256::repeat_byte(1).into() };
+        let loaded = load(&path, &participant, None);
+        assert!(path.is_symlink(), "the file was replaced");
+        assert!(loaded.is_err());
+    }
+}
