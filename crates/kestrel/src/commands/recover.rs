@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anstream::{eprintln, println};
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use kestrel_ledger::rules::Ledger;
 use kestrel_log::Log;
 use kestrel_net::{CallError, Net, Topology};
@@ -13,7 +13,7 @@ use kestrel_node::{
     config::{Config, Keys},
 };
 use kestrel_protocol::{Role, ledger::NoteLogRecovery};
-use kestrel_raft::admin::{self, GroupSurvey, Holding, Inspection};
+use kestrel_raft::admin::{self, GroupSurvey, Holding, Inspection, Upset};
 
 use crate::{
     client::Client,
@@ -48,6 +48,7 @@ pub async fn running_replicas(cluster: Cluster, force: bool) -> anyhow::Result<(
     for (role, group) in &halted {
         println!("\nThe {role} group has halted.");
         print_replicas(group, &statuses);
+        check_for_strays(group)?;
         println!("{}", risk(group).join("\n"));
         if let Some((name, Some(last))) = group.newest().map(|(name, best)| (name, best.last())) {
             let own = statuses.iter().find(|status| status.name == name);
@@ -61,10 +62,11 @@ pub async fn running_replicas(cluster: Cluster, force: bool) -> anyhow::Result<(
     }
     if let Some((role, _)) = halted.iter().find(|(_, group)| !group.can_go_on()) {
         bail!(
-            "too few {role} replicas are running to go on; start a majority, with the newest disk \
-             among them and on empty data folders where a disk is gone, and run this again"
+            "too few {role} replicas are running to go on; start a majority of the voters, with the \
+             newest disk among them and on empty data folders where a disk is gone, and run this again"
         );
     }
+    check_for_upsets(&halted)?;
     halted.iter().try_for_each(|(_, group)| check_for_obstacles(group, &statuses))?;
     if !force {
         println!(
@@ -126,6 +128,46 @@ async fn until_running(net: &Net, role: Role) {
     while net.group(role).call(&admin::ListMembers, RESUME_LIMIT).await.is_err() {
         tokio::time::sleep(POLL).await;
     }
+}
+
+/// Fails unless the replicas are of one history, since nothing else can be said of them until then.
+fn check_for_strays(group: &GroupSurvey) -> anyhow::Result<()> {
+    let identities = group.identities();
+    let held = identities.iter().map(|(it, names)| format!("{it} on {}", names.join(", ")));
+    ensure!(
+        identities.len() <= 1,
+        "these replicas refuse each other, since they hold {}. Nothing was changed. Stop those whose \
+         data is not this chain's, move their data folders aside, start them, and run this again",
+        Vec::from_iter(held).join(", and ")
+    );
+    Ok(())
+}
+
+/// Fails unless each group is sure to elect its newest log.
+fn check_for_upsets(halted: &[(Role, GroupSurvey)]) -> anyhow::Result<()> {
+    let explain = |(role, group): &(Role, GroupSurvey)| {
+        let (name, _) = group.newest()?;
+        let why = match group.upset()? {
+            Upset::NoVote => {
+                "it has no vote, since it is still joining or has been replaced".into()
+            }
+            Upset::Rival(rival) => {
+                format!("{rival} knows other voters, which could elect it instead")
+            }
+        };
+        Some(format!("{name} has the {role} group's newest log, but {why}"))
+    };
+    let upsets = Vec::from_iter(halted.iter().filter_map(explain));
+    ensure!(
+        upsets.is_empty(),
+        "{}. Nothing was changed. To keep such a log, start its group anew from it:\n\
+         1. Stop every replica of that group.\n\
+         2. Remove those that are gone for good from the topology, with `kestrel init --lost`.\n\
+         3. Run `kestrel replica recover --config FILE --force` on the replica with the newest log.\n\
+         4. Start it, and then the others.",
+        upsets.join(". ")
+    );
+    Ok(())
 }
 
 /// Fails if a replica that the group would go on with needs something other than force.
@@ -193,14 +235,22 @@ fn risk(group: &GroupSurvey) -> Vec<String> {
     let Some((name, Some(last))) = group.newest().map(|(name, best)| (name, best.last())) else {
         return vec!["No replica that answers has any of the group's data.".into()];
     };
+    let would_win = group.upset().is_none();
+    let source = match would_win {
+        true => format!("it would go on from {name}'s log"),
+        false => format!("only --config can be relied on to keep {name}'s log"),
+    };
     let mut lines = vec![format!(
-        "RISK: it would go on from {name}'s log, which ends at {last}. Anything later is given up \
-         for good, even if a wallet or a bank was told that it was final."
+        "RISK: {source}, which ends at {last}. Anything later is given up for good, even if a \
+         wallet or a bank was told that it was final."
     )];
     let missing = group.present().filter_map(|(_, replica)| replica.missing).max();
     if let Some(missing) = missing.filter(|missing| *missing > last) {
         lines.push(format!("The log once reached {missing}, so EXPECT TO LOSE DATA."));
-    } else if !group.present().any(|(_, replica)| replica.lost_data) && group.can_go_on() {
+    } else if !group.present().any(|(_, replica)| replica.lost_data)
+        && group.can_go_on()
+        && would_win
+    {
         lines.push(
             "Nothing is lost unless one of these disks was replaced by an older copy of itself."
                 .into(),

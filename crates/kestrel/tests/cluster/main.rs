@@ -14,6 +14,7 @@ mod flooding;
 mod following;
 mod forcing;
 mod forging;
+mod halting;
 mod harness;
 mod hosts;
 mod initializing;

@@ -2,18 +2,25 @@
 //!
 //! Those replicas then stand for every voter. An election takes all their votes, so the one with
 //! the newest log wins. Whatever none of them holds is lost.
+//!
+//! Each candidate goes by the voters that its own log names, and asks nobody else. So during or
+//! after a replacement the newest log may not be the one that wins, which [`Upset`] foresees.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::future::{join_all, try_join_all};
+use itertools::Itertools;
 use kestrel_net::{CallError, Net};
 use kestrel_protocol::{Role, call};
 use openraft::raft::AppendEntriesRequest;
 use serde::{Deserialize, Serialize};
 
-use super::Holding;
+use super::{Holding, Identify};
 use crate::{
-    Machine, Replica, forced,
+    FolderState, Identity, Machine, Replica, forced,
     quorum::round::Roll,
     rejoin::BootId,
     types::{LogId, Vote, member_id},
@@ -41,6 +48,9 @@ pub struct Inspection {
     configs: Vec<BTreeSet<String>>,
     term: u64,
     boot: BootId,
+    /// The survey asks for this with a call of its own.
+    #[serde(skip)]
+    identity: Option<Identity>,
 }
 
 impl Inspection {
@@ -48,6 +58,19 @@ impl Inspection {
     pub fn last(&self) -> Option<Holding> {
         self.last.filter(|last| last.index > 0).map(Holding::from)
     }
+
+    fn has_voter(&self, name: &str) -> bool {
+        self.configs.iter().any(|voters| voters.contains(name))
+    }
+}
+
+/// Why going on might not elect the replica with the newest log.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Upset<'a> {
+    /// It is still joining, or has been replaced.
+    NoVote,
+    /// This replica's log is older, and names enough running voters that hold nothing newer.
+    Rival(&'a str),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -74,6 +97,7 @@ pub(crate) async fn inspect<M: Machine>(replica: &Replica<M>) -> Result<Inspecti
             configs: configs.map(|ids| ids.iter().filter_map(name).collect()).collect(),
             term: state.vote_ref().leader_id.term,
             boot: own.boot,
+            identity: None,
         }
     });
     read.await.map_err(stopped)
@@ -101,8 +125,11 @@ pub struct GroupSurvey(pub Vec<(String, Option<Inspection>)>);
 impl GroupSurvey {
     pub async fn take(net: &Net, role: Role) -> Self {
         let ask = async |name: String| {
-            let inspection = net.peer(&name).call(&Inspect, LIMIT).await.ok();
-            (name, inspection)
+            let peer = net.peer(&name);
+            let answers = tokio::try_join!(peer.call(&Inspect, LIMIT), peer.call(&Identify, LIMIT));
+            let join =
+                |(it, folder): (_, FolderState)| Inspection { identity: folder.identity(), ..it };
+            (name, answers.ok().map(join))
         };
         Self(join_all(net.topology().of_role(role).map(|node| ask(node.name.clone()))).await)
     }
@@ -115,10 +142,33 @@ impl GroupSurvey {
         self.present().any(|(_, replica)| replica.in_touch)
     }
 
-    /// The replica whose log the group would go on from.
+    /// The replicas of each identity. If there are several, they refuse each other's votes, and
+    /// their logs cannot be compared.
+    pub fn identities(&self) -> BTreeMap<Identity, Vec<&str>> {
+        let known = self.present().filter_map(|(name, replica)| Some((replica.identity?, name)));
+        known.into_group_map().into_iter().collect()
+    }
+
+    /// The replica with the newest log, and of several a voter. The group would go on from that log,
+    /// unless there is an [`Upset`].
     pub fn newest(&self) -> Option<(&str, &Inspection)> {
         let holding = self.present().filter(|(_, replica)| replica.last().is_some());
-        holding.max_by_key(|(_, replica)| replica.last)
+        holding.max_by_key(|(name, replica)| (replica.last, replica.has_voter(name)))
+    }
+
+    pub fn upset(&self) -> Option<Upset<'_>> {
+        let (name, best) = self.newest()?;
+        if !best.has_voter(name) {
+            return Some(Upset::NoVote);
+        }
+        // A replica that its own log retires may still stand, so it needs no vote to be a rival.
+        let is_rival = |(_, older): &(&str, &Inspection)| {
+            let mut voters = self.present().filter(|(voter, _)| older.has_voter(voter));
+            older.last < best.last
+                && self.has_majorities(older)
+                && voters.all(|(_, voter)| voter.last <= older.last)
+        };
+        self.present().find(is_rival).map(|(name, _)| Upset::Rival(name))
     }
 
     /// The replicas whose logs end before a forced recovery that the newest has been through.
@@ -131,20 +181,25 @@ impl GroupSurvey {
         self.present().filter(is_before).map(|(name, _)| name).collect()
     }
 
-    /// The voters that do not answer.
+    /// The voters and other listed replicas that do not answer.
     pub fn absent(&self) -> BTreeSet<&str> {
         let voters = self.newest().into_iter().flat_map(|(_, best)| best.configs.iter().flatten());
         let is_absent = |voter: &&str| self.present().all(|(name, _)| name != *voter);
-        voters.map(String::as_str).filter(is_absent).collect()
+        let listed = self.0.iter().map(|(name, _)| name);
+        voters.chain(listed).map(String::as_str).filter(is_absent).collect()
     }
 
     /// Whether a majority of the voters answers, without which Raft elects nobody.
     pub fn can_go_on(&self) -> bool {
-        let absent = self.absent();
+        self.newest().is_some_and(|(_, best)| self.has_majorities(best))
+    }
+
+    /// Whether a majority answers of each set of voters that `candidate` knows.
+    fn has_majorities(&self, candidate: &Inspection) -> bool {
         let has_majority = |voters: &BTreeSet<String>| {
-            voters.iter().filter(|name| !absent.contains(name.as_str())).count() > voters.len() / 2
+            self.present().filter(|(name, _)| voters.contains(*name)).count() > voters.len() / 2
         };
-        self.newest().is_some_and(|(_, best)| best.configs.iter().all(has_majority))
+        !candidate.configs.is_empty() && candidate.configs.iter().all(has_majority)
     }
 
     /// Gives up whatever the replicas that answered do not hold, in the recovery numbered `unix_s`.
@@ -157,5 +212,75 @@ impl GroupSurvey {
         let order = GoOn { present: present.collect(), term };
         let tell = async |(name, _)| net.peer(name).call(&order, LIMIT).await;
         try_join_all(self.present().map(tell)).await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::LeaderId;
+
+    /// Each word is a replica: its letter, the end of its log, and its voters, as in `a5:abc+abd`.
+    /// `b0:` is empty, and `c` does not answer.
+    fn survey(replicas: &str) -> GroupSurvey {
+        let inspect = |word: &str| {
+            let (index, configs) = word.split_once(':')?;
+            let last = LogId::new(LeaderId { term: 1, node_id: 1 }, index.parse().unwrap());
+            let configs = configs.split_terminator('+');
+            Some(Inspection {
+                in_touch: false,
+                vouches: false,
+                lost_data: last.index == 0,
+                committed: None,
+                missing: None,
+                last: Some(last).filter(|last| last.index > 0),
+                configs: configs.map(|voters| voters.chars().map(String::from).collect()).collect(),
+                term: 1,
+                boot: BootId(0),
+                identity: None,
+            })
+        };
+        let words = replicas.split(' ').map(|word| word.split_at(1));
+        GroupSurvey(words.map(|(name, rest)| (name.to_owned(), inspect(rest))).collect())
+    }
+
+    #[test]
+    fn a_newcomer_or_a_retired_replica_is_not_taken_for_the_winner() {
+        for replicas in ["a5:abc b0: c d9:abc", "a0: b0: c d9:abc", "a5:abc b0: c9:abd d"] {
+            assert_eq!(survey(replicas).upset(), Some(Upset::NoVote), "{replicas}");
+        }
+    }
+
+    #[test]
+    fn an_older_log_that_its_own_voters_would_elect_is_a_rival() {
+        for (replicas, rival) in [
+            ("a5:abcef b0: c d9:abdef e0: f", "a"),
+            ("a5:abc b0: c d9:abc+abd", "a"),
+            ("a0: b0: c5:abc d9:abd", "c"),
+            ("a5:a d9:d", "a"),
+        ] {
+            assert_eq!(survey(replicas).upset(), Some(Upset::Rival(rival)), "{replicas}");
+        }
+    }
+
+    #[test]
+    fn a_voter_wins_if_every_older_log_needs_the_vote_of_a_newer() {
+        for replicas in [
+            "a9:abc b0: c",
+            "a9:abc b0: c d9:abc",
+            "a9:abc b0: c d5:abc",
+            "a9:abd b0: c5:abc d",
+            "a9:abc+abd b5:abc c d",
+        ] {
+            let survey = survey(replicas);
+            assert!(survey.can_go_on() && survey.upset().is_none(), "{replicas}");
+        }
+        assert_eq!(survey("a5:abc b c d9:abd").upset(), None);
+    }
+
+    #[test]
+    fn a_silent_newcomer_may_hold_more_and_a_running_one_makes_no_majority() {
+        assert_eq!(survey("a5:abc b0: d").absent(), ["c", "d"].into());
+        assert!(!survey("a5:abc b c d5:abc").can_go_on());
     }
 }

@@ -14,7 +14,7 @@ pub use backup::{Contents, backup, check_unused, restore, restore_tables};
 pub use backup_file::Origin;
 pub use bootstrap::{bootstrap, bootstrap_for_test};
 pub use error::AdminError;
-pub use halt::{GroupSurvey, Inspection};
+pub use halt::{GroupSurvey, Inspection, Upset};
 pub use members::{ListMembers, MemberState, Replace, Replacing};
 pub use recover::{Holding, force_recovery, holding};
 pub use replay::{Entries, Export, Place, Replay};
