@@ -2,13 +2,13 @@
 
 What a spreadsheet makes of a number, a date or a time depends on its language and its settings, so
 this does not work that out. Any two such IDs of one payee may be the same, unless they are written
-in one form and their numbers differ.
+in one form and their numbers differ. Any one word in an ID may be a weekday or a currency's sign.
 """
 
 import re
 from collections import defaultdict
 from collections.abc import Iterable
-from decimal import Context, Decimal
+from decimal import ROUND_DOWN, ROUND_UP, Context, Decimal
 
 from payment import Payment, PayoutError
 
@@ -23,32 +23,69 @@ MONTHS = """
     syy sze tac tam tem tet tou tra urr urt uzt vas vee vel wrz xan xul yan
 """
 YEAR = r"(?<!\d)(?:19|20)\d\d(?!\d)"
-WITH_WEEKDAY = "a date with its weekday"
+WITH_WORD = "a value with a word that a spreadsheet drops"
 
 
 def check_respelt_ids(read: Iterable[Payment], known: Iterable[Payment]) -> None:
     known_ids = set()
     forms_by_payee: dict[str, dict[str, dict[object, str]]] = defaultdict(dict)
+    sums: dict[tuple[str, Decimal], list[str]] = defaultdict(list)
     for payment in known:
         known_ids.add(payment.id)
+        for value in values_as_money(payment.id):
+            sums[payment.to.lower(), value].append(payment.id)
         if may_be_read_as_value(payment.id):
             form, numbers = parse(payment.id)
             ids = forms_by_payee[payment.to.lower()].setdefault(form, {})
             ids.update(dict.fromkeys(numbers, payment.id))
-        elif may_have_weekday(payment.id):
-            forms_by_payee[payment.to.lower()][WITH_WEEKDAY] = {None: payment.id}
+        elif has_one_more_word(payment.id):
+            forms_by_payee[payment.to.lower()][WITH_WORD] = {None: payment.id}
     for payment in read:
-        if payment.id in known_ids or not may_be_written_value(payment.id):
+        if payment.id in known_ids:
+            continue
+        sign, number = as_money(payment.id)
+        for other in sums[payment.to.lower(), Decimal(number)] if sign and number else []:
+            other_sign, other_number = as_money(other)
+            # `INV-1` and `CN-1` are two IDs.
+            if sign == other_sign or number != other_number:
+                raise refusal(payment, other)
+        if not may_be_written_value(payment.id):
             continue
         own_form, (own, *_) = parse(payment.id)
         for form, ids in forms_by_payee[payment.to.lower()].items():
-            if form == WITH_WEEKDAY and not may_be_read_as_value(payment.id):
+            if form == WITH_WORD and not may_be_read_as_value(payment.id):
                 continue
-            if other := ids.get(own) if form == own_form else next(iter(ids.values())):
-                raise PayoutError(
-                    f"the ID {payment.id} may be {other} as a spreadsheet rewrote it, and would "
-                    f"pay {payment.to} twice: restore the ID, or put id_ before a new payment's"
-                )
+            if first := ids.get(own) if form == own_form else next(iter(ids.values())):
+                raise refusal(payment, first)
+
+
+def refusal(payment: Payment, other: str) -> PayoutError:
+    return PayoutError(
+        f"the ID {payment.id} may be {other} as a spreadsheet rewrote it, and would "
+        f"pay {payment.to} twice: restore the ID, or put id_ before a new payment's"
+    )
+
+
+def as_money(payment_id: str) -> tuple[str, str]:
+    """The sign and the number of an ID that may be a sum of money. Otherwise both are empty."""
+    found = re.fullmatch(r"([a-z]*)(?:\.?-|\.)?(\d+(?:\.\d+)?)-?([a-z]*)\.?", payment_id.lower())
+    return (found[1] + found[3], found[2]) if found else ("", "")
+
+
+def values_as_money(payment_id: str) -> set[Decimal]:
+    """Its point may group thousands, and a currency's format shows up to three places."""
+    _, number = as_money(payment_id)
+    if not number:
+        return set()
+    value, wide, kept = Decimal(number), Context(prec=100), Context(prec=15)
+    values = {value, Decimal(number.replace(".", ""))}
+    if "." in payment_id and "." not in number:
+        values |= values_as_money(f"0.{number}")  # As in `RM.001`.
+    for way in (ROUND_DOWN, ROUND_UP):
+        values |= {value.quantize(Decimal(unit), way, wide) for unit in ("1", "0.01", "0.001")}
+        kept.rounding = way
+        values.add(kept.plus(value))
+    return values
 
 
 def words(payment_id: str) -> list[str]:
@@ -66,12 +103,9 @@ def may_be_read_as_value(payment_id: str) -> bool:
     return "_" not in payment_id and (is_date or not found)
 
 
-def may_have_weekday(payment_id: str) -> bool:
-    """Any one word beside a date may be its weekday, which a spreadsheet drops."""
+def has_one_more_word(payment_id: str) -> bool:
     others = [word for word in words(payment_id) if word[:3] not in MONTHS.split()]
-    parts = len(re.findall(r"\d+", payment_id)) + len(words(payment_id))
-    stands_apart = set(others) <= set(re.split(r"\W", payment_id.lower()))
-    return "_" not in payment_id and len(others) <= 1 and stands_apart and parts >= 3
+    return "_" not in payment_id and len(others) <= 1 and bool(re.search(r"\d", payment_id))
 
 
 def may_be_written_value(payment_id: str) -> bool:
@@ -101,4 +135,6 @@ def parse(payment_id: str) -> tuple[str, list[object]]:
     if len(numbers) == 3 and "Y" not in form:
         # Any of three parts may be the year, which may move and lose its century.
         numbers = sorted(number % 100 if 1000 <= number <= 9999 else number for number in numbers)
+    elif re.match(r"#\W#\WY", form):
+        numbers[:2] = sorted(numbers[:2])  # The day and the month may change places.
     return form, [tuple(numbers)]
