@@ -386,3 +386,38 @@ fn a_node_that_takes_back_its_catalog_scrubs_it_without_waiting_for_a_window() {
     history.adopt(history.recall().unwrap().parts).unwrap();
     until("the report", || problem_has(&upkeep, "a has found 1 of"));
 }
+
+#[test]
+fn what_the_archive_loses_while_the_node_is_down_is_put_back_too() {
+    let site = Site::new();
+    let setup = || Setup { window: Duration::from_secs(9_999), ..site.setup("a") };
+    let archive_to = |history: &History, end: u64| {
+        let catalog_end = || Some(history.recall().ok()?.parts.last()?.blocks.end);
+        until("its catalog", || catalog_end() == Some(end));
+    };
+    let (history, upkeep) = start(setup());
+    history.adopt(Vec::new()).unwrap();
+    put(&history, 0..8);
+    archive_to(&history, 8);
+    let read = |path| (fs::read(&path).unwrap(), path);
+    let copy = Vec::from_iter(files_under(&site.archive()).into_iter().map(read));
+    put(&history, 8..40);
+    archive_to(&history, 40);
+    drop((history, upkeep));
+    files_under(&site.archive()).into_iter().for_each(|it| fs::remove_file(it).unwrap());
+    copy.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+
+    // The merged part and the newest blocks are uploaded anew, and so show no loss.
+    let history = Arc::new(History::open(setup()).unwrap());
+    history.adopt(Vec::new()).unwrap();
+    put(&history, history.complete_below()..64);
+    while history.merge(Reach::Disk).unwrap().is_zero() {}
+    let upkeep = Upkeep::start(history.clone()).unwrap();
+    archive_to(&history, 64);
+    drop((history, upkeep));
+
+    fs::remove_dir_all(site.folder("a")).unwrap();
+    let history = History::open(setup()).unwrap();
+    history.adopt(history.recall().unwrap().parts).unwrap();
+    check(&history, 0..64).expect("the catalog names what the archive has lost");
+}

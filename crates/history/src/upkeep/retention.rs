@@ -62,8 +62,11 @@ impl Retention {
         let is_whole = parts.last().is_some_and(|last| last.blocks.end == archived_below);
         if is_whole && self.published != ids && history.changes()?.has_recalled {
             // An archive that has gone back lacks the end of the last catalog, or something since.
-            let since = self.published_below.unwrap_or(archived_below).saturating_sub(2 * FAN_OUT);
-            if !step.has_kept(since)? {
+            let last_end = match self.published_below {
+                Some(end) => end,
+                None => history.recall()?.parts.last().map_or(0, |last| last.blocks.end),
+            };
+            if !step.has_kept(last_end.min(archived_below).saturating_sub(2 * FAN_OUT))? {
                 step.put_back()?;
             }
             let is_one_chain = step.contents.is_one_chain;
