@@ -17,4 +17,4 @@ On a devnet whose archived history went back 12 s, and whose first rpc node was 
 
 **Cost.** Every 8 blocks, a node asks the archive for the sizes of about 24 blocks and of one object for each part on its disk.
 
-A single lost block from earlier in the window is still put back only when a node drops it. A hole that no disk can fill is named by `status` once the scrub reaches it, and fires `HistoryDamaged`, but does not change the exit code of `status`.
+A single lost block from earlier in the window is still put back only when a node drops it. A hole that no disk can fill is named by `status` once the scrub reaches it, and fires `HistoryDamaged`. That did not change the exit code of `status` until [later](status-passed-with-a-hole-in-the-history.md).

@@ -89,6 +89,11 @@ impl Upkeep {
         let problems = Vec::from_iter(self.jobs.problems.lock().values().cloned());
         (!problems.is_empty()).then(|| problems.join("; "))
     }
+
+    /// Whether the scrub knows of an object that has no good copy.
+    pub fn has_found_damage(&self) -> bool {
+        self.jobs.problems.lock().contains_key("damage")
+    }
 }
 
 impl Jobs {

@@ -24,7 +24,7 @@ const SHOWN: usize = 12;
 pub struct Report {
     stalled: bool,
     waiting_for: String,
-    /// A restore from the archive would be refused. `refusals` says why.
+    /// A restore from the archive would be refused, or leave a hole. `refusals` says why.
     unrestorable: bool,
     /// This program's release.
     version: &'static str,
@@ -124,7 +124,9 @@ impl Report {
             stalled: pipeline.stalled || !missing.is_empty(),
             waiting_for: if missing.is_empty() { pipeline.waiting_for } else { missing.join("; ") },
             unrestorable: !unarchived.is_empty()
-                || nodes.iter().any(|node| node.details.contains_key("archiveTailProblem")),
+                || ["archiveTailProblem", "historyDamaged"]
+                    .iter()
+                    .any(|key| nodes.iter().any(|node| node.details.contains_key(*key))),
             open_transactions: pipeline.head.is_some().then_some(pipeline.open_transactions),
             generation: nodes
                 .iter()

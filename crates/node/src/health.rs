@@ -182,6 +182,7 @@ impl Health {
     /// | `snapshotProblem` | log | why it has failed to archive the state, several times in a row |
     /// | `hasArchive` | log, ledger | true if its config names an archive |
     /// | `archiveDamage` | log, ledger | which dropped segments the archive has lost |
+    /// | `historyDamaged` | rpc | true while an object of its history has no good copy |
     /// | `archiveTailProblem` | log, ledger | why a restore from the archive would lack its newest records |
     /// | `forcingProblem` | log, ledger | what its forced start is waiting for |
     /// | `timeProblem` | log, ledger | why its group does not take the time from its wall clocks |

@@ -234,6 +234,29 @@ async fn each_hash_keeps_its_first_outcome_past_the_window_whatever_becomes_of_t
 }
 
 #[tokio::test]
+async fn status_fails_while_it_names_a_lost_block_of_an_rpc_nodes_history() {
+    let net = Devnet::start(&["--retain", "30s"]).await;
+    let old = Old::make(&net).await;
+    for name in ["rpc-1", "rpc-2"] {
+        old.until_dropped(&net, name).await;
+    }
+    let is_block = |path: &PathBuf| path.to_string_lossy().contains("/history/blocks/");
+    let archived = files_under(&net.home().join(".kestrel/archive"));
+    let lost = archived.into_iter().filter(is_block).nth(old.number() as usize).unwrap();
+    let (bytes, name) = (fs::read(&lost).unwrap(), lost.file_name().unwrap().to_str().unwrap());
+    fs::remove_file(&lost).unwrap();
+    let names_it =
+        async || Some(net.run(&["status", "--json"]).await).filter(|ran| ran.stdout.contains(name));
+    let ran = eventually("the report of the lost block", names_it).await;
+    let report: Value = serde_json::from_str(&ran.stdout).unwrap();
+    assert_eq!((ran.code, &report["unrestorable"]), (Some(1), &json!(true)));
+
+    fs::write(&lost, bytes).unwrap();
+    let passes = async || (net.run(&["status"]).await.code == Some(0)).then_some(());
+    eventually("status to pass", passes).await;
+}
+
+#[tokio::test]
 #[ignore = "needs the S3 server that tests/s3/run starts"]
 async fn a_bucket_serves_what_the_rpc_nodes_have_dropped() {
     let mut net = Devnet::start(&["--retain", "30s", "--archive", "s3://kestrel/results"]).await;

@@ -50,7 +50,9 @@ fn leg_keys(chain_id: u64, outcome: &Outcome) -> Vec<Key> {
 /// Keeps `kestrel status` told of what is wrong with the history or the archive.
 pub async fn report(upkeep: &Upkeep, health: &Health) -> anyhow::Result<()> {
     loop {
-        health.set("archiveProblem", upkeep.problem());
+        let problem = upkeep.problem();
+        health.set("historyDamaged", upkeep.has_found_damage().then_some(true));
+        health.set("archiveProblem", problem);
         tokio::time::sleep(10 * TICK).await;
     }
 }
