@@ -18,6 +18,10 @@ Reading the callee's code for opcodes that create or call would have spared send
 Both got 21,000 before the fix. `a_payment_is_estimated_behind_its_senders_waiting_payments_and_legs` shows what is still answered.
 One case of `without_the_hold_list_only_what_accepted_transactions_can_change_is_in_doubt` expected an estimate for a payment behind its sender's token transfer. It now expects -32002, and a new case expects the estimate for another sender.
 
-**Cost.** In an outage, a wallet whose call of a contract waits must name the gas of its payments too. So must one whose payment with a note in its data waits. A read of such a wallet's pending account decodes its waiting transactions.
+**Cost.** In an outage, a wallet whose call of a contract waits must name the gas of its payments too. So must one whose payment with a note in its data waits.
+
+**What an attempt to break it found.** Every read of a pending nonce decoded its sender's waiting transactions, on the thread that serves all such reads. Only an estimate does that now, on a worker.
+And a waiting payment counted as plain although its payee's own creation or delegation waited too. `a_waiting_payment_counts_as_running_code_if_the_creation_of_its_payee_waits_too` and its twin for a delegation test that.
 
 An estimate still leaves out other senders' waiting transactions, unless one deploys or delegates the callee directly. Counting them would let any wallet stop every estimate in an outage, and such a transaction can as well arrive just after the estimate.
+That is still open. `an_estimate_allows_for_a_payee_that_another_senders_waiting_call_will_make` and `an_estimate_allows_for_a_waiting_delegation_that_was_sent_to_another_account` are expected to fail.

@@ -6,12 +6,14 @@
 //! must not hold those up. So they wait only for their sender's, and any that gives their accounts code.
 
 use std::{
+    collections::HashSet,
     fmt::Display,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use alloy_primitives::Address;
-use kestrel_chain::{CallRequest, StateView};
+use kestrel_chain::{CallRequest, PendingState, StateView, Tx};
 use kestrel_protocol::{Position, gateway};
 
 use super::Api;
@@ -19,12 +21,15 @@ use crate::{
     error::{Error, Result},
     limits::CATCH_UP_TIME,
     read::{code_changes::Outline, locator::BEHIND, pending::PendingAccount},
+    shared::Shared,
 };
 
 /// A read waits for this many cuts, and this much longer for execution to get through the last.
 const CUTS: u32 = 2;
 const EXECUTION_TIME: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(50);
+/// The payees for which one estimate checks authorizations. Any further one's is taken to be valid.
+const CHECKED_PAYEES: usize = 8;
 
 /// What a read depends on.
 #[derive(Clone, Copy)]
@@ -39,17 +44,27 @@ pub struct Subjects {
 
 /// The sender of a transaction that is about to be sent, as a state that lacks some has it.
 pub struct Basis {
-    pub sender: Address,
+    sender: Address,
     nonce: u64,
     runs_code: bool,
 }
 
-impl Basis {
-    /// Whether the state lacks a transaction of the sender that can raise the gas of this one. Any can
-    /// if this one runs code. For a payment, only one that runs code can, by giving the payee some.
-    pub fn lacks_any_of(&self, sender: &PendingAccount) -> bool {
-        self.nonce < if self.runs_code { sender.account.nonce } else { sender.plain_from }
-    }
+/// Whether any of these may run code that `state` has, or that an open transaction will put there.
+fn any_may_run_code<'a>(
+    shared: &Shared,
+    state: &dyn StateView,
+    txs: impl Iterator<Item = &'a Arc<Tx>>,
+) -> bool {
+    let (changes, mut checked) = (&shared.open.code_changes, HashSet::new());
+    let mut may_get_code = |address| {
+        let sealed_nonce = || shared.view().tip().block.account(address).nonce;
+        // One that has been checked before gets none, or the search would have ended there.
+        changes.names(address)
+            && checked.insert(address)
+            && (checked.len() > CHECKED_PAYEES || !changes.of(address, sealed_nonce).is_empty())
+    };
+    let mut outlines = txs.filter_map(|tx| Outline::of_tx(tx));
+    outlines.any(|it| it.may_run_code(|to| state.account(to).has_code() || may_get_code(to)))
 }
 
 impl Subjects {
@@ -131,6 +146,27 @@ impl Api {
             }
         }
         Ok(())
+    }
+
+    /// Whether `state` lacks a transaction of the sender that can raise the gas of this one. Any can
+    /// if this one runs code. For a payment, only one that runs code can, by giving the payee some.
+    pub(super) async fn lacks_any(
+        &self,
+        state: Arc<PendingState>,
+        Basis { sender, nonce, runs_code }: Basis,
+        end: Position,
+    ) -> Result<bool> {
+        let lacked = nonce..self.locator.pending_account(sender, end).await?.account.nonce;
+        if runs_code || lacked.is_empty() {
+            return Ok(!lacked.is_empty());
+        }
+        let (shared, unrun) = (self.shared.clone(), self.locator.unrun(sender, end).await?);
+        // Decoding them on the driver would hold up everybody's reads.
+        let search = move || {
+            let txs = unrun.txs.iter().filter(|tx| lacked.contains(&tx.nonce));
+            Ok(unrun.judged_nonce > nonce || any_may_run_code(&shared, &*state, txs))
+        };
+        self.shared.workers.run(search).await
     }
 
     /// Waits while `sender`'s transaction with this nonce is deferred.

@@ -21,7 +21,11 @@ use crate::{
     error::{Error, Result},
     follow::progress::within,
     limits::PROOF_SLOTS,
-    read::{code_changes::may_create, head_check::mark_stale, pending::PendingAccount},
+    read::{
+        code_changes::may_create,
+        head_check::mark_stale,
+        pending::{PendingAccount, PendingCopy},
+    },
     shared::Shared,
 };
 
@@ -90,17 +94,15 @@ impl Api {
             let (asked_at, now_ms) = (Instant::now(), shared.progress.unix_ms());
             let reading = self.shared.workers.run(move || {
                 let copy = shared.pending.snapshot(asked_at, now_ms, end)?;
-                Ok((read(&shared, &*copy.state), copy.is_partial, subjects.basis(&*copy.state)))
+                Ok((read(&shared, &*copy.state), subjects.basis(&*copy.state), copy))
             });
-            let (result, is_partial, basis) = reading.await?;
+            let (result, basis, PendingCopy { state, is_partial }) = reading.await?;
             // Stock clients ignore the stale mark. They would take a failure for the transaction's
             // own, and send it with too little gas for what its sender has done just before.
             let is_doubtful = match basis {
                 _ if !is_partial => false,
                 _ if has_failed(&result) => true,
-                Some(basis) => {
-                    basis.lacks_any_of(&self.locator.pending_account(basis.sender, end).await?)
-                }
+                Some(basis) => self.lacks_any(state, basis, end).await?,
                 None => false,
             };
             Ok::<_, Error>((!is_doubtful).then_some((result, is_partial)))

@@ -47,6 +47,12 @@ impl CodeChanges {
         self.0.retain(|_, tx| is_open(tx));
     }
 
+    /// If not, [`Self::of`] finds none. This checks no signature.
+    pub fn names(&self, account: Address) -> bool {
+        let kinds = [Kind::Creation, Kind::OwnAuthorization, Kind::SponsoredAuthorization];
+        kinds.into_iter().any(|kind| self.0.contains_key(&(account, kind)))
+    }
+
     /// Those that may still change `account`. `sealed_nonce` gives its nonce in the newest block.
     pub fn of(&self, account: Address, sealed_nonce: impl Fn() -> u64) -> Vec<Arc<Tx>> {
         let get = |kind| self.0.get(&(account, kind)).map(|tx| tx.clone());
@@ -91,7 +97,7 @@ impl Outline {
     }
 
     /// The gateway's own code does not count, since it creates nothing and its gas is allowed for.
-    pub fn may_run_code(&self, has_code: impl Fn(Address) -> bool) -> bool {
+    pub fn may_run_code(&self, mut has_code: impl FnMut(Address) -> bool) -> bool {
         self.has_authorizations
             || match self.to {
                 None => true,

@@ -24,7 +24,13 @@ use crate::{
         CALLS, CATCH_UP_TIME, LONGEST_LOOKUP_TIME, LOOKUP_TIME, MISSING_NONCE_TIME, QUEUED_LOOKUPS,
         SEND_TIME,
     },
-    read::{first::First, lookup::FoundTx, open::OpenTx, pending::PendingAccount, reach::Read},
+    read::{
+        first::First,
+        lookup::FoundTx,
+        open::OpenTx,
+        pending::{PendingAccount, Unrun},
+        reach::Read,
+    },
     shared::Shared,
     status::Status,
 };
@@ -63,6 +69,7 @@ pub struct Locator {
     /// These wait for the log's disks, so they have slots of their own.
     settled_ends: LogEnds,
     pending_reads: Batcher<(Address, Position), Option<PendingAccount>>,
+    unrun_reads: Batcher<(Address, Position), Option<Arc<Unrun>>>,
     /// For each end, whether a transaction before it is deferred.
     deferrals: Batcher<Position, Option<bool>>,
     first_statuses: Budget,
@@ -77,12 +84,16 @@ impl Locator {
         let pending_reads =
             Batcher::spawn(PENDING_READS, move |reads| read_all(node.clone(), reads));
         let node = shared.clone();
+        let unrun_reads =
+            Batcher::spawn(PENDING_READS, move |reads| find_unrun(node.clone(), reads));
+        let node = shared.clone();
         let deferrals = Batcher::spawn(DEFERRALS, move |ends| find_deferred(node.clone(), ends));
         Self {
             shared,
             log_ends,
             settled_ends,
             pending_reads,
+            unrun_reads,
             deferrals,
             first_statuses: Budget::new(FIRST_STATUSES),
         }
@@ -142,6 +153,11 @@ impl Locator {
     pub async fn pending_account(&self, address: Address, end: Position) -> Result<PendingAccount> {
         self.reach(end).await?;
         self.pending_reads.submit((address, end)).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
+    }
+
+    /// What has yet to run of a sender, after every record before `end`.
+    pub async fn unrun(&self, sender: Address, end: Position) -> Result<Arc<Unrun>> {
+        self.unrun_reads.submit((sender, end)).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
     }
 
     /// Whether any transaction before `end` is deferred.
@@ -311,6 +327,16 @@ async fn read_all(
         Some(accounts) => accounts.into_iter().map(Some).collect(),
         None => vec![None; ends.len()],
     }
+}
+
+async fn find_unrun(
+    shared: Arc<Shared>,
+    reads: Vec<(Address, Position)>,
+) -> Vec<Option<Arc<Unrun>>> {
+    let (senders, ends): (Vec<_>, Vec<_>) = reads.into_iter().unzip();
+    let end = ends.into_iter().max().unwrap_or_default();
+    let found = shared.pending.unrun(senders.clone(), end).await.unwrap_or_default();
+    senders.iter().map(|sender| found.get(sender).cloned()).collect()
 }
 
 async fn find_deferred(shared: Arc<Shared>, ends: Vec<Position>) -> Vec<Option<bool>> {

@@ -8,7 +8,6 @@
 //! If only the hold list keeps execution short of that for too long, the last judged position has to do.
 
 use std::{
-    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -17,7 +16,7 @@ use alloy_primitives::{
     Address,
     map::{HashMap, HashSet},
 };
-use kestrel_chain::{AccountView, Chain, PriceFloor, Step};
+use kestrel_chain::{AccountView, Chain, PriceFloor, Step, Tx};
 use kestrel_protocol::{Leg, Position, TxHash};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -27,7 +26,6 @@ use crate::{
     follow::progress::within,
     limits::{CATCH_UP_TIME, DRIVER_TIME, HOLD_LIST_TIME},
     read::{
-        code_changes::Outline,
         legs::{LegId, has_leg},
         locator::BEHIND,
     },
@@ -65,11 +63,16 @@ pub struct PendingAccount {
     pub is_partial: bool,
     /// Whether one of those is its own, and is counted in the nonce.
     pub has_unjudged: bool,
-    /// Those that the nonce counts from this one on have yet to run, and will run no code.
-    pub plain_from: u64,
     /// The nonce from which its transactions are deferred.
     pub deferred_from: Option<u64>,
     pub price_floor: Option<PriceFloor>,
+}
+
+/// A sender's accepted transactions that have yet to run.
+pub struct Unrun {
+    /// Its nonce without them.
+    pub judged_nonce: u64,
+    pub txs: Vec<Arc<Tx>>,
 }
 
 /// The pending block's whole state.
@@ -198,6 +201,15 @@ impl Pending {
         self.read_at(end, move |chain, reach| read_accounts(chain, &addresses, reach)).await.ok()
     }
 
+    /// What has yet to run of each sender, after every record before `end`.
+    pub async fn unrun(
+        &self,
+        senders: Vec<Address>,
+        end: Position,
+    ) -> Result<HashMap<Address, Arc<Unrun>>> {
+        self.read_at(end, move |chain, reach| read_unrun(chain, &senders, reach)).await
+    }
+
     /// Where the oldest deferred transaction was accepted, after every record before `end`.
     pub async fn first_deferred(&self, end: Position) -> Result<Option<Position>> {
         self.read_at(end, |chain: &Chain, _| chain.pending().first_deferred()).await
@@ -266,56 +278,52 @@ pub fn stuck() -> Error {
     Error::Unavailable("cannot tell: this node's execution is behind; ask another".into())
 }
 
-/// The nonces of a sender's transactions that have yet to run.
-#[derive(Default)]
-struct Waiting {
-    unjudged: HashSet<u64>,
-    /// Of those and of its queued ones.
-    running_code: Vec<u64>,
+fn unjudged(chain: &Chain, reach: Reach) -> impl Iterator<Item = &Arc<Tx>> {
+    let start = chain.pending().end();
+    chain.steps_from(start).take((reach.end.0 - start.0) as usize).filter_map(Step::tx)
 }
 
-impl Waiting {
-    fn plain_from(&self, counted: Range<u64>) -> u64 {
-        let last = self.running_code.iter().filter(|nonce| counted.contains(nonce)).max();
-        last.map_or(counted.start, |last| last + 1)
+fn read_unrun(chain: &Chain, senders: &[Address], reach: Reach) -> HashMap<Address, Arc<Unrun>> {
+    let pending = chain.pending();
+    let empty = |sender| Unrun { judged_nonce: pending.account(sender).nonce, txs: Vec::new() };
+    let mut all: HashMap<_, _> = senders.iter().map(|it| (*it, empty(*it))).collect();
+    for tx in unjudged(chain, reach).chain(pending.queued()) {
+        if let Some(unrun) = all.get_mut(&tx.sender)
+            && !pending.is_tombstoned(tx)
+        {
+            unrun.txs.push(tx.clone());
+        }
     }
+    all.into_iter().map(|(sender, unrun)| (sender, Arc::new(unrun))).collect()
 }
 
 fn read_accounts(chain: &Chain, addresses: &[Address], reach: Reach) -> Vec<PendingAccount> {
     let pending = chain.pending();
-    let unjudged = chain.steps_from(pending.end()).take((reach.end.0 - pending.end().0) as usize);
-    let mut unjudged = unjudged.filter_map(Step::tx).peekable();
+    let mut unjudged = unjudged(chain, reach).peekable();
     let is_partial = unjudged.peek().is_some();
-    let mut waiting: HashMap<Address, Waiting> = HashMap::default();
-    waiting.extend(addresses.iter().filter(|_| is_partial).map(|it| (*it, Waiting::default())));
-    let queued = pending.queued().take_while(|_| is_partial);
-    for (tx, is_unjudged) in unjudged.map(|tx| (tx, true)).chain(queued.map(|tx| (tx, false))) {
-        if let Some(waiting) = waiting.get_mut(&tx.sender)
+    let mut nonces: HashMap<Address, HashSet<u64>> = HashMap::default();
+    nonces.extend(addresses.iter().filter(|_| is_partial).map(|it| (*it, HashSet::default())));
+    for tx in unjudged {
+        if let Some(nonces) = nonces.get_mut(&tx.sender)
             && !pending.is_tombstoned(tx)
         {
-            waiting.unjudged.extend(is_unjudged.then_some(tx.nonce));
-            let has_code = |address| pending.account(address).has_code();
-            let runs_code = Outline::of_tx(tx).is_some_and(|it| it.may_run_code(has_code));
-            waiting.running_code.extend(runs_code.then_some(tx.nonce));
+            nonces.insert(tx.nonce);
         }
     }
     let account = |address: &Address| {
         let mut account = pending.account(*address);
-        let judged_nonce = account.nonce;
         let deferred_from = pending.is_deferred(*address).then_some(account.nonce);
         let mut has_unjudged = false;
         // Queued and deferred transactions count too, once those before them fill the gap.
         loop {
             account.nonce = pending.first_gap(*address, account.nonce);
-            let waiting = waiting.get(address);
-            if !waiting.is_some_and(|it| it.unjudged.contains(&account.nonce)) {
-                let counted = judged_nonce..account.nonce;
+            let is_unjudged = nonces.get(address).is_some_and(|it| it.contains(&account.nonce));
+            if !is_unjudged {
                 let price_floor = pending.price_floor(*address);
                 return PendingAccount {
                     account,
                     is_partial,
                     has_unjudged,
-                    plain_from: waiting.map_or(account.nonce, |it| it.plain_from(counted)),
                     deferred_from,
                     price_floor,
                 };

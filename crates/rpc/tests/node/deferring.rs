@@ -31,6 +31,17 @@ pub fn delegation(
     authority_nonce: u64,
     code: Address,
 ) -> SignedTx {
+    delegation_sent_to(authority.address, sender, nonce, authority, authority_nonce, code)
+}
+
+pub fn delegation_sent_to(
+    to: Address,
+    sender: Wallet,
+    nonce: u64,
+    authority: Wallet,
+    authority_nonce: u64,
+    code: Address,
+) -> SignedTx {
     let authorization =
         Authorization { chain_id: U256::ZERO, address: code, nonce: authority_nonce };
     let signature = authority.sign_hash(authorization.signature_hash());
@@ -41,7 +52,7 @@ pub fn delegation(
         gas_limit: plain.gas_limit,
         max_fee_per_gas: plain.max_fee_per_gas,
         max_priority_fee_per_gas: plain.max_priority_fee_per_gas,
-        to: authority.address,
+        to,
         authorization_list: vec![authorization.into_signed(signature)],
         ..TxEip7702::default()
     })

@@ -2,12 +2,12 @@
 
 use alloy_consensus::TxLegacy;
 use alloy_primitives::{Address, B256, Bytes, TxKind, U64, U128, U256, hex};
-use kestrel_chain::testing::{self, unsigned};
+use kestrel_chain::testing::{self, Wallet, unsigned};
 use kestrel_protocol::{gateway, genesis::BulkWallets};
 use serde_json::{from_value, json};
 
 use crate::{
-    deferring::delegation,
+    deferring::{delegation, delegation_sent_to},
     world::{PAYEE, Rpc, World, alice, bob, hex, withdrawal},
 };
 
@@ -117,20 +117,20 @@ async fn without_the_hold_list_only_what_accepted_transactions_can_change_is_in_
 /// Deploys a factory. Whatever calls that makes a contract which stores 1 in slot 0.
 const FACTORY: [u8; 30] = hex!("756c6460015f55005f526005601bf35f52600d60135ff05f526016600af3");
 
-async fn with_factory() -> (World, Rpc, Address) {
+pub async fn with_factory() -> (World, Rpc, Address) {
     let (world, rpc) = World::start().await;
     world.stores().append(bob().sign(unsigned(0, TxKind::Create, 0, FACTORY.into())));
     world.finalize(&rpc).await;
     (world, rpc, bob().address.create(0))
 }
 
-async fn begin_outage(world: &World, rpc: &Rpc, bobs_nonce: u64) {
+pub async fn begin_outage(world: &World, rpc: &Rpc, bobs_nonce: u64) {
     world.stores().pause_builder();
     rpc.send(&withdrawal(bob(), bobs_nonce)).await;
 }
 
 /// The gas of Alice's payment, or the error's code.
-async fn gas_to_pay(rpc: &Rpc, to: Address, data: &str) -> Result<u64, i64> {
+pub async fn gas_to_pay(rpc: &Rpc, to: Address, data: &str) -> Result<u64, i64> {
     let payment = json!([{ "from": alice().address, "to": to, "value": "0x1", "data": data }]);
     let gas = rpc.try_call("eth_estimateGas", payment).await;
     gas.map(|gas| from_value::<U64>(gas).unwrap().to()).map_err(|it| it["code"].as_i64().unwrap())
@@ -178,6 +178,36 @@ async fn a_payment_to_what_a_delegated_wallets_waiting_claim_will_make_is_in_dou
     begin_outage(&world, &rpc, 2).await;
     rpc.send(&alice().claim(2, B256::repeat_byte(7), 1)).await;
     assert_in_doubt_until_made(&world, &rpc, alice().address.create(3)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_waiting_payment_counts_as_running_code_if_the_creation_of_its_payee_waits_too() {
+    let (world, rpc) = World::start().await;
+    begin_outage(&world, &rpc, 0).await;
+    rpc.send(&bob().sign(unsigned(1, TxKind::Create, 0, FACTORY.into()))).await;
+    let factory = bob().address.create(1);
+    rpc.send(&alice().sign(unsigned(0, factory.into(), 0, Vec::new()))).await;
+    assert_in_doubt_until_made(&world, &rpc, factory.create(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_waiting_payment_counts_as_running_code_if_the_delegation_of_its_payee_waits_too() {
+    let (world, rpc, factory) = with_factory().await;
+    begin_outage(&world, &rpc, 1).await;
+    // The authorization spends the wallet's nonce 0, and the call that comes with it nonce 1.
+    let wallet = Wallet::new(77);
+    rpc.send(&delegation(bob(), 2, wallet, 0, factory)).await;
+    rpc.send(&alice().sign(unsigned(0, wallet.address.into(), 0, Vec::new()))).await;
+    assert_in_doubt_until_made(&world, &rpc, wallet.address.create(2)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_waiting_payment_stays_plain_beside_an_authorization_that_its_payee_has_not_signed() {
+    let (world, rpc, factory) = with_factory().await;
+    begin_outage(&world, &rpc, 1).await;
+    rpc.send(&delegation_sent_to(PAYEE, bob(), 2, Wallet::new(77), 0, factory)).await;
+    rpc.send(&alice().pay(0, PAYEE, 1)).await;
+    assert_eq!(gas_to_pay(&rpc, PAYEE, "0x").await, Ok(21_000));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

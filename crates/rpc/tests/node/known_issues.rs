@@ -2,12 +2,15 @@
 
 use std::future::pending;
 
+use kestrel_chain::testing::{Wallet, unsigned};
 use kestrel_net::{CallError, Caller};
 use kestrel_rpc::{FetchBlock, Page};
 use serde_json::{Value, json};
 
 use crate::{
     cut_off::{PAST_REPEATS, commit_unheard},
+    deferring::delegation_sent_to,
+    estimating::{begin_outage, gas_to_pay, with_factory},
     restarting::some_history,
     world::{PAYEE, World, alice, bob, until},
 };
@@ -74,4 +77,26 @@ async fn the_head_that_ethers_reads_apart_from_its_send_does_not_fail_at_a_node_
         tokio::join!(rpc.try_call("eth_blockNumber", json!([])), rpc.resend(&payment));
     assert_eq!(sent, Ok(json!(payment.hash)));
     assert!(head.is_ok(), "ethers would throw for a payment that was accepted");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a payment to a contract was estimated as a plain one")]
+async fn an_estimate_allows_for_a_payee_that_another_senders_waiting_call_will_make() {
+    let (world, rpc, factory) = with_factory().await;
+    begin_outage(&world, &rpc, 1).await;
+    rpc.send(&bob().sign(unsigned(2, factory.into(), 0, Vec::new()))).await;
+    let gas = gas_to_pay(&rpc, factory.create(1), "0x").await;
+    assert_ne!(gas, Ok(21_000), "a payment to a contract was estimated as a plain one");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a payment to a contract was estimated as a plain one")]
+async fn an_estimate_allows_for_a_waiting_delegation_that_was_sent_to_another_account() {
+    let (world, rpc, factory) = with_factory().await;
+    begin_outage(&world, &rpc, 1).await;
+    let wallet = Wallet::new(77);
+    rpc.send(&delegation_sent_to(PAYEE, bob(), 2, wallet, 0, factory)).await;
+    rpc.send(&alice().sign(unsigned(0, wallet.address.into(), 0, Vec::new()))).await;
+    let gas = gas_to_pay(&rpc, wallet.address.create(1), "0x").await;
+    assert_ne!(gas, Ok(21_000), "a payment to a contract was estimated as a plain one");
 }
