@@ -222,6 +222,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Any segment with the right end was taken at the boundary with 0.1.0](the-boundary-with-the-first-release.md)
 - [A repeated forced start put the ledger's numbers days ahead](a-repeated-forced-start-put-the-numbers-ahead.md)
 - [A move of the archive that missed one host went unseen](a-move-of-the-archive-missed-a-host.md)
+- [A move of the archive that misses every rpc node goes unseen (open)](a-move-of-the-archive-missed-the-rpc-nodes.md)
+- [`recover --force` forecast from one replica's log, and elected an older one](recover-forecast-from-a-log-that-could-not-win.md)
 - [Old folders that merely ran again took the chain's place](old-folders-took-the-chains-place.md)
 - [A backup failed when its source died during the download](a-backup-died-with-its-source.md)
 
@@ -289,6 +291,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The history's scrub took the end of an outage for damage](the-scrub-took-an-outage-for-damage.md)
 - [An older variable overrode the archive's endpoint](an-older-variable-overrode-the-endpoint.md)
 - [An rpc node's catalog named what the archive had lost](a-catalog-named-what-the-archive-had-lost.md)
+- [A restart hid from an rpc node what the archive had lost](a-restart-hid-what-the-archive-had-lost.md)
+- [`status` named a lost block of the history, and exited with 0](status-passed-with-a-hole-in-the-history.md)
 
 ### Rules of the chain
 
@@ -301,6 +305,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Commits that took longer than an interval made a queue that only grew](slow-commits-made-a-growing-queue.md)
 - [Denied legs filled blocks that nobody paid for](denied-legs-filled-blocks.md)
 - [A hostile builder cancelled every proof](a-hostile-builder-cancelled-every-proof.md)
+- [A standby took its own timeouts for distance (open)](a-standby-took-its-timeouts-for-distance.md)
+- [Honest builders proved part of a backlog twice (open)](honest-builders-proved-a-backlog-twice.md)
 - [Long calls that paid timed out short ones](long-calls-that-paid-timed-out-short-ones.md)
 
 ### Wallets
@@ -342,6 +348,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A send ran after its resend was turned away](a-send-ran-after-it-was-turned-away.md)
 - [A call of a contract that a factory was about to make was estimated as a payment](an-estimate-for-a-factorys-contract.md)
 - [The payout program paid twice for an ID with a point or a weekday](payout-ids-with-a-point.md)
+- [The payout program paid twice for an ID with a currency's sign, or a swapped day and month](payout-ids-with-a-currency.md)
 - [A payout worker stalled behind a node that had lost Harrowgate](payout-stalled-behind-a-send-in-doubt.md)
 - [The viem example failed for a withdrawal that settled](the-viem-example-gave-up-its-wait.md)
 

@@ -133,8 +133,19 @@ async fn status_fails_while_the_archive_is_away_or_a_leader_has_none() {
     assert_eq!(net.status().await["unrestorable"], true);
 }
 
-#[tokio::test]
-async fn status_fails_while_a_move_of_the_archive_has_missed_a_replica() {
+async fn move_one(net: &mut Devnet, name: &str) {
+    let path = net.node(name).config.clone();
+    let mut config = Config::read(&path).unwrap();
+    let new = net.home().join("moved");
+    config.archive.as_mut().unwrap().url = kestrel_archive::Location::Folder(new);
+    fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+    net.kill(name).await;
+    net.restart(name);
+    net.until_ready(name).await;
+}
+
+/// A devnet in which only the log's replicas have moved to a copy of the archive.
+async fn half_moved() -> Devnet {
     let mut net = start_small(&["--logs", "3"]).await;
     let [old, new] = [".kestrel/archive", "moved"].map(|path| net.home().join(path));
     until_status(&net, 0, "").await;
@@ -144,21 +155,34 @@ async fn status_fails_while_a_move_of_the_archive_has_missed_a_replica() {
         fs::create_dir_all(copy.parent().unwrap()).unwrap();
         fs::copy(file, copy).ok();
     }
-    let move_one = async |net: &mut Devnet, name: &str| {
-        let path = net.node(name).config.clone();
-        let mut config = Config::read(&path).unwrap();
-        config.archive.as_mut().unwrap().url = kestrel_archive::Location::Folder(new.clone());
-        fs::write(path, toml::to_string(&config).unwrap()).unwrap();
-        net.kill(name).await;
-        net.restart(name);
-        net.until_ready(name).await;
-    };
     for name in ["log-1", "log-2", "log-3"] {
         move_one(&mut net, name).await;
     }
+    net
+}
+
+#[tokio::test]
+async fn status_fails_while_a_move_of_the_archive_has_missed_a_replica() {
+    let mut net = half_moved().await;
     until_status(&net, 1, "its archive is not that of ledger-1").await;
     move_one(&mut net, "ledger-1").await;
     until_status(&net, 0, "").await;
+}
+
+/// Known issue: only the replicas compare their archives.
+#[tokio::test]
+#[should_panic(expected = "status passed with every rpc node on the old archive")]
+async fn status_fails_while_a_move_of_the_archive_has_missed_the_rpc_nodes() {
+    let mut net = half_moved().await;
+    until_status(&net, 1, "its archive is not that of ledger-1").await;
+    move_one(&mut net, "ledger-1").await;
+    let verdict = async || {
+        let ran = net.run(&["status"]).await;
+        let names_one = ran.stdout.contains("its archive is not that of rpc-");
+        (ran.code == Some(0) || names_one).then_some(names_one)
+    };
+    let fails = eventually("a verdict", verdict).await;
+    assert!(fails, "status passed with every rpc node on the old archive");
 }
 
 #[tokio::test]
