@@ -224,6 +224,10 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A move of the archive that missed one host went unseen](a-move-of-the-archive-missed-a-host.md)
 - [A move of the archive that misses every rpc node goes unseen (open)](a-move-of-the-archive-missed-the-rpc-nodes.md)
 - [`recover --force` forecast from one replica's log, and elected an older one](recover-forecast-from-a-log-that-could-not-win.md)
+- [`status` advised restoring the old folders' history](status-advised-the-wrong-history.md)
+- [One missing old segment costs a restore every later block (open)](a-missing-segment-cost-all-later-blocks.md)
+- [A segment that was cut short at a restore cannot be put back (open)](a-cut-segment-could-not-be-put-back.md)
+- [After a forced recovery of the log, a block is dated ahead (open)](a-forced-log-dated-a-block-ahead.md)
 - [Old folders that merely ran again took the chain's place](old-folders-took-the-chains-place.md)
 - [A backup failed when its source died during the download](a-backup-died-with-its-source.md)
 
@@ -349,6 +353,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A call of a contract that a factory was about to make was estimated as a payment](an-estimate-for-a-factorys-contract.md)
 - [The payout program paid twice for an ID with a point or a weekday](payout-ids-with-a-point.md)
 - [The payout program paid twice for an ID with a currency's sign, or a swapped day and month](payout-ids-with-a-currency.md)
+- [A rejection can outlast its wallet's patience (open)](a-rejection-outlasted-its-wallet.md)
 - [A payout worker stalled behind a node that had lost Harrowgate](payout-stalled-behind-a-send-in-doubt.md)
 - [The viem example failed for a withdrawal that settled](the-viem-example-gave-up-its-wait.md)
 

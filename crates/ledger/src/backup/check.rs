@@ -65,17 +65,7 @@ impl Checker {
             .all
             .iter()
             .rfind(|it| it.life.lineage != own && histories.older_survivors(it).next().is_some());
-        self.note = match outlived.map(|it| it.life.lineage) {
-            _ if has_gone_back => Some(format!(
-                "The archive has more of an earlier history, so restore with --history {own}"
-            )),
-            Some(other) => Some(format!(
-                "The archive also has the history {other}, after which older folders went on. If \
-                 that was a drill or was given up, restore with --history {own}. If it was the \
-                 chain, stop these nodes and restore it"
-            )),
-            None => None,
-        };
+        self.note = advice(own, outlived.map(|it| it.life.lineage), has_gone_back);
         let Some(stored) = stored else { return Ok(None) };
         if let Some(why) = self.find_break((archive, origin), &histories, own, stored).await? {
             return Ok(Some(Finding::Broken(why)));
@@ -128,5 +118,36 @@ impl Checker {
         let reached = reached.unwrap_or(snapshot.label.index);
         Ok((reached < stored)
             .then(|| format!("its entries after {reached} are missing or damaged")))
+    }
+}
+
+/// Which history to name in a restore. A later one comes first, since it may have been the chain.
+fn advice<L: std::fmt::Display>(
+    own: L,
+    outlived: Option<L>,
+    has_gone_back: bool,
+) -> Option<String> {
+    match outlived {
+        Some(other) => Some(format!(
+            "The archive also has the history {other}, after which older folders went on. If \
+             that was a drill or was given up, restore with --history {own}. If it was the \
+             chain, stop these nodes and restore it"
+        )),
+        None if has_gone_back => Some(format!(
+            "The archive has more of an earlier history, so restore with --history {own}"
+        )),
+        None => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::advice;
+
+    #[test]
+    fn a_past_restore_of_a_backup_does_not_hide_a_later_history() {
+        assert!(advice("1-a", Some("2-b"), true).unwrap().contains("2-b"));
+        assert!(advice("1-a", None, true).unwrap().ends_with("--history 1-a"));
+        assert_eq!(advice("1-a", None, false), None);
     }
 }

@@ -131,6 +131,23 @@ fn nothing_is_built_after_the_ledgers_own_recovery_or_an_operators_word_until_th
     }
 }
 
+/// Known issue: each recovery puts the next end an interval further, however early that is.
+#[test]
+#[should_panic(expected = "a block was dated over 2 s ahead")]
+fn recoveries_of_the_log_date_no_block_ahead() {
+    let mut world = under_version_3();
+    for forced_s in 7..10 {
+        world.open();
+        let now_ms = world.now_ms;
+        report_log(&mut world, forced_s, now_ms);
+        world.builder.entries.clear();
+    }
+    let dated_ms = world.ledger.earliest_end_ms() - 2_000;
+    world.open();
+    assert!(world.builder.first_manifest().0.end_ms > dated_ms);
+    assert!(dated_ms <= world.now_ms + 2_000, "a block was dated over 2 s ahead");
+}
+
 #[test]
 fn a_signed_head_that_old_disks_lack_closes_the_ledger_once() {
     let mut old = under_version_3();

@@ -86,3 +86,20 @@ async fn a_rejection_does_not_wait_for_the_log_until_its_wallet_has_given_up() {
     assert_eq!(answer.unwrap_err()["code"], -32010, "the rejection waited for the log");
     assert_eq!(rpc.resend(&unfunded).await.unwrap_err()["data"]["reason"], "insufficient_funds");
 }
+
+/// Known issue: the wait for the settled end begins only after a plain read of the log has ended.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the wallet gave up first")]
+async fn a_rejection_does_not_outlast_its_wallet_when_a_plain_read_of_the_log_is_slow_too() {
+    let (world, rpc) = World::start().await;
+    let end = world.stores().end();
+    world.stores().is_unsettled = true;
+    world.log.net.handle(move |_: Caller, SettleLog| std::future::pending());
+    world.log.net.handle(move |_: Caller, _: GetLogEnd| async move {
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        Ok(end)
+    });
+    let unfunded = Wallet::new(99).pay(0, PAYEE, 1);
+    let answer = tokio::time::timeout(Duration::from_secs(10), rpc.try_send(&unfunded)).await;
+    assert!(answer.is_ok(), "the wallet gave up first");
+}
