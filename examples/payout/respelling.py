@@ -43,12 +43,13 @@ def check_respelt_ids(read: Iterable[Payment], known: Iterable[Payment]) -> None
     for payment in read:
         if payment.id in known_ids:
             continue
-        sign, number = as_money(payment.id)
-        for other in sums[payment.to.lower(), Decimal(number)] if sign and number else []:
-            other_sign, other_number = as_money(other)
-            # `INV-1` and `CN-1` are two IDs.
-            if sign == other_sign or number != other_number:
-                raise refusal(payment, other)
+        ungrouped = re.sub(r"(?<=\d)\.(?=\d{3}(?!\d))", "", payment.id)
+        for sign, number in (as_money(payment.id), as_money(ungrouped)):
+            for other in sums[payment.to.lower(), Decimal(number)] if sign else []:
+                other_sign, other_number = as_money(other)
+                # `INV-1` and `CN-1` are two IDs.
+                if sign == other_sign or number != other_number:
+                    raise refusal(payment, other)
         if not may_be_written_value(payment.id):
             continue
         own_form, (own, *_) = parse(payment.id)

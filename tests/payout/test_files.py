@@ -105,6 +105,8 @@ class Files(unittest.TestCase):
             ("Rp2.001", "Rp2001"),
             ("Rs.001", "Rs.1.00"),
             ("12", "Q12.00"),
+            ("Rp5000", "Rp5.000"),
+            ("1000000Rp", "Rp1.000.000"),
             ("RM.001", "RM0.00"),
         ]:
             with self.assertRaisesRegex(PayoutError, f"may be {first} as a spreadsheet"):
