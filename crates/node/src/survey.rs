@@ -253,8 +253,7 @@ fn missing_quorum(group: &str, replicas: &[&NodeReport]) -> Option<String> {
     let (vouching, unproven) = (says("vouches", true), says("vouches", false));
     let cause = if says("lostData", true) > minority {
         format!(
-            ": {} have an empty or old disk, which is too many unless they are still copying after \
-             a restore or a recovery",
+            ": {} have an empty or old disk, which is too many unless they are still copying",
             says("lostData", true)
         )
     } else if vouching <= minority && (minority + 1..all).contains(&(vouching + unproven)) {
