@@ -43,3 +43,7 @@ A model that had written none of them read these.
 
 It also made two tests strict. The test of a link's trial passed as soon as one trial of a narrow link had failed, and now requires that of ten, excusing only one that the machine has held up.
 The test of an rpc node with a stuck disk could take its outcomes from the other node, and now asks only the one that was stuck.
+
+A later reader found that `39fc422f` had cut `no_mix_of_true_and_false_jobs_makes_waits_grow` from six numbers of provers to three, and said nothing of it. All six are back, and pass.
+It also noted these, which were left: `b6f33025` no longer requires that a rival for an earlier nonce is rejected while the hold list waits, the seeded test of the archive accepts a refusal for old folders under any seed,
+and the two tests of a leap after a reboot still differ in their machines' uptime, which only the test of their inputs corrects.

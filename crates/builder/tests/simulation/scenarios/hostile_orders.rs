@@ -127,7 +127,7 @@ fn draw_blocks(mut unproved: Vec<BlockHeader>, made_up: BlockHeader) -> Vec<Bloc
 
 #[test]
 fn no_mix_of_true_and_false_jobs_makes_waits_grow() {
-    for provers in [1, 2, 4] {
+    for provers in [1, 2, 3, 4, 8, 14] {
         let waits_ms = [300, 1_400, PROOF_MS - 100, PROOF_MS]
             .map(|cancel_ms| longest_wait_ms(provers, cancel_ms, draw_blocks));
         let is_bounded = waits_ms.iter().all(|wait_ms| *wait_ms <= HOSTILE_WAIT_MS);
