@@ -9,3 +9,4 @@ This bug is still open, and no fix has been tried.
 **Cause.** A restore stores each segment's size from the archive's listing, and every later read refuses another size. The hash alone would identify it.
 
 **Test.** `a_segment_that_was_cut_short_at_a_restore_can_be_put_back` is expected to fail.
+Its first version cut a segment of the ledger, and did not show the bug.

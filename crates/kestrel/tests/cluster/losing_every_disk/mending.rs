@@ -135,7 +135,7 @@ async fn a_missing_old_segment_costs_a_restore_no_later_block() {
 #[should_panic(expected = "the good copy was called damaged")]
 async fn a_segment_that_was_cut_short_at_a_restore_can_be_put_back() {
     let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
-    let (_, segment) = first_segments(&net).await;
+    let (segment, _) = first_segments(&net).await;
     until_archived(&net).await;
     destroy(&mut net).await;
     let whole = fs::read(&segment).unwrap();
