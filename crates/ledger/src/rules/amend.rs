@@ -3,7 +3,7 @@
 //! A command begins the move, so the entries that an earlier release wrote apply as they did. The
 //! next block that opens then carries the amendment, and the blocks before it commit as they are.
 
-use kestrel_protocol::{Amendment, Answer, VERSION};
+use kestrel_protocol::{Amendment, Answer};
 
 use super::{Ledger, hold_list::Listed, ledger::RootV3};
 
@@ -37,10 +37,10 @@ impl Ledger {
     /// What the next block to open starts with. It follows from the head and the list, so an amendment
     /// that is cut back is issued again.
     pub(super) fn due_amendment(&self) -> Option<Amendment> {
-        let is_due = self.v3.as_ref().is_some_and(|v3| v3.head_version < VERSION)
+        let is_due = self.v3.as_ref().is_some_and(|v3| v3.head_version < 3)
             && self.list.range(0..u64::MAX).all(|listed| amendment_in(listed).is_none());
         let params = || self.genesis_config.params.clone().into();
-        is_due.then(|| Amendment { version: VERSION, params: params() })
+        is_due.then(|| Amendment { version: 3, params: params() })
     }
 }
 

@@ -18,6 +18,7 @@ mod listing;
 mod migration;
 mod nodes;
 mod properties;
+mod replay;
 mod restores;
 mod retention;
 mod service;

@@ -4,8 +4,8 @@
 
 use alloy_primitives::{B256, keccak256};
 use kestrel_ledger::rules::{
-    About, Command, Entry, Kind, Ledger, Migration, Party, SHARDS, State, Write, Written,
-    read_context, read_proposal, read_settled_ids, read_settlement, read_submission,
+    About, Command, Entry, Kind, Ledger, Migration, Party, ROOT, SHARDS, State, Write, Written,
+    read_context, read_proposal, read_settled_ids, read_settlement, read_submission, token_hash,
 };
 use kestrel_protocol::{
     LegPolicy,
@@ -37,6 +37,8 @@ struct Recording {
     table_hashes: Vec<B256>,
     commits_hash: B256,
     held: usize,
+    /// The row with the balances, the head, the tokens and the confirmers.
+    root: Bytes,
 }
 
 fn recordings() -> Vec<Recording> {
@@ -45,13 +47,9 @@ fn recordings() -> Vec<Recording> {
 
 /// A ledger that has loaded the checkpoint and applied the entries, reloading after every `period`.
 fn replay(recording: &Recording, period: usize) -> World {
-    let mut tables = MemoryTables::default();
-    for (table, rows) in Ledger::TABLES.iter().zip(&recording.checkpoint) {
-        rows.iter().for_each(|(key, row)| tables.put(*table, key, row.clone()));
-    }
     let mut genesis = blocks::genesis();
     (genesis.version, genesis.params.leg_policy) = (1, recording.policy);
-    let mut world = World::load(&genesis, tables);
+    let mut world = World::load(&genesis, tables_with(&recording.checkpoint));
     for (count, (now_ms, entry)) in (1..).zip(&recording.entries) {
         world.now_ms = *now_ms;
         world.ledger.apply(*now_ms, decode(entry), &mut world.tables);
@@ -64,7 +62,15 @@ fn replay(recording: &Recording, period: usize) -> World {
     world
 }
 
-fn rows(tables: &MemoryTables, table: Table) -> Vec<(Bytes, Bytes)> {
+pub fn tables_with(checkpoint: &[Vec<(Bytes, Bytes)>]) -> MemoryTables {
+    let mut tables = MemoryTables::default();
+    for (table, rows) in Ledger::TABLES.iter().zip(checkpoint) {
+        rows.iter().for_each(|(key, row)| tables.put(*table, key, row.clone()));
+    }
+    tables
+}
+
+pub fn rows(tables: &MemoryTables, table: Table) -> Vec<(Bytes, Bytes)> {
     tables.range(table, &[0], None).collect()
 }
 
@@ -77,6 +83,14 @@ fn commits_hash(world: &World, head: u64) -> B256 {
         (read_submission(number, &world.tables), read_proposal(number, &world.tables))
     });
     keccak256(serde_json::to_vec(&commits.collect::<Vec<_>>()).unwrap())
+}
+
+/// The root row also has a counter that no later release keeps up, so its bytes cannot be compared.
+fn root_facts(world: &World) -> impl PartialEq + use<> {
+    let ledger = &world.ledger;
+    let holders = ["builder", "0", "1", "2"].map(|token| ledger.authenticate(token_hash(token)));
+    let accounts = BANKS.map(|name| world.account(name));
+    (ledger.heartbeat(), ledger.context(), ledger.backing(), accounts, holders)
 }
 
 #[test]
@@ -93,6 +107,11 @@ fn entries_of_the_old_release_apply_exactly_as_they_did() {
             assert_eq!(commits_hash(&world, head.number), recording.commits_hash, "seed {seed}");
             assert_eq!(world.ledger.held_count(), recording.held, "seed {seed}");
             assert_eq!((head.protocol_version, head.first_v2_block), (1, None));
+
+            let replayed = root_facts(&world);
+            world.tables.put(ROOT, b"root", recording.root.clone());
+            world.ledger = Ledger::load(&world.genesis_config, &world.tables);
+            assert!(replayed == root_facts(&world), "seed {seed}");
         }
     }
 }
