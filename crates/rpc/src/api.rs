@@ -36,18 +36,31 @@ use self::{filters::Filters, memo::HeadMemo, params::Args};
 use crate::{
     error::{Error, Result},
     follow::syncing,
-    limits, page,
-    read::{head_check::HeadCheck, locator::Locator, reach::Read},
+    limits,
+    load::Load,
+    page,
+    parts::Parts,
+    read::{
+        barrier::LogBarrier,
+        blocks::Blocks,
+        head_check::HeadCheck,
+        index::TxIndex,
+        pending::Pending,
+        pending_reads::PendingReads,
+        reach::{Read, Source},
+        statuses::Statuses,
+    },
     send::Admission,
-    shared::Shared,
+    sync::SyncState,
+    watchers::Watchers,
 };
 
 const SEND: &str = "eth_sendRawTransaction";
 
 /// Also returns the work that must go on while the router serves.
-pub fn router(shared: Arc<Shared>, node: &Node) -> (Router, impl Future<Output = ()> + use<>) {
+pub fn router(parts: &Parts, node: &Node) -> (Router, impl Future<Output = ()> + use<>) {
     let (net, settings) = (&node.net, &node.limits);
-    let api = Arc::new(Api::spawn(shared, node));
+    let api = Arc::new(Api::spawn(parts, node));
     api.load_filters();
     let methods = Methods::all(api.clone(), net);
     let service = jsonrpc::Service { methods, limits: limits::SERVER, tokens: None, losable: SEND };
@@ -58,9 +71,16 @@ pub fn router(shared: Arc<Shared>, node: &Node) -> (Router, impl Future<Output =
 }
 
 struct Api {
-    shared: Arc<Shared>,
+    blocks: Arc<Blocks>,
+    txs: Arc<TxIndex>,
+    pending: Arc<Pending>,
+    sync: Arc<SyncState>,
+    load: Arc<Load>,
+    watchers: Arc<Watchers>,
     admission: Admission,
-    locator: Arc<Locator>,
+    barrier: Arc<LogBarrier>,
+    pending_reads: Arc<PendingReads>,
+    statuses: Arc<Statuses>,
     head_check: Arc<HeadCheck>,
     ledger: Group,
     filters: Filters,
@@ -72,12 +92,23 @@ struct Api {
 }
 
 impl Api {
-    fn spawn(shared: Arc<Shared>, node: &Node) -> Self {
+    fn spawn(parts: &Parts, node: &Node) -> Self {
         let (net, settings) = (&node.net, &node.limits);
-        let locator = Arc::new(Locator::spawn(shared.clone(), net.group(Role::Log)));
-        let head_check = Arc::new(HeadCheck::spawn(shared.clone(), net.group(Role::Ledger)));
+        let Parts { blocks, txs, pending, sync, load, watchers, .. } = parts.clone();
+        let barrier = Arc::new(LogBarrier::spawn(sync.progress.clone(), net.group(Role::Log)));
+        let pending_reads = Arc::new(PendingReads::spawn(pending.clone(), barrier.clone()));
+        let statuses =
+            Statuses::new(txs.clone(), sync.clone(), barrier.clone(), pending_reads.clone());
+        let head_check =
+            Arc::new(HeadCheck::spawn(blocks.clone(), sync.clone(), net.group(Role::Ledger)));
         Self {
-            admission: Admission::spawn(shared.clone(), locator.clone(), head_check.clone(), net),
+            admission: Admission::spawn(
+                parts.clone().into(),
+                barrier.clone(),
+                pending_reads.clone(),
+                head_check.clone(),
+                net,
+            ),
             head_check,
             ledger: net.group(Role::Ledger),
             filters: Filters::new(node),
@@ -85,8 +116,15 @@ impl Api {
             old_statuses: Budget::new(subscriptions::OLD_STATUSES),
             head_block: HeadMemo::default(),
             head_outcomes: HeadMemo::default(),
-            locator,
-            shared,
+            statuses: statuses.into(),
+            barrier,
+            pending_reads,
+            blocks,
+            txs,
+            pending,
+            sync,
+            load,
+            watchers,
         }
     }
 
@@ -97,8 +135,8 @@ impl Api {
     }
 
     /// Does a read that takes real work, and serializes its result, on a worker's thread.
-    async fn work<T: Serialize>(&self, read: impl Read<T>) -> Result<Json> {
-        self.shared.work(move |shared: &Shared| json(&read(shared)?)).await
+    async fn work<T: Serialize>(&self, read: impl Read<Blocks, T>) -> Result<Json> {
+        self.blocks.work(move |blocks: &Blocks| json(&read(blocks)?)).await
     }
 }
 
@@ -118,18 +156,17 @@ struct Methods {
 
 impl Methods {
     fn all(api: Arc<Api>, net: &Net) -> jsonrpc::Methods {
-        let shared = api.shared.clone();
         let mut methods = Self { table: Default::default(), api };
         // A send has budgets of its own, since it must be looked for before it is turned away.
         methods.add_grouped(SEND, "transaction", send);
         methods.table.budget(Budget::new(limits::CALLS));
-        methods.add_plain("eth_chainId", |shared| U64::from(shared.params.chain_id));
-        methods.add_plain("net_version", |shared| shared.params.chain_id.to_string());
+        methods.add_plain("eth_chainId", |api| U64::from(api.blocks.params.chain_id));
+        methods.add_plain("net_version", |api| api.blocks.params.chain_id.to_string());
         methods.add_plain("net_listening", |_| true);
         methods
             .add_plain("web3_clientVersion", |_| concat!("kestrel/v", env!("CARGO_PKG_VERSION")));
-        methods.add_plain("eth_syncing", syncing::report);
-        methods.add_plain("eth_coinbase", |shared| shared.params.operator);
+        methods.add_plain("eth_syncing", |api| syncing::report(&api.blocks, &api.sync));
+        methods.add_plain("eth_coinbase", |api| api.blocks.params.operator);
         methods.add_plain("eth_accounts", |_| Vec::<Address>::new());
         blocks::register(&mut methods);
         state::register(&mut methods);
@@ -139,7 +176,7 @@ impl Methods {
         logs::register(&mut methods);
         filters::register(&mut methods);
         kestrel::register(&mut methods);
-        overview::register(&mut methods, &shared, net);
+        overview::register(&mut methods, net);
         story::register(&mut methods);
         subscriptions::register(&mut methods);
         methods.table
@@ -209,11 +246,11 @@ impl Methods {
     }
 
     /// Adds a method that takes no parameters, cannot fail, and does not wait for Harrowgate.
-    fn add_plain<Reply>(&mut self, name: &'static str, method: fn(&Shared) -> Reply)
+    fn add_plain<Reply>(&mut self, name: &'static str, method: fn(&Api) -> Reply)
     where
         Reply: Serialize + Send + 'static,
     {
-        self.add_unchecked(name, move |api, _| std::future::ready(Ok(method(&api.shared))));
+        self.add_unchecked(name, move |api, _| std::future::ready(Ok(method(&api))));
     }
 }
 

@@ -32,12 +32,14 @@ mod follow;
 mod health;
 mod history;
 mod limits;
+mod load;
 mod node;
 mod page;
+mod parts;
 mod read;
 mod send;
-mod shared;
 mod status;
+mod sync;
 mod watchers;
 mod workers;
 

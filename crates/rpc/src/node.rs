@@ -12,7 +12,7 @@
 //!                                               +--> ARCHIVE: what is older than the window
 //! ```
 
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 
 use anyhow::Context;
 use futures::{FutureExt, executor::block_on};
@@ -24,7 +24,6 @@ use tokio::sync::oneshot;
 
 use crate::{
     api,
-    backlog::Backlog,
     follow::{
         arrivals::Arrivals,
         doubts,
@@ -34,9 +33,9 @@ use crate::{
         shedding, syncing,
     },
     history::{self, backfill, committed, writer},
+    parts::Parts,
     read::pending,
     send::backoff::SavedDebts,
-    shared::Shared,
 };
 
 /// Runs an rpc node until it fails.
@@ -50,7 +49,6 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 }
 
 async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
-    let params = Arc::new(node.genesis.params.clone());
     let (history, upkeep) = history::open(&node).await?;
     let options = Options { mode: Mode::Speculate, latest_start: history.last() };
     let Follower { head, mut inputs, checkpoints, .. } =
@@ -59,31 +57,31 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
     committed::check(&node, &history).await?;
     let (chain, (pending, questions)) = (Chain::new(head.clone()), pending::pair());
     let (doubted, doubts) = tokio::sync::mpsc::channel(doubts::QUEUED_DOUBTS);
-    let (data, backlog) = (node.data.clone(), Backlog::new(&node.limits));
-    let shared = Arc::new(Shared::new(params, data, head, history, pending, doubted, backlog)?);
+    let parts = Parts::new(&node, head, history, pending, doubted)?;
+    let Parts { blocks, txs, sync, load, backoff, .. } = &parts;
     let debts = node.data_dir.join("history/debts");
-    let debts = SavedDebts::load(debts, node.data.recovery(), &shared.backoff);
-    backfill::serve(&node.net, shared.clone());
+    let debts = SavedDebts::load(debts, node.data.recovery(), backoff);
+    backfill::serve(&node.net, blocks.clone());
 
     // Each stage is a thread, with a bounded queue to the next.
-    let arrivals = Arrivals::before(&mut inputs.log, shared.clone(), node.net.name());
+    let arrivals = Arrivals::before(&mut inputs.log, &parts, node.net.name());
     let (turns, taken) = mpsc::sync_channel(QUEUED_TURNS);
-    let driver = Driver { shared: shared.clone(), chain, inputs, questions, turns };
-    let (writer, encoding, storing) = writer::stages(shared.clone(), checkpoints, debts);
+    let driver = Driver { progress: sync.progress.clone(), chain, inputs, questions, turns };
+    let (writer, encoding, storing) = writer::stages(&parts, checkpoints, debts);
     let (caught_up, ready) = oneshot::channel();
     let (health, caught_up) = (node.health.clone(), Some(caught_up));
-    let publisher = Publisher { shared: shared.clone(), writer, health, caught_up };
+    let publisher = Publisher { parts: parts.clone(), writer, health, caught_up };
 
     let serving = async {
         // If the driver stops first, its own error is the one to report.
         if ready.await.is_ok() {
-            let (router, upkeep) = api::router(shared.clone(), &node);
+            let (router, upkeep) = api::router(&parts, &node);
             node.serve_public(router)?;
             tokio::select! {
                 () = upkeep => {}
-                never = syncing::watch(&shared, &node.health) => never,
-                never = peer_heads::watch(&shared, &node.net) => never,
-                never = shedding::watch(&shared, &node.net, &node.health) => never,
+                never = syncing::watch(blocks, sync, load, &node.health) => never,
+                never = peer_heads::watch(blocks, sync, &node.net) => never,
+                never = shedding::watch(load, sync, &node.net, &node.health) => never,
             }
         }
         Ok(())
@@ -97,9 +95,9 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
         })?,
         spawn_thread("encoder", move |_| Ok(encoding.run()?))?,
         spawn_thread("history", move |_| storing.run().context("cannot write the history"))?,
-        backfill::fill(&node, &shared),
+        backfill::fill(&node, blocks),
         history::report(&upkeep, &node.health),
-        doubts::settle(&shared, doubts).map(Ok),
+        doubts::settle(txs, doubts).map(Ok),
         serving,
     )?;
     Ok(())

@@ -42,8 +42,9 @@ use self::{
 use crate::{
     error::{Error, Result},
     limits::{CHECK_QUEUE_TIME, CROWDED_QUEUE_TIME, SEND_UNIT_BYTES, SENDS},
-    read::{head_check::HeadCheck, locator::Locator},
-    shared::Shared,
+    parts::Parts,
+    read::{barrier::LogBarrier, head_check::HeadCheck, pending_reads::PendingReads},
+    sync::Freshness,
 };
 
 /// The most sends in a group.
@@ -56,8 +57,9 @@ const QUEUED_GROUPS: usize = SENDS.capacity + SENDS.reserve.capacity;
 const CROWDED: &str = "too many sends are waiting at this node";
 
 pub struct Admission {
-    shared: Arc<Shared>,
-    locator: Arc<Locator>,
+    parts: Arc<Parts>,
+    barrier: Arc<LogBarrier>,
+    pending_reads: Arc<PendingReads>,
     head_check: Arc<HeadCheck>,
     net: Net,
     sends: Budget,
@@ -87,25 +89,27 @@ enum Reached {
 
 impl Admission {
     pub fn spawn(
-        shared: Arc<Shared>,
-        locator: Arc<Locator>,
+        parts: Arc<Parts>,
+        barrier: Arc<LogBarrier>,
+        pending_reads: Arc<PendingReads>,
         head_check: Arc<HeadCheck>,
         net: &Net,
     ) -> Self {
-        let checker = Arc::new(Checker::spawn(shared.clone()));
-        lagging::serve(net, shared.clone(), Arc::downgrade(&checker));
+        let checker = Arc::new(Checker::spawn(parts.clone()));
+        lagging::serve(net, parts.sync.clone(), Arc::downgrade(&checker));
         Self {
             sends: Budget::new(SENDS),
             crowded: Crowded::default(),
             pace: Pace::new(),
             unfunded: Unfunded::new(Instant::now()),
-            unread: Unread::spawn(shared.clone(), net.group(Role::Log)),
+            unread: Unread::spawn(parts.sync.progress.clone(), net.group(Role::Log)),
             checker,
-            appends: Appender::spawn(shared.clone(), net.group(Role::Log)),
+            appends: Appender::spawn(parts.sync.progress.clone(), net.group(Role::Log)),
             net: net.clone(),
             head_check,
-            shared,
-            locator,
+            parts,
+            barrier,
+            pending_reads,
         }
     }
 
@@ -126,7 +130,7 @@ impl Admission {
             answers.extend(group);
         }
         // Any of them may rest on a block that has been undone.
-        if self.shared.has_missed_recovery() {
+        if self.parts.sync.freshness() == Freshness::MissedRecovery {
             answers = raws.iter().map(|raw| Err(Error::InDoubt(keccak256(raw)))).collect();
         }
         count_failures(&answers);
@@ -136,7 +140,7 @@ impl Admission {
 
     /// Waits until there is room for these sends and for their checks, or says why there is none.
     async fn wait_for_room(&self, raws: &[Bytes], since: Instant, shed_draw: f64) -> Permits {
-        self.shared.overload(Instant::now(), shed_draw).map_or(Ok(()), Err)?;
+        self.parts.load.overload(Instant::now(), shed_draw).map_or(Ok(()), Err)?;
         let wait =
             if self.crowded.has_caller(since) { CROWDED_QUEUE_TIME } else { CHECK_QUEUE_TIME };
         let (units, until) = (units_of(raws), since + wait);
@@ -150,7 +154,7 @@ impl Admission {
         permits: Permits,
         now: Instant,
     ) -> Vec<Result<TxHash>> {
-        let arrival = Arrival { at: now, head_number: self.shared.head_number() };
+        let arrival = Arrival { at: now, head_number: self.parts.blocks.head_number() };
         let (sending, mut reached) = match permits {
             Ok((sending, turn)) => {
                 let sending = Arc::new(sending);
@@ -159,7 +163,7 @@ impl Admission {
             Err(why) => (None, raws.iter().map(|_| Reached::Closed(why)).collect()),
         };
         // Those that are turned away share one reading of the log, which starts when one needs it.
-        let has_read = self.locator.read_settled_log().map(|end| end.is_ok()).boxed().shared();
+        let has_read = self.barrier.read_settled_log().map(|end| end.is_ok()).boxed().shared();
         self.identify_closed(raws, &mut reached, now, has_read.clone()).await;
         let mut answers: Vec<_> = raws.iter().map(|_| Ok(TxHash::ZERO)).collect();
         let mut alone = Vec::new();
@@ -187,23 +191,24 @@ impl Admission {
         now: Instant,
     ) -> Vec<Reached> {
         let mut reached: Vec<_> = raws.iter().map(|_| Reached::Closed(CROWDED)).collect();
-        let (may_hide_refusal, unread_from) = match self.shared.may_lack_outcomes() {
-            true => (self.may_hide_refusal(raws).await, None),
-            false => (vec![false; raws.len()], Some(self.shared.progress.read())),
-        };
+        let (may_hide_refusal, unread_from) =
+            match self.parts.sync.freshness() != Freshness::Current {
+                true => (self.may_hide_refusal(raws).await, None),
+                false => (vec![false; raws.len()], Some(self.parts.sync.progress.read())),
+            };
         let Ok(mut checks) = self.checker.check(raws, turn).await else { return reached };
-        check::settle_doubts(&self.shared, &mut checks).await;
+        check::settle_doubts(&self.parts, &mut checks).await;
         let (mut appending, mut requests) =
             (Vec::with_capacity(raws.len()), Vec::with_capacity(raws.len()));
         // Under overload, a missing nonce has mostly been turned away. What is taken behind it would
         // only be refused, at the cost of the room that payments need.
         let was_overloaded =
-            self.shared.was_overloaded.load(Ordering::Relaxed) || self.crowded.has_caller(now);
+            self.parts.load.was_overloaded.load(Ordering::Relaxed) || self.crowded.has_caller(now);
         let mut in_order = HashSet::new();
         let mut is_early = |checked: &Checked| {
             let (sender, nonce) = (checked.record.sender, checked.record.nonce);
             let follows = in_order.contains(&(sender, nonce.wrapping_sub(1)));
-            let is_early = !follows && checked.leaves_a_gap(&self.shared);
+            let is_early = !follows && checked.leaves_a_gap(&self.parts);
             in_order.extend((!is_early).then_some((sender, nonce)));
             is_early
         };
@@ -222,7 +227,7 @@ impl Admission {
                         *place = Reached::Early(checked.into());
                     }
                     Verdict::Clear | Verdict::Doubtful
-                        if let Ok(let_in) = checked.let_in(&self.shared, false) =>
+                        if let Ok(let_in) = checked.let_in(&self.parts, false) =>
                     {
                         appending.push((place, checked.hash()));
                         let tx = checked.into_signed();

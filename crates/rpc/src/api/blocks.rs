@@ -14,10 +14,11 @@ use crate::{
     error::Result,
     limits::BRIEF_RECEIPT_BYTES,
     read::{
-        lookup::{BlockReader, FoundTx},
-        reach,
+        block_reader::BlockReader,
+        blocks::Blocks,
+        index::FoundTx,
+        reach::{self, Source},
     },
-    shared::Shared,
 };
 
 const TRANSACTIONS_ADVICE: &str =
@@ -45,7 +46,7 @@ pub fn register(methods: &mut Methods) {
 async fn block_number(api: Arc<Api>, _: Params) -> Result<U64> {
     match api.head_check.before_read().await {
         Err(error) if !is_beside_write() => Err(error),
-        _ => Ok(U64::from(api.shared.head_number())),
+        _ => Ok(U64::from(api.blocks.head_number())),
     }
 }
 
@@ -72,24 +73,24 @@ async fn block(api: Arc<Api>, params: Params, naming: Naming) -> Result<Json> {
     let mut args = Args::new(&params);
     let id = naming(&mut args)?;
     let is_full = args.optional("hydratedTransactions")?.unwrap_or(false);
-    let head = api.shared.head_number();
+    let head = api.blocks.head_number();
     let is_head = id.is_latest() || id.is_finalized() || id.is_safe() || id.as_u64() == Some(head);
     if is_head && !is_full {
         // Wallets read this before every send, for its base fee.
-        let shared = api.shared.clone();
+        let blocks = api.blocks.clone();
         // The block from which a node started is not in memory, and may be only in the archive.
-        if head > shared.started_from {
+        if head > blocks.started_from {
             return api
                 .head_block
-                .get(head, move || json(&read_block(&shared, head.into(), false)?))
+                .get(head, move || json(&read_block(&blocks, head.into(), false)?))
                 .await;
         }
     }
-    api.work(move |shared: &Shared| read_block(shared, id, is_full)).await
+    api.work(move |blocks: &Blocks| read_block(blocks, id, is_full)).await
 }
 
-fn read_block(shared: &Shared, id: BlockId, is_full: bool) -> Result<Option<Json>> {
-    let Some(block) = shared.block(&shared.view(), id)? else { return Ok(None) };
+fn read_block(blocks: &Blocks, id: BlockId, is_full: bool) -> Result<Option<Json>> {
+    let Some(block) = blocks.block(&blocks.view(), id)? else { return Ok(None) };
     let capacity = ReplyCapacity::new(TRANSACTIONS_ADVICE);
     let transactions =
         match is_full {
@@ -104,28 +105,28 @@ fn read_block(shared: &Shared, id: BlockId, is_full: bool) -> Result<Option<Json
 
 async fn count(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<U64>> {
     let id = naming(&mut Args::new(&params))?;
-    let count = move |shared: &Shared| {
-        Ok(shared.block(&shared.view(), id)?.map(|block| U64::from(block.summary.included)))
+    let count = move |blocks: &Blocks| {
+        Ok(blocks.block(&blocks.view(), id)?.map(|block| U64::from(block.summary.included)))
     };
-    api.shared.read(count).await
+    api.blocks.read(count).await
 }
 
 async fn at(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<Transaction>> {
     let mut args = Args::new(&params);
     let id = naming(&mut args)?;
     let Index(index) = args.required("transactionIndex")?;
-    let read = move |shared: &Shared| {
-        let block = shared.block(&shared.view(), id)?;
+    let read = move |blocks: &Blocks| {
+        let block = blocks.block(&blocks.view(), id)?;
         let block = block.filter(|block| index < block.summary.included as usize);
         block.map(|block| placed(&block, index as u32, &block.outcome(index as u32)?)).transpose()
     };
-    api.shared.read(read).await
+    api.blocks.read(read).await
 }
 
 async fn block_receipts(api: Arc<Api>, params: Params) -> Result<Json> {
     let id: BlockId = Args::new(&params).required("block")?;
-    api.work(move |shared: &Shared| {
-        let block = shared.block(&shared.view(), id)?.filter(|_| !id.is_pending());
+    api.work(move |blocks: &Blocks| {
+        let block = blocks.block(&blocks.view(), id)?.filter(|_| !id.is_pending());
         let capacity = ReplyCapacity::new(RECEIPTS_ADVICE);
         let receipts = |block: BlockReader| {
             block.map_in_parallel(|at, outcome| {
@@ -147,7 +148,7 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Option<Transaction
             outcome => placed(&block, index, &outcome),
         },
     };
-    api.locator.find_tx(hash, true, render).await
+    api.statuses.find_tx(hash, true, render).await
 }
 
 async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<Json>> {
@@ -163,7 +164,7 @@ async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<Json>> {
         }
         FoundTx::Open(_) => Ok(None),
     };
-    Ok(api.locator.find_tx(hash, false, render).await?.flatten())
+    Ok(api.statuses.find_tx(hash, false, render).await?.flatten())
 }
 
 fn has_brief_receipt(outcome: &Outcome) -> bool {

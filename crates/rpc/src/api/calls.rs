@@ -29,7 +29,7 @@ async fn call(api: Arc<Api>, params: Params) -> Result<Json> {
     let Parsed { request, id, has_nonce } = parse(&api, &params, BlockId::latest())?;
     // Hardhat Ignition tries each transaction so before it sends it.
     let subjects = if has_nonce { Subjects::estimate(&request) } else { Subjects::call(&request) };
-    let called = api.read_state(id, subjects, move |_, state| {
+    let called = api.read_state(id, subjects, move |state| {
         let called = kestrel_chain::call(&state.env().params, state, &request)?;
         Ok((json(&called.output)?, called.legs))
     });
@@ -41,7 +41,7 @@ async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
     let Parsed { request, id, .. } = parse(&api, &params, BlockId::pending())?;
     let (from, tip) = (request.from, request.tip);
     let sender = async { if id.is_pending() { api.check_sender(from, tip).await } else { Ok(()) } };
-    let estimate = api.read_state(id, Subjects::estimate(&request), move |_, state| {
+    let estimate = api.read_state(id, Subjects::estimate(&request), move |state| {
         Ok(kestrel_chain::estimate_gas(&state.env().params, state, &request)?)
     });
     let (estimate, sender) = tokio::join!(estimate, sender);
@@ -54,10 +54,9 @@ async fn access_list(api: Arc<Api>, params: Params) -> Result<Json> {
     let has_failed = |tried: &Result<Accessed>| {
         may_lack_a_transaction(tried) || tried.as_ref().is_ok_and(|it| it.result.is_err())
     };
-    let accessed =
-        api.try_on_state(id, Subjects::estimate(&request), has_failed, move |_, state| {
-            Ok(kestrel_chain::access_list(&state.env().params, state, &request)?)
-        });
+    let accessed = api.try_on_state(id, Subjects::estimate(&request), has_failed, move |state| {
+        Ok(kestrel_chain::access_list(&state.env().params, state, &request)?)
+    });
     let Accessed { list, gas_used, result } = accessed.await?;
     let error = match result {
         Ok(called) => api.check_legs(id, called.legs).await.err().map(|error| error.to_string()),
@@ -69,9 +68,9 @@ async fn access_list(api: Arc<Api>, params: Params) -> Result<Json> {
 impl Api {
     /// Fails if the chain would refuse this sender's next transaction without running it.
     async fn check_sender(&self, from: Address, tip: u128) -> Result<()> {
-        let end = self.locator.log_end().await?;
+        let end = self.barrier.log_end().await?;
         self.catch_up(end).await?;
-        let sender = self.locator.pending_account(from, end).await?;
+        let sender = self.pending_reads.account(from, end).await?;
         let nonce = sender.account.nonce;
         if let Some(floor) = sender.price_floor.filter(|it| tip > 0 && it.covers(nonce, tip)) {
             return Err(Error::under(floor));
@@ -114,14 +113,14 @@ fn parse(api: &Api, params: &Params, default: BlockId) -> Result<Parsed> {
             return Err(Error::param(field, "overrides are not supported"));
         }
     }
-    let chain_id = api.shared.params.chain_id;
+    let chain_id = api.blocks.params.chain_id;
     if request.chain_id.is_some_and(|id| id != chain_id) {
         return Err(Error::param("chainId", format!("this is chain {chain_id}")));
     }
     if request.blob_versioned_hashes.as_ref().is_some_and(|hashes| !hashes.is_empty()) {
         return Err(Error::param("blobVersionedHashes", "Kestrel takes no blob transactions"));
     }
-    let minimum = api.shared.view().tip().block.params.min_gas_price;
+    let minimum = api.blocks.view().tip().block.params.min_gas_price;
     let (max_fee, tip) = prices(&request, minimum.into());
     let has_nonce = request.nonce.is_some();
     let data =

@@ -9,7 +9,7 @@ use super::{Json, json};
 use crate::{
     error::{Error, Result},
     limits::SERVER,
-    read::lookup::BlockReader,
+    read::block_reader::BlockReader,
 };
 
 /// More than a reply has around its list.

@@ -20,8 +20,7 @@ use super::Api;
 use crate::{
     error::{Error, Result},
     limits::CATCH_UP_TIME,
-    read::{code_changes::Outline, locator::BEHIND, pending::PendingAccount},
-    shared::Shared,
+    read::{barrier::BEHIND, code_changes::Outline, index::TxIndex, pending::PendingAccount},
 };
 
 /// A read waits for this many cuts, and this much longer for execution to get through the last.
@@ -51,13 +50,13 @@ pub struct Basis {
 
 /// Whether any of these may run code that `state` has, or that an open transaction will put there.
 fn any_may_run_code<'a>(
-    shared: &Shared,
+    index: &TxIndex,
     state: &dyn StateView,
     txs: impl Iterator<Item = &'a Arc<Tx>>,
 ) -> bool {
-    let (changes, mut checked) = (&shared.open.code_changes, HashSet::new());
+    let (changes, mut checked) = (&index.open.code_changes, HashSet::new());
     let mut may_get_code = |address| {
-        let sealed_nonce = || shared.view().tip().block.account(address).nonce;
+        let sealed_nonce = || index.blocks.view().tip().block.account(address).nonce;
         // One that has been checked before gets none, or the search would have ended there.
         changes.names(address)
             && checked.insert(address)
@@ -105,32 +104,27 @@ impl Subjects {
 impl Api {
     /// Waits until every record before `end` has been executed, or waits for the hold list.
     pub(super) async fn catch_up(&self, end: Position) -> Result<()> {
-        self.shared
-            .progress
-            .reach_while_moving(end, CATCH_UP_TIME)
-            .await
-            .then_some(())
-            .ok_or(BEHIND)
+        self.sync.progress.reach_while_moving(end, CATCH_UP_TIME).await.then_some(()).ok_or(BEHIND)
     }
 
     /// Waits until the pending block has run or refused what `subjects` depend on before `end`.
     pub(super) async fn await_deferred(&self, subjects: Subjects, end: Position) -> Result<()> {
-        let shared = &self.shared;
-        let interval = Duration::from_millis(shared.params.block_interval_ms);
+        let Self { blocks, txs, sync, .. } = self;
+        let interval = Duration::from_millis(blocks.params.block_interval_ms);
         let deadline = Instant::now() + CUTS * interval + EXECUTION_TIME;
         self.catch_up(end).await?;
-        while subjects.is_whole && self.locator.has_deferred(end).await? {
+        while subjects.is_whole && self.pending_reads.has_deferred(end).await? {
             if Instant::now() >= deadline {
                 return Err(unrun("some sender", "waits for capacity"));
             }
             tokio::time::sleep(POLL).await;
         }
         for address in subjects.sender().into_iter().chain(subjects.code) {
-            let sealed_nonce = || shared.view().tip().block.account(address).nonce;
-            for tx in shared.open.code_changes.of(address, sealed_nonce) {
+            let sealed_nonce = || blocks.view().tip().block.account(address).nonce;
+            for tx in txs.open.code_changes.of(address, sealed_nonce) {
                 if tx.position < end {
                     self.await_turn(tx.sender, tx.nonce, end, deadline).await?;
-                    if tx.position >= shared.progress.executed() {
+                    if tx.position >= sync.progress.executed() {
                         return Err(unrun(tx.sender, "waits for Harrowgate"));
                     }
                 }
@@ -138,9 +132,9 @@ impl Api {
         }
         // An account's own code can spend further nonces, by creating contracts.
         let own = subjects.sender().or(subjects.code);
-        if let Some(sender) = own.filter(|it| shared.open.sender(*it).is_some()) {
+        if let Some(sender) = own.filter(|it| txs.open.sender(*it).is_some()) {
             let PendingAccount { account, deferred_from, .. } =
-                self.locator.pending_account(sender, end).await?;
+                self.pending_reads.account(sender, end).await?;
             if deferred_from.is_some() && (subjects.sender().is_some() || account.has_code()) {
                 self.await_turn(sender, account.nonce - 1, end, deadline).await?;
             }
@@ -156,17 +150,17 @@ impl Api {
         Basis { sender, nonce, runs_code }: Basis,
         end: Position,
     ) -> Result<bool> {
-        let lacked = nonce..self.locator.pending_account(sender, end).await?.account.nonce;
+        let lacked = nonce..self.pending_reads.account(sender, end).await?.account.nonce;
         if runs_code || lacked.is_empty() {
             return Ok(!lacked.is_empty());
         }
-        let (shared, unrun) = (self.shared.clone(), self.locator.unrun(sender, end).await?);
+        let (index, unrun) = (self.txs.clone(), self.pending_reads.unrun(sender, end).await?);
         // Decoding them on the driver would hold up everybody's reads.
         let search = move || {
             let txs = unrun.txs.iter().filter(|tx| lacked.contains(&tx.nonce));
-            Ok(unrun.judged_nonce > nonce || any_may_run_code(&shared, &*state, txs))
+            Ok(unrun.judged_nonce > nonce || any_may_run_code(&index, &*state, txs))
         };
-        self.shared.workers.run(search).await
+        self.blocks.workers.run(search).await
     }
 
     /// Waits while `sender`'s transaction with this nonce is deferred.
@@ -179,7 +173,7 @@ impl Api {
     ) -> Result<()> {
         loop {
             let PendingAccount { account, deferred_from, .. } =
-                self.locator.pending_account(sender, end).await?;
+                self.pending_reads.account(sender, end).await?;
             if !deferred_from.is_some_and(|first| (first..account.nonce).contains(&nonce)) {
                 return Ok(());
             } else if Instant::now() >= deadline {

@@ -15,31 +15,30 @@ use super::{Api, Args, Json, Methods, Params};
 use crate::{
     error::{Error, Result},
     limits::{FEE_HISTORY_BLOCKS, FEE_HISTORY_PERCENTILES},
-    read::lookup::number_of,
-    shared::Shared,
+    read::blocks::{Blocks, number_of},
 };
 
 /// The suggestions cycle through this many values, which takes longer than a refusal does.
 const PRICE_STEPS: u64 = 1 << 16;
 
 pub fn register(methods: &mut Methods) {
-    methods.add_plain("eth_gasPrice", |shared| U128::from(suggested_price(shared)));
-    methods.add_plain("eth_maxPriorityFeePerGas", |shared| U128::from(suggested_tip(shared)));
+    methods.add_plain("eth_gasPrice", |api| U128::from(suggested_price(&api.blocks)));
+    methods.add_plain("eth_maxPriorityFeePerGas", |api| U128::from(suggested_tip(&api.blocks)));
     methods.add_plain("eth_baseFee", |_| U64::from(BASE_FEE));
     methods.add_plain("eth_blobBaseFee", |_| U64::ONE);
     methods.add("eth_feeHistory", fee_history);
 }
 
-fn minimum(shared: &Shared) -> u128 {
-    shared.view().tip().block.params.min_gas_price.into()
+fn minimum(blocks: &Blocks) -> u128 {
+    blocks.view().tip().block.params.min_gas_price.into()
 }
 
-fn suggested_tip(shared: &Shared) -> u128 {
-    minimum(shared) + u128::from(kestrel_net::unix_ms() % PRICE_STEPS)
+fn suggested_tip(blocks: &Blocks) -> u128 {
+    minimum(blocks) + u128::from(kestrel_net::unix_ms() % PRICE_STEPS)
 }
 
-fn suggested_price(shared: &Shared) -> u128 {
-    suggested_tip(shared) + u128::from(PRICE_STEPS + BASE_FEE)
+fn suggested_price(blocks: &Blocks) -> u128 {
+    suggested_tip(blocks) + u128::from(PRICE_STEPS + BASE_FEE)
 }
 
 async fn fee_history(api: Arc<Api>, params: Params) -> Result<Json> {
@@ -55,33 +54,33 @@ async fn fee_history(api: Arc<Api>, params: Params) -> Result<Json> {
         let problem = format!("give at most {FEE_HISTORY_PERCENTILES} rising values from 0 to 100");
         return Err(Error::param("rewardPercentiles", problem));
     }
-    api.work(move |shared: &Shared| {
-        let view = shared.view();
+    api.work(move |blocks: &Blocks| {
+        let view = blocks.view();
         let (is_by_number, newest) = (newest.is_number(), number_of(&view, newest));
         if newest > view.head_number() {
             return Err(Error::NotFound(format!("block {newest}")));
         }
         let oldest = (newest + 1).saturating_sub(count);
         let ratio = |number| {
-            let block = shared.finalized(&view, number)?;
+            let block = blocks.finalized(&view, number)?;
             Ok(block.header().gas_used as f64 / block.header().gas_limit as f64)
         };
         let gas_used_ratio = (oldest..=newest).map(ratio).collect::<Result<Vec<_>>>()?;
-        let blocks = gas_used_ratio.len();
+        let count = gas_used_ratio.len();
         let base_fee = |number| match number > view.head_number() {
             true => Ok(BASE_FEE.into()),
             false => {
-                Ok(shared.finalized(&view, number)?.header().base_fee_per_gas.unwrap_or(0).into())
+                Ok(blocks.finalized(&view, number)?.header().base_fee_per_gas.unwrap_or(0).into())
             }
         };
         // cast and Hardhat take their tip from the rewards up to `latest`.
-        let reward = if is_by_number { minimum(shared) } else { suggested_tip(shared) };
+        let reward = if is_by_number { minimum(blocks) } else { suggested_tip(blocks) };
         Ok(FeeHistory {
             oldest_block: oldest,
             base_fee_per_gas: (oldest..=newest + 1).map(base_fee).collect::<Result<_>>()?,
-            base_fee_per_blob_gas: vec![1; blocks + 1],
-            blob_gas_used_ratio: vec![0.0; blocks],
-            reward: percentiles.as_ref().map(|list| vec![vec![reward; list.len()]; blocks]),
+            base_fee_per_blob_gas: vec![1; count + 1],
+            blob_gas_used_ratio: vec![0.0; count],
+            reward: percentiles.as_ref().map(|list| vec![vec![reward; list.len()]; count]),
             gas_used_ratio,
         })
     })

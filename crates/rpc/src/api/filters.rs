@@ -26,8 +26,8 @@ use super::{Api, Args, Json, Methods, Params, json, logs, watch_bytes};
 use crate::{
     error::{Error, Result},
     limits::{FILTER_IDLE_TIME, LOG_RANGE_BLOCKS},
-    read::head_check::left_behind,
-    shared::Shared,
+    read::{blocks::Blocks, head_check::left_behind, reach::Source},
+    sync::Freshness,
     watchers::{Interest, Watch},
 };
 
@@ -42,12 +42,12 @@ pub fn register(methods: &mut Methods) {
     methods.add("eth_newBlockFilter", |api, _| async move { api.install(None, None) });
     methods.add("eth_newPendingTransactionFilter", |api, _| async move {
         api.filters.expire();
-        let watch = api.shared.watchers.watch(Interest::arrivals())?;
+        let watch = api.watchers.watch(Interest::arrivals())?;
         api.install(None, Some(watch))
     });
     methods.add_unchecked("eth_uninstallFilter", |api, params| async move {
         let id = filter_id(&params)?;
-        let recovery = api.shared.data.recovery();
+        let recovery = api.sync.data.recovery();
         Ok(api.filters.end(id).then(|| api.filters.note_replaceable(id, recovery)).is_some())
     });
     methods.add_unchecked("eth_getFilterChanges", poll);
@@ -58,8 +58,8 @@ pub fn register(methods: &mut Methods) {
     });
     methods.add("eth_getFilterLogs", |api, params| async move {
         let polled = api.filters.get(&params)?;
-        api.work(move |shared: &Shared| match &polled.terms.logs {
-            Some(filter) => logs::search_all(shared, filter),
+        api.work(move |blocks: &Blocks| match &polled.terms.logs {
+            Some(filter) => logs::search_all(blocks, filter),
             None => Err(Error::param("filterId", "it is not a log filter")),
         })
         .await
@@ -96,12 +96,12 @@ struct Polled {
 
 impl Api {
     fn install(&self, logs: Option<Box<Filter>>, arrivals: Option<Watch>) -> Result<U128> {
-        let head = self.shared.head_number();
+        let head = self.blocks.head_number();
         let start = |head| match &logs {
             Some(filter) => logs::followed(filter, head).map(|blocks| *blocks.start()),
             None => Ok(head + 1),
         };
-        let recovery = self.shared.data.recovery();
+        let recovery = self.sync.data.recovery();
         let place = Place { next: start(head)?, has_given: false, recovery };
         let starts_at_head = logs.is_some() && start(head + 1)? != place.next;
         let terms = Terms {
@@ -129,7 +129,7 @@ impl Api {
             self.reinstall(terms, cursor);
         }
         // No earlier run can have given a later block.
-        let unsure_before = self.shared.head_number() + 1;
+        let unsure_before = self.blocks.head_number() + 1;
         for Entry { terms, place, is_saved } in filters.spare.load() {
             // Within one boot, a filter whose file is gone has been removed.
             if (has_rebooted || !is_saved) && !filters.installed.lock().contains_key(&terms.id) {
@@ -145,7 +145,7 @@ impl Api {
         // What was in its connections' reserves may not fit a client's share, and is kept all the same.
         let nobody = || Client::Token(keccak256(terms.id.as_le_slice()).0);
         match take(terms.client).or_else(|_| take(nobody())) {
-            Ok(room) if cursor.place().recovery == self.shared.data.recovery() => {
+            Ok(room) if cursor.place().recovery == self.sync.data.recovery() => {
                 self.filters.insert(terms, None, cursor, room);
             }
             _ => {
@@ -304,13 +304,13 @@ async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
     // The other poll has the changes. It may be of this batch, so this one cannot wait for it.
     let Ok(turn) = filter.turn.clone().try_lock_owned() else { return json(&[(); 0]) };
     // A check that begins after a recovery, and passes, shows that it undid none of this node's blocks.
-    let heard_of = api.shared.data.recovery();
+    let heard_of = api.sync.data.recovery();
     let outlasted = api.head_check.wait().await.then_some(heard_of);
-    if api.shared.has_missed_recovery() {
+    if api.sync.freshness() == Freshness::MissedRecovery {
         return Err(left_behind());
     }
     let (polled, from) = (filter.clone(), filter.cursor.lock().place());
-    let found = api.shared.work(move |shared: &Shared| polled.changes(shared, from.next)).await?;
+    let found = api.blocks.work(move |blocks: &Blocks| polled.changes(blocks, from.next)).await?;
     let Some((changes, next)) = found else {
         api.filters.end(filter.terms.id);
         return Err(api.filters.missing(filter.terms.id));
@@ -327,15 +327,15 @@ async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
 impl Polled {
     /// What is new from block `next` on, and the first block left out. Whatever does not fit one
     /// reply, or takes too long, waits for the next. `None` if it might repeat or skip a change.
-    fn changes(&self, shared: &Shared, mut next: u64) -> Result<Option<(Json, u64)>> {
-        let (view, first) = (shared.view(), next);
+    fn changes(&self, blocks: &Blocks, mut next: u64) -> Result<Option<(Json, u64)>> {
+        let (view, first) = (blocks.view(), next);
         let (head, deadline) = (view.head_number(), Instant::now() + POLL_TIME);
         // A client that keeps up always gets as far as the head.
         let has_time_for =
             |number| number == first || number >= view.oldest_number() || Instant::now() < deadline;
         if let Some(filter) = &self.terms.logs {
             let to = head.min(*logs::followed(filter, head)?.end());
-            let search = |blocks| logs::search(shared, &view, filter, blocks, has_time_for);
+            let search = |numbers| logs::search(blocks, &view, filter, numbers, has_time_for);
             if next < self.terms.unsure_before {
                 let (found, after) = search(next..=to.min(self.terms.unsure_before - 1))?;
                 if !found.is_empty() {
@@ -354,7 +354,7 @@ impl Polled {
         } else {
             let numbers = (next..=head).take(LOG_RANGE_BLOCKS as usize);
             let numbers = numbers.take_while(|number| has_time_for(*number));
-            let hash = |number| Ok(shared.finalized(&view, number)?.id().hash);
+            let hash = |number| Ok(blocks.finalized(&view, number)?.id().hash);
             let hashes = numbers.map(hash).collect::<Result<Vec<_>>>()?;
             Ok(Some((json(&hashes)?, next + hashes.len() as u64)))
         }

@@ -26,8 +26,8 @@ async fn check_head(api: Arc<Api>, _: Params) -> Result<Value> {
     let is_current = api.head_check.wait().await;
     Ok(json!({
         "stale": !is_current,
-        "number": U64::from(api.shared.head_number()),
-        "generation": U64::from(api.shared.generation),
-        "recovery": U64::from(api.shared.data.recovery()),
+        "number": U64::from(api.blocks.head_number()),
+        "generation": U64::from(api.sync.generation),
+        "recovery": U64::from(api.sync.data.recovery()),
     }))
 }

@@ -9,20 +9,23 @@ use serde_json::{Value, json};
 use super::{Api, Args, Methods, Params};
 use crate::{
     error::Result,
+    load::Load,
     read::{
+        blocks::Blocks,
         head_check::left_behind,
         live_block::{BlockStage, LiveBlock},
+        reach::Source,
     },
-    shared::Shared,
     status::StatusReply,
+    sync::SyncState,
 };
 
 pub fn register(methods: &mut Methods) {
     methods.add_grouped("kestrel_getTransactionStatus", "transactionHash", transaction_statuses);
     methods.add("kestrel_getBlockStatus", block_status);
     methods.add_plain("kestrel_getPipeline", pipeline);
-    methods.add_plain("kestrel_getGeneration", |shared| U64::from(shared.generation));
-    methods.add_plain("kestrel_getRecovery", |shared| U64::from(shared.data.recovery()));
+    methods.add_plain("kestrel_getGeneration", |api| U64::from(api.sync.generation));
+    methods.add_plain("kestrel_getRecovery", |api| U64::from(api.sync.data.recovery()));
 }
 
 async fn transaction_statuses(
@@ -32,42 +35,52 @@ async fn transaction_statuses(
     if api.head_check.before_read().await.is_err() {
         return hashes.iter().map(|_| Err(left_behind())).collect();
     }
-    let statuses = api.locator.statuses(&hashes).await.into_iter();
+    let statuses = api.statuses.statuses(&hashes).await.into_iter();
     statuses.map(|status| Ok(status?.map(|status| status.reply(None)))).collect()
 }
 
 async fn block_status(api: Arc<Api>, params: Params) -> Result<Option<Value>> {
     let hash = Args::new(&params).required("blockHash")?;
-    let known = move |shared: &Shared| known_block_status(shared, hash);
-    let mut status = api.shared.read(known).await?;
+    let (sync, load) = (api.sync.clone(), api.load.clone());
+    let known = move |blocks: &Blocks| {
+        let status = known_block_status(blocks, &sync, &load, hash)?;
+        Ok(status.map(|status| json!({ "status": status })))
+    };
+    let mut status = api.blocks.read(known.clone()).await?;
     if status.is_none() {
         // The client may have heard of the block from a node that is a moment ahead.
-        api.locator.catch_up().await?;
-        status = api.shared.read(known).await?;
+        api.barrier.catch_up().await?;
+        status = api.blocks.read(known).await?;
     }
-    Ok(status.map(|status| json!({ "status": status })))
+    Ok(status)
 }
 
-fn known_block_status(shared: &Shared, hash: BlockHash) -> Result<Option<&'static str>> {
-    let view = shared.view();
-    let open = |status| if shared.harrowgate_reachable() { status } else { "unknown" };
+fn known_block_status(
+    blocks: &Blocks,
+    sync: &SyncState,
+    load: &Load,
+    hash: BlockHash,
+) -> Result<Option<&'static str>> {
+    let view = blocks.view();
+    let open = |status| if sync.harrowgate_reachable() { status } else { "unknown" };
     if let Some(live) = view.uncommitted(hash) {
         let is_proved = *live.proving.lock() == BlockStage::Proved;
         return Ok(Some(open(if is_proved { "proved" } else { "proposed" })));
     }
-    let superseded = shared.health.lock().superseded().find(|block| block.hash == hash).copied();
+    let superseded = load.pipeline.lock().superseded().find(|block| block.hash == hash).copied();
     Ok(match superseded {
         Some(block) if block.number > view.head_number() => Some(open("superseded")),
         // A block can return to the branch and be committed after all.
-        Some(block) if shared.finalized(&view, block.number)?.id() != block => Some("superseded"),
-        _ => shared.finalized_number(&view, hash.into())?.map(|_| "finalized"),
+        Some(block) if blocks.finalized(&view, block.number)?.id() != block => Some("superseded"),
+        _ => blocks.finalized_number(&view, hash.into())?.map(|_| "finalized"),
     })
 }
 
-fn pipeline(shared: &Shared) -> Value {
-    let view = shared.view();
+fn pipeline(api: &Api) -> Value {
+    let Api { blocks, txs, load, .. } = api;
+    let view = blocks.view();
     let (reading, blocks_discarded, proofs_ordered) = {
-        let health = shared.health.lock();
+        let health = load.pipeline.lock();
         (health.reading, health.blocks_discarded, health.proofs_ordered)
     };
     let head = view.head();
@@ -80,13 +93,13 @@ fn pipeline(shared: &Shared) -> Value {
         },
         "blocks": view.in_flight.iter().map(|live| in_flight(live)).collect::<Vec<_>>(),
         "draftTransactions": U64::from(reading.pending_txs),
-        "openTransactions": U64::from(shared.open.count()),
+        "openTransactions": U64::from(txs.open.count()),
         "blocksDiscarded": U64::from(blocks_discarded),
         "proofsOrdered": U64::from(proofs_ordered),
         "harrowgateReachable": reading.harrowgate_reachable,
         "logReachable": reading.log_reachable,
-        "busy": shared.is_busy(Instant::now()),
-        "stalled": reading.is_stalled(&shared.params),
+        "busy": load.is_busy(Instant::now()),
+        "stalled": reading.is_stalled(&blocks.params),
         "waitingFor": reading.waiting_for(),
     })
 }

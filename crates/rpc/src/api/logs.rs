@@ -10,10 +10,10 @@ use crate::{
     error::{Error, Result},
     limits::{FILTER_TERMS, LOG_RANGE_BLOCKS, LOG_RESULTS, LOG_SEARCH_TRANSACTIONS, SERVER},
     read::{
-        lookup::{BlockReader, number_of},
+        block_reader::BlockReader,
+        blocks::{Blocks, number_of},
         view::View,
     },
-    shared::Shared,
 };
 
 const ADVICE: &str = "narrow the filter, or call eth_getTransactionReceipt for the block's hashes";
@@ -24,7 +24,7 @@ pub fn register(methods: &mut Methods) {
 
 async fn get_logs(api: Arc<Api>, params: Params) -> Result<Json> {
     let filter = bounded(Args::new(&params).required("filter")?)?;
-    api.work(move |shared: &Shared| search_all(shared, &filter)).await
+    api.work(move |blocks: &Blocks| search_all(blocks, &filter)).await
 }
 
 /// The lengths of a filter's lists.
@@ -54,11 +54,11 @@ pub fn followed(filter: &Filter, head: u64) -> Result<RangeInclusive<u64>> {
 }
 
 /// Every log in the filter's own range, or an error that names a range which fits the limits.
-pub fn search_all(shared: &Shared, filter: &Filter) -> Result<Vec<Json>> {
-    let view = shared.view();
-    let (from, to) = range(shared, &view, filter)?.into_inner();
+pub fn search_all(blocks: &Blocks, filter: &Filter) -> Result<Vec<Json>> {
+    let view = blocks.view();
+    let (from, to) = range(blocks, &view, filter)?.into_inner();
     check_span(from, to)?;
-    match search(shared, &view, filter, from..=to, |_| true)? {
+    match search(blocks, &view, filter, from..=to, |_| true)? {
         (logs, next) if next > to => Ok(logs),
         (_, next) => Err(Error::Limit(format!(
             "a log search may return {LOG_RESULTS} logs or {} MiB, and read \
@@ -79,10 +79,10 @@ fn check_span(from: u64, to: u64) -> Result<()> {
     Ok(())
 }
 
-fn range(shared: &Shared, view: &View, filter: &Filter) -> Result<RangeInclusive<u64>> {
+fn range(blocks: &Blocks, view: &View, filter: &Filter) -> Result<RangeInclusive<u64>> {
     let (from, to) = match filter.block_option {
         FilterBlockOption::AtBlockHash(hash) => {
-            let number = shared.finalized_number(view, hash.into())?;
+            let number = blocks.finalized_number(view, hash.into())?;
             let number = number.ok_or_else(|| Error::NotFound(format!("block {hash}")))?;
             (number, number)
         }
@@ -106,7 +106,7 @@ fn range(shared: &Shared, view: &View, filter: &Filter) -> Result<RangeInclusive
 /// The logs of as many whole blocks of `range` as fit the limits, and the first block left out.
 /// Only the size of a reply limits the first block.
 pub fn search(
-    shared: &Shared,
+    blocks: &Blocks,
     view: &View,
     filter: &Filter,
     range: RangeInclusive<u64>,
@@ -115,7 +115,7 @@ pub fn search(
     let (mut logs, mut read_txs, first) = (Vec::new(), 0, *range.start());
     let (capacity, mut next) = (ReplyCapacity::new(ADVICE), first);
     for number in range.take(LOG_RANGE_BLOCKS as usize).take_while(|number| has_time_for(*number)) {
-        let block = shared.finalized(view, number)?;
+        let block = blocks.finalized(view, number)?;
         if filter.matches_bloom(block.header().logs_bloom) {
             read_txs += u64::from(block.summary.included);
             if read_txs > LOG_SEARCH_TRANSACTIONS && number > first {

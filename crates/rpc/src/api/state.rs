@@ -22,11 +22,12 @@ use crate::{
     follow::progress::within,
     limits::PROOF_SLOTS,
     read::{
+        blocks::Blocks,
         code_changes::may_create,
         head_check::mark_stale,
         pending::{PendingAccount, PendingCopy},
+        reach::Source,
     },
-    shared::Shared,
 };
 
 /// How much longer a call whose result is in doubt waits for the hold list, while Harrowgate can be heard.
@@ -42,16 +43,16 @@ pub fn register(methods: &mut Methods) {
 }
 
 /// A block whose state this node still has. `pending` gives the tip.
-async fn block_with_state(shared: &Arc<Shared>, id: BlockId) -> Result<Arc<Block>> {
-    shared.read(move |shared: &Shared| recent_block(shared, id)).await
+async fn block_with_state(blocks: &Arc<Blocks>, id: BlockId) -> Result<Arc<Block>> {
+    blocks.read(move |blocks: &Blocks| recent_block(blocks, id)).await
 }
 
-fn recent_block(shared: &Shared, id: BlockId) -> Result<Arc<Block>> {
-    let view = shared.view();
+fn recent_block(blocks: &Blocks, id: BlockId) -> Result<Arc<Block>> {
+    let view = blocks.view();
     if id.is_pending() {
         return Ok(view.tip().block.clone());
     }
-    let number = shared.finalized_number(&view, id)?;
+    let number = blocks.finalized_number(&view, id)?;
     let number = number.ok_or_else(|| Error::NotFound(format!("block {id}")))?;
     let live = view.finalized(number).ok_or_else(|| {
         let oldest = view.oldest_number();
@@ -70,7 +71,7 @@ impl Api {
         &self,
         id: BlockId,
         subjects: Subjects,
-        read: impl Fn(&Shared, &dyn StateView) -> Result<T> + Send + Sync + 'static,
+        read: impl Fn(&dyn StateView) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
         self.try_on_state(id, subjects, may_lack_a_transaction, read).await
     }
@@ -81,20 +82,20 @@ impl Api {
         id: BlockId,
         subjects: Subjects,
         has_failed: fn(&Result<T>) -> bool,
-        read: impl Fn(&Shared, &dyn StateView) -> Result<T> + Send + Sync + 'static,
+        read: impl Fn(&dyn StateView) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
         if !id.is_pending() {
-            let (shared, block) = (self.shared.clone(), block_with_state(&self.shared, id).await?);
-            return self.shared.workers.run(move || read(&shared, &*block)).await;
+            let block = block_with_state(&self.blocks, id).await?;
+            return self.blocks.workers.run(move || read(&*block)).await;
         }
-        let (read, end) = (Arc::new(read), self.locator.log_end().await?);
+        let (read, end) = (Arc::new(read), self.barrier.log_end().await?);
         let attempt = async || {
             self.await_deferred(subjects, end).await?;
-            let (shared, read) = (self.shared.clone(), read.clone());
-            let (asked_at, now_ms) = (Instant::now(), shared.progress.unix_ms());
-            let reading = self.shared.workers.run(move || {
-                let copy = shared.pending.snapshot(asked_at, now_ms, end)?;
-                Ok((read(&shared, &*copy.state), subjects.basis(&*copy.state), copy))
+            let (pending, read) = (self.pending.clone(), read.clone());
+            let (asked_at, now_ms) = (Instant::now(), self.sync.progress.unix_ms());
+            let reading = self.blocks.workers.run(move || {
+                let copy = pending.snapshot(asked_at, now_ms, end)?;
+                Ok((read(&*copy.state), subjects.basis(&*copy.state), copy))
             });
             let (result, basis, PendingCopy { state, is_partial }) = reading.await?;
             // Stock clients ignore the stale mark. They would take a failure for the transaction's
@@ -122,12 +123,12 @@ impl Api {
     /// Whether the hold list lets execution get to `end` soon.
     async fn await_judging(&self, end: Position) -> bool {
         let judged = async {
-            while self.shared.progress.executed() < end && self.shared.harrowgate_reachable() {
+            while self.sync.progress.executed() < end && self.sync.harrowgate_reachable() {
                 tokio::time::sleep(POLL).await;
             }
         };
         within(JUDGING_TIME, judged).await;
-        self.shared.progress.executed() >= end
+        self.sync.progress.executed() >= end
     }
 
     /// A pending nonce that is too low would have the wallet sign a nonce that is taken, so this
@@ -141,11 +142,11 @@ impl Api {
         let address: Address = args.required("address")?;
         let id: BlockId = args.optional("block")?.unwrap_or_default();
         if id.is_pending() {
-            let end = self.locator.log_end().await?;
+            let end = self.barrier.log_end().await?;
             self.await_deferred(subjects(address), end).await?;
-            return self.locator.pending_account(address, end).await;
+            return self.pending_reads.account(address, end).await;
         }
-        let account = block_with_state(&self.shared, id).await?.account(address);
+        let account = block_with_state(&self.blocks, id).await?.account(address);
         Ok(PendingAccount { account, ..PendingAccount::default() })
     }
 }
@@ -170,7 +171,7 @@ async fn nonce(api: Arc<Api>, params: Params) -> Result<U64> {
         api.account(&params, Subjects::nonce).await?;
     if is_partial && account.has_code() {
         let address = Args::new(&params).required("address")?;
-        if may_create(&*api.shared.view().tip().block, address, account.code_hash) {
+        if may_create(&*api.blocks.view().tip().block, address, account.code_hash) {
             if has_unjudged {
                 return Err(unrun(address, "waits for Harrowgate"));
             }
@@ -185,7 +186,7 @@ async fn code(api: Arc<Api>, params: Params) -> Result<Json> {
     let mut args = Args::new(&params);
     let address: Address = args.required("address")?;
     let id = args.optional("block")?.unwrap_or_default();
-    api.read_state(id, Subjects::state(address), move |_, state| json(&state.code(address))).await
+    api.read_state(id, Subjects::state(address), move |state| json(&state.code(address))).await
 }
 
 async fn storage(api: Arc<Api>, params: Params) -> Result<B256> {
@@ -193,7 +194,7 @@ async fn storage(api: Arc<Api>, params: Params) -> Result<B256> {
     let address: Address = args.required("address")?;
     let slot = args.required::<JsonStorageKey>("slot")?.as_b256().into();
     let id = args.optional("block")?.unwrap_or_default();
-    api.read_state(id, Subjects::state(address), move |_, state| {
+    api.read_state(id, Subjects::state(address), move |state| {
         Ok(state.storage(address, slot).into())
     })
     .await
@@ -206,8 +207,8 @@ async fn proof(api: Arc<Api>, params: Params) -> Result<Json> {
     if keys.len() > PROOF_SLOTS {
         return Err(Error::Limit(format!("storageKeys may list {PROOF_SLOTS} slots")));
     }
-    let block = block_with_state(&api.shared, args.optional("block")?.unwrap_or_default()).await?;
-    api.work(move |_: &Shared| {
+    let block = block_with_state(&api.blocks, args.optional("block")?.unwrap_or_default()).await?;
+    api.work(move |_: &Blocks| {
         let account = block.state.account(&address).unwrap_or_default();
         let storage = block.state.storage_of(&address);
         let prove = |key: JsonStorageKey| {

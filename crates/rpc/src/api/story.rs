@@ -15,11 +15,11 @@ use crate::{
     limits::HEAD_CHECK_TIME,
     page::Timestamps,
     read::{
+        index::{FoundTx, TxIndex},
         legs::{LegId, has_leg, legs_of},
-        lookup::FoundTx,
         pending::stuck,
+        reach::Source,
     },
-    shared::Shared,
     status::Status,
 };
 
@@ -61,7 +61,7 @@ async fn story(api: Arc<Api>, params: Params) -> Result<Json> {
                 reply["settledAt"] = json!(time_ms);
             }
         } else if story.is_reverted() {
-            let settler = api.shared.work(move |shared: &Shared| shared.settler_of((kind, id)));
+            let settler = api.txs.work(move |txs: &TxIndex| txs.settler_of((kind, id)));
             reply["settledBy"] = json!(settler.await.ok());
         }
     }
@@ -84,8 +84,8 @@ async fn withdrawal_status(api: Arc<Api>, params: Params) -> Result<Option<Value
 
 impl Api {
     async fn story_of_transaction(&self, hash: TxHash) -> Result<Option<Story>> {
-        let Some(status) = self.locator.status(hash).await? else { return Ok(None) };
-        self.shared.work(move |shared: &Shared| Story::read(shared, hash, status)).await.map(Some)
+        let Some(status) = self.statuses.status(hash).await? else { return Ok(None) };
+        self.txs.work(move |txs: &TxIndex| Story::read(txs, hash, status)).await.map(Some)
     }
 
     /// Unless this node's head `is_current`, only a settlement is certain. A contract may have
@@ -102,28 +102,27 @@ impl Api {
 
     async fn story_of_leg(&self, id: LegId) -> Result<Option<Story>> {
         // This needs neither the log nor the archive, and whatever it misses is looked for below.
-        let shared = self.shared.clone();
-        if let Ok(Some(hash)) = self.shared.workers.run(move || shared.settler_of(id)).await {
+        let txs = self.txs.clone();
+        if let Ok(Some(hash)) = self.blocks.workers.run(move || txs.settler_of(id)).await {
             return self.story_of_transaction(hash).await;
         }
         // A node that is behind says so before it takes a worker to wait for its driver.
         let executed = async {
-            let end = self.locator.read_log().await?;
-            self.locator.reach(end).await.map(|()| end).map_err(|_| stuck())
+            let end = self.barrier.read_log().await?;
+            self.barrier.reach(end).await.map(|()| end).map_err(|_| stuck())
         };
         let end = match executed.await {
             Ok(end) => end,
             Err(unread) => {
-                let settler =
-                    self.shared.work(move |shared: &Shared| shared.settler_of(id)).await?;
+                let settler = self.txs.work(move |txs: &TxIndex| txs.settler_of(id)).await?;
                 return self.story_of_transaction(settler.ok_or(unread)?).await;
             }
         };
         // On a worker, so that few of these searches reach the driver at once.
-        let runtime = tokio::runtime::Handle::current();
-        let search = self.shared.work(move |shared: &Shared| {
-            let pending = runtime.block_on(shared.pending.maker_of(id, end))?;
-            Ok((shared.transaction_of_leg(id, pending.as_ref().map(|(hash, _)| *hash))?, pending))
+        let (runtime, pending) = (tokio::runtime::Handle::current(), self.pending.clone());
+        let search = self.txs.work(move |txs: &TxIndex| {
+            let pending = runtime.block_on(pending.maker_of(id, end))?;
+            Ok((txs.transaction_of_leg(id, pending.as_ref().map(|(hash, _)| *hash))?, pending))
         });
         let (Some(hash), pending) = search.await? else { return Ok(None) };
         let Some(mut story) = self.story_of_transaction(hash).await? else { return Ok(None) };
@@ -142,10 +141,10 @@ impl Api {
 }
 
 impl Story {
-    fn read(shared: &Shared, hash: TxHash, status: Status) -> Result<Self> {
+    fn read(txs: &TxIndex, hash: TxHash, status: Status) -> Result<Self> {
         let void = || Error::Unavailable("the record has proved to be forged; ask again".into());
-        let chain_id = shared.params.chain_id;
-        Ok(match shared.find_tx(hash)?.ok_or_else(void)? {
+        let chain_id = txs.blocks.params.chain_id;
+        Ok(match txs.find_tx(hash)?.ok_or_else(void)? {
             FoundTx::Open(open) => Self {
                 hash,
                 status,

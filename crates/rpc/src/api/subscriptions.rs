@@ -23,8 +23,8 @@ use super::{Api, Args, Json, Methods, Params, json, logs, render};
 use crate::{
     error::{Error, Result},
     limits::{LOG_RANGE_BLOCKS, OUTCOMES_REPLAY_BLOCKS},
-    read::head_check::left_behind,
-    shared::Shared,
+    read::{blocks::Blocks, head_check::left_behind, reach::Source},
+    sync::Freshness,
     watchers::{Interest, Watch},
 };
 
@@ -58,16 +58,16 @@ pub fn register(methods: &mut Methods) {
 
 enum Subscription {
     Heads { from: u64 },
-    Logs { blocks: RangeInclusive<u64>, filter: Arc<Filter> },
+    Logs { numbers: RangeInclusive<u64>, filter: Arc<Filter> },
     Outcomes { from: u64 },
     Arrivals(Watch),
     Statuses(Watch),
 }
 
-type Open = fn(&Shared, &mut Args) -> Result<Subscription>;
+type Open = fn(&Api, &mut Args) -> Result<Subscription>;
 
-fn open_eth(shared: &Shared, args: &mut Args) -> Result<Subscription> {
-    let from = shared.head_number() + 1;
+fn open_eth(Api { blocks, watchers, .. }: &Api, args: &mut Args) -> Result<Subscription> {
+    let from = blocks.head_number() + 1;
     match args.required::<String>("kind")?.as_str() {
         "newHeads" => Ok(Subscription::Heads { from }),
         "logs" => {
@@ -75,22 +75,22 @@ fn open_eth(shared: &Shared, args: &mut Args) -> Result<Subscription> {
             if filter.block_option == NO_RANGE_IN_GO {
                 filter.block_option = FilterBlockOption::default();
             }
-            let blocks = logs::followed(&filter, from - 1)?;
-            if from.saturating_sub(*blocks.start()) > LOG_RANGE_BLOCKS {
+            let numbers = logs::followed(&filter, from - 1)?;
+            if from.saturating_sub(*numbers.start()) > LOG_RANGE_BLOCKS {
                 let problem = format!("it may lie at most {LOG_RANGE_BLOCKS} blocks back");
                 return Err(Error::param("fromBlock", problem));
             }
-            Ok(Subscription::Logs { blocks, filter: Arc::new(filter) })
+            Ok(Subscription::Logs { numbers, filter: Arc::new(filter) })
         }
         "newPendingTransactions" => match args.optional("fullTransactions")? {
             Some(true) => Err(Error::param("fullTransactions", "only hashes can be pushed")),
-            _ => shared.watchers.watch(Interest::arrivals()).map(Subscription::Arrivals),
+            _ => watchers.watch(Interest::arrivals()).map(Subscription::Arrivals),
         },
         _ => Err(Error::param("kind", "use newHeads, logs or newPendingTransactions")),
     }
 }
 
-fn open_kestrel(shared: &Shared, args: &mut Args) -> Result<Subscription> {
+fn open_kestrel(Api { blocks, watchers, .. }: &Api, args: &mut Args) -> Result<Subscription> {
     #[derive(Default, Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Start {
@@ -99,10 +99,10 @@ fn open_kestrel(shared: &Shared, args: &mut Args) -> Result<Subscription> {
     match args.required::<String>("kind")?.as_str() {
         "transactionStatus" => {
             let interest = args.optional::<statuses::Request>("filter")?.unwrap_or_default();
-            shared.watchers.watch(interest.try_into()?).map(Subscription::Statuses)
+            watchers.watch(interest.try_into()?).map(Subscription::Statuses)
         }
         "outcomes" => {
-            let next = shared.head_number() + 1;
+            let next = blocks.head_number() + 1;
             let start: Start = args.optional("options")?.unwrap_or_default();
             let from = start.from.map_or(next, |from| from.to());
             if next.saturating_sub(from) > OUTCOMES_REPLAY_BLOCKS {
@@ -116,10 +116,10 @@ fn open_kestrel(shared: &Shared, args: &mut Args) -> Result<Subscription> {
 }
 
 fn start(api: Arc<Api>, params: &Params, open: Open) -> Result<Push> {
-    if api.shared.has_missed_recovery() {
+    if api.sync.freshness() == Freshness::MissedRecovery {
         return Err(left_behind());
     }
-    let subscription = open(&api.shared, &mut Args::new(params))?;
+    let subscription = open(&api, &mut Args::new(params))?;
     let room = api.room_to_watch(match &subscription {
         Subscription::Logs { filter, .. } => logs::terms(filter).sum(),
         Subscription::Statuses(watch) => watch.interest().terms(),
@@ -137,18 +137,18 @@ fn too_slow() -> Error {
 }
 
 async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> {
-    let shared = &api.shared;
+    let blocks = &api.blocks;
     match subscription {
         Subscription::Heads { from } => {
             for number in from..u64::MAX {
-                finalized(shared, number).await;
-                sink.send(json(&render::header(&summary(shared, number).await?))?).await;
+                finalized(blocks, number).await;
+                sink.send(json(&render::header(&summary(blocks, number).await?))?).await;
             }
             Ok(())
         }
-        Subscription::Logs { blocks, filter } => {
-            for number in blocks {
-                finalized(shared, number).await;
+        Subscription::Logs { numbers, filter } => {
+            for number in numbers {
+                finalized(blocks, number).await;
                 log_pieces::push_block(api, number, &filter, sink).await?;
             }
             // Ethereum's clients know no end of a subscription but that of its socket.
@@ -158,8 +158,8 @@ async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> 
             for number in from..u64::MAX {
                 // A commit never waits for this, since the message makes whatever is lacking.
                 let prepared = outcomes::prepare(api, number).then(|_| pending::<()>());
-                select(pin!(finalized(shared, number)), pin!(prepared)).await;
-                outcomes::settle_doubts(shared, number).await?;
+                select(pin!(finalized(blocks, number)), pin!(prepared)).await;
+                outcomes::settle_doubts(&api.txs, number).await?;
                 let _turn = sink.turn().await;
                 sink.send(outcomes::message(api, number).await?).await;
             }
@@ -176,11 +176,11 @@ async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> 
     }
 }
 
-async fn summary(shared: &Arc<Shared>, number: u64) -> Result<Summary> {
-    shared.read(move |shared: &Shared| Ok(shared.finalized(&shared.view(), number)?.summary)).await
+async fn summary(blocks: &Arc<Blocks>, number: u64) -> Result<Summary> {
+    blocks.read(move |blocks: &Blocks| Ok(blocks.finalized(&blocks.view(), number)?.summary)).await
 }
 
-async fn finalized(shared: &Shared, number: u64) {
+async fn finalized(blocks: &Blocks, number: u64) {
     // `shared` holds the sender, so this cannot fail.
-    let _ = shared.views.subscribe().wait_for(|view| view.head_number() >= number).await;
+    let _ = blocks.views.subscribe().wait_for(|view| view.head_number() >= number).await;
 }

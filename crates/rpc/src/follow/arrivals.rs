@@ -11,10 +11,12 @@ use kestrel_protocol::{NodeTag, Position};
 use tokio::sync::mpsc;
 
 use crate::{
-    read::{novelty::Novelty, open::weight},
-    shared::Shared,
+    parts::Parts,
+    read::{index::TxIndex, novelty::Novelty, open::weight},
+    send::backoff::Backoff,
     status::Status,
-    watchers::{Change, Occasion},
+    sync::SyncState,
+    watchers::{Change, Occasion, Watchers},
 };
 
 /// Inputs that wait for the driver.
@@ -23,7 +25,10 @@ const QUEUED_INPUTS: usize = 4;
 const HELD_RECORDS: usize = 32_768;
 
 pub struct Arrivals {
-    shared: Arc<Shared>,
+    txs: Arc<TxIndex>,
+    sync: Arc<SyncState>,
+    backoff: Arc<Backoff>,
+    watchers: Arc<Watchers>,
     /// This node's tag in the log.
     origin: NodeTag,
     from_log: mpsc::Receiver<LogInput>,
@@ -32,10 +37,11 @@ pub struct Arrivals {
 
 impl Arrivals {
     /// Puts itself in front of whoever reads `log`.
-    pub fn before(log: &mut mpsc::Receiver<LogInput>, shared: Arc<Shared>, name: &str) -> Self {
+    pub fn before(log: &mut mpsc::Receiver<LogInput>, parts: &Parts, name: &str) -> Self {
         let (to_driver, noted) = mpsc::channel(QUEUED_INPUTS);
         let from_log = std::mem::replace(log, noted);
-        Self { shared, origin: NodeTag::of(name), from_log, to_driver }
+        let Parts { txs, sync, backoff, watchers, .. } = parts.clone();
+        Self { txs, sync, backoff, watchers, origin: NodeTag::of(name), from_log, to_driver }
     }
 
     /// Runs until the driver stops.
@@ -64,19 +70,19 @@ impl Arrivals {
     }
 
     fn note(&self, input: &LogInput) {
-        let (shared, txs) = (&self.shared, input.records.iter().filter_map(Decoded::tx));
+        let txs = input.records.iter().filter_map(Decoded::tx);
         let with_origin = txs.clone().map(|(tx, origin)| (tx, origin == self.origin));
-        for copy in shared.open.accept(with_origin, Instant::now()) {
+        for copy in self.txs.open.accept(with_origin, Instant::now()) {
             // The log stores every copy, and only one can pay.
-            shared.backoff.charge(copy.sender, weight(copy), copy.nonce);
+            self.backoff.charge(copy.sender, weight(copy), copy.nonce);
         }
-        shared.progress.set_read(Position(input.first.0 + input.records.len() as u64));
+        self.sync.progress.set_read(Position(input.first.0 + input.records.len() as u64));
 
-        let status = Status::Accepted.reported(shared.harrowgate_reachable());
-        let mut wanted = shared.watchers.wanted(status.stage(), txs.map(|(tx, _)| tx));
-        shared.vet(wanted.iter().copied());
-        wanted.retain(|tx| shared.open.novelty(tx).is_some_and(Novelty::may_be_pushed));
+        let status = Status::Accepted.reported(self.sync.harrowgate_reachable());
+        let mut wanted = self.watchers.wanted(status.stage(), txs.map(|(tx, _)| tx));
+        self.txs.vet(wanted.iter().copied());
+        wanted.retain(|tx| self.txs.open.novelty(tx).is_some_and(Novelty::may_be_pushed));
         let changes = wanted.iter().map(|tx| Change::new(tx, status).on(Occasion::Arrival));
-        shared.watchers.publish(status.stage(), changes);
+        self.watchers.publish(status.stage(), changes);
     }
 }

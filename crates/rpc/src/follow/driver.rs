@@ -10,9 +10,11 @@ use kestrel_chain::Chain;
 use kestrel_follower::{Input, Inputs};
 
 use crate::{
-    follow::turn::{Turn, Turns},
+    follow::{
+        progress::Progress,
+        turn::{Turn, Turns},
+    },
     read::pending::Questions,
-    shared::Shared,
 };
 
 /// With no input, the driver still takes a turn this often, which shows that a store has gone silent.
@@ -21,7 +23,7 @@ pub const TICK: Duration = Duration::from_millis(100);
 const INPUTS_PER_TURN: usize = 8;
 
 pub struct Driver {
-    pub shared: Arc<Shared>,
+    pub progress: Arc<Progress>,
     pub chain: Chain,
     pub inputs: Inputs,
     pub questions: Questions,
@@ -53,7 +55,7 @@ impl Driver {
         for _ in 0..INPUTS_PER_TURN {
             let input = waiting.take().or_else(|| self.inputs.try_next(&self.chain));
             let Some(input) = input else { break };
-            let (progress, now) = (&self.shared.progress, Instant::now());
+            let (progress, now) = (&self.progress, Instant::now());
             match &input {
                 Input::Log(log) => progress.heard_log(log.end, now),
                 Input::Ledger(update) => progress.heard_harrowgate(update.heartbeat, now),

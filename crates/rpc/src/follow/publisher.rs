@@ -2,7 +2,7 @@
 //! to the history's writer, and to the operator.
 
 use std::{
-    sync::{Arc, mpsc::Receiver},
+    sync::mpsc::Receiver,
     time::{Duration, Instant},
 };
 
@@ -13,7 +13,7 @@ use crate::{
     follow::{driver::TICK, tracker::Tracker, turn::Turn},
     health::Reading,
     history::writer::Writer,
-    shared::Shared,
+    parts::Parts,
 };
 
 /// Turns that may wait for this thread. Past this the driver waits, lags, and admission closes.
@@ -23,7 +23,7 @@ pub const QUEUED_TURNS: usize = 256;
 const OPENING_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct Publisher {
-    pub shared: Arc<Shared>,
+    pub parts: Parts,
     pub writer: Writer,
     pub health: Health,
     /// Told once, when the node may start to answer.
@@ -33,7 +33,8 @@ pub struct Publisher {
 impl Publisher {
     /// Runs until the driver or the writer stops, and leaves it to that one to report why.
     pub fn run(mut self, turns: Receiver<Turn>) {
-        let mut tracker = Tracker::new(self.shared.clone());
+        let Parts { sync, load, pending, .. } = &self.parts;
+        let mut tracker = Tracker::new(&self.parts);
         let (mut exported_at, mut caught_up_at) = (Instant::now(), None);
         for turn in turns {
             for block in tracker.apply(&turn) {
@@ -42,16 +43,16 @@ impl Publisher {
                     return;
                 }
             }
-            self.shared.progress.set_applied(turn.applied);
-            self.shared.progress.set_executed(turn.executed_to);
-            self.shared.pending.count_published_turn();
+            sync.progress.set_applied(turn.applied);
+            sync.progress.set_executed(turn.executed_to);
+            pending.count_published_turn();
 
             let now = Instant::now();
             let reading = tracker.observe(turn.reading, now);
             let is_starting = self.caught_up.is_some();
             if is_starting && reading.harrowgate_reachable && turn.has_caught_up {
                 let waited = now - *caught_up_at.get_or_insert(now);
-                if waited >= OPENING_TIMEOUT || !self.shared.is_strained(now) {
+                if waited >= OPENING_TIMEOUT || !load.is_strained(now) {
                     tracker.is_live = true;
                     self.caught_up.take().map(|caught_up| caught_up.send(()));
                 }
@@ -59,20 +60,21 @@ impl Publisher {
             if is_starting || now - exported_at >= TICK {
                 exported_at = now;
                 self.export(&reading, now);
-                self.shared.pending.release_snapshot(now);
+                pending.release_snapshot(now);
             }
         }
     }
 
     fn export(&self, reading: &Reading, now: Instant) {
-        let (shared, view) = (&self.shared, self.shared.view());
+        let Parts { blocks, txs, sync, load, .. } = &self.parts;
+        let view = blocks.view();
         self.health.set("head", view.head_number());
         self.health.set("waitingFor", self.caught_up.is_some().then_some("the head of the chain"));
         metrics::gauge!("kestrel_rpc_head").set(view.head_number() as f64);
         metrics::gauge!("kestrel_rpc_blocks_in_flight").set(view.in_flight.len() as f64);
-        metrics::gauge!("kestrel_rpc_open_transactions").set(shared.open.count() as f64);
-        metrics::gauge!("kestrel_rpc_lag_seconds").set(shared.progress.lag(now));
-        metrics::gauge!("kestrel_rpc_busy").set(u8::from(shared.is_busy(now)));
-        metrics::gauge!("kestrel_rpc_stalled").set(u8::from(reading.is_stalled(&shared.params)));
+        metrics::gauge!("kestrel_rpc_open_transactions").set(txs.open.count() as f64);
+        metrics::gauge!("kestrel_rpc_lag_seconds").set(sync.progress.lag(now));
+        metrics::gauge!("kestrel_rpc_busy").set(u8::from(load.is_busy(now)));
+        metrics::gauge!("kestrel_rpc_stalled").set(u8::from(reading.is_stalled(&blocks.params)));
     }
 }

@@ -20,7 +20,7 @@ use kestrel_protocol::{Call, Role, call};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::{follow::driver::TICK, shared::Shared};
+use crate::{follow::driver::TICK, load::Load, sync::SyncState};
 
 const PEERS_ASKED: usize = 3;
 /// It covers a link of a second each way.
@@ -34,23 +34,23 @@ const LONGEST_MEMORY: Duration = Duration::from_secs(30);
 struct KeepsUp;
 call!(KeepsUp => bool, "/rpc/KeepsUp", &[Role::Rpc]);
 
-/// Keeps [`Shared::is_overload_shared`] current, and answers the peers that ask.
-pub async fn watch(shared: &Arc<Shared>, net: &Net, health: &Health) -> ! {
-    let (own, health) = (shared.clone(), health.clone());
+/// Keeps [`Load::is_overload_shared`] current, and answers the peers that ask.
+pub async fn watch(load: &Arc<Load>, sync: &Arc<SyncState>, net: &Net, health: &Health) -> ! {
+    let (own, sync, health) = (load.clone(), sync.clone(), health.clone());
     net.handle(move |_, KeepsUp| {
-        let follows = health.is_ready() && own.harrowgate_reachable();
+        let follows = health.is_ready() && sync.harrowgate_reachable();
         ready(Ok(follows && !own.is_strained(Instant::now())))
     });
     let (mut memory, mut looked_at) = (Duration::ZERO, Instant::now());
     loop {
-        let is_shared = shared.is_strained(Instant::now()) && !some_peer_keeps_up(net).await;
+        let is_shared = load.is_strained(Instant::now()) && !some_peer_keeps_up(net).await;
         let passed = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
         memory = match is_shared {
             true => (memory + passed * REMEMBERED_TIMES).min(LONGEST_MEMORY),
             false => memory.saturating_sub(passed),
         };
-        shared.was_overloaded.store(!memory.is_zero(), Ordering::Relaxed);
-        shared.is_overload_shared.store(is_shared, Ordering::Relaxed);
+        load.was_overloaded.store(!memory.is_zero(), Ordering::Relaxed);
+        load.is_overload_shared.store(is_shared, Ordering::Relaxed);
         tokio::time::sleep(TICK).await;
     }
 }

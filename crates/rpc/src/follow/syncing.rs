@@ -3,35 +3,51 @@
 use std::sync::atomic::Ordering;
 
 use alloy_primitives::U64;
-use kestrel_node::{Health, heard::RECOVERED};
+use kestrel_node::Health;
 use serde_json::{Value, json};
 
-use crate::{follow::driver::TICK, shared::Shared};
+use crate::{
+    follow::driver::TICK,
+    load::Load,
+    read::blocks::Blocks,
+    sync::{PeersHead, SyncState},
+};
 
 /// Keeps the node's readiness current. It is no part of the pipeline, which a stuck disk can block.
-pub async fn watch(shared: &Shared, health: &Health) -> ! {
+pub async fn watch(blocks: &Blocks, sync: &SyncState, load: &Load, health: &Health) -> ! {
     loop {
         // One group's outage does not count, or a balancer would drop every node at once.
         // The block that a peer names may never come, so the node awaits only its next.
-        let (head, heard) = (shared.head_number(), shared.progress.heartbeat().number);
-        let is_behind =
-            health.note_heads(head, shared.highest_committed().min(head + 1).max(heard));
+        let (head, heard) = (blocks.head_number(), sync.progress.heartbeat().number);
+        let awaited = highest_committed(sync).map_or(head + 1, |highest| highest.min(head + 1));
+        let is_behind = health.note_heads(head, awaited.max(heard));
         health.set_ready(!is_behind);
-        shared.readiness.get_or_init(|| health.clone());
-        shared.is_disk_stuck.store(health.is_disk_stuck(), Ordering::Relaxed);
+        sync.readiness.get_or_init(|| health.clone());
+        load.is_disk_stuck.store(health.is_disk_stuck(), Ordering::Relaxed);
         tokio::time::sleep(TICK).await;
     }
 }
 
+/// The highest block that this node knows to be committed, whether or not it has it. `None` if it
+/// has missed a recovery.
+fn highest_committed(sync: &SyncState) -> Option<u64> {
+    let heard = sync.progress.heartbeat().number;
+    match *sync.peers_head.lock() {
+        PeersHead::Unknown => Some(heard),
+        PeersHead::At(number) => Some(number.max(heard)),
+        PeersHead::Recovered => None,
+    }
+}
+
 /// The answer to `eth_syncing`.
-pub fn report(shared: &Shared) -> Value {
-    if shared.readiness.get().is_none_or(Health::is_ready) {
+pub fn report(blocks: &Blocks, sync: &SyncState) -> Value {
+    if sync.readiness.get().is_none_or(Health::is_ready) {
         return false.into();
     }
-    let (head, highest) = (shared.head_number(), shared.highest_committed());
+    let head = blocks.head_number();
     json!({
-        "startingBlock": U64::from(shared.started_from),
+        "startingBlock": U64::from(blocks.started_from),
         "currentBlock": U64::from(head),
-        "highestBlock": U64::from(if highest == RECOVERED { head } else { highest.max(head) }),
+        "highestBlock": U64::from(highest_committed(sync).map_or(head, |highest| highest.max(head))),
     })
 }

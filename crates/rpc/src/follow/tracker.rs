@@ -17,16 +17,21 @@ use crate::{
         turn::{Proposed, Turn},
     },
     health::{OutageBacklog, Reading},
+    load::Load,
+    parts::Parts,
     read::{
+        blocks::Blocks,
         first::may_refuse_copy,
+        index::TxIndex,
         live_block::{BlockStage, LiveBlock, Standing},
         novelty::Novelty,
         open::OpenTx,
         view::View,
     },
-    shared::Shared,
+    send::backoff::Backoff,
     status::{Stage, Status},
-    watchers::{Change, Occasion},
+    sync::SyncState,
+    watchers::{Change, Occasion, Watchers},
 };
 
 /// How many orders are remembered for blocks that have not reached the preferred branch.
@@ -35,7 +40,12 @@ const EARLY_ORDERS: usize = 256;
 const OUTAGE: Duration = Duration::from_secs(15);
 
 pub struct Tracker {
-    shared: Arc<Shared>,
+    blocks: Arc<Blocks>,
+    txs: Arc<TxIndex>,
+    sync: Arc<SyncState>,
+    load: Arc<Load>,
+    backoff: Arc<Backoff>,
+    watchers: Arc<Watchers>,
     view: View,
     early_orders: VecDeque<BlockHash>,
     /// Open transactions whose refusal was not announced, since they may be later copies.
@@ -51,9 +61,10 @@ pub struct Tracker {
 }
 
 impl Tracker {
-    pub fn new(shared: Arc<Shared>) -> Self {
+    pub fn new(parts: &Parts) -> Self {
+        let Parts { blocks, txs, sync, load, backoff, watchers, .. } = parts.clone();
         Self {
-            view: View::clone(&shared.view()),
+            view: View::clone(&blocks.view()),
             early_orders: VecDeque::new(),
             withheld: Vec::new(),
             reviewed_at: Instant::now(),
@@ -61,7 +72,12 @@ impl Tracker {
             moved_at: Instant::now(),
             outage_backlog: OutageBacklog::default(),
             is_live: false,
-            shared,
+            blocks,
+            txs,
+            sync,
+            load,
+            backoff,
+            watchers,
         }
     }
 
@@ -73,10 +89,10 @@ impl Tracker {
             Event::Refusing(refusal) if may_refuse_copy(refusal.reason) => Some(&refusal.tx),
             _ => None,
         });
-        self.shared.vet(refused.chain(turn.queued.iter().map(|(tx, _)| tx)));
+        self.txs.vet(refused.chain(turn.queued.iter().map(|(tx, _)| tx)));
         for event in &turn.events {
             match event {
-                Event::Voided { tx, .. } => drop(self.shared.open.remove(tx)),
+                Event::Voided { tx, .. } => drop(self.txs.open.remove(tx)),
                 Event::Refusing(refusal) => self.set_refusing(&refusal.tx, Some(refusal)),
                 Event::Reopened(tx) => self.set_refusing(tx, None),
                 Event::Proposed(block) => self.propose(block, turn.proposals[&block.hash()]),
@@ -91,7 +107,7 @@ impl Tracker {
     }
 
     fn set_refusing(&mut self, tx: &Arc<Tx>, refusal: Option<&Refusal>) {
-        if self.shared.open.edit(tx, |open| open.refusing = refusal.cloned().map(Arc::new)) {
+        if self.txs.open.edit(tx, |open| open.refusing = refusal.cloned().map(Arc::new)) {
             let status = refusal.map_or(Status::Accepted, |it| Status::Refusing(it.into()));
             self.announce(status, [tx].into_iter());
         } else if refusal.is_some() {
@@ -103,10 +119,10 @@ impl Tracker {
     fn review_withheld(&mut self) {
         let (mut withheld, head) = (std::mem::take(&mut self.withheld), self.view.head_number());
         withheld.retain(|tx| {
-            let Some(novelty) = self.shared.open.novelty(tx) else { return false };
+            let Some(novelty) = self.txs.open.novelty(tx) else { return false };
             if novelty != Novelty::Doubted
                 && let Some(status @ Status::Refusing(_)) =
-                    self.shared.open.read(tx.hash, |open| open.status(head))
+                    self.txs.open.read(tx.hash, |open| open.status(head))
             {
                 self.announce(status, [tx].into_iter());
             }
@@ -118,7 +134,7 @@ impl Tracker {
     fn queue(&self, tx: &Arc<Tx>, status: Status) {
         let mut was_queued = false;
         let mark = |open: &mut OpenTx| was_queued = std::mem::replace(&mut open.was_queued, true);
-        if self.shared.open.edit(tx, mark) && !was_queued {
+        if self.txs.open.edit(tx, mark) && !was_queued {
             self.announce(status, [tx].into_iter());
         }
     }
@@ -137,7 +153,7 @@ impl Tracker {
             finalized_ms: None,
         };
         let live = LiveBlock::new(block.clone(), proving, times);
-        self.shared.open.place_in(&live);
+        self.txs.open.place_in(&live);
         self.view.in_flight.push_back(live.clone());
         self.publish_view();
         self.announce(Status::Proposed(live.id()), live.first_included());
@@ -146,15 +162,15 @@ impl Tracker {
     fn supersede(&mut self, block: &Block) {
         let live = self.view.in_flight.pop_back().expect("the tip is superseded first");
         assert_eq!(live.id().hash, block.header.hash(), "the view follows the preferred branch");
-        self.shared.open.take_out_of(&live);
-        self.shared.health.lock().supersede(live.id());
+        self.txs.open.take_out_of(&live);
+        self.load.pipeline.lock().supersede(live.id());
         self.publish_view();
         self.announce(Status::Accepted, live.first_included());
         metrics::counter!("kestrel_rpc_blocks_discarded_total").increment(1);
     }
 
     fn order(&mut self, block: BlockHash) {
-        self.shared.health.lock().proofs_ordered += 1;
+        self.load.pipeline.lock().proofs_ordered += 1;
         self.early_orders.truncate(EARLY_ORDERS - 1);
         self.early_orders.push_front(block);
         if let Some(live) = self.view.uncommitted(block) {
@@ -184,7 +200,7 @@ impl Tracker {
             let change = Change::new(&refusal.tx, Status::Refused(id, refusal.into()));
             if standing == Standing::Doubted { change.on(Occasion::DoubtedRefusal) } else { change }
         });
-        self.shared.watchers.publish(Stage::Refused, refused);
+        self.watchers.publish(Stage::Refused, refused);
         self.moved_at = Instant::now();
         live
     }
@@ -202,7 +218,7 @@ impl Tracker {
             self.reviewed_at = now;
             self.review_withheld();
         }
-        let progress = &self.shared.progress;
+        let progress = &self.sync.progress;
         let oldest = self.view.in_flight.front();
         let proved_at = oldest.and_then(|live| live.proved_at.get());
         let proved = self.view.in_flight.iter().filter(|l| *l.proving.lock() == BlockStage::Proved);
@@ -220,10 +236,10 @@ impl Tracker {
         };
         let refusing: usize =
             self.view.in_flight.iter().map(|live| live.block.refusals.len()).sum();
-        self.shared.backoff.watch(refusing as u64 + self.shared.open.extra_weight());
-        let is_idle = self.shared.open.is_empty() && !reading.is_stalled(&self.shared.params);
+        self.backoff.watch(refusing as u64 + self.txs.open.extra_weight());
+        let is_idle = self.txs.open.is_empty() && !reading.is_stalled(&self.blocks.params);
         let reading = Reading { is_idle, ..reading };
-        self.shared.health.lock().reading = reading;
+        self.load.pipeline.lock().reading = reading;
         if std::mem::replace(&mut self.harrowgate_reachable, reading.harrowgate_reachable)
             != reading.harrowgate_reachable
         {
@@ -239,18 +255,16 @@ impl Tracker {
             false => &[Stage::Unknown],
         };
         for stage in stages {
-            let txs = self.shared.open.read_all(|open| open.tx.clone());
-            self.shared.vet(self.shared.watchers.wanted(*stage, txs).iter());
+            let txs = self.txs.open.read_all(|open| open.tx.clone());
+            self.txs.vet(self.watchers.wanted(*stage, txs).iter());
             let change = |open: &OpenTx| {
                 let status = open.status(head).reported(reachable);
                 open.novelty
                     .may_be_pushed()
                     .then(|| Change::new(&open.tx, status).on(Occasion::Reminder))
             };
-            let all = self.shared.open.read_all(change).flatten();
-            self.shared
-                .watchers
-                .publish(*stage, all.filter(|change| change.status.stage() == *stage));
+            let all = self.txs.open.read_all(change).flatten();
+            self.watchers.publish(*stage, all.filter(|change| change.status.stage() == *stage));
         }
     }
 
@@ -262,14 +276,14 @@ impl Tracker {
     }
 
     fn push<'a>(&self, status: Status, txs: impl Iterator<Item = &'a Arc<Tx>>) {
-        self.shared.watchers.publish(status.stage(), txs.map(|tx| Change::new(tx, status)));
+        self.watchers.publish(status.stage(), txs.map(|tx| Change::new(tx, status)));
     }
 
     fn now_ms(&self) -> Option<u64> {
-        self.is_live.then(|| self.shared.progress.unix_ms())
+        self.is_live.then(|| self.sync.progress.unix_ms())
     }
 
     fn publish_view(&self) {
-        self.shared.views.send_replace(Arc::new(self.view.clone()));
+        self.blocks.views.send_replace(Arc::new(self.view.clone()));
     }
 }

@@ -37,8 +37,10 @@ use super::{
 };
 use crate::{
     error::Result,
-    read::live_block::{BlockStage, LiveBlock},
-    shared::Shared,
+    read::{
+        blocks::Blocks,
+        live_block::{BlockStage, LiveBlock},
+    },
 };
 
 /// Outcomes are read this many at a time.
@@ -70,28 +72,28 @@ pub struct Page {
     pub is_last: bool,
 }
 
-pub fn serve(net: &Net, shared: Arc<Shared>) {
+pub fn serve(net: &Net, blocks: Arc<Blocks>) {
     net.handle(move |_: Caller, request: FetchBlock| {
-        let shared = shared.clone();
+        let blocks = blocks.clone();
         async move {
             let unavailable = |error: &dyn ToString| CallError::Unavailable(error.to_string());
-            let page = shared
+            let page = blocks
                 .history
                 .clone()
-                .on_archive_thread(move || read_page(&shared, &request))
+                .on_archive_thread(move || read_page(&blocks, &request))
                 .await;
             page.map_err(|error| unavailable(&error))?.map_err(|error| unavailable(&error))
         }
     });
 }
 
-fn read_page(shared: &Shared, request: &FetchBlock) -> Result<Page> {
-    let block = shared.history.block(request.number, Reach::Archive)?;
+fn read_page(blocks: &Blocks, request: &FetchBlock) -> Result<Page> {
+    let block = blocks.history.block(request.number, Reach::Archive)?;
     let summary = block.summary.clone();
     let (mut outcomes, mut bytes, mut next) = (Vec::new(), 0, request.first);
     while next < summary.outcomes() && bytes < PAGE_BYTES {
         let end = summary.outcomes().min((next / CHUNK + 1) * CHUNK);
-        for outcome in shared.history.outcomes(&block, next..end, Reach::Archive)? {
+        for outcome in blocks.history.outcomes(&block, next..end, Reach::Archive)? {
             if bytes < PAGE_BYTES {
                 bytes += serialized_size(&outcome).map_err(HistoryError::from)?;
                 outcomes.push(outcome);
@@ -109,24 +111,24 @@ fn size_of_outcomes(outcomes: &[Outcome]) -> postcard::Result<usize> {
 }
 
 /// Returns once the history has every block up to the one that this node started from.
-pub async fn fill(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
-    let recalling = recall(node, &shared.history).await;
+pub async fn fill(node: &Node, blocks: &Arc<Blocks>) -> anyhow::Result<()> {
+    let recalling = recall(node, &blocks.history).await;
     let has_recalled = AtomicBool::new(false);
     let recalling = async { recalling.await.map(|()| has_recalled.store(true, Relaxed)) };
-    tokio::try_join!(biased; recalling, fill_gap(node, shared, &has_recalled)).map(drop)
+    tokio::try_join!(biased; recalling, fill_gap(node, blocks, &has_recalled)).map(drop)
 }
 
 async fn fill_gap(
     node: &Node,
-    shared: &Arc<Shared>,
+    blocks: &Arc<Blocks>,
     has_recalled: &AtomicBool,
 ) -> anyhow::Result<()> {
-    fetch_window(node, shared).await?;
-    while shared.history_gap().is_err() {
-        let number = shared.history.complete_below();
+    fetch_window(node, blocks).await?;
+    while blocks.history_gap().is_err() {
+        let number = blocks.history.complete_below();
         let derive_to = match number {
             0 => Some(0),
-            _ => fetch_all(node, shared, number..=shared.started_from).await?,
+            _ => fetch_all(node, blocks, number..=blocks.started_from).await?,
         };
         let Some(last) = derive_to else { continue };
         // A replay of records that the log has dropped needs the archive too, and the catalog there
@@ -136,23 +138,23 @@ async fn fill_gap(
             || has_recalled.load(Relaxed)
             || log.call(&GetLogStart, FETCH_TIME).await == Ok(Position(0))
         {
-            derive(node, shared, last).await?;
+            derive(node, blocks, last).await?;
         } else {
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }
-    report_missing(shared);
+    report_missing(blocks);
     Ok(())
 }
 
 /// Clients mostly ask about recent blocks, so a long gap is begun from its end, as far as peers help.
-async fn fetch_window(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
+async fn fetch_window(node: &Node, blocks: &Arc<Blocks>) -> anyhow::Result<()> {
     let window = node.archive.as_ref().map(|it| it.retain).unwrap_or_default().0;
-    let blocks = window.as_millis() as u64 / shared.params.block_interval_ms;
-    let (oldest, mut last) = (shared.started_from.saturating_sub(blocks), shared.started_from);
-    while last >= oldest && last >= shared.history.complete_below() + SPAN {
+    let count = window.as_millis() as u64 / blocks.params.block_interval_ms;
+    let (oldest, mut last) = (blocks.started_from.saturating_sub(count), blocks.started_from);
+    while last >= oldest && last >= blocks.history.complete_below() + SPAN {
         let first = last - last % SPAN;
-        if fetch_all(node, shared, first..=last).await?.is_some() {
+        if fetch_all(node, blocks, first..=last).await?.is_some() {
             break;
         }
         last = first - 1;
@@ -160,35 +162,35 @@ async fn fetch_window(node: &Node, shared: &Arc<Shared>) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn report_missing(shared: &Shared) {
-    let missing = (shared.started_from + 1).saturating_sub(shared.history.complete_below());
+fn report_missing(blocks: &Blocks) {
+    let missing = (blocks.started_from + 1).saturating_sub(blocks.history.complete_below());
     metrics::gauge!("kestrel_rpc_history_missing_blocks").set(missing as f64);
 }
 
 /// Fetches those of `numbers` that are missing. If it must stop, it says how far to derive instead.
 async fn fetch_all(
     node: &Node,
-    shared: &Arc<Shared>,
+    blocks: &Arc<Blocks>,
     numbers: RangeInclusive<u64>,
 ) -> anyhow::Result<Option<u64>> {
     let start = FollowLedger { commit: *numbers.start(), holds_epoch: 0, holds_len: 0 };
-    let mut feed = node.net.ledger_feed(start, &shared.params);
+    let mut feed = node.net.ledger_feed(start, &blocks.params);
     let mut turn = rand::random::<u16>().into();
     loop {
         let update = feed.next().await.update;
         for commit in update.commits {
             let number = commit.header.number;
-            if !shared.history.contains(number) {
+            if !blocks.history.contains(number) {
                 if commit.manifest.v2().is_none() {
                     return Ok(Some(update.heartbeat.first_v2_block.map_or(u64::MAX, |it| it - 1)));
-                } else if !fetch_from_any(&node.net, shared, &commit, &mut turn).await? {
+                } else if !fetch_from_any(&node.net, blocks, &commit, &mut turn).await? {
                     tracing::warn!(number, "no peer has this block");
                     return Ok(Some(u64::MAX));
                 }
-                report_missing(shared);
+                report_missing(blocks);
             }
             // The catalog from the archive can close most of the gap at once.
-            if number >= *numbers.end() || shared.history.complete_below() > number + SPAN {
+            if number >= *numbers.end() || blocks.history.complete_below() > number + SPAN {
                 return Ok(None);
             }
         }
@@ -198,7 +200,7 @@ async fn fetch_all(
 /// Stores a block from any other rpc node, starting with the one that last helped. False if none did.
 async fn fetch_from_any(
     net: &Net,
-    shared: &Arc<Shared>,
+    blocks: &Arc<Blocks>,
     commit: &Proposal,
     turn: &mut usize,
 ) -> Result<bool, HistoryError> {
@@ -207,7 +209,7 @@ async fn fetch_from_any(
     for _ in 0..ROUNDS {
         for _ in 0..peers.len() {
             let peer = &peers[*turn % peers.len()].name;
-            if !net.shuns(peer) && take_from(net, peer, shared, commit).await? {
+            if !net.shuns(peer) && take_from(net, peer, blocks, commit).await? {
                 return Ok(true);
             }
             *turn += 1;
@@ -220,17 +222,17 @@ async fn fetch_from_any(
 async fn take_from(
     net: &Net,
     peer: &str,
-    shared: &Arc<Shared>,
+    blocks: &Arc<Blocks>,
     commit: &Proposal,
 ) -> Result<bool, HistoryError> {
-    let Some(fetched) = fetch(net, peer, commit, &shared.params.limits).await else {
+    let Some(fetched) = fetch(net, peer, commit, &blocks.params.limits).await else {
         return Ok(false);
     };
-    let (shared, commit, number) = (shared.clone(), commit.clone(), commit.header.number);
+    let (blocks, commit, number) = (blocks.clone(), commit.clone(), commit.header.number);
     let stored = blocking(move || {
         let result = fetched?;
         let summary = verify(&result, &commit)?;
-        Ok::<_, Forgery>(shared.history.put(&summary, result.outcomes.into_iter()))
+        Ok::<_, Forgery>(blocks.history.put(&summary, result.outcomes.into_iter()))
     });
     match stored.await {
         Ok(stored) => stored.map(|()| true),
@@ -269,14 +271,14 @@ async fn fetch(
 
 /// Derives and stores blocks up to `last`, or until the history has no gap. It starts from the last
 /// archived state before the gap, or else from genesis, and holds a second copy of the state.
-async fn derive(node: &Node, shared: &Arc<Shared>, last: u64) -> anyhow::Result<()> {
+async fn derive(node: &Node, blocks: &Arc<Blocks>, last: u64) -> anyhow::Result<()> {
     let store = async |block| {
         let (live, node) =
-            (LiveBlock::new(block, BlockStage::Proved, Times::default()), shared.clone());
+            (LiveBlock::new(block, BlockStage::Proved, Times::default()), blocks.clone());
         blocking(move || store(&node.history, &live)).await
     };
-    let archived = match shared.history.complete_below().checked_sub(1) {
-        Some(stored @ 1..) => archived_state(&node.net, &shared.params, stored).await,
+    let archived = match blocks.history.complete_below().checked_sub(1) {
+        Some(stored @ 1..) => archived_state(&node.net, &blocks.params, stored).await,
         _ => None,
     };
     let (genesis, folder) = (node.genesis.clone(), node.genesis_dir.clone());
@@ -289,9 +291,9 @@ async fn derive(node: &Node, shared: &Arc<Shared>, last: u64) -> anyhow::Result<
         return Ok(());
     }
     let mut replay = Replay::new(&node.net, start);
-    while replay.head().header.number < last && shared.history_gap().is_err() {
+    while replay.head().header.number < last && blocks.history_gap().is_err() {
         store(replay.next().await?.block).await?;
-        report_missing(shared);
+        report_missing(blocks);
     }
     Ok(())
 }

@@ -17,9 +17,10 @@ use kestrel_history::{Encoded, History, HistoryError};
 
 use super::committed;
 use crate::{
-    read::{live_block::LiveBlock, open::weight},
-    send::backoff::SavedDebts,
-    shared::Shared,
+    load::Load,
+    parts::Parts,
+    read::{index::TxIndex, live_block::LiveBlock, open::weight},
+    send::backoff::{Backoff, SavedDebts},
 };
 
 /// Blocks that may always wait for the disk.
@@ -36,7 +37,7 @@ struct Job {
 
 /// The publisher's end.
 pub struct Writer {
-    shared: Arc<Shared>,
+    load: Arc<Load>,
     jobs: mpsc::Sender<Job>,
     /// The memory of each block that is not known to be stored, oldest first.
     queued_bytes: VecDeque<usize>,
@@ -51,7 +52,8 @@ pub struct Encoding {
 }
 
 pub struct Storing {
-    shared: Arc<Shared>,
+    txs: Arc<TxIndex>,
+    backoff: Arc<Backoff>,
     checkpoints: Checkpoints,
     debts: SavedDebts,
     /// With no file for a block that an earlier run stored.
@@ -63,26 +65,27 @@ pub struct Storing {
 pub struct Stopped;
 
 pub fn stages(
-    shared: Arc<Shared>,
+    parts: &Parts,
     checkpoints: Checkpoints,
     debts: SavedDebts,
 ) -> (Writer, Encoding, Storing) {
+    let Parts { blocks, txs, load, backoff, .. } = parts.clone();
     // The writer bounds these two.
     let ((sender, jobs), (stored, done)) = (mpsc::channel(), mpsc::channel());
     let (encoded, to_store) = mpsc::sync_channel(0);
-    let written_below = Arc::new(AtomicU64::new(shared.started_from + 1));
+    let written_below = Arc::new(AtomicU64::new(blocks.started_from + 1));
     let writer = Writer {
-        shared: shared.clone(),
+        load,
         jobs: sender,
         queued_bytes: VecDeque::new(),
         stored: done,
         written_below: written_below.clone(),
     };
-    let encoding = Encoding { history: shared.history.clone(), jobs, encoded };
+    let encoding = Encoding { history: blocks.history.clone(), jobs, encoded };
     (
         writer,
         encoding,
-        Storing { shared, checkpoints, debts, encoded: to_store, stored, written_below },
+        Storing { txs, backoff, checkpoints, debts, encoded: to_store, stored, written_below },
     )
 }
 
@@ -111,7 +114,7 @@ impl Writer {
         self.queued_bytes.len() < QUEUED_BLOCKS
             || (self.queued_bytes.len() < QUEUED_SMALL_BLOCKS
                 && self.queued_bytes.iter().sum::<usize>() < QUEUED_BYTES
-                && !self.shared.is_disk_stuck.load(Ordering::Relaxed))
+                && !self.load.is_disk_stuck.load(Ordering::Relaxed))
     }
 }
 
@@ -135,12 +138,12 @@ impl Storing {
     pub fn run(mut self) -> Result<(), HistoryError> {
         for (live, encoded) in self.encoded {
             if let Some(encoded) = encoded {
-                self.shared.history.store(encoded)?;
+                self.txs.blocks.history.store(encoded)?;
                 count(&live);
             }
             // A refusal becomes a debt before it stops being open, so it always counts as one.
-            settle_debts(&self.shared, &live, &mut self.debts);
-            self.shared.open.close(&live.block);
+            settle_debts(&self.backoff, &live, &mut self.debts);
+            self.txs.open.close(&live.block);
             self.written_below.store(live.id().number + 1, Ordering::Release);
             self.checkpoints.offer(live.block.clone());
             let _ = self.stored.send(());
@@ -169,7 +172,7 @@ pub fn store(history: &History, live: &LiveBlock) -> Result<(), HistoryError> {
     encode(history, live)?.map_or(Ok(()), |encoded| history.store(encoded))
 }
 
-fn settle_debts(shared: &Shared, live: &LiveBlock, saved: &mut SavedDebts) {
+fn settle_debts(backoff: &Backoff, live: &LiveBlock, saved: &mut SavedDebts) {
     let number = live.id().number;
     if saved.counts(number) {
         return;
@@ -177,8 +180,8 @@ fn settle_debts(shared: &Shared, live: &LiveBlock, saved: &mut SavedDebts) {
     let paid = live.block.txs.iter().map(|tx| tx.sender);
     // A later copy became a debt when it was found to be one.
     let refused = live.refusals().map(|(it, _)| (it.tx.sender, weight(&it.tx), it.next_nonce));
-    shared.backoff.settle(paid, refused, Instant::now());
-    if let Err(error) = saved.save(&shared.backoff, number) {
+    backoff.settle(paid, refused, Instant::now());
+    if let Err(error) = saved.save(backoff, number) {
         tracing::warn!(%error, "senders' debts will not outlast a restart");
     }
 }

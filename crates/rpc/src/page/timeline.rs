@@ -13,11 +13,12 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::{
+    follow::progress::Progress,
     read::{
+        blocks::Blocks,
         live_block::{BlockStage, LiveBlock},
         view::View,
     },
-    shared::Shared,
 };
 
 const FINALIZED_KEPT: usize = 150;
@@ -101,18 +102,15 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    pub fn spawn(shared: &Arc<Shared>) -> Arc<Mutex<Self>> {
-        let timeline = Arc::new(Mutex::new(Self { head: shared.head_number(), ..Self::default() }));
-        let (mut views, kept) = (shared.views.subscribe(), timeline.clone());
-        let shared = Arc::downgrade(shared);
+    pub fn spawn(blocks: &Blocks, progress: Arc<Progress>) -> Arc<Mutex<Self>> {
+        let timeline = Arc::new(Mutex::new(Self { head: blocks.head_number(), ..Self::default() }));
+        let (mut views, kept) = (blocks.views.subscribe(), timeline.clone());
         tokio::spawn(async move {
-            while views.changed().await.is_ok()
-                && let Some(shared) = shared.upgrade()
-            {
+            while views.changed().await.is_ok() {
                 // The view is read under the lock, so the timeline never goes back to an older one.
                 let mut timeline = kept.lock();
                 let view = views.borrow_and_update().clone();
-                timeline.follow(&view, shared.progress.unix_ms());
+                timeline.follow(&view, progress.unix_ms());
             }
         });
         timeline
@@ -141,10 +139,10 @@ impl Timeline {
         }
     }
 
-    pub fn render(&mut self, shared: &Shared) -> Value {
+    pub fn render(&mut self, blocks: &Blocks, progress: &Progress) -> Value {
         // A proof changes a block without publishing a view.
-        let now_ms = shared.progress.unix_ms();
-        self.follow(&shared.view(), now_ms);
+        let now_ms = progress.unix_ms();
+        self.follow(&blocks.view(), now_ms);
         json!({
             "now": now_ms,
             "inFlight": self.in_flight,

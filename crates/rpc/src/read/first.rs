@@ -11,8 +11,7 @@ use kestrel_protocol::{Reason, TxHash, result::Outcome};
 
 use crate::{
     error::Result,
-    read::{novelty::Novelty, open::OpenTx},
-    shared::Shared,
+    read::{index::TxIndex, novelty::Novelty, open::OpenTx},
     status::Status,
 };
 
@@ -54,13 +53,13 @@ fn may_be_repeat(outcome: &Outcome) -> bool {
     outcome.ending.refusal().is_some_and(|(grounds, _)| may_refuse_copy(grounds.reason))
 }
 
-impl Shared {
+impl TxIndex {
     /// The first copy of `tx`, whose sender is true. `None` proves that this node has read none. The
     /// states in memory show how far back it can have ended, and only so far is the history searched.
     pub fn first_copy(&self, tx: &Tx) -> Result<Option<First>> {
         // An entry is closed only after the head has passed it, so the head is read second.
-        let (gap, open) = (self.history_gap(), self.open.read(tx.hash, Clone::clone));
-        let view = self.view();
+        let (gap, open) = (self.blocks.history_gap(), self.open.read(tx.hash, Clone::clone));
+        let view = self.blocks.view();
         let may_end_by = |block: &Block| may_have_ended(block, tx, block.account(tx.sender).nonce);
         let oldest = view.finalized(view.oldest_number()).unwrap_or(view.head());
         if !may_end_by(&view.head().block) {
@@ -79,8 +78,9 @@ impl Shared {
     /// Finds a hash among what this node has read. It fails if what it finds may repeat an outcome
     /// in a block that it cannot read. `None` proves nothing while the history has a gap.
     pub fn first(&self, hash: TxHash) -> Result<Option<First>> {
-        let gap = self.history_gap();
-        let (head_number, read) = (self.head_number(), || self.open.read(hash, Clone::clone));
+        let gap = self.blocks.history_gap();
+        let (head_number, read) =
+            (self.blocks.head_number(), || self.open.read(hash, Clone::clone));
         let mut open = read();
         if open.as_ref().is_some_and(|open| !open.is_first(head_number)) {
             self.authenticate([hash].into_iter());
@@ -103,10 +103,12 @@ impl Shared {
 
     /// A hash's earliest outcome in the history, and whether a later copy could have ended so.
     pub fn stored(&self, hash: TxHash, since: u64) -> Result<Option<(Place, bool)>> {
-        self.find_outcome(Key::tx(hash), since, |place, outcome| match outcome.hash == hash {
-            false => Match::No,
-            true if may_be_repeat(outcome) => Match::Yes((place, true)),
-            true => Match::Best((place, false)),
+        self.blocks.find_outcome(Key::tx(hash), since, |place, outcome| {
+            match outcome.hash == hash {
+                false => Match::No,
+                true if may_be_repeat(outcome) => Match::Yes((place, true)),
+                true => Match::Best((place, false)),
+            }
         })
     }
 
@@ -128,7 +130,7 @@ impl Shared {
             First::Open(open) => return Ok(open.status(head_number)),
             First::Stored(place) => place,
         };
-        let block = self.finalized(&self.view(), place.number)?;
+        let block = self.blocks.finalized(&self.blocks.view(), place.number)?;
         Ok(match place.index < block.summary.included {
             true => Status::Finalized(block.id()),
             false => Status::ended(block.id(), &block.outcome(place.index)?.ending),

@@ -29,7 +29,8 @@ use crate::{
     error::{Error, Result},
     history::committed,
     limits::HEAD_CHECK_TIME,
-    shared::Shared,
+    read::blocks::Blocks,
+    sync::SyncState,
 };
 
 /// The least time between the starts of two checks, which bounds what a node costs Harrowgate.
@@ -59,7 +60,7 @@ pub fn mark_stale() {
 }
 
 pub struct HeadCheck {
-    shared: Arc<Shared>,
+    sync: Arc<SyncState>,
     rounds: Arc<Rounds>,
     task: AbortHandle,
 }
@@ -96,16 +97,18 @@ impl Ended {
 }
 
 impl HeadCheck {
-    pub fn spawn(shared: Arc<Shared>, ledger: Group) -> Self {
+    pub fn spawn(blocks: Arc<Blocks>, sync: Arc<SyncState>, ledger: Group) -> Self {
         let rounds = Arc::<Rounds>::default();
-        let task = tokio::spawn(run(rounds.clone(), shared.clone(), ledger)).abort_handle();
-        Self { shared, rounds, task }
+        let task = tokio::spawn(run(rounds.clone(), blocks, sync.clone(), ledger)).abort_handle();
+        Self { sync, rounds, task }
     }
 
     /// As [`Self::wait`], but fails if this node's head is likely to be an old one.
     pub async fn before_read(&self) -> Result<bool> {
         let is_current = self.wait().await;
-        (is_current || !self.shared.is_left_behind()).then_some(is_current).ok_or_else(left_behind)
+        (is_current || !self.sync.freshness().is_behind())
+            .then_some(is_current)
+            .ok_or_else(left_behind)
     }
 
     /// Waits until this node has every block that any node had shown when this was called. If it
@@ -142,7 +145,7 @@ impl Drop for HeadCheck {
 
 /// Checks when a read asks, and after a failure until one passes, so that no later read is marked
 /// stale for an outage that has ended.
-async fn run(rounds: Arc<Rounds>, shared: Arc<Shared>, ledger: Group) {
+async fn run(rounds: Arc<Rounds>, blocks: Arc<Blocks>, sync: Arc<SyncState>, ledger: Group) {
     let (mut checks, mut began) = (JoinSet::new(), Instant::now() - RETRY_SPACING);
     let mut is_wanted = false;
     loop {
@@ -169,25 +172,25 @@ async fn run(rounds: Arc<Rounds>, shared: Arc<Shared>, ledger: Group) {
                 (is_wanted, began) = (false, Instant::now());
                 let round = rounds.started.fetch_add(1, Ordering::SeqCst) + 1;
                 metrics::counter!("kestrel_rpc_head_checks_total").increment(1);
-                let checking = timeout(HEAD_CHECK_TIME, check(shared.clone(), ledger.clone()));
+                let checking = timeout(HEAD_CHECK_TIME, check(blocks.clone(), sync.clone(), ledger.clone()));
                 checks.spawn(async move { (round, checking.await == Ok(Some(()))) });
             }
         }
     }
 }
 
-async fn check(shared: Arc<Shared>, ledger: Group) -> Option<()> {
-    let shown = shared.view().head().id();
+async fn check(blocks: Arc<Blocks>, sync: Arc<SyncState>, ledger: Group) -> Option<()> {
+    let shown = blocks.view().head().id();
     let head = ledger.call(&GetHead, HEAD_CHECK_TIME).await.ok()?;
     // Another generation's numbers say nothing about this one's blocks.
-    (head.generation == shared.generation).then_some(())?;
-    shared.data.note_forced(kestrel_protocol::Role::Ledger, head.forced_s);
-    let mut views = shared.views.subscribe();
+    (head.generation == sync.generation).then_some(())?;
+    sync.data.note_forced(kestrel_protocol::Role::Ledger, head.forced_s);
+    let mut views = blocks.views.subscribe();
     let view = views.wait_for(|view| view.head_number() >= head.number).await.ok()?.clone();
     let own = view.finalized(head.number).map(|live| live.id().hash);
     if head.number < shown.number || own.is_some_and(|hash| hash != head.hash) {
         let undone = HistoryError::Undone(shown.number.max(head.number));
-        shared.readiness.get()?.raise(committed::alarm(&undone));
+        sync.readiness.get()?.raise(committed::alarm(&undone));
         return None;
     }
     Some(())

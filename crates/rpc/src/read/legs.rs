@@ -15,8 +15,7 @@ use kestrel_protocol::{
 
 use crate::{
     error::Result,
-    read::{first::First, live_block::ending_of, open::OpenTx},
-    shared::Shared,
+    read::{first::First, index::TxIndex, live_block::ending_of, open::OpenTx},
 };
 
 pub type LegId = (LegKind, B256);
@@ -68,23 +67,23 @@ impl OpenTx {
     }
 }
 
-impl Shared {
+impl TxIndex {
     /// The transaction in the history that settled leg `id`.
     pub fn settler_of(&self, id: LegId) -> Result<Option<TxHash>> {
-        self.find_outcome(Key::settled(id.0, id.1), 0, |_, outcome| {
+        self.blocks.find_outcome(Key::settled(id.0, id.1), 0, |_, outcome| {
             if self.has_leg_as(id, outcome, true) { Match::Best(outcome.hash) } else { Match::No }
         })
     }
 
     fn has_leg_as(&self, id: LegId, outcome: &Outcome, has_settled: bool) -> bool {
         let has_run = outcome.ending.executed().is_some_and(|ran| ran.success);
-        has_run == has_settled && has_leg(&legs_of(self.params.chain_id, outcome), id)
+        has_run == has_settled && has_leg(&legs_of(self.blocks.params.chain_id, outcome), id)
     }
 
     /// The transaction of leg `id`, given the one that has made it in the pending block. A leg moves
     /// from there to a sealed block and on to the history, so they are read in that order.
     pub fn transaction_of_leg(&self, id: LegId, pending: Option<TxHash>) -> Result<Option<TxHash>> {
-        let (view, gap) = (self.view(), self.history_gap());
+        let (view, gap) = (self.blocks.view(), self.blocks.history_gap());
         let recent = (view.oldest_number()..=view.head_number()).filter_map(|n| view.finalized(n));
         let mut made = recent.chain(&view.in_flight).flat_map(|live| &live.block.legs);
         if let Some(made) = made.find(|made| has_leg(&made.legs, id)) {
@@ -107,7 +106,7 @@ impl Shared {
     fn last_asker(&self, id: LegId) -> Result<Option<TxHash>> {
         let key = Key::asked(id.0, id.1);
         let asks = |outcome: &Outcome| self.has_leg_as(id, outcome, false);
-        let last = self.find_outcome(key, 0, |place, outcome| {
+        let last = self.blocks.find_outcome(key, 0, |place, outcome| {
             let Outcome { hash, sender, ending, .. } = outcome;
             let refusal = ending.refusal().map(|(grounds, _)| (grounds, ending.included_before()));
             match asks(outcome) {
@@ -120,7 +119,7 @@ impl Shared {
         };
         // A block lists its refusals last. Before version 3 it kept no order between them and what it
         // includes, but one of the sender's that ran at a nonce which the refusal left free came after it.
-        let reverted = self.find_outcome(key, number, |place, outcome| {
+        let reverted = self.blocks.find_outcome(key, number, |place, outcome| {
             let took_free_nonce = || {
                 outcome.sender == sender
                     && decode(&outcome.raw).is_ok_and(|tx| tx.nonce() >= refused.next_nonce)
@@ -142,7 +141,7 @@ impl Shared {
         let candidates: Vec<_> = self.open.read_all(candidate).flatten().collect();
         let mut askers = Vec::new();
         for open in candidates {
-            if has_leg(&open.legs(self.params.chain_id), id)
+            if has_leg(&open.legs(self.blocks.params.chain_id), id)
                 && matches!(self.first(open.tx.hash)?, Some(First::Open(_)))
             {
                 askers.push((open.tx.position, open.ending().is_none(), open.tx.hash));

@@ -15,10 +15,10 @@ use crate::{
     error::Result,
     read::{
         first::{accounts_in, may_have_ended},
+        index::TxIndex,
         open::{OpenTx, weight},
         reach,
     },
-    shared::Shared,
 };
 
 /// How sure this node is that an entry's hash has no outcome from an earlier copy.
@@ -39,7 +39,7 @@ impl Novelty {
     }
 }
 
-impl Shared {
+impl TxIndex {
     /// For the threads that follow the chain, before they tell subscribers of these records. It
     /// forgets those that repeat an outcome on this node's disk.
     pub fn vet<'a>(&self, txs: impl Iterator<Item = &'a Arc<Tx>>) {
@@ -61,7 +61,7 @@ impl Shared {
     /// For readers. It makes certain all that memory can among these hashes, and returns those whose
     /// records are forged.
     pub fn authenticate(&self, hashes: impl Iterator<Item = TxHash>) -> Vec<TxHash> {
-        let head_number = self.head_number();
+        let head_number = self.blocks.head_number();
         let uncertain = |open: &OpenTx| {
             (open.novelty != Novelty::Doubted && !open.is_first(head_number))
                 .then(|| (open.tx.clone(), open.novelty))
@@ -91,7 +91,7 @@ impl Shared {
         if txs.is_empty() {
             return txs;
         }
-        let head = self.view().head().block.clone();
+        let head = self.blocks.view().head().block.clone();
         let mut senders = accounts_in(&head, txs.iter().map(|tx| tx.sender)).into_iter();
         txs.retain(|tx| {
             let next_nonce = senders.next().expect("each has a sender").nonce;
@@ -103,14 +103,14 @@ impl Shared {
 
     /// Searches the history for a doubted record's hash, and forgets the record if it is a copy.
     pub fn settle_doubt(&self, tx: &Tx) -> Result<()> {
-        let (gap, head_number) = (self.history_gap(), self.head_number());
+        let (gap, head_number) = (self.blocks.history_gap(), self.blocks.head_number());
         // After a restart the history is ahead of the head, and has this very record's outcome.
         let is_own = |place: Place| {
             place.number > head_number
                 || self.open.read(tx.hash, OpenTx::placed_at) == Some(Some(place))
         };
         // Most lost a race for their nonce a moment ago, which spares a search of older blocks.
-        let view = self.view();
+        let view = self.blocks.view();
         let oldest = &view.finalized(view.oldest_number()).unwrap_or(view.head()).block;
         let is_recent =
             !may_have_ended(oldest, tx, oldest.account(tx.sender).nonce) && tx.is_authentic();

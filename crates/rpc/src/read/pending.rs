@@ -26,8 +26,8 @@ use crate::{
     follow::progress::within,
     limits::{CATCH_UP_TIME, DRIVER_TIME, HOLD_LIST_TIME},
     read::{
+        barrier::BEHIND,
         legs::{LegId, has_leg},
-        locator::BEHIND,
     },
 };
 

@@ -9,7 +9,7 @@ use kestrel_history::{HistoryError, Reach};
 
 use crate::{
     error::{Error, Result},
-    shared::Shared,
+    read::{blocks::Blocks, index::TxIndex},
 };
 
 thread_local!(static REACH: Cell<Reach> = const { Cell::new(Reach::Memory) });
@@ -33,17 +33,20 @@ pub fn with<T>(reach: Reach, read: impl FnOnce() -> T) -> T {
 }
 
 /// A read that may be run up to three times, so it must change nothing before it fails.
-pub trait Read<T>: Fn(&Shared) -> Result<T> + Send + Sync + 'static {}
+pub trait Read<S, T>: Fn(&S) -> Result<T> + Send + Sync + 'static {}
 
-impl<T, F: Fn(&Shared) -> Result<T> + Send + Sync + 'static> Read<T> for F {}
+impl<S, T, F: Fn(&S) -> Result<T> + Send + Sync + 'static> Read<S, T> for F {}
 
 pub fn is_out_of_reach<T>(result: &Result<T>) -> bool {
     matches!(result, Err(Error::History(HistoryError::OutOfReach)))
 }
 
-impl Shared {
+/// Something whose reads may go on from memory to the history.
+pub trait Source: Send + Sync + Sized + 'static {
+    fn blocks(&self) -> &Blocks;
+
     /// Does a brief read: at once if memory answers it, and otherwise as [`Self::work`].
-    pub async fn read<T: Send + 'static>(self: &Arc<Self>, read: impl Read<T>) -> Result<T> {
+    async fn read<T: Send + 'static>(self: &Arc<Self>, read: impl Read<Self, T>) -> Result<T> {
         match read(self) {
             // Boxed, so that the usual read allocates a small future.
             tried if is_out_of_reach(&tried) => Box::pin(self.work(read)).await,
@@ -52,37 +55,49 @@ impl Shared {
     }
 
     /// Does a read on a worker's thread, or on one of the archive's if it needs that.
-    pub async fn work<T: Send + 'static>(self: &Arc<Self>, read: impl Read<T>) -> Result<T> {
-        self.beyond_memory(read, false).await
+    async fn work<T: Send + 'static>(self: &Arc<Self>, read: impl Read<Self, T>) -> Result<T> {
+        beyond_memory(self, read, false).await
     }
 
     /// As [`Self::work`], but it waits for a worker for as long as it takes.
-    pub async fn work_patiently<T: Send + 'static>(
+    async fn work_patiently<T: Send + 'static>(
         self: &Arc<Self>,
-        read: impl Read<T>,
+        read: impl Read<Self, T>,
     ) -> Result<T> {
-        self.beyond_memory(read, true).await
+        beyond_memory(self, read, true).await
     }
+}
 
-    async fn beyond_memory<T: Send + 'static>(
-        self: &Arc<Self>,
-        read: impl Read<T>,
-        is_patient: bool,
-    ) -> Result<T> {
-        let (shared, read) = (self.clone(), Arc::new(read));
-        let run = move || read(&shared);
-        let result = match is_patient {
-            true => self.workers.run_patiently(run.clone()).await,
-            false => self.workers.run(run.clone()).await,
-        };
-        if !is_out_of_reach(&result) || SPARES_ARCHIVE.try_with(|()| ()).is_ok() {
-            return result;
-        }
-        let slow = || Error::Unavailable("cannot tell: too many reads wait for the archive".into());
-        let turn = self.archive_reads.take(1).await.map_err(|_| slow())?;
-        let reading = self
-            .history
-            .on_archive_thread(move || with(Reach::Archive, run).inspect(|_| turn.note_success()));
-        reading.await?
+impl Source for Blocks {
+    fn blocks(&self) -> &Blocks {
+        self
     }
+}
+
+impl Source for TxIndex {
+    fn blocks(&self) -> &Blocks {
+        &self.blocks
+    }
+}
+
+async fn beyond_memory<S: Source, T: Send + 'static>(
+    source: &Arc<S>,
+    read: impl Read<S, T>,
+    is_patient: bool,
+) -> Result<T> {
+    let Blocks { workers, archive_reads, history, .. } = source.blocks();
+    let (source, read) = (source.clone(), Arc::new(read));
+    let run = move || read(&source);
+    let result = match is_patient {
+        true => workers.run_patiently(run.clone()).await,
+        false => workers.run(run.clone()).await,
+    };
+    if !is_out_of_reach(&result) || SPARES_ARCHIVE.try_with(|()| ()).is_ok() {
+        return result;
+    }
+    let slow = || Error::Unavailable("cannot tell: too many reads wait for the archive".into());
+    let turn = archive_reads.take(1).await.map_err(|_| slow())?;
+    let reading = history
+        .on_archive_thread(move || with(Reach::Archive, run).inspect(|_| turn.note_success()));
+    reading.await?
 }

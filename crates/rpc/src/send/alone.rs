@@ -22,8 +22,7 @@ use super::{
 use crate::{
     error::{Error, Result},
     limits::SEND_TIME,
-    read::open::weight,
-    shared::Shared,
+    read::{index::TxIndex, open::weight, reach::Source},
 };
 
 const EARLY: &str = "the chain is overloaded, and this sender's earlier nonces must come first";
@@ -103,7 +102,7 @@ impl Admission {
             Reached::Shed(checked, why) => (checked, Error::Busy(why)),
             // The missing nonce may have been accepted a moment ago.
             Reached::Early(checked)
-                if !has_read.clone().await || checked.leaves_a_gap(&self.shared) =>
+                if !has_read.clone().await || checked.leaves_a_gap(&self.parts) =>
             {
                 (checked, Error::Busy(EARLY))
             }
@@ -135,13 +134,13 @@ impl Admission {
         {
             return Ok(Afresh::Known(known));
         }
-        let end = self.locator.read_log().await.map_err(in_doubt)?;
+        let end = self.barrier.read_log().await.map_err(in_doubt)?;
         if let Some(known) = self.checker.known(checked).await? {
             return Ok(Afresh::Known(known));
         }
         let judge = async || {
-            let account = self.locator.pending_account(checked.record.sender, end).await?;
-            Ok((account, checked.against(&self.shared, &account)))
+            let account = self.pending_reads.account(checked.record.sender, end).await?;
+            Ok((account, checked.against(&self.parts, &account)))
         };
         let (mut account, mut passed) = judge().await.map_err(in_doubt)?;
         // A commit that this node lacks may have made that nonce final.
@@ -149,7 +148,7 @@ impl Admission {
             self.head_check.before_read().await.map_err(in_doubt)?;
             (account, passed) = judge().await.map_err(in_doubt)?;
         }
-        Ok(match passed.and_then(|()| checked.let_in(&self.shared, true)) {
+        Ok(match passed.and_then(|()| checked.let_in(&self.parts, true)) {
             Ok(_)
                 if checked.has_no_coin(&account)
                     && !self.unfunded.take(weight(&checked.record), Instant::now()) =>
@@ -186,11 +185,11 @@ impl Admission {
         let in_doubt = |_| Error::InDoubt(hash);
         let is_current = Box::pin(self.head_check.before_read()).await.map_err(in_doubt)?;
         if !is_current && !known.is_read {
-            Box::pin(self.locator.read_log()).await.map_err(in_doubt)?;
-        } else if self.shared.head_number() == arrival.head_number {
+            Box::pin(self.barrier.read_log()).await.map_err(in_doubt)?;
+        } else if self.parts.blocks.head_number() == arrival.head_number {
             return known.answer(arrival.at);
         }
-        let updated = self.shared.read(move |shared: &Shared| known.updated(shared)).await;
+        let updated = self.parts.txs.read(move |txs: &TxIndex| known.updated(txs)).await;
         updated.map_err(in_doubt)?.answer(arrival.at)
     }
 

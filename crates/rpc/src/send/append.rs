@@ -22,8 +22,8 @@ use tokio::time::{timeout, timeout_at};
 
 use super::{QUEUED_GROUPS, backoff::LetIn, call_size::CallSize, in_groups};
 use crate::{
+    follow::progress::Progress,
     limits::{CATCH_UP_TIME, LONGEST_LOOKUP_TIME, REPEAT_TIME, SEND_TIME},
-    shared::Shared,
 };
 
 /// Up to 1,024 groups leave for the log together.
@@ -69,7 +69,7 @@ struct Reply {
 }
 
 pub struct Appender {
-    shared: Arc<Shared>,
+    progress: Arc<Progress>,
     log: Group,
     next_id: AtomicU32,
     /// What the log's clock said, and when this node heard it.
@@ -81,10 +81,10 @@ pub struct Appender {
 
 impl Appender {
     /// Takes groups of requests, and answers each request.
-    pub fn spawn(shared: Arc<Shared>, log: Group) -> Batcher<Vec<Request>, Vec<Answer>> {
+    pub fn spawn(progress: Arc<Progress>, log: Group) -> Batcher<Vec<Request>, Vec<Answer>> {
         let (next_id, reading) = (rand::random::<u32>().into(), Mutex::default());
         let (asking_time, call_size) = Default::default();
-        let appender = Arc::new(Self { shared, log, next_id, reading, asking_time, call_size });
+        let appender = Arc::new(Self { progress, log, next_id, reading, asking_time, call_size });
         Batcher::spawn_overtaking(SHAPE, EXTRA_SLOTS, move |groups| {
             let (appender, (requests, regroup)) = (appender.clone(), in_groups(groups));
             async move { regroup(appender.append_all(requests).await) }
@@ -110,7 +110,7 @@ impl Appender {
     }
 
     async fn append(self: &Arc<Self>, requests: Vec<Request>, bytes: usize) -> Vec<Answer> {
-        let (count, started, progress) = (requests.len(), Instant::now(), &self.shared.progress);
+        let (count, started, progress) = (requests.len(), Instant::now(), &self.progress);
         let (txs, arrivals, mut let_in, unread): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) = requests
             .into_iter()
             .map(|it| (it.tx, it.arrived_at, it.let_in, it.unread_from))
@@ -155,9 +155,9 @@ impl Appender {
     /// Counts transactions against their senders' allowances until they show among the open ones.
     fn keep_until_read(&self, let_in: Vec<LetIn>, end: Position) {
         if !let_in.is_empty() {
-            let shared = self.shared.clone();
+            let progress = self.progress.clone();
             tokio::spawn(async move {
-                shared.progress.read_to(end, CATCH_UP_TIME).await;
+                progress.read_to(end, CATCH_UP_TIME).await;
                 drop(let_in);
             });
         }
@@ -171,8 +171,7 @@ impl Appender {
         window: Duration,
         by: Instant,
     ) -> Result<Reply, CallError> {
-        let (settled, id) =
-            (self.shared.progress.heartbeat().end, self.next_id.fetch_add(1, Relaxed));
+        let (settled, id) = (self.progress.heartbeat().end, self.next_id.fetch_add(1, Relaxed));
         let mut call = AppendBy { append: Append { txs, settled, id, since_ms: 0 }, by_ms: 0 };
         let mut was_retried = false;
         loop {

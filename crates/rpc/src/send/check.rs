@@ -14,12 +14,12 @@ use super::{
 };
 use crate::{
     error::{Error, Result},
+    parts::Parts,
     read::{
         first::{accounts_in, floor_over, may_have_ended},
         open::{Sender, weight},
         pending::PendingAccount,
     },
-    shared::Shared,
 };
 
 /// While the driver seals or rebuilds for longer than this, admission checks against the tip.
@@ -70,24 +70,24 @@ impl Checked {
         SignedTx { hash, sender, key: self.key, raw, origin: NodeTag::default() }
     }
 
-    pub fn against(&self, shared: &Shared, pending: &PendingAccount) -> Result<()> {
+    pub fn against(&self, parts: &Parts, pending: &PendingAccount) -> Result<()> {
         // The open transactions that fill a quota may all be waiting for this nonce.
         let is_always_taken = self.is_next_transfer()
             && self.record.nonce == pending.account.nonce
             && self.max_cost <= pending.account.balance;
-        let open = shared.open.sender(self.record.sender).filter(|_| !is_always_taken);
-        self.against_sender(shared, pending, open)?;
-        let floor = floor_over(&shared.view().tip().block, &self.record);
+        let open = parts.txs.open.sender(self.record.sender).filter(|_| !is_always_taken);
+        self.against_sender(parts, pending, open)?;
+        let floor = floor_over(&parts.blocks.view().tip().block, &self.record);
         floor.map_or(Ok(()), |floor| Err(Error::under(floor)))
     }
 
     /// Whether its sender has too few open transactions to fill every earlier nonce.
-    pub fn leaves_a_gap(&self, shared: &Shared) -> bool {
+    pub fn leaves_a_gap(&self, parts: &Parts) -> bool {
         let Tx { sender, nonce, .. } = self.record;
         // An entry is closed only after the head has passed it, so the head is read second.
-        let open = || shared.open.sender(sender).map_or(0, |it| u64::from(it.open));
+        let open = || parts.txs.open.sender(sender).map_or(0, |it| u64::from(it.open));
         nonce > self.sealed_nonce
-            && nonce > open() + shared.view().head().block.account(sender).nonce
+            && nonce > open() + parts.blocks.view().head().block.account(sender).nonce
     }
 
     /// Whether it needs coin, and its sender has had none as far as this node has executed.
@@ -102,44 +102,50 @@ impl Checked {
 
     /// Counts it against its sender's allowance. `is_fresh` if it has just passed [`Self::against`]
     /// with everything accepted so far.
-    pub fn let_in(&self, shared: &Shared, is_fresh: bool) -> Result<LetIn> {
+    pub fn let_in(&self, parts: &Parts, is_fresh: bool) -> Result<LetIn> {
         let Self { record, sealed_nonce, .. } = self;
         let must_pay = is_fresh && self.is_next_transfer();
         let (sender, units) = (record.sender, weight(record));
         let applicant = Applicant { sender, units, sealed_nonce: *sealed_nonce, must_pay };
-        let open = || shared.open.sender(sender).map_or(0, |sender| sender.open);
-        shared.backoff.let_in(&applicant, shared.params.limits.sender_open, open).ok_or_else(|| {
-            let message = format!(
-                "this sender has too much refused or open for what it has paid; wait for its \
+        let open = || parts.txs.open.sender(sender).map_or(0, |sender| sender.open);
+        parts.backoff.let_in(&applicant, parts.blocks.params.limits.sender_open, open).ok_or_else(
+            || {
+                let message = format!(
+                    "this sender has too much refused or open for what it has paid; wait for its \
                  transactions to be final, or send a plain transfer with {TRANSFER_GAS} gas at its \
                  next nonce, which is always taken and earns room for more"
-            );
-            Error::Rejected { reason: "sender_backoff", message }
-        })
+                );
+                Error::Rejected { reason: "sender_backoff", message }
+            },
+        )
     }
 
     /// The verdict from this node's memory, so that no send waits for another's look at the history.
-    fn judge(&self, shared: &Shared, tip: &Block, account: AccountView) -> Verdict {
-        let may_be_known = shared.open.read(self.record.hash, |_| ()).is_some()
+    fn judge(&self, parts: &Parts, tip: &Block, account: AccountView) -> Verdict {
+        let may_be_known = parts.txs.open.read(self.record.hash, |_| ()).is_some()
             || may_have_ended(tip, &self.record, account.nonce);
-        match if may_be_known { Known::find(shared, &self.record) } else { Ok(None) } {
+        match if may_be_known {
+            Known::find(&parts.txs, &parts.sync.progress, &self.record)
+        } else {
+            Ok(None)
+        } {
             Ok(Some(known)) => Verdict::Known(known.into()),
-            Ok(None) => self.at_tip(shared, tip, account),
+            Ok(None) => self.at_tip(parts, tip, account),
             Err(_) => Verdict::Old,
         }
     }
 
     /// Judges without the pending block, so that few sends cost the driver anything.
-    fn at_tip(&self, shared: &Shared, tip: &Block, account: AccountView) -> Verdict {
-        let sender = shared.open.sender(self.record.sender);
+    fn at_tip(&self, parts: &Parts, tip: &Block, account: AccountView) -> Verdict {
+        let sender = parts.txs.open.sender(self.record.sender);
         let is_clear_of = |sender: Sender| {
             // The tip may have left them queued.
             (sender.latest < tip.manifest.end() && sender.top_nonce < account.nonce)
                 || (self.record.nonce > sender.top_nonce
                     && sender.most_spent().saturating_add(self.max_cost) <= account.balance)
         };
-        let has_nonce = |sender| shared.open.latest_nonce(&sender) == Some(self.record.nonce);
-        match self.against_sender(shared, &PendingAccount { account, ..Default::default() }, sender)
+        let has_nonce = |sender| parts.txs.open.latest_nonce(&sender) == Some(self.record.nonce);
+        match self.against_sender(parts, &PendingAccount { account, ..Default::default() }, sender)
         {
             Err(_) => Verdict::Suspect,
             Ok(()) if floor_over(tip, &self.record).is_some() => Verdict::Suspect,
@@ -151,14 +157,14 @@ impl Checked {
 
     fn against_sender(
         &self,
-        shared: &Shared,
+        parts: &Parts,
         PendingAccount { account, is_partial, deferred_from, .. }: &PendingAccount,
         sender: Option<Sender>,
     ) -> Result<()> {
         let (nonce, max_cost) = (&self.record.nonce, &self.max_cost);
-        let quota = shared.params.limits.sender_open;
+        let quota = parts.blocks.params.limits.sender_open;
         let (reason, message) = if *nonce < account.nonce {
-            let finalized = shared.view().head().block.account(self.record.sender);
+            let finalized = parts.blocks.view().head().block.account(self.record.sender);
             taken_nonce(*nonce, finalized.nonce, account.nonce)
         } else if *max_cost > account.balance && !is_partial && deferred_from.is_none() {
             let figures = format!("have {} want {max_cost}", account.balance);
@@ -187,8 +193,8 @@ fn taken_nonce(nonce: u64, finalized: u64, pending: u64) -> (&'static str, Strin
 }
 
 /// Each verdict covers all that this node had read of the log when this was called.
-pub fn check_all(shared: &Shared, raws: Vec<Bytes>) -> Vec<Check> {
-    let params = shared.view().tip().block.params.clone();
+pub fn check_all(parts: &Parts, raws: Vec<Bytes>) -> Vec<Check> {
+    let params = parts.blocks.view().tip().block.params.clone();
     let unjudged = |admitted: Result<Admitted, ValidationError>| {
         let Admitted { tx, nonce, gas_limit, max_cost } = admitted.map_err(|error| {
             Error::Rejected { reason: error.code(), message: error.to_string() }
@@ -200,26 +206,26 @@ pub fn check_all(shared: &Shared, raws: Vec<Bytes>) -> Vec<Check> {
     let mut checks = Vec::from_iter(admit_all(&params, raws).into_iter().map(unjudged));
     for some in checks.chunks_mut(GROUP) {
         // A commit may close a copy between the look at the state and the one at the open entries.
-        while judge_all(shared, some) != shared.head_number() {}
+        while judge_all(parts, some) != parts.blocks.head_number() {}
     }
     checks
 }
 
 /// Returns the head's number from before it looked.
-fn judge_all(shared: &Shared, checks: &mut [Check]) -> u64 {
-    let view = shared.view();
+fn judge_all(parts: &Parts, checks: &mut [Check]) -> u64 {
+    let view = parts.blocks.view();
     let tip = &view.tip().block;
     let accounts = accounts_in(tip, checks.iter().flatten().map(|it| it.record.sender));
     for (checked, account) in checks.iter_mut().flatten().zip(accounts) {
         checked.sealed_nonce = account.nonce;
-        checked.verdict = checked.judge(shared, tip, account);
+        checked.verdict = checked.judge(parts, tip, account);
     }
     view.head_number()
 }
 
 /// Judges against the pending block whatever the tip did not clear. If the driver is busy, the
 /// tip's verdict stands, and a doubtful transaction gets the benefit.
-pub async fn settle_doubts(shared: &Shared, checks: &mut [Check]) {
+pub async fn settle_doubts(parts: &Parts, checks: &mut [Check]) {
     let all = checks.iter_mut().flatten();
     let is_unclear = |it: &&mut Checked| matches!(it.verdict, Verdict::Doubtful | Verdict::Suspect);
     let unclear: Vec<_> = all.filter(is_unclear).collect();
@@ -227,9 +233,9 @@ pub async fn settle_doubts(shared: &Shared, checks: &mut [Check]) {
         return;
     }
     let senders = unclear.iter().map(|checked| checked.record.sender).collect();
-    let accounts = shared.pending.try_accounts(senders, PENDING_TIMEOUT).await;
+    let accounts = parts.pending.try_accounts(senders, PENDING_TIMEOUT).await;
     for (checked, account) in unclear.into_iter().zip(accounts.unwrap_or_default()) {
-        let is_clear = checked.against(shared, &account).is_ok() && !checked.has_no_coin(&account);
+        let is_clear = checked.against(parts, &account).is_ok() && !checked.has_no_coin(&account);
         checked.verdict = if is_clear { Verdict::Clear } else { Verdict::Suspect };
     }
 }

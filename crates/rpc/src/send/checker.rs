@@ -27,8 +27,11 @@ use super::{
 use crate::{
     error::{Error, Result},
     limits::{SEND_TIME, SENDS},
-    read::reach::{self, is_out_of_reach},
-    shared::Shared,
+    parts::Parts,
+    read::{
+        index::TxIndex,
+        reach::{self, Source, is_out_of_reach},
+    },
     workers::quarter_of_cores,
 };
 
@@ -46,7 +49,7 @@ const FEW_SENDS: usize = 8;
 const FEW_BYTES: usize = 4_096;
 
 pub struct Checker {
-    shared: Arc<Shared>,
+    parts: Arc<Parts>,
     checking: Threads,
     groups_in_check: AtomicUsize,
     /// Fewer threads, for sends that will not be taken.
@@ -63,20 +66,22 @@ struct Threads {
 struct InCheck<'a>(&'a AtomicUsize);
 
 impl Checker {
-    pub fn spawn(shared: Arc<Shared>) -> Self {
+    pub fn spawn(parts: Arc<Parts>) -> Self {
         let count = quarter_of_cores();
         let threads = |slots, batch| Shape { queue: QUEUED_GROUPS, batch, slots };
         let (checks, shedding) = (threads(2 * count, BATCH), threads(count, SHEDDING_BATCH));
-        let node = shared.clone();
+        let (index, progress) = (parts.txs.clone(), parts.sync.progress.clone());
         let search = move |txs: Vec<Tx>| {
-            reach::with(Reach::Disk, || txs.iter().map(|tx| Known::find(&node, tx)).collect())
+            reach::with(Reach::Disk, || {
+                txs.iter().map(|tx| Known::find(&index, &progress, tx)).collect()
+            })
         };
         Self {
             searches: Batcher::spawn_blocking(SEARCHES, search),
-            checking: Threads::spawn(&shared, "checks", checks, SENDS.longest_wait),
-            identifying: Threads::spawn(&shared, "shedding", shedding, SEND_TIME),
+            checking: Threads::spawn(&parts, "checks", checks, SENDS.longest_wait),
+            identifying: Threads::spawn(&parts, "shedding", shedding, SEND_TIME),
             groups_in_check: 0.into(),
-            shared,
+            parts,
         }
     }
 
@@ -94,7 +99,7 @@ impl Checker {
     /// What this node knows of an earlier copy. If a block that it cannot read may have ended one,
     /// the send is in doubt.
     pub async fn known(&self, checked: &Checked) -> Result<Option<Known>> {
-        let mut known = Known::find(&self.shared, &checked.record);
+        let mut known = Known::find(&self.parts.txs, &self.parts.sync.progress, &checked.record);
         if is_out_of_reach(&known) {
             known = Box::pin(self.search(checked.record.clone())).await;
         }
@@ -102,9 +107,10 @@ impl Checker {
     }
 
     async fn search(&self, tx: Tx) -> Result<Option<Known>> {
+        let progress = self.parts.sync.progress.clone();
         match self.searches.submit(tx.clone()).await {
             Ok(known) if !is_out_of_reach(&known) => known,
-            _ => self.shared.work(move |shared: &Shared| Known::find(shared, &tx)).await,
+            _ => self.parts.txs.work(move |txs: &TxIndex| Known::find(txs, &progress, &tx)).await,
         }
     }
 
@@ -113,15 +119,15 @@ impl Checker {
         let _in_check = InCheck(&self.groups_in_check);
         let bytes = || raws.iter().map(|raw| raw.len()).sum::<usize>();
         if is_idle && raws.len() <= FEW_SENDS && bytes() <= FEW_BYTES {
-            return Ok(check_all(&self.shared, raws.to_vec()));
+            return Ok(check_all(&self.parts, raws.to_vec()));
         }
         self.checking.groups.submit_holding(raws.to_vec(), turn).await
     }
 }
 
 impl Threads {
-    fn spawn(shared: &Arc<Shared>, name: &'static str, shape: Shape, wait: Duration) -> Self {
-        let (shared, at_once) = (shared.clone(), shape.slots * shape.batch * GROUP);
+    fn spawn(parts: &Arc<Parts>, name: &'static str, shape: Shape, wait: Duration) -> Self {
+        let (parts, at_once) = (parts.clone(), shape.slots * shape.batch * GROUP);
         let turns = Budget::new(kestrel_admission::Shape {
             name,
             capacity: at_once,
@@ -131,7 +137,7 @@ impl Threads {
         });
         let groups = Batcher::spawn_blocking(shape, move |groups| {
             let (raws, regroup) = in_groups(groups);
-            regroup(check_all(&shared, raws))
+            regroup(check_all(&parts, raws))
         });
         Self { turns, groups }
     }

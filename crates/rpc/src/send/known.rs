@@ -7,9 +7,9 @@ use kestrel_protocol::TxHash;
 
 use crate::{
     error::{Error, Result},
+    follow::progress::Progress,
     limits::REPEAT_TIME,
-    read::first::First,
-    shared::Shared,
+    read::{first::First, index::TxIndex},
     status::Status,
 };
 
@@ -25,23 +25,23 @@ pub struct Known {
 
 impl Known {
     /// An earlier copy of `tx`, whose sender has been recovered. A forged record is no copy.
-    pub fn find(shared: &Shared, tx: &Tx) -> Result<Option<Self>> {
-        let head_number = shared.head_number();
-        let Some(first) = shared.first_copy(tx)? else { return Ok(None) };
+    pub fn find(txs: &TxIndex, progress: &Progress, tx: &Tx) -> Result<Option<Self>> {
+        let head_number = txs.blocks.head_number();
+        let Some(first) = txs.first_copy(tx)? else { return Ok(None) };
         let accepted_by = match &first {
             First::Open(open) if !open.is_copy_of(tx.sender, &tx.raw) => return Ok(None),
             First::Open(open) => Some(open.read_at),
             // A development chain can finalize a transaction before its repeat arrives.
             First::Stored(place) => {
-                let times = shared.finalized(&shared.view(), place.number)?.summary.times;
+                let times = txs.blocks.finalized(&txs.blocks.view(), place.number)?.summary.times;
                 let age_ms =
-                    times.proposed_ms.map(|at_ms| shared.progress.unix_ms().saturating_sub(at_ms));
+                    times.proposed_ms.map(|at_ms| progress.unix_ms().saturating_sub(at_ms));
                 age_ms.and_then(|age_ms| Instant::now().checked_sub(Duration::from_millis(age_ms)))
             }
         };
         Ok(Some(Self {
             hash: tx.hash,
-            status: shared.status_of(&first, head_number)?,
+            status: txs.status_of(&first, head_number)?,
             accepted_by,
             is_read: true,
         }))
@@ -62,10 +62,10 @@ impl Known {
     }
 
     /// The same copy, with the status that it has now.
-    pub fn updated(self, shared: &Shared) -> Result<Self> {
-        let head_number = shared.head_number();
-        let Some(first) = shared.first(self.hash)? else { return Ok(self) };
-        Ok(Self { status: shared.status_of(&first, head_number)?, ..self })
+    pub fn updated(self, txs: &TxIndex) -> Result<Self> {
+        let head_number = txs.blocks.head_number();
+        let Some(first) = txs.first(self.hash)? else { return Ok(self) };
+        Ok(Self { status: txs.status_of(&first, head_number)?, ..self })
     }
 
     /// A resend gets the hash, unless its sender is likely to take that for more than it means.

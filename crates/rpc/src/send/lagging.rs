@@ -21,7 +21,11 @@ use super::{
     check::{Check, Verdict},
     checker::Checker,
 };
-use crate::{follow::shedding::ask_peers, limits::SEND_TIME, shared::Shared};
+use crate::{
+    follow::shedding::ask_peers,
+    limits::SEND_TIME,
+    sync::{Freshness, SyncState},
+};
 
 /// A node that only misses Harrowgate reads the log within this, and troubles no peer.
 const ASK_AFTER: Duration = Duration::from_millis(200);
@@ -31,10 +35,10 @@ const ASK_AFTER: Duration = Duration::from_millis(200);
 struct MayBeRefused(Vec<Bytes>);
 call!(MayBeRefused => Option<Vec<bool>>, "/rpc/MayBeRefused", &[Role::Rpc]);
 
-pub fn serve(net: &Net, shared: Arc<Shared>, checker: Weak<Checker>) {
+pub fn serve(net: &Net, sync: Arc<SyncState>, checker: Weak<Checker>) {
     net.handle(move |_, MayBeRefused(raws)| {
         let checker = checker.upgrade().filter(|_| raws.len() <= GROUP);
-        let checker = checker.filter(|_| !shared.may_lack_outcomes());
+        let checker = checker.filter(|_| sync.freshness() == Freshness::Current);
         async move {
             let Some(checker) = checker else { return Ok(None) };
             let checks = checker.identify(raws, Instant::now() + SEND_TIME).await;
@@ -54,7 +58,7 @@ impl Admission {
     /// Says of each send whether a check from now on could miss its final refusal.
     pub(super) async fn may_hide_refusal(&self, raws: &[Bytes]) -> Vec<bool> {
         let all = |answer| vec![answer; raws.len()];
-        let reading = async { self.locator.read_log().await.map(|_| all(false)).map_err(drop) };
+        let reading = async { self.barrier.read_log().await.map(|_| all(false)).map_err(drop) };
         let asking = async {
             tokio::time::sleep(ASK_AFTER).await;
             let answers = ask_peers(&self.net, Role::Rpc, MayBeRefused(raws.to_vec()));

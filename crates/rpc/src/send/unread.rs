@@ -14,8 +14,8 @@ use std::sync::Arc;
 use tokio::time::timeout;
 
 use crate::{
+    follow::progress::Progress,
     limits::{CATCH_UP_TIME, QUEUED_LOOKUPS},
-    shared::Shared,
 };
 
 /// One call answers all who waited for it, so the log's leader does one search at a time for each node.
@@ -24,9 +24,9 @@ const SEARCHES: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, sl
 pub struct Unread(Batcher<Fingerprint, bool>);
 
 impl Unread {
-    pub fn spawn(shared: Arc<Shared>, log: Group) -> Self {
+    pub fn spawn(progress: Arc<Progress>, log: Group) -> Self {
         Self(Batcher::spawn(SEARCHES, move |wanted| {
-            let (call, log) = (SearchLog { from: shared.progress.read(), wanted }, log.clone());
+            let (call, log) = (SearchLog { from: progress.read(), wanted }, log.clone());
             async move {
                 let found = log.call(&call, CATCH_UP_TIME).await.map(HashSet::<_>::from_iter);
                 let lacks = |wanted| found.as_ref().is_ok_and(|found| !found.contains(wanted));

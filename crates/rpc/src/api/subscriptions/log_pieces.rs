@@ -7,20 +7,23 @@ use alloy_rpc_types_eth::Filter;
 use kestrel_admission::jsonrpc::{PIECE_BYTES, Sink};
 
 use super::{Api, Json, json, render, summary};
-use crate::{error::Result, read::lookup::BlockReader, shared::Shared};
+use crate::{
+    error::Result,
+    read::{block_reader::BlockReader, blocks::Blocks, reach::Source},
+};
 
 /// A transaction's index in its block, and how many of its matching logs have been sent.
 type Cursor = (u32, usize);
 
 pub async fn push_block(api: &Api, number: u64, filter: &Arc<Filter>, sink: &Sink) -> Result<()> {
-    let bloom = summary(&api.shared, number).await?.header.logs_bloom;
+    let bloom = summary(&api.blocks, number).await?.header.logs_bloom;
     let mut next = filter.matches_bloom(bloom).then_some((0, 0));
     while let Some(from) = next {
         let (filter, _turn) = (filter.clone(), sink.turn().await);
         let render =
-            move |shared: &Shared| piece(&shared.finalized(&shared.view(), number)?, &filter, from);
+            move |blocks: &Blocks| piece(&blocks.finalized(&blocks.view(), number)?, &filter, from);
         let messages;
-        (messages, next) = api.shared.work_patiently(render).await?;
+        (messages, next) = api.blocks.work_patiently(render).await?;
         for message in messages {
             sink.send(message).await;
         }

@@ -16,10 +16,11 @@ use super::{
 use crate::{
     error::Result,
     read::{
+        block_reader::BlockReader,
+        index::TxIndex,
         live_block::{LiveBlock, Standing},
-        lookup::BlockReader,
+        reach::Source,
     },
-    shared::Shared,
     status::Cause,
 };
 
@@ -58,36 +59,36 @@ struct Timestamps {
 
 /// Renders nearly all of a block's message while it waits for its commit, if it has been proposed.
 pub async fn prepare(api: &Api, number: u64) -> Result<()> {
-    let next = api.shared.view().in_flight.front().filter(|it| it.id().number == number).cloned();
+    let next = api.blocks.view().in_flight.front().filter(|it| it.id().number == number).cloned();
     match next.filter(|live| live.outcome_lists.get().is_none()) {
-        Some(live) => api.shared.workers.run_patiently(move || live_lists(&live).map(drop)).await,
+        Some(live) => api.blocks.workers.run_patiently(move || live_lists(&live).map(drop)).await,
         None => Ok(()),
     }
 }
 
 /// Finds out which of a final block's doubted refusals are first, as its message needs.
-pub async fn settle_doubts(shared: &Arc<Shared>, number: u64) -> Result<()> {
-    let Some(live) = shared.view().finalized(number).cloned() else { return Ok(()) };
+pub async fn settle_doubts(txs: &Arc<TxIndex>, number: u64) -> Result<()> {
+    let Some(live) = txs.blocks.view().finalized(number).cloned() else { return Ok(()) };
     let settle = |index| {
         let live = live.clone();
-        let settle = move |shared: &Shared| {
-            let is_first = shared.is_first(&live.outcome(index), Place { number, index })?;
+        let settle = move |txs: &TxIndex| {
+            let is_first = txs.is_first(&live.outcome(index), Place { number, index })?;
             live.set_standing(index, if is_first { Standing::First } else { Standing::Repeat });
             Ok(())
         };
-        patiently(move || shared.read(settle.clone()))
+        patiently(move || txs.read(settle.clone()))
     };
     stream::iter(live.doubts()).map(settle).buffer_unordered(SEARCHES).boxed().try_collect().await
 }
 
 /// A block's doubts must be [settled](settle_doubts) first.
 pub async fn message(api: &Api, number: u64) -> Result<Json> {
-    let shared = api.shared.clone();
-    let is_head = number == shared.head_number() && number > shared.started_from;
-    let make = move |shared: &Shared| render(shared, &shared.finalized(&shared.view(), number)?);
+    let txs = api.txs.clone();
+    let is_head = number == txs.blocks.head_number() && number > txs.blocks.started_from;
+    let make = move |txs: &TxIndex| render(txs, &txs.blocks.finalized(&txs.blocks.view(), number)?);
     match is_head {
-        true => api.head_outcomes.get(number, move || make(&shared)).await,
-        false => patiently(|| shared.work_patiently(make)).await,
+        true => api.head_outcomes.get(number, move || make(&txs)).await,
+        false => patiently(|| txs.work_patiently(make)).await,
     }
 }
 
@@ -108,7 +109,7 @@ fn live_lists(live: &LiveBlock) -> Result<&[Json; 2]> {
     Ok(live.outcome_lists.get_or_init(|| lists))
 }
 
-fn render(shared: &Shared, block: &BlockReader) -> Result<Json> {
+fn render(txs: &TxIndex, block: &BlockReader) -> Result<Json> {
     let summary = &block.summary;
     let [included, gas_used] = match &block.live {
         Some(live) => live_lists(live)?,
@@ -123,7 +124,7 @@ fn render(shared: &Shared, block: &BlockReader) -> Result<Json> {
         parent_hash: summary.header.parent_hash,
         included,
         gas_used,
-        refused: first_refusals(shared, block)?,
+        refused: first_refusals(txs, block)?,
         times: Timestamps { cut, proposed, proved, finalized },
     })
 }
@@ -133,7 +134,7 @@ fn included_as(outcome: &Outcome) -> Option<(TxHash, u64, bool)> {
 }
 
 /// Leaves out the refusals of later copies, whose hashes already have an outcome.
-fn first_refusals(shared: &Shared, block: &BlockReader) -> Result<Vec<Refused>> {
+fn first_refusals(txs: &TxIndex, block: &BlockReader) -> Result<Vec<Refused>> {
     if let Some(live) = &block.live {
         let refused = |it: &Refusal| Refused { hash: it.tx.hash, cause: it.into() };
         return Ok(live.first_refusals().map(refused).collect());
@@ -141,7 +142,7 @@ fn first_refusals(shared: &Shared, block: &BlockReader) -> Result<Vec<Refused>> 
     let (indices, number) = (block.summary.included..block.summary.outcomes(), block.id().number);
     let mut refused = Vec::new();
     for (index, outcome) in indices.clone().zip(block.outcomes(indices)?) {
-        if shared.is_first(&outcome, Place { number, index })? {
+        if txs.is_first(&outcome, Place { number, index })? {
             let hash = outcome.hash;
             refused.extend(Cause::of(&outcome.ending).map(|cause| Refused { hash, cause }));
         }

@@ -18,8 +18,8 @@ use crate::{
     error::{Error, Result},
     limits::{CALLS, SUBSCRIPTION_TERMS},
     read::{
-        locator::Locator,
         reach::{is_out_of_reach, without_archive},
+        statuses::Statuses,
     },
     status::{Stage, Status},
     watchers::{Change, Interest, Occasion, Watch},
@@ -93,7 +93,7 @@ pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
         while searches.len() < SEARCHES
             && let Some(change) = subscriber.doubted.pop_front()
         {
-            searches.spawn(if_first(api.locator.clone(), change));
+            searches.spawn(if_first(api.statuses.clone(), change));
         }
         tokio::select! {
             changes = watch.next() => subscriber.forward(&changes.ok_or_else(too_slow)?).await?,
@@ -108,20 +108,20 @@ pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
 
 /// Those that need the archive wait in a line of their own, so that no others wait for it.
 async fn first_statuses(api: &Api, hashes: &[TxHash]) -> Vec<Result<Option<Status>>> {
-    let mut found = without_archive(api.locator.first_statuses(hashes)).await;
+    let mut found = without_archive(api.statuses.first_statuses(hashes)).await;
     let old = found.iter_mut().zip(hashes).filter(|(status, _)| is_out_of_reach(status));
     let (places, hashes): (Vec<_>, Vec<TxHash>) = old.map(|(it, hash)| (it, *hash)).unzip();
     if !hashes.is_empty() {
         let _turn = api.old_statuses.take_patiently(hashes.len()).await;
-        let statuses = api.locator.statuses(&hashes).await;
+        let statuses = api.statuses.statuses(&hashes).await;
         places.into_iter().zip(statuses).for_each(|(place, status)| *place = status);
     }
     found
 }
 
 /// A doubted refusal, unless its hash has an earlier outcome.
-async fn if_first(locator: Arc<Locator>, change: Change) -> Result<Option<Change>> {
-    let status = patiently(|| locator.status(change.hash)).await?;
+async fn if_first(statuses: Arc<Statuses>, change: Change) -> Result<Option<Change>> {
+    let status = patiently(|| statuses.status(change.hash)).await?;
     Ok((status == Some(change.status)).then_some(change))
 }
 
@@ -146,7 +146,7 @@ impl Subscriber<'_> {
         for changes in changes.chunks(AUTHENTICATED) {
             let is_open = |change: &&Change| !change.status.stage().is_final();
             let open = changes.iter().filter(is_open).map(|it| it.hash);
-            let forged = self.api.shared.authenticate(open);
+            let forged = self.api.txs.authenticate(open);
             for change in changes.iter().filter(|it| !is_open(it) || !forged.contains(&it.hash)) {
                 if change.occasion == Occasion::DoubtedRefusal {
                     self.doubted.push_back(*change);
@@ -162,8 +162,8 @@ impl Subscriber<'_> {
     /// A reminder does not say what an accepted transaction waits for.
     async fn with_wait(&self, &Change { hash, status, occasion, .. }: &Change) -> Status {
         if (occasion, status) == (Occasion::Reminder, Status::Accepted)
-            && self.api.shared.open.read(hash, |open| open.was_queued) == Some(true)
-            && let Ok(Some(found)) = Box::pin(self.api.locator.status(hash)).await
+            && self.api.txs.open.read(hash, |open| open.was_queued) == Some(true)
+            && let Ok(Some(found)) = Box::pin(self.api.statuses.status(hash)).await
             && found.stage() == Stage::Accepted
         {
             return found;

@@ -1,0 +1,156 @@
+//! The blocks in this node's memory and history.
+//!
+//! A finalized block leaves memory only after the history has it, so every search looks in memory
+//! first and can miss nothing.
+
+use std::sync::Arc;
+
+use alloy_eips::{BlockId, BlockNumberOrTag};
+use kestrel_admission::Budget;
+use kestrel_chain::Block;
+use kestrel_history::{History, HistoryError, Key, Match, Place, Times};
+use kestrel_protocol::{BlockHash, Params, result::Outcome};
+use tokio::sync::watch;
+
+use crate::{
+    error::{Error, Result},
+    history::writer,
+    limits::ARCHIVE_READS,
+    read::{
+        block_reader::BlockReader,
+        live_block::{BlockStage, LiveBlock},
+        reach,
+        view::View,
+    },
+    workers::Workers,
+};
+
+pub struct Blocks {
+    pub params: Arc<Params>,
+    /// The number of the block from which this run started. Memory has its state but not its body.
+    pub started_from: u64,
+    pub views: watch::Sender<Arc<View>>,
+    pub history: Arc<History>,
+    /// Where a read waits for the disk.
+    pub workers: Workers,
+    pub(super) archive_reads: Budget,
+}
+
+/// The number that a tag names. `pending` has none, so ranges end at the head.
+pub fn number_of(view: &View, tag: BlockNumberOrTag) -> u64 {
+    match tag {
+        BlockNumberOrTag::Number(number) => number,
+        BlockNumberOrTag::Earliest => 0,
+        _ => view.head_number(),
+    }
+}
+
+impl Blocks {
+    pub fn new(
+        params: Arc<Params>,
+        head: Arc<Block>,
+        history: Arc<History>,
+    ) -> Result<Self, HistoryError> {
+        let started_from = head.header.number;
+        let live = LiveBlock::new(head, BlockStage::Proved, Times::default());
+        if started_from == 0 {
+            writer::store(&history, &live)?;
+        }
+        Ok(Self {
+            params,
+            started_from,
+            views: watch::Sender::new(Arc::new(View::new(live))),
+            history,
+            workers: Workers::new(),
+            archive_reads: Budget::new(ARCHIVE_READS),
+        })
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        self.views.borrow().clone()
+    }
+
+    pub fn head_number(&self) -> u64 {
+        self.views.borrow().head_number()
+    }
+
+    pub(super) fn reader(&self, live: &Arc<LiveBlock>) -> BlockReader<'_> {
+        let (summary, history) = (live.summary(), &self.history);
+        BlockReader { summary, live: Some(live.clone()), stored: None, is_final: true, history }
+    }
+
+    /// A block that is known to be final.
+    pub fn finalized(&self, view: &View, number: u64) -> Result<BlockReader<'_>> {
+        if let Some(live) = view.finalized(number).filter(|_| number > self.started_from) {
+            return Ok(self.reader(live));
+        }
+        let (stored, history) = (self.history.block(number, reach::current())?, &self.history);
+        let summary = stored.summary.clone();
+        Ok(BlockReader {
+            summary,
+            live: None,
+            stored: Some(stored.into()),
+            is_final: true,
+            history,
+        })
+    }
+
+    /// What `check` makes of the best outcome under `key` in the history, which is not before block `since`.
+    pub fn find_outcome<T>(
+        &self,
+        key: Key,
+        since: u64,
+        check: impl Fn(Place, &Outcome) -> Match<T>,
+    ) -> Result<Option<T>> {
+        self.history.find(key, since, reach::current(), |place| {
+            let block = self.finalized(&self.view(), place.number)?;
+            match place.index < block.summary.outcomes() {
+                true => Ok(check(place, &block.outcome(place.index)?)),
+                false => Ok(Match::No),
+            }
+        })
+    }
+
+    /// A finalized block, or the tip for `pending`.
+    pub fn block(&self, view: &View, id: BlockId) -> Result<Option<BlockReader<'_>>> {
+        if let Some(tip) = view.in_flight.back().filter(|_| id.is_pending()) {
+            return Ok(Some(BlockReader { is_final: false, ..self.reader(tip) }));
+        }
+        self.finalized_number(view, id)?.map(|number| self.finalized(view, number)).transpose()
+    }
+
+    /// The number of a finalized block; `None` if there is no such block up to the view's head.
+    pub fn finalized_number(&self, view: &View, id: BlockId) -> Result<Option<u64>> {
+        let number = match id {
+            BlockId::Number(tag) => Some(number_of(view, tag)),
+            BlockId::Hash(id) => self.number_by_hash(view, id.block_hash)?,
+        };
+        Ok(number.filter(|number| *number <= view.head_number()))
+    }
+
+    fn number_by_hash(&self, view: &View, hash: BlockHash) -> Result<Option<u64>> {
+        if let Some(live) = view.finalized_by_hash(hash) {
+            return Ok(Some(live.id().number));
+        }
+        if view.uncommitted(hash).is_some() {
+            return Ok(None);
+        }
+        let gap = self.history_gap();
+        let found =
+            self.history.find(Key::block(hash), 0, reach::current(), |Place { number, .. }| {
+                let is_it = self.finalized(view, number)?.id().hash == hash;
+                Ok::<_, Error>(if is_it { Match::Best(number) } else { Match::No })
+            });
+        found?.map_or(gap.map(|()| None), |number| Ok(Some(number)))
+    }
+
+    /// Fails if some finalized block is neither in memory nor in the history, so that finding
+    /// nothing proves nothing. Call it before the search, since the gap may close meanwhile.
+    pub fn history_gap(&self) -> Result<()> {
+        let missing = self.history.complete_below();
+        if missing <= self.started_from {
+            return Err(HistoryError::Missing(missing).into());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! Gathers many requests' reads of the pending block into a few questions for the driver.
+
+use std::sync::Arc;
+
+use alloy_primitives::Address;
+use kestrel_net::batcher::{Batcher, Full, Shape};
+use kestrel_protocol::Position;
+
+use crate::{
+    error::Result,
+    limits::QUEUED_LOOKUPS,
+    read::{
+        barrier::{BEHIND, CROWDED, LogBarrier},
+        pending::{Pending, PendingAccount, Unrun},
+    },
+};
+
+/// Small batches, because the driver reads them.
+const PENDING_READS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 256, slots: 1 };
+/// One look at the queue answers all who waited for it.
+const DEFERRALS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, slots: 1 };
+
+pub struct PendingReads {
+    barrier: Arc<LogBarrier>,
+    accounts: Batcher<(Address, Position), Option<PendingAccount>>,
+    unrun: Batcher<(Address, Position), Option<Arc<Unrun>>>,
+    /// For each end, whether a transaction before it is deferred.
+    deferrals: Batcher<Position, Option<bool>>,
+}
+
+impl PendingReads {
+    pub fn spawn(pending: Arc<Pending>, barrier: Arc<LogBarrier>) -> Self {
+        let (for_accounts, for_unrun) = (pending.clone(), pending.clone());
+        Self {
+            barrier,
+            accounts: Batcher::spawn(PENDING_READS, move |reads| {
+                read_all(for_accounts.clone(), reads)
+            }),
+            unrun: Batcher::spawn(PENDING_READS, move |reads| find_unrun(for_unrun.clone(), reads)),
+            deferrals: Batcher::spawn(DEFERRALS, move |ends| find_deferred(pending.clone(), ends)),
+        }
+    }
+
+    /// An account after every record before `end`, and perhaps after later ones.
+    pub async fn account(&self, address: Address, end: Position) -> Result<PendingAccount> {
+        self.barrier.reach(end).await?;
+        self.accounts.submit((address, end)).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
+    }
+
+    /// What has yet to run of a sender, after every record before `end`.
+    pub async fn unrun(&self, sender: Address, end: Position) -> Result<Arc<Unrun>> {
+        self.unrun.submit((sender, end)).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
+    }
+
+    /// Whether any transaction before `end` is deferred.
+    pub async fn has_deferred(&self, end: Position) -> Result<bool> {
+        self.deferrals.submit(end).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
+    }
+}
+
+async fn read_all(
+    pending: Arc<Pending>,
+    reads: Vec<(Address, Position)>,
+) -> Vec<Option<PendingAccount>> {
+    let (addresses, ends): (Vec<_>, Vec<_>) = reads.into_iter().unzip();
+    let end = ends.iter().copied().max().unwrap_or_default();
+    match pending.accounts(addresses, end).await {
+        Some(accounts) => accounts.into_iter().map(Some).collect(),
+        None => vec![None; ends.len()],
+    }
+}
+
+async fn find_unrun(
+    pending: Arc<Pending>,
+    reads: Vec<(Address, Position)>,
+) -> Vec<Option<Arc<Unrun>>> {
+    let (senders, ends): (Vec<_>, Vec<_>) = reads.into_iter().unzip();
+    let end = ends.into_iter().max().unwrap_or_default();
+    let found = pending.unrun(senders.clone(), end).await.unwrap_or_default();
+    senders.iter().map(|sender| found.get(sender).cloned()).collect()
+}
+
+async fn find_deferred(pending: Arc<Pending>, ends: Vec<Position>) -> Vec<Option<bool>> {
+    let first = pending.first_deferred(ends.iter().copied().max().unwrap_or_default()).await;
+    let is_before = |end: Position| Some(first.as_ref().ok()?.is_some_and(|first| first < end));
+    ends.into_iter().map(is_before).collect()
+}

@@ -1,0 +1,92 @@
+//! How this node stands against the rest of the cluster.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Instant,
+};
+
+use kestrel_node::{Health, data_dir::DataIdentity, heard::HEARING_LASTS};
+use parking_lot::Mutex;
+
+use crate::{follow::progress::Progress, read::blocks::Blocks};
+
+/// How far this node's head can be trusted to be the chain's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Freshness {
+    /// It hears Harrowgate, and has read every transaction that a committed block has ended.
+    Current,
+    /// It may lack an outcome, but knows of no node that does better. Every node is in this state
+    /// while Harrowgate is away.
+    Unsure,
+    /// It has reason to think that others have a newer head, and is not about to get it.
+    Behind,
+    /// Others hear a Harrowgate that may have undone blocks which this node holds for final.
+    MissedRecovery,
+}
+
+impl Freshness {
+    /// Whether a client would be better off at another node.
+    pub fn is_behind(self) -> bool {
+        matches!(self, Self::Behind | Self::MissedRecovery)
+    }
+}
+
+/// What the nodes that hear Harrowgate have told one that does not. A greater value is later news.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PeersHead {
+    #[default]
+    Unknown,
+    At(u64),
+    /// There has been a restore or a forced recovery, so their numbers say nothing about this node's.
+    Recovered,
+}
+
+pub struct SyncState {
+    blocks: Arc<Blocks>,
+    /// The generation of the chain that this run follows. Only a restore raises it.
+    pub generation: u64,
+    pub data: DataIdentity,
+    pub progress: Arc<Progress>,
+    /// What `/ready` answers from, once the node serves.
+    pub readiness: OnceLock<Health>,
+    pub peers_head: Mutex<PeersHead>,
+}
+
+impl SyncState {
+    pub fn new(blocks: Arc<Blocks>, data: DataIdentity) -> Self {
+        Self {
+            progress: Progress::new(blocks.view().head().block.manifest.end()).into(),
+            blocks,
+            generation: data.generation(),
+            data,
+            readiness: OnceLock::new(),
+            peers_head: Mutex::default(),
+        }
+    }
+
+    pub fn freshness(&self) -> Freshness {
+        if *self.peers_head.lock() == PeersHead::Recovered {
+            Freshness::MissedRecovery
+        } else if self.is_behind_peers() || self.readiness.get().is_some_and(|it| !it.is_ready()) {
+            Freshness::Behind
+        } else if self.progress.heartbeat().end > self.progress.read() || !self.hears_harrowgate() {
+            Freshness::Unsure
+        } else {
+            Freshness::Current
+        }
+    }
+
+    pub fn is_behind_peers(&self) -> bool {
+        let peers_head = *self.peers_head.lock();
+        peers_head > PeersHead::At(self.blocks.head_number())
+    }
+
+    /// Stricter than [`Self::harrowgate_reachable`], which outlasts an election.
+    pub fn hears_harrowgate(&self) -> bool {
+        self.progress.has_heard_harrowgate(HEARING_LASTS, Instant::now())
+    }
+
+    pub fn harrowgate_reachable(&self) -> bool {
+        self.progress.harrowgate_reachable(Instant::now())
+    }
+}
