@@ -62,7 +62,7 @@ impl Cli {
             Command::Backup(args) => block_on(backup::backup(args)).map(succeeded),
             Command::Restore(args) => backup::restore(args).map(succeeded),
             Command::Init(args) => block_on(init::run(args)).map(succeeded),
-            Command::Node(args) => node::run(args).map(succeeded),
+            Command::Node(args) => node::run(args),
         }
     }
 }

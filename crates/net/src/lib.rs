@@ -36,6 +36,7 @@ mod peer;
 mod progress;
 mod receipts;
 mod relay;
+mod resolve;
 mod server;
 mod signatures;
 mod stripes;

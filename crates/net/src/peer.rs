@@ -42,7 +42,9 @@ use crate::{
     listen::HANDSHAKE_TIMEOUT,
     net::{Link, Tasks},
     progress::{PingTimer, Progress, Wait},
-    receipts, stripes, versions,
+    receipts,
+    resolve::resolve,
+    stripes, versions,
 };
 
 /// A stream's window covers 100 ms at 80 MB/s. A connection's is far larger, so that a stream that
@@ -434,7 +436,7 @@ async fn dial(
         timeout(DIAL_TIMEOUT, injector.until_reachable(&remote)).await?;
     }
     // An earlier dial may have run on another runtime, which must not keep the socket.
-    let attempt = async { TcpStream::connect(address).await?.into_std() };
+    let attempt = async move { TcpStream::connect(&*resolve(&address).await?).await?.into_std() };
     let stream = TcpStream::from_std(unfinished.or(attempt).await?)?;
     stream.set_nodelay(true)?;
     let server_name = ServerName::try_from(name.to_string())?;

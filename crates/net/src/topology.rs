@@ -113,9 +113,10 @@ pub fn watch(path: PathBuf) -> Result<watch::Receiver<Arc<Topology>>, SetupError
     let modified = |path: &Path| path.metadata().and_then(|m| Ok((m.modified()?, m.len()))).ok();
     let mut seen = modified(&path);
     let (sender, receiver) = watch::channel(Arc::new(Topology::read(&path)?));
-    tokio::spawn(async move {
+    // On a thread of its own, since the file's disk or mount may hang.
+    let reload = move || {
         while !sender.is_closed() {
-            tokio::time::sleep(RELOAD_INTERVAL).await;
+            std::thread::sleep(RELOAD_INTERVAL);
             let now = modified(&path);
             if std::mem::replace(&mut seen, now) == now {
                 continue;
@@ -128,6 +129,10 @@ pub fn watch(path: PathBuf) -> Result<watch::Receiver<Arc<Topology>>, SetupError
                 Err(error) => tracing::error!(%error, "keeping the previous topology"),
             }
         }
-    });
+    };
+    std::thread::Builder::new()
+        .name("topology".into())
+        .spawn(reload)
+        .map_err(SetupError::Thread)?;
     Ok(receiver)
 }

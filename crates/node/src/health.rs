@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{Alarm, behind::Awaited};
+use crate::{Alarm, behind::Awaited, heartbeat::Heartbeats};
 
 /// A disk is stuck while any sync has taken this long.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
@@ -25,6 +25,7 @@ pub enum Slowness {
     Cpu,
     Disk,
     StuckDisk,
+    Frozen,
     Behind,
     CutOff,
 }
@@ -38,6 +39,7 @@ impl Slowness {
             Self::CutOff => "is cut off: it does not hear the log",
             Self::Disk => "syncs much more slowly than its peers",
             Self::StuckDisk => "has a stuck disk: a sync or a write has not returned for seconds",
+            Self::Frozen => "is partly frozen: one of its main tasks has not run for seconds",
             Self::Behind => "is behind its peers",
         }
     }
@@ -65,6 +67,7 @@ pub struct Health {
     status: Arc<Mutex<Status>>,
     awaited: Arc<Mutex<Awaited>>,
     noticed: Arc<Mutex<Noticed>>,
+    heartbeats: Arc<Heartbeats>,
     /// Set once the alarm is stored, or storing it has failed.
     raised: watch::Sender<Option<Alarm>>,
     /// Where an alarm is stored. Without it, one lasts only as long as the process.
@@ -87,6 +90,7 @@ impl Health {
             status,
             awaited: Arc::default(),
             noticed: Arc::default(),
+            heartbeats: Arc::default(),
             raised,
             data_dir: None,
         };
@@ -128,6 +132,17 @@ impl Health {
 
     pub(crate) fn set_cut_off(&self, is_cut_off: bool) {
         self.noticed.lock().is_cut_off = is_cut_off;
+    }
+
+    /// Poll this in a task that the node cannot do without, and the node [is stuck](Self::is_stuck)
+    /// whenever something blocks that task for seconds.
+    pub async fn heartbeat(&self) -> ! {
+        self.heartbeats.beat().await
+    }
+
+    /// Whether its disk is stuck or one of its main tasks is frozen. Such a node must not lead.
+    pub fn is_stuck(&self) -> bool {
+        self.is_disk_stuck() || self.heartbeats.any_frozen()
     }
 
     pub fn is_disk_stuck(&self) -> bool {
@@ -186,6 +201,8 @@ impl Health {
     /// | `archiveTailProblem` | log, ledger | why a restore from the archive would lack its newest records |
     /// | `forcingProblem` | log, ledger | what its forced start is waiting for |
     /// | `timeProblem` | log, ledger | why its group does not take the time from its wall clocks |
+    /// | `markProblem` | log, ledger | that its mark was deleted, or cannot be kept |
+    /// | `outputProblem` | any | that its standard error takes no lines |
     /// | `generation` | any | the generation of its data folder |
     /// | `identity` | log, ledger | its group and generation, once it has them |
     /// | `data` | log, ledger | `empty` or `restored`, until it has an identity |
@@ -209,7 +226,7 @@ impl Health {
 
     pub fn is_ready(&self) -> bool {
         let is_cut_off = self.noticed.lock().is_cut_off;
-        self.status.lock().ready && !is_cut_off && !self.is_disk_stuck()
+        self.status.lock().ready && !is_cut_off && !self.is_stuck()
     }
 
     pub fn status(&self) -> Status {
@@ -217,6 +234,7 @@ impl Health {
         let Noticed { pulse, is_cut_off } = *self.noticed.lock();
         let status = self.status.lock().clone();
         let slow = (self.is_disk_stuck().then_some(Slowness::StuckDisk))
+            .or(self.heartbeats.any_frozen().then_some(Slowness::Frozen))
             .or(status.slow)
             .or(is_cut_off.then_some(Slowness::CutOff))
             .or(pulse);

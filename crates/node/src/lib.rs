@@ -21,6 +21,7 @@
 //!
 //! - A data folder is used by one process, for one node of one chain.
 //! - A node with an [`Alarm`] is never ready, and at its next start opens only its ops port.
+//! - No thread of a node waits for its standard error, except the one in [`output`].
 //!
 //! # Crash recovery
 //!
@@ -34,8 +35,10 @@ pub mod data_dir;
 pub mod excess;
 mod health;
 pub mod heard;
+mod heartbeat;
 mod node;
 mod ops;
+pub mod output;
 pub mod parent_pipe;
 pub mod ports;
 mod pulse;

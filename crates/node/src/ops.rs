@@ -6,7 +6,7 @@ use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
 use kestrel_net::Net;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 
-use crate::{Health, RELEASE};
+use crate::{Health, RELEASE, output};
 
 /// Buckets for every histogram whose name ends in `_seconds`.
 const SECONDS: &[f64] = &[
@@ -48,7 +48,7 @@ pub(crate) fn router(health: &Health) -> Router {
 }
 
 /// Keeps the status's lists of the nodes that this one has caught lying, cannot work with or cannot
-/// reach, and whether it is cut off.
+/// reach, whether it is cut off, and whether its output is being taken.
 pub(crate) async fn report_peers(net: Net, health: Health) {
     loop {
         let lists = [
@@ -59,6 +59,7 @@ pub(crate) async fn report_peers(net: Net, health: Health) {
         for (key, nodes) in lists {
             health.set(key, (!nodes.is_empty()).then_some(nodes));
         }
+        health.set("outputProblem", output::problem(net.name()));
         health.set_cut_off(net.is_cut_off());
         tokio::time::sleep(REPORT_INTERVAL).await;
     }
@@ -80,6 +81,7 @@ async fn render(State(health): State<Health>) -> String {
     // An alert on a counter that is absent until it counts would miss the first increase.
     metrics::counter!("kestrel_false_data_total").increment(0);
     metrics::counter!("kestrel_version_refusals_total").increment(0);
+    metrics::counter!("kestrel_output_lines_dropped_total").absolute(output::dropped_lines());
     let alarm = health.alarm();
     metrics::gauge!("kestrel_alarm").set(u8::from(alarm.is_some()));
     if let Some(alarm) = alarm {

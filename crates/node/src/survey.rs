@@ -148,6 +148,8 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
             "archiveTailProblem",
             "snapshotProblem",
             "timeProblem",
+            "markProblem",
+            "outputProblem",
             "forcingProblem",
         ]
         .into_iter();

@@ -216,7 +216,7 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health) -
             Some(()) = probes.next() => continue,
             _ = steps.tick() => {}
         }
-        let is_stuck = health.is_disk_stuck();
+        let is_stuck = health.is_stuck();
         let sends_parcels =
             replica.0.carriers.have_moved_within(Duration::from_millis(TURN_ON_LINK_MS));
         let is_due = elections.with(|policy, now_ms| {

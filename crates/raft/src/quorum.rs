@@ -5,6 +5,7 @@
 //! answer. So a majority that openraft counts has either rejoined throughout, or been checked here.
 
 pub mod incarnations;
+pub mod keeper;
 pub mod mark;
 mod own;
 pub mod roll_call;
@@ -114,11 +115,6 @@ impl QuorumTracker {
     /// See [`OwnDisk::start`].
     pub fn start(&self, disk: Position, file: Option<MarkFile>, mark: Option<Mark>) {
         self.update(|state| state.own.start(disk, file, mark));
-    }
-
-    /// Keeps the mark from expiring while nothing is synced.
-    pub fn refresh_mark(&self) {
-        self.update(|state| state.own.write_mark());
     }
 
     pub fn sender(&self) -> Sender {

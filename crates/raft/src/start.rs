@@ -1,6 +1,6 @@
 //! Puts a replica together from its folder and its node.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use kestrel_node::Node;
 use openraft::{RaftLogReader, SnapshotPolicy, storage::RaftLogStorage};
@@ -20,7 +20,7 @@ use crate::{
     order::{self, GivenUp, Holds, Order},
     propose::Proposer,
     quorum::{
-        QuorumTracker,
+        QuorumTracker, keeper,
         mark::{MarkFile, erase_mark},
         roll_call,
     },
@@ -36,7 +36,6 @@ use crate::{
 
 /// The least of the Raft log that is kept, however small the tables.
 const MIN_KEPT_LOG_BYTES: u64 = 64 << 20;
-const MARK_REFRESH: Duration = Duration::from_secs(60);
 
 fn raft_config() -> openraft::Config {
     openraft::Config {
@@ -179,6 +178,7 @@ impl<M: Machine> Replica<M> {
         ));
         let electing = thread.spawn(elect::run(replica.clone(), node.net.clone(), health.clone()));
         let (net, role, data_dir) = (node.net.clone(), node.role, node.data_dir.clone());
+        let keep_mark = keeper::run(replica.0.quorum.clone(), node.clone(), identity);
         tokio::spawn(async move {
             let stopped = tokio::select! {
                 stopped = status::run(&this, &set_status, &health) => stopped,
@@ -186,7 +186,8 @@ impl<M: Machine> Replica<M> {
                 stopped = AbortOnDropHandle::new(roll_calls) => stopped.map_err(Fatal::raft).flatten(),
                 stopped = AbortOnDropHandle::new(electing) => stopped.map_err(Fatal::raft).flatten(),
                 alarm = health.alarmed() => Err(Fatal::Alarm(alarm)),
-                never = refresh_mark(&this.0.quorum) => never,
+                never = keep_mark => never,
+                never = health.heartbeat() => never,
                 ended = AbortOnDropHandle::new(clocks) => ended.map_err(Fatal::raft),
                 never = this.0.applier.clock.keep_saved() => never,
                 never = members::finish_changes(&this) => never,
@@ -263,13 +264,6 @@ async fn release_once_led(holds: Option<Holds>, mut status: watch::Receiver<Stat
     status.wait_for(|status| status.leader.is_some()).await.ok();
     drop(holds);
     std::future::pending().await
-}
-
-async fn refresh_mark(quorum: &QuorumTracker) -> ! {
-    loop {
-        tokio::time::sleep(MARK_REFRESH).await;
-        quorum.refresh_mark();
-    }
 }
 
 async fn open<M: Machine>(

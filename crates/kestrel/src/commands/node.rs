@@ -1,6 +1,7 @@
 //! `kestrel node`.
 
 use std::{
+    backtrace::{Backtrace, BacktraceStatus},
     io::{self, IsTerminal},
     num::NonZeroUsize,
     os::unix::process::CommandExt,
@@ -9,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use kestrel_node::{Alarm, Node, config::Config};
+use kestrel_node::{Alarm, Node, config::Config, output};
 use kestrel_protocol::Role;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -34,7 +35,16 @@ pub struct Args {
     pub supervised: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+/// Even the last message goes through [`output`], so that a node that has failed always exits.
+pub fn run(args: Args) -> ! {
+    if let Err(error) = run_to_end(args) {
+        output::print(format_args!("error: {error:#}"));
+        output::exit(1);
+    }
+    output::exit(0)
+}
+
+fn run_to_end(args: Args) -> anyhow::Result<()> {
     #[cfg(target_os = "linux")]
     crate::huge_pages::start_without();
     // A node that has started over would otherwise be listed as `exe`.
@@ -43,8 +53,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crate::allocator::keep_freed_memory(Some(config.role));
     start_logging()?;
     exit_on_panic();
+    exit_on_signals()?;
     if args.supervised {
-        kestrel_node::parent_pipe::when_parent_ends(|| std::process::exit(0));
+        kestrel_node::parent_pipe::when_parent_ends(|| output::exit(0));
     }
     let injector = faults::injector(&args.config, &config)?;
 
@@ -56,12 +67,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut runtime = kestrel_net::threads::runtime();
     let runtime = runtime.worker_threads(io_threads).enable_all().build()?;
     let ended = runtime.block_on(async {
-        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        tokio::spawn(async move {
-            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
-            tracing::info!("stopping");
-            std::process::exit(0);
-        });
         let node = Node::open(&config, injector)?;
         #[cfg(target_os = "linux")]
         crate::huge_pages::use_when_large(&node);
@@ -70,6 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tokio::select! {
             biased;
             () = node.data.left() => Err(start_over()).context("cannot follow the restored chain"),
+            never = node.health.heartbeat(), if node.group_thread.is_some() => never,
             ended = until_alarm(node.clone(), run_role(node.clone())) => ended,
         }
     });
@@ -111,6 +117,7 @@ fn start_over() -> io::Error {
     } else {
         std::env::current_exe()
     };
+    output::flush();
     let mut args = std::env::args_os();
     match program {
         Ok(program) => {
@@ -167,11 +174,7 @@ fn start_logging() -> anyhow::Result<()> {
     let directives =
         std::env::var("KESTREL_LOG").unwrap_or_else(|_| "warn,kestrel=info,openraft=error".into());
     let filter = EnvFilter::try_new(directives).context("KESTREL_LOG")?;
-    // A full disk or a closed pipe under the log must not stop the node.
-    let logger = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .log_internal_errors(false);
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| output::Output);
     if io::stderr().is_terminal() {
         logger.init();
     } else {
@@ -182,9 +185,30 @@ fn start_logging() -> anyhow::Result<()> {
 
 /// A node that has broken an invariant must not carry on with one task missing.
 fn exit_on_panic() {
-    let print = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        print(panic);
-        std::process::exit(101);
+    std::panic::set_hook(Box::new(|panic| {
+        let thread = std::thread::current();
+        output::print(format_args!("thread '{}' {panic}", thread.name().unwrap_or("unnamed")));
+        let backtrace = Backtrace::capture();
+        if backtrace.status() == BacktraceStatus::Captured {
+            output::print(backtrace);
+        }
+        output::exit(101)
     }));
+}
+
+/// Waits for SIGTERM and SIGINT on a thread of its own, since the node's other threads may be stuck.
+fn exit_on_signals() -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let (mut terminate, mut interrupt) = {
+        let _inside = runtime.enter();
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
+    };
+    std::thread::Builder::new().name("signals".into()).spawn(move || {
+        runtime.block_on(async {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        });
+        tracing::info!("stopping");
+        output::exit(0)
+    })?;
+    Ok(())
 }

@@ -38,5 +38,6 @@ mod recovering;
 mod resending;
 mod restoring;
 mod standing_by;
+mod unread_output;
 mod upgrading;
 mod withdrawing;

@@ -3,12 +3,12 @@
 //! It is one small file on tmpfs for each data folder. Losing it is always safe, and only costs the
 //! replica its right to vouch at once. A mark is ignored unless it is from this boot and for this
 //! member of this group. Whether the member has since run elsewhere, only its peers can tell: see
-//! `incarnations`.
+//! `incarnations`. A mark that is deleted under a running replica is made again by `keeper`.
 
 use std::{
     fs::{self, DirEntry, File},
     io::{self, ErrorKind, Read},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
@@ -118,6 +118,19 @@ impl MarkFile {
         // This takes the file's one page, so no later write can find the memory full.
         this.file.write_all_at(&[0], FILE_BYTES - 1)?;
         Ok((this, mark))
+    }
+
+    /// Whether the next start would find this very file.
+    pub fn is_in_place(&self) -> bool {
+        let inode = |found: io::Result<fs::Metadata>| found.ok().map(|it| (it.dev(), it.ino()));
+        inode(self.path.metadata()) == inode(self.file.metadata())
+    }
+
+    /// Empties a file that is no longer kept up, in case it was only moved and is put back.
+    pub fn void(self) {
+        if !self.is_in_place() {
+            self.file.set_len(0).unwrap_or_else(|error| Fatal::io(&self.path, &error).stop());
+        }
     }
 
     fn record(&self, mark: &Mark, uptime_ms: u64) -> Vec<u8> {

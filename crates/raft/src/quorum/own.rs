@@ -102,6 +102,15 @@ impl OwnDisk {
         }
     }
 
+    pub fn has_mark_in_place(&self) -> bool {
+        self.file.as_ref().is_some_and(MarkFile::is_in_place)
+    }
+
+    pub fn move_mark_to(&mut self, file: MarkFile) {
+        self.file.replace(file).into_iter().for_each(MarkFile::void);
+        self.write_mark();
+    }
+
     pub fn write_mark(&self) {
         let position = if self.vouches() { self.synced } else { self.earlier.unwrap_or_default() };
         let mark = Mark { position, incarnation: self.incarnation };

@@ -8,6 +8,7 @@ mod disks;
 mod given_up;
 mod group;
 mod lapsing;
+mod marks;
 mod measure;
 mod member;
 mod operations;

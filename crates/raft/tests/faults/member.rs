@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 /// Names the config of the replica that this process is to run.
 pub const CONFIG_VARIABLE: &str = "KESTREL_TEST_REPLICA";
+const WORKERS: usize = 2;
 const KEPT_LOG_BYTES: u64 = 1 << 20;
 
 /// Padding this large is stored as rows of the ledger's usual size, which nothing reads.
@@ -39,6 +40,11 @@ call!(Put => u64, "/test/Put", &[Role::Operator]);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct List;
 call!(List => Vec<u64>, "/test/List", &[Role::Operator]);
+
+/// Blocks every thread of the member's main runtime for good. Its group's thread goes on.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Freeze;
+call!(Freeze => (), "/test/Freeze", &[Role::Operator]);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Look;
@@ -141,6 +147,13 @@ async fn run(path: &Path) -> Result<(), Box<dyn std::error::Error>> {
             Ok(ids)
         }
     });
+    node.net.handle(|_, Freeze| async {
+        let runtime = tokio::runtime::Handle::current();
+        let block = async || std::thread::sleep(Duration::MAX);
+        // From outside, so that each task goes to the queue that all workers share.
+        std::thread::spawn(move || (0..WORKERS).for_each(|_| drop(runtime.spawn(block()))));
+        Ok(())
+    });
     let status = replica.status();
     node.net.handle(move |_, Look| {
         let kestrel_raft::Status { leading, recovering, in_touch, term, .. } = *status.borrow();
@@ -161,7 +174,7 @@ fn process() {
         std::process::exit(2);
     });
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+        tokio::runtime::Builder::new_multi_thread().worker_threads(WORKERS).enable_all().build();
     let error = runtime.unwrap().block_on(run(config.as_ref())).unwrap_err();
     eprintln!("{error}");
     std::process::exit(1);

@@ -70,6 +70,19 @@ async fn a_leader_whose_syncs_are_stuck_is_replaced_during_a_backup() {
 }
 
 #[tokio::test]
+async fn a_leader_whose_main_tasks_are_blocked_is_replaced_although_it_still_answers_its_group() {
+    let mut group = Group::of(3).await;
+    let leader = group.leader().await;
+    let peer = group.client.net.peer(&crate::group::name(leader));
+    // The reply may be caught in the freeze.
+    peer.call(&crate::member::Freeze, std::time::Duration::from_secs(5)).await.ok();
+    group.until_another_leads(leader).await;
+    group.kill(leader);
+    group.client.put(20, 100).await;
+    group.verify().await;
+}
+
+#[tokio::test]
 async fn a_follower_whose_tables_cannot_sync_is_not_ready() {
     let group = Group::of(3).await;
     let follower = group.roles().await.1[0];
