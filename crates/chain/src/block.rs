@@ -13,11 +13,12 @@ use kestrel_protocol::{
 };
 use kestrel_rules::{
     AccountView, BlockEnv, Boundary, CrossBlockState, Execution, Parent, PriceFloor, Receipt,
-    Refusal, StateView, Tx, upgrade,
+    Refusal, StateView, Tx,
 };
 use kestrel_state::State;
 
 use crate::executors::{AnyExecutor, ExecutorKind};
+use crate::v1;
 
 /// A block and the state after it. It never changes, and keeps only its parent's state alive.
 #[derive(Clone, Debug)]
@@ -52,7 +53,7 @@ impl Block {
         cross_block: CrossBlockState,
     ) -> Self {
         let (txs, receipts, legs, refusals, withdrawal) = Default::default();
-        let (params, needs_upgrade) = (env.params.clone(), env.is_v1());
+        let (params, needs_upgrade) = (env.params.clone(), matches!(manifest, Manifest::V1(_)));
         Self {
             header,
             manifest,
@@ -136,18 +137,22 @@ impl Block {
         self.cross_block.tombstone_count()
     }
 
-    /// Starts a child under `version`.
-    pub(crate) fn begin_child(&self, version: u32, kind: ExecutorKind) -> Execution<AnyExecutor> {
-        let is_upgrade = self.env.is_v1() && version > 1;
-        let state =
-            if is_upgrade { self.state.apply(&upgrade::changes(self)) } else { self.state.clone() };
-        let parent = Parent {
+    pub(crate) fn as_parent(&self) -> Parent<'_> {
+        Parent {
             hash: Arc::new(self.hash().into()),
             env: &self.env,
             end: Boundary::after(&self.manifest, self.env.timestamp),
             cross_block: &self.cross_block,
+        }
+    }
+
+    pub(crate) fn begin_child(&self, kind: ExecutorKind) -> Execution<AnyExecutor> {
+        let (version, state) = match &self.manifest {
+            Manifest::V1(_) => v1::next_version_and_state(self),
+            Manifest::V2(manifest) => (manifest.version, self.state.clone()),
         };
-        Execution::new(version, parent, |env| AnyExecutor::new(kind, Arc::new(state.into()), env))
+        let executor = |env| AnyExecutor::new(kind, Arc::new(state.into()), env);
+        Execution::new(version, self.as_parent(), executor)
     }
 }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use alloy_primitives::B256;
-use kestrel_protocol::{BlockHash, Manifest, Params, Position, Proposal, v1};
-use kestrel_rules::{Ancestors, BlockEnv, CrossBlockState, TombstoneChanges};
+use kestrel_protocol::{BlockHash, Manifest, Params, Position, Proposal};
+use kestrel_rules::{Ancestors, BlockEnv, CrossBlockState, TombstoneChanges, v1};
 use kestrel_state::State;
 use serde::{Deserialize, Serialize};
 
@@ -14,26 +14,11 @@ use crate::Block;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub proposal: Proposal,
-    start: Position,
-    cross_block: CrossBlockState,
-    ancestors: Vec<BlockHash>,
+    pub(crate) start: Position,
+    pub(crate) cross_block: CrossBlockState,
+    pub(crate) ancestors: Vec<BlockHash>,
     /// `None` for a block of version 1, whose parameters are those of genesis.
-    params: Option<Arc<Params>>,
-}
-
-/// A checkpoint as release 0.1.0 stored it.
-#[derive(Clone, Debug, Deserialize)]
-pub struct CheckpointV1 {
-    proposal: v1::Proposal,
-    start: Position,
-    cross_block: CrossBlockState,
-    ancestors: Vec<BlockHash>,
-}
-
-impl From<CheckpointV1> for Checkpoint {
-    fn from(CheckpointV1 { proposal, start, cross_block, ancestors }: CheckpointV1) -> Self {
-        Self { proposal: proposal.into(), start, cross_block, ancestors, params: None }
-    }
+    pub(crate) params: Option<Arc<Params>>,
 }
 
 impl Checkpoint {
@@ -69,14 +54,12 @@ pub enum CheckpointError {
 impl Block {
     /// Its cost does not grow with the number of tombstones, though that of serializing it does.
     pub fn checkpoint(&self) -> Checkpoint {
-        let is_v1 = self.env.is_v1();
-        Checkpoint {
-            proposal: self.proposal(),
-            start: self.start,
-            cross_block: if is_v1 { self.cross_block.as_in_v1() } else { self.cross_block.clone() },
-            ancestors: self.env.ancestors.hashes(),
-            params: (!is_v1).then(|| self.params.clone()),
-        }
+        let (cross_block, params) = match self.manifest {
+            Manifest::V1(_) => (self.cross_block.as_in_v1(), None),
+            Manifest::V2(_) => (self.cross_block.clone(), Some(self.params.clone())),
+        };
+        let (proposal, ancestors) = (self.proposal(), self.env.ancestors.hashes());
+        Checkpoint { proposal, start: self.start, cross_block, ancestors, params }
     }
 
     /// Checks all that a child depends on against the header; the caller checks that Harrowgate
@@ -95,17 +78,20 @@ impl Block {
         if header.extra_data[..] != manifest.hash()[..] || start > manifest.end() {
             return Err(CheckpointError::Manifest);
         }
-        let (digest, params, cross_block) = match manifest {
-            Manifest::V1(manifest) => (manifest.carried, None, cross_block.as_in_v1()),
-            Manifest::V2(manifest) => (manifest.carried, params, cross_block),
-        };
+        let params = params.filter(|_| manifest.v2().is_some());
         let env = BlockEnv {
             version: manifest.version(),
             params: params.unwrap_or_else(|| Arc::new(genesis_params.clone())),
             timestamp: header.timestamp,
             ancestors: Ancestors::new(header.number, ancestors.into()),
         };
-        if cross_block.digest(&env) != digest {
+        let (is_sound, cross_block) = match manifest {
+            Manifest::V1(it) => {
+                (it.carried == v1::digest(&cross_block, &env), cross_block.as_in_v1())
+            }
+            Manifest::V2(it) => (it.carried == cross_block.digest(&env), cross_block),
+        };
+        if !is_sound {
             return Err(CheckpointError::CrossBlockState);
         }
         Ok(Self::without_body(proposal, env, start, state, cross_block))

@@ -70,7 +70,6 @@ pub fn derive_with<'a>(
         return Err(DeriveError::MissingSteps { reached: Position(start.0 + steps.len() as u64) });
     }
     let block = match &proposal.manifest {
-        Manifest::V1(_) if !parent.env.is_v1() => return Err(DeriveError::RetiredVersion),
         Manifest::V1(manifest) => v1::derive(kind, &parent, &steps, manifest)?,
         Manifest::V2(manifest) => derive_v2(kind, parent, &steps, rest.next(), manifest)?,
     };

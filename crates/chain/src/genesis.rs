@@ -10,10 +10,10 @@ use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use kestrel_crypto::keccak_each;
 use kestrel_protocol::genesis::{BulkWallets, GenesisAccount, Limits, TOTAL_SUPPLY};
 use kestrel_protocol::{
-    Genesis, Manifest, ManifestV2, Params, Position, Proposal, VERSION, apps, gateway, payout, v1,
+    Genesis, Manifest, ManifestV2, Params, Position, Proposal, VERSION, apps, gateway, payout,
 };
-use kestrel_rules::upgrade::gateway_code;
-use kestrel_rules::{Ancestors, BlockEnv, CrossBlockState, refusals_root};
+use kestrel_rules::contracts::{from_hex, gateway_code};
+use kestrel_rules::{Ancestors, BlockEnv, CrossBlockState, Fork, refusals_root, v1};
 use kestrel_state::{AccountChange, Changes, State};
 use rayon::prelude::*;
 use revm::primitives::eip7825::TX_GAS_LIMIT_CAP;
@@ -78,7 +78,7 @@ pub fn genesis_block(genesis: &Genesis, wallets: &[Address]) -> Result<Block, Ge
     let cross_block = CrossBlockState::default();
     let (carried, refusals) = (cross_block.digest(&env), refusals_root(&[]));
     let manifest = match version {
-        1 => Manifest::V1(v1::Manifest { carried, ..Default::default() }),
+        v1::VERSION => crate::v1::genesis_manifest(&env),
         _ => Manifest::V2(ManifestV2 { version, carried, refusals, ..Default::default() }),
     };
     let header = Header {
@@ -117,12 +117,12 @@ fn opening_state(genesis: &Genesis, wallets: &[Address]) -> Result<State, Genesi
     }
     if let Some(bulk) = &genesis.wallets {
         add_token(&mut changes, bulk)?;
-        if genesis.version > 1 {
-            add(&mut changes, payout::ADDRESS, U256::ZERO, compiled(PAYOUT_CODE), Vec::new());
+        if Fork::DevApps.is_active_in(genesis.version) {
+            add(&mut changes, payout::ADDRESS, U256::ZERO, from_hex(PAYOUT_CODE), Vec::new());
             for address in
                 apps::POOLS.into_iter().chain([apps::NFT, apps::BULK_PAYER, apps::PASSKEY])
             {
-                add(&mut changes, address, U256::ZERO, compiled(APPS_CODE), Vec::new());
+                add(&mut changes, address, U256::ZERO, from_hex(APPS_CODE), Vec::new());
             }
         }
     }
@@ -155,7 +155,7 @@ fn built_in(genesis: &Genesis) -> Result<Vec<(Address, GenesisAccount)>, Genesis
     let reserve = U256::from(TOTAL_SUPPLY).checked_sub(genesis.circulation());
     let gateway = GenesisAccount {
         balance: reserve.ok_or(GenesisError::OverSupply)?,
-        code: gateway_code(genesis.version),
+        code: if genesis.version == v1::VERSION { v1::gateway_code() } else { gateway_code() },
         storage: BTreeMap::from([(
             B256::from(gateway::RUNNING_HASH_SLOT),
             gateway::GENESIS_RUNNING_HASH,
@@ -183,7 +183,7 @@ fn add_listed(
 fn add_token(changes: &mut Changes, bulk: &BulkWallets) -> Result<(), GenesisError> {
     let supply = bulk.token_balance.checked_mul(U256::from(bulk.count));
     let storage = vec![(TOKEN_SUPPLY_SLOT, supply.ok_or(GenesisError::TokenOverflow)?)];
-    add(changes, BulkWallets::TOKEN, U256::ZERO, compiled(TOKEN_CODE), storage);
+    add(changes, BulkWallets::TOKEN, U256::ZERO, from_hex(TOKEN_CODE), storage);
     Ok(())
 }
 
@@ -199,8 +199,4 @@ fn add(
     let change = AccountChange { nonce, balance, code_hash, wipe_storage: false, storage };
     changes.accounts.push((address, (nonce > 0 || !balance.is_zero()).then_some(change)));
     changes.code.extend((nonce > 0).then_some(code));
-}
-
-fn compiled(hex: &str) -> Bytes {
-    hex.parse().expect("solc's output is hex")
 }

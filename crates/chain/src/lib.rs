@@ -30,7 +30,7 @@ pub use admit::{Admitted, admit, admit_all, signers};
 pub use authentic::are_all_authentic;
 pub use block::Block;
 pub use call::{Accessed, CallError, CallOutput, CallRequest, access_list, call, estimate_gas};
-pub use checkpoint::{Checkpoint, CheckpointError, CheckpointV1};
+pub use checkpoint::{Checkpoint, CheckpointError};
 pub use derive::{DeriveError, derive, derive_with};
 pub use executors::{ExecutorKind, PendingState};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
@@ -47,4 +47,4 @@ pub use roots::{receipts_root, transactions_root};
 pub use tree::{
     Chain, ChainOptions, Decoded, Diverged, Event, MAX_DEPTH, Mode, Predictor, UncommittedBlock,
 };
-pub use v1::Upgrade;
+pub use v1::{CheckpointV1, Upgrade};

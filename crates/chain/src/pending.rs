@@ -35,8 +35,7 @@ impl PendingBlock {
     }
 
     pub fn on(kind: ExecutorKind, parent: Arc<Block>) -> Self {
-        let version = if parent.needs_upgrade() { 1 } else { parent.env.version.max(2) };
-        let execution = parent.begin_child(version, kind);
+        let execution = parent.begin_child(kind);
         Self { kind, parent: Some(parent), execution, parts: Parts::default(), hashed_txs: 0 }
     }
 
@@ -53,7 +52,10 @@ impl PendingBlock {
         most: usize,
         answers: &mut Answers,
     ) -> Stop {
-        assert!(!self.execution.env().is_v1(), "version 2 cannot run before the upgrade");
+        assert!(
+            !self.parent.as_deref().is_some_and(Block::needs_upgrade),
+            "upgrade the parent first"
+        );
         self.execution.run_for(work, steps, most, answers)
     }
 

@@ -25,8 +25,11 @@ pub(crate) struct Unsealed {
 
 impl Unsealed {
     pub fn new(execution: &mut Execution<AnyExecutor>, parts: Parts) -> Self {
-        let outcome = execution.finish();
-        Self { outcome, state: execution.executor_mut().finish(), hash: Arc::default(), parts }
+        Self::of(execution.finish(), execution.executor_mut(), parts)
+    }
+
+    pub fn of(outcome: Outcome, executor: &mut AnyExecutor, parts: Parts) -> Self {
+        Self { outcome, state: executor.finish(), hash: Arc::default(), parts }
     }
 
     pub fn seal(self, parent: &Block, keeps_receipts: bool) -> Block {

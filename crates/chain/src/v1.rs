@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use alloy_primitives::map::HashMap;
-use kestrel_protocol::{Answer, Denial, Manifest, Position, Question, v1};
-use kestrel_rules::{CrossBlockState, Step};
+use kestrel_protocol::{BlockHash, Manifest, Position, v1};
+use kestrel_rules::{BlockEnv, CrossBlockState, Step, v1 as rules};
+use kestrel_state::State;
 use rayon::prelude::*;
+use serde::Deserialize;
 
+use crate::executors::AnyExecutor;
 use crate::seal::Unsealed;
-use crate::{Block, DeriveError, ExecutorKind};
+use crate::{Block, Checkpoint, DeriveError, ExecutorKind};
 
 /// Executes `steps`, which end where `manifest` does. Its denials stand in for the hold list.
 pub(crate) fn derive(
@@ -17,6 +20,9 @@ pub(crate) fn derive(
     steps: &[&Step],
     manifest: &v1::Manifest,
 ) -> Result<Block, DeriveError> {
+    if parent.env.version != rules::VERSION {
+        return Err(DeriveError::RetiredVersion);
+    }
     let (chain_id, ledger_key) = (parent.params.chain_id, &parent.params.ledger_key);
     let denials = manifest.denials.par_iter().with_min_len(16);
     if let Some(forged) = denials.find_first(|denial| !denial.is_signed_by(chain_id, ledger_key)) {
@@ -24,22 +30,49 @@ pub(crate) fn derive(
     }
     let by_legs = manifest.denials.iter().map(|denial| ((denial.tx, denial.legs), denial));
     let (by_legs, mut used) = (HashMap::<_, _>::from_iter(by_legs), Vec::new());
-    let mut execution = parent.begin_child(1, kind);
-    execution.run_v1(steps, &mut |_, question| {
-        let Question::Legs { legs, .. } = question else { return None };
-        let Some(&denial) = by_legs.get(&(legs.tx, legs.digest())) else {
-            return Some(Answer::Held);
-        };
-        used.push(denial.clone());
-        Some(Answer::Denied(Denial { leg: 0, reason: denial.reason }))
-    });
-    if execution.end() < manifest.end {
-        return Err(DeriveError::EndsEarlier { at: execution.end() });
+    let executor = |env| AnyExecutor::new(kind, Arc::new(parent.state.clone().into()), env);
+    let (outcome, mut executor) =
+        rules::execute(parent.as_parent(), executor, steps, &mut |legs| {
+            let denial = *by_legs.get(&(legs.tx, legs.digest()))?;
+            used.push(denial.clone());
+            Some(denial.reason)
+        });
+    if outcome.end.position < manifest.end {
+        return Err(DeriveError::EndsEarlier { at: outcome.end.position });
     }
-    Ok(Unsealed::new(&mut execution, Default::default()).seal_with(parent, true, |outcome| {
-        let carried = outcome.cross_block.digest(&outcome.env);
-        Manifest::V1(v1::Manifest { end: outcome.end.position, denials: used, carried })
-    }))
+    Ok(Unsealed::of(outcome, &mut executor, Default::default()).seal_with(
+        parent,
+        true,
+        |outcome| {
+            let carried = rules::digest(&outcome.cross_block, &outcome.env);
+            Manifest::V1(v1::Manifest { end: outcome.end.position, denials: used, carried })
+        },
+    ))
+}
+
+pub(crate) fn genesis_manifest(env: &BlockEnv) -> Manifest {
+    let carried = rules::digest(&CrossBlockState::default(), env);
+    Manifest::V1(v1::Manifest { carried, ..Default::default() })
+}
+
+/// How the child of `last` starts, if `last` is the last block of version 1.
+pub(crate) fn next_version_and_state(last: &Block) -> (u32, State) {
+    (rules::VERSION + 1, last.state.apply(&rules::upgrade_changes(last)))
+}
+
+/// A checkpoint as release 0.1.0 stored it.
+#[derive(Clone, Debug, Deserialize)]
+pub struct CheckpointV1 {
+    proposal: v1::Proposal,
+    start: Position,
+    cross_block: CrossBlockState,
+    ancestors: Vec<BlockHash>,
+}
+
+impl From<CheckpointV1> for Checkpoint {
+    fn from(CheckpointV1 { proposal, start, cross_block, ancestors }: CheckpointV1) -> Self {
+        Self { proposal: proposal.into(), start, cross_block, ancestors, params: None }
+    }
 }
 
 /// Prepares the last block of version 1 to be the parent of version 2, by finding in the old log

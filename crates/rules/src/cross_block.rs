@@ -7,26 +7,22 @@ mod refusing;
 mod tombstones;
 mod turns;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use alloy_primitives::{Address, B256, Keccak256, keccak256, map::AddressMap};
+use alloy_primitives::{Address, B256, Keccak256, keccak256};
 use kestrel_protocol::{Position, TxHash};
 use serde::{Deserialize, Serialize};
 
 use crate::budgets::Budgets;
 use crate::meter::Work;
-use crate::sender_limits::SenderLimit;
-use crate::{BlockEnv, Tx};
+use crate::{BlockEnv, Tx, v1};
 pub use changes::TombstoneChanges;
 use queue::Queue;
 pub use tombstones::PriceFloor;
 use tombstones::{Standing, Tombstone, Tombstones};
 pub(crate) use turns::line_for;
 use turns::{Served, Turns};
-
-/// The most senders with a [`SenderLimit`]. Past it, the oldest is forgotten.
-const MAX_SENDER_LIMITS: usize = 65_536;
 
 /// One change to [`CrossBlockState`]. Applying it gives the edit that takes it back.
 ///
@@ -35,7 +31,7 @@ const MAX_SENDER_LIMITS: usize = 65_536;
 pub(crate) enum Edit {
     Enqueue { tx: Arc<Tx>, ready: bool },
     Dequeue(Position),
-    SenderLimit(Address, Option<SenderLimit>),
+    SenderLimit(Address, Option<v1::SenderLimit>),
     Blocked(Address, Option<u64>),
     AddTombstone(Tombstone),
     RemoveTombstone(Tombstone),
@@ -56,9 +52,7 @@ pub struct CrossBlockState {
     pub(crate) blocked: BTreeMap<Address, u64>,
     pub(crate) turns: Turns,
     pub(crate) budgets: Budgets,
-    /// Only version 1 adds any.
-    sender_limits: AddressMap<SenderLimit>,
-    sender_limits_by_age: BTreeSet<(u64, Address)>,
+    pub(crate) v1_limits: v1::SenderLimits,
 }
 
 impl CrossBlockState {
@@ -118,7 +112,7 @@ impl CrossBlockState {
                 Edit::Enqueue { tx, ready }
             }
             Edit::SenderLimit(sender, new) => {
-                Edit::SenderLimit(sender, self.set_sender_limit(sender, new))
+                Edit::SenderLimit(sender, self.v1_limits.set(sender, new))
             }
             Edit::Blocked(sender, Some(nonce)) => {
                 Edit::Blocked(sender, self.blocked.insert(sender, nonce))
@@ -144,40 +138,24 @@ impl CrossBlockState {
         }
     }
 
-    fn set_sender_limit(
-        &mut self,
-        sender: Address,
-        new: Option<SenderLimit>,
-    ) -> Option<SenderLimit> {
-        let old = self.sender_limits.remove(&sender);
-        if let Some(old) = old {
-            self.sender_limits_by_age.remove(&(old.at_ms, sender));
-        }
-        if let Some(new) = new {
-            self.sender_limits.insert(sender, new);
-            self.sender_limits_by_age.insert((new.at_ms, sender));
-        }
-        old
-    }
-
-    /// The sender whose limit has to go, because it is `carry_ms` old or there are too many.
-    pub(crate) fn first_forgiven(&self, now_ms: u64, carry_ms: u64) -> Option<Address> {
-        let (at_ms, sender) = self.sender_limits_by_age.first()?;
-        let over = at_ms.saturating_add(carry_ms) <= now_ms
-            || self.sender_limits.len() > MAX_SENDER_LIMITS;
-        over.then_some(*sender)
-    }
-
-    /// `sender`'s limit as of `now_ms`.
-    pub(crate) fn sender_limit(&self, sender: Address, now_ms: u64) -> SenderLimit {
-        self.sender_limits.get(&sender).copied().unwrap_or_default().at(now_ms)
-    }
-
     /// What the manifest commits to. It covers the hashes that `BLOCKHASH` can reach and the
     /// parameters as well, so that one header vouches for a whole checkpoint.
     pub fn digest(&self, env: &BlockEnv) -> B256 {
+        let mut hasher = self.hash_first_part(env);
+        let deferral = (&self.turns.by_ticket, self.budgets);
+        let rest = (self.tombstones.digest(), &self.blocked, deferral, &env.params);
+        hasher.update(postcard::to_stdvec(&rest).expect("all of it can be encoded"));
+        // What a later version added is left out while it is empty, as it always is before that.
+        if self.turns.served != Served::default() {
+            hasher.update(postcard::to_stdvec(&self.turns.served).expect("it can be encoded"));
+        }
+        hasher.finalize()
+    }
+
+    /// The start of the digest, which was all of it in version 1.
+    pub(crate) fn hash_first_part(&self, env: &BlockEnv) -> Keccak256 {
         let (mut hasher, ancestors) = (Keccak256::new(), env.ancestors.hashes());
-        for count in [ancestors.len(), self.queue.iter().len(), self.sender_limits.len()] {
+        for count in [ancestors.len(), self.queue.iter().len(), self.v1_limits.iter().len()] {
             hasher.update((count as u64).to_be_bytes());
         }
         ancestors.iter().for_each(|hash| hasher.update(hash));
@@ -188,20 +166,11 @@ impl CrossBlockState {
             hasher.update(numbers.map(u64::to_be_bytes).as_flattened());
             hasher.update([self.queue.is_ready(tx.position).into()]);
         }
-        for (_, sender) in &self.sender_limits_by_age {
+        for (sender, limit) in self.v1_limits.iter() {
             hasher.update(sender);
-            hasher.update(self.sender_limits[sender].words().map(u64::to_be_bytes).as_flattened());
+            hasher.update(limit.words().map(u64::to_be_bytes).as_flattened());
         }
-        if !env.is_v1() {
-            let deferral = (&self.turns.by_ticket, self.budgets);
-            let rest = (self.tombstones.digest(), &self.blocked, deferral, &env.params);
-            hasher.update(postcard::to_stdvec(&rest).expect("all of it can be encoded"));
-        }
-        // Only version 3 counts this.
-        if self.turns.served != Served::default() {
-            hasher.update(postcard::to_stdvec(&self.turns.served).expect("it can be encoded"));
-        }
-        hasher.finalize()
+        hasher
     }
 }
 
@@ -210,12 +179,11 @@ struct Edits(Vec<Edit>);
 
 impl From<CrossBlockState> for Edits {
     fn from(state: CrossBlockState) -> Self {
-        let CrossBlockState { queue, tombstones, blocked, sender_limits, .. } = &state;
+        let CrossBlockState { queue, tombstones, blocked, v1_limits, .. } = &state;
         let queued = queue
             .iter()
             .map(|tx| Edit::Enqueue { tx: tx.clone(), ready: queue.is_ready(tx.position) });
-        let limits = state.sender_limits_by_age.iter();
-        let limits = limits.map(|(_, at)| Edit::SenderLimit(*at, Some(sender_limits[at])));
+        let limits = v1_limits.iter().map(|(at, limit)| Edit::SenderLimit(at, Some(limit)));
         let blocked = blocked.iter().map(|(&sender, &nonce)| Edit::Blocked(sender, Some(nonce)));
         let floors = tombstones.sender_edits(&Tombstones::default());
         let tombstones = tombstones.iter().map(Edit::AddTombstone);

@@ -5,6 +5,8 @@ use std::sync::{Arc, OnceLock};
 use kestrel_protocol::genesis::BASE_FEE;
 use kestrel_protocol::{BlockHash, Params};
 
+use crate::Fork;
+
 /// How far back `BLOCKHASH` reaches.
 const ANCESTORS: usize = 256;
 
@@ -23,21 +25,18 @@ impl BlockEnv {
         self.ancestors.number
     }
 
-    pub fn is_v1(&self) -> bool {
-        self.version == 1
-    }
-
-    pub fn is_v3(&self) -> bool {
-        self.version >= 3
+    /// Whether this change of the rules holds in the block.
+    pub fn has(&self, fork: Fork) -> bool {
+        fork.is_active_in(self.version)
     }
 
     pub fn base_fee(&self) -> u64 {
-        if self.is_v1() { 0 } else { BASE_FEE }
+        if self.has(Fork::BaseFee) { BASE_FEE } else { 0 }
     }
 
     /// The header's gas limit. EIP-1559's target is half of it, so no block raises the base fee.
     pub fn gas_limit(&self) -> u64 {
-        self.params.limits.block_gas.saturating_mul(if self.is_v1() { 1 } else { 2 })
+        self.params.limits.block_gas.saturating_mul(if self.has(Fork::BaseFee) { 2 } else { 1 })
     }
 }
 

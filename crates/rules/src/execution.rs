@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use alloy_eips::eip4895::{GWEI_TO_WEI, Withdrawal};
 use alloy_primitives::Address;
+use kestrel_protocol::genesis::Limits;
 use kestrel_protocol::{Amendment, Answer, BlockHash, Manifest, Position, Question, VERSION};
 
 use crate::budgets::{Budgets, block_work};
@@ -46,6 +47,14 @@ pub struct Parent<'a> {
     pub env: &'a BlockEnv,
     pub end: Boundary,
     pub cross_block: &'a CrossBlockState,
+}
+
+impl Parent<'_> {
+    /// The child's, but with the parent's timestamp and parameters.
+    pub(crate) fn child_env(&self, version: u32) -> BlockEnv {
+        let ancestors = self.env.ancestors.of_child(self.hash.clone());
+        BlockEnv { version, ancestors, ..self.env.clone() }
+    }
 }
 
 /// Where one block ends and its child starts.
@@ -100,14 +109,27 @@ struct Progress {
     end_ms: Option<u64>,
     /// The latest timestamp.
     now_ms: u64,
-    /// These count towards the block's limits. Refused transactions count too, except for their gas
-    /// from version 3 on.
-    gas: u64,
-    bytes: u64,
-    legs: u32,
+    used: Used,
     work: Work,
     /// The cross-block state gets these back when the block ends.
     budgets: Budgets,
+}
+
+/// What counts towards a block's limits. Refused transactions count too, except for their gas.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Used {
+    pub gas: u64,
+    pub bytes: u64,
+    pub legs: u32,
+}
+
+impl Used {
+    /// Whether the largest transaction allowed might not fit.
+    pub fn fills(&self, limits: &Limits) -> bool {
+        self.gas + limits.tx_gas > limits.block_gas
+            || self.bytes + u64::from(limits.tx_bytes) > limits.block_bytes
+            || self.legs + limits.tx_legs > limits.block_legs
+    }
 }
 
 /// How far the step at [`Progress::end`] has come.
@@ -128,10 +150,7 @@ enum Phase {
 impl<E: Executor> Execution<E> {
     /// `executor` makes one that holds the state in which the block starts.
     pub fn new(version: u32, parent: Parent, executor: impl FnOnce(BlockEnv) -> E) -> Self {
-        let ancestors = parent.env.ancestors.of_child(parent.hash);
-        let env = BlockEnv { version, ancestors, ..parent.env.clone() };
-        // In version 1 only the manifest says where a block ends.
-        let end_ms = env.is_v1().then_some(u64::MAX);
+        let env = parent.child_env(version);
         Self {
             start: parent.end,
             start_env: env.clone(),
@@ -141,7 +160,6 @@ impl<E: Executor> Execution<E> {
             body: Body::default(),
             progress: Progress {
                 end: parent.end.position,
-                end_ms,
                 budgets: parent.cross_block.budgets,
                 ..Progress::default()
             },
@@ -261,27 +279,6 @@ impl<E: Executor> Execution<E> {
         (self.progress.phase, self.progress.end) = (Phase::NotBegun, self.end().next());
     }
 
-    /// [`Execution::run`] for a block of version 1, all of whose questions have answers. There, a
-    /// control record did nothing, and the timestamp was the time of the first included transaction,
-    /// or of the last step.
-    pub fn run_v1(&mut self, steps: &[&Step], answers: &mut Answers) {
-        for (index, step) in steps.iter().enumerate() {
-            if self.has_ended() {
-                return;
-            } else if let Step::Control { .. } = step {
-                self.complete(step);
-                continue;
-            }
-            let timestamp = (step.timestamp_ms() / 1000).max(self.start.timestamp);
-            if self.body.txs.is_empty() && timestamp != self.env.timestamp {
-                self.env.timestamp = timestamp;
-                self.executor.enter(&self.env);
-            }
-            self.executor.hint(self.progress.end, &steps[index..]);
-            self.step(step, answers).expect("a manifest answers every question");
-        }
-    }
-
     /// Pays the operator what the base fee has burnt, in whole gwei, and ends the block. Only the
     /// executor is of any use afterwards.
     ///
@@ -313,14 +310,10 @@ impl<E: Executor> Execution<E> {
     }
 
     /// Whether the largest transaction allowed might not fit, or the block has done its work.
-    /// It does not depend on what comes next
-    /// in the log, so a block can be checked from its own range.
+    /// It does not depend on what comes next in the log, so a block can be checked from its own range.
     pub fn is_full(&self) -> bool {
-        let (used, limits) = (&self.progress, &self.env.params.limits);
-        used.gas + limits.tx_gas > limits.block_gas
-            || used.bytes + u64::from(limits.tx_bytes) > limits.block_bytes
-            || used.legs + limits.tx_legs > limits.block_legs
-            || (used.work >= block_work(&self.env.params) && !self.env.is_v1())
+        let (Progress { used, work, .. }, params) = (&self.progress, &self.env.params);
+        used.fills(&params.limits) || *work >= block_work(params)
     }
 
     pub fn has_ended(&self) -> bool {

@@ -78,7 +78,7 @@ pub struct Executed {
     pub gas_used: u64,
     /// What [`meter::run`] counts for it.
     pub work: Work,
-    /// The price of writing, once each, the slots that it changed.
+    /// The price of writing, once each, the slots that it changed. Only version 1 uses it.
     pub storage_gas: u64,
     pub logs: Vec<Log>,
     /// What all balances gained together, and what the gateway's did, modulo 2^256.

@@ -5,6 +5,8 @@
 //! transaction on an [`Executor`], of which [`Serial`] is the reference. Nothing here has a clock,
 //! a socket, a disk, a thread or a trie.
 //!
+//! What differs between protocol versions is named in [`Fork`]. Version 1 lives apart, in [`v1`].
+//!
 //! # Invariants
 //!
 //! - A block is a function of its parent, its range of the log and the answers to its questions.
@@ -21,18 +23,19 @@
 
 mod budgets;
 mod chunked;
+pub mod contracts;
 mod cross_block;
 mod env;
 pub mod evm;
 mod execution;
 mod executor;
+mod fork;
 pub mod legs;
 pub mod meter;
 mod outcome;
-mod sender_limits;
 mod serial;
 mod tx;
-pub mod upgrade;
+pub mod v1;
 pub mod validate;
 mod view;
 
@@ -42,6 +45,7 @@ pub use cross_block::{CrossBlockState, PriceFloor, TombstoneChanges};
 pub use env::{Ancestors, BlockEnv, block_timestamp, next_cut_ms};
 pub use execution::{Answers, Boundary, Execution, Parent, Stop};
 pub use executor::{Executed, Executor, NotExecuted};
+pub use fork::Fork;
 pub use outcome::{Body, Outcome, Receipt, Refusal, refusals_root};
 pub use serial::Serial;
 pub use tx::{Step, Tx};

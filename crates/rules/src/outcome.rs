@@ -8,9 +8,9 @@ use kestrel_protocol::holds::HoldEntry;
 use kestrel_protocol::result::{self, DeniedLegs, Grounds};
 use kestrel_protocol::{Answer, Manifest, ManifestV2, Position, Question, Reason, TxLegs, VERSION};
 
-use crate::meter::Work;
+use crate::meter::{Work, weights};
 use crate::tx::Summary;
-use crate::{BlockEnv, Boundary, Chunked, CrossBlockState, Tx};
+use crate::{BlockEnv, Boundary, Chunked, CrossBlockState, Executed, Tx};
 
 /// The outcome of an included transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,6 +78,15 @@ pub struct Body {
 impl Body {
     pub fn gas_used(&self) -> u64 {
         self.receipts.last().map_or(0, |receipt| receipt.cumulative_gas_used)
+    }
+
+    pub(crate) fn include(&mut self, tx: &Arc<Tx>, executed: Executed, legs: Option<TxLegs>) {
+        let Executed { success, gas_used, logs, work, .. } = executed;
+        let work = work + weights::transaction(tx.raw.len());
+        let cumulative_gas_used = self.gas_used() + gas_used;
+        self.receipts.push(Receipt { success, gas_used, cumulative_gas_used, logs, work });
+        self.txs.push(tx.clone());
+        self.legs.extend(legs);
     }
 }
 

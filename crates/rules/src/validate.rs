@@ -6,7 +6,7 @@ use alloy_primitives::U256;
 use kestrel_protocol::{Params, genesis::BASE_FEE};
 use revm::primitives::eip3860::MAX_INITCODE_SIZE;
 
-use crate::evm;
+use crate::{Fork, evm};
 
 /// Why a transaction is turned away before it reaches the log.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
@@ -81,8 +81,10 @@ pub fn check(version: u32, params: &Params, raw: &[u8]) -> Result<TxEnvelope, Va
     check_price(params, &tx)?;
     check_gas(params, &tx)?;
     check_shape(&tx)?;
-    if version > 1 {
+    if Fork::BaseFee.is_active_in(version) {
         check_base_fee(&tx)?;
+    }
+    if Fork::AuthorizationParity.is_active_in(version) {
         check_parities(&tx)?;
     }
     // Anyone could replay such a transaction here from another chain.

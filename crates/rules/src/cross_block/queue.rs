@@ -113,6 +113,11 @@ impl Queue {
         keys.map(|(_, position)| &self.txs[position])
     }
 
+    /// Where those of `tx`'s sender lie that have a higher nonce.
+    pub fn positions_after(&self, tx: &Tx) -> Vec<Position> {
+        self.of_sender(tx.sender, tx.nonce + 1).map(|tx| tx.position).collect()
+    }
+
     /// The first nonce from `nonce` up that `sender` does not have queued.
     pub fn first_gap(&self, sender: Address, nonce: u64) -> u64 {
         let queue = self.senders.get(&sender).filter(|queue| queue.has(nonce));
@@ -124,10 +129,8 @@ impl Queue {
         self.ready.first().map(|position| &self.txs[position])
     }
 
-    /// The oldest transaction, if it has waited `carry_ms`.
-    pub fn first_expired(&self, now_ms: u64, carry_ms: u64) -> Option<Position> {
-        let (position, tx) = self.txs.first_key_value()?;
-        (tx.timestamp_ms.saturating_add(carry_ms) <= now_ms).then_some(*position)
+    pub fn oldest(&self) -> Option<&Arc<Tx>> {
+        self.txs.values().next()
     }
 
     /// The transaction that has to go, if there are too many.

@@ -7,7 +7,7 @@ use alloy_primitives::Address;
 
 use super::{CrossBlockState, Edit, PriceFloor, Standing, Tombstone};
 use crate::meter::Work;
-use crate::{BlockEnv, Tx};
+use crate::{BlockEnv, Fork, Tx};
 
 impl CrossBlockState {
     /// Makes sure that no copy of the refused `tx` runs while its nonce is unspent.
@@ -50,7 +50,7 @@ impl CrossBlockState {
         undo: &mut Vec<Edit>,
     ) -> Option<Address> {
         let (open, count) = (env.params.limits.sender_open, self.tombstones.count(sender));
-        if !env.is_v3() {
+        if !env.has(Fork::GreediestLosesTombstone) {
             return (count > self.tombstones.cap_in_v2(open, nonce_of(sender))).then_some(sender);
         } else if count > open {
             return Some(sender);
@@ -107,7 +107,7 @@ impl CrossBlockState {
         if self.price_floor(sender).is_some_and(|floor| floor.nonce < next_nonce) {
             undo.push(self.apply(Edit::PriceFloor(sender, None)));
         }
-        if env.is_v3() {
+        if env.has(Fork::GreediestLosesTombstone) {
             let has_tombstones = self.tombstones.count(sender) > 0;
             let nonce = if has_tombstones { self.tombstones.standing(sender).nonce } else { 0 };
             self.change_standing(sender, Standing { unpaid: 0, nonce }, undo);

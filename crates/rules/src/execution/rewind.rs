@@ -52,7 +52,7 @@ impl<E: Executor> Execution<E> {
     /// The legs that the next refusal names, if the last entry is a denial that has no refusal yet.
     pub(super) fn just_denied(&self) -> Option<Arc<DeniedLegs>> {
         let is_next = self.asked.last()?.mark.refusals == self.body.refusals.len();
-        (is_next && !self.env.is_v1()).then(|| self.denied_legs(self.asked.len() - 1))?
+        is_next.then(|| self.denied_legs(self.asked.len() - 1))?
     }
 
     fn denied_legs(&self, entry: usize) -> Option<Arc<DeniedLegs>> {

@@ -10,8 +10,7 @@ use super::{Answers, Execution, Stop};
 use crate::budgets::Funding;
 use crate::cross_block::Edit;
 use crate::meter::{Work, weights};
-use crate::sender_limits::{SenderLimit, heavy_gas};
-use crate::{Executed, Executor, NotExecuted, Receipt, Refusal, Tx, legs};
+use crate::{Executed, Executor, Fork, NotExecuted, Refusal, Tx, legs};
 
 /// A transaction that ran, and stays if Harrowgate holds its legs.
 pub(super) struct Ran {
@@ -120,8 +119,9 @@ impl<E: Executor> Execution<E> {
 
     fn limit(&self, sender: Address, funding: Funding) -> Work {
         match funding {
-            _ if self.env.is_v1() => Work::MAX,
-            Funding::Deferred if self.env.is_v3() => self.cross_block.turns.limit(sender),
+            Funding::Deferred if self.env.has(Fork::DeferredLines) => {
+                self.cross_block.turns.limit(sender)
+            }
             _ => self.progress.budgets.limit(&self.env.params, funding),
         }
     }
@@ -139,8 +139,6 @@ impl<E: Executor> Execution<E> {
             Some(Verdict::Defer { wasted_work: 0 })
         } else if self.is_full() {
             Some(Verdict::Queue { ready: true })
-        } else if self.env.is_v1() {
-            self.sender_limit(tx).check_budgets().err().map(Verdict::unrun)
         } else {
             None
         }
@@ -168,7 +166,7 @@ impl<E: Executor> Execution<E> {
             _ => (Verdict::Include(executed, Some(legs.clone())), Vec::new()),
         };
         self.add_entry(question, answer, callers);
-        self.progress.legs += count;
+        self.progress.used.legs += count;
         Ok(verdict)
     }
 
@@ -192,25 +190,14 @@ impl<E: Executor> Execution<E> {
         self.end_turn_if_done(tx.sender);
     }
 
-    fn include(&mut self, tx: &Arc<Tx>, executed: Executed, legs: Option<TxLegs>) {
-        let Executed { success, gas_used, storage_gas, logs, authorities, work, .. } = executed;
+    fn include(&mut self, tx: &Arc<Tx>, mut executed: Executed, legs: Option<TxLegs>) {
         self.executor.commit();
-        if self.env.is_v1()
-            && let heavy @ 1.. = heavy_gas(gas_used, storage_gas, &logs)
-        {
-            self.edit(Edit::SenderLimit(tx.sender, Some(self.sender_limit(tx).after_heavy(heavy))));
-        }
-        self.progress.work += work;
-        if !self.env.is_v1() {
-            self.progress.budgets.earn(&self.env.params, gas_used);
-        }
-        let work = work + weights::transaction(tx.raw.len());
-        let cumulative_gas_used = self.body.gas_used() + gas_used;
-        self.body.receipts.push(Receipt { success, gas_used, cumulative_gas_used, logs, work });
-        self.body.txs.push(tx.clone());
-        self.body.legs.extend(legs);
-        self.progress.gas += gas_used;
-        self.progress.bytes += tx.raw.len() as u64;
+        self.progress.work += executed.work;
+        self.progress.budgets.earn(&self.env.params, executed.gas_used);
+        self.progress.used.gas += executed.gas_used;
+        self.progress.used.bytes += tx.raw.len() as u64;
+        let authorities = std::mem::take(&mut executed.authorities);
+        self.body.include(tx, executed, legs);
         self.after_nonce_rose(tx.sender, tx.nonce);
         for (authority, old_nonce) in authorities {
             self.after_nonce_rose(authority, old_nonce);
@@ -229,18 +216,12 @@ impl<E: Executor> Execution<E> {
 
     pub(super) fn drop_with_later(&mut self, tx: &Arc<Tx>, reason: Reason, wasted_gas: u64) {
         // Nobody pays for this gas, so it must not make a block end. Its work has been counted.
-        if !self.env.is_v3() {
-            self.progress.gas += wasted_gas;
+        if !self.env.has(Fork::RefusedGasIsFree) {
+            self.progress.used.gas += wasted_gas;
         }
         self.refuse(tx, reason);
-        if self.env.is_v1() {
-            let limit = self.sender_limit(tx).after_refusal(tx.nonce, wasted_gas);
-            self.edit(Edit::SenderLimit(tx.sender, Some(limit)));
-        } else {
-            self.edit(Edit::Blocked(tx.sender, Some(tx.nonce)));
-        }
-        let later = self.cross_block.queue.of_sender(tx.sender, tx.nonce + 1);
-        for position in Vec::from_iter(later.map(|tx| tx.position)) {
+        self.edit(Edit::Blocked(tx.sender, Some(tx.nonce)));
+        for position in self.cross_block.queue.positions_after(tx) {
             let later = self.dequeue(position);
             self.refuse(&later, Reason::EarlierTransactionRefused);
         }
@@ -248,7 +229,7 @@ impl<E: Executor> Execution<E> {
 
     pub(super) fn refuse(&mut self, tx: &Arc<Tx>, reason: Reason) {
         let next_nonce = self.record_refusal(tx, reason);
-        if tx.nonce >= next_nonce && !self.env.is_v1() {
+        if tx.nonce >= next_nonce {
             self.progress.work += weights::TOMBSTONE;
             let nonce_of = |sender| self.executor.account(sender).nonce;
             self.cross_block.add_tombstone(&self.env, tx, nonce_of, &mut self.cross_block_undo);
@@ -258,11 +239,11 @@ impl<E: Executor> Execution<E> {
     /// Returns the sender's next nonce.
     fn record_refusal(&mut self, tx: &Arc<Tx>, reason: Reason) -> u64 {
         self.progress.work += weights::REFUSAL;
-        self.progress.bytes += tx.raw.len() as u64;
+        self.progress.used.bytes += tx.raw.len() as u64;
         let (next_nonce, position, denied) =
             (self.nonce(tx.sender), self.end(), self.just_denied());
         let (tx, included_before) =
-            (tx.clone(), self.env.is_v3().then(|| self.body.txs.len() as u32));
+            (tx.clone(), self.env.has(Fork::RefusalPlaces).then(|| self.body.txs.len() as u32));
         let refusal = Refusal { tx, reason, next_nonce, position, denied, included_before };
         self.body.refusals.push(refusal);
         next_nonce
@@ -270,22 +251,16 @@ impl<E: Executor> Execution<E> {
 
     /// Whether the sender was refused at `next_nonce`, and nothing has taken that nonce since.
     fn is_blocked(&self, tx: &Tx, next_nonce: u64) -> bool {
-        if self.env.is_v1() {
-            return self.sender_limit(tx).blocks_in_v1(next_nonce);
-        }
         // A transaction that waits for its turn, or for room in a block, has taken its nonce.
         self.cross_block.blocked.get(&tx.sender) == Some(&next_nonce)
-            && !(self.env.is_v3() && self.queued_at_next_nonce(tx.sender).is_some())
+            && !(self.env.has(Fork::WaitingRetryUnblocks)
+                && self.queued_at_next_nonce(tx.sender).is_some())
     }
 
     fn is_under_price_floor(&self, tx: &Tx) -> bool {
         let Some(floor) = self.cross_block.price_floor(tx.sender) else { return false };
         let price = tx.envelope().map(|envelope| envelope.priority_fee_or_price());
         tx.nonce >= self.nonce(tx.sender) && price.is_some_and(|it| floor.covers(tx.nonce, it))
-    }
-
-    fn sender_limit(&self, tx: &Tx) -> SenderLimit {
-        self.cross_block.sender_limit(tx.sender, self.progress.now_ms)
     }
 
     pub(super) fn edit(&mut self, edit: Edit) {

@@ -13,7 +13,7 @@ use super::{Answers, Execution, Stop};
 use crate::budgets::{Funding, longest_wait_ms};
 use crate::cross_block::{Edit, line_for};
 use crate::meter::{Work, weights};
-use crate::{Executor, Step, Tx};
+use crate::{Executor, Fork, Step, Tx};
 
 impl<E: Executor> Execution<E> {
     /// Runs the queued transactions whose nonce has been reached, and what a cut allows of the
@@ -33,7 +33,7 @@ impl<E: Executor> Execution<E> {
                 (self.progress.work, matches!(verdict, Verdict::Defer { .. }));
             self.dequeue(tx.position);
             self.carry_out(&tx, funding, verdict);
-            if let Some(line) = line.filter(|_| self.env.is_v3()) {
+            if let Some(line) = line.filter(|_| self.env.has(Fork::DeferredLines)) {
                 let work = self.progress.work - before;
                 self.edit(Edit::Served(self.cross_block.turns.after_serving(
                     line,
@@ -92,10 +92,8 @@ impl<E: Executor> Execution<E> {
 
     /// Does what the time of `step` brings.
     pub(super) fn move_clock(&mut self, step: &Step) {
-        if !self.env.is_v1() {
-            self.progress.budgets.take_income_until(&self.env.params, step.timestamp_ms());
-        }
-        let is_cut = matches!(step, Step::Cut { .. }) && !self.env.is_v1();
+        self.progress.budgets.take_income_until(&self.env.params, step.timestamp_ms());
+        let is_cut = matches!(step, Step::Cut { .. });
         while is_cut && let Some((&sender, _)) = self.cross_block.blocked.first_key_value() {
             self.edit(Edit::Blocked(sender, None));
         }
@@ -115,11 +113,13 @@ impl<E: Executor> Execution<E> {
 
     fn expire(&mut self) {
         let (now_ms, carry_ms) = (self.progress.now_ms, self.env.params.carry_ms);
-        let wait_ms = if self.env.is_v1() { carry_ms } else { longest_wait_ms(&self.env.params) };
-        while let Some(position) = self.cross_block.queue.first_expired(now_ms, wait_ms) {
-            self.give_up(position);
+        let wait_ms = longest_wait_ms(&self.env.params);
+        while let Some(tx) = self.cross_block.queue.oldest()
+            && tx.timestamp_ms.saturating_add(wait_ms) <= now_ms
+        {
+            self.give_up(tx.position);
         }
-        while let Some(sender) = self.cross_block.first_forgiven(now_ms, carry_ms) {
+        while let Some(sender) = self.cross_block.v1_limits.first_forgiven(now_ms, carry_ms) {
             self.edit(Edit::SenderLimit(sender, None));
         }
     }
@@ -130,7 +130,7 @@ impl<E: Executor> Execution<E> {
         if self.cross_block.turns.has(tx.sender) && tx.nonce == self.nonce(tx.sender) {
             self.drop_with_later(&tx, Reason::DeferredTooLong, 0);
             self.end_turn_if_done(tx.sender);
-        } else if self.env.is_v3() && self.missing_nonce(&tx).is_none() {
+        } else if self.env.has(Fork::GapNeedsMissingNonce) && self.missing_nonce(&tx).is_none() {
             self.refuse(&tx, Reason::DeferredTooLong);
         } else {
             self.refuse(&tx, Reason::NonceGap);
@@ -194,7 +194,7 @@ impl<E: Executor> Execution<E> {
         let before = self.progress.work;
         act(self);
         let work = self.progress.work - before;
-        if work > 0 && !self.env.is_v1() {
+        if work > 0 {
             self.progress.budgets.spend(&self.env.params, funding, work);
         }
     }

@@ -1,23 +1,15 @@
 //! Leaving protocol version 1.
 
-use alloy_primitives::{Bytes, keccak256};
+use alloy_primitives::keccak256;
 use kestrel_protocol::{AccountChange, Changes, gateway};
 
+use crate::contracts::gateway_code;
 use crate::{CrossBlockState, StateView, Tx};
-
-/// The gateway's code under a protocol version.
-pub fn gateway_code(version: u32) -> Bytes {
-    let hex = match version {
-        1 => include_str!("../../../contracts/compiled/GatewayV1.hex"),
-        _ => include_str!("../../../contracts/compiled/Gateway.hex"),
-    };
-    hex.parse().expect("solc's output is hex")
-}
 
 /// What the first block of version 2 does to `last`, the state that version 1 left, before its
 /// transactions: it installs the new gateway, and clears all its storage but the running hash.
-pub fn changes(last: &dyn StateView) -> Changes {
-    let (code, old) = (gateway_code(2), last.account(gateway::ADDRESS));
+pub fn upgrade_changes(last: &dyn StateView) -> Changes {
+    let (code, old) = (gateway_code(), last.account(gateway::ADDRESS));
     let running_hash = last.storage(gateway::ADDRESS, gateway::RUNNING_HASH_SLOT);
     let new = AccountChange {
         nonce: old.nonce,
@@ -32,9 +24,7 @@ pub fn changes(last: &dyn StateView) -> Changes {
 impl CrossBlockState {
     /// This state without what version 1 lacks, and its manifests do not vouch for.
     pub fn as_in_v1(&self) -> Self {
-        let mut state = self.clone();
-        (state.tombstones, state.blocked, state.turns, state.budgets) = Default::default();
-        state
+        Self { queue: self.queue.clone(), v1_limits: self.v1_limits.clone(), ..Self::default() }
     }
 
     /// Gives a tombstone to a transaction that version 1 took, if that refused it and its nonce is

@@ -1,8 +1,13 @@
-//! What protocol version 1 held against a sender. Only its committed blocks need this.
+//! What protocol version 1 held against a sender.
 
-use alloy_primitives::Log;
+use std::collections::BTreeSet;
+
+use alloy_primitives::{Address, Log, map::AddressMap};
 use kestrel_protocol::{Reason, gateway};
 use serde::{Deserialize, Serialize};
+
+/// The most senders with a [`SenderLimit`]. Past it, the oldest is forgotten.
+const MAX_SENDERS: usize = 65_536;
 
 /// Gas that a sender may run up at once, and the rate at which it is forgiven.
 struct Budget {
@@ -41,7 +46,7 @@ pub(crate) fn heavy_gas(gas_used: u64, storage_gas: u64, logs: &[Log]) -> u64 {
 pub(crate) struct SenderLimit {
     /// The timestamp as of which the rest holds.
     pub at_ms: u64,
-    /// The nonce of the sender's latest refusal at its next nonce, under version 1.
+    /// The nonce of the sender's latest refusal at its next nonce.
     refused_nonce: Option<u64>,
     dropped_gas: u64,
     heavy_gas: u64,
@@ -62,8 +67,8 @@ impl SenderLimit {
         }
     }
 
-    /// Whether version 1 refuses nonces above `next_nonce`, because it refused that one.
-    pub fn blocks_in_v1(&self, next_nonce: u64) -> bool {
+    /// Whether nonces above `next_nonce` are refused, because that one was.
+    pub fn blocks_after(&self, next_nonce: u64) -> bool {
         self.refused_nonce == Some(next_nonce)
     }
 
@@ -90,5 +95,45 @@ impl SenderLimit {
     /// What the cross-block state's digest covers. No transaction has the nonce `u64::MAX`.
     pub fn words(&self) -> [u64; 4] {
         [self.at_ms, self.refused_nonce.unwrap_or(u64::MAX), self.dropped_gas, self.heavy_gas]
+    }
+}
+
+/// The senders that have a limit. Later versions add none and obey none, but their manifests cover
+/// those that are left until each has expired.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct SenderLimits {
+    by_sender: AddressMap<SenderLimit>,
+    by_age: BTreeSet<(u64, Address)>,
+}
+
+impl SenderLimits {
+    /// `sender`'s limit as of `now_ms`.
+    pub fn get(&self, sender: Address, now_ms: u64) -> SenderLimit {
+        self.by_sender.get(&sender).copied().unwrap_or_default().at(now_ms)
+    }
+
+    /// Returns the limit that it replaces.
+    pub fn set(&mut self, sender: Address, new: Option<SenderLimit>) -> Option<SenderLimit> {
+        let old = self.by_sender.remove(&sender);
+        if let Some(old) = old {
+            self.by_age.remove(&(old.at_ms, sender));
+        }
+        if let Some(new) = new {
+            self.by_sender.insert(sender, new);
+            self.by_age.insert((new.at_ms, sender));
+        }
+        old
+    }
+
+    /// The sender whose limit has to go, because it is `carry_ms` old or there are too many.
+    pub fn first_forgiven(&self, now_ms: u64, carry_ms: u64) -> Option<Address> {
+        let (at_ms, sender) = self.by_age.first()?;
+        let over = at_ms.saturating_add(carry_ms) <= now_ms || self.by_age.len() > MAX_SENDERS;
+        over.then_some(*sender)
+    }
+
+    /// Oldest first.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (Address, SenderLimit)> {
+        self.by_age.iter().map(|(_, sender)| (*sender, self.by_sender[sender]))
     }
 }
