@@ -11,6 +11,7 @@ mod fuzzing;
 mod gateway;
 mod harness;
 mod known_issues;
+mod old_versions;
 mod probe;
 mod properties;
 mod sample;
