@@ -1,57 +1,187 @@
-//! The part of a bucket that an archive's URL names.
+//! An archive in the part of an S3 bucket that its URL names.
 
-use std::sync::Arc;
+use std::{error::Error as StdError, iter::successors};
 
-use object_store::{ObjectStore, Result, path::Path, prefix::PrefixStore};
+use async_trait::async_trait;
+use bytes::Bytes;
+use object_store::{
+    GetOptions, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, RetryError,
+    aws::AmazonS3,
+    list::{PaginatedListOptions, PaginatedListStore},
+    path::Path,
+};
 use tokio::sync::OnceCell;
 
+use crate::{
+    Error, Stamp,
+    error::{if_present, unavailable},
+    store::{Extent, IfPresent, Page, Store},
+};
+
 pub(crate) struct Bucket {
-    store: Arc<dyn ObjectStore>,
+    s3: AmazonS3,
     /// As the URL has it, with its escapes.
     path: String,
-    /// The folder under that path which the caller uses.
-    part: Path,
-    rooted: OnceCell<Arc<dyn ObjectStore>>,
+    /// The folder under that path which the caller's chain uses.
+    chain: Path,
+    root: OnceCell<Path>,
 }
 
 impl Bucket {
-    pub fn new(store: Arc<dyn ObjectStore>, path: &str, part: &str) -> Self {
-        Self { store, path: path.into(), part: part.into(), rooted: OnceCell::new() }
+    pub fn new(s3: AmazonS3, path: &str, prefix: &str) -> Self {
+        Self { s3, path: path.into(), chain: prefix.into(), root: OnceCell::new() }
     }
 
-    /// Release 0.2.0 escaped the path a second time. What it has stored there stays in use.
-    pub async fn open(&self) -> Result<Arc<dyn ObjectStore>> {
+    /// The whole key in the bucket. Release 0.2.0 escaped the path a second time, and what it has
+    /// stored there stays in use.
+    async fn locate(&self, key: &Path) -> Result<Path, Error> {
         let root = async || {
-            let at =
-                |path| Arc::new(PrefixStore::new(self.store.clone(), path)) as Arc<dyn ObjectStore>;
             let escaped = Path::from(self.path.as_str());
             let plain = Path::from_url_path(&self.path).ok().filter(|plain| *plain != escaped);
-            let escaped = at(escaped);
             let Some(plain) = plain else { return Ok(escaped) };
-            let old = escaped.list_with_delimiter(Some(&self.part)).await?;
-            let is_unused = old.objects.is_empty() && old.common_prefixes.is_empty();
-            Ok(if is_unused { at(plain) } else { escaped })
+            let old = self.page(&as_prefix(&join(&escaped, &self.chain)), "", None).await?;
+            Ok::<_, Error>(if old.entries.is_empty() && old.next.is_none() {
+                plain
+            } else {
+                escaped
+            })
         };
-        self.rooted.get_or_try_init(root).await.cloned()
+        Ok(join(self.root.get_or_try_init(root).await?, key))
+    }
+
+    /// Any failure is the store's. "Not found" here means that the bucket does not exist.
+    async fn page(&self, prefix: &str, after: &str, token: Option<String>) -> Result<Page, Error> {
+        let options = PaginatedListOptions {
+            offset: (!after.is_empty()).then(|| format!("{prefix}{after}")),
+            delimiter: Some("/".into()),
+            page_token: token,
+            ..Default::default()
+        };
+        let page = self.s3.list_paginated(Some(prefix), options).await.map_err(unavailable)?;
+        let objects = page.result.objects.into_iter().map(|object| {
+            let written_us = object.last_modified.timestamp_micros();
+            (object.location, Some(Stamp { written_us, bytes: object.size }))
+        });
+        let all = objects.chain(page.result.common_prefixes.into_iter().map(|key| (key, None)));
+        // Consoles and copying tools put an empty object under the folder's own key.
+        let all = all.filter(|(key, _)| as_prefix(key) != prefix);
+        let entries = all.filter_map(|(key, stamp)| Some((key.filename()?.to_owned(), stamp)));
+        Ok(Page { entries: entries.collect(), next: page.page_token.filter(|it| !it.is_empty()) })
+    }
+
+    async fn read(&self, key: &Path, extent: &Extent) -> object_store::Result<Option<Bytes>> {
+        let range = match extent {
+            Extent::Whole(_) => None,
+            Extent::Part(range) => Some(range.clone().into()),
+        };
+        match self.s3.get_opts(key, GetOptions { range, ..Default::default() }).await {
+            Ok(object) if extent.within(object.meta.size).is_none() => Ok(None),
+            Ok(object) => object.bytes().await.map(Some),
+            Err(error) if matches!(reply(&error), Some((416, _))) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn is_listed(&self, key: &Path) -> Result<bool, Error> {
+        let mut token = None;
+        loop {
+            let page = self.page(key.as_ref(), "", token).await?;
+            let mut objects = page.entries.iter().filter(|(_, stamp)| stamp.is_some());
+            let is_listed = objects.any(|(name, _)| Some(&**name) == key.filename());
+            if is_listed || page.next.is_none() {
+                return Ok(is_listed);
+            }
+            token = page.next;
+        }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use object_store::{ObjectStoreExt, memory::InMemory};
-
-    use super::*;
-    use crate::Location;
-
-    #[tokio::test]
-    async fn a_path_with_an_accent_means_itself_unless_the_last_release_has_used_it() {
-        let Ok(Location::S3 { path, .. }) = "s3://bucket/zürich west".parse() else { panic!() };
-        let store = Arc::new(InMemory::new());
-        for (key, part) in [("zürich west", "moved"), ("z%25C3%25BCrich%2520west", "old")] {
-            let key = Path::parse(format!("{key}/{part}/first")).unwrap();
-            store.put(&key, "history".into()).await.unwrap();
-            let bucket = Bucket::new(store.clone(), &path, part).open().await.unwrap();
-            assert_eq!(bucket.head(&format!("{part}/first").into()).await.unwrap().size, 7);
+#[async_trait]
+impl Store for Bucket {
+    async fn get(&self, name: &Path, extent: Extent) -> Result<Option<Bytes>, Error> {
+        let key = self.locate(name).await?;
+        let error = match self.read(&key, &extent).await {
+            Ok(bytes) => return Ok(bytes),
+            Err(error) => error,
+        };
+        // Only `NoSuchKey` speaks for itself. A 404 may come from a proxy or mean the bucket, a 403 is
+        // how S3 hides a missing object from keys that may list only part of a bucket, and a 500 may
+        // be the whole server's. A listing tells these apart.
+        let status = match reply(&error) {
+            Some((404, body)) if body.contains("NoSuchKey") => {
+                return Err(Error::Missing(name.to_string()));
+            }
+            Some((status @ (400 | 403 | 404 | 500), _)) => status,
+            _ => return Err(unavailable(error)),
+        };
+        match (self.is_listed(&key).await?, status) {
+            (false, 403 | 404) => Err(Error::Missing(name.to_string())),
+            (false, _) => Err(unavailable(error)),
+            // The store may have come back between the read and the listing.
+            (true, _) => self.read(&key, &extent).await.map_err(|error| match reply(&error) {
+                Some((again, body)) if again == status => {
+                    Error::Unreadable(name.to_string(), describe(status, body))
+                }
+                _ => unavailable(error),
+            }),
         }
     }
+
+    async fn size(&self, name: &Path) -> Result<u64, Error> {
+        let key = self.locate(name).await?;
+        let head = match self.s3.head(&key).await {
+            // The reply to a HEAD has no body to give the reason, so a read asks for it.
+            Err(error) if reply(&error).is_some() => {
+                self.get(name, Extent::Whole(0)).await?;
+                self.s3.head(&key).await
+            }
+            head => head,
+        };
+        Ok(head.map_err(unavailable)?.size)
+    }
+
+    async fn put(&self, name: &Path, bytes: Bytes, if_taken: IfPresent) -> Result<(), Error> {
+        let mode = match if_taken {
+            IfPresent::Replace => PutMode::Overwrite,
+            // Some servers ignore the condition on a put. Looking first leaves only a race to them.
+            IfPresent::Keep => match if_present(self.get(name, Extent::Whole(0)).await)? {
+                Some(_) => return Ok(()),
+                None => PutMode::Create,
+            },
+        };
+        match self.s3.put_opts(&self.locate(name).await?, bytes.into(), mode.into()).await {
+            // The library also says "already exists" for a 409, after which nothing need exist.
+            Err(error) if matches!(reply(&error), Some((304 | 412, _))) => Ok(()),
+            put => put.map(drop).map_err(unavailable),
+        }
+    }
+
+    async fn begin_upload(&self, name: &Path) -> Result<Box<dyn MultipartUpload>, Error> {
+        self.s3.put_multipart(&self.locate(name).await?).await.map_err(unavailable)
+    }
+
+    async fn list(&self, folder: &Path, after: &str, token: Option<String>) -> Result<Page, Error> {
+        self.page(&as_prefix(&self.locate(folder).await?), after, token).await
+    }
+}
+
+fn join(folder: &Path, key: &Path) -> Path {
+    folder.parts().chain(key.parts()).collect()
+}
+
+pub(crate) fn as_prefix(folder: &Path) -> String {
+    folder.parts().map(|part| format!("{}/", part.as_ref())).collect()
+}
+
+/// The status and body of the server's last reply, if the failure was one.
+fn reply(error: &object_store::Error) -> Option<(u16, &str)> {
+    let mut causes = successors(Some(error as &(dyn StdError + 'static)), |&it| it.source());
+    let failure = causes.find_map(|cause| cause.downcast_ref::<RetryError>())?;
+    Some((failure.status()?.as_u16(), failure.body().unwrap_or_default()))
+}
+
+/// Leaves out the request's ID and time, so that the same fault always reads the same.
+fn describe(status: u16, body: &str) -> String {
+    let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
+    format!("the store answers {status} {:.64}", code.unwrap_or_default().0).trim_end().to_owned()
 }

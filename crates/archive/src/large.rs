@@ -4,9 +4,13 @@ use std::{io, pin::pin};
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
-use object_store::{MultipartUpload, ObjectStoreExt};
+use object_store::MultipartUpload;
 
-use crate::{Archive, Error, counted};
+use crate::{
+    Archive, Error,
+    error::{if_present, unavailable},
+    store::Extent,
+};
 
 /// The size of each part of an upload but the last. S3 takes none below 5 MiB.
 pub const PART_BYTES: usize = 8 << 20;
@@ -19,13 +23,13 @@ impl Archive {
         name: &str,
         parts: impl Stream<Item = io::Result<Bytes>>,
     ) -> Result<u64, Error> {
-        let begin = self.call(name, |store, path| async move { store.put_multipart(&path).await });
+        let begin = self.call(name, |store, key| async move { store.begin_upload(&key).await });
         let (mut upload, mut sent) = (begin.await?, blake3::Hasher::new());
         if let Err(error) = self.put_parts(name, &mut *upload, parts, &mut sent).await {
-            self.call(name, |_, _| async move { upload.abort().await }).await.ok();
+            self.upload_step(name, async move { upload.abort().await }).await.ok();
             return Err(error);
         }
-        self.call(name, |_, _| async move { upload.complete().await }).await?;
+        self.upload_step(name, async move { upload.complete().await.map(drop) }).await?;
 
         let mut found = blake3::Hasher::new();
         let mut stored = pin!(self.read_parts(name).await?);
@@ -34,7 +38,7 @@ impl Archive {
         }
         match found.finalize() == sent.finalize() {
             true => Ok(sent.count()),
-            false => Err(counted(Error::Damaged(self.path(name).to_string()))),
+            false => Err(self.damaged(name)),
         }
     }
 
@@ -49,10 +53,18 @@ impl Archive {
         while let Some(part) = parts.try_next().await.map_err(|it| Error::Source(it.to_string()))? {
             sent.update(&part);
             metrics::counter!("kestrel_archive_stored_bytes_total").increment(part.len() as u64);
-            let put = upload.put_part(part.into());
-            self.call(name, |_, _| put).await?;
+            self.upload_step(name, upload.put_part(part.into())).await?;
         }
         Ok(())
+    }
+
+    /// Any failure is the store's. "Not found" here means that it has forgotten the upload.
+    async fn upload_step(
+        &self,
+        name: &str,
+        step: impl Future<Output = object_store::Result<()>> + Send + 'static,
+    ) -> Result<(), Error> {
+        self.call_once(name, |_, _| async { step.await.map_err(unavailable) }).await
     }
 
     /// An object's bytes, which the caller must check. Each part is fetched when it is asked for.
@@ -65,23 +77,15 @@ impl Archive {
         Ok(starts.and_then(move |start| {
             let (archive, name) = (archive.clone(), name.clone());
             let range = start..size.min(start + PART_BYTES as u64);
-            async move {
-                archive
-                    .call(&name, |store, path| async move { store.get_range(&path, range).await })
-                    .await
-            }
+            async move { archive.fetch_range(&name, range, Some).await }
         }))
     }
 
     /// An object's first `len` bytes, which the caller must check, if there is one with that many.
     pub async fn read_start(&self, name: &str, len: u64) -> Result<Option<Bytes>, Error> {
-        self.call(name, move |store, path| async move {
-            match store.head(&path).await {
-                Ok(found) if found.size >= len => store.get_range(&path, 0..len).await.map(Some),
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(None),
-                Err(error) => Err(error),
-            }
-        })
-        .await
+        let read = self.call(name, move |store, key| async move {
+            if_present(store.get(&key, Extent::Part(0..len)).await)
+        });
+        Ok(read.await?.flatten())
     }
 }

@@ -1,14 +1,17 @@
 //! How a bucket is reached.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use futures::{TryStreamExt, future::ready};
-use object_store::{ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3Builder, path::Path};
+use object_store::{
+    ClientOptions, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder},
+};
 use url::Url;
 
 use crate::Error;
 
-/// Callers try again by themselves, and report the failure meanwhile.
+/// Few, because a node tries again by itself and reports the failure meanwhile, and a command uses
+/// [`crate::Archive::insisting`].
 const RETRIES: usize = 2;
 const RETRY_FOR: Duration = Duration::from_secs(10);
 
@@ -46,7 +49,7 @@ impl S3Access {
     }
 
     #[allow(deprecated, reason = "it is the provider that the nodes use among themselves")]
-    pub(crate) fn connect(self, bucket: &str) -> Result<Arc<dyn ObjectStore>, Error> {
+    pub(crate) fn connect(self, bucket: &str) -> Result<AmazonS3, Error> {
         // It fails only if the process has a provider already.
         tokio_rustls::rustls::crypto::ring::default_provider().install_default().ok();
         let retry =
@@ -62,29 +65,6 @@ impl S3Access {
             .with_retry(retry);
         builder = self.region.into_iter().fold(builder, AmazonS3Builder::with_region);
         builder = self.token.into_iter().fold(builder, AmazonS3Builder::with_token);
-        Ok(Arc::new(builder.build().map_err(|error| Error::Setup(error.to_string()))?))
-    }
-}
-
-/// To keys that may list only part of a bucket, S3 says that a missing object is forbidden. So this
-/// turns such a `read` into a missing object, if a listing of its folder lacks it.
-pub(crate) async fn unmasked<T>(
-    store: &Arc<dyn ObjectStore>,
-    path: &Path,
-    read: object_store::Result<T>,
-) -> object_store::Result<T> {
-    let Err(object_store::Error::PermissionDenied { .. }) = &read else { return read };
-    let mut just_before = path.to_string();
-    just_before.pop();
-    let folder =
-        path.as_ref().rsplit_once('/').map(|(folder, _)| Path::parse(folder)).transpose()?;
-    let listing = store.list_with_offset(folder.as_ref(), &Path::parse(just_before)?);
-    let next = listing.try_skip_while(|it| ready(Ok(it.location < *path))).try_next().await?;
-    match next.is_some_and(|it| it.location == *path) {
-        true => read,
-        false => {
-            let source = "its folder does not list it".into();
-            Err(object_store::Error::NotFound { path: path.to_string(), source })
-        }
+        builder.build().map_err(|error| Error::Setup(error.to_string()))
     }
 }

@@ -1,4 +1,8 @@
-use std::fs;
+mod buckets;
+mod folders;
+mod server;
+
+use std::{fs, time::Duration};
 
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
@@ -6,6 +10,10 @@ use tokio::{
 };
 
 use super::*;
+use crate::{
+    calls::{CALLS_AT_ONCE, INSIST_FOR, TIMEOUT},
+    testing::{Fault, Memory},
+};
 
 const NAME: &str = "log/first";
 
@@ -139,11 +147,21 @@ async fn a_forbidden_object_is_missing_only_if_a_listing_lacks_it() {
     let archive = Archive::open_with(&location, "chain", || access(endpoint)).unwrap();
     for missing in [NAME, "log/sec", "log/third"] {
         assert_eq!(archive.find(missing).await, Ok(None));
+        assert_eq!(archive.read_start(missing, 1).await, Ok(None));
         assert!(matches!(archive.size(missing).await, Err(Error::Missing(_))));
     }
     assert!(matches!(read(&archive, "history").await, Err(Error::Missing(_))));
     assert!(matches!(archive.fetch_range(NAME, 0..1, Some).await, Err(Error::Missing(_))));
-    for forbidden in ["log/secret", "ledger/first"] {
-        assert!(matches!(archive.find(forbidden).await, Err(Error::Unavailable(_))));
-    }
+    assert!(matches!(archive.find("log/secret").await, Err(Error::Unreadable(..))));
+    assert!(matches!(archive.find("ledger/first").await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_waits_out_an_outage_but_not_for_ever() {
+    let (store, started) = (Memory::default(), tokio::time::Instant::now());
+    store.set_faults(move |_, _| (started.elapsed() < INSIST_FOR * 3 / 2).then_some(Fault::Away));
+    let archive = store.archive("chain").insisting();
+    assert!(matches!(archive.read(NAME).await, Err(Error::Unavailable(_))));
+    assert!(started.elapsed() >= INSIST_FOR);
+    assert_eq!(archive.read(NAME).await, Ok(None));
 }

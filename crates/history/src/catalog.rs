@@ -9,7 +9,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use kestrel_archive::Error;
 use kestrel_protocol::BlockHash;
 use serde::{Deserialize, Serialize};
 
@@ -265,7 +264,7 @@ impl History {
             Ok(())
         });
         match gathered {
-            Err(HistoryError::Archive(Error::Missing(_) | Error::Damaged(_))) => Ok(found),
+            Err(HistoryError::Archive(error)) if error.is_loss() => Ok(found),
             gathered => gathered.map(|()| found),
         }
     }

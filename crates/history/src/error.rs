@@ -36,9 +36,8 @@ pub enum HistoryError {
 impl HistoryError {
     /// Whether this node has no good copy, so that waiting will not help.
     pub fn is_damage(&self) -> bool {
-        use kestrel_archive::Error::{Damaged, Missing};
         (self.is_local() && !self.is_passing())
-            || matches!(self, Self::Archive(Damaged(_) | Missing(_)))
+            || matches!(self, Self::Archive(error) if error.is_loss())
     }
 
     /// Whether the process lacked something, such as file handles, so that it says nothing of the bytes.

@@ -67,7 +67,7 @@ impl Remote {
         &self,
         name: String,
         range: Range<u64>,
-        check: impl FnOnce(Bytes) -> Option<T> + Send + 'static,
+        check: impl FnOnce(Bytes) -> Option<T> + Clone + Send + 'static,
     ) -> Result<T> {
         if self.is_away.load(Relaxed) {
             return Err(Error::Unavailable(UNTRIED.into()).into());
@@ -89,7 +89,8 @@ impl Remote {
     /// Whether there is an object of this size, which is not read.
     pub async fn has(&self, name: &str, whole: Page) -> Result<bool> {
         let (archive, name) = (self.bulk.clone(), name.to_owned());
-        Ok(self.run(async move { archive.find(&name).await }).await? == Some(whole.len.into()))
+        let size = self.run(async move { unless_lost(archive.find(&name).await) }).await?;
+        Ok(size == Some(whole.len.into()))
     }
 
     pub async fn answers(&self) -> bool {
@@ -108,7 +109,7 @@ impl Remote {
     pub async fn check(&self, name: &str, whole: Page) -> Result<()> {
         let (archive, name) = (self.bulk.clone(), name.to_owned());
         let check = move |bytes: Bytes| (hash(&bytes) == whole.hash).then_some(());
-        self.run(async move { archive.fetch(&name, whole.len.into(), check).await }).await
+        self.run(async move { archive.fetch(&name, u64::from(whole.len), check).await }).await
     }
 
     /// Sees to it that the archive has an object, and reads it back. `bytes` gives it if it is lacking.
@@ -120,7 +121,7 @@ impl Remote {
     ) -> Result<()> {
         if self.has(name, whole).await? {
             match self.check(name, whole).await {
-                Err(HistoryError::Archive(error @ Error::Damaged(_))) => {
+                Err(HistoryError::Archive(error)) if error.is_loss() => {
                     tracing::warn!(%error, "archiving an object again");
                 }
                 checked => return checked,
@@ -138,13 +139,18 @@ impl Remote {
     pub async fn fetch(&self, name: &str, most_bytes: u64) -> Result<Option<Bytes>> {
         let (archive, name) = (self.quick.clone(), name.to_owned());
         self.run(async move {
-            match archive.find(&name).await?.filter(|size| *size <= most_bytes) {
-                Some(size) => archive.fetch(&name, size, Some).await.map(Some),
+            match unless_lost(archive.find(&name).await)?.filter(|size| *size <= most_bytes) {
+                Some(size) => unless_lost(archive.fetch(&name, size, Some).await.map(Some)),
                 None => Ok(None),
             }
         })
         .await
     }
+}
+
+/// An object that cannot be read is as good as none, and is stored again in the same way.
+fn unless_lost<T>(read: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
+    read.or_else(|error| if error.is_loss() { Ok(None) } else { Err(error) })
 }
 
 /// Lets reads through again, once the archive answers.

@@ -138,9 +138,9 @@ impl<O: Owner> Scrub<'_, O> {
                 self.note_lost([(segment, error)]);
                 return Ok(());
             }
-            Err(error @ (Error::Missing(_) | Error::Damaged(_))) => {
+            Err(error) if error.is_loss() => {
                 if !self.mend(segment, &error).await {
-                    let is_damaged = matches!(error, Error::Damaged(_));
+                    let is_damaged = !matches!(error, Error::Missing(_));
                     self.note_lost([(segment, error)]);
                     let mark = format!("{DAMAGED}/{}", segment.name());
                     if is_damaged && self.of.archive.find(&mark).await?.is_none() {

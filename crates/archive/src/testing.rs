@@ -1,0 +1,178 @@
+//! A store in memory whose faults a test chooses, call by call.
+
+use std::{collections::BTreeMap, mem::take, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{FutureExt, future::ready};
+use object_store::{MultipartUpload, PutPayload, PutResult, UploadPart, path::Path};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::{
+    Archive, Error, Stamp,
+    error::unavailable,
+    store::{Extent, IfPresent, Page, Store},
+};
+
+/// As in S3.
+const PAGE_ENTRIES: usize = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Op {
+    Get,
+    Put,
+    Create,
+    /// One page.
+    List,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// The call fails, and has no effect.
+    Away,
+    /// A read of an object that exists fails. Other calls work.
+    Unreadable,
+    /// The call takes effect, and fails.
+    ReplyLost,
+    /// The call fails, and takes effect at [`Memory::deliver_late`].
+    Late,
+}
+
+type Faults = Box<dyn FnMut(Op, &str) -> Option<Fault> + Send>;
+
+/// Clones are the same store.
+#[derive(Clone, Default)]
+pub struct Memory {
+    objects: Arc<Mutex<BTreeMap<String, Bytes>>>,
+    faults: Arc<Mutex<Option<Faults>>>,
+    late: Arc<Mutex<Vec<(String, Bytes, IfPresent)>>>,
+}
+
+impl Memory {
+    pub fn archive(&self, prefix: &str) -> Archive {
+        Archive::over(self.clone(), prefix)
+    }
+
+    /// Every object by its whole key, for a test to look at, lose or damage.
+    pub fn objects(&self) -> MutexGuard<'_, BTreeMap<String, Bytes>> {
+        self.objects.lock()
+    }
+
+    /// Another store, with the objects that this one has now and no faults.
+    pub fn copy(&self) -> Self {
+        Self { objects: Arc::new(self.objects().clone().into()), ..Self::default() }
+    }
+
+    /// `faults` is asked before each call, with its whole key.
+    pub fn set_faults(&self, faults: impl FnMut(Op, &str) -> Option<Fault> + Send + 'static) {
+        *self.faults.lock() = Some(Box::new(faults));
+    }
+
+    pub fn deliver_late(&self) {
+        for (key, bytes, if_present) in take(&mut *self.late.lock()) {
+            self.write(key, bytes, if_present);
+        }
+    }
+
+    fn write(&self, key: String, bytes: Bytes, if_present: IfPresent) {
+        let mut objects = self.objects();
+        if if_present == IfPresent::Replace || !objects.contains_key(&key) {
+            objects.insert(key, bytes);
+        }
+    }
+
+    fn fault(&self, op: Op, key: &Path) -> Option<Fault> {
+        self.faults.lock().as_mut().and_then(|faults| faults(op, key.as_ref()))
+    }
+
+    fn object(&self, key: &Path) -> Result<Bytes, Error> {
+        match (self.fault(Op::Get, key), self.objects().get(key.as_ref())) {
+            (None, Some(bytes)) => Ok(bytes.clone()),
+            (None | Some(Fault::Unreadable), None) => Err(Error::Missing(key.to_string())),
+            (Some(Fault::Unreadable), _) => Err(Error::Unreadable(key.to_string(), PLANNED.into())),
+            _ => Err(unavailable(PLANNED)),
+        }
+    }
+}
+
+const PLANNED: &str = "the test makes it fail";
+
+#[async_trait]
+impl Store for Memory {
+    async fn get(&self, key: &Path, extent: Extent) -> Result<Option<Bytes>, Error> {
+        let bytes = self.object(key)?;
+        let range = extent.within(bytes.len() as u64);
+        Ok(range.map(|range| bytes.slice(range.start as usize..range.end as usize)))
+    }
+
+    async fn size(&self, key: &Path) -> Result<u64, Error> {
+        Ok(self.object(key)?.len() as u64)
+    }
+
+    async fn put(&self, key: &Path, bytes: Bytes, if_present: IfPresent) -> Result<(), Error> {
+        let op = if if_present == IfPresent::Keep { Op::Create } else { Op::Put };
+        let fault = self.fault(op, key).filter(|fault| *fault != Fault::Unreadable);
+        match fault {
+            Some(Fault::Away) => {}
+            Some(Fault::Late) => self.late.lock().push((key.to_string(), bytes, if_present)),
+            _ => self.write(key.to_string(), bytes, if_present),
+        }
+        fault.map_or(Ok(()), |_| Err(unavailable(PLANNED)))
+    }
+
+    async fn begin_upload(&self, key: &Path) -> Result<Box<dyn MultipartUpload>, Error> {
+        Ok(Box::new(Upload { store: self.clone(), key: key.clone(), bytes: Vec::new() }))
+    }
+
+    async fn list(&self, folder: &Path, after: &str, token: Option<String>) -> Result<Page, Error> {
+        if self.fault(Op::List, folder).is_some_and(|fault| fault != Fault::Unreadable) {
+            return Err(unavailable(PLANNED));
+        }
+        let (objects, prefix) = (self.objects(), crate::bucket::as_prefix(folder));
+        let (mut entries, mut from) = (Vec::new(), token.unwrap_or(format!("{prefix}{after}")));
+        while let Some((key, bytes)) = objects.range(from.clone()..).next()
+            && let Some(name) = key.strip_prefix(&prefix)
+        {
+            if entries.len() == PAGE_ENTRIES {
+                return Ok(Page { entries, next: Some(from) });
+            }
+            let stamp = Stamp { written_us: 0, bytes: bytes.len() as u64 };
+            // '0' follows '/', so it skips what is in a folder.
+            let (name, stamp, past) =
+                name.split_once('/').map_or((name, Some(stamp), '\0'), |(it, _)| (it, None, '0'));
+            from = format!("{prefix}{name}{past}");
+            entries.push((name.to_owned(), stamp));
+        }
+        Ok(Page { entries, next: None })
+    }
+}
+
+struct Upload {
+    store: Memory,
+    key: Path,
+    bytes: Vec<u8>,
+}
+
+impl std::fmt::Debug for Upload {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.key.fmt(f)
+    }
+}
+
+#[async_trait]
+impl MultipartUpload for Upload {
+    fn put_part(&mut self, data: PutPayload) -> UploadPart {
+        self.bytes.extend_from_slice(&Bytes::from(data));
+        ready(Ok(())).boxed()
+    }
+
+    async fn complete(&mut self) -> object_store::Result<PutResult> {
+        let put = self.store.put(&self.key, take(&mut self.bytes).into(), IfPresent::Replace).await;
+        put.map_err(|it| object_store::Error::Generic { store: "memory", source: it.into() })?;
+        Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
+    }
+
+    async fn abort(&mut self) -> object_store::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,105 @@
+use std::{mem::take, time::Duration};
+
+use super::{
+    NAME, read,
+    server::{Fault, Server},
+};
+use crate::{Created, Error};
+
+const URL: &str = "s3://bucket";
+
+#[tokio::test]
+async fn a_create_whose_reply_is_lost_is_still_ours() {
+    let (server, mut is_first) = (Server::start().await, true);
+    let archive = server.archive(URL, "chain");
+    server
+        .set_faults(move |it, _| (it == "PUT" && take(&mut is_first)).then_some(Fault::LoseReply));
+    assert_eq!(archive.create(NAME, "a".into()).await, Ok(Created::Ours));
+    assert_eq!(archive.create(NAME, "a".into()).await, Ok(Created::Ours));
+    assert_eq!(archive.create(NAME, "b".into()).await, Ok(Created::Taken("a".into())));
+}
+
+#[tokio::test]
+async fn a_create_loses_to_one_that_lands_just_before_its_put() {
+    let server = Server::start().await;
+    let rival = server.clone();
+    server.set_faults(move |method, key| (method == "PUT").then(|| rival.insert(key)).and(None));
+    let created = server.archive(URL, "chain").create(NAME, "mine".into()).await;
+    assert_eq!(created, Ok(Created::Taken("history".into())));
+}
+
+#[tokio::test]
+async fn a_create_overwrites_nothing_at_a_server_that_ignores_its_condition() {
+    let server = Server::start().await;
+    server.insert("chain/log/first");
+    server.set_faults(|_, _| Some(Fault::IgnoreCondition));
+    let created = server.archive(URL, "chain").create(NAME, "mine".into()).await;
+    assert_eq!(created, Ok(Created::Taken("history".into())));
+}
+
+#[tokio::test]
+async fn a_conflict_is_not_taken_for_an_object_that_exists() {
+    let server = Server::start().await;
+    server.set_faults(|it, _| (it == "PUT").then_some(Fault::Refuse(409, "Conflict")));
+    let created = server.archive(URL, "chain").create(NAME, "mine".into()).await;
+    assert!(matches!(created, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test]
+async fn a_listed_object_that_cannot_be_read_is_neither_missing_nor_an_outage() {
+    let server = Server::start().await;
+    let archive = server.archive(URL, "chain");
+    server.insert("chain/log/first");
+    for (status, code) in [(403, "InvalidObjectState"), (500, "InternalError")] {
+        server.set_faults(move |it, _| (it != "LIST").then_some(Fault::Refuse(status, code)));
+        let cause = format!("the store answers {status} {code}");
+        let unreadable = Error::Unreadable("chain/log/first".into(), cause);
+        assert_eq!(read(&archive, "history").await, Err(unreadable.clone()));
+        assert_eq!(archive.read_start(NAME, 1).await, Err(unreadable.clone()));
+        assert_eq!(archive.find(NAME).await, Err(unreadable));
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_fails_as_a_whole_says_nothing_of_an_object() {
+    let server = Server::start().await;
+    let archive = server.archive(URL, "chain");
+    server.insert("chain/log/first");
+    for (status, code) in
+        [(404, "NoSuchBucket"), (403, "ExpiredToken"), (500, "InternalError"), (503, "SlowDown")]
+    {
+        // Reads may be throttled while listings are not.
+        let is_spared = move |method: &str| (method, status) == ("LIST", 503);
+        server.set_faults(move |it, _| (!is_spared(it)).then_some(Fault::Refuse(status, code)));
+        assert!(matches!(read(&archive, "history").await, Err(Error::Unavailable(_))), "{code}");
+        assert!(matches!(archive.find(NAME).await, Err(Error::Unavailable(_))), "{code}");
+        assert!(matches!(archive.read_start(NAME, 1).await, Err(Error::Unavailable(_))), "{code}");
+        assert!(matches!(archive.list("log").await, Err(Error::Unavailable(_))) || status == 503);
+    }
+}
+
+#[tokio::test]
+async fn a_listing_that_outlasts_a_calls_limit_goes_on_from_the_page_that_failed() {
+    let server = Server::start().await;
+    let names = Vec::from_iter(('a'..='g').map(|name| (name.to_string(), Some(7))));
+    server.insert("chain/log/");
+    names.iter().for_each(|(name, _)| server.insert(&format!("chain/log/{name}")));
+    // More refusals than the library retries, and then a page that takes the whole limit.
+    let mut faults = Vec::from([Fault::Hang]);
+    faults.extend((0..4).map(|_| Fault::Refuse(503, "SlowDown")));
+    server.set_faults(move |_, token| (token == "chain/log/c").then(|| faults.pop())?);
+    let archive = server.archive(URL, "chain").with_limits(1, Duration::from_secs(1)).insisting();
+    assert_eq!(archive.list("log").await.as_ref(), Ok(&names));
+    assert_eq!(archive.list_after("log", "d").await.unwrap(), names[4..]);
+    server.set_faults(|_, token| (token == "chain/log/e").then_some(Fault::Hang));
+    assert_eq!(archive.list_between("log", "a", "c").await.unwrap(), names[1..2]);
+}
+
+#[tokio::test]
+async fn a_path_with_an_accent_means_itself_unless_the_last_release_has_used_it() {
+    let server = Server::start().await;
+    for (key, part) in [("zürich west", "moved"), ("z%25C3%25BCrich%2520west", "old")] {
+        server.insert(&format!("{key}/{part}/first"));
+        assert_eq!(server.archive("s3://bucket/zürich west", part).size("first").await, Ok(7));
+    }
+}
