@@ -72,6 +72,15 @@ struct PublicListener {
 }
 
 impl Node {
+    /// Every restore drill runs as this generation, which no real chain reaches. Each role learns
+    /// and stores the generation anyway, so none can forget that it belongs to a drill.
+    pub const DRILL_GENERATION: u64 = 23_001;
+
+    /// A drill reads the chain's archive, but must never write to it.
+    pub fn is_drill(&self) -> bool {
+        self.data.generation() == Self::DRILL_GENERATION
+    }
+
     /// Opens the node and starts its ops endpoints and its server for calls. The data folder stays
     /// locked until the process ends or [`Net::close`] is called.
     pub fn open(config: &Config, injector: Option<Injector>) -> Result<Self, SetupError> {

@@ -37,11 +37,15 @@ pub fn awaits_forced_replica(vote: Vote, applied: Option<LogId>) -> bool {
         && applied.is_none_or(|last| last.leader_id < vote.leader_id)
 }
 
-/// The nodes of this node's role, and an author for an entry that lists them. Another list gets
+/// The group's first members, and an author for an entry that lists them. Another list gets
 /// another author, so Raft replaces the entry if the leader's differs.
-fn first_members(node: &Node) -> Result<(MemberId, Membership), Fatal> {
+fn first_members(node: &Node, mut voters: Vec<String>) -> Result<(MemberId, Membership), Fatal> {
+    // Releases up to 0.3.0 did not record them.
+    if voters.is_empty() {
+        voters.extend(node.net.topology().of_role(node.role).map(|peer| peer.name.clone()));
+    }
     let mut members = BTreeMap::new();
-    for name in node.net.topology().of_role(node.role).map(|peer| &peer.name) {
+    for name in &voters {
         if let Some(other) = members.insert(member_id(name), Member { name: name.clone() }) {
             return Err(Fatal::raft(format!("{name} and {} hash alike; rename one", other.name)));
         }
@@ -53,11 +57,11 @@ fn first_members(node: &Node) -> Result<(MemberId, Membership), Fatal> {
 
 /// Writes the first entry, unless an interrupted start has. Only the group's first member does, so
 /// no other can stand for election until a leader has sent it entries.
-pub async fn from_nothing(node: &Node, log: &Log) -> Result<(), Fatal> {
+pub async fn from_nothing(node: &Node, log: &Log, voters: Vec<String>) -> Result<(), Fatal> {
     if log.last().is_some() {
         return Ok(());
     }
-    let (node_id, members) = first_members(node)?;
+    let (node_id, members) = first_members(node, voters)?;
     let log_id = LogId::new(LeaderId { term: 0, node_id }, 0);
     log.seed(&Entry { log_id, payload: EntryPayload::Membership(members) })
         .await
@@ -86,7 +90,7 @@ pub async fn by_force<M: Machine>(
     let term = forced::term(unix_s, known.map_or(0, |leader| leader.term).max(given_up.term));
     let index = (now.as_micros() as u64).max(end).max(from).max(given_up.index + 1);
 
-    let (node_id, members) = first_members(node)?;
+    let (node_id, members) = first_members(node, given_up.voters)?;
     let log_id = LogId::new(LeaderId { term, node_id }, index);
     applier.go_on_by_force(node.data.generation(), term);
     applier.jump(log_id, StoredMembership::new(Some(log_id), members), given_up.disks);

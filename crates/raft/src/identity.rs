@@ -114,7 +114,12 @@ pub struct Bootstrap {
     /// The backup that the replica must hold, or none for a new chain.
     pub from: Option<BackupId>,
 }
-call!(Bootstrap => (), "/raft/Bootstrap", &[Role::Operator]);
+
+/// A [`Bootstrap`], and the group's first voters. They are those that the operator's command saw
+/// running, since the replica's own topology may have changed by the time that it starts.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Found(pub Bootstrap, pub Vec<String>);
+call!(Found => (), "/raft/Found", &[Role::Operator]);
 
 impl Bootstrap {
     fn next_state(&self, state: FolderState) -> Option<FolderState> {
@@ -140,21 +145,24 @@ impl Waiting {
     /// Stores and returns the state that `next` gives, or else returns the present one.
     async fn change(
         self: Arc<Self>,
+        founders: Vec<String>,
         next: impl FnOnce(FolderState) -> Option<FolderState> + Send + 'static,
     ) -> FolderState {
         let change = move || {
             let (_turn, state) = (self.changing.lock(), *self.state.borrow());
             let Some(next) = next(state) else { return state };
-            self.folder.set_state(next, self.genesis).unwrap_or_else(|fatal| fatal.stop());
+            self.folder
+                .set_state(next, self.genesis, founders)
+                .unwrap_or_else(|fatal| fatal.stop());
             self.state.send_replace(next);
             next
         };
         spawn_blocking(change).await.expect("storing a state stops the process or succeeds")
     }
 
-    async fn bootstrap(self: Arc<Self>, order: Bootstrap) -> Result<(), CallError> {
+    async fn bootstrap(self: Arc<Self>, Found(order, voters): Found) -> Result<(), CallError> {
         let identity = order.identity;
-        match self.change(move |state| order.next_state(state)).await {
+        match self.change(voters, move |state| order.next_state(state)).await {
             state if state.identity() == Some(identity) => Ok(()),
             state => Err(CallError::Invalid(format!("its data folder is now {state:?}"))),
         }
@@ -172,7 +180,7 @@ impl Waiting {
                 let join = move |state| {
                     (state == FolderState::Empty).then_some(FolderState::Member(identity))
                 };
-                self.clone().change(join).await;
+                self.clone().change(Vec::new(), join).await;
             }
             if asked.elapsed() >= limit {
                 limit = LONGEST_ASK_LIMIT.min(2 * limit);
@@ -190,7 +198,7 @@ pub(crate) async fn establish(node: &Node, folder: &Folder) -> Result<Identity, 
     let waiting =
         Arc::new(Waiting { folder: folder.clone(), genesis, state: sender, changing: ().into() });
     let (told, current) = (waiting.clone(), states.clone());
-    node.net.handle(move |_, order: Bootstrap| told.clone().bootstrap(order));
+    node.net.handle(move |_, order: Found| told.clone().bootstrap(order));
     node.net.handle(move |_, Identify| std::future::ready(Ok(*current.borrow())));
 
     let (data, waiting_for) = match state {

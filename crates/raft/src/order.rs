@@ -89,6 +89,8 @@ impl Moment {
 /// What the other replicas held.
 #[derive(Clone, Debug, Default)]
 pub struct GivenUp {
+    /// The forced replica, and those that answered it. One that is listed later gets no vote.
+    pub voters: Vec<String>,
     pub disks: Vec<(MemberId, DiskState)>,
     /// The highest term and index among them.
     pub term: u64,
@@ -246,6 +248,7 @@ impl Holds {
         let given_up = loop {
             let (mut given_up, mut awaited) = (GivenUp::default(), Vec::new());
             let findings = self.0.borrow().clone();
+            given_up.voters = findings.keys().chain([&node.name]).cloned().collect();
             for (name, finding) in &findings {
                 match finding {
                     Finding::Settled(held) => {

@@ -106,10 +106,15 @@ impl<M: Machine> Replica<M> {
                 applier.folder.set_order(Some(Order::Lapsed(moment)))?;
             }
         } else if applier.folder.is_forced()? {
-            bootstrap::by_force(node, log.clone(), &applier, GivenUp::default()).await?;
+            let nothing = GivenUp { voters: applier.folder.founders()?, ..GivenUp::default() };
+            bootstrap::by_force(node, log.clone(), &applier, nothing).await?;
         } else if applier.folder.is_first_member()? {
-            bootstrap::from_nothing(node, &log).await?;
-            applier.folder.set_state(FolderState::Member(identity), node.genesis.hash)?;
+            bootstrap::from_nothing(node, &log, applier.folder.founders()?).await?;
+            applier.folder.set_state(
+                FolderState::Member(identity),
+                node.genesis.hash,
+                Vec::new(),
+            )?;
         }
         consult_mark(node, identity, log.clone(), &applier, &quorum).await?;
 

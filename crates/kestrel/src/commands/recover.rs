@@ -158,12 +158,14 @@ fn check_for_upsets(halted: &[(Role, GroupSurvey)]) -> anyhow::Result<()> {
         Some(format!("{name} has the {role} group's newest log, but {why}"))
     };
     let upsets = Vec::from_iter(halted.iter().filter_map(explain));
+    // A forced log first tells Harrowgate, which cannot answer while it has halted too.
+    let flag = if halted.len() > 1 { " For the log, add --without-harrowgate." } else { "" };
     ensure!(
         upsets.is_empty(),
         "{}. Nothing was changed. To keep such a log, start its group anew from it:\n\
          1. Stop every replica of that group.\n\
          2. Remove those that are gone for good from the topology, with `kestrel init --lost`.\n\
-         3. Run `kestrel replica recover --config FILE --force` on the replica with the newest log.\n\
+         3. Run `kestrel replica recover --config FILE --force` on the replica with the newest log.{flag}\n\
          4. Start it, and then the others.",
         upsets.join(". ")
     );

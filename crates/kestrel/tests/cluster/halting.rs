@@ -71,8 +71,6 @@ async fn recover_refuses_to_pass_over_a_newcomers_log_and_the_way_that_it_names_
     let [mut a, mut b, mut c, mut workers] =
         ["a", "b", "c", "workers"].map(|host| hosts.spawn(&cluster, host));
     run(&hosts, &["bootstrap"]).await.succeeded();
-    // The first members are those that the topology lists when the groups begin.
-    until_all_are_ready(&cluster).await;
     layout.push(("d", REPLICAS));
     let cluster = hosts.init(&layout).await;
     let (net, client) = (cluster.operator_net().unwrap(), Client::new(cluster.clone()).unwrap());
@@ -104,6 +102,7 @@ async fn recover_refuses_to_pass_over_a_newcomers_log_and_the_way_that_it_names_
     for flags in [&[][..], &["--force"]] {
         let refused = run(&hosts, &[&["replica", "recover"], flags].concat()).await;
         assert!(!refused.stdout.contains("would go on from"), "{refused:#?}");
+        assert!(refused.stderr.contains("--without-harrowgate"), "{refused:#?}");
         refused.failed_naming(&["ledger-4", "log-4", "no vote", "--config", "--lost"]);
     }
 

@@ -7,15 +7,21 @@ use kestrel_node::testing::TestCluster;
 use kestrel_protocol::Role;
 use tokio::time::{Instant, sleep};
 
-use crate::{Identity, identity::Bootstrap};
+use crate::{
+    Identity,
+    identity::{Bootstrap, Found},
+};
 
 const LIMIT: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// Makes the replica `name` its group's first member, waiting up to a minute for it to answer. The
-/// caller answers for the group's never having started from that point before.
+/// caller answers for the group's never having started from that point before. The voters
+/// are the replicas of that group in the caller's topology.
 pub async fn bootstrap(net: &Net, name: &str, order: &Bootstrap) -> Result<(), CallError> {
-    let deadline = Instant::now() + LIMIT;
+    let (deadline, topology) = (Instant::now() + LIMIT, net.topology());
+    let group = topology.node(name).into_iter().flat_map(|it| topology.of_role(it.role));
+    let order = &Found(order.clone(), group.map(|it| it.name.clone()).collect());
     loop {
         match net.peer(name).call(order, LIMIT).await {
             Err(CallError::Unavailable(_) | CallError::InDoubt(_)) if Instant::now() < deadline => {

@@ -107,6 +107,9 @@ struct FolderHeader {
     /// Absent until this release has started a replica on it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     arrival: Option<Arrival>,
+    /// The voters with which `kestrel bootstrap` told this replica to start its group.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    founders: Vec<String>,
     /// Absent before [`FIRST_FORMAT_WITH_IDENTITY`].
     state: Option<FolderState>,
     /// The chain that the tables are of. Absent until the folder has an identity or a backup.
@@ -163,7 +166,7 @@ impl Folder {
             }
             None => {
                 let disk = self.stage()?;
-                self.select_first(&disk, FolderState::Empty, None)?;
+                self.select_first(&disk, FolderState::Empty, None, Vec::new())?;
                 disk
             }
         };
@@ -190,7 +193,7 @@ impl Folder {
         backup: BackupId,
         genesis: BlockHash,
     ) -> Result<(), Fatal> {
-        self.select_first(disk, FolderState::Restored(backup), Some(genesis))
+        self.select_first(disk, FolderState::Restored(backup), Some(genesis), Vec::new())
     }
 
     fn select_first(
@@ -198,6 +201,7 @@ impl Folder {
         disk: &Disk,
         state: FolderState,
         genesis: Option<BlockHash>,
+        founders: Vec<String>,
     ) -> Result<(), Fatal> {
         let header = FolderHeader {
             replication_format: FORMAT,
@@ -206,6 +210,7 @@ impl Folder {
             forced: matches!(state, FolderState::Restored(_)),
             order: None,
             arrival: None,
+            founders,
             state: Some(state),
             genesis,
             is_checked: true,
@@ -272,14 +277,23 @@ impl Folder {
         Ok(matches!(state, Some(FolderState::FirstMember(_))))
     }
 
-    pub fn set_state(&self, state: FolderState, genesis: BlockHash) -> Result<(), Fatal> {
+    pub fn set_state(
+        &self,
+        state: FolderState,
+        genesis: BlockHash,
+        founders: Vec<String>,
+    ) -> Result<(), Fatal> {
         if !self.is_used() {
-            return self.select_first(&self.stage()?, state, Some(genesis));
+            return self.select_first(&self.stage()?, state, Some(genesis), founders);
         }
         self.edit_header(|header| {
             (header.replication_format, header.state) = (FORMAT, Some(state));
-            header.genesis = Some(genesis);
+            (header.genesis, header.founders) = (Some(genesis), founders);
         })
+    }
+
+    pub fn founders(&self) -> Result<Vec<String>, Fatal> {
+        Ok(self.read_header()?.map(|header| header.founders).unwrap_or_default())
     }
 
     pub fn check_header(&self) -> Result<(), Fatal> {

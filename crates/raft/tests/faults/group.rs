@@ -165,7 +165,8 @@ impl Group {
     /// Makes a running member the group's first.
     pub async fn bootstrap(&self, member: usize, identity: Identity, from: Option<BackupId>) {
         let order = Bootstrap { identity, from };
-        admin::bootstrap(&self.client.net, &name(member), &order).await.unwrap();
+        let operator = self.cluster.client("operator", Role::Operator);
+        admin::bootstrap(&operator, &name(member), &order).await.unwrap();
     }
 
     pub fn file(&self, name: &str) -> PathBuf {

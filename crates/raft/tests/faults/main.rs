@@ -5,6 +5,7 @@ mod copies;
 mod crashes;
 mod cuts;
 mod disks;
+mod founding;
 mod given_up;
 mod group;
 mod lapsing;
