@@ -71,7 +71,7 @@ async fn keep_time(replica: &Replica<Ledger>) -> ! {
     loop {
         sleep(TICK_CHECK).await;
         let due = |ledger: &Ledger| {
-            if ledger.awaits_version_3() {
+            if !ledger.is_active(3) {
                 return Some(Command::BeginVersion3);
             }
             let is_due = ledger.has_overdue()

@@ -5,42 +5,53 @@
 
 use kestrel_protocol::{Amendment, Answer};
 
-use super::{Ledger, hold_list::Listed, ledger::RootV3};
+use super::{Ledger, hold_list::Listed};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Versions {
+    /// The version whose rules the ledger applies. Blocks follow it from the next that opens.
+    pub active: u32,
+    /// The head's version, or 2 if that is older.
+    pub head: u32,
+    /// The first block past version 1, once that version has ended.
+    pub first_v2_block: u64,
+}
+
+impl Versions {
+    pub fn opening(version: u32) -> Self {
+        Self { active: version, head: version.max(2), first_v2_block: 0 }
+    }
+
+    pub fn raise_to(&mut self, version: u32) {
+        self.active = self.active.max(version);
+    }
+}
 
 impl Ledger {
-    /// Whether the leader has yet to propose [`Command::BeginVersion3`](super::Command).
-    pub fn awaits_version_3(&self) -> bool {
-        self.v3.is_none()
-    }
-
-    pub(super) fn begin_version_3(&mut self) -> &mut RootV3 {
-        self.v3.get_or_insert(RootV3::OPENING)
-    }
-
-    /// The version that the head's child inherits.
-    pub(super) fn inherited_version(&self) -> u32 {
-        self.v3.as_ref().map_or(2, |v3| v3.head_version)
+    /// Whether this protocol version, or a later one, has begun.
+    pub fn is_active(&self, version: u32) -> bool {
+        self.versions.active >= version
     }
 
     /// The version under which the head's child is built.
     pub(super) fn child_version(&self) -> u32 {
-        if self.v1.is_some() {
+        if !self.is_active(2) {
             return 1;
         }
         let amendment = match self.list.range(0..u64::MAX).next() {
             Some(opening) => amendment_in(opening).cloned(),
             None => self.due_amendment(),
         };
-        amendment.map_or(self.inherited_version(), |amendment| amendment.version)
+        amendment.map_or(self.versions.head, |amendment| amendment.version)
     }
 
     /// What the next block to open starts with. It follows from the head and the list, so an amendment
     /// that is cut back is issued again.
     pub(super) fn due_amendment(&self) -> Option<Amendment> {
-        let is_due = self.v3.as_ref().is_some_and(|v3| v3.head_version < 3)
+        let is_due = self.versions.head < self.versions.active
             && self.list.range(0..u64::MAX).all(|listed| amendment_in(listed).is_none());
-        let params = || self.genesis_config.params.clone().into();
-        is_due.then(|| Amendment { version: 3, params: params() })
+        let params = || self.params().clone().into();
+        is_due.then(|| Amendment { version: self.versions.active, params: params() })
     }
 }
 

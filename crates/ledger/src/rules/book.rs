@@ -10,7 +10,7 @@ use slab::Slab;
 use super::{
     Allocation, BankId, Party, State, closed,
     sources::Changes,
-    tables::{ENDED, FIRST_KEY, OPEN},
+    tables::{FIRST_KEY, OPEN},
 };
 
 /// One map of a million allocations would stall every edit while it grew.
@@ -50,12 +50,9 @@ impl Open {
         Self { id: B256::from_slice(id), allocation, places }
     }
 
-    /// Version 2 leaves out the holds, which the hold list has. So a hold writes no row.
-    fn row(&self, is_version_1: bool) -> Bytes {
-        match is_version_1 {
-            true => encode(&self.allocation),
-            false => encode(&(Allocation { held: 0, holds: 0, ..self.allocation }, self.places)),
-        }
+    /// It leaves out the holds, which the hold list has. So a hold writes no row.
+    fn row(&self) -> Bytes {
+        encode(&(Allocation { held: 0, holds: 0, ..self.allocation }, self.places))
     }
 }
 
@@ -94,9 +91,8 @@ pub(super) struct Book {
 }
 
 impl Book {
-    /// `holds` are the hold list's, each with its source and its amount.
-    pub fn load(holds: impl Iterator<Item = (B256, Amount)>, tables: &dyn ReadTables) -> Self {
-        let mut book = Self {
+    pub fn empty() -> Self {
+        Self {
             shards: vec![Shard::default(); SHARDS],
             owned: BTreeMap::new(),
             expiries: BTreeSet::new(),
@@ -104,7 +100,12 @@ impl Book {
             changes: Changes::default(),
             unsaved: VecDeque::new(),
             unsaved_ended: B256Map::default(),
-        };
+        }
+    }
+
+    /// `holds` are the hold list's, each with its source and its amount.
+    pub fn load(holds: impl Iterator<Item = (B256, Amount)>, tables: &dyn ReadTables) -> Self {
+        let mut book = Self::empty();
         let mut held = B256Map::<(Amount, u32)>::default();
         for (source, amount) in holds {
             let (sum, count) = held.entry(source).or_default();
@@ -120,20 +121,23 @@ impl Book {
         book
     }
 
-    pub fn save(&mut self, most: usize, is_version_1: bool, tables: &mut dyn Tables) {
+    pub fn save(&mut self, most: usize, tables: &mut dyn Tables) {
         for open in self.unsaved.drain(..most.min(self.unsaved.len())) {
             let Open { id, allocation, .. } = open;
             if !allocation.ended {
-                tables.put(OPEN, id.as_slice(), open.row(is_version_1));
+                tables.put(OPEN, id.as_slice(), open.row());
                 continue;
             }
             self.unsaved_ended.remove(&id);
             tables.delete(OPEN, id.as_slice());
-            match is_version_1 {
-                true => tables.put(ENDED, id.as_slice(), open.row(true)),
-                false => closed::put(id, &allocation, tables),
-            }
+            closed::put(id, &allocation, tables);
         }
+    }
+
+    /// Hands over all that [`Book::save`] would write, oldest first.
+    pub fn take_unsaved(&mut self) -> impl Iterator<Item = (B256, Allocation)> {
+        self.unsaved_ended.clear();
+        self.unsaved.drain(..).map(|open| (open.id, open.allocation))
     }
 
     pub fn unsaved(&self) -> usize {

@@ -89,7 +89,7 @@ impl Ledger {
     pub fn execute(&mut self, now_ms: u64, command: Command, tables: &mut dyn Tables) -> Reply {
         self.advance(now_ms, tables);
         let reply = self.dispatch(command, None, tables);
-        self.history.end_row(self.root.now_ms, tables);
+        self.history.end_row(self.now_ms, tables);
         reply
     }
 
@@ -118,19 +118,12 @@ impl Ledger {
                 Reply::Nothing
             }
             Command::ProvingLate => {
-                // Only once between commits, or a hostile builder could void proof after proof.
-                if self.v3.as_ref().is_none_or(|v3| !v3.has_lapsed_early) {
-                    let epoch = self.list.root.epoch;
-                    self.lapse_holds_within(self.genesis_config.params.floor_ms(), tables);
-                    self.v3
-                        .iter_mut()
-                        .for_each(|v3| v3.has_lapsed_early = self.list.root.epoch > epoch);
-                }
+                self.lapse_holds_early(tables);
                 Reply::Nothing
             }
             Command::Commit(admitted) => Reply::Commit(self.commit(*admitted, tables)),
             Command::Retain(step) => {
-                self.history.retain(step, self.root.now_ms, tables);
+                self.history.retain(step, self.now_ms, tables);
                 Reply::Nothing
             }
             Command::Migrate(rows) => {
@@ -146,7 +139,7 @@ impl Ledger {
                 Reply::Nothing
             }
             Command::BeginVersion3 => {
-                self.begin_version_3();
+                self.versions.raise_to(3);
                 Reply::Nothing
             }
             Command::NoteLogRecovery(log) => {
@@ -190,7 +183,7 @@ impl Ledger {
         tables: &mut dyn Tables,
     ) -> Verdict {
         let context = self.context_for(&submission.header, tables);
-        let examined = context.examine(&self.genesis_config.params, &submission);
+        let examined = context.examine(self.params(), &submission);
         if examined.is_ok() && self.has_committed(&submission.header, tables) {
             return Verdict::Committed;
         }

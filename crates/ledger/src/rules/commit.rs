@@ -38,15 +38,15 @@ impl Ledger {
     /// What to examine the next block's submission against.
     pub fn context(&self) -> ValidationContext {
         ValidationContext {
-            parent: self.root.record,
-            confirmers: self.root.confirmers.clone(),
-            confirmers_epoch: self.root.confirmers_epoch,
-            version: Some(self.inherited_version()),
+            parent: self.head,
+            confirmers: self.confirmers.keys.clone(),
+            confirmers_epoch: self.confirmers.epoch,
+            version: Some(self.versions.head),
         }
     }
 
     pub fn has_committed(&self, header: &BlockHeader, tables: &dyn ReadTables) -> bool {
-        header.number <= self.root.record.number
+        header.number <= self.head.number
             && read_proposal(header.number, tables).is_some_and(|kept| kept.header == *header)
     }
 
@@ -75,7 +75,7 @@ impl Ledger {
         // Nothing can fail from here on.
         self.file(u64::MAX, tables);
         self.list.commit(manifest.holds());
-        let (backing_before, list) = (self.root.backing, std::mem::take(&mut self.list));
+        let (backing_before, list) = (self.cash.backing, std::mem::take(&mut self.list));
         let legs: Vec<_> = list.unfiled().flat_map(|listed| &listed.legs).collect();
         let mut fingerprints = Vec::with_capacity(legs.len() * size_of::<u64>());
         for legs in legs.chunks(LEGS_READ_AHEAD) {
@@ -86,7 +86,7 @@ impl Ledger {
         tables.put(FINGERPRINTS, &header.number.to_be_bytes(), fingerprints.into());
         self.list = list;
         self.move_head(&examined, backing_before, tables);
-        self.v2.unfiled = Some(Unfiled::new(examined.submission, self.root.now_ms));
+        self.unfiled = Some(Unfiled::new(examined.submission, self.now_ms));
         self.file(1, tables);
         Verdict::Committed
     }
@@ -97,7 +97,7 @@ impl Ledger {
         // The parent's hash fixes the end and the running hash that it was examined against.
         context.check_link(submission)?;
         if examined.confirmers_epoch != context.confirmers_epoch {
-            context.check_confirmations(self.genesis_config.params.chain_id, submission)?;
+            context.check_confirmations(self.params().chain_id, submission)?;
         }
         Ok(())
     }
@@ -132,7 +132,7 @@ impl Ledger {
             }
             .ok_or(Rejection::LegFailed { index, reason: Reason::InsufficientFunds })
         };
-        (0..).zip(legs).try_fold(self.root.backing, step).map(drop)
+        (0..).zip(legs).try_fold(self.cash.backing, step).map(drop)
     }
 
     /// Settling a leg mostly waits for memory. In a loop this tight, the waits overlap.
@@ -150,11 +150,11 @@ impl Ledger {
         match allocation.payee {
             Payee::Bank(recipient) => {
                 self.account_mut(recipient).free += leg.amount;
-                self.root.backing -= leg.amount;
+                self.cash.backing -= leg.amount;
                 self.account_mut(allocation.owner).free += leg.amount;
             }
             Payee::Backing => {
-                self.root.backing += leg.amount;
+                self.cash.backing += leg.amount;
                 // A claim takes the whole deposit, so a waiting cancellation has lost.
                 allocation.closure = None;
             }
@@ -177,12 +177,10 @@ impl Ledger {
     ) {
         let (context, number) = (self.context(), submission.header.number);
         let (hash, end) = (submission.header.hash(), submission.manifest.end());
-        self.root.record = ChainRecord { number, hash, end, running_hash: *running_hash };
-        if let Some(v3) = &mut self.v3 {
-            (v3.head_version, v3.has_lapsed_early) = (submission.manifest.version(), false);
-        }
+        self.head = ChainRecord { number, hash, end, running_hash: *running_hash };
+        (self.versions.head, self.has_lapsed_early) = (submission.manifest.version().max(2), false);
         self.book.changes.record(None);
-        let moved = self.root.backing.abs_diff(backing_before);
+        let moved = self.cash.backing.abs_diff(backing_before);
         self.tell(Party::Operator, Kind::Committed, moved, About::Block(number), tables);
         self.record_block(submission, &context, tables);
     }

@@ -24,14 +24,12 @@ pub struct Bar {
 impl Ledger {
     /// The barred builders, by name.
     pub fn bars(&self) -> &BTreeMap<String, Bar> {
-        &self.v2.bars
+        &self.bars
     }
 
     /// Ends the holds that need a bank which has just been frozen.
     pub(super) fn break_holds_of(&mut self, bank: BankId, tables: &mut dyn Tables) {
-        let needs_bank = |ledger: &Self, leg: &_| ledger.held_source(leg).involves(bank);
-        self.release_v1_holds(needs_bank, tables);
-        if let Some(index) = self.list.first_holding(|leg| needs_bank(self, leg)) {
+        if let Some(index) = self.list.first_holding(|leg| self.held_source(leg).involves(bank)) {
             self.cut_back(index, tables);
         }
     }
@@ -40,13 +38,23 @@ impl Ledger {
     /// committed for a long time then, so keeping part of the list would only let the next edit
     /// cost another rebuild.
     pub(super) fn lapse_holds_within(&mut self, ahead_ms: u64, tables: &mut dyn Tables) {
-        if self.book.has_lapsed(self.root.now_ms + ahead_ms) {
+        if self.book.has_lapsed(self.now_ms + ahead_ms) {
             self.cut_back(self.list.root.head.len, tables);
         }
     }
 
+    /// See [`ProvingLate`](kestrel_protocol::holds::ProvingLate). From version 3 on it empties the list
+    /// only once between commits, or a hostile builder could void proof after proof.
+    pub(super) fn lapse_holds_early(&mut self, tables: &mut dyn Tables) {
+        if !self.has_lapsed_early {
+            let epoch = self.list.root.epoch;
+            self.lapse_holds_within(self.params().floor_ms(), tables);
+            self.has_lapsed_early = self.is_active(3) && self.list.root.epoch > epoch;
+        }
+    }
+
     pub(super) fn object(&mut self, participant: String, call: Object, tables: &mut dyn Tables) {
-        if !self.root.confirmers.contains_key(&participant) || !self.list.reaches(call.entry) {
+        if !self.confirmers.keys.contains_key(&participant) || !self.list.reaches(call.entry) {
             return;
         }
         let index = call.entry.len - 1;
@@ -55,16 +63,16 @@ impl Ledger {
         self.cut_back(index, tables);
         // They were named for blocks that no true execution makes.
         self.list.root.kept_ends_ms.clear();
-        if call.blames_builder && !self.v2.bars.contains_key(&builder) {
+        if call.blames_builder && !self.bars.contains_key(&builder) {
             self.list.root.lead.take_if(|lead| **lead == builder);
-            let bar = Bar { participant, entry: index, since_ms: self.root.now_ms };
-            self.v2.bars.insert(builder.clone(), bar);
+            let bar = Bar { participant, entry: index, since_ms: self.now_ms };
+            self.bars.insert(builder.clone(), bar);
             self.tell(Party::Operator, Kind::BuilderBarred, 0, About::Builder(builder), tables);
         }
     }
 
     pub(super) fn lift_bar(&mut self, builder: &str, tables: &mut dyn Tables) -> Outcome {
-        self.v2.bars.remove(builder).ok_or(CommandError::NotBarred)?;
+        self.bars.remove(builder).ok_or(CommandError::NotBarred)?;
         self.tell(Party::Operator, Kind::BarLifted, 0, About::Builder(builder.into()), tables);
         Ok(Done::BarLifted(builder.into()))
     }

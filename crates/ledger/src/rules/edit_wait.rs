@@ -66,12 +66,12 @@ impl EditWait {
 impl Ledger {
     /// Whether edits wait for the builder, which may in turn wait for its copy of the sources.
     pub fn do_edits_wait(&self) -> bool {
-        self.v2.edit_wait.is_on()
+        self.edit_wait.is_on()
     }
 
     /// The number of the last wait that has ended.
     pub fn edit_waits_ended(&self) -> u64 {
-        self.v2.edit_wait.ended
+        self.edit_wait.ended
     }
 
     pub(super) fn write_or_queue(
@@ -80,10 +80,10 @@ impl Ledger {
         screened: Option<Position>,
         tables: &mut dyn Tables,
     ) -> Written {
-        if self.v2.edit_wait.queued.len() >= MAX_QUEUED_WRITES {
+        if self.edit_wait.queued.len() >= MAX_QUEUED_WRITES {
             self.end_edit_wait(tables);
         }
-        let must_wait = self.v2.edit_wait.is_on()
+        let must_wait = self.edit_wait.is_on()
             && !self.is_closed()
             && matches!(write.party, Party::Bank(_))
             && self.check_admission(&write).is_ok()
@@ -91,17 +91,17 @@ impl Ledger {
         if !must_wait {
             return self.write(&write, screened, tables);
         }
-        self.v2.edit_wait.queued.push(write);
+        self.edit_wait.queued.push(write);
         Written::Queued { wait: self.edit_waits_ended() + 1 }
     }
 
     pub(super) fn on_caught_up(&mut self, tables: &mut dyn Tables) {
-        self.v2.edit_wait.wrong_predictions = 0;
+        self.edit_wait.wrong_predictions = 0;
         self.end_edit_wait(tables);
     }
 
     pub(super) fn end_edit_wait(&mut self, tables: &mut dyn Tables) {
-        let (wait, now_ms) = (&mut self.v2.edit_wait, self.root.now_ms);
+        let (wait, now_ms) = (&mut self.edit_wait, self.now_ms);
         let Some(since_ms) = wait.since_ms.take() else { return };
         wait.pause_until_ms = now_ms + (now_ms - since_ms).min(LONGEST_EDIT_WAIT_MS);
         wait.ended += 1;

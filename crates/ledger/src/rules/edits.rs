@@ -2,12 +2,11 @@
 
 use alloy_primitives::{B256, keccak256};
 use kestrel_protocol::Amount;
-use kestrel_raft::{Bytes, Tables, encode};
+use kestrel_raft::{Tables, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Allocation, BankId, Closure, CommandError, Done, Kind, Ledger, Party, Payee, SettledLeg, State,
-    tables::LISTINGS,
 };
 
 /// A change to an existing allocation or deposit.
@@ -33,19 +32,19 @@ impl Ledger {
         if allocation.amount == 0 {
             return Err(CommandError::ZeroAmount);
         }
-        if allocation.is_overdue(self.root.now_ms) {
+        if allocation.is_overdue(self.now_ms) {
             return Err(CommandError::ExpiryInPast);
         }
-        if self.book.owned_by(allocation.owner) >= self.genesis_config.params.limits.bank_open {
+        if self.book.owned_by(allocation.owner) >= self.params().limits.bank_open {
             return Err(CommandError::TooManyOpen);
         }
         self.set_aside(allocation.owner, allocation.amount)?;
-        self.root.allocations_made += 1;
-        let serial = self.root.allocations_made;
+        self.allocations_made += 1;
+        let serial = self.allocations_made;
         let id = keccak256(encode(&(
             self.genesis_config.genesis_hash,
             serial,
-            self.root.now_ms,
+            self.now_ms,
             owners_secret,
         )));
         self.book.store(id, allocation);
@@ -59,12 +58,7 @@ impl Ledger {
         if let Some(recipient) = allocation.recipient() {
             for party in [allocation.owner, recipient].map(Party::Bank) {
                 let place = self.feeds[party.index()].last();
-                if self.v1.is_some() {
-                    let key = party.key(&place.to_be_bytes());
-                    tables.put(LISTINGS, &key, Bytes::copy_from_slice(id.as_slice()));
-                } else {
-                    self.book.list(id, party.index(), place);
-                }
+                self.book.list(id, party.index(), place);
             }
         }
         Ok(Done::Allocation(id, allocation))
@@ -146,7 +140,7 @@ impl Ledger {
         if editor != Some(bank) {
             return Err(CommandError::Forbidden);
         }
-        if !allocation.ended && allocation.is_overdue(self.root.now_ms) {
+        if !allocation.ended && allocation.is_overdue(self.now_ms) {
             allocation = self.expire(id, tables);
         }
         match allocation.state() {
@@ -185,8 +179,9 @@ impl Ledger {
         // A later edit keeps the first one's deadline, since no hold has been added meanwhile.
         let begins_to_wait = allocation.state() == State::Closing
             && self.book.open(id).is_some_and(|old| old.state() != State::Closing);
-        if begins_to_wait && self.v1.is_none() {
-            allocation.closes_by_ms = self.root.now_ms + self.genesis_config.params.hold_ms;
+        // Under version 1 the holds set the deadline.
+        if begins_to_wait && self.is_active(2) {
+            allocation.closes_by_ms = self.now_ms + self.params().hold_ms;
         }
         let owner = self.account_mut(allocation.owner);
         owner.allocated -= resolution.returned;

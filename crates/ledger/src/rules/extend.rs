@@ -39,7 +39,7 @@ impl Ledger {
             stopped: None,
             sources_version: self.book.changes.version(),
         };
-        if self.v2.bars.contains_key(&builder) {
+        if self.bars.contains_key(&builder) {
             return Extended { stopped: Some(Stopped::Barred), ..reply };
         }
         if self.log_forced_s().is_none() {
@@ -64,7 +64,7 @@ impl Ledger {
             (None, _) if call.is_caught_up => self.on_caught_up(tables),
             // No edit changes a block's end, so only legs give a reason to wait.
             (Some(Stopped::WrongPrediction), Some(Answer::Held | Answer::Denied(_))) => {
-                self.v2.edit_wait.on_wrong_prediction(self.root.now_ms);
+                self.edit_wait.on_wrong_prediction(self.now_ms);
             }
             _ => {}
         }
@@ -82,7 +82,7 @@ impl Ledger {
         call: &mut ExtendHolds,
     ) -> Result<Vec<Answer>, Extended> {
         let is_passed = call.epoch == self.list.root.epoch && call.after.len < self.list.tip().len;
-        if !is_passed || self.v2.bars.contains_key(builder) || self.log_forced_s().is_none() {
+        if !is_passed || self.bars.contains_key(builder) || self.log_forced_s().is_none() {
             return Ok(Vec::new());
         }
         let listed = self.already_listed(call).ok_or_else(|| Extended {
@@ -143,7 +143,7 @@ impl Ledger {
     /// Only a commit makes room, so the head's child must always fit. Its denied entries are
     /// bounded by nothing but the log's backlog.
     fn list_is_full(&self) -> bool {
-        let limits = &self.genesis_config.params.limits;
+        let limits = &self.params().limits;
         let first_block = if self.list.blocks() > 1 { 0 } else { limits.backlog_records as usize };
         let room = FULL_BLOCKS_IN_LIST * limits.block_legs as usize;
         self.list.size() >= room.saturating_add(first_block)
@@ -152,27 +152,28 @@ impl Ledger {
     /// The end of the block whose first record has this timestamp. A rebuilt block keeps the lost
     /// one's end, and so its time, because what executes may depend on both.
     fn name_end(&mut self, timestamp_ms: u64, wanted_ms: u64) -> Result<u64, Stopped> {
-        let (params, kept) = (&self.genesis_config.params, &mut self.list.root.kept_ends_ms);
+        let (params, earliest_ms) = (self.params(), self.fencing.earliest_end_ms);
         // Verifiers check the record's timestamp, so a block commits only with a time that had come.
         // Nobody may have checked the question that a kept end answered.
-        let timely_ms = self.v3.as_ref().map_or(u64::MAX, |v3| {
-            timely_end_ms(params, timestamp_ms.max(self.root.now_ms)).max(v3.earliest_end_ms)
-        });
+        let timely_ms = match self.is_active(3) {
+            true => timely_end_ms(params, timestamp_ms.max(self.now_ms)).max(earliest_ms),
+            false => u64::MAX,
+        };
+        let is_allowed = wanted_ms.is_multiple_of(params.block_interval_ms)
+            && wanted_ms > timestamp_ms
+            && wanted_ms <= timely_ms.min(latest_end_ms(params, self.now_ms));
+        let kept = &mut self.list.root.kept_ends_ms;
         let index = kept.iter().position(|end_ms| *end_ms > timestamp_ms);
         if let Some(index) = index.filter(|index| kept[*index] <= timely_ms) {
             let end_ms = kept[index];
             kept.drain(..=index);
             return Ok(end_ms);
         }
-        if !wanted_ms.is_multiple_of(params.block_interval_ms)
-            || wanted_ms > timely_ms
-            || wanted_ms <= timestamp_ms
-            || wanted_ms > latest_end_ms(params, self.root.now_ms)
-        {
+        if !is_allowed {
             return Err(Stopped::BadEnd);
         }
         kept.clear();
-        Ok(wanted_ms.max(self.v3.as_ref().map_or(0, |v3| v3.earliest_end_ms)))
+        Ok(wanted_ms.max(earliest_ms))
     }
 
     /// Whether one transaction could have made these legs, which bounds an entry's size.
@@ -181,7 +182,7 @@ impl Ledger {
             let details = leg.details.as_ref().map(|d| d.reference.len() + d.beneficiary.len());
             leg.recipient.len() <= MAX_RECIPIENT_BYTES && details <= Some(MAX_DETAILS_BYTES)
         };
-        let most = self.genesis_config.params.limits.tx_legs as usize;
+        let most = self.params().limits.tx_legs as usize;
         (1..=most).contains(&legs.len()) && legs.iter().all(fits)
     }
 

@@ -72,7 +72,7 @@ pub(super) fn read_legs(block_number: u64, tables: &dyn ReadTables) -> Vec<Leg> 
 impl Ledger {
     /// The number of the head, if its submission and settlements cannot all be read yet.
     pub fn unfiled_block(&self) -> Option<u64> {
-        self.v2.unfiled.as_ref().map(|unfiled| unfiled.submission.header.number)
+        self.unfiled.as_ref().map(|unfiled| unfiled.submission.header.number)
     }
 
     /// The same, if the leg with this ID may be one of that block's.
@@ -81,20 +81,20 @@ impl Ledger {
     }
 
     pub(super) fn file_if_due(&mut self, tables: &mut dyn Tables) {
-        let waited_ms = self.v2.unfiled.as_ref().map_or(0, |it| self.root.now_ms - it.filed_at_ms);
+        let waited_ms = self.unfiled.as_ref().map_or(0, |it| self.now_ms - it.filed_at_ms);
         self.file((waited_ms / MS_PER_PIECE).min(MOST_PIECES_PER_COMMAND), tables);
     }
 
     pub(super) fn file(&mut self, most_pieces: u64, tables: &mut dyn Tables) {
-        let Some(mut unfiled) = self.v2.unfiled.take() else { return };
+        let Some(mut unfiled) = self.unfiled.take() else { return };
         for _ in 0..most_pieces {
             self.file_piece(&mut unfiled, tables);
-            unfiled.filed_at_ms = self.root.now_ms;
+            unfiled.filed_at_ms = self.now_ms;
             if self.list.unfiled().next().is_none() {
                 return self.record_submission(&unfiled.submission, tables);
             }
         }
-        self.v2.unfiled = Some(unfiled);
+        self.unfiled = Some(unfiled);
     }
 
     fn file_piece(&mut self, unfiled: &mut Unfiled, tables: &mut dyn Tables) {
@@ -112,10 +112,9 @@ impl Ledger {
             (unfiled.submission.header.number, unfiled.settled_at_ms);
         let (piece, key) =
             (Piece { block_number, settled_at_ms, legs }, piece_key(block_number, unfiled.pieces));
-        let row =
-            self.history.put(Key(Subject::Legs, &key), &encode(&piece), self.root.now_ms, tables);
+        let row = self.history.put(Key(Subject::Legs, &key), &encode(&piece), self.now_ms, tables);
         for Held { leg, owner, payee, .. } in &piece.legs {
-            let parties = self.v3.is_some().then_some((*owner, *payee));
+            let parties = self.is_active(3).then_some((*owner, *payee));
             self.history.index(Key(Subject::Settlement, leg.id.as_slice()), row, parties, tables);
         }
         unfiled.pieces += 1;

@@ -17,20 +17,20 @@ const MAX_DENIALS_PER_UPDATE: usize = 65_536;
 
 impl Ledger {
     pub fn heartbeat(&self) -> Heartbeat {
-        let ChainRecord { number, hash, end, .. } = self.root.record;
+        let ChainRecord { number, hash, end, .. } = self.head;
         Heartbeat {
-            time_ms: self.root.now_ms,
+            time_ms: self.now_ms,
             number,
             hash,
             end,
             holds: self.list.root.head,
             lead: self.list.root.lead.as_deref().map(NodeTag::of),
-            confirmers_epoch: self.root.confirmers_epoch,
-            generation: self.v2.generation,
-            forced_s: self.v2.restores.forced_s,
+            confirmers_epoch: self.confirmers.epoch,
+            generation: self.restores.generation,
+            forced_s: self.restores.forced_s,
             log_forced_s: self.log_forced_s(),
             protocol_version: self.child_version(),
-            first_v2_block: self.v1.is_none().then_some(self.v2.first_block),
+            first_v2_block: self.is_active(2).then_some(self.versions.first_v2_block),
         }
     }
 

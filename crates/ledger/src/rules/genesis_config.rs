@@ -65,7 +65,7 @@ pub enum GenesisConfigError {
 }
 
 /// The ledger's opening state. Every replica must be given the same one.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GenesisConfig {
     pub(super) params: Params,
     pub(super) genesis_hash: BlockHash,
@@ -74,7 +74,8 @@ pub struct GenesisConfig {
     /// Names and opening cash, in order of name.
     pub(super) banks: Vec<(String, Amount)>,
     pub(super) tokens: BTreeMap<B256, Party>,
-    pub(super) began_in_v1: bool,
+    /// The protocol version of block 0.
+    pub(super) version: u32,
     /// Each bank as the test of legs sees it: when it is not frozen, and when it is.
     judged_banks: Vec<[Bank; 2]>,
 }
@@ -103,7 +104,7 @@ impl GenesisConfig {
             backing: genesis.circulation().to(),
             banks: genesis.banks.iter().map(|(name, cash)| (name.clone(), cash.to())).collect(),
             tokens: BTreeMap::new(),
-            began_in_v1: genesis.version == 1,
+            version: genesis.version,
             judged_banks: (genesis.banks.keys())
                 .map(|name| [false, true].map(|is_frozen| Bank { name: name.clone(), is_frozen }))
                 .collect(),

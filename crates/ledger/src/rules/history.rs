@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     BankId, Payee,
     command_id::issued_ms,
-    migration::Migration,
     screening::RecentIds,
     tables::{self, DATED, DIGESTS, NUMBERED},
+    v1::Migration,
 };
 
 /// A row is the unit of reading. It ends with its command, or with the record that takes it to this size.
@@ -170,10 +170,6 @@ pub(super) struct History {
 }
 
 impl History {
-    pub fn of_version_1() -> Self {
-        Self { migration: Migration::NotBegun, ..Self::default() }
-    }
-
     pub fn progress(&self) -> Option<Progress> {
         self.progress
     }

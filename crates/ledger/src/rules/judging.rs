@@ -43,7 +43,7 @@ impl Book for Exact<'_> {
     }
 
     fn bank(&self, index: u16) -> &Bank {
-        let is_frozen = self.ledger.root.accounts[usize::from(index)].frozen;
+        let is_frozen = self.ledger.cash.accounts[usize::from(index)].frozen;
         self.ledger.genesis_config.judged_bank(index, is_frozen)
     }
 }
@@ -107,7 +107,7 @@ impl Ledger {
 
     /// Why these legs would be denied now, as far as a stranger may know.
     pub fn check_legs(&self, legs: &[Leg], tables: &dyn ReadTables) -> Option<Denial> {
-        judge(&Public(Exact { ledger: self, tables, screened: None }), legs, self.root.now_ms).err()
+        judge(&Public(Exact { ledger: self, tables, screened: None }), legs, self.now_ms).err()
     }
 
     /// Sets apart the amount of a leg that has passed the test.

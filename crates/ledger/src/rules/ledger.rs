@@ -3,31 +3,25 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use alloy_primitives::B256;
-use kestrel_protocol::{Amount, Position, PublicKey, gateway::GENESIS_RUNNING_HASH};
-use kestrel_raft::{Machine, ReadTables, Table, Tables, decode, encode};
+use kestrel_protocol::{Amount, Params, Position, PublicKey, gateway::GENESIS_RUNNING_HASH};
+use kestrel_raft::{Machine, ReadTables, Table, Tables};
 use serde::{Deserialize, Serialize};
 
 use super::{
     About, Allocation, BankId, Bar, ChainRecord, Entry, GenesisConfig, Kind, Migration, Party,
     Reply, SettledLeg, Update,
+    amend::Versions,
     book::Book,
     edit_wait::EditWait,
     filing::Unfiled,
     history::{History, Key},
     hold_list::HoldList,
-    migration::OLD_TABLES,
+    log_recovery::Fencing,
     restores::Restores,
-    sources::Changes,
-    tables::{self, ROOT},
+    tables,
     updates::Feed,
     v1,
 };
-
-const ROOT_KEY: &[u8] = b"root";
-/// A ledger that lacks this row is still under version 1, unless its chain began later.
-const ROOT_V2_KEY: &[u8] = b"root-2";
-/// This row exists once version 3 has begun.
-const ROOT_V3_KEY: &[u8] = b"root-3";
 
 /// Time moves only with commands, so holds lapse this much before an edit's deadline. An idle leader
 /// ticks several times in it.
@@ -50,107 +44,61 @@ pub struct Account {
     pub frozen: bool,
 }
 
-/// The state that is small enough to be one row.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Root {
-    pub now_ms: u64,
-    pub record: ChainRecord,
+/// All the cash on Harrowgate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Cash {
+    /// What backs the coin that circulates on Kestrel.
     pub backing: Amount,
+    /// By [`BankId::index`].
     pub accounts: Vec<Account>,
-    pub tokens: BTreeMap<B256, Party>,
-    pub confirmers: BTreeMap<String, PublicKey>,
-    pub confirmers_epoch: u64,
-    /// Nothing reads this any more, but it has a place in the row.
-    v1_holds_epoch: u64,
-    pub allocations_made: u64,
-    pub v1_holds_granted: u64,
 }
 
-/// What version 2 adds to the [`Root`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct RootV2 {
-    /// The first block past version 1.
-    pub first_block: u64,
-    /// Rises only when the ledger is deliberately restored.
-    pub generation: u64,
-    /// By the builder's name.
-    pub bars: BTreeMap<String, Bar>,
-    pub edit_wait: EditWait,
-    pub restores: Restores,
-    pub unfiled: Option<Unfiled>,
-}
-
-/// What version 3 adds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct RootV3 {
-    /// The head's protocol version, or 2 if that is older.
-    pub head_version: u32,
-    /// See [`Ledger::log_forced_s`].
-    pub log_forced_s: Option<u64>,
-    /// No block that opens from now on ends before this.
-    pub earliest_end_ms: u64,
-    /// The time of the first command after the last restore or recovery.
-    pub review_began_ms: Option<u64>,
-    /// Whether a builder's word has emptied the hold list since the last commit.
-    pub has_lapsed_early: bool,
-}
-
-impl RootV3 {
-    pub const OPENING: Self = Self {
-        head_version: 2,
-        log_forced_s: Some(0),
-        earliest_end_ms: 0,
-        review_began_ms: None,
-        has_lapsed_early: false,
-    };
-}
-
-impl Root {
-    fn opening(genesis_config: &GenesisConfig) -> Self {
-        let account = |(_, free): &(String, Amount)| Account { free: *free, ..Account::default() };
-        Self {
-            now_ms: genesis_config.params.created_ms,
-            record: ChainRecord {
-                number: 0,
-                hash: genesis_config.genesis_hash,
-                end: Position(0),
-                running_hash: GENESIS_RUNNING_HASH,
-            },
-            backing: genesis_config.backing,
-            accounts: genesis_config.banks.iter().map(account).collect(),
-            tokens: genesis_config.tokens.clone(),
-            confirmers: genesis_config.confirmers.clone(),
-            confirmers_epoch: 0,
-            v1_holds_epoch: 0,
-            allocations_made: 0,
-            v1_holds_granted: 0,
-        }
-    }
+/// The participants that must confirm each block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Confirmers {
+    pub keys: BTreeMap<String, PublicKey>,
+    /// Rises with each change.
+    pub epoch: u64,
 }
 
 /// Harrowgate. Drive it through [`Machine`], over `MemoryTables` or under Raft.
-#[derive(Clone, Debug)]
+///
+/// The module `stored` says which row each field is kept in, and how to add one.
+#[derive(Clone, Debug, PartialEq)]
 pub struct Ledger {
     pub(super) genesis_config: Arc<GenesisConfig>,
-    pub(super) root: Root,
-    pub(super) v2: RootV2,
-    /// `None` until version 3 has begun.
-    pub(super) v3: Option<RootV3>,
+    pub(super) now_ms: u64,
+    pub(super) versions: Versions,
+
+    // The parties.
+    pub(super) tokens: BTreeMap<B256, Party>,
+    pub(super) confirmers: Confirmers,
+    /// By the builder's name.
+    pub(super) bars: BTreeMap<String, Bar>,
+
+    // Their money.
+    pub(super) cash: Cash,
     pub(super) book: Book,
+    pub(super) allocations_made: u64,
+
+    // The committed head, and the blocks in flight past it.
+    pub(super) head: ChainRecord,
+    pub(super) unfiled: Option<Unfiled>,
     pub(super) list: HoldList,
+    pub(super) edit_wait: EditWait,
+    /// Whether a builder's word has emptied the hold list since the last commit.
+    pub(super) has_lapsed_early: bool,
+
+    // What has happened.
     pub(super) history: History,
     /// By [`Party::index`].
     pub(super) feeds: Vec<Feed>,
-    /// Version 1's holds, until that version ends.
-    pub(super) v1: Option<v1::Holds>,
-}
 
-impl PartialEq for Ledger {
-    fn eq(&self, other: &Self) -> bool {
-        (&self.root, &self.v2, &self.v3, &self.book, &self.list)
-            == (&other.root, &other.v2, &other.v3, &other.book, &other.list)
-            && (&self.history, &self.feeds, &self.v1) == (&other.history, &other.feeds, &other.v1)
-    }
+    // Losses of history, in this group and in the log.
+    pub(super) restores: Restores,
+    pub(super) fencing: Fencing,
+
+    pub(super) v1: v1::State,
 }
 
 impl Machine for Ledger {
@@ -167,32 +115,9 @@ impl Machine for Ledger {
     const READ_AT_LOAD: &'static [Table] = &[tables::OPEN];
 
     fn load(genesis_config: &Arc<GenesisConfig>, tables: &dyn ReadTables) -> Self {
-        let (root, last_updates): (Root, Vec<u64>) = match tables.get(ROOT, ROOT_KEY) {
-            Some(row) => decode(&row),
-            None => (Root::opening(genesis_config), genesis_config.parties().map(|_| 0).collect()),
-        };
-        let root_v2 = tables.get(ROOT, ROOT_V2_KEY).map(|row| decode(&row));
-        let is_version_1 = root_v2.is_none() && genesis_config.began_in_v1;
-        let (v2, list, sources_version, history) = root_v2.unwrap_or_default();
-        let mut list =
-            if is_version_1 { HoldList::default() } else { HoldList::load(list, tables) };
-        let mut book = Book::load(list.holds(), tables);
-        book.changes = Changes::starting_at(sources_version);
-        list.find_slots(&book);
-        let feeds = genesis_config.parties().zip(last_updates);
-        Self {
-            genesis_config: genesis_config.clone(),
-            root,
-            v2,
-            v3: tables.get(ROOT, ROOT_V3_KEY).map(|row| decode(&row)),
-            book,
-            list,
-            history: if is_version_1 { History::of_version_1() } else { history },
-            feeds: feeds
-                .map(|(party, last)| Feed::load(party, last, is_version_1, tables))
-                .collect(),
-            v1: is_version_1.then(|| v1::Holds::load(tables)),
-        }
+        let mut ledger = Self::opening(genesis_config);
+        ledger.read_rows(tables);
+        ledger
     }
 
     fn is_routine(entry: &Entry) -> bool {
@@ -211,11 +136,11 @@ impl Machine for Ledger {
 
     fn go_on_by_force(&mut self, generation: Option<u64>, unix_s: u64, tables: &mut dyn Tables) {
         self.go_on_in(generation, unix_s, tables);
-        self.history.end_row(self.root.now_ms, tables);
+        self.history.end_row(self.now_ms, tables);
     }
 
     fn retired(&self) -> &'static [Table] {
-        if *self.migration() == Migration::Done { OLD_TABLES } else { &[] }
+        if *self.migration() == Migration::Done { v1::OLD_TABLES } else { &[] }
     }
 
     fn expired(&self) -> Option<(Table, Vec<u8>)> {
@@ -227,65 +152,79 @@ impl Machine for Ledger {
     }
 
     fn checkpoint(&mut self, tables: &mut dyn Tables) {
-        self.save(usize::MAX, tables);
-        if let Some(holds) = &self.v1 {
-            holds.checkpoint(tables);
-        } else {
-            self.list.checkpoint(tables);
-            let row = encode(&(&self.v2, &self.list.root, self.sources_version(), &self.history));
-            tables.put(ROOT, ROOT_V2_KEY, row);
-        }
-        if let Some(v3) = &self.v3 {
-            tables.put(ROOT, ROOT_V3_KEY, encode(v3));
-        }
-        self.feeds.iter_mut().for_each(|feed| feed.checkpoint(self.v1.is_some(), tables));
-        let last_updates: Vec<u64> = self.feeds.iter().map(Feed::last).collect();
-        tables.put(ROOT, ROOT_KEY, encode(&(&self.root, last_updates)));
+        self.write_rows(tables);
     }
 }
 
 impl Ledger {
-    pub(super) fn save(&mut self, most: usize, tables: &mut dyn Tables) {
-        self.book.save(most, self.v1.is_some(), tables);
+    /// The ledger before its first command.
+    fn opening(genesis_config: &Arc<GenesisConfig>) -> Self {
+        let account = |(_, free): &(String, Amount)| Account { free: *free, ..Account::default() };
+        let accounts = genesis_config.banks.iter().map(account).collect();
+        Self {
+            genesis_config: genesis_config.clone(),
+            now_ms: genesis_config.params.created_ms,
+            versions: Versions::opening(genesis_config.version),
+            tokens: genesis_config.tokens.clone(),
+            confirmers: Confirmers { keys: genesis_config.confirmers.clone(), epoch: 0 },
+            bars: BTreeMap::new(),
+            cash: Cash { backing: genesis_config.backing, accounts },
+            book: Book::empty(),
+            allocations_made: 0,
+            head: ChainRecord {
+                number: 0,
+                hash: genesis_config.genesis_hash,
+                end: Position(0),
+                running_hash: GENESIS_RUNNING_HASH,
+            },
+            unfiled: None,
+            list: HoldList::default(),
+            edit_wait: EditWait::default(),
+            has_lapsed_early: false,
+            history: History::default(),
+            feeds: genesis_config.parties().map(|party| Feed::after(party, 0)).collect(),
+            restores: Restores::default(),
+            fencing: Fencing::OPENING,
+            v1: v1::State::default(),
+        }
+    }
+
+    /// The parameters in force. Every rule reads them here.
+    pub fn params(&self) -> &Params {
+        &self.genesis_config.params
     }
 
     pub(super) fn record_history(&mut self, key: Key, value: &[u8], tables: &mut dyn Tables) {
-        self.history.put(key, value, self.root.now_ms, tables);
+        self.history.put(key, value, self.now_ms, tables);
     }
 
-    /// Does what has fallen due before a command of version 2.
+    /// Does what has fallen due before a command.
     pub(super) fn advance(&mut self, now_ms: u64, tables: &mut dyn Tables) {
-        self.set_time(now_ms, tables);
-        if self.v1.is_some() {
-            self.leave_v1(tables);
-        }
+        self.now_ms = self.now_ms.max(now_ms);
+        self.leave_v1(tables);
+        self.book.save(ROWS_SAVED_PER_COMMAND, tables);
         self.file_if_due(tables);
-        if let Some(v3) = &mut self.v3 {
-            v3.review_began_ms.get_or_insert(self.root.now_ms);
+        if self.is_active(3) {
+            self.restores.review_began_ms.get_or_insert(self.now_ms);
         }
-        self.lapse_holds_within(if self.v3.is_some() { LAPSE_AHEAD_MS } else { 0 }, tables);
-        if self.v2.edit_wait.is_overdue(self.root.now_ms) {
+        self.lapse_holds_within(if self.is_active(3) { LAPSE_AHEAD_MS } else { 0 }, tables);
+        if self.edit_wait.is_overdue(self.now_ms) {
             self.end_edit_wait(tables);
         }
-        if !self.v2.edit_wait.is_on() {
+        if !self.edit_wait.is_on() {
             self.expire_overdue(tables);
         }
     }
 
-    pub(super) fn set_time(&mut self, now_ms: u64, tables: &mut dyn Tables) {
-        self.save(ROWS_SAVED_PER_COMMAND, tables);
-        self.root.now_ms = self.root.now_ms.max(now_ms);
-    }
-
     pub(super) fn expire_overdue(&mut self, tables: &mut dyn Tables) {
         for _ in 0..MAX_EXPIRIES_PER_COMMAND {
-            let Some(id) = self.book.first_overdue(self.root.now_ms) else { break };
+            let Some(id) = self.book.first_overdue(self.now_ms) else { break };
             self.expire(id, tables);
         }
     }
 
     pub(super) fn account_mut(&mut self, bank: BankId) -> &mut Account {
-        &mut self.root.accounts[bank.index()]
+        &mut self.cash.accounts[bank.index()]
     }
 
     /// Adds an update to one party's feed, with its balances as they now stand.
@@ -299,9 +238,9 @@ impl Ledger {
     ) {
         let (free, allocated) = match party {
             Party::Bank(bank) => (self.account(bank).free, self.account(bank).allocated),
-            Party::Operator | Party::Builder => (self.root.backing, 0),
+            Party::Operator | Party::Builder => (self.cash.backing, 0),
         };
-        let update = Update { time_ms: self.root.now_ms, kind, amount, free, allocated, about };
+        let update = Update { time_ms: self.now_ms, kind, amount, free, allocated, about };
         self.feeds[party.index()].push(update, &mut self.history, tables);
     }
 

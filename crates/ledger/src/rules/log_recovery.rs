@@ -10,20 +10,34 @@ use kestrel_raft::Tables;
 
 use super::{Ledger, hold_list::Listed};
 
+/// What keeps abandoned blocks from committing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Fencing {
+    /// See [`Ledger::log_forced_s`].
+    pub log_forced_s: Option<u64>,
+    /// No block that opens from now on ends before this.
+    pub earliest_end_ms: u64,
+}
+
+impl Fencing {
+    pub const OPENING: Self = Self { log_forced_s: Some(0), earliest_end_ms: 0 };
+}
+
 impl Ledger {
     /// The history of the log that the list is for, unless the log has yet to report it.
     pub fn log_forced_s(&self) -> Option<u64> {
-        self.v3.as_ref().map_or(Some(0), |v3| v3.log_forced_s)
+        self.fencing.log_forced_s
     }
 
     /// No block that ends before this can commit any more.
     pub fn earliest_end_ms(&self) -> u64 {
-        self.v3.as_ref().map_or(0, |v3| v3.earliest_end_ms)
+        self.fencing.earliest_end_ms
     }
 
     pub(super) fn note_log_recovery(&mut self, log: Option<LogRecovery>, tables: &mut dyn Tables) {
         let forced_s = log.map(|log| log.forced_s);
-        if std::mem::replace(&mut self.begin_version_3().log_forced_s, forced_s) != forced_s {
+        self.versions.raise_to(3);
+        if std::mem::replace(&mut self.fencing.log_forced_s, forced_s) != forced_s {
             self.abandon_blocks(log.map_or(0, |log| log.now_ms), tables);
         }
     }
@@ -33,10 +47,9 @@ impl Ledger {
         let listed = self.list.range(0..u64::MAX).filter_map(Listed::end_ms);
         let last_ms =
             listed.chain(self.list.root.kept_ends_ms.iter().copied()).fold(past_ms, u64::max);
-        if let Some(v3) = &mut self.v3 {
-            let next_ms =
-                (last_ms + 1).next_multiple_of(self.genesis_config.params.block_interval_ms);
-            v3.earliest_end_ms = v3.earliest_end_ms.max(next_ms);
+        if self.is_active(3) {
+            let next_ms = (last_ms + 1).next_multiple_of(self.params().block_interval_ms);
+            self.fencing.earliest_end_ms = self.fencing.earliest_end_ms.max(next_ms);
         }
         self.cut_back(self.list.root.head.len, tables);
         self.list.root.kept_ends_ms.clear();

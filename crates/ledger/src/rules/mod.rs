@@ -2,7 +2,7 @@
 //!
 //! | Modules | Job |
 //! | --- | --- |
-//! | `ledger`, `command` | the machine's state, its commands, and the passing of time |
+//! | `ledger`, `stored`, `command` | the machine's state, its rows, its commands, and the passing of time |
 //! | `writes`, `edits`, `edit_wait` | what banks and the operator ask for, and when it applies |
 //! | `hold_list`, `extend`, `cut_back`, `judging` | the hold list, and how it grows and shrinks |
 //! | `examine`, `commit`, `filing` | committing a block that the list starts with |
@@ -11,7 +11,7 @@
 //! | `history`, `settled`, `updates`, `blocks`, `command_id`, `screening` | what has happened, and how it is stored and looked up |
 //! | `restores`, `log_recovery` | going on after either group has lost history |
 //! | `amend` | moving the chain to protocol version 3 |
-//! | `v1`, `migration`, `policies` | the last entries and the tables of protocol version 1, and the policies kept for comparison |
+//! | `v1`, `policies` | the last entries and the tables of protocol version 1, and the policies kept for comparison |
 
 mod allocation;
 mod amend;
@@ -34,13 +34,13 @@ mod hold_list;
 mod judging;
 mod ledger;
 mod log_recovery;
-mod migration;
 mod policies;
 mod queries;
 mod restores;
 mod screening;
 mod settled;
 mod sources;
+mod stored;
 mod tables;
 mod updates;
 mod v1;
@@ -61,11 +61,11 @@ pub use follow::{MAX_ENTRIES_PER_UPDATE, add_commits};
 pub use genesis_config::{BankId, GenesisConfig, GenesisConfigError, Party, token_hash};
 pub use history::DATED_GRACE_MS;
 pub use ledger::{Account, Ledger};
-pub use migration::{Migration, OldRows};
 pub use restores::{LAST_GENERATION, NUMBERS_PER_GENERATION, Numbering, Undone};
 pub use screening::{Screened, has_only_new_ids};
 pub use settled::{Settlement, read_parties, read_settlement};
 pub use sources::SourceFeed;
 pub use tables::ROOT;
 pub use updates::{About, Kind, Recent, SettledLeg, Update};
+pub use v1::{Migration, OldRows};
 pub use writes::{Action, CommandError, Done, Expiry, Outcome, Write};

@@ -11,7 +11,7 @@ impl Ledger {
     /// Under [`LegPolicy::Budget`], only a few legs may be in flight.
     pub(super) fn check_leg_budget(&self, legs: &[Leg]) -> Result<(), Denial> {
         let room = LegPolicy::BUDGET_LEGS.saturating_sub(self.held_count());
-        if self.genesis_config.params.leg_policy == LegPolicy::Budget && legs.len() > room {
+        if self.params().leg_policy == LegPolicy::Budget && legs.len() > room {
             return Err(Denial { leg: room as u32, reason: Reason::LegBudget });
         }
         Ok(())
@@ -19,7 +19,7 @@ impl Ledger {
 
     /// Under both policies an edit never waits for holds. It breaks them, which costs their blocks.
     pub(super) fn break_holds_for_edit(&mut self, id: B256, tables: &mut dyn Tables) {
-        if self.genesis_config.params.leg_policy == LegPolicy::Hold {
+        if self.params().leg_policy == LegPolicy::Hold {
             return;
         }
         self.release_v1_holds(|_, leg| leg.source() == id, tables);

@@ -13,24 +13,24 @@ use super::{
 
 impl Ledger {
     pub fn record(&self) -> ChainRecord {
-        self.root.record
+        self.head
     }
 
     pub fn confirmers(&self) -> &BTreeMap<String, PublicKey> {
-        &self.root.confirmers
+        &self.confirmers.keys
     }
 
     /// The cash that backs what circulates on Kestrel.
     pub fn backing(&self) -> Amount {
-        self.root.backing
+        self.cash.backing
     }
 
     pub fn account(&self, bank: BankId) -> Account {
-        self.root.accounts[bank.index()]
+        self.cash.accounts[bank.index()]
     }
 
     pub fn authenticate(&self, token_hash: B256) -> Option<Party> {
-        self.root.tokens.get(&token_hash).copied()
+        self.tokens.get(&token_hash).copied()
     }
 
     /// An allocation or deposit, open or ended.
@@ -78,12 +78,12 @@ impl Ledger {
     }
 
     pub fn held_count(&self) -> usize {
-        self.v1.as_ref().map_or(self.list.held_legs(), |holds| holds.len())
+        self.list.held_legs() + self.v1.held_count()
     }
 
     /// Whether allocations are due to expire that the next command will close.
     pub fn has_overdue(&self) -> bool {
-        !self.v2.edit_wait.is_on() && self.book.first_overdue(self.root.now_ms).is_some()
+        !self.edit_wait.is_on() && self.book.first_overdue(self.now_ms).is_some()
     }
 
     /// Starts a read of a party's updates past number `after`.

@@ -28,17 +28,21 @@ const CLOCK_SLACK_S: u64 = 60;
 const FEED_STEPS_PER_NUMBER: u64 = 8;
 
 /// The restores and forced recoveries that this history has been through.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Restores {
+    /// Rises only when the ledger is deliberately restored.
+    pub generation: u64,
     /// Each one, and how many updates it kept of each party, by [`Party::index`].
-    kept: Vec<(Jump, Vec<u64>)>,
-    is_closed: bool,
+    pub kept: Vec<(Jump, Vec<u64>)>,
+    pub is_closed: bool,
     /// The Unix time of the last one.
     pub forced_s: u64,
+    /// The time of the first command after the last one.
+    pub review_began_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Jump {
+pub(super) struct Jump {
     /// The updates that follow are numbered from this, plus one.
     base: u64,
     /// Numbers between this and `base` may come from another jump, which was itself undone.
@@ -94,7 +98,7 @@ impl Numbering {
 
 impl Ledger {
     pub fn numbering(&self, party: Party) -> Numbering {
-        let jumps = self.v2.restores.kept.iter();
+        let jumps = self.restores.kept.iter();
         let jumps =
             jumps.map(|(jump, kept)| (*jump, kept.get(party.index()).copied().unwrap_or(0)));
         Numbering { starts: [Default::default()].into_iter().chain(jumps).collect() }
@@ -102,15 +106,15 @@ impl Ledger {
 
     /// Whether banks' tokens and legs wait for the operator's review of a restore or a recovery.
     pub fn is_closed(&self) -> bool {
-        self.v2.restores.is_closed
+        self.restores.is_closed
     }
 
     /// For each restore and recovery, the oldest first: the generation that it began or went on in and
     /// the Unix time of the recovery, or 0 for a restore; and the time of the state that it went on from.
     pub fn jumps(&self) -> impl Iterator<Item = ((u64, u64), u64)> {
-        let created_ms = self.genesis_config.params.created_ms;
+        let created_ms = self.params().created_ms;
         let age_s = |number: u64| number % NUMBERS_PER_GENERATION / NUMBERS_PER_SECOND;
-        self.v2.restores.kept.iter().map(move |(jump, _)| {
+        self.restores.kept.iter().map(move |(jump, _)| {
             let forced_s = age_s(jump.base).checked_sub(1).map_or(0, |it| created_ms / 1000 + it);
             let rank = (jump.base / NUMBERS_PER_GENERATION, forced_s);
             (rank, created_ms + age_s(jump.foreign_after) * 1000)
@@ -123,13 +127,13 @@ impl Ledger {
     }
 
     pub fn recovery(&self) -> Recovery {
-        Recovery { generation: self.v2.generation, forced_s: self.v2.restores.forced_s }
+        Recovery { generation: self.restores.generation, forced_s: self.restores.forced_s }
     }
 
     /// What the ledger is closed for, and for how many milliseconds it has been running since.
     pub fn review(&self) -> Option<(Recovery, u64)> {
-        let began_ms = self.v3.as_ref().and_then(|v3| v3.review_began_ms);
-        let age_ms = began_ms.map_or(0, |began_ms| self.root.now_ms - began_ms);
+        let began_ms = self.restores.review_began_ms;
+        let age_ms = began_ms.map_or(0, |began_ms| self.now_ms - began_ms);
         self.is_closed().then(|| (self.recovery(), age_ms))
     }
 
@@ -143,13 +147,13 @@ impl Ledger {
     }
 
     fn is_unexplained(&self, signed_after: Recovery) -> bool {
-        signed_after.generation == self.v2.generation && signed_after >= self.recovery()
+        signed_after.generation == self.restores.generation && signed_after >= self.recovery()
     }
 
     /// A majority has come back on old disks, which is a forced recovery that nobody ordered.
     pub(super) fn admit_lost_head(&mut self, signed_after: Recovery, tables: &mut dyn Tables) {
         if self.is_unexplained(signed_after) {
-            let unix_s = (self.root.now_ms / 1000).max(signed_after.forced_s + 1);
+            let unix_s = (self.now_ms / 1000).max(signed_after.forced_s + 1);
             self.go_on_in(None, unix_s, tables);
         }
     }
@@ -157,7 +161,7 @@ impl Ledger {
     /// Does nothing unless the operator has reviewed this very recovery.
     pub(super) fn reopen(&mut self, reviewed: Recovery, tables: &mut dyn Tables) {
         if self.is_closed() && reviewed == self.recovery() {
-            self.v2.restores.is_closed = false;
+            self.restores.is_closed = false;
             let about = About::Party(Party::Operator);
             self.tell(Party::Operator, Kind::Reopened, 0, about, tables);
         }
@@ -167,15 +171,15 @@ impl Ledger {
     /// after a restore if the generation is new, and otherwise after a forced recovery. Only a forced
     /// start names a generation, and other replicas copy its result and do not work it out again.
     pub(super) fn go_on_in(&mut self, named: Option<u64>, unix_s: u64, tables: &mut dyn Tables) {
-        let generation = named.unwrap_or(self.v2.generation);
-        let base = match generation > self.v2.generation {
+        let generation = named.unwrap_or(self.restores.generation);
+        let base = match generation > self.restores.generation {
             true => generation.saturating_mul(NUMBERS_PER_GENERATION),
             // Release 0.2.0 may have applied a recovery of running replicas, by its own rule.
-            false => self.base_after_recovery(unix_s, named.is_some() || self.v3.is_some()),
+            false => self.base_after_recovery(unix_s, named.is_some() || self.is_active(3)),
         };
-        let jump = Jump { base, foreign_after: self.base_at(self.root.now_ms / 1000) };
-        self.v2.generation = self.v2.generation.max(generation);
-        self.v2.restores.forced_s = unix_s;
+        let jump = Jump { base, foreign_after: self.base_at(self.now_ms / 1000) };
+        self.restores.generation = self.restores.generation.max(generation);
+        self.restores.forced_s = unix_s;
         self.close_for_review(jump, tables);
         // Followers ignore a list of a lower epoch, and builders resume their copy by its version.
         let beyond = |count: u64| (count + 1).max(base.saturating_mul(FEED_STEPS_PER_NUMBER));
@@ -185,20 +189,19 @@ impl Ledger {
 
     /// A number that no history of this generation had reached by the end of that second.
     fn base_at(&self, unix_s: u64) -> u64 {
-        let age_s = unix_s.saturating_sub(self.genesis_config.params.created_ms / 1000) + 1;
-        let start = self.v2.generation.saturating_mul(NUMBERS_PER_GENERATION);
+        let age_s = unix_s.saturating_sub(self.params().created_ms / 1000) + 1;
+        let start = self.restores.generation.saturating_mul(NUMBERS_PER_GENERATION);
         start.saturating_add(age_s.min(LAST_SECOND) * NUMBERS_PER_SECOND)
     }
 
     /// Only the time is beyond what was lost, since that may include other recoveries.
     fn base_after_recovery(&self, unix_s: u64, notices_repeats: bool) -> u64 {
         let last = |party: Party| self.numbering(party).number(self.feeds[party.index()].last());
-        let used =
-            self.genesis_config.parties().map(last).fold(self.root.allocations_made, u64::max);
-        let own_s = self.root.now_ms / 1000;
+        let used = self.genesis_config.parties().map(last).fold(self.allocations_made, u64::max);
+        let own_s = self.now_ms / 1000;
         let base = self.base_at(unix_s.max(own_s));
         // A recovery that is repeated finds the time from before the outage, which shows no clock wrong.
-        let last_jump = self.v2.restores.kept.last().filter(|_| notices_repeats);
+        let last_jump = self.restores.kept.last().filter(|_| notices_repeats);
         let is_repeated = last_jump.is_some_and(|(it, _)| it.foreign_after == self.base_at(own_s));
         // Otherwise an earlier recovery's clock was ahead, and the time has yet to catch up.
         let is_beyond = used < base && (is_repeated || used < self.base_at(own_s + CLOCK_SLACK_S));
@@ -209,24 +212,22 @@ impl Ledger {
         // This comes first, so that whatever else the jump causes has the new numbers.
         let parties: Vec<_> = self.genesis_config.parties().collect();
         let kept: Vec<_> = self.feeds.iter().map(|feed| feed.last()).collect();
-        let (generation, block) = (self.v2.generation, self.root.record.number);
+        let (generation, block) = (self.restores.generation, self.head.number);
         for party in parties {
             let previous = self.numbering(party).number(kept[party.index()]);
             let about = About::Restore { generation, previous, block };
             self.tell(party, Kind::Restored, 0, about, tables);
         }
-        self.v2.restores.kept.push((jump, kept));
-        self.v2.restores.is_closed = true;
-        self.root.allocations_made = self.root.allocations_made.max(jump.base);
+        self.restores.kept.push((jump, kept));
+        self.restores.is_closed = true;
+        self.allocations_made = self.allocations_made.max(jump.base);
 
-        if self.v1.is_some() {
-            self.leave_v1(tables);
-        }
+        self.leave_v1(tables);
         // A hold may be for a bank that was frozen later. The blocks in flight are made afresh.
         self.abandon_blocks(0, tables);
-        if let Some(v3) = &mut self.v3 {
+        if self.is_active(3) {
             // What was lost may include a recovery of the log, or the log may be about to have one.
-            (v3.log_forced_s, v3.review_began_ms) = (None, None);
+            (self.fencing.log_forced_s, self.restores.review_began_ms) = (None, None);
         }
     }
 }

@@ -29,11 +29,11 @@ pub struct Screened {
 impl Ledger {
     /// What to say of IDs that are missing from tables which are no older than this ledger.
     pub fn screened(&self) -> Screened {
-        Screened { end: self.history.end(), forced_s: self.v2.restores.forced_s }
+        Screened { end: self.history.end(), forced_s: self.restores.forced_s }
     }
 
     pub(super) fn screened_end(&self, screened: Screened) -> Option<Position> {
-        Some(screened.end).filter(|_| screened.forced_s == self.v2.restores.forced_s)
+        Some(screened.end).filter(|_| screened.forced_s == self.restores.forced_s)
     }
 }
 

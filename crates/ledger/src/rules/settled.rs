@@ -2,11 +2,11 @@
 
 use alloy_primitives::{Address, B256};
 use kestrel_protocol::{Amount, Leg, PaymentDetails};
-use kestrel_raft::{Bytes, ReadTables, Tables, decode, encode};
+use kestrel_raft::{ReadTables, decode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BankId, Ledger, Payee,
+    BankId, Payee,
     filing::Piece,
     history::{Key, Subject, records},
     hold_list::Held,
@@ -22,7 +22,7 @@ pub struct Settlement {
     pub payee: Payee,
     pub amount: Amount,
     pub settled_at_ms: u64,
-    /// Stored after the rest, and only if there are any, so that a row of format 1 reads the same.
+    /// Only version 1 stored settlements as such, and its legs had no details.
     #[serde(skip)]
     pub details: Option<Box<PaymentDetails>>,
 }
@@ -34,43 +34,21 @@ impl Settlement {
         let (allocation, details) = (leg.source(), leg.details.clone());
         Self { block_number, sender, allocation, owner, payee, amount, settled_at_ms, details }
     }
-
-    fn from_row(row: &[u8]) -> Self {
-        let (settlement, rest) = postcard::take_from_bytes(row).expect("a settlement was stored");
-        Self { details: (!rest.is_empty()).then(|| decode(rest)), ..settlement }
-    }
-
-    fn row(&self) -> Bytes {
-        self.details.as_ref().map_or_else(|| encode(self), |details| encode(&(self, details)))
-    }
 }
 
-/// How the leg with this ID settled, if it has and has been [filed](Ledger::unfiled_block_of).
+/// How the leg with this ID settled, if it has and has been [filed](super::Ledger::unfiled_block_of).
 pub fn read_settlement(id: B256, tables: &dyn ReadTables) -> Option<Settlement> {
     let key = Key(Subject::Settlement, id.as_slice());
     let in_segments = key.read_row(tables).and_then(|row| {
         records(&row).find_map(|(found, value)| match found {
             Key(Subject::Legs, _) => decode::<Piece>(value).settlement(id),
-            _ => (found == key).then(|| Settlement::from_row(value)),
+            _ => (found == key).then(|| decode(value)),
         })
     });
-    in_segments.or_else(|| key.in_old_table(tables).map(|row| Settlement::from_row(&row)))
+    in_segments.or_else(|| key.in_old_table(tables).map(|row| decode(&row)))
 }
 
 /// The owner and the payee of that settlement, without its row, if it settled under version 3.
 pub fn read_parties(id: B256, tables: &dyn ReadTables) -> Option<(BankId, Payee)> {
     Key(Subject::Settlement, id.as_slice()).parties(tables)
-}
-
-impl Ledger {
-    /// For a leg of version 1.
-    pub(super) fn record_settlement(
-        &mut self,
-        held: &Held,
-        block_number: u64,
-        tables: &mut dyn Tables,
-    ) {
-        let row = Settlement::new(held, block_number, self.root.now_ms).row();
-        self.record_history(Key(Subject::Settlement, held.leg.id.as_slice()), &row, tables);
-    }
 }

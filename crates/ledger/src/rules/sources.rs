@@ -73,7 +73,7 @@ impl SourceFeed {
 
     /// The next batch, which is empty if nothing has changed. If it has no version, more follows.
     pub fn next(&mut self, ledger: &Ledger) -> SourceBatch {
-        let (book, head) = (&ledger.book, ledger.root.record.number);
+        let (book, head) = (&ledger.book, ledger.head.number);
         let mut batch = SourceBatch { head, ..SourceBatch::default() };
         let resumable = self.version.filter(|version| book.changes.since(*version).is_some());
         if resumable.is_none() {
@@ -96,7 +96,7 @@ impl SourceFeed {
             self.shards += 1;
         }
 
-        let frozen: Vec<bool> = ledger.root.accounts.iter().map(|bank| bank.frozen).collect();
+        let frozen: Vec<bool> = ledger.cash.accounts.iter().map(|bank| bank.frozen).collect();
         if self.frozen.as_ref() != Some(&frozen) {
             let bank = |(index, is_frozen): (u16, &bool)| {
                 ledger.genesis_config.judged_bank(index, *is_frozen).clone()

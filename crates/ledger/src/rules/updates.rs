@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     BankId, Party, Payee, State,
     history::{History, Key, Subject},
-    tables::{ROOT, UPDATES},
+    tables::ROOT,
 };
 
 const CHUNK: u64 = 64;
@@ -108,24 +108,33 @@ pub(super) struct Feed {
     unsaved: bool,
 }
 
+/// Gives the table and the key of a feed's unfinished chunk.
+type Locate = fn(&Feed) -> (Table, Vec<u8>);
+
 impl Feed {
-    pub fn load(party: Party, last: u64, is_version_1: bool, tables: &dyn ReadTables) -> Self {
-        let mut feed = Self { party, last, unfinished: Vec::new(), unsaved: false };
-        let (table, key) = feed.place_of_unfinished(is_version_1);
-        feed.unfinished = tables.get(table, &key).map(|row| decode(&row)).unwrap_or_default();
-        feed
+    /// A feed with `last` updates, whose unfinished chunk is yet to be loaded.
+    pub fn after(party: Party, last: u64) -> Self {
+        Self { party, last, unfinished: Vec::new(), unsaved: false }
     }
 
-    fn place_of_unfinished(&self, is_version_1: bool) -> (Table, Vec<u8>) {
-        match is_version_1 {
-            true => (UPDATES, chunk_key(self.party, self.last / CHUNK)),
-            false => (ROOT, self.party.key(b"updates")),
-        }
+    /// Where the unfinished chunk is kept.
+    pub fn row(&self) -> (Table, Vec<u8>) {
+        (ROOT, self.party.key(b"updates"))
     }
 
-    pub fn checkpoint(&mut self, is_version_1: bool, tables: &mut dyn Tables) {
+    /// The key that the unfinished chunk will have in history.
+    pub fn next_chunk_key(&self) -> Vec<u8> {
+        chunk_key(self.party, self.last / CHUNK)
+    }
+
+    pub fn load_unfinished(&mut self, locate: Locate, tables: &dyn ReadTables) {
+        let (table, key) = locate(self);
+        self.unfinished = tables.get(table, &key).map(|row| decode(&row)).unwrap_or_default();
+    }
+
+    pub fn save_unfinished(&mut self, locate: Locate, tables: &mut dyn Tables) {
         if std::mem::take(&mut self.unsaved) {
-            let (table, key) = self.place_of_unfinished(is_version_1);
+            let (table, key) = locate(self);
             match self.unfinished.is_empty() {
                 true => tables.delete(table, &key),
                 false => tables.put(table, &key, encode(&self.unfinished)),
@@ -133,9 +142,9 @@ impl Feed {
         }
     }
 
-    /// Leaves only whole chunks in the old table.
-    pub fn leave_version_1(&mut self, tables: &mut dyn Tables) {
-        let (table, key) = self.place_of_unfinished(true);
+    /// Deletes the stored copy of the unfinished chunk, so that it can be saved elsewhere.
+    pub fn unsave_unfinished(&mut self, locate: Locate, tables: &mut dyn Tables) {
+        let (table, key) = locate(self);
         tables.delete(table, &key);
         self.unsaved = true;
     }

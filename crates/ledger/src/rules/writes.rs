@@ -219,8 +219,7 @@ impl Ledger {
             | Action::LiftBar(_) => Err(CommandError::Forbidden),
             _ if self.account(bank).frozen => Err(CommandError::BankFrozen),
             Action::CreateAllocation { recipient, amount, drawer, expiry } => {
-                let (payee, expires_at_ms) =
-                    (Payee::Bank(recipient), expiry.time_ms(self.root.now_ms));
+                let (payee, expires_at_ms) = (Payee::Bank(recipient), expiry.time_ms(self.now_ms));
                 let allocation = Allocation::new(bank, payee, drawer, amount, expires_at_ms);
                 self.create(allocation, write.token_hash, tables)
             }
@@ -263,7 +262,7 @@ impl Ledger {
         key: Option<&PublicKey>,
         tables: &mut dyn Tables,
     ) -> Outcome {
-        let confirmers = &mut self.root.confirmers;
+        let confirmers = &mut self.confirmers.keys;
         let old = match (key, confirmers.contains_key(name)) {
             (None, false) => return Err(CommandError::UnknownConfirmer),
             (None, true) if confirmers.len() == 1 => return Err(CommandError::LastConfirmer),
@@ -274,26 +273,26 @@ impl Ledger {
             (Some(key), _) => confirmers.insert(name.to_owned(), *key),
         };
         if old.as_ref() != key {
-            self.root.confirmers_epoch += 1;
+            self.confirmers.epoch += 1;
             let about = About::Confirmer(name.to_owned());
             self.tell(Party::Operator, Kind::ConfirmersChanged, 0, about, tables);
         }
-        Ok(Done::Confirmers(self.root.confirmers_epoch))
+        Ok(Done::Confirmers(self.confirmers.epoch))
     }
 
     fn rotate_token(&mut self, party: Party, hash: B256, tables: &mut dyn Tables) -> Outcome {
         let retired = |hash: &B256| [b"retired-", hash.as_slice()].concat();
-        if self.root.tokens.contains_key(&hash) || tables.get(ROOT, &retired(&hash)).is_some() {
+        if self.tokens.contains_key(&hash) || tables.get(ROOT, &retired(&hash)).is_some() {
             return Err(CommandError::TokenInUse);
         }
         // Rotations from before version 3 must replay as they applied.
-        if self.v3.is_some() {
-            for (old, _) in self.root.tokens.iter().filter(|(_, holder)| **holder == party) {
+        if self.is_active(3) {
+            for (old, _) in self.tokens.iter().filter(|(_, holder)| **holder == party) {
                 tables.put(ROOT, &retired(old), encode(&party));
             }
         }
-        self.root.tokens.retain(|_, holder| *holder != party);
-        self.root.tokens.insert(hash, party);
+        self.tokens.retain(|_, holder| *holder != party);
+        self.tokens.insert(hash, party);
         self.tell_with_operator(party, Kind::TokenRotated, tables);
         Ok(Done::TokenRotated(party))
     }

@@ -14,7 +14,7 @@ impl World {
     /// does only its own work.
     pub(super) fn tick_ledger(&mut self) {
         let Store { machine, tables, clock, .. } = &mut self.ledger;
-        let tick = if machine.awaits_version_3() { Command::BeginVersion3 } else { Command::Tick };
+        let tick = if machine.is_active(3) { Command::Tick } else { Command::BeginVersion3 };
         machine.execute(clock.now_ms, tick, tables);
         self.promises.list.follow(Cause::Time, &self.ledger);
     }

@@ -8,8 +8,8 @@ use alloy_primitives::B256;
 use kestrel_raft::{Bytes, ReadTables, Table, Tables, decode};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Ledger, blocks,
+use crate::rules::{
+    Ledger, blocks, closed,
     history::{Key, Subject},
     tables::{
         BASES, COMMANDS, ENDED, FINGERPRINTS, FIRST_KEY, LISTINGS, SETTLED, SUBMISSIONS, UPDATES,
@@ -17,7 +17,7 @@ use super::{
 };
 
 /// In the order in which they move.
-pub(super) const OLD_TABLES: &[Table] =
+pub(in crate::rules) const OLD_TABLES: &[Table] =
     &[LISTINGS, ENDED, SETTLED, COMMANDS, UPDATES, BASES, SUBMISSIONS];
 const SUBJECTS: [Subject; 5] = [
     Subject::Updates,
@@ -49,7 +49,7 @@ pub struct OldRows {
 }
 
 impl Migration {
-    pub(super) fn starting(table: usize) -> Self {
+    pub(in crate::rules) fn starting(table: usize) -> Self {
         match table < OLD_TABLES.len() {
             true => Self::At { table, next_key: FIRST_KEY.into() },
             false => Self::Done,
@@ -91,11 +91,15 @@ impl Ledger {
     }
 
     /// Whether each open allocation knows its place in its banks' listings.
-    pub(super) fn has_moved_listings(&self) -> bool {
+    pub(in crate::rules) fn has_moved_listings(&self) -> bool {
         !matches!(self.migration(), Migration::NotBegun | Migration::At { table: 0, .. })
     }
 
-    pub(super) fn migrate(&mut self, OldRows { from, rows }: OldRows, tables: &mut dyn Tables) {
+    pub(in crate::rules) fn migrate(
+        &mut self,
+        OldRows { from, rows }: OldRows,
+        tables: &mut dyn Tables,
+    ) {
         let Migration::At { table, .. } = from else { return };
         if from == self.history.migration {
             rows.iter().for_each(|(key, row)| self.move_row(OLD_TABLES[table], key, row, tables));
@@ -110,7 +114,7 @@ impl Ledger {
                 let party = u16::from_be_bytes(*key.first_chunk().expect("the key names a party"));
                 self.book.list(B256::from_slice(row), party.into(), number());
             }
-            ENDED => super::closed::put(B256::from_slice(key), &decode(row), tables),
+            ENDED => closed::put(B256::from_slice(key), &decode(row), tables),
             SUBMISSIONS => tables.put(FINGERPRINTS, key, blocks::old_fingerprints(row)),
             _ => {}
         }

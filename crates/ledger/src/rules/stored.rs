@@ -1,0 +1,191 @@
+//! How the machine's fields are kept in the table [`ROOT`].
+//!
+//! Releases 0.1.0 to 0.3.0 each added a row, and those three are frozen. To add a field, give it a row
+//! of its own, which is absent for as long as the field has its opening value. No stored byte changes
+//! then, and until a command sets the field, the last release can still open the tables.
+
+use std::{borrow::Cow, collections::BTreeMap};
+
+use alloy_primitives::B256;
+use kestrel_protocol::{Amount, PublicKey};
+use kestrel_raft::{ReadTables, Tables, decode, encode};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{
+    Account, Bar, ChainRecord, Ledger, Party,
+    book::Book,
+    edit_wait::EditWait,
+    filing::Unfiled,
+    history::History,
+    hold_list::{HoldList, ListRoot},
+    ledger::{Cash, Confirmers},
+    restores::Jump,
+    sources::Changes,
+    tables::ROOT,
+    updates::Feed,
+};
+
+const FIRST_ROW: &[u8] = b"root";
+/// It exists once version 2 has begun.
+const SECOND_ROW: &[u8] = b"root-2";
+/// It exists once version 3 has begun.
+const THIRD_ROW: &[u8] = b"root-3";
+
+#[derive(Serialize, Deserialize)]
+struct FirstRow<'a> {
+    now_ms: u64,
+    head: ChainRecord,
+    backing: Amount,
+    accounts: Cow<'a, [Account]>,
+    tokens: Cow<'a, BTreeMap<B256, Party>>,
+    confirmers: Cow<'a, BTreeMap<String, PublicKey>>,
+    confirmers_epoch: u64,
+    v1_holds_epoch: u64,
+    allocations_made: u64,
+    v1_holds_granted: u64,
+    /// By [`Party::index`].
+    last_updates: Vec<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SecondRow<'a> {
+    first_v2_block: u64,
+    generation: u64,
+    bars: Cow<'a, BTreeMap<String, Bar>>,
+    edit_wait: Cow<'a, EditWait>,
+    jumps: Cow<'a, [(Jump, Vec<u64>)]>,
+    is_closed: bool,
+    forced_s: u64,
+    unfiled: Cow<'a, Option<Unfiled>>,
+    list: Cow<'a, ListRoot>,
+    sources_version: u64,
+    history: Cow<'a, History>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ThirdRow {
+    head_version: u32,
+    log_forced_s: Option<u64>,
+    earliest_end_ms: u64,
+    review_began_ms: Option<u64>,
+    has_lapsed_early: bool,
+}
+
+fn read<T: DeserializeOwned>(key: &[u8], tables: &dyn ReadTables) -> Option<T> {
+    tables.get(ROOT, key).map(|row| decode(&row))
+}
+
+impl Ledger {
+    /// Takes a ledger from its opening state to the one in `tables`.
+    pub(super) fn read_rows(&mut self, tables: &dyn ReadTables) {
+        if let Some(row) = read(FIRST_ROW, tables) {
+            self.take_first_row(row);
+        }
+        match read(SECOND_ROW, tables) {
+            Some(row) => self.take_second_row(row, tables),
+            None if !self.is_active(2) => self.read_v1_rows(tables),
+            None => {}
+        }
+        if let Some(row) = read(THIRD_ROW, tables) {
+            self.take_third_row(row);
+        }
+    }
+
+    pub(super) fn write_rows(&mut self, tables: &mut dyn Tables) {
+        tables.put(ROOT, FIRST_ROW, encode(&self.first_row()));
+        if !self.is_active(2) {
+            return self.write_v1_rows(tables);
+        }
+        self.book.save(usize::MAX, tables);
+        self.list.checkpoint(tables);
+        self.feeds.iter_mut().for_each(|feed| feed.save_unfinished(Feed::row, tables));
+        tables.put(ROOT, SECOND_ROW, encode(&self.second_row()));
+        if self.is_active(3) {
+            tables.put(ROOT, THIRD_ROW, encode(&self.third_row()));
+        }
+    }
+
+    fn first_row(&self) -> FirstRow<'_> {
+        FirstRow {
+            now_ms: self.now_ms,
+            head: self.head,
+            backing: self.cash.backing,
+            accounts: Cow::Borrowed(&self.cash.accounts),
+            tokens: Cow::Borrowed(&self.tokens),
+            confirmers: Cow::Borrowed(&self.confirmers.keys),
+            confirmers_epoch: self.confirmers.epoch,
+            v1_holds_epoch: self.v1.holds_epoch,
+            allocations_made: self.allocations_made,
+            v1_holds_granted: self.v1.holds_granted,
+            last_updates: self.feeds.iter().map(Feed::last).collect(),
+        }
+    }
+
+    fn take_first_row(&mut self, row: FirstRow) {
+        self.now_ms = row.now_ms;
+        self.head = row.head;
+        self.cash = Cash { backing: row.backing, accounts: row.accounts.into_owned() };
+        self.tokens = row.tokens.into_owned();
+        self.confirmers =
+            Confirmers { keys: row.confirmers.into_owned(), epoch: row.confirmers_epoch };
+        self.allocations_made = row.allocations_made;
+        (self.v1.holds_epoch, self.v1.holds_granted) = (row.v1_holds_epoch, row.v1_holds_granted);
+        let feeds = self.genesis_config.parties().zip(row.last_updates);
+        self.feeds = feeds.map(|(party, last)| Feed::after(party, last)).collect();
+    }
+
+    fn second_row(&self) -> SecondRow<'_> {
+        SecondRow {
+            first_v2_block: self.versions.first_v2_block,
+            generation: self.restores.generation,
+            bars: Cow::Borrowed(&self.bars),
+            edit_wait: Cow::Borrowed(&self.edit_wait),
+            jumps: Cow::Borrowed(&self.restores.kept),
+            is_closed: self.restores.is_closed,
+            forced_s: self.restores.forced_s,
+            unfiled: Cow::Borrowed(&self.unfiled),
+            list: Cow::Borrowed(&self.list.root),
+            sources_version: self.sources_version(),
+            history: Cow::Borrowed(&self.history),
+        }
+    }
+
+    /// Also loads the hold list, the book and the feeds, which have rows of their own.
+    fn take_second_row(&mut self, row: SecondRow, tables: &dyn ReadTables) {
+        self.versions.raise_to(2);
+        self.versions.first_v2_block = row.first_v2_block;
+        self.restores.generation = row.generation;
+        self.restores.kept = row.jumps.into_owned();
+        self.restores.is_closed = row.is_closed;
+        self.restores.forced_s = row.forced_s;
+        self.bars = row.bars.into_owned();
+        self.edit_wait = row.edit_wait.into_owned();
+        self.unfiled = row.unfiled.into_owned();
+        self.history = row.history.into_owned();
+
+        self.list = HoldList::load(row.list.into_owned(), tables);
+        self.book = Book::load(self.list.holds(), tables);
+        self.book.changes = Changes::starting_at(row.sources_version);
+        self.list.find_slots(&self.book);
+        self.feeds.iter_mut().for_each(|feed| feed.load_unfinished(Feed::row, tables));
+    }
+
+    fn third_row(&self) -> ThirdRow {
+        ThirdRow {
+            head_version: self.versions.head,
+            log_forced_s: self.fencing.log_forced_s,
+            earliest_end_ms: self.fencing.earliest_end_ms,
+            review_began_ms: self.restores.review_began_ms,
+            has_lapsed_early: self.has_lapsed_early,
+        }
+    }
+
+    fn take_third_row(&mut self, row: ThirdRow) {
+        self.versions.raise_to(3);
+        self.versions.head = row.head_version;
+        self.fencing.log_forced_s = row.log_forced_s;
+        self.fencing.earliest_end_ms = row.earliest_end_ms;
+        self.restores.review_began_ms = row.review_began_ms;
+        self.has_lapsed_early = row.has_lapsed_early;
+    }
+}
