@@ -11,7 +11,7 @@ use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U256, keccak256};
 use alloy_sol_types::{SolCall, sol};
-use kestrel_protocol::genesis::{BulkWallets, COIN, FORMAT_VERSION};
+use kestrel_protocol::genesis::{BulkWallets, COIN};
 use kestrel_protocol::log::SignedTx;
 use kestrel_protocol::payout::{self, RefFrom};
 use kestrel_protocol::{Amount, Answer, Genesis, Params, Position, Question, SecretKey, gateway};
@@ -52,7 +52,7 @@ pub fn params() -> Params {
 
 /// A chain that funds `wallets`, with no banks or confirmers, and its block 0.
 pub fn genesis(params: Params, wallets: &[Address]) -> (Genesis, Arc<Block>) {
-    genesis_of_version(FORMAT_VERSION, params, wallets)
+    genesis_of_version(kestrel_protocol::VERSION, params, wallets)
 }
 
 pub fn genesis_of_version(

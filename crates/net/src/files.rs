@@ -8,7 +8,7 @@ use std::{
 };
 
 use kestrel_faults::timed_as_sync;
-use kestrel_protocol::{Genesis, genesis};
+use kestrel_protocol::{Genesis, VERSION};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::SetupError;
@@ -50,8 +50,8 @@ pub fn read_versioned<T: DeserializeOwned>(path: &Path, known: u32) -> Result<T,
 
 /// Reads a `genesis.json`. A chain keeps the one that it began with, so every version stays good.
 pub fn read_genesis(path: &Path) -> Result<Genesis, SetupError> {
-    match read_versioned(path, genesis::FORMAT_VERSION) {
-        Err(SetupError::Version { found: 1, .. }) => read_json(path),
+    match read_versioned(path, VERSION) {
+        Err(SetupError::Version { found: 1..VERSION, .. }) => read_json(path),
         read => read,
     }
 }

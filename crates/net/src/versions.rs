@@ -6,7 +6,6 @@
 use std::{collections::HashMap, fmt, ops::RangeInclusive, sync::LazyLock, time::Duration};
 
 use http::{HeaderMap, HeaderValue};
-use kestrel_protocol::{OLDEST_VERSION, VERSION};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -17,7 +16,9 @@ const HEADER: &str = "kestrel-protocol";
 /// A refused node keeps trying, so one that has not for this long has gone or been upgraded.
 const REPORTED_FOR: Duration = Duration::from_secs(15);
 
-const OURS: Versions = Versions(OLDEST_VERSION..=VERSION);
+/// The versions of the calls, which are not those of the chain's rules. Adding a call or a field
+/// changes neither end of the range.
+const OURS: Versions = Versions(4..=4);
 
 struct Versions(RangeInclusive<u32>);
 
@@ -47,7 +48,7 @@ impl fmt::Display for Versions {
 /// Says which versions this node supports.
 pub(crate) fn state_ours(headers: &mut HeaderMap) {
     static VALUE: LazyLock<HeaderValue> = LazyLock::new(|| {
-        format!("{OLDEST_VERSION}-{VERSION}").try_into().expect("digits make a header")
+        format!("{}-{}", OURS.0.start(), OURS.0.end()).try_into().expect("digits make a header")
     });
     headers.insert(HEADER, VALUE.clone());
 }

@@ -13,7 +13,7 @@ use kestrel_net::{
     files::{self, Access},
     tls::Authority,
 };
-use kestrel_protocol::{Genesis, Params, Role, SecretKey, genesis};
+use kestrel_protocol::{Genesis, Params, Role, SecretKey};
 
 use crate::{
     Node, Secrets,
@@ -120,7 +120,7 @@ impl TestCluster {
 pub fn empty_genesis() -> (Genesis, Secrets) {
     let key = SecretKey::from(B256::repeat_byte(1));
     let genesis = Genesis {
-        version: genesis::FORMAT_VERSION,
+        version: kestrel_protocol::VERSION,
         hash: B256::repeat_byte(2),
         params: Params::new(Address::ZERO, key.public(), key.public()),
         confirmers: Default::default(),

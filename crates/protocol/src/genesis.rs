@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Amount, BlockHash, PublicKey};
 
-/// The version of a new `genesis.json`, which is also the protocol version of its block 0.
-pub const FORMAT_VERSION: u32 = 2;
-
 /// One coin, in base units.
 pub const COIN: Amount = 1_000_000_000_000_000_000;
 
@@ -25,6 +22,7 @@ pub const BASE_FEE: u64 = 7;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct Genesis {
+    /// The protocol version of block 0.
     pub version: u32,
     /// The hash of block 0, which commits to [`Params`] and the opening state. It names this chain
     /// in every data folder.

@@ -5,12 +5,10 @@
 //! the list with [`ExtendHolds`], every follower executes as far as the list answers, and only a
 //! block that the list starts with can commit. A hold is an entry whose legs are [`Answer::Held`].
 
-use std::sync::Arc;
-
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
-use crate::{Params, Position, Reason, Role, TxLegs, call};
+use crate::{Amendment, Params, Position, Reason, Role, TxLegs, call};
 
 /// The most legs and block ends in one [`ExtendHolds`].
 pub const MAX_EXTENSION: usize = 16_384;
@@ -78,14 +76,6 @@ pub struct Denial {
     /// The first of them that cannot, counted from 0.
     pub leg: u32,
     pub reason: Reason,
-}
-
-/// The rules from one block on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Amendment {
-    pub version: u32,
-    pub params: Arc<Params>,
 }
 
 /// An entry as followers see it. They ask the question themselves, so a digest is enough.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::holds::HoldUpdate;
 use crate::{
-    BlockHash, HoldPoint, NodeTag, Position, Proposal, PublicKey, Reason, Role, SecretKey,
-    Signature, Submission, attest, call,
+    BlockHash, HoldPoint, NodeTag, Position, Proposal, PublicKey, Reason, Recoveries, Role,
+    SecretKey, Signature, Submission, attest, call,
 };
 
 /// Asks whether legs could be held now, and holds nothing. The reply is the first one's failure,
@@ -226,6 +226,15 @@ pub type ConfirmersVersion = (Recovery, u64);
 impl Heartbeat {
     pub fn recovery(&self) -> Recovery {
         Recovery { generation: self.generation, forced_s: self.forced_s }
+    }
+
+    /// What the next amendment names. No block opens while the log has yet to report.
+    pub fn recoveries(&self) -> Recoveries {
+        Recoveries {
+            generation: self.generation,
+            ledger_forced_s: self.forced_s,
+            log_forced_s: self.log_forced_s.unwrap_or_default(),
+        }
     }
 
     pub fn confirmers_version(&self) -> ConfirmersVersion {

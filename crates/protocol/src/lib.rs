@@ -12,6 +12,7 @@
 //! Every type round-trips through postcard, which carries it between nodes and onto disks, so
 //! fields and variants are never reordered. What protocol version 1 stored is read through [`v1`].
 
+mod amendment;
 pub mod apps;
 mod attest;
 pub mod batch;
@@ -34,20 +35,21 @@ pub mod result;
 pub mod tx;
 pub mod v1;
 
+pub use amendment::{Amendment, Recoveries};
 pub use attest::{Confirmation, Proof};
 pub use block::{BlockHash, BlockHeader, GatewayProof, Proposal, Submission};
 pub use call::{Call, NodeTag, Role};
 pub use changes::{AccountChange, Changes};
 pub use genesis::{Genesis, LegPolicy, Params};
-pub use holds::{Amendment, Answer, Denial, HoldPoint, Question};
+pub use holds::{Answer, Denial, HoldPoint, Question};
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use leg::{Amount, Leg, LegKind, PaymentDetails, TxLegs};
 pub use log::{Position, TxHash};
 pub use manifest::{Manifest, ManifestV2};
 pub use reason::Reason;
 
-/// The newest protocol version that this release knows.
-pub const VERSION: u32 = 3;
-/// The oldest under which it can work with other nodes. It reads older blocks, and makes those
-/// of version 2 until Harrowgate amends the rules.
-pub const OLDEST_VERSION: u32 = 3;
+/// The newest protocol version that this release knows, and the one at which a new chain starts.
+///
+/// A chain's own version is replicated state, so no state machine may read this while it applies a
+/// command. Calls between nodes and stored files have version numbers of their own.
+pub const VERSION: u32 = 4;

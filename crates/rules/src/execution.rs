@@ -227,7 +227,7 @@ impl<E: Executor> Execution<E> {
         let Some(Answer::End { end_ms, amendment }) = answers(self.next_entry(), &question) else {
             return Err(Stop::Unanswered);
         };
-        if let Some(Amendment { version, params }) = amendment.clone() {
+        if let Some(Amendment { version, params, .. }) = amendment.clone() {
             if !(self.env.version..=VERSION).contains(&version) {
                 return Err(Stop::UnknownVersion(version));
             }

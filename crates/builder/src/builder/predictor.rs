@@ -14,11 +14,13 @@ pub struct Predictions<'a> {
     pub amendment: Option<Amendment>,
 }
 
-/// What Harrowgate says that the head's child starts with, if that is the pending block.
+/// What Harrowgate says that the head's child starts with, if that is the pending block. One that
+/// only names a recovery is not predicted, which costs a round trip.
 pub fn due_amendment(chain: &Chain) -> Option<Amendment> {
     let version = chain.ledger().protocol_version;
     let is_due = chain.tip().manifest.version().max(2) < version && !chain.is_sealing();
-    is_due.then(|| Amendment { version, params: chain.params().clone() })
+    let recoveries = chain.ledger().recoveries();
+    is_due.then(|| Amendment::new(version, chain.params().clone()).after(recoveries))
 }
 
 impl Predictor for Predictions<'_> {

@@ -99,7 +99,7 @@ impl World {
             3 => farthest_ms,
             _ => timely_end_ms(&self.params, self.ledger.clock.now_ms),
         };
-        let amendment = Amendment { version: 99, params: self.params.clone() };
+        let amendment = Amendment::new(99, self.params.clone());
         Answer::End { end_ms, amendment: self.rng.random_bool(0.2).then_some(amendment) }
     }
 

@@ -127,7 +127,8 @@ fn participant_key(name: &str) -> SecretKey {
 impl World {
     pub fn new(seed: u64, shape: Shape) -> Self {
         let wallets: Vec<Address> = (0..shape.wallets).map(|n| Wallet::new(n).address).collect();
-        let (mut genesis, block) = testing::genesis(shape.params(), &wallets);
+        // Every run includes the move to the newest version.
+        let (mut genesis, block) = testing::genesis_of_version(2, shape.params(), &wallets);
         genesis.banks = BANKS.map(|name| (name.to_owned(), U256::from(1000 * COIN))).into();
         genesis.confirmers =
             PARTICIPANTS.map(|p| (p.to_owned(), participant_key(p).public())).into();

@@ -114,7 +114,8 @@ fn a_genesis_that_would_break_an_invariant_is_refused() {
         error(&|genesis| genesis.wallets = None),
         GenesisError::WalletCount { expected: 0, found: 1 }
     );
-    assert_eq!(error(&|genesis| genesis.version = 4), GenesisError::Version(4));
+    let later = kestrel_protocol::VERSION + 1;
+    assert_eq!(error(&|genesis| genesis.version = later), GenesisError::Version(later));
     assert!(matches!(
         error(&|genesis| genesis.params.limits.block_gas = 1),
         GenesisError::Params(_)

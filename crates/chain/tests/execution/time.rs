@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_chain::testing::{CREATED_MS, hold_all};
 use kestrel_chain::{Block, StateView, Step, Stop};
-use kestrel_protocol::{Amendment, Answer, Params, Position, Reason};
+use kestrel_protocol::{Amendment, Answer, Params, Position, Reason, VERSION};
 use rand::prelude::*;
 
 use crate::harness::*;
@@ -99,17 +99,17 @@ fn an_amendment_holds_from_its_block_on_and_through_a_checkpoint() {
     chain.cut();
     let amend = |chain: &Harness, version, params: &Arc<Params>| {
         let (mut pending, params) = (chain.pending(), params.clone());
-        let (end_ms, amendment) = (chain.log.now_ms, Some(Amendment { version, params }));
+        let (end_ms, amendment) = (chain.log.now_ms, Some(Amendment::new(version, params)));
         let answer = Answer::End { end_ms, amendment };
         (chain.run(&mut pending, usize::MAX, |_, _| Some(answer.clone())), pending)
     };
-    let (stop, pending) = amend(&chain, 4, &dearer);
-    assert_eq!((stop, pending.end()), (Stop::UnknownVersion(4), Position(0)));
-    let (_, mut undone) = amend(&chain, 3, &dearer);
+    let (stop, pending) = amend(&chain, VERSION + 1, &dearer);
+    assert_eq!((stop, pending.end()), (Stop::UnknownVersion(VERSION + 1), Position(0)));
+    let (_, mut undone) = amend(&chain, VERSION, &dearer);
     undone.rewind_to_entry(0);
     assert_eq!(undone.params(), &chain.params);
 
-    let block = chain.commit(amend(&chain, 3, &dearer).1.seal());
+    let block = chain.commit(amend(&chain, VERSION, &dearer).1.seal());
     assert_eq!(refused(&block), [(first.hash, Reason::InvalidTransaction)]);
     let restored = Block::from_checkpoint(&chain.params, block.checkpoint(), block.state.clone());
     chain.head = Arc::new(restored.unwrap());
@@ -120,6 +120,6 @@ fn an_amendment_holds_from_its_block_on_and_through_a_checkpoint() {
     chain.send(first);
     let third = chain.send(alice.pay(0, bob.address, 3));
     chain.cut();
-    let block = chain.commit(amend(&chain, 3, &chain.params).1.seal());
+    let block = chain.commit(amend(&chain, VERSION, &chain.params).1.seal());
     assert_eq!(included(&block), [third.hash]);
 }

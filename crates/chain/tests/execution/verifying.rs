@@ -90,7 +90,11 @@ fn every_part_of_a_manifest_is_checked() {
     for (index, change) in changes.into_iter().enumerate() {
         assert_eq!(error_with(&chain, &block, change), DeriveError::WrongManifest, "{index}");
     }
-    assert_eq!(error_with(&chain, &block, |it| it.version = 4), DeriveError::UnknownVersion(4));
+    const LATER: u32 = kestrel_protocol::VERSION + 1;
+    assert_eq!(
+        error_with(&chain, &block, |it| it.version = LATER),
+        DeriveError::UnknownVersion(LATER)
+    );
 }
 
 #[test]

@@ -11,7 +11,7 @@ use kestrel_ledger::rules::token_hash;
 use kestrel_net::tls::Authority;
 use kestrel_protocol::{
     Genesis, Params, SecretKey,
-    genesis::{self, BulkWallets, COIN, GenesisAccount, LegPolicy},
+    genesis::{BulkWallets, COIN, GenesisAccount, LegPolicy},
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, de};
@@ -229,7 +229,7 @@ impl ChainSecrets {
         let balance = U256::from(DEV_WALLET_COINS * COIN);
         let count = chain.dev_wallets;
         let mut genesis = Genesis {
-            version: genesis::FORMAT_VERSION,
+            version: kestrel_protocol::VERSION,
             hash: B256::ZERO,
             params,
             confirmers: self

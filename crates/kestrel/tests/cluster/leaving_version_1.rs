@@ -64,7 +64,7 @@ pub async fn assert_goes_on_with_holds(net: &Devnet, may_last: bool) {
     pay(client, DEV_KEYS[0], Address::repeat_byte(9)).await;
     let nonce = json!([refused.sender, "latest"]);
     assert_eq!(client.rpc::<U64>("eth_getTransactionCount", nonce).await.unwrap(), U64::ZERO);
-    assert_eq!(net.status().await["protocolVersion"], kestrel_protocol::VERSION);
+    assert_eq!(net.status().await["protocolVersion"], 3);
     let first = outcome(client, refused.hash).await;
     assert_eq!(first.reason.as_deref(), Some("allocation_not_accepted"));
 

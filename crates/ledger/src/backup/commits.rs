@@ -5,7 +5,7 @@
 //! A block that is in doubt counts as committed.
 
 use alloy_primitives::B256;
-use kestrel_protocol::{Proposal, ledger::LogRecovery};
+use kestrel_protocol::{ManifestV2, Proposal, Recoveries, ledger::LogRecovery};
 
 use crate::rules::Ledger;
 
@@ -14,13 +14,29 @@ pub(super) struct Link {
     number: u64,
     hash: B256,
     parent: B256,
-    end_ms: u64,
+    age: Age,
+}
+
+/// What shows whether a block was built after a recovery of the log.
+#[derive(Clone, Copy)]
+enum Age {
+    /// Its end, before protocol version 4.
+    EndMs(u64),
+    /// The log's recovery that its amendment names.
+    After(u64),
+    /// It follows the same recovery as its parent.
+    Inherited,
 }
 
 impl Link {
     pub fn of(Proposal { header, manifest }: &Proposal) -> Self {
-        let end_ms = manifest.v2().map_or(u64::MAX, |manifest| manifest.end_ms);
-        Self { number: header.number, hash: header.hash(), parent: header.parent_hash, end_ms }
+        let age = match manifest.v2() {
+            None => Age::EndMs(u64::MAX),
+            Some(old) if old.version < Recoveries::FIRST_VERSION => Age::EndMs(old.end_ms),
+            Some(ManifestV2 { amendment: Some(it), .. }) => Age::After(it.recoveries.log_forced_s),
+            Some(_) => Age::Inherited,
+        };
+        Self { number: header.number, hash: header.hash(), parent: header.parent_hash, age }
     }
 }
 
@@ -28,9 +44,11 @@ impl Link {
 pub(super) struct Commits<T> {
     /// The last block that is known to have committed.
     head: u64,
+    /// The log's recovery that it follows.
+    head_log_forced_s: u64,
     committed: Vec<T>,
     /// Its children, one of which may have.
-    children: Vec<(B256, T)>,
+    children: Vec<(Link, T)>,
     log_forced_s: Option<u64>,
     earliest_end_ms: u64,
 }
@@ -39,6 +57,7 @@ impl<T> Commits<T> {
     pub fn after(ledger: &Ledger) -> Self {
         Self {
             head: ledger.record().number,
+            head_log_forced_s: ledger.head_recoveries().log_forced_s,
             committed: Vec::new(),
             children: Vec::new(),
             log_forced_s: ledger.log_forced_s(),
@@ -57,13 +76,21 @@ impl<T> Commits<T> {
     pub fn ask(&mut self, block: Link, value: T) {
         // Only a child of the head is ever admitted.
         if block.number > self.head + 1 {
-            let parent = self.children.drain(..).find(|(hash, _)| *hash == block.parent);
+            let parent = self.children.drain(..).find(|(child, _)| child.hash == block.parent);
+            if let Some((Link { age: Age::After(forced_s), .. }, _)) = parent {
+                self.head_log_forced_s = forced_s;
+            }
             self.committed.extend(parent.map(|(_, value)| value));
             self.head = block.number - 1;
         }
-        let is_new = self.children.iter().all(|(hash, _)| *hash != block.hash);
-        if is_new && block.number > self.head && block.end_ms >= self.earliest_end_ms {
-            self.children.push((block.hash, value));
+        let is_new = self.children.iter().all(|(child, _)| child.hash != block.hash);
+        let may_commit = match block.age {
+            Age::EndMs(end_ms) => end_ms >= self.earliest_end_ms,
+            Age::After(forced_s) => self.log_forced_s == Some(forced_s),
+            Age::Inherited => self.log_forced_s == Some(self.head_log_forced_s),
+        };
+        if is_new && block.number > self.head && may_commit {
+            self.children.push((block, value));
         }
     }
 
@@ -80,10 +107,28 @@ mod tests {
     /// A block's name is ten times its number and more, and is its end too.
     fn ask(commits: &mut Commits<u8>, blocks: &[(u8, u8)]) {
         for &(name, parent) in blocks {
-            let (hash, parent) = (B256::repeat_byte(name), B256::repeat_byte(parent));
-            commits
-                .ask(Link { number: (name / 10).into(), hash, parent, end_ms: name.into() }, name);
+            ask_for(commits, (name, parent), Age::EndMs(name.into()));
         }
+    }
+
+    fn ask_for(commits: &mut Commits<u8>, (name, parent): (u8, u8), age: Age) {
+        let (hash, parent) = (B256::repeat_byte(name), B256::repeat_byte(parent));
+        commits.ask(Link { number: (name / 10).into(), hash, parent, age }, name);
+    }
+
+    #[test]
+    fn from_version_4_on_only_blocks_that_follow_the_recovery_are_counted_after_it() {
+        let mut commits = Commits { log_forced_s: Some(0), ..Commits::default() };
+        ask_for(&mut commits, (10, 0), Age::Inherited);
+        for forced_s in [1, 2] {
+            commits.note_log_recovery(Some(LogRecovery { forced_s, now_ms: 99 }));
+        }
+        ask_for(&mut commits, (20, 10), Age::Inherited);
+        ask_for(&mut commits, (21, 10), Age::After(1));
+        assert_eq!(Vec::from_iter(commits.children.iter().map(|(_, name)| *name)), [0; 0]);
+        ask_for(&mut commits, (22, 10), Age::After(2));
+        ask_for(&mut commits, (30, 22), Age::Inherited);
+        assert_eq!(Vec::from_iter(commits.finish()), [10, 22, 30]);
     }
 
     #[test]

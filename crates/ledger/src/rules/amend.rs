@@ -1,9 +1,9 @@
-//! Moving the chain from protocol version 2 to 3.
+//! Which protocol version is active, and when a block opens with an amendment.
 //!
-//! A command begins the move, so the entries that an earlier release wrote apply as they did. The
+//! A command activates a version, so the entries that an earlier release wrote apply as they did. The
 //! next block that opens then carries the amendment, and the blocks before it commit as they are.
 
-use kestrel_protocol::{Amendment, Answer};
+use kestrel_protocol::{Amendment, Answer, Manifest, Recoveries};
 
 use super::{Ledger, hold_list::Listed};
 
@@ -13,17 +13,27 @@ pub(super) struct Versions {
     pub active: u32,
     /// The head's version, or 2 if that is older.
     pub head: u32,
+    /// What the last committed amendment named.
+    pub head_recoveries: Recoveries,
     /// The first block past version 1, once that version has ended.
     pub first_v2_block: u64,
 }
 
 impl Versions {
     pub fn opening(version: u32) -> Self {
-        Self { active: version, head: version.max(2), first_v2_block: 0 }
+        let head_recoveries = Recoveries::default();
+        Self { active: version, head: version.max(2), head_recoveries, first_v2_block: 0 }
     }
 
     pub fn raise_to(&mut self, version: u32) {
         self.active = self.active.max(version);
+    }
+
+    pub fn move_head(&mut self, manifest: &Manifest) {
+        self.head = manifest.version().max(2);
+        if let Some(amendment) = manifest.v2().and_then(|it| it.amendment.as_ref()) {
+            self.head_recoveries = amendment.recoveries;
+        }
     }
 }
 
@@ -33,25 +43,29 @@ impl Ledger {
         self.versions.active >= version
     }
 
+    /// The recoveries that the head was built after.
+    pub fn head_recoveries(&self) -> Recoveries {
+        self.versions.head_recoveries
+    }
+
     /// The version under which the head's child is built.
     pub(super) fn child_version(&self) -> u32 {
-        if !self.is_active(2) {
-            return 1;
+        match self.list.range(0..u64::MAX).next() {
+            Some(opening) => amendment_in(opening).map_or(self.versions.head, |it| it.version),
+            None => self.versions.active,
         }
-        let amendment = match self.list.range(0..u64::MAX).next() {
-            Some(opening) => amendment_in(opening).cloned(),
-            None => self.due_amendment(),
-        };
-        amendment.map_or(self.versions.head, |amendment| amendment.version)
     }
 
     /// What the next block to open starts with. It follows from the head and the list, so an amendment
     /// that is cut back is issued again.
     pub(super) fn due_amendment(&self) -> Option<Amendment> {
-        let is_due = self.versions.head < self.versions.active
-            && self.list.range(0..u64::MAX).all(|listed| amendment_in(listed).is_none());
-        let params = || self.params().clone().into();
-        is_due.then(|| Amendment { version: self.versions.active, params: params() })
+        let Versions { active, head, head_recoveries, .. } = self.versions;
+        let under = |version| Amendment::new(version, self.params().clone());
+        let wanted = under(active).after(self.heartbeat().recoveries());
+        // The list can be long, so it is searched only while the head is out of date.
+        let is_due = wanted != under(head).after(head_recoveries)
+            && self.list.range(0..u64::MAX).filter_map(amendment_in).last() != Some(&wanted);
+        is_due.then_some(wanted)
     }
 }
 

@@ -13,7 +13,7 @@ use super::{Admitted, Ledger, OldRows, Screened, Write, Written, v1};
 
 /// A command as it is stored, under the version of the rules that apply it.
 ///
-/// Version 1 stored bare commands, so each of those is a variant of its own. Version 3 adds
+/// Version 1 stored bare commands, so each of those is a variant of its own. Later versions add
 /// to version 2's commands. A replica that meets one that it does not know stops, and says so.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
@@ -64,6 +64,8 @@ pub enum Command {
     ReopenAfter(Recovery),
     /// A follower has Harrowgate's signature, from after this recovery, on a head that it now lacks.
     HeadLost(Recovery),
+    /// Begins this protocol version, which every node has promised to support.
+    Activate(u32),
 }
 
 impl Command {
@@ -140,6 +142,10 @@ impl Ledger {
             }
             Command::BeginVersion3 => {
                 self.versions.raise_to(3);
+                Reply::Nothing
+            }
+            Command::Activate(version) => {
+                self.versions.raise_to(version);
                 Reply::Nothing
             }
             Command::NoteLogRecovery(log) => {

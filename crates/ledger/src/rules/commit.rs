@@ -178,7 +178,8 @@ impl Ledger {
         let (context, number) = (self.context(), submission.header.number);
         let (hash, end) = (submission.header.hash(), submission.manifest.end());
         self.head = ChainRecord { number, hash, end, running_hash: *running_hash };
-        (self.versions.head, self.has_lapsed_early) = (submission.manifest.version().max(2), false);
+        self.versions.move_head(&submission.manifest);
+        self.has_lapsed_early = false;
         self.book.changes.record(None);
         let moved = self.cash.backing.abs_diff(backing_before);
         self.tell(Party::Operator, Kind::Committed, moved, About::Block(number), tables);

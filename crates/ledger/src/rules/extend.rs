@@ -152,7 +152,8 @@ impl Ledger {
     /// The end of the block whose first record has this timestamp. A rebuilt block keeps the lost
     /// one's end, and so its time, because what executes may depend on both.
     fn name_end(&mut self, timestamp_ms: u64, wanted_ms: u64) -> Result<u64, Stopped> {
-        let (params, earliest_ms) = (self.params(), self.fencing.earliest_end_ms);
+        let params = self.params();
+        let earliest_ms = if self.fences_by_time() { self.earliest_end_ms() } else { 0 };
         // Verifiers check the record's timestamp, so a block commits only with a time that had come.
         // Nobody may have checked the question that a kept end answered.
         let timely_ms = match self.is_active(3) {

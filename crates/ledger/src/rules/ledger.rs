@@ -106,7 +106,7 @@ impl Machine for Ledger {
     type Command = Entry;
     type Reply = Reply;
 
-    const FORMAT: u32 = 3;
+    const FORMAT: u32 = 4;
     const OLDEST_FORMAT: u32 = 1;
     const TABLES: &'static [Table] = tables::ALL;
     const ADDED_TABLES: usize = tables::ADDED;

@@ -1,9 +1,12 @@
 //! Keeping blocks from committing over records that a recovery of the log has lost.
 //!
 //! Builders and verifiers that are cut off from the log may hold a proof and every confirmation for
-//! such a block. So when the log reports a recovery, the list is emptied, and every later block gets
-//! an end that no earlier one can have had. No earlier block is then on the list again. Followers
-//! read the new list only once they have checked their records against the recovered log.
+//! such a block. So when the log reports a recovery, the list is emptied, and the next block opens with
+//! an amendment that names the recovery. The list's hash covers that, so no earlier block is ever on
+//! it again. Followers read the new list only once they have checked their records against the
+//! recovered log.
+//!
+//! Protocol version 3 instead gives every later block an end that no earlier one can have had.
 
 use kestrel_protocol::ledger::LogRecovery;
 use kestrel_raft::Tables;
@@ -15,7 +18,7 @@ use super::{Ledger, hold_list::Listed};
 pub(super) struct Fencing {
     /// See [`Ledger::log_forced_s`].
     pub log_forced_s: Option<u64>,
-    /// No block that opens from now on ends before this.
+    /// Under protocol version 3, no block that opens from now on ends before this.
     pub earliest_end_ms: u64,
 }
 
@@ -29,9 +32,14 @@ impl Ledger {
         self.fencing.log_forced_s
     }
 
-    /// No block that ends before this can commit any more.
+    /// No block of protocol version 3 that ends before this can commit any more.
     pub fn earliest_end_ms(&self) -> u64 {
         self.fencing.earliest_end_ms
+    }
+
+    /// Whether a later end, and not an amendment, sets new blocks apart from abandoned ones.
+    pub(super) fn fences_by_time(&self) -> bool {
+        self.versions.active == 3
     }
 
     pub(super) fn note_log_recovery(&mut self, log: Option<LogRecovery>, tables: &mut dyn Tables) {
@@ -42,12 +50,12 @@ impl Ledger {
         }
     }
 
-    /// Empties the list. Later blocks end after those that it had, and after `past_ms`.
+    /// Empties the list. Under version 3, later blocks end after those that it had, and after `past_ms`.
     pub(super) fn abandon_blocks(&mut self, past_ms: u64, tables: &mut dyn Tables) {
         let listed = self.list.range(0..u64::MAX).filter_map(Listed::end_ms);
         let last_ms =
             listed.chain(self.list.root.kept_ends_ms.iter().copied()).fold(past_ms, u64::max);
-        if self.is_active(3) {
+        if self.fences_by_time() {
             let next_ms = (last_ms + 1).next_multiple_of(self.params().block_interval_ms);
             self.fencing.earliest_end_ms = self.fencing.earliest_end_ms.max(next_ms);
         }

@@ -7,12 +7,13 @@
 use std::{borrow::Cow, collections::BTreeMap};
 
 use alloy_primitives::B256;
-use kestrel_protocol::{Amount, PublicKey};
+use kestrel_protocol::{Amount, PublicKey, Recoveries};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     Account, Bar, ChainRecord, Ledger, Party,
+    amend::Versions,
     book::Book,
     edit_wait::EditWait,
     filing::Unfiled,
@@ -30,6 +31,8 @@ const FIRST_ROW: &[u8] = b"root";
 const SECOND_ROW: &[u8] = b"root-2";
 /// It exists once version 3 has begun.
 const THIRD_ROW: &[u8] = b"root-3";
+/// It exists once version 4 has begun.
+const VERSIONS_ROW: &[u8] = b"versions";
 
 #[derive(Serialize, Deserialize)]
 struct FirstRow<'a> {
@@ -71,6 +74,12 @@ struct ThirdRow {
     has_lapsed_early: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+struct VersionsRow {
+    active: u32,
+    head_recoveries: Recoveries,
+}
+
 fn read<T: DeserializeOwned>(key: &[u8], tables: &dyn ReadTables) -> Option<T> {
     tables.get(ROOT, key).map(|row| decode(&row))
 }
@@ -89,6 +98,9 @@ impl Ledger {
         if let Some(row) = read(THIRD_ROW, tables) {
             self.take_third_row(row);
         }
+        if let Some(VersionsRow { active, head_recoveries }) = read(VERSIONS_ROW, tables) {
+            (self.versions.active, self.versions.head_recoveries) = (active, head_recoveries);
+        }
     }
 
     pub(super) fn write_rows(&mut self, tables: &mut dyn Tables) {
@@ -102,6 +114,10 @@ impl Ledger {
         tables.put(ROOT, SECOND_ROW, encode(&self.second_row()));
         if self.is_active(3) {
             tables.put(ROOT, THIRD_ROW, encode(&self.third_row()));
+        }
+        if self.is_active(4) {
+            let Versions { active, head_recoveries, .. } = self.versions;
+            tables.put(ROOT, VERSIONS_ROW, encode(&VersionsRow { active, head_recoveries }));
         }
     }
 

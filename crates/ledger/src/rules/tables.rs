@@ -1,7 +1,7 @@
 //! The ledger's tables. Numbers in keys are big-endian, so rows lie in their order.
 //!
 //! Format 2 has the tables of format 1, and reads each of its rows as it is. Those that held history
-//! are emptied by `migration`. Format 3 adds one row to [`ROOT`], and some commands.
+//! are emptied by `migration`. Formats 3 and 4 add rows to [`ROOT`], and some commands.
 
 use kestrel_raft::Table;
 use kestrel_retention::{SEGMENT_LIST, SEGMENTS};

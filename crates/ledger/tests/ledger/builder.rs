@@ -24,7 +24,7 @@ pub struct Builder {
     /// A recovery raises the epoch of an empty list too.
     pub is_recovering: bool,
     /// The head's protocol version.
-    version: u32,
+    pub version: u32,
     position: u64,
 }
 

@@ -181,7 +181,7 @@ fn a_proved_and_confirmed_block_that_the_list_does_not_start_with_settles_nothin
     let (honest, head) = (world.builder.first_manifest().0, world.ledger.record());
     world.open();
     let (two_blocks, mid_block) = (world.builder.tip(), world.builder.entries[1].2);
-    let params = world.genesis_config.params().clone().into();
+    let params = world.genesis_config.params().clone();
     let other_reason = vec![(honest.denials[0].0, Denial { leg: 0, reason: Reason::BankFrozen })];
     let manifests = [
         ManifestV2 { holds: two_blocks, ..honest.clone() },
@@ -189,7 +189,7 @@ fn a_proved_and_confirmed_block_that_the_list_does_not_start_with_settles_nothin
         ManifestV2 { holds: world.builder.head, ..honest.clone() },
         ManifestV2 { holds: HoldPoint { hash: B256::ZERO, ..honest.holds }, ..honest.clone() },
         ManifestV2 { end_ms: honest.end_ms + 2_000, ..honest.clone() },
-        ManifestV2 { amendment: Some(Amendment { version: 2, params }), ..honest.clone() },
+        ManifestV2 { amendment: Some(Amendment::new(2, params)), ..honest.clone() },
         ManifestV2 { denials: Vec::new(), ..honest.clone() },
         ManifestV2 { denials: other_reason, ..honest.clone() },
     ];

@@ -13,7 +13,7 @@ use kestrel_faults::{Fault, Injected, Injector};
 use kestrel_ledger::rules::token_hash;
 use kestrel_net::Net;
 use kestrel_node::{Node, Secrets, testing::TestCluster};
-use kestrel_protocol::{Amendment, Answer, Genesis, Leg, Role, VERSION, genesis, ledger::GetHead};
+use kestrel_protocol::{Answer, Genesis, Leg, Role, VERSION};
 use kestrel_raft::admin::GroupSurvey;
 use serde_json::{Value, json};
 
@@ -84,7 +84,7 @@ impl Group {
         let others =
             [("builder-1", Role::Builder), ("rpc-1", Role::Rpc), ("verifier-1", Role::Verifier)];
         let layout = [&LEDGERS.map(|name| (name, Role::Ledger))[..], &others].concat();
-        let genesis = Genesis { version: genesis::FORMAT_VERSION, ..blocks::genesis() };
+        let genesis = Genesis { version: VERSION, ..blocks::genesis() };
         let cluster = TestCluster::new(&dir, &genesis, &layout);
         let names = BANKS.into_iter().chain(["operator", "builder"]);
         let token_hashes = Some(names.map(|name| (name.to_owned(), token_hash(name))).collect());
@@ -110,11 +110,9 @@ impl Group {
     /// Opens the first block, and has each of `legs` held in it.
     pub async fn list(&self, legs: &[Leg]) -> Builder {
         let mut builder = World::new().builder;
+        builder.version = VERSION;
         let ledger = self.builder().group(Role::Ledger);
-        while ledger.call(&GetHead, TIMEOUT).await.unwrap().protocol_version < VERSION {}
-        let amendment =
-            Some(Amendment { version: VERSION, params: blocks::genesis().params.into() });
-        let mut asked = vec![(builder.open(0, 2_000).0, Answer::End { end_ms: 2_000, amendment })];
+        let mut asked = vec![builder.open(0, 2_000)];
         asked.extend(legs.chunks(1).map(|legs| (builder.legs(0, legs), Answer::Held)));
         let call = builder.call(asked);
         let mut reply = ledger.call(&call, TIMEOUT).await.unwrap();

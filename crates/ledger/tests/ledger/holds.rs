@@ -170,8 +170,8 @@ fn an_end_is_on_the_grid_after_its_first_record_and_not_far_ahead() {
 #[test]
 fn a_builder_cannot_amend_the_rules() {
     let mut world = World::new();
-    let params = world.genesis_config.params().clone().into();
-    let amendment = Some(Amendment { version: 3, params });
+    let params = world.genesis_config.params().clone();
+    let amendment = Some(Amendment::new(3, params));
     let (open, plain) = world.builder.open(0, 2_000);
     let reply = world.extend(vec![(open, Answer::End { end_ms: 2_000, amendment })]);
     assert_eq!((reply.answers, reply.stopped), (vec![plain], Some(Stopped::WrongPrediction)));

@@ -25,4 +25,5 @@ mod service;
 mod sockets;
 mod tokens;
 mod version_3;
+mod version_4;
 mod world;

@@ -13,7 +13,7 @@ use crate::{
     world::{HOLD_MS, World, leg},
 };
 
-fn under_version_3() -> World {
+pub fn under_version_3() -> World {
     let mut world = World::new();
     world.execute(Command::BeginVersion3);
     world.settle(&[]);
@@ -22,7 +22,7 @@ fn under_version_3() -> World {
 }
 
 /// The version that each listed block's amendment names.
-fn amendments(world: &World) -> Vec<Option<u32>> {
+pub fn amendments(world: &World) -> Vec<Option<u32>> {
     let versions = world.builder.entries.iter().filter_map(|(_, answer, _)| match answer {
         Answer::End { amendment, .. } => Some(amendment.as_ref().map(|it| it.version)),
         _ => None,
@@ -30,7 +30,7 @@ fn amendments(world: &World) -> Vec<Option<u32>> {
     versions.collect()
 }
 
-fn open_next(world: &mut World) {
+pub fn open_next(world: &mut World) {
     world.pass(2_000);
     world.open();
 }
@@ -87,7 +87,7 @@ fn an_edit_completes_by_its_deadline_whenever_the_ticks_come() {
     }
 }
 
-fn report_log(world: &mut World, forced_s: u64, now_ms: u64) {
+pub fn report_log(world: &mut World, forced_s: u64, now_ms: u64) {
     world.execute(Command::NoteLogRecovery(Some(LogRecovery { forced_s, now_ms })));
     world.reload();
 }
@@ -129,23 +129,6 @@ fn nothing_is_built_after_the_ledgers_own_recovery_or_an_operators_word_until_th
         assert_eq!(world.builder.first_manifest().0.end_ms, 6_000, "it ends past the log's time");
         world.commit();
     }
-}
-
-/// Known issue: each recovery puts the next end an interval further, however early that is.
-#[test]
-#[should_panic(expected = "a block was dated over 2 s ahead")]
-fn recoveries_of_the_log_date_no_block_ahead() {
-    let mut world = under_version_3();
-    for forced_s in 7..10 {
-        world.open();
-        let now_ms = world.now_ms;
-        report_log(&mut world, forced_s, now_ms);
-        world.builder.entries.clear();
-    }
-    let dated_ms = world.ledger.earliest_end_ms() - 2_000;
-    world.open();
-    assert!(world.builder.first_manifest().0.end_ms > dated_ms);
-    assert!(dated_ms <= world.now_ms + 2_000, "a block was dated over 2 s ahead");
 }
 
 #[test]

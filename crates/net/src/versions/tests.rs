@@ -26,15 +26,15 @@ fn check(header: Option<&'static str>) -> Result<(), CallError> {
 
 #[test]
 fn one_shared_version_is_enough_and_a_refusal_names_both_ends() {
-    for shared in ["3-3", "1-3", "3-9", "1-4"] {
+    for shared in ["4-4", "1-4", "4-9", "1-5"] {
         assert_eq!(check(Some(shared)), Ok(()));
     }
-    for foreign in ["1-2", "4-1", "3", "", "two-three"] {
+    for foreign in ["1-3", "5-1", "4", "", "two-three"] {
         assert!(check(Some(foreign)).is_err(), "{foreign}");
     }
-    for (header, theirs) in [(None, "version 1"), (Some("4-5"), "versions 4 to 5")] {
+    for (header, theirs) in [(None, "version 1"), (Some("5-6"), "versions 5 to 6")] {
         let why = format!(
-            "log-1 and rpc-2 cannot work together: log-1 supports protocol version 3, and \
+            "log-1 and rpc-2 cannot work together: log-1 supports protocol version 4, and \
                  rpc-2 supports protocol {theirs}"
         );
         assert_eq!(check(header), Err(CallError::Unavailable(why)));
@@ -96,7 +96,7 @@ async fn a_server_of_version_1_is_sent_no_path_that_it_serves_and_is_not_believe
         builder.serve_connection(TokioIo::new(stream.unwrap()), service).await
     });
     let net = Net::client(&rpc, topology).unwrap();
-    let why = "rpc-2 and log-1 cannot work together: rpc-2 supports protocol version 3, and log-1 \
+    let why = "rpc-2 and log-1 cannot work together: rpc-2 supports protocol version 4, and log-1 \
                supports protocol version 1";
     let reply = net.peer("log-1").call(&GetLogEnd, LIMIT).await;
     assert_eq!(reply, Err(CallError::Unavailable(why.into())));

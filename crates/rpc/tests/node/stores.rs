@@ -16,7 +16,7 @@ use kestrel_protocol::{
     Answer, Denial, HoldPoint, NodeTag, Params, Position, Proof, Proposal, Question, Reason,
     TxHash,
     batch::PackedTxs,
-    holds::{Amendment, HoldEntry, HoldUpdate},
+    holds::{HoldEntry, HoldUpdate},
     ledger::{CheckLegs, FollowLedger, GetHead, Heartbeat, LedgerUpdate, SignedUpdate},
     log::{
         AppendBy, AppendReply, Appended, CheckLog, ControlRecord, Entry, FollowLog, GetLogEnd,
@@ -89,16 +89,14 @@ struct Judge {
     params: Arc<Params>,
     denials: HashMap<TxHash, Denial>,
     is_paused: bool,
-    amendment: Option<Amendment>,
 }
 
 impl Predictor for Judge {
     fn predict(&mut self, _: u64, question: &Question) -> Option<Answer> {
         (!self.is_paused).then(|| match question {
-            Question::Open { timestamp_ms, .. } => Answer::End {
-                end_ms: next_cut_ms(&self.params, *timestamp_ms),
-                amendment: self.amendment.take(),
-            },
+            Question::Open { timestamp_ms, .. } => {
+                Answer::End { end_ms: next_cut_ms(&self.params, *timestamp_ms), amendment: None }
+            }
             Question::Legs { legs, .. } => {
                 self.denials.get(&legs.tx).copied().map_or(Answer::Held, Answer::Denied)
             }
@@ -117,7 +115,7 @@ impl Stores {
             now_ms: testing::CREATED_MS,
             commits: Vec::new(),
             builder: Chain::new(genesis),
-            judge: Judge { params, denials: HashMap::new(), is_paused: false, amendment: None },
+            judge: Judge { params, denials: HashMap::new(), is_paused: false },
             epoch: 0,
             holds: Vec::new(),
             started: Instant::now(),
@@ -251,12 +249,6 @@ impl Stores {
         self.epoch += 1;
         self.builder.on_holds(self.hold_update());
         self.settle();
-    }
-
-    /// The next block to open leaves version 2, in which the chain starts.
-    pub fn upgrade(&mut self) {
-        let params = self.judge.params.clone();
-        self.judge.amendment = Some(Amendment { version: kestrel_protocol::VERSION, params });
     }
 
     /// Nothing is added to the hold list until the builder is resumed.

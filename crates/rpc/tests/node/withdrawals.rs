@@ -171,7 +171,6 @@ async fn of_a_refused_and_a_reverted_attempt_in_one_block_the_later_one_is_named
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn of_two_senders_attempts_at_a_withdrawal_in_one_block_the_later_one_is_named() {
     let (world, rpc) = World::start().await;
-    world.stores().upgrade();
     let attempt = |nonce, reference, amount| {
         alice().withdraw(nonce, B256::with_last_byte(reference), ALLOCATION, "bank-02", amount)
     };

@@ -132,9 +132,8 @@ impl HoldList {
                 Answer::Denied(_) => assert!(!could_settle, "P8: a good leg was denied"),
                 Answer::End { end_ms, amendment } => {
                     // Harrowgate moves the chain to the newest version with its first block.
-                    let params = ledger.genesis_config().params().clone().into();
-                    let due =
-                        self.entries.is_empty().then_some(Amendment { version: VERSION, params });
+                    let params = ledger.genesis_config().params().clone();
+                    let due = self.entries.is_empty().then_some(Amendment::new(VERSION, params));
                     assert_eq!(*amendment, due, "P2: a builder changed the rules");
                     self.check_end(&question, *end_ms, ledger);
                 }

@@ -1,9 +1,9 @@
 //! Every command that reaches Harrowgate, with the promises checked around each.
 
 use kestrel_ledger::rules::{Action, Command, Done, Party, Write, Written, token_hash};
-use kestrel_protocol::Submission;
 use kestrel_protocol::holds::{ExtendHolds, Extended, Object};
 use kestrel_protocol::ledger::Verdict;
+use kestrel_protocol::{Submission, VERSION};
 
 use super::World;
 use crate::promises::Cause;
@@ -14,7 +14,8 @@ impl World {
     /// does only its own work.
     pub(super) fn tick_ledger(&mut self) {
         let Store { machine, tables, clock, .. } = &mut self.ledger;
-        let tick = if machine.is_active(3) { Command::Tick } else { Command::BeginVersion3 };
+        let tick =
+            if machine.is_active(VERSION) { Command::Tick } else { Command::Activate(VERSION) };
         machine.execute(clock.now_ms, tick, tables);
         self.promises.list.follow(Cause::Time, &self.ledger);
     }
