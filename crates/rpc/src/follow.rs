@@ -7,6 +7,7 @@ pub mod peer_heads;
 pub mod progress;
 pub mod publisher;
 pub mod shedding;
+mod stranding;
 pub mod syncing;
 pub mod tracker;
 pub mod turn;

@@ -139,3 +139,7 @@ pub const BACKLOG_BYTES: usize = 128 << 20;
 pub const LAGGING_SHARE: usize = 16_384;
 /// How far behind the head an `outcomes` subscription may start.
 pub const OUTCOMES_REPLAY_BLOCKS: u64 = 1_024;
+/// How long a node that is behind keeps its subscribers while it gets no further block, and how long
+/// while it gets them late.
+pub const SILENT_SUBSCRIBER_TIME: Duration = Duration::from_secs(5);
+pub const LATE_SUBSCRIBER_TIME: Duration = Duration::from_secs(30);

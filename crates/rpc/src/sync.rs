@@ -2,13 +2,17 @@
 
 use std::{
     sync::{Arc, OnceLock},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use kestrel_node::{Health, data_dir::DataIdentity, heard::HEARING_LASTS};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::{follow::progress::Progress, read::blocks::Blocks};
+
+/// If nobody has named a head for this long, Harrowgate is away for all. It outlasts a round of calls.
+const PEERS_SILENCE: Duration = Duration::from_secs(3);
 
 /// How far this node's head can be trusted to be the chain's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +54,10 @@ pub struct SyncState {
     /// What `/ready` answers from, once the node serves.
     pub readiness: OnceLock<Health>,
     pub peers_head: Mutex<PeersHead>,
+    /// When a peer last named a head.
+    pub peers_told_at: Mutex<Option<Instant>>,
+    /// Whether it has been behind for so long that its subscribers must go elsewhere.
+    is_stranded: watch::Sender<bool>,
 }
 
 impl SyncState {
@@ -61,6 +69,8 @@ impl SyncState {
             data,
             readiness: OnceLock::new(),
             peers_head: Mutex::default(),
+            peers_told_at: Mutex::default(),
+            is_stranded: watch::Sender::new(false),
         }
     }
 
@@ -76,7 +86,24 @@ impl SyncState {
         }
     }
 
-    pub fn is_behind_peers(&self) -> bool {
+    pub fn is_stranded(&self) -> bool {
+        *self.is_stranded.borrow() || self.freshness() == Freshness::MissedRecovery
+    }
+
+    pub fn set_stranded(&self, is_stranded: bool) {
+        self.is_stranded.send_if_modified(|it| std::mem::replace(it, is_stranded) != is_stranded);
+    }
+
+    pub async fn until_stranded(&self) {
+        self.is_stranded.subscribe().wait_for(|it| *it).await.expect("`self` holds the sender");
+    }
+
+    /// Whether others have lately said that they hear a Harrowgate which this node does not.
+    pub fn peers_hear_harrowgate(&self) -> bool {
+        self.peers_told_at.lock().is_some_and(|at| at.elapsed() <= PEERS_SILENCE)
+    }
+
+    fn is_behind_peers(&self) -> bool {
         let peers_head = *self.peers_head.lock();
         peers_head > PeersHead::At(self.blocks.head_number())
     }

@@ -305,7 +305,7 @@ async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
     let Ok(turn) = filter.turn.clone().try_lock_owned() else { return json(&[(); 0]) };
     // A check that begins after a recovery, and passes, shows that it undid none of this node's blocks.
     let heard_of = api.sync.data.recovery();
-    let outlasted = api.head_check.wait().await.then_some(heard_of);
+    let outlasted = api.head_check.before_read().await?.then_some(heard_of);
     if api.sync.freshness() == Freshness::MissedRecovery {
         return Err(left_behind());
     }

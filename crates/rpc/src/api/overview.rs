@@ -5,6 +5,7 @@ use serde_json::json;
 
 use super::Methods;
 use crate::{
+    follow::syncing,
     page::{RollCall, Timeline},
     read::blocks::Blocks,
 };
@@ -23,7 +24,8 @@ pub fn register(methods: &mut Methods, net: &Net) {
                 "floorMs": blocks.params.floor_ms(),
                 "timeline": timeline.lock().render(blocks, &sync.progress),
                 "health": health,
-                "isBehindPeers": sync.is_behind_peers(),
+                "isBehind": syncing::lacks_blocks(blocks, &sync),
+                "peersHearHarrowgate": sync.peers_hear_harrowgate(),
             }))
         };
         async move { api.work(read).await }

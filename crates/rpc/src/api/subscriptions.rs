@@ -12,7 +12,7 @@ mod statuses;
 use std::{future::pending, ops::RangeInclusive, pin::pin, sync::Arc};
 
 use alloy_primitives::U64;
-use alloy_rpc_types_eth::{BlockNumberOrTag, Filter, FilterBlockOption};
+use alloy_rpc_types_eth::Filter;
 use futures::{FutureExt, future::select};
 use kestrel_admission::jsonrpc::{self, Push, Sink, SubscriptionNames};
 use kestrel_history::Summary;
@@ -24,7 +24,6 @@ use crate::{
     error::{Error, Result},
     limits::{LOG_RANGE_BLOCKS, OUTCOMES_REPLAY_BLOCKS},
     read::{blocks::Blocks, head_check::left_behind, reach::Source},
-    sync::Freshness,
     watchers::{Interest, Watch},
 };
 
@@ -39,12 +38,6 @@ const KESTREL: SubscriptionNames = SubscriptionNames {
     notification: "kestrel_subscription",
     unsubscribe: "kestrel_unsubscribe",
     can_notify_error: true,
-};
-
-/// What go-ethereum's client sends when it is given no range, and so wants only new logs.
-const NO_RANGE_IN_GO: FilterBlockOption = FilterBlockOption::Range {
-    from_block: Some(BlockNumberOrTag::Number(0)),
-    to_block: Some(BlockNumberOrTag::Latest),
 };
 
 pub fn register(methods: &mut Methods) {
@@ -71,16 +64,10 @@ fn open_eth(Api { blocks, watchers, .. }: &Api, args: &mut Args) -> Result<Subsc
     match args.required::<String>("kind")?.as_str() {
         "newHeads" => Ok(Subscription::Heads { from }),
         "logs" => {
-            let mut filter = logs::bounded(args.optional("filter")?.unwrap_or_default())?;
-            if filter.block_option == NO_RANGE_IN_GO {
-                filter.block_option = FilterBlockOption::default();
-            }
-            let numbers = logs::followed(&filter, from - 1)?;
-            if from.saturating_sub(*numbers.start()) > LOG_RANGE_BLOCKS {
-                let problem = format!("it may lie at most {LOG_RANGE_BLOCKS} blocks back");
-                return Err(Error::param("fromBlock", problem));
-            }
-            Ok(Subscription::Logs { numbers, filter: Arc::new(filter) })
+            // Ethereum's nodes push no past logs, so their clients fetch those themselves, and send
+            // the same range again whenever they reconnect.
+            let (numbers, filter) = log_filter(args, from - 1)?;
+            Ok(Subscription::Logs { numbers: from.max(*numbers.start())..=*numbers.end(), filter })
         }
         "newPendingTransactions" => match args.optional("fullTransactions")? {
             Some(true) => Err(Error::param("fullTransactions", "only hashes can be pushed")),
@@ -96,27 +83,41 @@ fn open_kestrel(Api { blocks, watchers, .. }: &Api, args: &mut Args) -> Result<S
     struct Start {
         from: Option<U64>,
     }
+    let next = blocks.head_number() + 1;
     match args.required::<String>("kind")?.as_str() {
         "transactionStatus" => {
             let interest = args.optional::<statuses::Request>("filter")?.unwrap_or_default();
             watchers.watch(interest.try_into()?).map(Subscription::Statuses)
         }
         "outcomes" => {
-            let next = blocks.head_number() + 1;
             let start: Start = args.optional("options")?.unwrap_or_default();
             let from = start.from.map_or(next, |from| from.to());
-            if next.saturating_sub(from) > OUTCOMES_REPLAY_BLOCKS {
-                let problem = format!("it may lie at most {OUTCOMES_REPLAY_BLOCKS} blocks back");
-                return Err(Error::param("from", problem));
-            }
+            check_replay("from", next.saturating_sub(from), OUTCOMES_REPLAY_BLOCKS)?;
             Ok(Subscription::Outcomes { from })
         }
-        _ => Err(Error::param("kind", "use transactionStatus or outcomes")),
+        "logs" => {
+            let (numbers, filter) = log_filter(args, next - 1)?;
+            check_replay("fromBlock", next.saturating_sub(*numbers.start()), LOG_RANGE_BLOCKS)?;
+            Ok(Subscription::Logs { numbers, filter })
+        }
+        _ => Err(Error::param("kind", "use transactionStatus, outcomes or logs")),
     }
 }
 
+fn log_filter(args: &mut Args, head: u64) -> Result<(RangeInclusive<u64>, Arc<Filter>)> {
+    let filter = logs::bounded(args.optional("filter")?.unwrap_or_default())?;
+    Ok((logs::followed(&filter, head)?, Arc::new(filter)))
+}
+
+fn check_replay(field: &'static str, blocks: u64, most: u64) -> Result<()> {
+    if blocks > most {
+        return Err(Error::param(field, format!("it may lie at most {most} blocks back")));
+    }
+    Ok(())
+}
+
 fn start(api: Arc<Api>, params: &Params, open: Open) -> Result<Push> {
-    if api.sync.freshness() == Freshness::MissedRecovery {
+    if api.sync.is_stranded() {
         return Err(left_behind());
     }
     let subscription = open(&api, &mut Args::new(params))?;
@@ -127,7 +128,12 @@ fn start(api: Arc<Api>, params: &Params, open: Open) -> Result<Push> {
     })?;
     Ok(jsonrpc::push(async move |sink| {
         let _room = room;
-        push(&api, subscription, &sink).await.map_err(|why| why.to_string())
+        let ended = tokio::select! {
+            biased;
+            () = api.sync.until_stranded() => Err(left_behind()),
+            ended = push(&api, subscription, &sink) => ended,
+        };
+        ended.map_err(|why| why.to_string())
     }))
 }
 
@@ -181,6 +187,6 @@ async fn summary(blocks: &Arc<Blocks>, number: u64) -> Result<Summary> {
 }
 
 async fn finalized(blocks: &Blocks, number: u64) {
-    // `shared` holds the sender, so this cannot fail.
+    // `blocks` holds the sender, so this cannot fail.
     let _ = blocks.views.subscribe().wait_for(|view| view.head_number() >= number).await;
 }

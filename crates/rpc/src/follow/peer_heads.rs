@@ -4,13 +4,12 @@
 //! soon knows of a higher head, or of a recovery. One that lies can only make a node which has lost
 //! Harrowgate say that it cannot tell.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::{StreamExt, future::join_all};
 use kestrel_net::Net;
 use kestrel_node::heard::{GetHeardHead, RECOVERED};
 use kestrel_protocol::Role;
-use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::{
@@ -19,12 +18,8 @@ use crate::{
     sync::{PeersHead, SyncState},
 };
 
-/// If nobody has named a head for this long, Harrowgate is away for all. It outlasts a round of calls.
-const SILENCE: Duration = Duration::from_secs(3);
-
 /// Keeps [`SyncState::peers_head`] current.
 pub async fn watch(blocks: &Blocks, sync: &SyncState, net: &Net) -> ! {
-    let told_at = &Mutex::new(Instant::now());
     // Each role has its own rounds, so those that are out of reach delay no other.
     let keep_asking = |role| async move {
         loop {
@@ -33,7 +28,7 @@ pub async fn watch(blocks: &Blocks, sync: &SyncState, net: &Net) -> ! {
                 let mut heads = ask_peers(net, role, GetHeardHead(known)).map(from_wire);
                 while let Some(head) = heads.next().await {
                     if head != PeersHead::Unknown && !sync.hears_harrowgate() {
-                        *told_at.lock() = Instant::now();
+                        *sync.peers_told_at.lock() = Some(Instant::now());
                         let mut known = sync.peers_head.lock();
                         *known = head.max(*known);
                     }
@@ -48,7 +43,7 @@ pub async fn watch(blocks: &Blocks, sync: &SyncState, net: &Net) -> ! {
             // which must not fail it for all of that.
             let next = PeersHead::At(blocks.head_number() + 1);
             let is_near = *sync.peers_head.lock() <= next;
-            if sync.hears_harrowgate() || (is_near && told_at.lock().elapsed() > SILENCE) {
+            if sync.hears_harrowgate() || (is_near && !sync.peers_hear_harrowgate()) {
                 *sync.peers_head.lock() = PeersHead::Unknown;
             }
             sleep(TICK).await;

@@ -7,7 +7,10 @@ use kestrel_node::Health;
 use serde_json::{Value, json};
 
 use crate::{
-    follow::driver::TICK,
+    follow::{
+        driver::TICK,
+        stranding::{Sample, Stranding},
+    },
     load::Load,
     read::blocks::Blocks,
     sync::{PeersHead, SyncState},
@@ -15,6 +18,7 @@ use crate::{
 
 /// Keeps the node's readiness current. It is no part of the pipeline, which a stuck disk can block.
 pub async fn watch(blocks: &Blocks, sync: &SyncState, load: &Load, health: &Health) -> ! {
+    let mut stranding = Stranding::default();
     loop {
         // One group's outage does not count, or a balancer would drop every node at once.
         // The block that a peer names may never come, so the node awaits only its next.
@@ -24,6 +28,9 @@ pub async fn watch(blocks: &Blocks, sync: &SyncState, load: &Load, health: &Heal
         health.set_ready(!is_behind);
         sync.readiness.get_or_init(|| health.clone());
         load.is_disk_stuck.store(health.is_disk_stuck(), Ordering::Relaxed);
+        let is_overload_shared = load.was_overloaded.load(Ordering::Relaxed);
+        let sample = Sample { freshness: sync.freshness(), head, is_overload_shared };
+        sync.set_stranded(stranding.is_stranded(sample, TICK));
         tokio::time::sleep(TICK).await;
     }
 }
@@ -37,6 +44,12 @@ fn highest_committed(sync: &SyncState) -> Option<u64> {
         PeersHead::At(number) => Some(number.max(heard)),
         PeersHead::Recovered => None,
     }
+}
+
+/// Whether this node is behind, and knows of a commit or a recovery that it has missed.
+pub fn lacks_blocks(blocks: &Blocks, sync: &SyncState) -> bool {
+    sync.freshness().is_behind()
+        && highest_committed(sync).is_none_or(|highest| highest > blocks.head_number())
 }
 
 /// The answer to `eth_syncing`.

@@ -41,7 +41,7 @@ async fn a_filter_and_a_subscription_give_the_logs_of_their_range() {
         let expected = Vec::from_iter(expected.iter().copied().map(hex));
         assert_eq!(blocks_of_logs(&rpc, &filter).await, expected, "{range}");
     }
-    let mut pushes = rpc.subscribe("eth", json!(["logs", { "fromBlock": "0x2" }])).await;
+    let mut pushes = rpc.subscribe("kestrel", json!(["logs", { "fromBlock": "0x2" }])).await;
     commit_log(&world, 4);
     for number in 2..=4 {
         assert_eq!(pushes.next().await["blockNumber"], hex(number));
@@ -49,16 +49,20 @@ async fn a_filter_and_a_subscription_give_the_logs_of_their_range() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_range_that_gos_client_sends_for_none_subscribes_to_new_logs_only() {
+async fn eth_subscribe_pushes_no_past_log_whatever_its_range() {
     let (world, rpc) = World::start().await;
     commit_log(&world, 1);
     reach(&rpc, 1).await;
-    let from = |block| json!(["logs", { "topics": null, "fromBlock": block, "toBlock": "latest" }]);
-    let mut new = rpc.subscribe("eth", from("0x0")).await;
-    let mut all = rpc.subscribe("eth", from("earliest")).await;
-    commit_log(&world, 2);
-    assert_eq!(new.next().await["blockNumber"], hex(2));
-    assert_eq!(all.next().await["blockNumber"], hex(1));
+    // go-ethereum's client sends the first for no range. web3.js fetches the past of the second itself.
+    let mut subscriptions = Vec::new();
+    for (from, first) in [("0x0", 2), ("0x1", 2), ("earliest", 2), ("0x3", 3)] {
+        let filter = json!(["logs", { "topics": null, "fromBlock": from, "toBlock": "latest" }]);
+        subscriptions.push((rpc.subscribe("eth", filter).await, first));
+    }
+    (2..=3).for_each(|number| commit_log(&world, number));
+    for (mut pushes, first) in subscriptions {
+        assert_eq!(pushes.next().await["blockNumber"], hex(first));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

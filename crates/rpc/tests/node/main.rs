@@ -25,6 +25,7 @@ mod rewinding;
 mod sending;
 mod statuses;
 mod stores;
+mod stranded;
 mod undoing;
 mod waiting;
 mod withdrawals;

@@ -114,7 +114,7 @@ async def poll_filter(world: World, topic: str, method: str, *params: Json) -> N
 async def follow_logs_from_the_past(world: World, address: str, start: int) -> None:
     """Each new subscription starts a few blocks before the last log that was seen."""
     terms = {"address": address, "fromBlock": hex(start)}
-    async for log in world.recorder.follow("eth_subscribe", ["logs", terms]):
+    async for log in world.recorder.follow("kestrel_subscribe", ["logs", terms]):
         terms["fromBlock"] = hex(max(start, int(log["blockNumber"], 16) - 3))
 
 
