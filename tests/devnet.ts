@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after } from "node:test";
+import { type TestContext, after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { type Hex, concat, keccak256, toHex } from "viem";
@@ -131,6 +131,17 @@ export async function startDevnet(flags: Partial<typeof SMALL> = {}, ...switches
     stop = await launch(`--dir=${dir}`);
     Object.assign(cluster, read());
   };
+  /** Kills a node, does `change` to its data, and starts it again until the test ends. */
+  const restart = async (t: TestContext, name: string, change = (_dataDir: string) => {}) => {
+    const [node] = cluster.nodes.filter((node) => node.name === name);
+    const isUp = async () => Boolean(await fetch(node.ops).catch(() => null));
+    if (await isUp()) process.kill(node.pid, "SIGKILL");
+    await eventually("its end", async () => !(await isUp()));
+    change(node.dataDir);
+    const child = spawn(binary, ["node", "--config", node.config], { stdio: "ignore" });
+    const ended = once(child, "exit");
+    t.after(() => (child.kill("SIGKILL"), ended));
+  };
   return {
     dir,
     cluster,
@@ -142,5 +153,6 @@ export async function startDevnet(flags: Partial<typeof SMALL> = {}, ...switches
     allocate,
     whilePaused,
     whileStopped,
+    restart,
   };
 }

@@ -1,13 +1,11 @@
 // What the page says while its node is cut off, paused or restored. The tests share a devnet.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
 import { mkdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createConnection } from "node:net";
 import { dirname, join } from "node:path";
 import { text } from "node:stream/consumers";
-import { type TestContext, test } from "node:test";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Hex, encodeFunctionData, toHex } from "viem";
 import { GATEWAY, gatewayAbi, withdrawalId } from "../../examples/typescript/kestrel.ts";
@@ -35,20 +33,7 @@ async function whileCut(prefixes: string[], work: () => Promise<void>) {
     rmSync(`${folder}/cut.json`);
     return apply();
   });
-  await sees("verdict", "Running");
-}
-
-/** Kills a node, does `change` to its data, and starts it again until the test ends. */
-async function restart(t: TestContext, name: string, change: (dataDir: string) => void) {
-  const [node] = named(name);
-  const isUp = async () => Boolean(await fetch(node.ops).catch(() => null));
-  if (await isUp()) process.kill(node.pid, "SIGKILL");
-  await eventually("its end", async () => !(await isUp()));
-  change(node.dataDir);
-  const args = ["node", "--config", node.config];
-  const child = spawn(process.env.KESTREL ?? "kestrel", args, { stdio: "ignore" });
-  const ended = once(child, "exit");
-  t.after(() => (child.kill("SIGKILL"), ended));
+  await sees("verdict", /^\s*Running/);
 }
 
 const statusAt = (url: string, id: Hex) => post(url, request("kestrel_getWithdrawalStatus", id));
@@ -95,6 +80,27 @@ for (const [prefix, group] of [
     }));
 }
 
+test("a node that was behind when Harrowgate stopped does not say that it is running", () =>
+  whileCut(["ledger"], async () => {
+    await sees("verdict", /Cut off.*Harrowgate, which is running/);
+    await eventually("it lack several blocks", async () => {
+      const { highestBlock, currentBlock } = (await post(net.url, request("eth_syncing"))).result;
+      return highestBlock - currentBlock > 2;
+    });
+    await net.whilePaused("ledger", () =>
+      sees("verdict", /Stalled.*This node lacks blocks that Harrowgate has committed/),
+    );
+  }));
+
+test("a node that reaches no other does not say that the chain has stalled", async () => {
+  const others = net.cluster.nodes.filter(({ name }) => name !== "rpc-1");
+  others.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
+  await sees("verdict", /Cut off\s*This node reaches no other/).finally(() =>
+    others.forEach(({ pid }) => process.kill(pid, "SIGCONT")),
+  );
+  await sees("verdict", /^\s*Running/);
+});
+
 test("a node that was paused shows Harrowgate's time for a settlement", async () => {
   const allocation = await net.allocate("10");
   const id = await net.whilePaused("rpc-1", async () => {
@@ -131,7 +137,7 @@ test("with the log away, a search says in plain words that it has no answer", ()
   net.whilePaused("log", async () => {
     await search(toHex(1, { size: 32 }));
     await sees("story", "This node cannot tell");
-    assert.doesNotMatch(await textOf("story"), /signal/);
+    assert.doesNotMatch(await textOf("story"), /signal|cannot tell.*cannot tell/);
   }));
 
 test("an open story is read again after a restore has undone it", async () => {
@@ -140,17 +146,19 @@ test("an open story is read again after a restore has undone it", async () => {
   const { id } = await withdraw(allocation, "bank-02");
   await search(id);
   await sees("story", /Withdrawal\s*finalized/);
+  assert.equal(await textOf("setback"), "");
   await net.whileStopped(async () => {
     for (const { dataDir } of net.cluster.nodes) renameSync(dataDir, `${dataDir}.old`);
     for (const { config } of [...named("log-1"), ...named("ledger-1")])
       await net.kestrel("restore", backup, "--config", config);
   });
   assert.equal(await settlement(id), null);
-  await sees("story", "The log has no transaction");
+  await sees("story", /The log has no transaction.*restored from a backup.*may have undone it/);
+  await sees("setback", "This chain has been restored from a backup");
 });
 
 test("a ledger that starts on its data from before the restore shows its alarm", async (t) => {
-  await restart(t, "ledger-3", (dataDir) => {
+  await net.restart(t, "ledger-3", (dataDir) => {
     rmSync(dataDir, { recursive: true });
     renameSync(`${dataDir}.old`, dataDir);
   });
@@ -163,8 +171,8 @@ test("empty disks are named, with no advice that could lose data", async (t) => 
     mkdirSync(dataDir);
   };
   process.kill(named("ledger-1")[0].pid, "SIGKILL");
-  for (const name of ["ledger-2", "ledger-3"]) await restart(t, name, empty);
-  await restart(t, "ledger-1", () => {});
+  for (const name of ["ledger-2", "ledger-3"]) await net.restart(t, name, empty);
+  await net.restart(t, "ledger-1");
   await sees("verdict", "have an empty or old disk");
   assert.doesNotMatch(await textOf("verdict"), /recover/);
 });

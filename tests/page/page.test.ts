@@ -54,6 +54,9 @@ test("a refusal is counted and explained, and a sender's text stays text", async
   const { id } = await withdraw(toHex(7, { size: 32 }), markup);
   await page.getByRole("link", { name: "Latest allocation_missing" }).click();
   await sees("story", /refused.*allocation_missing/);
+  assert.doesNotMatch(await textOf("story"), /coins|img/);
+  await search((await withdraw(MISSING_ALLOCATION, markup, newReference(), 25_000n)).hash);
+  await sees("story", /Withdrawal\s*reverted/);
   await sees("story", markup);
   assert.equal(await page.locator("#story img, #story b").count(), 0);
 
@@ -78,6 +81,14 @@ test("an open search follows an ID through a refusal and a revert, until it sett
   await sees("story", RegExp(`Withdrawal\\s*finalized.*${hash}`));
 });
 
+test("the open story of a refusal comes to say that a retry has paid its ID", async () => {
+  const [allocation, number] = [await net.allocate("10"), newReference()];
+  await search((await withdraw(allocation, "bank-03", number)).hash);
+  await sees("story", /Withdrawal\s*refused.*No transaction has settled this ID so far/);
+  const { hash } = await withdraw(allocation, "bank-02", number);
+  await sees("story", RegExp(`refused.*Another transaction has settled this ID: ${hash}`));
+});
+
 /** Its calldata is two calls of the gateway's `withdraw`, which it makes with 1 wei each. */
 const TWO_WITHDRAWALS = "0x365f5f375f5f60a45f60016174475af1505f5f60a460a460016174475af100";
 
@@ -91,7 +102,7 @@ test("a good leg comes first in its story, and the one that failed is marked", a
   await wallet.sendTransaction({ to: contract, data: concat(calls), value: 2n, gas: 400_000n });
   const [bad, good] = references.map((reference) => withdrawalId(contract, reference));
   await search(good);
-  const order = `Another leg.*${good}.*${live}.*${bad}.*This leg failed\\s*allocation_missing`;
+  const order = `Another leg.*${good}.*${bad}.*This leg failed\\s*allocation_missing`;
   await sees("story", RegExp(`Withdrawal\\s*refused.*${order}`));
   assert.doesNotMatch(await textOf("story"), RegExp(`allocation_missing.*${good}`));
 });
@@ -151,6 +162,22 @@ test("an empty search, a long one and a shared link with a space each get their 
   await sees("story", "The log has no transaction");
   await page.goto(`${net.url}/#100%`);
   await sees("story", /^100%Close/);
+});
+
+test("a result takes the focus and is announced, and Close gives the focus back", async () => {
+  const focused = () => page.evaluate(() => document.activeElement?.id);
+  const hash = await wallet.sendTransaction({ to: PAYEE });
+  for (const [query, news] of [
+    [hash, "Transaction finalized"],
+    ["", "64 hex digits"],
+  ]) {
+    await search(query);
+    assert.equal(await focused(), "story");
+    await page.getByRole("status").filter({ hasText: news }).waitFor();
+    await page.getByRole("link", { name: "Close" }).click();
+    await page.locator("#story").waitFor({ state: "hidden" });
+    assert.equal(await focused(), "query");
+  }
 });
 
 test("a link keeps the keyboard's focus while its panel changes", async () => {
@@ -225,17 +252,35 @@ test("a dead node is named, and the chain runs on", async () => {
 });
 
 test("it fits a phone, loads nothing from outside, and logs no error", async () => {
-  await page.setViewportSize({ width: 390, height: 800 });
-  const fits = () =>
-    page.locator("#pipeline").evaluate((chart) => chart.scrollWidth === chart.clientWidth);
-  await eventually("the blocks and their counts without scrolling", fits);
-  await sees("pipeline", /Transactions.*Refused.*Final/);
-  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  await search((await withdraw(await net.allocate("10"), "bank-02")).id);
+  await sees("story", /Withdrawal\s*finalized/);
+  const fit = () =>
+    page
+      .locator(".card, .body")
+      .evaluateAll((panels) => panels.every((panel) => panel.scrollWidth === panel.clientWidth));
+  for (const width of [390, 360, 320]) {
+    await page.setViewportSize({ width, height: 800 });
+    await eventually(`every panel in ${width} pixels without scrolling`, fit);
+    await sees("pipeline", /Transactions.*Refused.*Final/);
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
+  }
   assert.deepEqual([...origins], [net.url]);
   assert.deepEqual(errors, []);
 });
 
 test("when its node dies, it says that it is out of date", async () => {
-  signal("rpc", "SIGKILL");
+  signal("rpc", "SIGKILL", 1);
   await sees("verdict", /No answer.*out of date/);
+});
+
+test("a node that restarts in a stall knows that a block is proved", async (t) => {
+  const otherUrl = net.cluster.rpc[1];
+  signal("verifier", "SIGSTOP");
+  const hash = await walletAt(otherUrl).wallet.sendTransaction({ to: PAYEE });
+  const story = async () => (await post(otherUrl, request("kestrel_getStory", hash))).result;
+  await eventually("its proof", async () => (await story())?.stamps?.provedAt);
+  await net.restart(t, "rpc-1");
+  await search(hash);
+  await sees("story", /Transaction\s*proposed.*Block proved\s*(Time not kept|Heard here)/);
+  signal("verifier", "SIGCONT");
 });

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use alloy_consensus::Transaction;
 use alloy_primitives::{Address, B256, Bytes, U64};
 use kestrel_history::Times;
-use kestrel_protocol::{Leg, LegKind, TxHash, ledger::GetSettledAt, result::Ending, tx::decode};
+use kestrel_protocol::{
+    Leg, LegKind, TxHash, gateway, ledger::GetSettledAt, result::Ending, tx::decode,
+};
 use serde_json::{Value, json};
 
 use super::{Api, Args, Json, Methods, Params, json};
@@ -17,6 +19,7 @@ use crate::{
     read::{
         index::{FoundTx, TxIndex},
         legs::{LegId, has_leg, legs_of},
+        live_block::BlockStage,
         pending::stuck,
         reach::Source,
     },
@@ -36,6 +39,8 @@ struct Story {
     accepted_ms: Option<u64>,
     /// Its block's number and times, once it is in a sealed one.
     block: Option<(u64, Times)>,
+    /// A node that has restarted knows this, but not when.
+    is_proved: bool,
     ending: Option<Ending>,
     legs: Vec<Leg>,
 }
@@ -55,15 +60,18 @@ async fn story(api: Arc<Api>, params: Params) -> Result<Json> {
     story.status = story.status.reported(is_current);
     let mut reply = story.render();
     // The story is told without these if they cannot be had.
-    if let Some(&Leg { kind, id, .. }) = story.legs.first() {
-        if story.has_settled() && is_current {
-            if let Ok(time_ms) = api.ledger.call(&GetSettledAt(id), HEAD_CHECK_TIME).await {
-                reply["settledAt"] = json!(time_ms);
+    if story.is_refused() || story.is_reverted() {
+        let settlers = api.settlers_of(&story.legs).await.unwrap_or_default();
+        for (index, settler) in settlers.into_iter().enumerate() {
+            // A block that this node has not seen may have settled it.
+            if settler.is_some() || is_current {
+                reply["legs"][index]["settledBy"] = json!(settler);
             }
-        } else if story.is_reverted() {
-            let settler = api.txs.work(move |txs: &TxIndex| txs.settler_of((kind, id)));
-            reply["settledBy"] = json!(settler.await.ok());
         }
+    } else if let Some(leg) = story.legs.first().filter(|_| story.has_settled() && is_current)
+        && let Ok(time_ms) = api.ledger.call(&GetSettledAt(leg.id), HEAD_CHECK_TIME).await
+    {
+        reply["settledAt"] = json!(time_ms);
     }
     json(&reply)
 }
@@ -86,6 +94,12 @@ impl Api {
     async fn story_of_transaction(&self, hash: TxHash) -> Result<Option<Story>> {
         let Some(status) = self.statuses.status(hash).await? else { return Ok(None) };
         self.txs.work(move |txs: &TxIndex| Story::read(txs, hash, status)).await.map(Some)
+    }
+
+    /// The transaction that has settled each of these IDs. A transaction has few legs.
+    async fn settlers_of(&self, legs: &[Leg]) -> Result<Vec<Option<TxHash>>> {
+        let ids = Vec::from_iter(legs.iter().map(|leg| (leg.kind, leg.id)));
+        self.txs.work(move |txs: &TxIndex| txs.final_settlers_of(&ids)).await
     }
 
     /// Unless this node's head `is_current`, only a settlement is certain. A contract may have
@@ -152,6 +166,10 @@ impl Story {
                 raw: open.tx.raw.clone(),
                 accepted_ms: Some(open.tx.timestamp_ms),
                 block: open.place.as_ref().map(|(live, _)| (live.id().number, *live.times.lock())),
+                is_proved: open
+                    .place
+                    .as_ref()
+                    .is_some_and(|(live, _)| *live.proving.lock() == BlockStage::Proved),
                 ending: open.ending(),
                 legs: open.legs(chain_id),
             },
@@ -164,6 +182,7 @@ impl Story {
                     sender: outcome.sender,
                     accepted_ms: tx.map(|tx| tx.timestamp_ms),
                     block: Some((block.id().number, block.summary.times)),
+                    is_proved: true,
                     legs: legs_of(chain_id, &outcome),
                     raw: outcome.raw,
                     ending: Some(outcome.ending),
@@ -180,19 +199,36 @@ impl Story {
         self.ending.as_ref().and_then(Ending::executed).is_some_and(|ran| !ran.success)
     }
 
+    fn is_refused(&self) -> bool {
+        matches!(self.status, Status::Refusing(_))
+            || self.ending.as_ref().and_then(Ending::refusal).is_some()
+    }
+
+    /// A refusal names no amount and no bank. A leg that a contract makes is public only once its
+    /// event is final, and until then it may still be refused.
+    fn shows_terms(&self, to: Option<Address>) -> bool {
+        self.has_settled() || (to == Some(gateway::ADDRESS) && !self.is_refused())
+    }
+
     fn render(&self) -> Value {
         let tx = decode(&self.raw).ok();
+        let to = tx.as_ref().and_then(Transaction::to);
+        let leg = |leg: &Leg| match self.shows_terms(to) {
+            true => json!(leg),
+            false => json!({ "kind": leg.kind, "id": leg.id }),
+        };
         json!({
             "status": self.status.reply(Some(self.hash)),
             "sender": self.sender,
             "nonce": tx.as_ref().map(|tx| U64::from(tx.nonce())),
-            "to": tx.as_ref().and_then(Transaction::to),
-            "value": tx.as_ref().map(Transaction::value),
+            "to": to,
+            "value": tx.as_ref().filter(|_| self.legs.is_empty()).map(Transaction::value),
             "acceptedAt": self.accepted_ms,
             "block": self.block.map(|(number, _)| number),
             "stamps": self.block.map(|(_, times)| Timestamps::from(times)),
             "reverted": self.ending.as_ref().and_then(Ending::executed).map(|ran| !ran.success),
-            "legs": self.legs,
+            "proved": self.is_proved,
+            "legs": Vec::from_iter(self.legs.iter().map(leg)),
         })
     }
 }

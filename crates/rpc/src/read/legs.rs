@@ -75,6 +75,25 @@ impl TxIndex {
         })
     }
 
+    /// As [`Self::settler_of`] for each ID, but `None` only if no final block has settled it.
+    pub fn final_settlers_of(&self, ids: &[LegId]) -> Result<Vec<Option<TxHash>>> {
+        let (view, gap) = (self.blocks.view(), self.blocks.history_gap());
+        let unwritten = self.blocks.history.complete_below().max(view.oldest_number());
+        let unwritten = (unwritten..=view.head_number()).filter_map(|n| view.finalized(n));
+        let settler = |id: &LegId| {
+            let mut made = unwritten.clone().flat_map(|live| &live.block.legs);
+            match made.find(|made| has_leg(&made.legs, *id)) {
+                Some(made) => Ok(Some(made.tx)),
+                None => self.settler_of(*id),
+            }
+        };
+        let settlers = ids.iter().map(settler).collect::<Result<Vec<_>>>()?;
+        if settlers.contains(&None) {
+            gap?;
+        }
+        Ok(settlers)
+    }
+
     fn has_leg_as(&self, id: LegId, outcome: &Outcome, has_settled: bool) -> bool {
         let has_run = outcome.ending.executed().is_some_and(|ran| ran.success);
         has_run == has_settled && has_leg(&legs_of(self.blocks.params.chain_id, outcome), id)

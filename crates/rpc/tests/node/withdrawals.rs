@@ -210,3 +210,47 @@ async fn of_two_senders_attempts_at_a_withdrawal_in_one_block_the_later_one_is_n
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_story_has_no_terms_of_a_leg_that_is_refused_or_of_a_contracts_that_may_yet_be() {
+    let (world, rpc) = World::start().await;
+    let reference = (RefFrom::Caller, B256::with_last_byte(1));
+    let by_contract = alice().pay_out(0, reference, &[ALLOCATION], "bank-02", 0xabcde);
+    let direct = bob().withdraw(0, B256::with_last_byte(1), ALLOCATION, "bank-02", 0xabcde);
+    let assert_hidden = async |id, tx, status| {
+        expect(&rpc, id, tx, status).await;
+        for query in [id, tx.hash] {
+            let story = rpc.call("kestrel_getStory", json!([query])).await;
+            // Until a block has it, it is told as a plain call, whose value anybody can read.
+            let story = if status == "accepted" { &story["legs"] } else { &story }.to_string();
+            let terms = [json!("bank-02"), json!("0xabcde"), json!(ALLOCATION)];
+            assert!(!terms.iter().any(|it| story.contains(&it.to_string())), "{status}: {story}");
+        }
+    };
+    let both = [(id(payout::ADDRESS, 1), &by_contract), (id(bob().address, 1), &direct)];
+    both.iter().for_each(|(_, tx)| _ = world.stores().append(SignedTx::clone(tx)));
+    assert_hidden(both[0].0, &by_contract, "accepted").await;
+    world.stores().propose();
+    assert_hidden(both[0].0, &by_contract, "proposed").await;
+    for (id, tx) in both {
+        world.stores().deny(tx.hash, Reason::BankFrozen);
+        assert_hidden(id, tx, "refusing").await;
+    }
+    world.finalize(&rpc).await;
+    for (id, tx) in both {
+        assert_hidden(id, tx, "refused").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_story_of_a_refusal_names_the_retry_that_paid_its_id() {
+    let (world, rpc) = World::start().await;
+    let [refused, retry] = [5, 4].map(|it| alice().withdraw(0, B256::ZERO, ALLOCATION, "b", it));
+    world.stores().deny(refused.hash, Reason::AllocationInsufficient);
+    for (tx, settler) in [(&refused, Value::Null), (&retry, json!(retry.hash))] {
+        world.stores().append(tx.clone());
+        world.finalize(&rpc).await;
+        let names_it = |story: &Value| story["legs"][0].get("settledBy") == Some(&settler);
+        rpc.wait_for("kestrel_getStory", json!([refused.hash]), names_it).await;
+    }
+}

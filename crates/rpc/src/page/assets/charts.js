@@ -92,7 +92,8 @@ function stageOf(row) {
 function bar(row, now, x, y) {
   const end = row.discardedAt ?? row.finalizedAt ?? now;
   const proposed = row.proposedAt ?? row.openedAt ?? end;
-  const proved = row.provedAt ?? end;
+  // A node that has restarted knows that a block is proved, but not since when.
+  const proved = row.provedAt ?? (row.stage === "proved" ? proposed : end);
   /** @param {string} tone @param {number} from @param {number} to */
   const part = (tone, from, to) =>
     svg("rect", {

@@ -2,9 +2,9 @@
 
 import { latencyChart, pipelineChart } from "./charts.js";
 import { byId, show } from "./dom.js";
-import { call, reasonOf } from "./node.js";
+import { call, reasonOf, setback } from "./node.js";
 import { figures, nodes, refusals, rewinds, verdict } from "./panels.js";
-import { follow } from "./story.js";
+import { close, follow } from "./story.js";
 
 const POLL_MS = 500;
 
@@ -29,6 +29,10 @@ async function draw() {
   ]);
   announce(...verdict(pipeline, overview));
   show("identity", `Chain ${overview.chainId}, as ${overview.node} sees it`);
+  show(
+    "setback",
+    setback() && `${setback()} What was final just before that may have been undone.`,
+  );
   show("figures", ...figures(pipeline, overview));
   show("pipeline", pipelineChart(overview, byId("pipeline").clientWidth));
   show("latency", latencyChart(overview, byId("latency").clientWidth));
@@ -58,8 +62,8 @@ function followAddress() {
   // Unlike decodeURIComponent, this takes a stray percent sign as it is.
   const address = new URLSearchParams(`query=${location.hash.slice(1).replaceAll("&", "%26")}`);
   query.value = address.get("query")?.trim() ?? "";
-  void follow(query.value);
-  byId("story").hidden = query.value === "";
+  if (query.value === "") close();
+  else void follow(query.value);
   scrollTo(0, 0);
 }
 
@@ -67,6 +71,14 @@ byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
   history.pushState(null, "", `#${encodeURIComponent(query.value.trim())}`);
   void follow(query.value.trim());
+});
+byId("story").addEventListener("click", (event) => {
+  if (!(event.target instanceof Element && event.target.matches(".close"))) return;
+  // After an empty search the address would not change, so the link alone would do nothing.
+  event.preventDefault();
+  history.pushState(null, "", "#");
+  followAddress();
+  query.focus();
 });
 document.addEventListener("visibilitychange", entitle);
 addEventListener("hashchange", followAddress);

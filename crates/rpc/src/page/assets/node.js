@@ -18,15 +18,15 @@
  * @typedef {{
  *   node: string, chainId: number, floorMs: number, timeline: Timeline,
  *   health: { nodes: NodeHealth[], missing: string[], round: number } | null,
- *   isBehindPeers: boolean,
+ *   isBehind: boolean, peersHearHarrowgate: boolean,
  * }} Overview
  * @typedef {{
  *   head: { number: string, hash: string }, openTransactions: string, blocksDiscarded: string,
  *   busy: boolean, stalled: boolean, waitingFor: string,
  * }} Pipeline
- * @typedef {{
- *   kind: string, id: string, sender: string, allocation: string, recipient: string, amount: string,
- * }} Leg
+ * @typedef {{ sender: string, allocation: string, recipient: string, amount: string }} Terms
+ * @typedef {{ kind: string, id: string, settledBy?: string | null }} LegId
+ * @typedef {LegId | (LegId & Terms)} Leg
  * @typedef {{
  *   status: {
  *     hash: string, status: string, reason?: string, message?: string, nextNonce?: string,
@@ -34,7 +34,7 @@
  *   },
  *   sender: string, nonce: string | null, to: string | null, value: string | null,
  *   acceptedAt: number | null, block: number | null, stamps: Stamps | null,
- *   reverted: boolean | null, legs: Leg[], settledAt?: number | null, settledBy?: string | null,
+ *   proved: boolean, reverted: boolean | null, legs: Leg[], settledAt?: number | null,
  * }} Story
  * @typedef {{
  *   kestrel_getPipeline: Pipeline, kestrel_getOverview: Overview, kestrel_getStory: Story | null,
@@ -45,6 +45,15 @@ const PATIENCE_MS = 5000;
 
 /** Rises when a restore or a forced recovery may have undone what was final. */
 export let recovery = 0;
+/** Rises only with a restore. */
+let generation = 0;
+
+/** What the chain has been through that can undo what was final, or nothing. */
+export function setback() {
+  if (generation > 0)
+    return `This chain has been restored from a backup (generation ${generation}).`;
+  return recovery > 0 ? "This chain has had a forced recovery." : "";
+}
 
 /** @template {keyof Replies} M @param {M} method @param {unknown[]} params @returns {Promise<Replies[M]>} */
 export async function call(method, ...params) {
@@ -55,6 +64,7 @@ export async function call(method, ...params) {
     signal: AbortSignal.timeout(PATIENCE_MS),
   });
   recovery = Math.max(recovery, Number(response.headers.get("kestrel-recovery")));
+  generation = Math.max(generation, Number(response.headers.get("kestrel-generation")));
   const { result, error } = await response.json();
   if (error) throw new Error(error.message);
   return result;

@@ -22,6 +22,8 @@ const ROLES = {
   verifier: "Verifiers",
   rpc: "RPC",
 };
+const BEHIND = "This node lacks blocks that Harrowgate has committed. Try another rpc node.";
+const ALONE = "This node reaches no other, so it cannot tell whether the chain is running.";
 const WINDOW_MS = 10_000;
 const NAMES_SHOWN = 8;
 const REWINDS_SHOWN = 6;
@@ -46,27 +48,37 @@ export function verdict(pipeline, overview) {
 }
 
 /** @param {Pipeline} pipeline @param {Overview} overview @returns {Verdict} */
-function progress(pipeline, { health, isBehindPeers }) {
+function progress(pipeline, overview) {
+  const { health, isBehind } = overview;
   let cause = `Waiting for ${health?.missing.join("; ") || CAUSES[pipeline.waitingFor]}`;
   const unheard = GROUPS[pipeline.waitingFor];
-  if (unheard) {
-    const [role, name] = unheard;
-    // The next round may have begun already.
-    if (health) roundAfterSilence ??= health.round + 2;
-    const isFresh = health && health.round >= (roundAfterSilence ?? 0);
-    const hasLeader = health?.nodes.some((node) => node.role === role && node.leader);
-    const silence = `This node cannot hear ${name}`;
-    if (isBehindPeers || (hasLeader && isFresh))
-      return ["Cut off", "warn", `${silence}, which is running. Try another rpc node.`];
-    if (hasLeader || !health) return ["Checking", "warn", `${silence}, and is asking why.`];
-    if (role === "ledger") cause += ". The outcomes of open transactions are unknown.";
-  } else {
-    roundAfterSilence = undefined;
-  }
+  if (!unheard) roundAfterSilence = undefined;
+  const own = unheard && ownSilence(unheard, overview);
+  if (own) return own;
+  if (isBehind && !unheard && !health?.missing.length) return ["Behind", "warn", BEHIND];
+  if (pipeline.waitingFor === "harrowgate")
+    cause += ". The outcomes of open transactions are unknown";
+  if (isBehind) cause += `. ${BEHIND}`;
   if (pipeline.stalled || health?.missing.length) return ["Stalled", "bad", cause];
   return pipeline.busy
     ? ["Busy", "warn", `Turning sends away. ${cause}`]
     : ["Running", "good", cause];
+}
+
+/** The verdict of a node that does not hear a group, unless that group is down for everybody.
+ * Only news from after the silence began shows that the group is running.
+ * @param {[string, string]} group @param {Overview} overview @returns {Verdict | undefined} */
+function ownSilence([role, name], { node: ownName, health, peersHearHarrowgate }) {
+  // The next round may have begun already.
+  if (health) roundAfterSilence ??= health.round + 2;
+  const isFresh = health && health.round >= (roundAfterSilence ?? 0);
+  const hasLeader = health?.nodes.some((node) => node.role === role && node.leader);
+  const silence = `This node cannot hear ${name}`;
+  if ((role === "ledger" && peersHearHarrowgate) || (hasLeader && isFresh))
+    return ["Cut off", "warn", `${silence}, which is running. Try another rpc node.`];
+  if (hasLeader || !health) return ["Checking", "warn", `${silence}, and is asking why.`];
+  const isAlone = health.nodes.every((node) => node.name === ownName || node.state === "down");
+  return isAlone ? ["Cut off", "warn", ALONE] : undefined;
 }
 
 /** @param {Pipeline} pipeline @param {Overview} overview */

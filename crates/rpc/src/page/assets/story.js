@@ -1,7 +1,7 @@
 // One transaction's story. The address bar holds the query, so a story can be linked to.
 
 import { byId, clock, coins, count, html, seconds, show } from "./dom.js";
-import { call, reasonOf, recovery } from "./node.js";
+import { call, reasonOf, recovery, setback } from "./node.js";
 
 /** @import { Child } from "./dom.js" */
 /** @import { Leg, Story } from "./node.js" */
@@ -20,31 +20,44 @@ let latestSearch = 0;
 /** Tells the story of `query`, and keeps it fresh until the next search. @param {string} query */
 export async function follow(query) {
   const search = ++latestSearch;
-  byId("story").hidden = false;
   const digits = /^(?:0x)?([0-9a-f]{64})$/i.exec(query)?.[1];
-  if (!digits) return notice(query, "A hash or an ID is 0x and 64 hex digits.");
-  notice(query, "Searching…");
+  notice(query, digits ? "Searching…" : "A hash or an ID is 0x and 64 hex digits.");
+  byId("story").hidden = false;
+  byId("story").focus({ preventScroll: true });
+  if (!digits) return;
   const id = `0x${digits.toLowerCase()}`;
   let shown = "";
   while (search === latestSearch) {
     const askedIn = recovery;
     // Another transaction may take over a leg's ID, so the query is asked again, and not the hash.
-    const story = await call("kestrel_getStory", id).catch(reasonOf);
+    const story = await call("kestrel_getStory", id).then((it) => it ?? notFound(), cannotTell);
     if (search !== latestSearch) return;
+    const isFound = typeof story !== "string";
     // Drawing the same again would clear the reader's selection.
     if (shown !== JSON.stringify(story)) {
       shown = JSON.stringify(story);
-      if (typeof story === "string") notice(query, `This node cannot tell: ${story}`);
-      else if (story) tell(story, id);
-      else notice(query, NOT_FOUND);
+      if (isFound) tell(story, id);
+      else notice(query, story);
     }
-    const isFound = typeof story !== "string" && story !== null;
-    const isOver = isFound && isLastWord(story, id) && !lacksSettlementTime(story);
+    const isOver = isFound && isLastWord(story, id);
     // Only a restore or a forced recovery can change the last word.
     do await pause(isFound && !hasEnded(story) ? POLL_MS : SLOW_POLL_MS);
     while (isOver && hasNothingNew(search, askedIn));
   }
 }
+
+export function close() {
+  latestSearch++;
+  byId("story").hidden = true;
+  show("story-news");
+}
+
+const notFound = () =>
+  setback() ? `${NOT_FOUND} ${setback()} That may have undone it.` : NOT_FOUND;
+
+/** @param {unknown} error */
+const cannotTell = (error) =>
+  `This node cannot tell: ${reasonOf(error).replace(/^cannot tell: /, "")}`;
 
 /** @param {number} ms */
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -54,14 +67,15 @@ const hasNothingNew = (search, askedIn) => search === latestSearch && askedIn ==
 
 /** A hash ends once. A leg that was refused or reverted can be signed again, until it settles.
  * @param {Story} story @param {string} id */
-const isLastWord = (story, id) =>
-  story.status.hash === id
-    ? hasEnded(story)
-    : story.status.status === "finalized" && !story.reverted;
+function isLastWord(story, id) {
+  const { status, legs, settledAt } = story;
+  // The node may have been unable to ask Harrowgate for the time.
+  if (isPaid(story)) return legs.length === 0 || settledAt !== undefined;
+  return status.hash === id && hasEnded(story) && legs.every((leg) => leg.settledBy);
+}
 
-/** Whether the node could not ask Harrowgate when its legs settled. @param {Story} story */
-const lacksSettlementTime = ({ status, reverted, legs, settledAt }) =>
-  status.status === "finalized" && !reverted && legs.length > 0 && settledAt === undefined;
+/** @param {Story} story */
+const isPaid = ({ status, reverted }) => status.status === "finalized" && !reverted;
 
 /** @param {Story} story */
 const hasEnded = ({ status }) => ["finalized", "refused"].includes(status.status);
@@ -69,13 +83,19 @@ const hasEnded = ({ status }) => ["finalized", "refused"].includes(status.status
 /** @param {string} tone @param {Child[]} title @param {Child[]} body */
 function frame(tone, title, body) {
   byId("story").className = `card wide ${tone}`;
-  show("story", html("h2", {}, ...title), html("a", { href: "#" }, "Close"), ...body);
+  show(
+    "story",
+    html("h2", {}, ...title),
+    html("a", { href: "#", class: "close" }, "Close"),
+    ...body,
+  );
 }
 
 /** @param {string} query @param {string} text */
 function notice(query, text) {
   const echo = query.length > LONGEST_ECHO ? `${query.slice(0, LONGEST_ECHO)}…` : query;
   frame("", [html("code", {}, echo)], [html("p", { class: "body" }, text)]);
+  show("story-news", text);
 }
 
 /** @param {Story} story @param {string} id What was searched for. */
@@ -95,6 +115,7 @@ function tell(story, id) {
     html("dl", { class: "facts" }, ...rows),
   ];
   frame(isReverted ? "refused" : status, [subject, html("span", { class: "badge" }, status)], body);
+  show("story-news", `${subject} ${status}`);
 }
 
 /** @param {Story} story */
@@ -129,7 +150,7 @@ function steps(story) {
   return [
     accepted,
     heard(`${verb} ${place}`, block !== null, stamps?.proposedAt),
-    heard(proved, hasEnded(story) || Boolean(stamps?.provedAt), stamps?.provedAt),
+    heard(proved, hasEnded(story) || story.proved, stamps?.provedAt),
     settledAt
       ? step(committed, time(settledAt), true)
       : heard(committed, hasEnded(story), stamps?.finalizedAt),
@@ -143,8 +164,7 @@ const code = (text) => html("code", {}, text);
 
 /** @param {Story} story @param {Leg | undefined} searched @returns {Fact[]} */
 function facts(story, searched) {
-  const { status, sender, nonce, to, value, reverted, legs } = story;
-  const isPaid = status.status === "finalized" && !reverted;
+  const { status, sender, nonce, to, value, legs } = story;
   const failed = status.leg && legs[Number(status.leg.index)];
   /** @type {Fact[]} */
   const all = outcome(story, Boolean(searched && failed && failed !== searched));
@@ -154,10 +174,10 @@ function facts(story, searched) {
   );
   if (value && legs.length === 0) {
     const payee = to ? code(to) : "a new contract";
-    all.push([isPaid ? "Sent" : "Asked to send", `${coins(value)} coins to `, payee]);
+    all.push([isPaid(story) ? "Sent" : "Asked to send", `${coins(value)} coins to `, payee]);
   }
   for (const leg of legs.toSorted((a, b) => Number(b === searched) - Number(a === searched))) {
-    all.push(...legFacts(leg, isPaid));
+    all.push(...legFacts(leg, story));
     if (leg === failed && legs.length > 1)
       all.push(["This leg failed", code(status.reason ?? ""), ` ${status.message}`]);
   }
@@ -166,7 +186,7 @@ function facts(story, searched) {
 
 /** @param {Story} story @param {boolean} isAnothersFault @returns {Fact[]} */
 function outcome(story, isAnothersFault) {
-  const { status, reverted, settledBy } = story;
+  const { status, reverted } = story;
   const nextNonce = count(status.nextNonce ?? 0);
   if (status.status === "unknown")
     return [["Outcome", "Unknown until this node hears from Harrowgate again."]];
@@ -181,23 +201,29 @@ function outcome(story, isAnothersFault) {
   }
   if (!reverted) return [];
   if (!hasEnded(story)) return [["So far", "It reverts in a block that is not final."]];
-  /** @type {Fact} */
-  const revert = ["Outcome", "It ran and reverted, so it pays its fee and moves nothing else."];
-  if (!settledBy) return [revert];
-  const link = html("a", { href: `#${settledBy}` }, code(settledBy));
-  return [revert, ["Already paid", "Another transaction has settled this ID: ", link]];
+  return [["Outcome", "It ran and reverted, so it pays its fee and moves nothing else."]];
 }
 
-/** @param {Leg} leg @param {boolean} isPaid @returns {Fact[]} */
-function legFacts({ kind, id, sender, amount, recipient, allocation }, isPaid) {
-  const [name, sum] = [isPaid ? "Paid" : "Asked for", `${coins(amount)} coins to `];
-  if (kind === "deposit")
-    return [
-      ["Deposit ID", code(id)],
-      [name, sum, code(sender)],
-    ];
-  return [
-    ["Withdrawal ID", code(id)],
-    [name, sum, html("bdi", {}, recipient), ", from allocation ", code(allocation)],
-  ];
+/** @param {Leg} leg @param {Story} story @returns {Fact[]} */
+function legFacts(leg, story) {
+  /** @type {Fact[]} */
+  const all = [[leg.kind === "deposit" ? "Deposit ID" : "Withdrawal ID", code(leg.id)]];
+  if ("amount" in leg) {
+    const payee =
+      leg.kind === "deposit"
+        ? [code(leg.sender)]
+        : [html("bdi", {}, leg.recipient), ", from allocation ", code(leg.allocation)];
+    all.push([isPaid(story) ? "Paid" : "Asked for", `${coins(leg.amount)} coins to `, ...payee]);
+  }
+  if (leg.settledBy) {
+    const link = html("a", { href: `#${leg.settledBy}` }, code(leg.settledBy));
+    all.push(["Already paid", "Another transaction has settled this ID: ", link]);
+  } else if (hasEnded(story) && !isPaid(story)) {
+    const text =
+      leg.settledBy === null
+        ? "No transaction has settled this ID so far."
+        : "It is not known here whether another transaction has settled this ID.";
+    all.push(["Other attempts", text]);
+  }
+  return all;
 }
