@@ -2,6 +2,7 @@
 
 import csv
 import io
+from collections.abc import Iterable
 from pathlib import Path
 
 from payment import Payment, PayoutError, base_units
@@ -41,8 +42,29 @@ def read_csv(path: Path, required: list[str]) -> dict[int, dict[str, str]]:
     return {n: {k: v for k, v in zip(names, row, strict=True) if k} for n, row in body}
 
 
-def read_payments(path: Path) -> list[Payment]:
+def check_new_id(new_id: str, ids_by_lower_case: dict[str, str]) -> None:
+    """Keeps an ID that a spreadsheet has rewritten, as `00123` to `123`, from paying again.
+
+    No number, date, time or sum of money is written with an underscore, in any language. So an ID
+    that has one is not what a spreadsheet made of another, unless it has corrected a capital.
+    """
+    if "_" not in new_id:
+        raise PayoutError(
+            f"the ID {new_id} is not known, and a new ID needs an underscore, as in run7_1, since "
+            "spreadsheets rewrite others. If this payment was added before, give it the ID that "
+            "`list` shows: with any other it would be paid twice"
+        )
+    if other := ids_by_lower_case.get(new_id.lower()):
+        raise PayoutError(
+            f"the IDs {new_id} and {other} differ only in letter case, so they may pay one "
+            "payment twice: restore the ID, or give a new payment another"
+        )
+
+
+def read_payments(path: Path, stored_ids: Iterable[str] = ()) -> list[Payment]:
     payments: dict[str, Payment] = {}
+    stored = set(stored_ids)
+    ids_by_lower_case = {each.lower(): each for each in stored}
     for number, row in read_csv(path, COLUMNS[:3]).items():
         try:
             if unknown := row.keys() - COLUMNS:
@@ -51,6 +73,9 @@ def read_payments(path: Path) -> list[Payment]:
             payment.check()
             if payment.id in payments:
                 raise PayoutError(f"an earlier row has the ID {payment.id}")
+            if payment.id not in stored:
+                check_new_id(payment.id, ids_by_lower_case)
+                ids_by_lower_case[payment.id.lower()] = payment.id
         except PayoutError as error:
             raise PayoutError(f"{path}, row {number}: {error}") from error
         payments[payment.id] = payment

@@ -14,7 +14,6 @@ from files import read_payments
 from node import NoAnswer, Node
 from payment import PayoutError, base_units, require
 from reconcile import reconcile
-from respelling import check_respelt_ids
 from store import Store, Wallet
 from worker import Worker
 
@@ -70,8 +69,7 @@ def main(args: argparse.Namespace) -> None:
         case "init":
             init(store, fresh_node, account().address)
         case "add":
-            payments = read_payments(args.csv)
-            check_respelt_ids(payments, store.payments())
+            payments = read_payments(args.csv, (payment.id for payment in store.payments()))
             print(f"added {store.add(payments)} new payments")
         case "work":
             Worker(store, Node(args.url, args.timeout), account()).run()

@@ -91,13 +91,16 @@ class OnDevnet(unittest.TestCase):
         payments = self.folder / "payments.csv"
         payments.write_text(
             "\ufeffID,To,Coins,Allocation,Reference\r\n"
-            f"too-much,{ALICE.to},9999999999,,\r\n"
-            f"reverts,{GATEWAY},1,,\r\n"
-            f"good,{RECIPIENT},0.25,{allocation},=1+1\r\n"
+            f"too_much,{ALICE.to},9999999999,,\r\n"
+            f"it_reverts,{GATEWAY},1,,\r\n"
+            f"good_1,{RECIPIENT},0.25,{allocation},=1+1\r\n"
         )
         self.assertEqual(example.output("add", payments), "added 3 new payments\n")
-        failed = {"too-much": ("failed", "insufficient_funds"), "reverts": ("failed", "reverted")}
-        self.assertEqual(self.pay(example), failed | {"good": ("paid", "")})
+        failed = {
+            "too_much": ("failed", "insufficient_funds"),
+            "it_reverts": ("failed", "reverted"),
+        }
+        self.assertEqual(self.pay(example), failed | {"good_1": ("paid", "")})
         self.assertEqual(example.output("add", payments), "added 0 new payments\n")
 
         statement = self.net.statement(RECIPIENT)
@@ -135,13 +138,13 @@ class WithoutAChain(unittest.TestCase):
             (f"b,{ALICE.to},1e3", "coins"),
             (f"b,{ALICE.to},0.0000000000000000001", "18 decimals"),
             (f"=b,{ALICE.to},1", "`id`"),
-            (f"a,{ALICE.to},1", "earlier row"),
+            (f"a_1,{ALICE.to},1", "earlier row"),
             (f"b,{ALICE.to.replace('a', 'A', 1)},1", "checksum"),
             ("b,bank-02,1", "no allocation"),
             ("b,bank-02", "2 fields"),
         ]:
             path = self.folder / "payments.csv"
-            path.write_text(f"id,to,coins\na,{ALICE.to},1\n{row}\n")
+            path.write_text(f"id,to,coins\na_1,{ALICE.to},1\n{row}\n")
             with self.assertRaisesRegex(PayoutError, f"row 3: .*{complaint}"):
                 read_payments(path)
 
