@@ -72,7 +72,7 @@ pub enum CallError {
 impl CallError {
     /// Whether the request may have reached the node.
     pub fn leaves_doubt(&self) -> bool {
-        !matches!(self, Self::Http(error) if error.is_connect())
+        !matches!(self, Self::Http(error) if error.is_connect() || error.is_builder())
     }
 }
 

@@ -29,7 +29,12 @@ pub enum ClientError {
     #[error("{}", .0.message)]
     Refused(RpcError),
     #[error("no endpoint answered {method}; the last said: {last}")]
-    Unreachable { method: String, last: String },
+    Unreachable {
+        method: String,
+        last: String,
+        /// Whether the call may have reached any of them.
+        was_sent: bool,
+    },
     /// One endpoint turned the call away, but another may have applied it.
     #[error("one endpoint did not answer {method}, and another said: {}", .refusal.message)]
     InDoubt { method: String, refusal: RpcError },
@@ -157,7 +162,7 @@ impl JsonRpc {
                 () = tokio::time::sleep(HEAD_START), if token.is_some() => continue,
             };
             let Some((index, sent)) = ended else { break };
-            let is_unsent = sent.as_ref().is_err_and(reqwest::Error::is_connect);
+            let is_unsent = sent.as_ref().is_err_and(|it| it.is_connect() || it.is_builder());
             // No other attempt starts while a reply arrives, since it would share the same link.
             match async { answer(sent?).await }.await {
                 Ok(Ok(result)) => {
@@ -195,7 +200,7 @@ impl JsonRpc {
         Err(match turned_away {
             Some(error) if !is_in_doubt => ClientError::Refused(error),
             Some(refusal) => ClientError::InDoubt { method, refusal },
-            None => ClientError::Unreachable { method, last },
+            None => ClientError::Unreachable { method, last, was_sent: is_in_doubt },
         })
     }
 

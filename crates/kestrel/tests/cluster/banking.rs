@@ -164,3 +164,28 @@ async fn a_change_that_is_killed_on_its_way_has_already_shown_its_command_id() {
     let advice = format!("--command-id {}", call["params"][0]["commandId"]);
     assert!(said.contains(&advice), "it was killed before it showed its ID: {said:?}");
 }
+
+#[tokio::test]
+async fn a_change_that_was_never_sent_is_not_in_doubt() {
+    let mut devnet = Devnet::start(crate::following::ONE_OF_EACH).await;
+    let (home, token) = (devnet.home().to_owned(), devnet.client.cluster.banks[0].token.clone());
+    let allocate = async |token: &str| {
+        let mut command = tokio::process::Command::new(KESTREL);
+        command.args("bank allocate 1 --to bank-02 --drawer any".split(' ')).current_dir(&home);
+        let output = command.env("HARROWGATE_TOKEN", token).output().await.unwrap();
+        (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
+    };
+    for padded in [format!("{token}\r"), format!("\u{feff}{token}\r\n"), format!(" {token}\u{a0}")] {
+        assert_eq!(allocate(&padded).await, None);
+    }
+    for broken in [format!("{token}\n{token}"), "\r".into()] {
+        let said = allocate(&broken).await.unwrap();
+        assert!(said.contains("HARROWGATE_TOKEN: must hold") && !said.contains(&token), "{said}");
+    }
+
+    let cluster = serde_json::to_string(&*devnet.client.cluster).unwrap();
+    devnet.stop().await;
+    std::fs::write(home.join(".kestrel/cluster.json"), cluster).unwrap();
+    let said = allocate(&token).await.unwrap();
+    assert!(said.contains("Nothing was sent") && !said.contains("may or may not"), "{said}");
+}

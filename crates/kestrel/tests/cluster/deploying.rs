@@ -115,7 +115,7 @@ async fn harrowgate_serves_https_and_only_to_a_client_that_trusts_it() {
     };
     let (clear, secure) = (&cluster.ledger[0], cluster.ledger[0].replace("http:", "https:"));
     let (untrusted, unencrypted) = tokio::join!(freeze(&secure, "theirs"), freeze(clear, "ours"));
-    untrusted.failed_naming(&["certificate"]);
+    untrusted.failed_naming(&["certificate", "Nothing was sent"]);
     unencrypted.failed_naming(&[clear]);
     assert!(freeze(&secure, "ours").await.succeeded().contains(r#""frozen": true"#));
 

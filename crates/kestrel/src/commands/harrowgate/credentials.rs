@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 
 const TOKEN_VARIABLE: &str = "HARROWGATE_TOKEN";
 
@@ -20,7 +20,9 @@ impl Credentials {
     pub fn token(&self) -> anyhow::Result<Option<String>> {
         match &self.token_file {
             Some(path) => read_token(path).map(Some),
-            None => Ok(std::env::var(TOKEN_VARIABLE).ok().filter(|token| !token.is_empty())),
+            None => (std::env::var_os(TOKEN_VARIABLE).filter(|text| !text.is_empty()))
+                .map(|text| parse_token(&text.to_string_lossy()).context(TOKEN_VARIABLE))
+                .transpose(),
         }
     }
 
@@ -35,13 +37,13 @@ impl Credentials {
 }
 
 pub fn read_token(path: &Path) -> anyhow::Result<String> {
-    let token = read(path)?.trim_start_matches('\u{feff}').trim().to_owned();
-    if token.is_empty() || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
-        bail!("{}: must hold a token and nothing else", path.display());
-    }
-    Ok(token)
+    parse_token(&kestrel_net::files::read_text(path)?).with_context(|| path.display().to_string())
 }
 
-fn read(path: &Path) -> anyhow::Result<String> {
-    std::fs::read_to_string(path).with_context(|| path.display().to_string())
+/// Drops what an editor puts around a token, and fails on what no HTTP header could carry.
+pub fn parse_token(text: &str) -> anyhow::Result<String> {
+    let token = text.trim_start_matches('\u{feff}').trim();
+    let is_token = !token.is_empty() && token.bytes().all(|byte| byte.is_ascii_graphic());
+    ensure!(is_token, "must hold a token and nothing else");
+    Ok(token.to_owned())
 }

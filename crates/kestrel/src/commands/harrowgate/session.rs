@@ -7,7 +7,7 @@ use anyhow::{Context, anyhow, bail};
 use kestrel_node::cluster::{self, Cluster};
 use serde_json::{Value, json};
 
-use super::{coins::Coins, credentials::Credentials, output::Output};
+use super::{coins::Coins, credentials::{Credentials, parse_token}, output::Output};
 use crate::client::{ClientError, JsonRpc};
 
 #[derive(clap::Args)]
@@ -54,7 +54,11 @@ impl Session {
     ) -> anyhow::Result<Self> {
         let given = options.credentials.token()?;
         let (urls, authority, token) = if let Some(cluster) = options.cluster()? {
-            let token = given.map_or_else(|| listed_token(&cluster), Ok)?;
+            let token = match given {
+                Some(token) => token,
+                None => parse_token(&listed_token(&cluster)?)
+                    .with_context(|| format!("your entry in {}", options.cluster.display()))?,
+            };
             (cluster.ledger, cluster.authority, token)
         } else {
             let urls = options.url.iter().map(private_url).collect::<Result<_, _>>()?;
@@ -88,6 +92,9 @@ impl Session {
         }
         self.call(method, params).await.map_err(|error| match error {
             ClientError::Refused(_) => explain(error),
+            ClientError::Unreachable { was_sent: false, .. } => {
+                anyhow!("{error}\nNothing was sent, so this attempt changed nothing.")
+            }
             _ => anyhow!(
                 "{error}\nThe change may or may not have applied. To find out safely, run this \
                  command again with --command-id {:?}",
