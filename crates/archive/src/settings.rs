@@ -78,10 +78,9 @@ impl FromStr for Retention {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        match humantime::parse_duration(&text.trim().to_lowercase()) {
-            Ok(duration) if duration >= Self::SHORTEST => Ok(Self(duration)),
-            Ok(_) => Err(format!("{text:?} is shorter than {}", Self(Self::SHORTEST))),
-            Err(_) => Err(format!("{text:?} is not a duration such as 30s, 12h or 7d")),
+        match kestrel_net::duration::parse(text)? {
+            duration if duration >= Self::SHORTEST => Ok(Self(duration)),
+            _ => Err(format!("{text:?} is shorter than {}", Self(Self::SHORTEST))),
         }
     }
 }

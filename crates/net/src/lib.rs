@@ -24,6 +24,7 @@ mod clock;
 mod codec;
 mod connect;
 mod contact;
+pub mod duration;
 mod error;
 mod fanout;
 mod feed;

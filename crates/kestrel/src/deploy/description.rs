@@ -13,7 +13,7 @@ use kestrel_net::{NodeInfo, Topology, files};
 use kestrel_protocol::Role;
 use serde::Deserialize;
 
-use super::{ChainSpec, Folder, Placement, Site};
+use super::{ChainSpec, Folder, Placement, Site, host_address};
 
 const RPC_PORT: u16 = 8545;
 const LEDGER_PORT: u16 = 8645;
@@ -56,12 +56,10 @@ struct Host {
 impl Host {
     fn site(&self) -> Site {
         let address = self.address.clone().unwrap_or_else(|| Ipv4Addr::LOCALHOST.to_string());
-        let by_name =
-            if address == "localhost" { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
         Site {
             host: self.name.clone(),
-            site: self.site.as_deref().unwrap_or("main").to_lowercase(),
-            listen: self.listen.or(address.parse().ok()).unwrap_or(by_name.into()),
+            site: self.site.as_deref().unwrap_or("main").trim().to_lowercase(),
+            listen: self.listen.or(host_address::ip(&address)).unwrap_or(Ipv4Addr::UNSPECIFIED.into()),
             address,
         }
     }
@@ -73,9 +71,7 @@ impl Host {
     /// The same for every spelling of one address, so that hosts which share it get distinct ports.
     fn machine(&self) -> String {
         let address = self.site().address.to_lowercase();
-        let ip =
-            if address == "localhost" { Ok(Ipv4Addr::LOCALHOST.into()) } else { address.parse() };
-        ip.map_or(address, |ip: IpAddr| ip.to_canonical().to_string())
+        host_address::ip(&address).map_or(address, |ip| ip.to_string())
     }
 
     fn nodes(&self) -> impl Iterator<Item = (Role, Option<String>)> {
@@ -99,15 +95,7 @@ impl Host {
         };
         ensure!(is_name(&self.name), "name: {NAME}");
         ensure!(self.verifiers.iter().all(|name| is_name(name)), "verifiers: each name {NAME}");
-        let address = self.site().address;
-        let valid = match address.parse::<IpAddr>() {
-            Ok(ip) => !ip.is_unspecified(),
-            Err(_) => address.split('.').all(is_name),
-        };
-        ensure!(
-            valid,
-            "address: {address:?} is not an IP address or DNS name that others can dial"
-        );
+        host_address::check(&self.site().address).context("address")?;
         ensure!(self.base_port != Some(0), "base_port: must not be 0");
         Ok(())
     }
@@ -155,6 +143,27 @@ impl Description {
         {
             let present = self.hosts.iter().flat_map(Host::nodes).any(|node| node.0 == role);
             ensure!(present, "{role}s: no host has one, and the chain needs at least one");
+        }
+        self.check_sites(is_new)
+    }
+
+    /// One site under two names would hide that it has most of a group's replicas.
+    fn check_sites(&self, is_new: bool) -> anyhow::Result<()> {
+        let mut spellings = BTreeMap::<String, String>::new();
+        for Site { host, site, .. } in self.hosts.iter().map(Host::site) {
+            let letters = site.replace(|c: char| !c.is_alphanumeric(), "");
+            ensure!(!letters.is_empty(), "site: {host}'s has no letter or digit");
+            let first = spellings.entry(letters).or_insert_with(|| site.clone());
+            ensure!(
+                *first == site,
+                "site: {first:?} and {site:?} differ only in spaces or punctuation"
+            );
+        }
+        let replicas = self.hosts.iter().filter(|host| host.ledgers > 0 || host.logs > 0);
+        let (named, unnamed): (Vec<_>, Vec<_>) = replicas.partition(|host| host.site.is_some());
+        if let (true, [named, ..], [unnamed, ..]) = (is_new, &named[..], &unnamed[..]) {
+            let (named, unnamed) = (&named.name, &unnamed.name);
+            anyhow::bail!("site: {named} has one, so {unnamed}, which has replicas too, needs one");
         }
         Ok(())
     }

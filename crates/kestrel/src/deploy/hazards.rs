@@ -1,15 +1,12 @@
 //! What makes a deployment unsafe, or of no use.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    net::IpAddr,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 use kestrel_net::NodeInfo;
 use kestrel_protocol::Role;
 
-use super::{ChainSpec, Placement};
+use super::{ChainSpec, Placement, host_address};
 
 const KNOWN_KEYS: &str = "[chain] funds development keys, which everybody knows, and hosts that \
                           listen beyond loopback would let anybody spend their coin";
@@ -50,8 +47,7 @@ pub fn check(
 
 fn is_on_loopback(node: &NodeInfo) -> bool {
     let host = node.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
-    host.eq_ignore_ascii_case("localhost")
-        || host.parse().is_ok_and(|ip: IpAddr| ip.to_canonical().is_loopback())
+    host_address::ip(host).is_some_and(|ip| ip.is_loopback())
 }
 
 fn of_addresses(chain: &ChainSpec, nodes: &[NodeInfo]) -> anyhow::Result<Vec<String>> {

@@ -5,6 +5,7 @@ mod chain;
 mod description;
 mod folder;
 pub mod hazards;
+mod host_address;
 pub mod node_files;
 mod timing;
 pub mod voters;

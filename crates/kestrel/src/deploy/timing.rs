@@ -19,10 +19,9 @@ impl FromStr for Millis {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        match humantime::parse_duration(&text.trim().to_lowercase()) {
-            Ok(duration) if duration <= LONGEST => Ok(Self(duration.as_millis() as u64)),
-            Ok(_) => Err(format!("{text:?} is longer than an hour")),
-            Err(_) => Err(format!("{text:?} is not a duration such as 2s or 250ms")),
+        match kestrel_net::duration::parse(text)? {
+            duration if duration <= LONGEST => Ok(Self(duration.as_millis() as u64)),
+            _ => Err(format!("{text:?} is longer than an hour")),
         }
     }
 }

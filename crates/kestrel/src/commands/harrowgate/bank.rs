@@ -153,10 +153,11 @@ enum Expiry {
     At(SystemTime),
 }
 
-fn expiry(text: &str) -> Result<Expiry, &'static str> {
-    let after = humantime::parse_duration(text).map(Expiry::After);
-    (after.or_else(|_| humantime::parse_rfc3339(text).map(Expiry::At)))
-        .map_err(|_| "write a duration such as 90m, or a UTC time such as 2030-01-31T17:00:00Z")
+fn expiry(text: &str) -> Result<Expiry, String> {
+    kestrel_net::duration::parse(text).map(Expiry::After).or_else(|problem| {
+        (humantime::parse_rfc3339(text).map(Expiry::At))
+            .map_err(|_| format!("{problem}. A UTC time such as 2030-01-31T17:00:00Z will do too"))
+    })
 }
 
 pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {

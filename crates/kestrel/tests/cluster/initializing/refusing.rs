@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path};
 
+use kestrel_node::config::Config;
 use tempfile::TempDir;
 
 use crate::{
@@ -75,4 +76,43 @@ async fn an_archive_that_was_changed_in_a_nodes_config_is_not_put_back() {
     init(home, &grown, &[]).await.failed_naming(&["log-2 would have no archive"]);
     init(home, &first, &["--change-archive"]).await.succeeded();
     assert_eq!(fs::read_to_string(&config).unwrap(), written);
+}
+
+#[tokio::test]
+async fn a_value_is_read_as_it_was_meant_or_refused_by_name() {
+    let sound = FUNDED.to_owned() + &hosts(&["a"]);
+    let refuses = async |description: String, words: &[&str]| {
+        init(TempDir::new().unwrap().path(), &description, &[]).await.failed_naming(words);
+    };
+    let archive = "[archive]\nurl = 'file:///mnt/archive'\nretain = '3M'";
+    refuses(sound.clone() + archive, &["retain", "minutes or months"]).await;
+    for typo in [
+        "192.0.2.256", "192.0.2", "192.000.002.025", "192.0.2.1.5", "192.0.2.l", "192.0.2.1O",
+        "192.O.2.1", "192.0.2-1", "3221225985", "0xC0000201",
+    ] {
+        refuses(sound.replace("192.0.2.1", typo), &["address", typo, "mistyped"]).await;
+    }
+    for (twin, why) in [
+        ("east-1 ", "2 of the 3 ledgers"),
+        ("\u{a0}East-1", "2 of the 3 ledgers"),
+        ("east 1", "differ only"),
+        ("east\u{2013}1", "differ only"),
+        ("east-1\u{200b}", "differ only"),
+        (" ", "no letter"),
+    ] {
+        refuses(FUNDED.to_owned() + &hosts(&["east-1", twin, "west"]), &["site", why]).await;
+    }
+    let forgotten = hosts(&["a", "b", "c"]).replace("site = 'b'", "");
+    refuses(FUNDED.to_owned() + &forgotten, &["site", "h2"]).await;
+
+    for (name, listen) in [
+        ("Localhost", "127.0.0.1"),
+        ("kestrel.localhost", "127.0.0.1"),
+        ("1st.2.example", "0.0.0.0"),
+    ] {
+        let home = TempDir::new().unwrap();
+        init(home.path(), &sound.replace("192.0.2.1", name), &[]).await.succeeded();
+        let config = Config::read(&home.path().join("deployment/nodes/rpc-1/config.toml")).unwrap();
+        assert_eq!(config.public.unwrap().listen.ip().to_string(), listen);
+    }
 }
