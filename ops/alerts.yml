@@ -48,7 +48,8 @@ groups:
       - alert: OneFailureFromLosingQuorum
         expr: >
           2 * (sum by (role) (kestrel_raft_in_touch) - 1)
-          <= count by (role) (up{job="kestrel", role=~"ledger|log"})
+          <= (max by (role) (kestrel_raft_voters * kestrel_raft_in_touch) > 0
+              or count by (role) (up{job="kestrel", role=~"ledger|log"}))
         for: 2m
         labels: { severity: page }
         annotations:

@@ -33,6 +33,31 @@ tests:
           - exp_labels: { severity: page, role: log }
             exp_annotations: { summary: The log group stops if it loses or reboots one more replica. }
 
+  - name: a replica that has no vote does not count against its group
+    interval: 10s
+    input_series:
+      - { series: 'up{job="kestrel",role="log",node="l1"}', values: 1x30 }
+      - { series: 'kestrel_raft_voters{role="log",node="l1"}', values: 3x30 }
+      - { series: 'kestrel_raft_in_touch{role="log",node="l1"}', values: 1x30 }
+      - { series: 'up{job="kestrel",role="log",node="l2"}', values: 1x30 }
+      - { series: 'kestrel_raft_voters{role="log",node="l2"}', values: 3x30 }
+      - { series: 'kestrel_raft_in_touch{role="log",node="l2"}', values: 1x30 }
+      - { series: 'up{job="kestrel",role="log",node="l3"}', values: 1x30 }
+      - { series: 'kestrel_raft_voters{role="log",node="l3"}', values: 3x30 }
+      - { series: 'kestrel_raft_in_touch{role="log",node="l3"}', values: 1x14 0x15 }
+      - { series: 'up{job="kestrel",role="log",node="l4"}', values: 1x30 }
+      - { series: 'kestrel_raft_voters{role="log",node="l4"}', values: 0x30 }
+      - { series: 'kestrel_raft_in_touch{role="log",node="l4"}', values: 0x30 }
+    alert_rule_test:
+      - eval_time: 140s
+        alertname: OneFailureFromLosingQuorum
+        exp_alerts: []
+      - eval_time: 5m
+        alertname: OneFailureFromLosingQuorum
+        exp_alerts:
+          - exp_labels: { severity: page, role: log }
+            exp_annotations: { summary: The log group stops if it loses or reboots one more replica. }
+
   - name: a slow node is named
     interval: 10s
     input_series:

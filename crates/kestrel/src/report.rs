@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 
 use alloy_primitives::{B256, U64};
 use kestrel_node::survey::{
-    NodeReport, State, confirmers, is_barred, missing, protocol_version, refusals, strays,
+    NodeReport, State, confirmers, is_barred, missing, protocol_version, refusals, strays, voters,
 };
 use kestrel_protocol::Role;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -216,7 +216,8 @@ impl fmt::Display for Report {
             roles.entry(node.role).or_default().push(node);
         }
         writeln!(f)?;
-        for (role, nodes) in roles {
+        for (role, listed) in roles {
+            let nodes = voters(listed.clone());
             let ready = nodes.iter().filter(|node| node.is_ready()).count();
             write!(f, "{:<9} {ready:>3} of {} ready", role.to_string(), nodes.len())?;
             write_names(f, "leader", &nodes, NodeReport::leads)?;
@@ -227,6 +228,7 @@ impl fmt::Display for Report {
             write_names(f, "slow", &nodes, |node| node.slow.is_some())?;
             write_names(f, "alarm", &nodes, |node| node.alarm.is_some())?;
             write_names(f, "down", &nodes, |node| node.state == State::Down)?;
+            write_names(f, "no vote", &listed, |node| nodes.iter().all(|it| it.name != node.name))?;
             writeln!(f)?;
         }
         Ok(())

@@ -96,7 +96,10 @@ async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
             .read(|ledger, _| (ledger.record().number, ledger.open_count(), ledger.held_count()));
         health.set("head", head);
         let awaits_log = replica.read(|ledger, _| ledger.log_forced_s().is_none());
-        let lacks = (!in_touch).then_some("a quorum of ledger replicas");
+        let lacks = (!in_touch).then(|| match replica.is_member() {
+            true => "a quorum of ledger replicas",
+            false => "a leader to take it in; a new replica needs `kestrel replica replace`",
+        });
         health.set("waitingFor", lacks.or(awaits_log.then_some("the log, after a recovery")));
         gauge!("kestrel_ledger_head").set(head as f64);
         gauge!("kestrel_ledger_open_allocations").set(open as f64);

@@ -237,7 +237,7 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
 }
 
 /// Leaves out the newcomers, which the topology lists and no running replica knows to have a vote.
-fn voters(mut replicas: Vec<&NodeReport>) -> Vec<&NodeReport> {
+pub fn voters(mut replicas: Vec<&NodeReport>) -> Vec<&NodeReport> {
     let lists = replicas.iter().filter_map(|node| node.details.get("voters")?.as_array());
     let names = Vec::from_iter(lists.flatten());
     if !names.is_empty() {

@@ -191,6 +191,13 @@ impl<M: Machine> Replica<M> {
         self.0.status.clone()
     }
 
+    /// Whether this replica has heard that its group counts it in, with a vote or on the way to one.
+    pub fn is_member(&self) -> bool {
+        let metrics = self.0.raft.server_metrics();
+        let known = openraft::async_runtime::WatchReceiver::borrow_watched(&metrics);
+        known.membership_config.get_node(&known.id).is_some()
+    }
+
     /// Waits until the replica has to stop, which must end the node.
     pub async fn failed(&self) -> Fatal {
         let mut failure = self.0.failure.clone();

@@ -189,6 +189,7 @@ pub async fn run<M: Machine>(
             if members.as_ref() != Some(&raft.membership_config) {
                 let members = members.insert(raft.membership_config.clone());
                 let voters = members.voter_ids().filter_map(|id| members.get_node(&id));
+                metrics::gauge!("kestrel_raft_voters").set(members.voter_ids().count() as f64);
                 health.set("voters", Vec::from_iter(voters.map(|voter| &voter.name)));
             }
             let moving = moved.elapsed() < in_touch_for;

@@ -5,7 +5,6 @@ use std::{
     path::PathBuf,
 };
 
-use alloy_primitives::B256;
 use anstream::{print, println};
 use anyhow::Context;
 use kestrel_net::files::{self, Access};
@@ -13,7 +12,9 @@ use kestrel_node::cluster::{Cluster, ClusterNode};
 use kestrel_protocol::Role;
 use serde_json::{Value, json};
 
-use crate::deploy::{Description, Folder, Placement, hazards, node_files, voters};
+use crate::deploy::{
+    Description, Folder, Placement, edited_secrets, hazards, node_files, participants, voters,
+};
 
 const EXAMPLE: &str = include_str!("../deploy/example.toml");
 
@@ -87,9 +88,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             "\nThe operator has a new certificate. A node takes only that one once it has the new topology.json."
         );
     }
-    for (name, key) in folder.later_participants()? {
-        println!("\n{name} confirms nothing until the operator adds its key, {}", B256::from(key));
+    let (unregistered, newcomers) =
+        tokio::try_join!(participants::to_register(&folder), voters::newcomers(&folder, &before))?;
+    for advice in unregistered {
+        println!("\n{advice}");
     }
+    let warnings = [warnings, newcomers, edited_secrets::unused_keys(&folder)?].concat();
     for weakness in warnings.into_iter().chain(weaknesses(&nodes)) {
         println!("\nwarning: {weakness}");
     }

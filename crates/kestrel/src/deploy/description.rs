@@ -59,7 +59,10 @@ impl Host {
         Site {
             host: self.name.clone(),
             site: self.site.as_deref().unwrap_or("main").trim().to_lowercase(),
-            listen: self.listen.or(host_address::ip(&address)).unwrap_or(Ipv4Addr::UNSPECIFIED.into()),
+            listen: self
+                .listen
+                .or(host_address::ip(&address))
+                .unwrap_or(Ipv4Addr::UNSPECIFIED.into()),
             address,
         }
     }

@@ -19,7 +19,7 @@ use std::{
 use alloy_primitives::B256;
 use anyhow::{Context, ensure};
 use kestrel_net::{
-    NodeInfo, Topology,
+    Net, NodeInfo, Topology,
     files::{self, Access},
     tls::TlsFiles,
 };
@@ -28,13 +28,13 @@ use kestrel_node::{
     cluster::{Bank, Cluster, ClusterNode},
     config::{Config, Keys, PublicConfig, genesis_digest},
 };
-use kestrel_protocol::{Genesis, PublicKey, Role, gateway, genesis::BulkWallets};
+use kestrel_protocol::{Genesis, Role, gateway, genesis::BulkWallets};
 use rayon::prelude::*;
 
 use super::{
     bootstrap::Record,
     chain::{ChainSecrets, ChainSpec, random_key},
-    node_files,
+    edited_secrets, node_files,
 };
 
 const SECRETS: &str = "secrets.json";
@@ -184,16 +184,6 @@ impl Folder {
             .filter(|name| self.path.join(name).exists())
     }
 
-    /// The participants that have keys here but were not in genesis.
-    pub fn later_participants(&self) -> anyhow::Result<Vec<(String, PublicKey)>> {
-        let (secrets, genesis) = self.read_chain()?;
-        let later = secrets
-            .participants
-            .into_iter()
-            .filter(|(name, _)| !genesis.confirmers.contains_key(name));
-        Ok(later.map(|(name, key)| (name, key.public())).collect())
-    }
-
     /// Makes the chain if the folder has none, and gives it exactly these nodes.
     pub fn lay_out(&self, chain: &ChainSpec, nodes: &[Placement]) -> anyhow::Result<Cluster> {
         let participants = nodes.iter().filter_map(|node| node.participant.clone()).collect();
@@ -202,7 +192,8 @@ impl Folder {
         }
         let (mut secrets, genesis) = self.read_chain()?;
         chain.check_unchanged(&secrets.chain).with_context(|| self.path.display().to_string())?;
-        self.check_secrets(&secrets, &genesis)?;
+        edited_secrets::check(self, &secrets, &genesis)
+            .with_context(|| self.path.join(SECRETS).display().to_string())?;
         for name in participants {
             secrets.participants.entry(name).or_insert_with(|| random_key().into());
         }
@@ -266,28 +257,16 @@ impl Folder {
         self.path.join("cluster.json")
     }
 
+    /// Calls the nodes as the operator.
+    pub(super) fn operator_net(&self) -> anyhow::Result<Net> {
+        Ok(Cluster::read(&self.cluster_file())?.operator_net()?)
+    }
+
     pub fn publish(&self, cluster: &Cluster) -> anyhow::Result<()> {
         Ok(files::write_json(&self.cluster_file(), cluster, Access::Owner)?)
     }
 
-    /// Keys are made from `secrets.json`, so it must be this chain's, and know every participant.
-    fn check_secrets(&self, secrets: &ChainSecrets, genesis: &Genesis) -> anyhow::Result<()> {
-        let path = self.path.join(SECRETS);
-        let path = path.display();
-        ensure!(
-            secrets.ledger_key.public() == genesis.params.ledger_key,
-            "{path} is from another chain than {GENESIS}"
-        );
-        for name in self.nodes()?.into_iter().filter_map(|node| node.participant) {
-            ensure!(
-                secrets.participants.contains_key(&name),
-                "{path} has no key for {name}, so it is an old copy: put the latest one back"
-            );
-        }
-        Ok(())
-    }
-
-    fn read_chain(&self) -> anyhow::Result<(ChainSecrets, Genesis)> {
+    pub(super) fn read_chain(&self) -> anyhow::Result<(ChainSecrets, Genesis)> {
         let secrets = files::read_versioned(&self.path.join(SECRETS), ChainSecrets::VERSION)?;
         Ok((secrets, files::read_genesis(&self.path.join(GENESIS))?))
     }

@@ -3,10 +3,12 @@
 pub mod bootstrap;
 mod chain;
 mod description;
+pub mod edited_secrets;
 mod folder;
 pub mod hazards;
 mod host_address;
 pub mod node_files;
+pub mod participants;
 mod timing;
 pub mod voters;
 

@@ -1,11 +1,11 @@
 //! Keeps `kestrel init` from taking a voting replica out of the topology. The others would shut it
 //! out but go on counting it, so its group would have less slack than it seems to, or none.
+//! It has less than it seems to with replicas that do not vote too, so those are named.
 
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use kestrel_net::{CallError, Net, NodeInfo};
-use kestrel_node::cluster::Cluster;
 use kestrel_protocol::Role;
 use kestrel_raft::{
     FolderState,
@@ -14,7 +14,7 @@ use kestrel_raft::{
 
 use super::{Folder, Placement, bootstrap::Record};
 
-const ASK_LIMIT: Duration = Duration::from_secs(5);
+pub(super) const ASK_LIMIT: Duration = Duration::from_secs(5);
 
 fn is_replica(node: &NodeInfo) -> bool {
     matches!(node.role, Role::Ledger | Role::Log)
@@ -45,7 +45,7 @@ pub async fn check_removals(
         return Ok(());
     }
 
-    let net = Cluster::read(&folder.cluster_file())?.operator_net()?;
+    let net = folder.operator_net()?;
     // The chain may have been bootstrapped from a copy of this folder, which the record here misses.
     let seems_new = Record::read(&folder.path)? == Some(Record::New);
     if seems_new && are_all_empty(&net).await {
@@ -87,4 +87,38 @@ pub async fn check_removals(
         Vec::from_iter(removed.iter().map(|old| &*old.name)).join(",")
     );
     Ok(())
+}
+
+/// A warning for each group of which the topology lists replicas that have no vote. If a group cannot
+/// say, they are taken to be those that were not there `before`.
+pub async fn newcomers(folder: &Folder, before: &[NodeInfo]) -> anyhow::Result<Vec<String>> {
+    if before.is_empty() {
+        return Ok(Vec::new());
+    }
+    let (net, nodes) = (folder.operator_net()?, folder.nodes()?);
+    let seems_new = Record::read(&folder.path)? == Some(Record::New);
+    let of = async |role: Role| {
+        let members = match seems_new {
+            true => None,
+            false => net.group(role).call(&ListMembers, ASK_LIMIT).await.ok(),
+        };
+        let votes = |name: &str| match &members {
+            Some(members) => members.iter().any(|member| member.voter && member.name == name),
+            None => before.iter().any(|old| old.name == name),
+        };
+        let listed = nodes.iter().filter(|node| node.role == role).map(|node| &*node.name);
+        let names = Vec::from_iter(listed.filter(|name| !votes(name))).join(", ");
+        let unless = match members {
+            Some(_) => "",
+            None => ", unless the group has yet to start, or is restored or forced",
+        };
+        (!names.is_empty()).then(|| {
+            format!(
+                "no vote for {names}{unless}. A group keeps its size, so it outlasts no more \
+                 failures than before: a replica votes only after `kestrel replica replace OLD NEW`"
+            )
+        })
+    };
+    let (ledger, log) = tokio::join!(of(Role::Ledger), of(Role::Log));
+    Ok(ledger.into_iter().chain(log).collect())
 }

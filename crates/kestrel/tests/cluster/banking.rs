@@ -175,7 +175,8 @@ async fn a_change_that_was_never_sent_is_not_in_doubt() {
         let output = command.env("HARROWGATE_TOKEN", token).output().await.unwrap();
         (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
     };
-    for padded in [format!("{token}\r"), format!("\u{feff}{token}\r\n"), format!(" {token}\u{a0}")] {
+    for padded in [format!("{token}\r"), format!("\u{feff}{token}\r\n"), format!(" {token}\u{a0}")]
+    {
         assert_eq!(allocate(&padded).await, None);
     }
     for broken in [format!("{token}\n{token}"), "\r".into()] {

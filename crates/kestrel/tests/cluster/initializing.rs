@@ -1,5 +1,6 @@
 //! Running `kestrel init` again destroys no key and drops no voter.
 
+mod advising;
 mod refusing;
 
 use std::{fs, time::Duration};

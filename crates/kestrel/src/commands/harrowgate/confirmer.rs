@@ -1,10 +1,12 @@
 //! Keeps a mistyped participant or key from stalling the chain.
 
 use alloy_primitives::B256;
+use anstream::eprintln;
 use anyhow::{Context, ensure};
 use kestrel_node::cluster::Cluster;
 use serde_json::json;
 
+use super::session::Session;
 use crate::client::Client;
 
 const ADVICE: &str = "No block commits until it confirms, so nothing was changed. To go on all \
@@ -23,5 +25,21 @@ pub async fn check(cluster: Option<Cluster>, participant: &str, key: B256) -> an
         held.any(|keys| keys.contains(&json!(key))),
         "no running verifier of {participant} has the key {key}. {ADVICE}"
     );
+    Ok(())
+}
+
+/// Says so if `key` is about to replace another, which may be the participant's own.
+pub async fn note_replacement(
+    session: &Session,
+    participant: &str,
+    key: B256,
+) -> anyhow::Result<()> {
+    let reply = session.read("getConfirmers", json!({})).await?;
+    if let Some(old) = reply["confirmers"][participant].as_str().filter(|old| json!(key) != *old) {
+        eprintln!(
+            "warning: this replaces {participant}'s key {old}. If `kestrel init` made the new one, \
+             whoever holds secrets.json can confirm for {participant}"
+        );
+    }
     Ok(())
 }

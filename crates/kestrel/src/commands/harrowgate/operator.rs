@@ -124,6 +124,7 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
                 .record(&session.write("unfreezeBank", json!({ "bank": bank })).await?, BALANCE)?;
         }
         Command::SetConfirmer { participant, key, .. } => {
+            confirmer::note_replacement(&session, &participant, key).await?;
             session
                 .write("setConfirmer", json!({ "participant": participant, "key": key }))
                 .await?;

@@ -7,7 +7,11 @@ use anyhow::{Context, anyhow, bail};
 use kestrel_node::cluster::{self, Cluster};
 use serde_json::{Value, json};
 
-use super::{coins::Coins, credentials::{Credentials, parse_token}, output::Output};
+use super::{
+    coins::Coins,
+    credentials::{Credentials, parse_token},
+    output::Output,
+};
 use crate::client::{ClientError, JsonRpc};
 
 #[derive(clap::Args)]

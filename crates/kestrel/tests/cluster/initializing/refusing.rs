@@ -87,8 +87,16 @@ async fn a_value_is_read_as_it_was_meant_or_refused_by_name() {
     let archive = "[archive]\nurl = 'file:///mnt/archive'\nretain = '3M'";
     refuses(sound.clone() + archive, &["retain", "minutes or months"]).await;
     for typo in [
-        "192.0.2.256", "192.0.2", "192.000.002.025", "192.0.2.1.5", "192.0.2.l", "192.0.2.1O",
-        "192.O.2.1", "192.0.2-1", "3221225985", "0xC0000201",
+        "192.0.2.256",
+        "192.0.2",
+        "192.000.002.025",
+        "192.0.2.1.5",
+        "192.0.2.l",
+        "192.0.2.1O",
+        "192.O.2.1",
+        "192.0.2-1",
+        "3221225985",
+        "0xC0000201",
     ] {
         refuses(sound.replace("192.0.2.1", typo), &["address", typo, "mistyped"]).await;
     }
