@@ -102,7 +102,7 @@ pub fn of_banks(history: &History, fates: &[Fate], found: &mut Findings) {
         let mut line = opening.banks[bank];
         let mut matched = line.0 >= read_from && line.1 == held;
         for update in &history.statements[bank] {
-            found.require(update.seq == line.0 + 1, P8, "a statement has no gaps", || {
+            found.require(update.follows(line.0), P8, "a statement has no gaps", || {
                 format!("{name}: line {} after {}", update.seq, line.0)
             });
             line = (update.seq, update.balance);

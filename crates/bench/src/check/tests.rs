@@ -119,6 +119,7 @@ fn add_allocations(history: &mut History) {
         |seq, kind, moved: Amount, total: Amount, allocated: Amount, state: Option<State>| Update {
             seen: at(2000),
             seq,
+            previous: None,
             kind,
             amount: moved * UNIT,
             balance: BankBalance { free: total - allocated * UNIT, allocated: allocated * UNIT },
@@ -329,6 +330,21 @@ fn p8_one_base_unit_astray_anywhere() {
     caught(P8, "allocation's balance", |h| h.listed[0].1.amount += 1);
     caught(P8, "no gaps", |h| h.statements[1][0].seq = 2);
     caught(P8, "at rest", |h| h.read_at_rest = false);
+}
+
+#[test]
+fn p8_numbers_jump_only_at_a_recovery_that_names_the_line_before() {
+    let recover = |history: &mut History, kind, previous, next| {
+        let last = Update { amount: 0, ..history.statements[1][1].clone() };
+        let jump = Update { seq: 64_001, previous: Some(previous), kind, ..last.clone() };
+        history.statements[1].extend([jump, Update { seq: next, kind: UpdateKind::Other, ..last }]);
+    };
+    let mut history = honest();
+    recover(&mut history, UpdateKind::Restored, 2, 64_002);
+    assert!(check(&history).is_empty());
+    caught(P8, "no gaps", |h| recover(h, UpdateKind::Restored, 3, 64_002));
+    caught(P8, "no gaps", |h| recover(h, UpdateKind::Restored, 2, 64_003));
+    caught(P8, "no gaps", |h| recover(h, UpdateKind::Other, 2, 64_002));
 }
 
 #[test]

@@ -4,10 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::{Address, B256, U64, U128, U256};
 use anyhow::Context;
-use futures::{
-    StreamExt, TryStreamExt,
-    future::{join_all, try_join_all},
-};
+use futures::{StreamExt, TryStreamExt, future::join_all};
 use kestrel_node::cluster::{Bank, Cluster};
 use kestrel_protocol::{BlockHash, Submission, TxHash, apps, gateway, payout};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -24,6 +21,8 @@ use super::{
 use crate::history::{AppState, BankBalance, BlockReport, Books, Clock, Commit, Receipt, Setting};
 
 const BATCHES_AT_ONCE: usize = 8;
+/// Each takes a connection.
+const BANKS_AT_ONCE: usize = 64;
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const SURVEY_ROUNDS: usize = 300;
 
@@ -117,7 +116,7 @@ impl Api {
             payouts: rpc.read::<U256>(None, "eth_getStorageAt", counter).await?.saturating_to(),
             apps: current.apps().await?,
             backing: backing.to(),
-            banks: try_join_all(self.cluster.banks.iter().map(|bank| self.balance(bank))).await?,
+            banks: self.bank_balances().await?,
         };
         Ok((books, current, reports))
     }
@@ -187,6 +186,11 @@ impl Api {
         let line = self.updates(bank, 0).await?.last;
         let fields = json!([{"bank": bank.name}]);
         Ok((line, self.ledger.read(Some(&bank.token), "harrowgate_getBalance", fields).await?))
+    }
+
+    async fn bank_balances(&self) -> Read<Vec<(u64, BankBalance)>> {
+        let reads = Vec::from_iter(self.cluster.banks.iter().map(|bank| self.balance(bank)));
+        futures::stream::iter(reads).buffered(BANKS_AT_ONCE).try_collect().await
     }
 
     /// Sets each balance to that of its line exactly, so that the statement carries on from it.

@@ -24,6 +24,7 @@ use tokio::{
 use super::{
     Api, CallError, UpdateReply,
     harrowgate::{Head, UpdatePage},
+    statements::{Round, Wanted},
 };
 use crate::history::{BankId, BlockReport, Books, HeadRead, StageTimes, Time};
 
@@ -35,7 +36,6 @@ const SHARE_LISTENERS: usize = 2;
 const LAG_LIMIT: Duration = Duration::from_secs(2);
 const POLL_GAP: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
-const UPDATES_PER_PAGE: u64 = 1000;
 const MAX_MESSAGE_BYTES: u32 = 256 << 20;
 const MAX_QUEUED_MESSAGES: usize = 1 << 18;
 
@@ -226,39 +226,41 @@ impl Listener {
         }
     }
 
-    /// Reads every bank's statement with the operator's token, in one request a round.
+    /// Reads every bank's statement with the operator's token, round after round.
     async fn statements(self, mut lines: Vec<u64>) {
-        let token = Some(self.api.cluster.operator_token.as_str());
         loop {
-            let asked = self.api.clock.now();
-            let params = self.api.cluster.banks.iter().zip(&lines).map(|(bank, &line)| {
-                json!([{"bank": bank.name, "after": U64::from(line), "limit": U64::from(UPDATES_PER_PAGE)}])
-            });
-            let params: Vec<_> = params.collect();
-            let call = ("harrowgate_getUpdates", &params[..]);
-            let pages = match self.api.ledger.ask_any(token, call, POLL_TIMEOUT).await {
-                Ok(pages) => pages,
-                Err(error) => {
-                    let why = if matches!(error, CallError::Http(_)) {
-                        "no answer".into()
-                    } else {
-                        error.to_string()
-                    };
-                    self.tell(News::Trouble(format!("reading the statements failed: {why}")));
-                    continue;
+            let (began, mut round) = (self.api.clock.now(), Round::new(&mut lines));
+            while let Some(wanted) = round.next_request() {
+                let pages = self.pages(&wanted).await;
+                let seen = self.api.clock.now();
+                for (Wanted { bank, .. }, page) in wanted.into_iter().zip(pages) {
+                    let Some(UpdatePage { updates, last }) = page else { continue };
+                    round.heard(bank, updates.last().map(|update| update.seq), last);
+                    self.tell(News::Updates { bank, seen, updates });
                 }
-            };
-            let (seen, mut complete) = (self.api.clock.now(), true);
-            for ((bank, line), page) in (0..).zip(&mut lines).zip(pages) {
-                let Some(UpdatePage { updates, last }) = page else { continue };
-                *line = updates.last().map_or(*line, |update| update.seq);
-                complete &= *line >= last;
-                self.tell(News::Updates { bank, seen, updates });
             }
-            if complete {
-                self.tell(News::StatementsReach(asked));
-                sleep(POLL_GAP).await;
-            }
+            self.tell(News::StatementsReach(began));
+            sleep(POLL_GAP).await;
         }
+    }
+
+    /// One request. If it fails, there are no pages.
+    async fn pages(&self, wanted: &[Wanted]) -> Vec<Option<UpdatePage>> {
+        let cluster = &self.api.cluster;
+        let params = Vec::from_iter(wanted.iter().map(|&Wanted { bank, after, limit }| {
+            let bank = &cluster.banks[usize::from(bank)].name;
+            json!([{"bank": bank, "after": U64::from(after), "limit": U64::from(limit)}])
+        }));
+        let call = ("harrowgate_getUpdates", &params[..]);
+        let pages =
+            self.api.ledger.ask_any(Some(&cluster.operator_token), call, POLL_TIMEOUT).await;
+        pages.unwrap_or_else(|error| {
+            let why = match error {
+                CallError::Http(_) => "no answer".into(),
+                _ => error.to_string(),
+            };
+            self.tell(News::Trouble(format!("reading the statements failed: {why}")));
+            Vec::new()
+        })
     }
 }

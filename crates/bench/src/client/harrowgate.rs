@@ -40,6 +40,8 @@ pub struct AllocationPage {
 pub struct UpdateReply {
     #[serde(with = "alloy_serde::quantity")]
     pub seq: u64,
+    #[serde(default, with = "alloy_serde::quantity::opt")]
+    pub previous: Option<u64>,
     pub kind: UpdateKind,
     #[serde(with = "alloy_serde::quantity")]
     pub amount: Amount,

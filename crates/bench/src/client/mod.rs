@@ -6,6 +6,7 @@ mod endpoints;
 pub mod feeds;
 mod harrowgate;
 mod outbox;
+mod statements;
 
 pub use books::{Api, sample};
 pub use endpoints::{CallError, Endpoints, Reply, RpcError};

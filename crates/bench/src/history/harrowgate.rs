@@ -89,6 +89,7 @@ pub enum UpdateKind {
     Settled,
     Closing,
     Released,
+    Restored,
     #[serde(other)]
     Other,
 }
@@ -98,12 +99,25 @@ pub enum UpdateKind {
 pub struct Update {
     pub seen: Time,
     pub seq: u64,
+    /// The line before a `restored` one, at which the numbers jump.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previous: Option<u64>,
     pub kind: UpdateKind,
     #[serde(with = "alloy_serde::quantity")]
     pub amount: Amount,
     pub balance: BankBalance,
     /// The allocation and its state afterwards, if this bank owns it and this run created it.
     pub owned: Option<(AllocationId, AllocationState)>,
+}
+
+impl Update {
+    /// Whether it is the next after the line with this number.
+    pub fn follows(&self, seq: u64) -> bool {
+        match self.kind {
+            UpdateKind::Restored => self.previous == Some(seq) && self.seq > seq,
+            _ => self.seq == seq + 1,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -236,9 +236,9 @@ impl Banks {
         let name = history.setting.banks[usize::from(bank)].as_str();
         let statement = &mut history.statements[usize::from(bank)];
         for reply in updates {
-            let UpdateReply { seq, kind, amount, .. } = reply;
+            let UpdateReply { seq, previous, kind, amount, .. } = reply;
             let mut update =
-                Update { seen, seq, kind, amount, balance: reply.balance(), owned: None };
+                Update { seen, seq, previous, kind, amount, balance: reply.balance(), owned: None };
             if let (Some(id), Some(state)) = (reply.id, reply.state)
                 && reply.owner.as_deref() == Some(name)
             {
