@@ -1,4 +1,6 @@
-# A clock's leap is taken if every machine has rebooted (open)
+# A clock's leap is taken if every machine has rebooted
+
+This was later fixed by [asking an outside clock](a-second-opinion-on-the-time.md).
 
 **Found by** a model that read the promises against the code.
 

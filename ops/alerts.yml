@@ -152,3 +152,22 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.node }} could not serve old records from the archive. Its log says why."
+
+      - alert: TimeSourceFailing
+        expr: kestrel_raft_time_source_failing == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} cannot use a time source, so a power cut may need an operator. See `kestrel status`."
+
+      - alert: MarkLost
+        expr: increase(kestrel_raft_marks_deleted_total[1h]) > 0 or kestrel_raft_mark_kept == 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} loses its mark in /dev/shm, so a restart may count as a reboot. See `kestrel status`."
+
+      - alert: OutputDropped
+        expr: increase(kestrel_output_lines_dropped_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} is dropping lines, since its standard error does not take them."

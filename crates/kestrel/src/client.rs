@@ -169,3 +169,11 @@ pub fn new_command_id() -> String {
     let name = format_args!("{:032x}", rand::random::<u128>());
     kestrel_ledger::rules::dated_command_id(kestrel_net::unix_ms(), name)
 }
+
+/// Whether nobody on a network can read or forge what is exchanged with `url`.
+pub(crate) fn is_protected(url: &reqwest::Url) -> bool {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let is_local =
+        host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
+    url.scheme() == "https" || (url.scheme() == "http" && is_local)
+}

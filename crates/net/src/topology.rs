@@ -27,6 +27,23 @@ pub struct Topology {
     /// The name in the operator's certificate, once that has been replaced. No other is then good.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub operator: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time: Option<TimeSources>,
+}
+
+/// Servers outside the deployment, whose clocks can confirm the replicas' after they have all rebooted.
+///
+/// With them a power cut of every machine ends by itself, and without them it waits for an operator.
+/// There are none by default, since only the operator can say whom to trust. Name some in every
+/// deployment that can reach any. See `journal/a-second-opinion-on-the-time.md`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TimeSources {
+    /// URLs whose replies have a `Date` header.
+    pub sources: Vec<String>,
+    /// PEM certificates to trust besides the public authorities'.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub ca: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +81,7 @@ impl Topology {
     pub const VERSION: u32 = 1;
 
     pub fn new(nodes: Vec<NodeInfo>) -> Self {
-        Self { version: Self::VERSION, nodes, removed: BTreeSet::new(), operator: None }
+        Self { version: Self::VERSION, nodes, removed: BTreeSet::new(), operator: None, time: None }
     }
 
     pub fn read(path: &Path) -> Result<Self, SetupError> {

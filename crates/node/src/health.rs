@@ -201,6 +201,7 @@ impl Health {
     /// | `archiveTailProblem` | log, ledger | why a restore from the archive would lack its newest records |
     /// | `forcingProblem` | log, ledger | what its forced start is waiting for |
     /// | `timeProblem` | log, ledger | why its group does not take the time from its wall clocks |
+    /// | `timeSourceProblem` | log, ledger | a time source that cannot be read, or is wrong |
     /// | `markProblem` | log, ledger | that its mark was deleted, or cannot be kept |
     /// | `outputProblem` | any | that its standard error takes no lines |
     /// | `generation` | any | the generation of its data folder |

@@ -148,6 +148,7 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
             "archiveTailProblem",
             "snapshotProblem",
             "timeProblem",
+            "timeSourceProblem",
             "markProblem",
             "outputProblem",
             "forcingProblem",

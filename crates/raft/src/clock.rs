@@ -1,10 +1,11 @@
 //! The time that a leader stamps on entries, which no leap of a wall clock can move.
 //!
-//! `rule` decides it. This module feeds that the other members' readings, and keeps its offset in a
+//! `rule` decides it. This module feeds that the readings of other clocks, and keeps its offset in a
 //! file. The offset means nothing after the boot in which it was written, so it is not synced.
 //! A file that fails its checksum counts as one from another boot.
 
 mod rule;
+mod sources;
 #[cfg(test)]
 mod tests;
 
@@ -24,7 +25,7 @@ use tokio::{
 };
 
 use crate::{Fatal, Machine, Replica};
-use rule::{GroupClock, Reading, SLEW_DIVISOR};
+use rule::{GroupClock, Outside, Reading, SLEW_DIVISOR};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(500);
 /// While the clock is not set, the replica serves nobody.
@@ -39,8 +40,6 @@ const PLAINLY_SLOW_MS: u64 = 2_000;
 const FILE_BYTES: usize = 200;
 /// A file of another format counts as one from another boot.
 const FORMAT: u32 = 2;
-/// An operator's clock confirms a replica's if they are this close.
-const CONFIRMS_WITHIN_MS: u64 = 60_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadClock;
@@ -175,14 +174,16 @@ impl Clock {
     }
 
     fn confirm(&self, said_ms: u64) -> Result<(), CallError> {
-        let ahead_ms = unix_ms() as i64 - said_ms as i64;
-        if ahead_ms.unsigned_abs() > CONFIRMS_WITHIN_MS {
-            let ahead_s = ahead_ms / 1000;
+        let (wall_ms, now_ms) = (unix_ms() as i64, uptime_ms());
+        let sent_ms = now_ms.saturating_sub(ASK_LIMIT.as_millis() as u64);
+        let operator = Outside::new([said_ms; 2], [sent_ms, now_ms]);
+        if !operator.confirms(wall_ms - now_ms as i64) {
+            let ahead_s = (wall_ms - said_ms as i64) / 1000;
             return Err(CallError::Invalid(format!(
                 "its clock differs from yours by {ahead_s:+} s"
             )));
         }
-        self.state.lock().confirm();
+        self.state.lock().hear_operator(operator);
         Ok(())
     }
 
@@ -224,7 +225,11 @@ impl Clock {
 
 /// Reads the other members' clocks for ever. It makes connections, so it runs on the group's thread.
 pub async fn follow<M: Machine>(replica: Replica<M>, net: Net, role: Role, health: Health) {
-    tokio::join!(follow_members(&replica, &net, role), until_set(&replica, &net, role, &health));
+    tokio::join!(
+        follow_members(&replica, &net, role),
+        until_set(&replica, &net, role, &health),
+        sources::follow(&replica.0.applier.clock, &net, &health),
+    );
 }
 
 /// Asks the other group for its time, and says in the status if only an operator can help.
@@ -243,10 +248,11 @@ async fn until_set<M: Machine>(replica: &Replica<M>, net: &Net, role: Role, heal
         let step_ms = clock.state.lock().unconfirmed_step_ms(voters, uptime_ms());
         let problem = step_ms.map(|step_ms| {
             format!(
-                "{}'s group was down for {} minutes, or its clocks have leapt: correct them, or run \
-                 `kestrel replica confirm-time`",
+                "{}'s group has rebooted, and no time source confirms its clocks, which show {:+} s \
+                 since its last entry: correct them, or if they are right run `kestrel replica \
+                 confirm-time`",
                 net.name(),
-                step_ms / 60_000
+                step_ms / 1000
             )
         });
         health.set("timeProblem", problem);

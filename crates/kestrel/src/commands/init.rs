@@ -17,6 +17,8 @@ use crate::deploy::{
 };
 
 const EXAMPLE: &str = include_str!("../deploy/example.toml");
+const NO_TIME_SOURCE: &str = "The description has no [time] section, so after every machine has \
+                              rebooted, the chain will wait for `kestrel replica confirm-time`.";
 
 /// Write genesis, keys and one config per node for a cluster on many hosts
 ///
@@ -70,6 +72,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let published = published.exists().then(|| Cluster::read(&published)).transpose()?;
     let cluster = for_publishing(folder.lay_out(&description.chain, &nodes)?, published);
     folder.publish(&cluster)?;
+    folder.set_time_sources(description.time.clone())?;
     let (operator_token, builder_token, banks) = Default::default();
     let tokenless = Cluster { operator_token, builder_token, banks, ..cluster.clone() };
     files::write_json(&folder.path.join("monitor.json"), &tokenless, Access::Everyone)?;
@@ -90,7 +93,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     let (unregistered, newcomers) =
         tokio::try_join!(participants::to_register(&folder), voters::newcomers(&folder, &before))?;
-    for advice in unregistered {
+    let no_time = description.time.is_none().then(|| NO_TIME_SOURCE.to_owned());
+    for advice in unregistered.into_iter().chain(no_time) {
         println!("\n{advice}");
     }
     let warnings = [warnings, newcomers, edited_secrets::unused_keys(&folder)?].concat();

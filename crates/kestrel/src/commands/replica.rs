@@ -49,9 +49,9 @@ enum Action {
         #[command(flatten)]
         cluster: ClusterArg,
     },
-    /// Tell the groups that this machine's clock is right, so that they go on after a long outage
+    /// Tell the groups that this machine's clock is right, so that they go on after a power cut
     ///
-    /// Replicas that have all rebooted cannot tell a long outage from a leap of their clocks, and
+    /// Replicas that have all rebooted cannot tell an outage from a leap of their clocks, and
     /// whatever expires stays expired. So check the date first.
     ConfirmTime {
         #[command(flatten)]

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use kestrel_archive::Location;
-use kestrel_net::{NodeInfo, Topology, files};
+use kestrel_net::{NodeInfo, Topology, files, topology::TimeSources};
 use kestrel_protocol::Role;
 use serde::Deserialize;
 
@@ -18,6 +18,7 @@ use super::{ChainSpec, Folder, Placement, Site, host_address};
 const RPC_PORT: u16 = 8545;
 const LEDGER_PORT: u16 = 8645;
 const NODE_PORT: u16 = 7400;
+const MAX_TIME_SOURCES: usize = 5;
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,6 +29,7 @@ pub struct Description {
     /// Without it, each verifier keeps what its own config says.
     reference_participants: Option<Vec<String>>,
     archive: Option<kestrel_archive::Settings>,
+    pub time: Option<TimeSources>,
     #[serde(rename = "host")]
     hosts: Vec<Host>,
 }
@@ -129,6 +131,7 @@ impl Description {
         if let Some(Location::Folder(path)) = self.archive.as_ref().map(|archive| &archive.url) {
             ensure!(path.is_absolute(), "[archive] url: a folder is written as file:///PATH");
         }
+        self.time.iter().try_for_each(check_time_sources).context("[time]")?;
         for name in self.reference_participants.iter().flatten() {
             let is_known = self.hosts.iter().any(|host| host.verifiers.contains(name));
             ensure!(is_known, "reference_participants: no host has {name:?} among its verifiers");
@@ -245,6 +248,26 @@ impl Description {
         placements.sort_by_key(|node| (node.role, node.name.len(), node.name.clone()));
         Ok(placements)
     }
+}
+
+fn check_time_sources(TimeSources { sources, ca }: &TimeSources) -> anyhow::Result<()> {
+    ensure!(
+        (1..=MAX_TIME_SOURCES).contains(&sources.len()),
+        "sources: list 1 to {MAX_TIME_SOURCES}"
+    );
+    let mut servers = HashSet::new();
+    for (source, number) in sources.iter().zip(1..) {
+        let url = source.parse().ok().filter(crate::client::is_protected);
+        let url = url.with_context(|| format!("sources: number {number} is not an https URL"))?;
+        ensure!(
+            url.username().is_empty() && url.password().is_none(),
+            "sources: number {number} has a login, which every host could read and none needs"
+        );
+        ensure!(servers.insert(url.origin()), "sources: the server of {url} is listed twice");
+    }
+    let authorities = reqwest::Certificate::from_pem_bundle(ca.as_bytes()).unwrap_or_default();
+    ensure!(ca.is_empty() || !authorities.is_empty(), "ca: must be the text of a PEM certificate");
+    Ok(())
 }
 
 fn check_checksums(description: &toml::Table) -> anyhow::Result<()> {

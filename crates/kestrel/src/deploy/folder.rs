@@ -22,6 +22,7 @@ use kestrel_net::{
     Net, NodeInfo, Topology,
     files::{self, Access},
     tls::TlsFiles,
+    topology::TimeSources,
 };
 use kestrel_node::{
     Secrets,
@@ -211,6 +212,11 @@ impl Folder {
         topology.removed.retain(|name| nodes.iter().all(|node| node.name != *name));
         files::write_json(&self.path.join(TOPOLOGY), &topology, Access::Everyone)?;
         Ok(self.cluster(secrets, genesis, topology))
+    }
+
+    pub fn set_time_sources(&self, time: Option<TimeSources>) -> anyhow::Result<()> {
+        let topology = Topology { time, ..self.topology()? };
+        Ok(files::write_json(&self.path.join(TOPOLOGY), &topology, Access::Everyone)?)
     }
 
     /// Issues the operator's certificate if the folder has none. One that replaces another gets a

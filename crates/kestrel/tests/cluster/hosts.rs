@@ -69,6 +69,11 @@ impl Hosts {
         Cluster::read(&self.home().join("deployment")).unwrap()
     }
 
+    /// Runs a command on the deployment.
+    pub async fn run(&self, args: &[&str]) -> Ran {
+        kestrel(self.home(), &[args, &["--cluster", "deployment"]].concat()).await
+    }
+
     /// Where [`Hosts::copy_out`] puts a host's files.
     pub fn root(&self, host: &str) -> PathBuf {
         self.home().join(host)

@@ -6,6 +6,7 @@ mod backing_up;
 mod banking;
 mod benchmarking;
 mod bootstrapping;
+mod confirming_time;
 mod contract_legs;
 mod crowd;
 mod deploying;

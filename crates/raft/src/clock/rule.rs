@@ -5,8 +5,9 @@
 //!
 //! - It *slews* toward the time that a majority of them have steadily shown, by at most 1%.
 //! - It is *set* from them when no replica has one, which is so only after they have all rebooted.
-//!   That step goes no further than the other group's time. If that group has none either, a long
-//!   step waits for an operator, since nothing here can tell a long outage from a leap.
+//!   That step goes no further than the other group's time. If that group has none either,
+//!   nothing on these machines can tell an outage from a leap. So a step of more than a few seconds
+//!   waits until an *outside* clock agrees: the time sources', or an operator's.
 
 use std::collections::BTreeMap;
 
@@ -18,10 +19,11 @@ pub const SLEW_DIVISOR: u64 = 100;
 pub const STEADY_MS: u64 = 60_000;
 /// The same when there is no time to go on from, and the group waits.
 pub const STEADY_TO_SET_MS: u64 = 5_000;
-/// A step forward of at most this much, from the last entry's time, is taken without that wait.
+/// The longest step from the last entry's time that is taken on the word of the wall clocks alone.
+/// Forward, it is taken without that wait.
 pub const SHORT_DOWNTIME_MS: u64 = 10_000;
-/// The longest step forward that is taken on the word of the wall clocks alone.
-pub const LONG_DOWNTIME_MS: u64 = 15 * 60_000;
+/// An outside clock confirms a time that is this close to what its reading can mean.
+const OUTSIDE_AGREEMENT_MS: u64 = 5_000;
 /// Wall clocks agree if they are this close.
 const AGREEMENT_MS: i64 = 2_000;
 /// A wall clock has leapt if it gains or loses this much between two readings.
@@ -41,6 +43,26 @@ pub struct Reading {
     pub group_ms: u64,
     pub is_set: bool,
     pub leads: bool,
+}
+
+/// A reading of a clock that is not a replica's, as the least and the most that its offset can be.
+#[derive(Clone, Copy)]
+pub struct Outside([i64; 2]);
+
+impl Outside {
+    /// The clock showed a time in `shown_ms`, at some moment between these two uptimes.
+    pub fn new(shown_ms: [u64; 2], [asked_ms, heard_ms]: [u64; 2]) -> Self {
+        Self([shown_ms[0] as i64 - heard_ms as i64, shown_ms[1] as i64 - asked_ms as i64])
+    }
+
+    /// The least by which a clock with this offset is ahead of it, or behind it if that is negative.
+    pub fn lead_of(self, offset_ms: i64) -> i64 {
+        offset_ms - offset_ms.clamp(self.0[0], self.0[1])
+    }
+
+    pub fn confirms(self, offset_ms: i64) -> bool {
+        self.lead_of(offset_ms).unsigned_abs() <= OUTSIDE_AGREEMENT_MS
+    }
 }
 
 /// One member's wall clock, against this machine's uptime.
@@ -70,6 +92,9 @@ pub struct GroupClock {
     /// The most that the offset of the other group's time can be.
     witness_ms: Option<i64>,
     is_confirmed: bool,
+    operator: Option<Outside>,
+    /// The time sources that answered when they were last asked.
+    sources: Vec<Outside>,
     /// When this replica was first seen to have rejoined.
     rejoined_ms: Option<u64>,
 }
@@ -86,13 +111,23 @@ impl GroupClock {
             adjusted_ms: uptime_ms,
             witness_ms,
             is_confirmed,
+            operator: None,
+            sources: Vec::new(),
             rejoined_ms,
         }
     }
 
-    /// Takes an operator's word that the wall clocks are right.
+    /// Takes the wall clocks for right, whatever they show.
     pub fn confirm(&mut self) {
         self.is_confirmed = true;
+    }
+
+    pub fn hear_operator(&mut self, clock: Outside) {
+        self.operator = Some(clock);
+    }
+
+    pub fn hear_sources(&mut self, sources: Vec<Outside>) {
+        self.sources = sources;
     }
 
     /// Notes that this replica has rejoined, so its group can go on without whoever is still away.
@@ -112,11 +147,11 @@ impl GroupClock {
         self.witness_ms = Some(offset_ms.min(self.witness_ms.unwrap_or(i64::MAX)));
     }
 
-    /// The step that the wall clocks ask for, while only an operator can let it be taken.
-    pub fn unconfirmed_step_ms(&self, voters: usize, uptime_ms: u64) -> Option<u64> {
+    /// The step that the wall clocks ask for, while only an outside clock can let it be taken.
+    pub fn unconfirmed_step_ms(&self, voters: usize, uptime_ms: u64) -> Option<i64> {
         self.offset_ms.or_else(|| self.first_offset(voters, uptime_ms)).is_none().then_some(())?;
         self.answer.is_none().then_some(())?;
-        self.step_ms(self.wall_offset(voters, uptime_ms)?, uptime_ms)
+        Some(self.step_ms(self.wall_offset(voters, uptime_ms)?, uptime_ms))
     }
 
     /// `None` until it is set. Until then the replica must serve nobody.
@@ -203,18 +238,23 @@ impl GroupClock {
             return self.answered_offset(uptime_ms);
         }
         let offset_ms = self.wall_offset(voters, uptime_ms)?;
+        let is_confirmed =
+            self.is_confirmed || self.operator.is_some_and(|it| it.confirms(offset_ms));
         match self.witness_ms {
-            _ if self.is_confirmed || self.floor_ms == 0 => Some(offset_ms),
+            _ if is_confirmed || self.floor_ms == 0 => Some(offset_ms),
             Some(witness_ms) => Some(offset_ms.min(witness_ms)),
             None => {
-                (self.step_ms(offset_ms, uptime_ms) <= Some(LONG_DOWNTIME_MS)).then_some(offset_ms)
+                let is_short =
+                    self.step_ms(offset_ms, uptime_ms).unsigned_abs() <= SHORT_DOWNTIME_MS;
+                let agreeing = self.sources.iter().filter(|it| it.confirms(offset_ms)).count();
+                (is_short || 2 * agreeing > self.sources.len()).then_some(offset_ms)
             }
         }
     }
 
-    /// How far an offset would take the time past the last entry's, unless it falls short of that.
-    fn step_ms(&self, offset_ms: i64, uptime_ms: u64) -> Option<u64> {
-        uptime_ms.saturating_add_signed(offset_ms).checked_sub(self.floor_ms)
+    /// How far an offset would take the time past the last entry's.
+    fn step_ms(&self, offset_ms: i64, uptime_ms: u64) -> i64 {
+        uptime_ms as i64 + offset_ms - self.floor_ms as i64
     }
 
     /// The larger the step, and the less the wall clocks agree, the longer they are watched first.
@@ -225,7 +265,7 @@ impl GroupClock {
         };
         let is_harmless = |offset_ms: &i64| {
             let step_ms = self.step_ms(*offset_ms, uptime_ms);
-            self.floor_ms == 0 || step_ms.is_some_and(|step_ms| step_ms <= SHORT_DOWNTIME_MS)
+            self.floor_ms == 0 || (0..=SHORT_DOWNTIME_MS as i64).contains(&step_ms)
         };
         // The clock of a voter that is away would settle it, and after a power cut the group waits
         // for that voter anyway. Once it is back, its clock takes a while to count.

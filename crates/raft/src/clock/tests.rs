@@ -3,8 +3,7 @@
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::rule::{
-    GroupClock, LONG_DOWNTIME_MS, Reading, SHORT_DOWNTIME_MS, SLEW_DIVISOR, STEADY_MS,
-    STEADY_TO_SET_MS,
+    GroupClock, Outside, Reading, SHORT_DOWNTIME_MS, SLEW_DIVISOR, STEADY_MS, STEADY_TO_SET_MS,
 };
 
 const START_MS: u64 = 1_800_000_000_000;
@@ -32,6 +31,8 @@ struct World {
     entry_ms: u64,
     /// Nobody rejoins while a machine is down, as after a power cut that no operator has waived.
     needs_every_voter: bool,
+    /// How far out each time source is that answers.
+    source_errors_ms: Vec<i64>,
 }
 
 impl World {
@@ -52,6 +53,7 @@ impl World {
             leader: 0,
             entry_ms: 0,
             needs_every_voter: false,
+            source_errors_ms: Vec::new(),
         };
         (0..size).for_each(|index| world.start(index));
         world.run(1_000);
@@ -72,6 +74,10 @@ impl World {
         if reboots {
             (machine.booted_ms, machine.saved_offset_ms) = (self.true_ms, None);
         }
+    }
+
+    fn with_sources(self, errors_ms: &[i64]) -> Self {
+        Self { source_errors_ms: errors_ms.to_vec(), ..self }
     }
 
     fn set_walls(&mut self, errors_ms: &[i64]) {
@@ -110,7 +116,12 @@ impl World {
                 if commits {
                     clock.rejoined(self.true_ms - machine.booted_ms);
                 }
-                clock.adjust(&self.names, self.true_ms - machine.booted_ms);
+                let uptime_ms = self.true_ms - machine.booted_ms;
+                let read = |error_ms: &i64| {
+                    Outside::new([self.true_ms.saturating_add_signed(*error_ms); 2], [uptime_ms; 2])
+                };
+                clock.hear_sources(self.source_errors_ms.iter().map(read).collect());
+                clock.adjust(&self.names, uptime_ms);
                 machine.saved_offset_ms = clock.offset_ms();
             }
             self.entry_ms = self.entry_ms.max(self.group_ms().unwrap_or(0));
@@ -241,7 +252,8 @@ fn after_every_machine_has_rebooted_the_time_steps_to_what_a_majority_shows() {
     short.run(STEP_MS);
     assert!(short.error_ms().unwrap().abs() < 50);
 
-    let mut long = after_downtime(LONG_DOWNTIME_MS - 10_000, &[8 * HOUR_MS, -8 * HOUR_MS, 0, 0, 0]);
+    let mut long =
+        after_downtime(890_000, &[8 * HOUR_MS, -8 * HOUR_MS, 0, 0, 0]).with_sources(&[0]);
     long.run(STEADY_TO_SET_MS);
     assert_eq!(long.error_ms(), None);
     long.run(2 * STEP_MS);
@@ -250,7 +262,7 @@ fn after_every_machine_has_rebooted_the_time_steps_to_what_a_majority_shows() {
 
 #[test]
 fn a_long_step_waits_for_the_clocks_to_be_corrected_or_for_an_operator() {
-    let mut leapt = after_downtime(60_000, &[8 * HOUR_MS; 5]);
+    let mut leapt = after_downtime(60_000, &[8 * HOUR_MS; 5]).with_sources(&[0]);
     let mut long = after_downtime(8 * HOUR_MS as u64, &[0; 5]);
     for world in [&mut leapt, &mut long] {
         world.run(10 * STEADY_MS);
@@ -280,7 +292,7 @@ fn the_other_groups_time_tells_a_leap_from_an_outage() {
 #[test]
 fn wall_clocks_that_are_corrected_just_after_the_boot_do_not_set_the_time() {
     for error_ms in [8 * HOUR_MS, -8 * HOUR_MS] {
-        let mut world = after_downtime(60_000, &[error_ms; 5]);
+        let mut world = after_downtime(60_000, &[error_ms; 5]).with_sources(&[0]);
         world.run(STEADY_TO_SET_MS - 1_000);
         world.set_walls(&[0]);
         world.run(STEADY_TO_SET_MS + 2 * STEP_MS);
@@ -290,7 +302,7 @@ fn wall_clocks_that_are_corrected_just_after_the_boot_do_not_set_the_time() {
 
 #[test]
 fn wall_clocks_that_disagree_delay_the_start_and_then_give_the_earliest_time() {
-    let mut world = after_downtime(60_000, &[8 * HOUR_MS, 8 * HOUR_MS, 0]);
+    let mut world = after_downtime(60_000, &[8 * HOUR_MS, 8 * HOUR_MS, 0]).with_sources(&[0]);
     world.run(STEADY_MS);
     assert_eq!(world.error_ms(), None);
     world.run(2 * STEP_MS);
@@ -300,7 +312,7 @@ fn wall_clocks_that_disagree_delay_the_start_and_then_give_the_earliest_time() {
 #[test]
 fn one_wrong_clock_does_not_set_the_time_while_the_group_waits_for_late_machines() {
     for error_ms in [-8 * HOUR_MS, -5_000, 8 * HOUR_MS] {
-        let mut world = after_downtime(60_000, &[error_ms, 0, 0]);
+        let mut world = after_downtime(60_000, &[error_ms, 0, 0]).with_sources(&[0]);
         world.needs_every_voter = true;
         world.run(2 * STEADY_MS);
         world.set_walls(&[error_ms, 0, 0, 0, 0]);
@@ -417,16 +429,56 @@ fn a_leap_after_every_machine_has_rebooted_gives_the_same_inputs_as_a_longer_out
         });
         assert_eq!(outage, leap);
     }
-    let [outage_ms, leap_ms] = worlds.each_ref().map(|world| world.error_ms().unwrap());
-    assert_eq!(leap_ms - outage_ms, 600_000);
+    assert_eq!(worlds.each_ref().map(World::error_ms), [None; 2], "so neither may go on");
 }
 
-/// No rule passes both this and `after_every_machine_has_rebooted_the_time_steps_to_what_a_majority_shows`:
-/// see `journal/group-clock.md`.
 #[test]
-#[should_panic(expected = "the group's time took the leap")]
 fn a_leap_does_not_move_the_time_even_if_every_machine_has_rebooted() {
     let mut world = after_downtime(60_000, &[600_000; 5]);
     world.run(2 * STEADY_TO_SET_MS);
     assert!(world.error_ms().is_none_or(|ms| ms < 500), "the group's time took the leap");
+}
+
+#[test]
+fn after_a_reboot_the_time_is_at_most_ten_seconds_ahead_unless_most_sources_share_the_error() {
+    let leaps_ms = [1_000, 4_000, 9_000, 11_000, 59_000, 600_000, 8 * HOUR_MS];
+    for error_ms in leaps_ms.into_iter().flat_map(|it| [it, -it]) {
+        for down_ms in [0, 4_000, 30_000, 8 * HOUR_MS as u64] {
+            for sources in [&[][..], &[0], &[error_ms, 0], &[error_ms, 0, 0]] {
+                let mut world = after_downtime(down_ms, &[error_ms; 5]).with_sources(sources);
+                world.run(4 * STEADY_TO_SET_MS);
+                let case = format!("{error_ms} ms out, down for {down_ms} ms, with {sources:?}");
+                if let Some(ahead_ms) = world.error_ms() {
+                    assert!(ahead_ms <= SHORT_DOWNTIME_MS as i64, "{case}");
+                    continue;
+                }
+                let mut world = world.with_sources(&[error_ms, 0, 0]);
+                world.set_walls(&[0]);
+                world.run(STEADY_TO_SET_MS + 2 * STEP_MS);
+                assert!(world.error_ms().expect(&case).abs() < 50, "{case}");
+            }
+        }
+    }
+}
+
+#[test]
+fn slow_clocks_or_a_wrong_source_delay_the_start_and_never_set_the_time() {
+    for (wall_ms, source_ms) in [(-30_000, 0), (-HOUR_MS, 0), (0, -30_000), (0, 30_000)] {
+        let mut world = after_downtime(60_000, &[wall_ms; 5]).with_sources(&[source_ms]);
+        world.run(2 * STEADY_MS);
+        assert_eq!(world.error_ms(), None, "{wall_ms} {source_ms}");
+    }
+}
+
+#[test]
+fn an_operator_confirms_one_time_and_not_whatever_most_clocks_show() {
+    let mut world = after_downtime(60_000, &[0, 0, 600_000, 600_000, 600_000]);
+    let operator =
+        Outside::new([world.true_ms; 2], [world.true_ms - world.machines[0].booted_ms; 2]);
+    world.machines[0].clock.as_mut().unwrap().hear_operator(operator);
+    world.run(2 * STEADY_MS);
+    assert_eq!(world.error_ms(), None);
+    world.set_walls(&[0]);
+    world.run(STEADY_TO_SET_MS + 2 * STEP_MS);
+    assert!(world.error_ms().unwrap().abs() < 50);
 }

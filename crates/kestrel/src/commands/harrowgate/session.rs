@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anstream::eprintln;
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, ensure};
 use kestrel_node::cluster::{self, Cluster};
 use serde_json::{Value, json};
 
@@ -12,7 +12,7 @@ use super::{
     credentials::{Credentials, parse_token},
     output::Output,
 };
-use crate::client::{ClientError, JsonRpc};
+use crate::client::{ClientError, JsonRpc, is_protected};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection and output")]
@@ -129,14 +129,11 @@ pub fn random_text() -> String {
 }
 
 fn private_url(url: &reqwest::Url) -> anyhow::Result<String> {
-    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-    let is_local =
-        host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
-    match url.scheme() {
-        "https" => Ok(url.to_string()),
-        "http" if is_local => Ok(url.to_string()),
-        _ => bail!("--url {url}: use https, so that the token does not cross a network in clear"),
-    }
+    ensure!(
+        is_protected(url),
+        "--url {url}: use https, so that the token does not cross a network in clear"
+    );
+    Ok(url.to_string())
 }
 
 #[cfg(test)]

@@ -9,13 +9,9 @@ use kestrel_protocol::{Role, SecretKey};
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Ran, eventually, kestrel},
+    harness::eventually,
     hosts::{Hosts, REPLICAS, WORKERS},
 };
-
-async fn run(hosts: &Hosts, args: &[&str]) -> Ran {
-    kestrel(hosts.home(), &[args, &["--cluster", "deployment"]].concat()).await
-}
 
 #[tokio::test]
 async fn a_later_participant_that_has_its_own_key_is_left_alone() {
@@ -32,11 +28,11 @@ async fn a_later_participant_that_has_its_own_key_is_left_alone() {
     fs::write(verifier.config.with_file_name("participant.keys"), seed.to_string()).unwrap();
     let _new = hosts.start(&cluster, "new").await;
     let own = B256::from(SecretKey::from(seed).public()).to_string();
-    run(&hosts, &["operator", "set-confirmer", "birch", &own]).await.succeeded();
+    hosts.run(&["operator", "set-confirmer", "birch", &own]).await.succeeded();
     let said = hosts.try_init(&layout, &[]).await.succeeded();
     assert!(!said.contains("confirms nothing") && !said.contains(issued), "{said}");
 
-    let undone = run(&hosts, &["operator", "set-confirmer", "birch", issued]).await;
+    let undone = hosts.run(&["operator", "set-confirmer", "birch", issued]).await;
     assert!(undone.stderr.contains(&format!("replaces birch's key {own}")), "{undone:?}");
     Hosts::kill(&mut running).await;
     let said = hosts.try_init(&layout, &[]).await.succeeded();
@@ -62,7 +58,7 @@ async fn replicas_that_are_added_to_a_running_group_are_not_counted_as_voters() 
     })
     .await;
     eventually("the status count one voter", async || {
-        let status = run(&hosts, &["status"]).await.stdout;
+        let status = hosts.run(&["status"]).await.stdout;
         status.find("1 of 1 ready; leader: ledger-1").and(status.find("no vote: ledger-2 ledger-3"))
     })
     .await;
