@@ -20,7 +20,7 @@ use kestrel_net::Net;
 
 pub(crate) use self::pages::count_pages;
 pub use self::{
-    dispatch::{is_beside_write, when_answered},
+    dispatch::when_answered,
     methods::{Answer, Json, Methods, Params, Push, SubscriptionNames, push},
     socket::{PIECE_BYTES, Sink},
 };

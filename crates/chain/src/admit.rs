@@ -24,9 +24,22 @@ pub fn admit(params: &Params, raw: Bytes) -> Result<Admitted, ValidationError> {
 
 /// [`admit`] for each transaction, which costs much less than one by one.
 pub fn admit_all(params: &Params, raws: Vec<Bytes>) -> Vec<Result<Admitted, ValidationError>> {
+    recover_all(raws, |raw| check(VERSION, params, raw))
+}
+
+/// As [`admit_all`], but whatever decodes and is signed passes.
+pub fn identify_all(raws: Vec<Bytes>) -> Vec<Option<Admitted>> {
+    let read = |raw: &Bytes| decode(raw).map_err(|it| ValidationError::Undecodable(it.to_string()));
+    recover_all(raws, read).into_iter().map(Result::ok).collect()
+}
+
+fn recover_all(
+    raws: Vec<Bytes>,
+    check: impl Fn(&Bytes) -> Result<TxEnvelope, ValidationError>,
+) -> Vec<Result<Admitted, ValidationError>> {
     let mut terms = Vec::with_capacity(raws.len());
     let keys = keys_and_senders(&raws, |raw| {
-        let checked = check(VERSION, params, raw);
+        let checked = check(raw);
         let of = |tx: &TxEnvelope| (tx.nonce(), tx.gas_limit(), max_cost(tx));
         terms.push(checked.as_ref().map(of).map_err(Clone::clone));
         checked.ok()

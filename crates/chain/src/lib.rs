@@ -26,7 +26,7 @@ pub mod testing;
 mod tree;
 mod v1;
 
-pub use admit::{Admitted, admit, admit_all, signers};
+pub use admit::{Admitted, admit, admit_all, identify_all, signers};
 pub use authentic::are_all_authentic;
 pub use block::Block;
 pub use call::{Accessed, CallError, CallOutput, CallRequest, access_list, call, estimate_gas};

@@ -18,7 +18,7 @@ use kestrel_node::{
 use kestrel_protocol::{
     Position, Role,
     batch::PackedTxs,
-    log::{Append, AppendBy, Appended, GetLogEnd, SignedTx},
+    log::{Append, Appended, GetLogEnd, SignedTx},
 };
 use nix::time::{ClockId, clock_gettime};
 use tokio::time::{Instant, sleep_until};
@@ -133,7 +133,7 @@ async fn send(
     }
     let txs = PackedTxs { bytes: bytes.into(), ..template.clone() };
     let settled = Position(first - first % 200_000);
-    let call = AppendBy { append: Append::new(txs, settled), by_ms: u64::MAX };
+    let call = Append::new(txs, settled);
     let answer = log.call(&call, LIMIT).await?.answer;
     ensure!(matches!(answer, Some(Appended::At(..))), "the log is busy");
     Ok(due.elapsed())

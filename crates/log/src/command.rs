@@ -4,7 +4,7 @@ use kestrel_net::CallError;
 use kestrel_protocol::{
     NodeTag, Position, Role,
     batch::PackedTxs,
-    log::{AppendBy, ControlRecord, MAX_FORGED},
+    log::{Append, ControlRecord, FenceMark, MAX_FORGED},
     v1::ControlRecord as V1ControlRecord,
 };
 use kestrel_retention::Step;
@@ -29,12 +29,36 @@ pub enum Command {
 /// Any request first writes the cut that is due.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    Append(NodeTag, AppendBy),
+    /// Only releases 0.2.0 and 0.3.0 wrote this.
+    TimedAppend(NodeTag, TimedAppend),
     Publish(Vec<ControlRecord>),
     Tick,
     Retain(Step),
     /// Moves some of the chunks of release 0.1.0 into a segment.
     Migrate,
+    Append(NodeTag, Append),
+    /// Writes the next mark of the [fence](crate::Fence).
+    Mark {
+        recovery: u64,
+    },
+    /// Voids every later append that carries an earlier mark than this.
+    Barrier(FenceMark),
+}
+
+/// An append that is void once the log's clock has passed `by_ms`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TimedAppend {
+    pub(crate) by_ms: u64,
+    settled: Position,
+    id: u32,
+    since_ms: u64,
+    txs: PackedTxs,
+}
+
+impl From<TimedAppend> for Append {
+    fn from(TimedAppend { settled, id, txs, .. }: TimedAppend) -> Self {
+        Self { id, ..Self::new(txs, settled) }
+    }
 }
 
 impl Command {
@@ -42,8 +66,8 @@ impl Command {
     pub const TICK: Self = Self::V2(Request::Tick);
 
     /// Appends transactions, compressed and marked as coming from the node `caller`.
-    pub fn append(caller: &str, mut call: AppendBy) -> Result<Self, CallError> {
-        if !call.append.txs.is_within_limits() {
+    pub fn append(caller: &str, mut call: Append) -> Result<Self, CallError> {
+        if !call.txs.is_within_limits() {
             return Err(CallError::Invalid(format!(
                 "an append has 1 to {} transactions, of at most {} bytes, and is no larger packed",
                 PackedTxs::MAX_COUNT,
@@ -51,7 +75,7 @@ impl Command {
             )));
         }
         let refused = || CallError::Invalid("only the log may compress an append".into());
-        call.append.txs = call.append.txs.compressed().ok_or_else(refused)?;
+        call.txs = call.txs.compressed().ok_or_else(refused)?;
         Ok(Self::V2(Request::Append(NodeTag::of(caller), call)))
     }
 

@@ -4,7 +4,7 @@ use alloy_primitives::{Address, B512, keccak256};
 use kestrel_protocol::{
     BlockHash, NodeTag, Params, Position, Role, SecretKey,
     batch::PackedTxs,
-    log::{Append, AppendBy, Appended, ControlRecord, Entry, Record, Repeats, SignedTx},
+    log::{Append, Appended, ControlRecord, Entry, Record, Repeats, SignedTx},
 };
 use kestrel_raft::{Machine, MemoryTables, Table, Tables, decode, encode};
 
@@ -62,7 +62,7 @@ impl InMemory {
 
     pub fn append(&mut self, now_ms: u64, txs: Vec<SignedTx>, settled: u64) -> Appended {
         let txs = PackedTxs::pack(&txs);
-        let call = AppendBy { append: Append::new(txs, Position(settled)), by_ms: now_ms };
+        let call = Append::new(txs, Position(settled));
         self.apply(now_ms, Command::append(RPC, call).unwrap()).unwrap()
     }
 

@@ -10,6 +10,7 @@
 //! - Nothing is looked up by hash. The log takes every copy, and execution skips the repeats.
 //! - The log never unpacks an append. It goes by the stated counts, and so do its readers.
 //! - A transaction's origin is the node that appended it, whatever that node claimed.
+//! - Once the log has been settled, no append that was sent before is taken. See `fence` and `settle`.
 //!
 //! # Layout
 //!
@@ -28,6 +29,7 @@
 mod allowance;
 mod command;
 mod feed;
+mod fence;
 #[cfg(test)]
 mod fixtures;
 mod history;
@@ -39,11 +41,13 @@ mod recovery;
 mod retention;
 mod search;
 mod segments;
+mod settle;
 mod tail;
 mod v1;
 mod writes;
 
 pub use command::{Command, Request};
+pub use fence::Fence;
 pub use machine::{Config, Log, STATE, restored_tables};
 pub use node::run;
 pub use recent::{Recent, Taken};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    Params, Position,
+    NodeTag, Params, Position,
     batch::{Batch, PackedTxs},
     log::{Append, Appended, Entry, LogBatch, Record},
 };
@@ -13,7 +13,7 @@ use kestrel_retention::{Archived, SEGMENT_LIST, SEGMENTS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Command, Request,
+    Command, Fence, Request,
     history::{self, Frame, StoredBatch},
     recent::{Recent, Taken},
     segments::Segments,
@@ -34,6 +34,8 @@ const NEXT_CUT_KEY: &[u8] = b"next cut";
 const SEGMENTS_KEY: &[u8] = b"segments";
 /// Where the appends start that [`Recent`] is made from, if there are any.
 const RECENT_KEY: &[u8] = b"recent";
+/// The [`Fence`]. The row exists from the first mark on.
+const FENCE_KEY: &[u8] = b"fence";
 
 /// Payments, token transfers and withdrawals together average less than this.
 const ORDINARY_TX_BYTES: u64 = 256;
@@ -78,16 +80,17 @@ pub struct Log {
     /// Records and bytes past the committed head, when an append last reported that head.
     backlog: (u64, u64),
     recent: Recent,
+    fence: Fence,
     tail: Arc<Tail>,
 }
 
 impl Machine for Log {
     type Config = Config;
     type Command = Command;
-    /// Only an append that came in time has an answer.
+    /// Only an append that is not void has an answer.
     type Reply = Option<Appended>;
 
-    const FORMAT: u32 = 3;
+    const FORMAT: u32 = 4;
     const OLDEST_FORMAT: u32 = 2;
     const TABLES: &'static [Table] = &[CHUNKS, HASHES, STATE, SEGMENTS, SEGMENT_LIST];
     const ADDED_TABLES: usize = 2;
@@ -106,6 +109,7 @@ impl Machine for Log {
             segments: tables.get(STATE, SEGMENTS_KEY).map(|row| decode(&row)),
             backlog: (0, 0),
             recent: load_recent(tables),
+            fence: tables.get(STATE, FENCE_KEY).map(|row| decode(&row)).unwrap_or_default(),
             tail: config.tail.clone(),
         };
         log.tail.reset(log.progress());
@@ -113,7 +117,11 @@ impl Machine for Log {
     }
 
     fn is_routine(command: &Command) -> bool {
-        matches!(command, Command::V2(Request::Append(..)))
+        // A barrier must not overtake the appends that wait for an entry.
+        matches!(
+            command,
+            Command::V2(Request::Append(..) | Request::Mark { .. } | Request::Barrier(_))
+        )
     }
 
     fn apply(&mut self, now_ms: u64, command: Command, tables: &mut dyn Tables) -> Self::Reply {
@@ -133,6 +141,9 @@ impl Machine for Log {
         if let Some(segments) = &self.segments {
             tables.put(STATE, SEGMENTS_KEY, encode(segments));
             tables.put(STATE, RECENT_KEY, encode(&self.recent.start()));
+        }
+        if self.fence != Fence::default() {
+            tables.put(STATE, FENCE_KEY, encode(&self.fence));
         }
     }
 
@@ -176,44 +187,62 @@ impl Log {
     ) -> (Vec<StoredBatch>, Option<Appended>) {
         let mut segments = self.segments.unwrap_or_else(|| Segments::begin(self.end(), tables));
         let mut written = Vec::new();
-        let mut write = |log: &mut Self, batch, tables: &mut dyn Tables| {
-            let stored = log.place(&batch);
-            segments.append(&stored, now_ms, tables);
-            written.push(stored);
-        };
+        let mut write =
+            |log: &mut Self, segments: &mut Segments, batch, tables: &mut dyn Tables| {
+                let stored = log.place(&batch);
+                segments.append(&stored, now_ms, tables);
+                written.push(stored);
+            };
         if let Some(cut) = self.cut_if_due(now_ms, tables) {
-            write(self, Batch::Records(vec![cut]), tables);
+            write(self, &mut segments, Batch::Records(vec![cut]), tables);
         }
         self.recent.forget_old(now_ms);
-        let mut answer = None;
+        let (mut batch, mut answer) = (None, None);
         match request {
-            Request::Append(origin, call) if now_ms <= call.by_ms => {
-                let Append { txs, settled, id, since_ms } = call.append;
-                answer = Some(Appended::Busy);
-                if self.has_room(settled, tables) && !self.has_enough_like(&txs) {
-                    let taken =
-                        Taken { first: self.end(), timestamp_ms: now_ms, call: (origin, id) };
-                    answer =
-                        Some(Appended::At(taken.first, self.recent.add(taken, &txs, since_ms)));
-                    write(
-                        self,
-                        Batch::Transactions { timestamp_ms: now_ms, origin, txs, id },
-                        tables,
-                    );
-                }
-                self.backlog = backlog(self.marks.settled, self.marks.end);
+            Request::Append(origin, append) if self.fence.admits(append.heard) => {
+                (batch, answer) = self.take(now_ms, origin, append, tables);
             }
+            Request::TimedAppend(origin, call) if now_ms <= call.by_ms => {
+                (batch, answer) = self.take(now_ms, origin, call.into(), tables);
+            }
+            Request::Mark { recovery } => self.fence.add_mark(recovery),
+            Request::Barrier(mark) => self.fence.raise_barrier(mark),
             Request::Publish(records) if !records.is_empty() => {
                 let record =
                     |it| Record { timestamp_ms: now_ms, entry: Entry::Control(Box::new(it)) };
-                write(self, Batch::Records(records.into_iter().map(record).collect()), tables);
+                batch = Some(Batch::Records(records.into_iter().map(record).collect()));
             }
-            Request::Append(..) | Request::Publish(_) | Request::Tick => {}
+            Request::Append(..)
+            | Request::TimedAppend(..)
+            | Request::Publish(_)
+            | Request::Tick => {}
             Request::Retain(step) => drop(segments.progress.apply(step, tables)),
             Request::Migrate => segments.migrate(tables),
         }
+        if let Some(batch) = batch {
+            write(self, &mut segments, batch, tables);
+        }
+        if answer.is_some() {
+            self.backlog = backlog(self.marks.settled, self.marks.end);
+        }
         self.segments = Some(segments);
         (written, answer)
+    }
+
+    /// The batch to write next, if there is room for it, and the append's answer.
+    fn take(
+        &mut self,
+        timestamp_ms: u64,
+        origin: NodeTag,
+        Append { txs, settled, id, unread_from, .. }: Append,
+        tables: &dyn ReadTables,
+    ) -> (Option<Batch>, Option<Appended>) {
+        if !self.has_room(settled, tables) || self.has_enough_like(&txs) {
+            return (None, Some(Appended::Busy));
+        }
+        let taken = Taken { first: self.end(), timestamp_ms, call: (origin, id) };
+        let answer = Appended::At(taken.first, self.recent.add(taken, &txs, unread_from));
+        (Some(Batch::Transactions { timestamp_ms, origin, txs, id }), Some(answer))
     }
 
     /// Gives a batch the next positions.
@@ -308,6 +337,7 @@ impl Log {
             next_cut_ms: self.next_cut_ms(),
             backlog_records: self.backlog.0,
             backlog_bytes: self.backlog.1,
+            fence: self.fence,
         }
     }
 }
@@ -318,7 +348,7 @@ fn load_recent(tables: &dyn ReadTables) -> Recent {
         history::for_each(tables, start, |stored| {
             if let Batch::Transactions { timestamp_ms, origin, txs, id } = stored.decode() {
                 let taken = Taken { first: stored.first, timestamp_ms, call: (origin, id) };
-                recent.add(taken, &txs, u64::MAX);
+                recent.add(taken, &txs, stored.first);
             }
         });
     }

@@ -10,13 +10,12 @@ use kestrel_protocol::{
     Position,
     log::{
         CheckLog, FollowLog, FollowSignedLog, GetLogEnd, GetLogReach, GetLogStart, LogChecked,
-        LogReach, SearchLog, SettleLog,
+        LogReach, SearchLog,
     },
 };
 use kestrel_raft::Replica;
 use kestrel_retention::{Retention, open_archive};
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Command, Config, Log,
@@ -31,9 +30,6 @@ use crate::{
 /// How long the leader waits for a tick to commit before it sends another.
 const TICK_TIMEOUT: Duration = Duration::from_millis(250);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
-/// Each settling stores an entry, and anybody can cause one for free. So they start no closer together
-/// than an idle leader's own entries.
-const SETTLE_SPACING: Duration = Duration::from_millis(100);
 
 /// Runs a log replica until it has to stop.
 pub async fn run(node: Node) -> anyhow::Result<()> {
@@ -76,20 +72,14 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 }
 
 fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc<Reader>) {
-    writes::serve(net, replica);
-    let settler = Arc::new(Settler { log: replica.clone(), start: Instant::now().into() });
-    let held = (settler.clone(), tail.clone(), reader.clone());
+    writes::serve(net, replica, tail);
+    let held = (replica.clone(), tail.clone(), reader.clone());
     net.handle(move |_, call: SearchLog| {
         let (log, tail, reader) = held.clone();
         async move {
-            log.settle().await?;
+            log.barrier().await?;
             search(&tail, &reader, call).await
         }
-    });
-    let held = (settler, tail.clone());
-    net.handle(move |_, SettleLog| {
-        let (log, tail) = held.clone();
-        async move { Ok(log.settle().await.map(|()| tail.end())?) }
     });
     let (log, tail) = (replica.clone(), tail.clone());
     net.handle(move |_, GetLogEnd| {
@@ -109,28 +99,6 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc
     net.handle(move |_, GetLogReach| reach(log.clone(), records.clone()));
     let (log, reader) = (replica.clone(), reader.clone());
     net.handle(move |_, CheckLog { before }| check(log.clone(), reader.clone(), before));
-}
-
-struct Settler {
-    log: Replica<Log>,
-    /// When the last settling started, or the next will.
-    start: Mutex<Instant>,
-}
-
-impl Settler {
-    async fn settle(&self) -> Result<(), kestrel_raft::Error> {
-        sleep_until(self.next_start()).await;
-        self.log.settle().await
-    }
-
-    /// Calls that wait start together, and so share their entries.
-    fn next_start(&self) -> Instant {
-        let (mut start, now) = (self.start.lock(), Instant::now());
-        if *start <= now {
-            *start = now.max(*start + SETTLE_SPACING);
-        }
-        *start
-    }
 }
 
 async fn reach(log: Replica<Log>, reader: Arc<Reader>) -> Result<LogReach, CallError> {

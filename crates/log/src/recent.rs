@@ -3,7 +3,8 @@
 //! Only the log sees every rpc node's sends in one order. This changes no record: a repeat is
 //! stored like any other copy.
 //!
-//! There is one table for each second, which is dropped whole. A prompt append looks in two.
+//! There is one table for each second, which is dropped whole. The append of a node that keeps up
+//! looks in one or two.
 
 use std::collections::VecDeque;
 
@@ -11,7 +12,7 @@ use alloy_primitives::map::HashMap;
 use kestrel_protocol::{
     NodeTag, Position,
     batch::{Fingerprint, PackedTxs},
-    log::{REMEMBERED_MS, Repeat, Repeats},
+    log::{REMEMBERED_MS, Repeats},
 };
 
 const SPAN_MS: u64 = 1_000;
@@ -55,9 +56,9 @@ impl Recent {
         while self.spans.pop_front_if(|span| span.number() < oldest).is_some() {}
     }
 
-    /// Remembers an append, and names its repeats. It looks back to `since_ms` at least. What an
-    /// earlier attempt of the same call appended is no repeat.
-    pub fn add(&mut self, taken: Taken, txs: &PackedTxs, since_ms: u64) -> Repeats {
+    /// Remembers an append, and names its repeats. It looks back to `unread_from`, if it remembers
+    /// that far. What an earlier attempt of the same call appended is no repeat.
+    pub fn add(&mut self, taken: Taken, txs: &PackedTxs, unread_from: Position) -> Repeats {
         let mut current =
             self.spans.pop_back_if(|span| span.number() == taken.timestamp_ms / SPAN_MS);
         let mut current = current.take().unwrap_or_else(|| {
@@ -67,7 +68,8 @@ impl Recent {
         });
         let own = current.appends.len() as u32;
         current.appends.push(taken);
-        let from = self.spans.partition_point(|span| span.number() < since_ms / SPAN_MS);
+        let later = self.spans.iter().chain([&current]).skip(1);
+        let from = later.take_while(|span| span.appends[0].first <= unread_from).count();
         let mut repeats = Vec::new();
         for (index, fingerprint) in (0..).zip(txs.fingerprints()) {
             let here = *current.copies.entry(fingerprint).or_insert((own, index));
@@ -78,7 +80,7 @@ impl Recent {
                 earlier.find_map(|span| Some(in_span(span, *span.copies.get(&fingerprint)?)));
             let (first, at) = earlier.unwrap_or_else(|| in_span(&current, here));
             if (first.call, at) != (taken.call, index) {
-                repeats.push(Repeat { index, first_ms: first.timestamp_ms });
+                repeats.push(index);
             }
         }
         self.spans.push_back(current);

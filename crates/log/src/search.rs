@@ -1,10 +1,11 @@
 //! Looks through the newest records for an rpc node that has yet to read them.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
-use alloy_primitives::map::HashSet;
+use alloy_primitives::map::{HashMap, HashSet};
 use kestrel_net::{CallError, blocking};
 use kestrel_protocol::{
+    Position,
     batch::{Batch, Fingerprint},
     log::{Entry, SearchLog},
 };
@@ -19,13 +20,14 @@ const MOST_RECORDS: u64 = 262_144;
 pub(crate) async fn search(
     tail: &Tail,
     reader: &Reader,
-    SearchLog { mut from, wanted }: SearchLog,
-) -> Result<Vec<Fingerprint>, CallError> {
-    let (end, unavailable) = (tail.end(), |why: &str| CallError::Unavailable(why.into()));
+    SearchLog { among, wanted }: SearchLog,
+) -> Result<Vec<(Fingerprint, Position)>, CallError> {
+    let (Range { start: mut from, end }, unavailable) =
+        (among.clone(), |why: &str| CallError::Unavailable(why.into()));
     if end.0.saturating_sub(from.0) > MOST_RECORDS {
         return Err(unavailable("the caller is too far behind"));
     }
-    let (wanted, mut found) = (Arc::new(HashSet::from_iter(wanted)), HashSet::<_>::default());
+    let (wanted, mut found) = (Arc::new(HashSet::from_iter(wanted)), HashMap::<_, _>::default());
     while from < end {
         let batches = match tail.batches(from) {
             Some((batches, _)) => batches,
@@ -34,20 +36,26 @@ pub(crate) async fn search(
         from = batches.last().ok_or_else(|| unavailable("the records are not stored yet"))?.end;
         let wanted = wanted.clone();
         let search = move || Vec::from_iter(batches.iter().flat_map(|it| matches(it, &wanted)));
-        found.extend(blocking(search).await);
+        for (fingerprint, position) in blocking(search).await {
+            if among.contains(&position) {
+                found.entry(fingerprint).or_insert(position);
+            }
+        }
     }
     Ok(found.into_iter().collect())
 }
 
-fn matches(stored: &StoredBatch, wanted: &HashSet<Fingerprint>) -> Vec<Fingerprint> {
+fn matches(stored: &StoredBatch, wanted: &HashSet<Fingerprint>) -> Vec<(Fingerprint, Position)> {
+    let positions = (stored.first.0..stored.end.0).map(Position);
     match stored.decode() {
         Batch::Transactions { txs, .. } => {
-            txs.fingerprints().filter(|it| wanted.contains(it)).collect()
+            txs.fingerprints().zip(positions).filter(|(it, _)| wanted.contains(it)).collect()
         }
         // Version 1's transactions have no fingerprints, so any may be among them.
         Batch::Records(records) => {
-            let has_any = records.iter().any(|it| matches!(it.entry, Entry::Transaction(_)));
-            if has_any { wanted.iter().copied().collect() } else { Vec::new() }
+            let txs = records.iter().zip(positions);
+            let last = txs.filter(|(it, _)| matches!(it.entry, Entry::Transaction(_))).last();
+            last.iter().flat_map(|(_, at)| wanted.iter().map(|it| (*it, *at))).collect()
         }
     }
 }

@@ -6,7 +6,10 @@ use kestrel_protocol::Position;
 use parking_lot::RwLock;
 use tokio::{sync::watch, time::Instant};
 
-use crate::history::{self, Frame, StoredBatch};
+use crate::{
+    Fence,
+    history::{self, Frame, StoredBatch},
+};
 
 /// A follower that is further behind than memory reaches reads the disk. Between the two sizes, a
 /// batch is kept for this long, so that a follower's pause at the full rate does not send it there.
@@ -23,6 +26,7 @@ pub(crate) struct Progress {
     pub next_cut_ms: u64,
     pub backlog_records: u64,
     pub backlog_bytes: u64,
+    pub fence: Fence,
 }
 
 /// The machine only writes to this, so it changes no reply.
@@ -66,6 +70,10 @@ impl Tail {
 
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()
+    }
+
+    pub fn fence(&self) -> Fence {
+        self.progress.borrow().fence
     }
 
     pub fn end(&self) -> Position {

@@ -1,51 +1,73 @@
 //! The calls that write to the log. Only the leader serves them, but a follower passes one on for a
 //! caller that cannot reach the leader.
-//!
-//! The log takes a repeated append again. So a follower passes each call on just once, and the caller
-//! knows of every attempt that may have been applied.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use futures::TryFutureExt;
 use kestrel_net::{CallError, Caller, Net};
 use kestrel_protocol::{
-    Role, call,
-    log::{AppendBy, AppendReply, ControlRecord, Publish},
+    Position, Role, call,
+    log::{Append, AppendReply, Appended, ControlRecord, Publish, SettleLog},
 };
 use kestrel_raft::Replica;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Log, allowance::Allowances};
+use crate::{Command, Log, allowance::Allowances, settle::Settler, tail::Tail};
 
 /// No caller waits longer, and a call that is passed on ends when its caller gives up.
 const PASS_ON_LIMIT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Serialize, Deserialize)]
 enum What {
-    Append(AppendBy),
+    Append(Append),
     Publish(Vec<ControlRecord>),
+    Settle,
 }
 
-/// A write, and who asked for it. The reply has the leader's clock, on which deadlines rest.
+/// A write, and who asked for it.
 #[derive(Clone, Serialize, Deserialize)]
 struct Write {
     name: String,
     role: Role,
     what: What,
 }
-call!(Write => AppendReply, "/log/PassOn", &[Role::Log]);
+call!(Write => Written, "/log/PassOn", &[Role::Log]);
+
+#[derive(Serialize, Deserialize)]
+struct Written {
+    reply: AppendReply,
+    /// Where the log ends after the write.
+    end: Position,
+}
 
 #[derive(Clone)]
 struct Writer {
     net: Net,
     log: Replica<Log>,
+    tail: Arc<Tail>,
+    settler: Arc<Settler>,
     allowances: Arc<Mutex<Allowances>>,
 }
 
-pub(crate) fn serve(net: &Net, log: &Replica<Log>) {
-    let writer = Writer { net: net.clone(), log: log.clone(), allowances: Arc::default() };
-    let (appender, publisher) = (writer.clone(), writer.clone());
-    net.handle(move |caller, call: AppendBy| appender.clone().take(caller, What::Append(call)));
+pub(crate) fn serve(net: &Net, log: &Replica<Log>, tail: &Arc<Tail>) {
+    let writer = Writer {
+        net: net.clone(),
+        log: log.clone(),
+        tail: tail.clone(),
+        settler: Arc::new(Settler::new(log.clone(), tail.clone())),
+        allowances: Arc::default(),
+    };
+    let (appender, settler, publisher) = (writer.clone(), writer.clone(), writer.clone());
+    net.handle(move |caller, call: Append| {
+        appender.clone().take(caller, What::Append(call)).map_ok(|written| written.reply)
+    });
+    net.handle(move |caller, SettleLog| {
+        settler.clone().take(caller, What::Settle).map_ok(|written| written.end)
+    });
     net.handle(move |caller, Publish(records)| {
         let written = publisher.clone().take(caller, What::Publish(records));
         async { written.await.map(drop) }
@@ -62,7 +84,7 @@ pub(crate) fn serve(net: &Net, log: &Replica<Log>) {
 }
 
 impl Writer {
-    async fn take(self, caller: Caller, what: What) -> Result<AppendReply, CallError> {
+    async fn take(self, caller: Caller, what: What) -> Result<Written, CallError> {
         let write = Write { name: caller.name.to_string(), role: caller.role, what };
         let leader = self.log.status().borrow().leader.clone();
         match leader.filter(|leader| caller.last_resort && leader != self.net.name()) {
@@ -71,20 +93,36 @@ impl Writer {
         }
     }
 
-    async fn propose(&self, Write { name, role, what }: Write) -> Result<AppendReply, CallError> {
-        let command = match what {
-            What::Append(call) => Command::append(&name, call)?,
+    async fn propose(&self, Write { name, role, what }: Write) -> Result<Written, CallError> {
+        let started = Instant::now();
+        let answer = match what {
+            What::Append(call) => self.append(&name, call).await?,
             What::Publish(records) => {
                 self.allowances.lock().take(self.log.now_ms(), &name.as_str().into(), &records)?;
-                Command::publish(&name, role, records)?
+                self.log.propose(Command::publish(&name, role, records)?).await?
             }
+            What::Settle => self.settler.settle().await.map(|()| None)?,
         };
-        let answer = self.log.propose(command).await?;
-        Ok(AppendReply { now_ms: self.log.now_ms(), answer })
+        let (mark, served_ms) = (self.tail.fence().mark, started.elapsed().as_millis() as u32);
+        Ok(Written { reply: AppendReply { mark, served_ms, answer }, end: self.tail.end() })
+    }
+
+    async fn append(&self, origin: &str, call: Append) -> Result<Option<Appended>, CallError> {
+        self.settler.allow_for(Duration::from_millis(call.round_trip_ms.into()));
+        // A barrier never falls, so the leader can spare the group a write that would be void.
+        let is_void = self.log.status().borrow().leading && call.heard < self.tail.fence().barrier;
+        let answer = match is_void {
+            true => None,
+            false => self.log.propose(Command::append(origin, call)?).await?,
+        };
+        if answer.is_none() {
+            metrics::counter!("kestrel_log_void_appends_total").increment(1);
+        }
+        Ok(answer)
     }
 
     /// It ends if another replica takes over, so that the caller may try that one.
-    async fn pass_on(&self, leader: &str, write: Write) -> Result<AppendReply, CallError> {
+    async fn pass_on(&self, leader: &str, write: Write) -> Result<Written, CallError> {
         metrics::counter!("kestrel_log_writes_passed_on_total").increment(1);
         let (peer, mut status) = (self.net.peer(leader), self.log.status());
         let replaced = status.wait_for(|status| status.leader.as_deref() != Some(leader));

@@ -5,7 +5,7 @@ use std::{path::Path, time::Duration};
 use alloy_primitives::{Address, B512, keccak256};
 use kestrel_archive::{Location, Settings};
 use kestrel_faults::{Fault, Injector, Syncs};
-use kestrel_net::{CallError, Net};
+use kestrel_net::{CallError, Group, Net};
 use kestrel_node::{
     Node, Secrets,
     testing::{TestCluster, empty_genesis},
@@ -14,7 +14,7 @@ use kestrel_protocol::{
     NodeTag, Position, Role,
     batch::PackedTxs,
     log::{
-        Append, AppendBy, Appended, Entry, FollowLog, GetLogEnd, SearchLog, SettleLog, SignedTx,
+        Append, Appended, Entry, FenceMark, FollowLog, GetLogEnd, SearchLog, SettleLog, SignedTx,
     },
 };
 use kestrel_raft::{
@@ -33,10 +33,20 @@ fn tx(id: u8) -> SignedTx {
     SignedTx { hash, sender, key, raw: raw.into(), origin: NodeTag::default() }
 }
 
-fn append(ids: &[u8]) -> AppendBy {
-    let txs = PackedTxs::pack(&Vec::from_iter(ids.iter().copied().map(tx)));
-    let append = Append::new(txs, Position(0));
-    AppendBy { append, by_ms: u64::MAX }
+fn append(ids: &[u8]) -> Append {
+    Append::new(PackedTxs::pack(&Vec::from_iter(ids.iter().copied().map(tx))), Position(0))
+}
+
+/// Appends as an rpc node does, and returns the mark that it last heard of.
+async fn append_afresh(log: &Group, ids: &[u8]) -> FenceMark {
+    let mut call = append(ids);
+    loop {
+        let reply = log.call(&call, LIMIT).await.unwrap();
+        call.heard = reply.mark;
+        if reply.answer.is_some() {
+            return reply.mark;
+        }
+    }
 }
 
 /// A replica on a runtime of its own, which takes every task and socket with it.
@@ -85,8 +95,6 @@ async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node,
     let rpc = cluster.client("rpc-1", Role::Rpc);
     let (log, mut feed) = (rpc.group(Role::Log), rpc.feed(FollowLog { from: Position(0) }));
     let first = log.call(&append(&[1, 2]), LIMIT).await.unwrap();
-    let late = AppendBy { by_ms: first.now_ms - 1, ..append(&[4]) };
-    assert_eq!(log.call(&late, LIMIT).await.unwrap().answer, None);
     let mut answers = vec![first.answer.unwrap()];
 
     while !replicas.iter().all(|(node, _)| node.health.is_ready()) {
@@ -98,12 +106,21 @@ async fn use_through_a_failover(cluster: &TestCluster, replicas: &mut Vec<(Node,
     answers.push(log.call(&append(&[3, 1]), LIMIT).await.unwrap().answer.unwrap());
     let end = log.call(&GetLogEnd, LIMIT).await.unwrap().0 as usize;
     let Appended::At(later, _) = answers[1] else { panic!("the backlog is short") };
-    for (from, ids) in [(Position(0), &[2, 3][..]), (later, &[3]), (Position(end as u64), &[])] {
-        let of = |ids| Vec::from_iter(append(ids).append.txs.fingerprints());
-        let mut found = log.call(&SearchLog { from, wanted: of(&[2, 3, 4]) }, LIMIT).await.unwrap();
+    let Appended::At(earlier, _) = answers[0] else { panic!("the backlog is short") };
+    let wanted = Vec::from_iter(append(&[1, 3, 4]).txs.fingerprints());
+    for (among, expected) in [
+        (Position(0)..Position(end as u64), &[earlier, later][..]),
+        (earlier.next()..Position(end as u64), &[later.next(), later]),
+        (Position(0)..later, &[earlier]),
+        (earlier.next()..later, &[]),
+    ] {
+        let search = SearchLog { among, wanted: wanted.clone() };
+        let mut found = log.call(&search, LIMIT).await.unwrap();
         found.sort();
-        assert_eq!(found, of(ids), "from {from}");
+        assert_eq!(found, Vec::from_iter(wanted.iter().copied().zip(expected.iter().copied())));
     }
+    log.call(&SettleLog, LIMIT).await.unwrap();
+    assert_eq!(log.call(&append(&[4]), LIMIT).await.unwrap().answer, None);
 
     // Nothing more is appended, so only the new leader's ticks can bring these cuts.
     let mut entries = Vec::new();
@@ -145,9 +162,9 @@ fn a_replica_behind_a_slow_link_sends_followers_elsewhere_until_it_catches_up() 
     runtime.block_on(async { tokio::time::timeout(LIMIT, test).await }).expect("it never happened");
 }
 
-/// The leader stamps an append in time, no follower can sync it, and its caller gives up.
+/// The leader takes an append, no follower can sync it, and its caller gives up.
 #[test]
-fn an_append_past_its_deadline_lies_before_the_settled_end_or_nowhere_whoever_leads() {
+fn an_abandoned_append_lies_before_the_settled_end_or_nowhere_whoever_leads() {
     let dir = tempfile::tempdir().unwrap();
     let (cluster, faults) = (cluster(&dir), LOGS.map(|_| Injector::default()));
     let _caught = [0, 1, 2].map(|at| {
@@ -161,8 +178,8 @@ fn an_append_past_its_deadline_lies_before_the_settled_end_or_nowhere_whoever_le
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         let log = rpc.group(Role::Log);
-        let by_ms = log.call(&append(&[1]), LIMIT).await.unwrap().now_ms + 200;
-        let (call, leader) = (AppendBy { by_ms, ..append(&[id]) }, log.leader().unwrap());
+        let heard = append_afresh(&log, &[1]).await;
+        let (call, leader) = (Append { heard, ..append(&[id]) }, log.leader().unwrap());
         let at = LOGS.iter().position(|name| *name == leader).unwrap();
         let stuck = [1, 2].map(|step| {
             faults[(at + step) % 3].inject(Fault::StuckSync { only: Syncs::of(".wal") })
@@ -172,25 +189,27 @@ fn an_append_past_its_deadline_lies_before_the_settled_end_or_nowhere_whoever_le
         _ = tokio::join!(peer.call(&call, Duration::from_millis(250)), giving_up);
         let cut = loses_leader.then(|| faults[at].inject(Fault::cut(LOGS)));
 
-        let wanted = Vec::from_iter(call.append.txs.fingerprints());
-        let search = |from| SearchLog { from, wanted: wanted.clone() };
-        let (everywhere, healing) = (search(Position(0)), async {
+        let healing = async {
             tokio::time::sleep(Duration::from_millis(300)).await;
             drop(stuck);
-        });
-        let (end, found, ()) =
-            tokio::join!(log.call(&SettleLog, LIMIT), log.call(&everywhere, LIMIT), healing);
+        };
+        let (settled, ()) = tokio::join!(log.call(&SettleLog, LIMIT), healing);
         drop(cut);
-        log.call(&append(&[1]), LIMIT).await.unwrap();
-        let late = log.call(&search(end.unwrap()), LIMIT).await.unwrap();
-        assert!(late.is_empty(), "the append landed after the settled end");
-        assert_eq!(found, log.call(&everywhere, LIMIT).await, "the search missed it");
-        !found.unwrap().is_empty()
+        // The network had held back another attempt.
+        assert_eq!(log.call(&call, LIMIT).await.unwrap().answer, None);
+        append_afresh(&log, &[1]).await;
+        let (settled, end) = (settled.unwrap(), log.call(&GetLogEnd, LIMIT).await.unwrap());
+        let is_among = async |among| {
+            let search = SearchLog { among, wanted: call.txs.fingerprints().collect() };
+            !log.call(&search, LIMIT).await.unwrap().is_empty()
+        };
+        assert!(!is_among(settled..end).await, "the append landed after the settled end");
+        is_among(Position(0)..settled).await
     };
     runtime.block_on(async {
         let (rpc, mut ids) = (cluster.client("rpc-1", Role::Rpc), 2..40);
         for loses_leader in [false, true] {
-            // On a busy machine the append may come too late, which shows nothing.
+            // On a busy machine an election may drop the append, which shows nothing.
             while !has_landed(&rpc, ids.next().expect("no append landed"), loses_leader).await {}
         }
     });
@@ -208,9 +227,9 @@ fn rejections_cannot_make_a_replica_write_more_often_than_an_idle_leader() {
         let (leader, started) = (rpc.peer(&log.leader().unwrap()), std::time::Instant::now());
         for _ in 0..15 {
             leader.call(&SettleLog, LIMIT).await.ok();
-            leader.call(&SearchLog { from: Position(0), wanted: Vec::new() }, LIMIT).await.ok();
         }
-        assert!(started.elapsed() >= 29 * Duration::from_millis(100), "each wrote at once");
+        // Each wrote two entries.
+        assert!(started.elapsed() >= 28 * Duration::from_millis(100), "each wrote at once");
     });
 }
 
@@ -240,7 +259,7 @@ fn a_log_is_rebuilt_from_its_archive_alone() {
             let mut raw = vec![0; bytes];
             blake3::Hasher::new().finalize_xof().fill(&mut raw);
             let mut call = append(&[1]);
-            call.append.txs = PackedTxs::pack(&[SignedTx { raw: raw.into(), ..tx(1) }]);
+            call.txs = PackedTxs::pack(&[SignedTx { raw: raw.into(), ..tx(1) }]);
             log.call(&call, LIMIT).await.unwrap();
         }
         let end = log.call(&GetLogEnd, LIMIT).await.unwrap();

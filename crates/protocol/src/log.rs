@@ -1,5 +1,7 @@
 //! The log's records, and the calls that it serves.
 
+use std::ops::Range;
+
 use alloy_primitives::{Address, B256, B512, Bytes, keccak256};
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -127,60 +129,61 @@ impl Record {
     }
 }
 
-/// Transactions to append. The log takes any number of copies, and execution skips them.
+/// A place in the order of the log's commands, which [`SettleLog`] writes. It is no record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FenceMark {
+    /// Rises when the log is restored or forced to go on, which can lose marks.
+    pub recovery: u64,
+    pub count: u64,
+}
+
+/// Appends transactions. The log takes any number of copies, and execution skips them. Served by
+/// the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
+    /// The last mark that the sender heard of while every one of these sends was still unanswered.
+    pub heard: FenceMark,
+    /// The round trip of the sender's last append, so that [`SettleLog`] can leave time for its next.
+    pub round_trip_ms: u32,
     /// The end of the sender's committed head. The log measures its backlog from the highest it has heard.
     pub settled: Position,
     /// The sender's own number for this call, which is the same in each attempt.
     pub id: u32,
-    /// How far back, on the log's clock, to look for [repeats](Repeat).
-    pub since_ms: u64,
+    /// The sender has looked for [repeats](Repeats) before this position, and the log looks from it.
+    pub unread_from: Position,
     /// Last, here and in the stored batch, so that a replica writes these bytes only once.
     pub txs: PackedTxs,
 }
+call!(Append => AppendReply, "/log/Append", &[Role::Rpc]);
 
 impl Append {
-    /// For a caller that does not care about repeats.
+    /// For a caller that has heard of no mark, and does not care about repeats.
     pub fn new(txs: PackedTxs, settled: Position) -> Self {
-        Self { txs, settled, id: 0, since_ms: u64::MAX }
+        let (heard, unread_from) = (FenceMark::default(), Position(u64::MAX));
+        Self { heard, round_trip_ms: 0, settled, id: 0, unread_from, txs }
     }
 }
 
-/// How long the log can tell that a transaction is a [`Repeat`].
+/// For how long the log remembers a transaction, to name its [`Repeats`].
 pub const REMEMBERED_MS: u64 = 7_000;
 
-/// A transaction of an [`Append`] that the log had taken before, from another call or earlier in
+/// The transactions of an [`Append`] that the log had taken before, from another call or earlier in
 /// this one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Repeat {
-    pub index: u16,
-    /// The timestamp of the earliest copy that the log found.
-    pub first_ms: u64,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Repeats {
     /// The log did not look for copies before this.
     pub searched_from: Position,
-    /// In order.
-    pub found: Vec<Repeat>,
+    /// Their indexes in the append, in order.
+    pub found: Vec<u16>,
 }
-
-/// Appends, unless the log's clock has passed `by_ms`. So once its sender has given up, a copy that
-/// is still on its way can no longer land. Served by the leader.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AppendBy {
-    pub by_ms: u64,
-    pub append: Append,
-}
-call!(AppendBy => AppendReply, "/log/Append", &[Role::Rpc]);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AppendReply {
-    /// The log's clock, so that no deadline depends on how the sender's is set.
-    pub now_ms: u64,
-    /// `None` if the call came too late, and so took nothing.
+    /// The newest mark.
+    pub mark: FenceMark,
+    /// How long the leader took, which is no part of the round trip.
+    pub served_ms: u32,
+    /// `None` if the log has been settled since the call's mark, and so took nothing.
     pub answer: Option<Appended>,
 }
 
@@ -203,20 +206,21 @@ call!(Publish => (), "/log/Publish", &[Role::Prover, Role::Verifier]);
 pub struct GetLogEnd;
 call!(GetLogEnd => Position, "/log/GetEnd", Role::FOLLOWERS);
 
-/// As [`GetLogEnd`], but an [`AppendBy`] whose deadline passed before the call is also decided: it
-/// lies before that end, or is never taken. It costs a write, and a rejection needs it.
+/// As [`GetLogEnd`], but every [`Append`] that was sent before the call is also decided: it lies
+/// before that end, or is never taken. It costs two writes, and a rejection needs it. Served by the
+/// leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SettleLog;
 call!(SettleLog => Position, "/log/Settle", &[Role::Rpc]);
 
-/// Asks which of these transactions the log may have from a position on, up to the end that
-/// [`SettleLog`] would give.
+/// Asks which of these transactions the log may have among some of its records, and where it has
+/// each first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SearchLog {
-    pub from: Position,
+    pub among: Range<Position>,
     pub wanted: Vec<Fingerprint>,
 }
-call!(SearchLog => Vec<Fingerprint>, "/log/Search", &[Role::Rpc]);
+call!(SearchLog => Vec<(Fingerprint, Position)>, "/log/Search", &[Role::Rpc]);
 
 /// Asks where the replicas' own disks start. Earlier records come from the archive.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -90,15 +90,6 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    /// As [`Self::barrier`], but it first commits an entry that is stamped after the call. A command
-    /// that this or any earlier leader has taken is then applied, lost, or applied at a later time
-    /// than that stamp, since the group's time never goes back.
-    pub async fn settle(&self) -> Result<(), Error> {
-        // Under load a routine entry is shared with commands, and so costs no sync of its own.
-        self.commit_an_empty_entry(Priority::Routine).await?;
-        self.barrier().await
-    }
-
     /// Returns once this replica has applied the large commands that others have put in the leader's
     /// log, so that a copy of one can be recognised before it follows. Only time depends on this.
     pub async fn await_large_commands(&self) -> Result<(), Error> {
@@ -110,13 +101,13 @@ impl<M: Machine> Replica<M> {
     }
 
     async fn apply_an_empty_entry(&self) -> Result<(), Error> {
-        let index = self.commit_an_empty_entry(Priority::Urgent).await?;
+        let index = self.commit_an_empty_entry().await?;
         self.until(|applied| applied.index >= index).await
     }
 
     /// Returns its index.
-    async fn commit_an_empty_entry(&self, priority: Priority) -> Result<u64, Error> {
-        match self.0.proposer.anywhere(Vec::new(), priority).await {
+    async fn commit_an_empty_entry(&self) -> Result<u64, Error> {
+        match self.0.proposer.anywhere(Vec::new(), Priority::Urgent).await {
             Err(Error::InDoubt) => Err(Error::NoQuorum),
             written => Ok(written?.0.entry.index),
         }

@@ -50,7 +50,7 @@ use crate::{
         reach::{Read, Source},
         statuses::Statuses,
     },
-    send::Admission,
+    send::{Admission, head_gate::HeadGate, judge::Judge},
     sync::SyncState,
     watchers::Watchers,
 };
@@ -78,6 +78,7 @@ struct Api {
     load: Arc<Load>,
     watchers: Arc<Watchers>,
     admission: Admission,
+    head_gate: Arc<HeadGate>,
     barrier: Arc<LogBarrier>,
     pending_reads: Arc<PendingReads>,
     statuses: Arc<Statuses>,
@@ -101,14 +102,19 @@ impl Api {
             Statuses::new(txs.clone(), sync.clone(), barrier.clone(), pending_reads.clone());
         let head_check =
             Arc::new(HeadCheck::spawn(blocks.clone(), sync.clone(), net.group(Role::Ledger)));
+        let head_gate = Arc::new(HeadGate::new(sync.clone(), head_check.clone()));
+        let judge =
+            Judge::spawn(parts.clone(), barrier.clone(), pending_reads.clone(), head_check.clone());
+        let log = net.group(Role::Log);
         Self {
             admission: Admission::spawn(
-                parts.clone().into(),
+                parts,
+                judge.into(),
                 barrier.clone(),
-                pending_reads.clone(),
-                head_check.clone(),
-                net,
+                head_gate.clone(),
+                log,
             ),
+            head_gate,
             head_check,
             ledger: net.group(Role::Ledger),
             filters: Filters::new(node),

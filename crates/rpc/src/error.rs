@@ -12,14 +12,32 @@ use crate::status::Cause;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// Why admission does not accept a transaction.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct Rejection {
+    pub reason: &'static str,
+    /// Clients match on Ethereum's usual wording, so this starts with it where there is one.
+    pub message: String,
+}
+
+impl Rejection {
+    pub fn under(floor: PriceFloor) -> Self {
+        let message = format!(
+            "transaction underpriced: so many of this sender's transactions were refused that up \
+             to nonce {} it must pay more than {}",
+            floor.nonce, floor.price
+        );
+        Self { reason: "price_floor", message }
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("invalid {field}: {problem}")]
     Param { field: &'static str, problem: String },
-    /// Admission did not accept the transaction. Clients match on Ethereum's usual wording, so
-    /// `message` starts with it where there is one.
-    #[error("{message}")]
-    Rejected { reason: &'static str, message: String },
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
     #[error(
         "this transaction was refused ({}) and can never run, even if the cause is fixed; sign a \
          different one, for example with the same nonce and a gas price that is 1 wei higher. {}",
@@ -27,11 +45,11 @@ pub enum Error {
         .0.reason.message()
     )]
     AlreadyRefused(Cause),
-    /// The same bytes were accepted a moment ago. A client that has reused a nonce by mistake must
-    /// not take that for a second payment.
+    /// Another send of the same bytes was accepted. A client that has reused a nonce by mistake must
+    /// not take that for a second payment, nor one that has retried for a failure.
     #[error(
-        "already known: {0} was accepted a moment ago, and runs only once; wait for its receipt, \
-         and sign any further payment with the next nonce"
+        "already known: {0} is accepted, and runs only once; if this was a retry, do not pay again, \
+         but wait for its receipt; only a further payment needs the next nonce"
     )]
     Repeat(TxHash),
     /// A lost block could still let it run, so this does not promise that it never will.
@@ -44,6 +62,12 @@ pub enum Error {
     AlreadyRefusing { hash: TxHash, cause: Cause },
     #[error("in doubt: this node cannot tell whether {0} is accepted; send the same bytes again")]
     InDoubt(TxHash),
+    /// This call appended nothing, but the node cannot speak for other copies.
+    #[error(
+        "in doubt: this node is behind the chain or cut off, and has not passed {0} on; send the same \
+         bytes to another node"
+    )]
+    Declined(TxHash),
     #[error("busy: {0}; try again shortly")]
     Busy(&'static str),
     #[error("limit exceeded: {0}")]
@@ -85,15 +109,6 @@ impl Error {
         Self::Param { field, problem: problem.to_string().chars().take(200).collect() }
     }
 
-    pub fn under(floor: PriceFloor) -> Self {
-        let message = format!(
-            "transaction underpriced: so many of this sender's transactions were refused that up \
-             to nonce {} it must pay more than {}",
-            floor.nonce, floor.price
-        );
-        Self::Rejected { reason: "price_floor", message }
-    }
-
     /// ethers shows no reason for a failed call or estimate unless it finds revert data.
     fn as_revert(&self, reason: &str) -> serde_json::Value {
         json!({
@@ -110,9 +125,12 @@ impl Error {
             Self::NotFound(_) | Self::LostFilter | Self::UndoneFilter => -32001,
             Self::History(error) if error.is_local() => -32603,
             Self::Unavailable(_) | Self::History(_) => -32002,
-            Self::Rejected { .. } | Self::AlreadyRefused(_) => -32003,
+            Self::Rejected(_) | Self::AlreadyRefused(_) => -32003,
             Self::Busy(_) | Self::Limit(_) => -32005,
-            Self::InDoubt(_) | Self::Repeat(_) | Self::AlreadyRefusing { .. } => -32010,
+            Self::InDoubt(_)
+            | Self::Declined(_)
+            | Self::Repeat(_)
+            | Self::AlreadyRefusing { .. } => -32010,
             Self::Param { .. } => -32602,
         }
     }
@@ -120,7 +138,7 @@ impl Error {
     fn data(&self) -> Option<serde_json::Value> {
         Some(match self {
             Self::Param { field, .. } => json!({ "field": field }),
-            Self::Rejected { reason, .. } => json!({ "reason": reason }),
+            Self::Rejected(Rejection { reason, .. }) => json!({ "reason": reason }),
             Self::AlreadyRefused(Cause { reason, next_nonce, leg }) => {
                 let mut data = json!({ "reason": "refused", "refusalReason": reason, "nextNonce": next_nonce });
                 if let Some(leg) = leg {
@@ -128,7 +146,10 @@ impl Error {
                 }
                 data
             }
-            Self::InDoubt(hash) | Self::Repeat(hash) | Self::AlreadyRefusing { hash, .. } => {
+            Self::InDoubt(hash)
+            | Self::Declined(hash)
+            | Self::Repeat(hash)
+            | Self::AlreadyRefusing { hash, .. } => {
                 json!(hash)
             }
             Self::Busy(_) => json!({ "reason": "busy" }),

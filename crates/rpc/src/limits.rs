@@ -34,10 +34,9 @@ pub const SENDS: Shape = Shape {
     longest_wait: CHECK_QUEUE_TIME,
 };
 /// A request's rejected sends past the first few are answered at this rate, which the whole node
-/// shares. No answer waits longer than this for its turn.
+/// shares. No answer waits past [`SEND_TIME`] for that.
 pub const FREE_REJECTIONS: usize = 64;
 pub const REJECTIONS_PER_S: u32 = 10_000;
-pub const REJECTIONS_WAIT: Duration = Duration::from_secs(20);
 /// Reads that wait for the archive, each on a thread of low priority.
 pub const ARCHIVE_READS: Shape = Shape {
     name: "archive",
@@ -70,11 +69,9 @@ pub const CHECK_QUEUE_TIME: Duration = Duration::from_secs(1);
 /// The same for a client that has lately found no room. Its wallets would send their bytes again
 /// before they heard `busy`, and so feed the overload.
 pub const CROWDED_QUEUE_TIME: Duration = Duration::from_millis(100);
-/// How long the node keeps trying a send before it answers "in doubt".
-pub const SEND_TIME: Duration = Duration::from_secs(5);
-/// For this long after a transaction is accepted, the same bytes get "already known". It outlasts
-/// the 250 ms for which ethers reuses a nonce.
-pub const REPEAT_TIME: Duration = Duration::from_millis(500);
+/// Every send is answered this long after its arrival, with "in doubt" if need be. viem gives up on
+/// a call after 10 s, and a send with no answer promises nothing.
+pub const SEND_TIME: Duration = Duration::from_secs(8);
 /// How long a `pending` read waits for the hold list, before it answers from the last judged position.
 pub const HOLD_LIST_TIME: Duration = Duration::from_secs(1);
 /// How long a status waits to learn which nonce a transaction lacks, before it goes without.

@@ -1,50 +1,57 @@
 //! `eth_sendRawTransaction`: from a wallet's bytes to a synced entry in the log.
 //!
-//! Sends that arrive together go in groups, which wait for room, have the `checker` run the `check`s,
-//! and are handed to `append`. Only a send that cannot simply be accepted goes on `alone`.
+//! Sends that arrive together go in groups, and [`Admission::decide`] takes a group through every
+//! step. Each send is a `case`, whose verdict the steps refine. The `checker` recovers senders, the
+//! `judge` answers whatever depends on the chain's state, and `append` and `search` call the log.
+//!
+//! A rejection or `busy` promises that the transaction is not accepted. The bytes may be a resend of
+//! what another node took, or is still appending. So before this node gives either, it has the log
+//! void all earlier appends that it has yet to take, and looks for a copy among those that it has.
 
-mod alone;
 mod append;
 pub mod backoff;
 mod call_size;
+mod case;
 mod check;
 mod checker;
 mod crowded;
-mod known;
-mod lagging;
+pub mod head_gate;
+pub mod judge;
 mod pace;
+mod search;
 mod unfunded;
-mod unread;
 
 use std::{
-    collections::HashSet,
-    sync::{Arc, atomic::Ordering},
-    time::Instant,
+    sync::Arc,
+    time::{Duration, Instant},
 };
 
 use alloy_primitives::{Bytes, keccak256};
-use futures::{FutureExt, StreamExt, future::join_all, stream};
+use futures::{StreamExt, future::join_all, stream};
 use kestrel_admission::{Budget, Permit};
-use kestrel_net::{Net, batcher::Batcher};
-use kestrel_protocol::{Role, TxHash};
+use kestrel_net::Group;
+use kestrel_protocol::TxHash;
+use tokio::time::timeout_at;
 
 use self::{
-    alone::Arrival,
-    append::{Answer, Appender},
-    check::{Checked, Verdict},
+    append::Appender,
+    case::{Case, Verdict, among},
     checker::Checker,
     crowded::Crowded,
-    known::Known,
+    head_gate::HeadGate,
+    judge::Judge,
     pace::Pace,
-    unfunded::Unfunded,
-    unread::Unread,
+    search::LogSearch,
 };
 use crate::{
-    error::{Error, Result},
-    limits::{CHECK_QUEUE_TIME, CROWDED_QUEUE_TIME, SEND_UNIT_BYTES, SENDS},
+    error::{Error, Rejection, Result},
+    limits::{
+        CATCH_UP_TIME, CHECK_QUEUE_TIME, CROWDED_QUEUE_TIME, SEND_TIME, SEND_UNIT_BYTES, SENDS,
+    },
+    load::Load,
     parts::Parts,
-    read::{barrier::LogBarrier, head_check::HeadCheck, pending_reads::PendingReads},
-    sync::Freshness,
+    read::barrier::LogBarrier,
+    sync::{Freshness, SyncState},
 };
 
 /// The most sends in a group.
@@ -54,197 +61,176 @@ const GROUP: usize = 64;
 const CLOSED_GROUP: usize = 16 * GROUP;
 /// Each group holds a unit of [`SENDS`] or more, so the queues of groups never fill.
 const QUEUED_GROUPS: usize = SENDS.capacity + SENDS.reserve.capacity;
+/// A node that keeps up has read the settled log within this, and needs no search of it.
+const SHORTEST_READING: Duration = Duration::from_millis(300);
 const CROWDED: &str = "too many sends are waiting at this node";
 
 pub struct Admission {
-    parts: Arc<Parts>,
+    sync: Arc<SyncState>,
+    load: Arc<Load>,
     barrier: Arc<LogBarrier>,
-    pending_reads: Arc<PendingReads>,
-    head_check: Arc<HeadCheck>,
-    net: Net,
+    head_gate: Arc<HeadGate>,
+    judge: Arc<Judge>,
     sends: Budget,
     crowded: Crowded,
     pace: Pace,
-    unfunded: Unfunded,
-    unread: Unread,
-    checker: Arc<Checker>,
-    appends: Batcher<Vec<append::Request>, Vec<Answer>>,
+    checker: Checker,
+    appender: Appender,
+    search: Arc<LogSearch>,
 }
 
-/// For a group's whole way and for its check, or why it gets neither.
-type Permits = Result<(Permit, Permit), &'static str>;
-
-/// How far a send got with its group.
-enum Reached {
-    Answer(Box<Result<TxHash>>),
-    Known(Box<Known>),
-    Closed(&'static str),
-    /// It was closed, and its sender is known by now.
-    Shed(Box<Checked>, &'static str),
-    /// It came during an overload, behind a nonce that this node has not read.
-    Early(Box<Checked>),
-    Suspect(Box<Checked>),
-    Log(TxHash, Answer),
-}
+/// Permits for a group's whole way and for its check, or why it gets neither.
+type Room = Result<(Permit, Permit), &'static str>;
 
 impl Admission {
     pub fn spawn(
-        parts: Arc<Parts>,
+        parts: &Parts,
+        judge: Arc<Judge>,
         barrier: Arc<LogBarrier>,
-        pending_reads: Arc<PendingReads>,
-        head_check: Arc<HeadCheck>,
-        net: &Net,
+        head_gate: Arc<HeadGate>,
+        log: Group,
     ) -> Self {
-        let checker = Arc::new(Checker::spawn(parts.clone()));
-        lagging::serve(net, parts.sync.clone(), Arc::downgrade(&checker));
+        let search = Arc::new(LogSearch::spawn(log.clone()));
         Self {
+            sync: parts.sync.clone(),
+            load: parts.load.clone(),
             sends: Budget::new(SENDS),
             crowded: Crowded::default(),
             pace: Pace::new(),
-            unfunded: Unfunded::new(Instant::now()),
-            unread: Unread::spawn(parts.sync.progress.clone(), net.group(Role::Log)),
-            checker,
-            appends: Appender::spawn(parts.sync.progress.clone(), net.group(Role::Log)),
-            net: net.clone(),
-            head_check,
-            parts,
+            checker: Checker::spawn(judge.clone()),
+            appender: Appender::spawn(parts.sync.progress.clone(), log, search.clone()),
             barrier,
-            pending_reads,
+            head_gate,
+            judge,
+            search,
         }
     }
 
-    /// Gives one answer for each transaction, in order.
+    /// Gives one answer for each transaction, in order, within [`SEND_TIME`].
     pub async fn send_all(&self, raws: Vec<Bytes>) -> Vec<Result<TxHash>> {
-        let (now, shed_draw) = (Instant::now(), rand::random());
+        let arrived = Instant::now();
+        let mut answers = match self.head_gate.admits_send(arrived).await {
+            true => self.send_in_groups(&raws, arrived).await,
+            false => fail_all(&raws, Error::Declined),
+        };
+        // Any of them may rest on a block that has been undone.
+        if self.sync.freshness() == Freshness::MissedRecovery {
+            answers = fail_all(&raws, Error::InDoubt);
+        }
+        count_failures(&answers);
+        let pacing = self.pace.wait_after(&answers, raws.iter().map(|raw| raw.len()));
+        timeout_at((arrived + SEND_TIME).into(), pacing).await.ok();
+        answers
+    }
+
+    async fn send_in_groups(&self, raws: &[Bytes], arrived: Instant) -> Vec<Result<TxHash>> {
+        let shed_draw = rand::random();
         // The groups ask for their turns one at a time, which keeps them in order.
-        let in_turn = stream::unfold(&raws[..], |rest| async move {
+        let in_turn = stream::unfold(raws, |rest| async move {
             let first = rest.chunks(GROUP).next()?;
-            let permits = self.wait_for_room(first, now, shed_draw).await;
-            let count = if permits.is_ok() { first.len() } else { rest.len().min(CLOSED_GROUP) };
-            Some(((&rest[..count], permits), &rest[count..]))
+            let room = self.wait_for_room(first, arrived, shed_draw).await;
+            let count = if room.is_ok() { first.len() } else { rest.len().min(CLOSED_GROUP) };
+            Some(((&rest[..count], room), &rest[count..]))
         });
-        let groups = in_turn.map(|(raws, permits)| self.send_group(raws, permits, now));
+        let groups = in_turn.map(|(raws, room)| self.send_group(raws, room, arrived));
         let mut answers = Vec::with_capacity(raws.len());
         let mut groups = groups.buffered(QUEUED_GROUPS).boxed();
         while let Some(group) = groups.next().await {
             answers.extend(group);
         }
-        // Any of them may rest on a block that has been undone.
-        if self.parts.sync.freshness() == Freshness::MissedRecovery {
-            answers = raws.iter().map(|raw| Err(Error::InDoubt(keccak256(raw)))).collect();
-        }
-        count_failures(&answers);
-        self.pace.wait_after(&answers, raws.iter().map(|raw| raw.len())).await;
         answers
     }
 
-    /// Waits until there is room for these sends and for their checks, or says why there is none.
-    async fn wait_for_room(&self, raws: &[Bytes], since: Instant, shed_draw: f64) -> Permits {
-        self.parts.load.overload(Instant::now(), shed_draw).map_or(Ok(()), Err)?;
+    async fn wait_for_room(&self, raws: &[Bytes], arrived: Instant, shed_draw: f64) -> Room {
+        self.load.overload(Instant::now(), shed_draw).map_or(Ok(()), Err)?;
         let wait =
-            if self.crowded.has_caller(since) { CROWDED_QUEUE_TIME } else { CHECK_QUEUE_TIME };
-        let (units, until) = (units_of(raws), since + wait);
+            if self.crowded.has_caller(arrived) { CROWDED_QUEUE_TIME } else { CHECK_QUEUE_TIME };
+        let (units, until) = (units_of(raws), arrived + wait);
         let sending = self.sends.take_until(units, until).await.or(Err(CROWDED))?;
         Ok((sending, self.checker.wait_for_turn(units, until).await.or(Err(CROWDED))?))
     }
 
+    /// Whatever is undecided at the deadline is in doubt.
     async fn send_group(
         &self,
         raws: &[Bytes],
-        permits: Permits,
-        now: Instant,
+        room: Room,
+        arrived: Instant,
     ) -> Vec<Result<TxHash>> {
-        let arrival = Arrival { at: now, head_number: self.parts.blocks.head_number() };
-        let (sending, mut reached) = match permits {
-            Ok((sending, turn)) => {
-                let sending = Arc::new(sending);
-                (Some(sending.clone()), self.check_and_append(raws, sending, turn, now).await)
-            }
-            Err(why) => (None, raws.iter().map(|_| Reached::Closed(why)).collect()),
+        let mut checked = None;
+        let deciding = async {
+            let (sending, checks) = match room {
+                Ok((sending, turn)) => (Ok(sending), self.checker.check(raws, turn).await),
+                Err(why) => (Err(why), self.checker.identify(raws, arrived + SEND_TIME).await),
+            };
+            checked = checks;
+            let mut cases = Vec::from_iter(checked.iter_mut().flatten().flatten());
+            self.decide(&mut cases, sending.map(Arc::new), arrived).await;
         };
-        // Those that are turned away share one reading of the log, which starts when one needs it.
-        let has_read = self.barrier.read_settled_log().map(|end| end.is_ok()).boxed().shared();
-        self.identify_closed(raws, &mut reached, now, has_read.clone()).await;
-        let mut answers: Vec<_> = raws.iter().map(|_| Ok(TxHash::ZERO)).collect();
-        let mut alone = Vec::new();
-        for ((answer, raw), reached) in answers.iter_mut().zip(raws).zip(reached) {
-            match reached {
-                Reached::Answer(known) => *answer = *known,
-                Reached::Log(hash, Answer::Accepted) => *answer = Ok(hash),
-                reached => {
-                    let concluding =
-                        self.conclude(raw, reached, sending.clone(), arrival, has_read.clone());
-                    alone.push(async move { *answer = concluding.await });
-                }
-            }
-        }
-        join_all(alone).await;
-        answers
+        timeout_at((arrived + SEND_TIME).into(), deciding).await.ok();
+        let answer = |case: Result<Case, Rejection>| case?.answer();
+        checked.map_or_else(
+            || fail_all(raws, Error::InDoubt),
+            |cases| cases.into_iter().map(answer).collect(),
+        )
     }
 
-    /// Says how far each send got. One that finds a queue full is left closed.
-    async fn check_and_append(
+    /// Each step leaves alone the cases that do not need it. Nearly all end at the first append.
+    async fn decide(
         &self,
-        raws: &[Bytes],
-        sending: Arc<Permit>,
-        turn: Permit,
-        now: Instant,
-    ) -> Vec<Reached> {
-        let mut reached: Vec<_> = raws.iter().map(|_| Reached::Closed(CROWDED)).collect();
-        let (may_hide_refusal, unread_from) =
-            match self.parts.sync.freshness() != Freshness::Current {
-                true => (self.may_hide_refusal(raws).await, None),
-                false => (vec![false; raws.len()], Some(self.parts.sync.progress.read())),
-            };
-        let Ok(mut checks) = self.checker.check(raws, turn).await else { return reached };
-        check::settle_doubts(&self.parts, &mut checks).await;
-        let (mut appending, mut requests) =
-            (Vec::with_capacity(raws.len()), Vec::with_capacity(raws.len()));
-        // Under overload, a missing nonce has mostly been turned away. What is taken behind it would
-        // only be refused, at the cost of the room that payments need.
-        let was_overloaded =
-            self.parts.load.was_overloaded.load(Ordering::Relaxed) || self.crowded.has_caller(now);
-        let mut in_order = HashSet::new();
-        let mut is_early = |checked: &Checked| {
-            let (sender, nonce) = (checked.record.sender, checked.record.nonce);
-            let follows = in_order.contains(&(sender, nonce.wrapping_sub(1)));
-            let is_early = !follows && checked.leaves_a_gap(&self.parts);
-            in_order.extend((!is_early).then_some((sender, nonce)));
-            is_early
-        };
-        for ((place, check), may_be_refused) in reached.iter_mut().zip(checks).zip(may_hide_refusal)
-        {
-            match check {
-                Err(rejection) => *place = Reached::Answer(Err(rejection).into()),
-                Ok(checked) => match &checked.verdict {
-                    Verdict::Known(known) => *place = Reached::Known(known.clone()),
-                    Verdict::Clear | Verdict::Doubtful if may_be_refused => {
-                        *place = Reached::Answer(Err(Error::InDoubt(checked.hash())).into());
-                    }
-                    Verdict::Clear | Verdict::Doubtful | Verdict::Suspect
-                        if was_overloaded && is_early(&checked) =>
-                    {
-                        *place = Reached::Early(checked.into());
-                    }
-                    Verdict::Clear | Verdict::Doubtful
-                        if let Ok(let_in) = checked.let_in(&self.parts, false) =>
-                    {
-                        appending.push((place, checked.hash()));
-                        let tx = checked.into_signed();
-                        requests.push(append::Request { tx, arrived_at: now, let_in, unread_from });
-                    }
-                    _ => *place = Reached::Suspect(checked.into()),
-                },
+        cases: &mut [&mut Case],
+        sending: Result<Arc<Permit>, &'static str>,
+        arrived: Instant,
+    ) {
+        match sending {
+            Ok(permit) => {
+                let counted = self.judge.admit(cases, self.crowded.has_caller(arrived)).await;
+                self.appender.append(cases, counted, &permit, arrived + SEND_TIME).await;
+                if cases.iter().all(|case| case.verdict == Verdict::Accepted) {
+                    return;
+                }
+                let counted = Box::pin(self.judge.admit_afresh(cases)).await;
+                self.appender.append(cases, counted, &permit, arrived + SEND_TIME).await;
             }
+            Err(why) => self.shed(cases, why),
         }
-        if !requests.is_empty() {
-            let answers = self.appends.submit_holding(requests, sending).await.unwrap_or_default();
-            for ((place, hash), answer) in appending.into_iter().zip(answers) {
-                *place = Reached::Log(hash, answer);
-            }
-        }
-        reached
+        Box::pin(self.confirm_denials(cases, arrived)).await;
+        Box::pin(self.judge.confirm_known(cases)).await;
     }
+
+    fn shed(&self, cases: &mut [&mut Case], why: &'static str) {
+        let is_good = |it: &&mut Case| matches!(it.verdict, Verdict::Passes | Verdict::Doubtful);
+        if why == CROWDED && cases.iter().any(is_good) {
+            self.crowded.note(Instant::now());
+        }
+        for case in among(cases, |it| !matches!(it, Verdict::Known(_) | Verdict::Rejected(_))) {
+            case.verdict = Verdict::Busy(why);
+        }
+    }
+
+    /// Confirms each rejection and `busy` if the log has no copy and will take none. A copy may be
+    /// the very thing that took its nonce, and may have passed limits that have changed since.
+    async fn confirm_denials(&self, cases: &mut [&mut Case], arrived: Instant) {
+        let mut denied = among(cases, Verdict::is_denial);
+        if denied.is_empty() {
+            return;
+        }
+        let Ok(end) = self.barrier.settled_end().await else {
+            return self.judge.find_copies(&mut denied).await;
+        };
+        let patience = CATCH_UP_TIME.saturating_sub(arrived.elapsed()).max(SHORTEST_READING);
+        let unread = self.judge.read_towards(end, patience).await..end;
+        let searches = denied.iter().map(|case| self.search.has(&case.tx, unread.clone()));
+        let found = join_all(Vec::from_iter(searches)).await;
+        self.judge.find_copies(&mut denied).await;
+        for (case, found) in denied.into_iter().zip(found) {
+            case.is_confirmed = case.verdict.is_denial() && found == Some(false);
+        }
+    }
+}
+
+fn fail_all(raws: &[Bytes], error: fn(TxHash) -> Error) -> Vec<Result<TxHash>> {
+    raws.iter().map(|raw| Err(error(keccak256(raw)))).collect()
 }
 
 fn units_of(raws: &[Bytes]) -> usize {
@@ -254,10 +240,10 @@ fn units_of(raws: &[Bytes]) -> usize {
 fn count_failures(answers: &[Result<TxHash>]) {
     let reasons =
         answers.iter().filter_map(|answer| answer.as_ref().err()).map(|error| match error {
-            Error::Rejected { reason, .. } => *reason,
+            Error::Rejected(rejection) => rejection.reason,
             Error::AlreadyRefused(_) => "refused",
             Error::Repeat(_) | Error::AlreadyRefusing { .. } => "already_known",
-            Error::InDoubt(_) => "in_doubt",
+            Error::InDoubt(_) | Error::Declined(_) => "in_doubt",
             _ => "busy",
         });
     for run in reasons.collect::<Vec<_>>().chunk_by(|a, b| a == b) {

@@ -27,12 +27,6 @@ const SMALL_REPLY_BYTES: usize = 1_024;
 
 tokio::task_local! {
     static WHEN_ANSWERED: RefCell<Vec<Box<dyn FnOnce() + Send>>>;
-    static HAS_WRITE: bool;
-}
-
-/// Whether the present request holds a call of its service's [`losable`](super::Service::losable) method.
-pub fn is_beside_write() -> bool {
-    HAS_WRITE.try_with(|has_write| *has_write).unwrap_or(false)
 }
 
 /// Has `effect` run once every call of the present request has its answer. If the client hangs up
@@ -98,7 +92,7 @@ impl Server {
             Some(refusal) => (vec![Err(refusal); calls.len()], Vec::new()),
             None => {
                 let run = async { (running.run(&calls).await, WHEN_ANSWERED.with(RefCell::take)) };
-                HAS_WRITE.scope(has_write, WHEN_ANSWERED.scope(RefCell::default(), run)).await
+                WHEN_ANSWERED.scope(RefCell::default(), run).await
             }
         };
         if has_write && self.net.drops_reply(losable) {

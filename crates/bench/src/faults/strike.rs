@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt, future::pending, sync::Arc, time::Duration
 
 use futures::future::{join_all, try_join_all};
 use kestrel_faults::{Fault as Injected, Syncs};
-use kestrel_protocol::{Call, Submission, log::AppendBy};
+use kestrel_protocol::{Call, Submission, log::Append};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::mpsc,
@@ -19,7 +19,7 @@ use crate::workload::{Action, Fault};
 
 /// Block and transaction submissions, between nodes and on the public endpoints.
 const SUBMISSIONS: [&str; 4] =
-    [Submission::PATH, "harrowgate_commit", AppendBy::PATH, "eth_sendRawTransaction"];
+    [Submission::PATH, "harrowgate_commit", Append::PATH, "eth_sendRawTransaction"];
 const CPU_PERIOD: Duration = Duration::from_millis(100);
 
 /// Whether the nodes must be started with a fault injector.

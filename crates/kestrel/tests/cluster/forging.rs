@@ -15,7 +15,7 @@ use kestrel_protocol::{
     genesis::COIN,
     holds::ExtendHolds,
     ledger::FollowLedger,
-    log::{Append, AppendBy, SignedTx},
+    log::{Append, SignedTx},
 };
 use serde_json::{Value, json};
 
@@ -30,9 +30,15 @@ pub async fn append(rpc: &Net, txs: &[SignedTx]) {
 }
 
 async fn append_packed(rpc: &Net, txs: PackedTxs) {
-    let call = AppendBy { append: Append::new(txs, Position(0)), by_ms: u64::MAX };
+    let call = Append::new(txs, Position(0));
     let log = rpc.group(Role::Log);
-    eventually("an append", async || log.call(&call, TIMEOUT).await.ok()?.answer).await;
+    let heard = std::cell::Cell::new(call.heard);
+    let append = async || {
+        let reply = log.call(&Append { heard: heard.get(), ..call.clone() }, TIMEOUT).await.ok()?;
+        heard.set(reply.mark);
+        reply.answer
+    };
+    eventually("an append", append).await;
 }
 
 async fn bars(net: &Devnet) -> String {

@@ -20,6 +20,7 @@ use crate::{
 };
 
 const PAYEE: Address = Address::repeat_byte(0xaa);
+const KNOWN: &str = "already known";
 const STATUS: &str = "kestrel_getTransactionStatus";
 
 /// Asks one rpc node, once. An error is its code, and its `data`.
@@ -34,6 +35,9 @@ async fn ask(
     let reply = http.post(&net.client.cluster.rpc[node]).json(&request).send().await.unwrap();
     let mut reply: Value = reply.json().await.unwrap();
     match reply["error"]["code"].as_i64() {
+        Some(code) if reply["error"]["message"].as_str().unwrap().starts_with(KNOWN) => {
+            Err((code, json!({ KNOWN: reply["error"]["data"] })))
+        }
         Some(code) => Err((code, reply["error"]["data"].take())),
         None => Ok(reply["result"].take()),
     }
@@ -128,7 +132,7 @@ impl Old {
     /// Each resend gets its first outcome, and another transaction at a spent nonce is told so.
     async fn resend(&self, net: &Devnet, node: usize) {
         for tx in [&self.paid, &self.settled] {
-            assert_eq!(send(net, node, tx).await, Ok(json!(tx.hash)));
+            assert_eq!(send(net, node, tx).await, Err((-32010, json!({ KNOWN: tx.hash }))));
         }
         for tx in [&self.refused, &self.replaced] {
             let (_, data) = send(net, node, tx).await.unwrap_err();
@@ -150,7 +154,7 @@ impl Old {
             }
         }
         for tx in self.txs().into_iter().chain([&Wallet::new(0).pay(0, PAYEE, 2)]) {
-            assert_eq!(send(net, 0, tx).await.unwrap_err().0, -32010);
+            assert_eq!(send(net, 0, tx).await, Err((-32010, json!(tx.hash))));
         }
         let fresh = pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
         for node in 0..2 {

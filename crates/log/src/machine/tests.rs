@@ -5,9 +5,8 @@ use kestrel_protocol::{
     BlockHash, NodeTag, Proof, Role,
     batch::PackedTxs,
     log::{
-        AppendBy,
         Appended::{At, Busy},
-        ControlRecord, MAX_FORGED, REMEMBERED_MS, Repeat, Repeats, SignedTx,
+        ControlRecord, FenceMark, MAX_FORGED, REMEMBERED_MS, Repeats, SignedTx,
     },
 };
 use proptest::prelude::*;
@@ -21,56 +20,98 @@ fn every_copy_is_taken_and_names_the_node_that_really_appended_it() {
     let disguised = SignedTx { origin: NodeTag::of("another node"), ..tx(1, 9) };
     assert_eq!(
         log.append(10, vec![tx(1, 9), disguised], 0),
-        At(
-            Position(0),
-            Repeats { searched_from: Position(0), found: vec![Repeat { index: 1, first_ms: 10 }] }
-        )
+        At(Position(0), Repeats { searched_from: Position(0), found: vec![1] })
     );
     assert_eq!(log.log.end(), Position(2));
     assert!(log.records(0).iter().all(|record| record.entry == Entry::Transaction(tx(1, 9))));
 }
 
+/// Whether the log takes an append that carries `heard`. The log's clock stands still.
+fn takes(log: &mut InMemory, heard: FenceMark) -> bool {
+    let (append, end) = (Append::new(PackedTxs::pack(&[tx(1, 9)]), Position(0)), log.log.end());
+    let answer = log.apply(1, Command::append(RPC, Append { heard, ..append }).unwrap());
+    assert_eq!(answer.is_some(), log.log.end() > end);
+    answer.is_some()
+}
+
+fn mark(log: &mut InMemory, recovery: u64) -> FenceMark {
+    log.apply(1, Command::V2(Request::Mark { recovery }));
+    log.log.fence.mark
+}
+
 #[test]
-fn a_late_append_takes_nothing() {
+fn a_barrier_voids_the_appends_of_earlier_marks_for_good_and_a_mark_alone_voids_none() {
     let mut log = InMemory::before_the_first_cut(params());
-    let late = append_by(9, PackedTxs::pack(&[tx(1, 9)])).unwrap();
-    assert_eq!((log.apply(10, late), log.log.end()), (None, Position(0)));
+    let marks = [FenceMark::default(), mark(&mut log, 0), mark(&mut log, 0), mark(&mut log, 0)];
+    assert_eq!(marks.map(|heard| takes(&mut log, heard)), [true; 4]);
+    // Barriers can overtake one another.
+    for barrier in [marks[2], marks[1]] {
+        log.apply(1, Command::V2(Request::Barrier(barrier)));
+        log.restart();
+        assert_eq!(marks.map(|heard| takes(&mut log, heard)), [false, false, true, true]);
+    }
+}
+
+#[test]
+fn a_mark_that_a_recovery_lost_never_passes_a_later_barrier() {
+    let [mut lost, mut log] = [(); 2].map(|()| InMemory::before_the_first_cut(params()));
+    let [.., heard] = [(); 3].map(|()| mark(&mut lost, 0));
+    for _ in 0..5 {
+        let barrier = mark(&mut log, 7);
+        log.apply(1, Command::V2(Request::Barrier(barrier)));
+        assert!(!takes(&mut log, heard) && takes(&mut log, barrier));
+    }
+}
+
+#[test]
+fn an_append_that_release_0_3_wrote_still_keeps_its_deadline() {
+    // The variants V2 and Append, the origin, `by_ms`, `settled`, `id`, `since_ms` and the batch.
+    let txs = PackedTxs::pack(&[tx(1, 9)]).compressed().unwrap();
+    let entry = encode(&(4u8, 0u8, NodeTag::of(RPC), 9u64, Position(0), 5u32, 3u64, txs));
+    let mut log = InMemory::before_the_first_cut(params());
+    assert_eq!(log.apply(9, decode(&entry)), Some(At(Position(0), no_repeats_from(Position(0)))));
+    assert_eq!(log.apply(10, decode(&entry)), None);
+    assert_eq!(log.records(0), [Record { timestamp_ms: 9, entry: Entry::Transaction(tx(1, 9)) }]);
+    let stored = history::find(&log.tables, Position(0)).first().unwrap().decode();
+    assert!(matches!(stored, Batch::Transactions { id: 5, .. }));
 }
 
 #[test]
 fn an_append_learns_its_repeats_from_any_node_and_through_a_restart() {
     for restarts in [false, true] {
         let mut log = InMemory::new(params());
-        let mut repeats = |now_ms, (node, id), ids: &[u64], since_ms| {
+        let mut repeats = |now_ms, (node, id), ids: &[u64], unread_from| {
             if restarts {
                 log.restart();
             }
             let txs = PackedTxs::pack(&Vec::from_iter(ids.iter().map(|id| tx(*id, 110))));
-            let append = Append { txs, settled: Position(0), id, since_ms };
-            let command = Command::append(node, AppendBy { append, by_ms: now_ms }).unwrap();
+            let unread_from = Position(unread_from);
+            let append = Append { id, unread_from, ..Append::new(txs, Position(0)) };
+            let command = Command::append(node, append).unwrap();
             let Some(At(_, repeats)) = log.apply(now_ms, command) else { panic!("it has room") };
-            Vec::from_iter(repeats.found.iter().map(|repeat| (repeat.index, repeat.first_ms)))
+            (repeats.searched_from.0, repeats.found)
         };
-        assert_eq!(repeats(1_900, ("rpc-1", 7), &[1, 2, 1], 900), [(2, 1_900)]);
-        assert_eq!(repeats(1_950, ("rpc-1", 8), &[3, 2], 950), [(1, 1_900)]);
-        assert_eq!(repeats(2_100, ("rpc-2", 7), &[1, 4], 1_100), [(0, 1_900)]);
+        assert_eq!(repeats(1_900, ("rpc-1", 7), &[1, 2, 1], 0), (1, vec![2]));
+        assert_eq!(repeats(1_950, ("rpc-1", 8), &[3, 2], 0), (1, vec![1]));
+        assert_eq!(repeats(2_100, ("rpc-2", 7), &[1, 4], 0), (1, vec![0]));
         // These are the first two calls again.
-        assert_eq!(repeats(2_200, ("rpc-1", 7), &[1, 2, 1], 900), [(2, 1_900)]);
-        assert_eq!(repeats(6_900, ("rpc-1", 8), &[3, 2], 950), [(1, 1_900)]);
-        assert_eq!(repeats(6_950, ("rpc-2", 8), &[4], 5_950), []);
-        assert_eq!(repeats(3_000 + REMEMBERED_MS, ("rpc-2", 9), &[1, 2], 0), [(1, 6_900)]);
+        assert_eq!(repeats(2_200, ("rpc-1", 7), &[1, 2, 1], 0), (1, vec![2]));
+        assert_eq!(repeats(6_900, ("rpc-1", 8), &[3, 2], 0), (1, vec![1]));
+        // This node has read the first copy, at position 8, and the log does not look there.
+        assert_eq!(repeats(6_950, ("rpc-2", 8), &[4], 12), (12, vec![]));
+        assert_eq!(repeats(3_000 + REMEMBERED_MS, ("rpc-2", 9), &[1, 2], 0), (12, vec![1]));
     }
 }
 
-fn append_by(by_ms: u64, txs: PackedTxs) -> Result<Command, CallError> {
-    Command::append(RPC, AppendBy { append: Append::new(txs, Position(0)), by_ms })
+fn append(txs: PackedTxs) -> Result<Command, CallError> {
+    Command::append(RPC, Append::new(txs, Position(0)))
 }
 
 #[test]
 fn an_append_that_would_cost_more_than_it_says_is_refused() {
     let honest = PackedTxs::pack(&[tx(1, 900)]);
     for (count, raw_bytes) in [(0, 900), (4_097, 900), (1, 9), (1, u32::MAX)] {
-        let call = append_by(9, PackedTxs { count, raw_bytes, ..honest.clone() });
+        let call = append(PackedTxs { count, raw_bytes, ..honest.clone() });
         assert!(matches!(call, Err(CallError::Invalid(_))), "{count} of {raw_bytes}");
     }
 }
@@ -80,7 +121,7 @@ fn a_malformed_append_takes_its_positions_and_leaves_its_neighbours_whole() {
     let mut log = InMemory::before_the_first_cut(params());
     let malformed = PackedTxs { count: 3, raw_bytes: 300, bytes: vec![0xff; 200].into() };
     log.append(1, vec![tx(1, 9)], 0);
-    log.apply(1, append_by(1, malformed).unwrap());
+    log.apply(1, append(malformed).unwrap());
     assert_eq!(log.append(1, vec![tx(2, 9)], 0), At(Position(4), no_repeats_from(Position(0))));
     let (hash, sender, key, raw) = Default::default();
     let void = SignedTx { hash, sender, key, raw, origin: NodeTag::of(RPC) };
@@ -136,7 +177,7 @@ fn large_transactions_fill_only_a_part_of_the_backlog_and_ordinary_ones_then_go_
     let mut is_taken = |raw_bytes, settled| {
         // The log goes by what a batch states.
         let txs = PackedTxs { count: 64, raw_bytes, bytes: Default::default() };
-        let call = AppendBy { append: Append::new(txs, Position(settled)), by_ms: u64::MAX };
+        let call = Append::new(txs, Position(settled));
         log.apply(1, Command::append(RPC, call).unwrap()) != Some(Busy)
     };
     assert_eq!((0..).take_while(|_| is_taken(8 << 20, 0)).count(), 129);
@@ -147,8 +188,7 @@ fn large_transactions_fill_only_a_part_of_the_backlog_and_ordinary_ones_then_go_
 fn a_stored_batch_ends_as_its_command_does_so_its_bytes_are_written_once() {
     let mut log = InMemory::before_the_first_cut(params());
     let txs = PackedTxs::pack(&[tx(1, 110)]);
-    let call = AppendBy { append: Append::new(txs.clone(), Position(0)), by_ms: u64::MAX };
-    let command = Command::append(RPC, call).unwrap();
+    let command = append(txs.clone()).unwrap();
     assert!(encode(&command).ends_with(&txs.bytes));
     log.apply(1, command);
     assert!(history::find(&log.tables, Position(0)).first().unwrap().row.ends_with(&txs.bytes));
@@ -157,8 +197,6 @@ fn a_stored_batch_ends_as_its_command_does_so_its_bytes_are_written_once() {
 #[test]
 fn the_log_compresses_an_append_and_takes_no_frame_from_its_caller() {
     let txs = PackedTxs::pack(&[SignedTx { raw: vec![0; 9_000].into(), ..tx(1, 9) }]);
-    let append =
-        |txs| Command::append(RPC, AppendBy { append: Append::new(txs, Position(0)), by_ms: 0 });
     assert!(encode(&append(txs.clone()).unwrap()).len() < 300);
     assert!(matches!(append(txs.compressed().unwrap()), Err(CallError::Invalid(_))));
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::{BlockTransactions, Index, Transaction};
-use kestrel_admission::jsonrpc::is_beside_write;
 use kestrel_history::{HistoryError, Reach};
 use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
 
@@ -41,13 +40,9 @@ pub fn register(methods: &mut Methods) {
     methods.add("eth_getTransactionReceipt", receipt);
 }
 
-/// ethers asks this in one batch with every send. If it fails, ethers throws and keeps the hash from its
-/// caller, who pays again. It only looks for the receipt from that block on, so an old head does no harm.
 async fn block_number(api: Arc<Api>, _: Params) -> Result<U64> {
-    match api.head_check.before_read().await {
-        Err(error) if !is_beside_write() => Err(error),
-        _ => Ok(U64::from(api.blocks.head_number())),
-    }
+    api.head_gate.before_block_number().await?;
+    Ok(U64::from(api.blocks.head_number()))
 }
 
 /// Reads a method's first parameter, which names a block.

@@ -14,7 +14,7 @@ use super::{
     Api, Args, Json, Methods, Params, deferred::Subjects, json, state::may_lack_a_transaction,
 };
 use crate::{
-    error::{Error, Result},
+    error::{Error, Rejection, Result},
     limits::CHECK_LEGS_TIME,
     read::head_check::mark_stale,
 };
@@ -73,7 +73,7 @@ impl Api {
         let sender = self.pending_reads.account(from, end).await?;
         let nonce = sender.account.nonce;
         if let Some(floor) = sender.price_floor.filter(|it| tip > 0 && it.covers(nonce, tip)) {
-            return Err(Error::under(floor));
+            return Err(Rejection::under(floor).into());
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 //! The log has no index, so only a node that has read it can say whether it has a hash. Reading
 //! comes before execution here, so that no such answer waits while the driver seals a block.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 
 use kestrel_chain::Decoded;
 use kestrel_follower::LogInput;
@@ -72,7 +72,7 @@ impl Arrivals {
     fn note(&self, input: &LogInput) {
         let txs = input.records.iter().filter_map(Decoded::tx);
         let with_origin = txs.clone().map(|(tx, origin)| (tx, origin == self.origin));
-        for copy in self.txs.open.accept(with_origin, Instant::now()) {
+        for copy in self.txs.open.accept(with_origin) {
             // The log stores every copy, and only one can pay.
             self.backoff.charge(copy.sender, weight(copy), copy.nonce);
         }

@@ -12,17 +12,17 @@ use kestrel_protocol::{
     Call, Position,
     log::{GetLogEnd, SettleLog},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::{
     error::{Error, Result},
     follow::progress::{Progress, within},
-    limits::{CATCH_UP_TIME, LONGEST_LOOKUP_TIME, LOOKUP_TIME, QUEUED_LOOKUPS, SEND_TIME},
+    limits::{CATCH_UP_TIME, LONGEST_LOOKUP_TIME, LOOKUP_TIME, QUEUED_LOOKUPS},
 };
 
 /// One call answers all who waited for it, so a flood of reads costs the log's leader nothing more.
 const LOG_ENDS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, slots: 2 };
-/// So that a rejection waits for one commit of a slow log, and not for a slot too.
+/// So that a rejection waits for the commits of a slow log, and not for a slot too.
 const EXTRA_SETTLINGS: usize = 128;
 
 pub const CROWDED: Error = Error::Busy("too many queries are waiting at this node");
@@ -65,12 +65,9 @@ impl LogBarrier {
         self.read_to(self.log_end().await?).await
     }
 
-    /// As [`Self::read_log`], and it also takes in each send that was in doubt and can yet be accepted.
-    pub async fn read_settled_log(&self) -> Result<Position> {
-        // The log gets as long as for an append, so that the wallet is answered before it gives up.
-        let end = timeout(SEND_TIME, self.end_from(&self.settled_ends)).await;
-        let slow = |_| Error::Unavailable("cannot tell: the log is slow to commit".into());
-        self.read_to(end.map_err(slow)??).await
+    /// As [`Self::log_end`], and no send that was in doubt before the call can be accepted past it.
+    pub async fn settled_end(&self) -> Result<Position> {
+        self.end_from(&self.settled_ends).await
     }
 
     pub async fn read_to(&self, end: Position) -> Result<Position> {

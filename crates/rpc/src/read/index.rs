@@ -1,6 +1,6 @@
 //! Finds any transaction that this node has read, whether it is open or has ended.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 
 use kestrel_chain::Tx;
 use kestrel_protocol::TxHash;
@@ -36,7 +36,7 @@ pub enum FoundTx<'a> {
 impl TxIndex {
     pub fn new(blocks: Arc<Blocks>, doubts: mpsc::Sender<Arc<Tx>>, backoff: Arc<Backoff>) -> Self {
         let (head, open) = (blocks.view().head().block.clone(), OpenTxs::new());
-        open.accept(head.queued().map(|tx| (tx, false)), Instant::now());
+        open.accept(head.queued().map(|tx| (tx, false)));
         head.queued().for_each(|tx| open.mark_certain(tx));
         Self { blocks, open, doubts, backoff }
     }

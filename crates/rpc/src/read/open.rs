@@ -8,12 +8,9 @@
 //!
 //! Entries lie in log order. Only an arrival and a client's question find one by its hash.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Instant,
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use alloy_consensus::Transaction;
@@ -55,8 +52,6 @@ pub struct OpenTxs {
 #[derive(Clone)]
 pub struct OpenTx {
     pub tx: Arc<Tx>,
-    /// When this node read it from the log.
-    pub read_at: Instant,
     /// Whether this node appended it, and so has checked its sender.
     is_own: bool,
     pub novelty: Novelty,
@@ -182,7 +177,6 @@ impl OpenTxs {
     pub fn accept<'a>(
         &self,
         txs: impl Iterator<Item = (&'a Arc<Tx>, bool)>,
-        read_at: Instant,
     ) -> Vec<&'a Arc<Tx>> {
         let (mut new, mut copies) = (Vec::new(), Vec::new());
         let store = |new: &mut Vec<OpenTx>| {
@@ -192,7 +186,7 @@ impl OpenTxs {
         for (tx, is_own) in txs {
             if let Entry::Vacant(vacant) = self.positions.entry(tx.hash) {
                 vacant.insert(tx.position);
-                new.push(self.count_in(tx, is_own, read_at));
+                new.push(self.count_in(tx, is_own));
                 continue;
             }
             store(&mut new);
@@ -205,7 +199,7 @@ impl OpenTxs {
                 copies.push(tx);
                 continue;
             }
-            store(&mut vec![self.count_in(tx, is_own, read_at)]);
+            store(&mut vec![self.count_in(tx, is_own)]);
             self.positions.insert(tx.hash, tx.position);
             other.inspect(|forged| _ = self.remove(&forged.tx));
         }
@@ -214,7 +208,7 @@ impl OpenTxs {
     }
 
     /// Counts a record against its sender, and makes its entry.
-    fn count_in(&self, tx: &Arc<Tx>, is_own: bool, read_at: Instant) -> OpenTx {
+    fn count_in(&self, tx: &Arc<Tx>, is_own: bool) -> OpenTx {
         let envelope = tx.envelope();
         envelope.iter().for_each(|envelope| self.code_changes.note(tx, envelope));
         let cost_bits = envelope.as_ref().map_or(0, |it| max_cost(it).bit_len() as u16);
@@ -231,7 +225,7 @@ impl OpenTxs {
         }
         let (tx, novelty) = (tx.clone(), Novelty::Unchecked);
         let (was_queued, refusing, place) = Default::default();
-        OpenTx { tx, read_at, is_own, novelty, calls_gateway, was_queued, refusing, place }
+        OpenTx { tx, is_own, novelty, calls_gateway, was_queued, refusing, place }
     }
 
     fn with_slot<T>(

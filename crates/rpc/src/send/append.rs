@@ -1,13 +1,19 @@
-//! Appends a batch of checked transactions to the log.
+//! Appends the transactions that have passed, and learns which of them were new.
+//!
+//! A rejection at any node relies on one rule here: an attempt carries a mark of the log's fence
+//! only if this node heard of that mark before it answered any of the attempt's sends. A barrier
+//! that follows an answer of "in doubt" then voids every attempt that is still on its way.
 
 use std::{
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
+use futures::future::join_all;
+use kestrel_admission::Permit;
 use kestrel_net::{
     CallError, Group,
     batcher::{Batcher, Shape},
@@ -15,213 +21,226 @@ use kestrel_net::{
 use kestrel_protocol::{
     Position,
     batch::PackedTxs,
-    log::{Append, AppendBy, Appended, REMEMBERED_MS, SignedTx},
+    log::{Append, AppendReply, Appended, FenceMark, SignedTx},
 };
 use parking_lot::Mutex;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::timeout;
 
-use super::{QUEUED_GROUPS, backoff::LetIn, call_size::CallSize, in_groups};
-use crate::{
-    follow::progress::Progress,
-    limits::{CATCH_UP_TIME, LONGEST_LOOKUP_TIME, REPEAT_TIME, SEND_TIME},
+use super::{
+    QUEUED_GROUPS,
+    backoff::LetIn,
+    call_size::CallSize,
+    case::{Case, Verdict, among},
+    in_groups,
+    search::LogSearch,
 };
+use crate::{follow::progress::Progress, limits::CATCH_UP_TIME, status::Status};
 
 /// Up to 1,024 groups leave for the log together.
 const SHAPE: Shape = Shape { queue: QUEUED_GROUPS, batch: 1_024, slots: 4 };
 /// Enough for sends to keep leaving while every reply is lost, until the oldest give up.
 const EXTRA_SLOTS: usize = 128;
-/// Clocks drift apart, so an older reading of the log's is not used.
-const READING_LASTS: Duration = Duration::from_secs(60);
-
-/// How far before a send's arrival the log looks for a copy. It is longer than a repeat lasts, so
-/// that a client that keeps resending is judged by an old copy, and gets its hash.
-const LOOK_BACK: Duration = REPEAT_TIME.saturating_mul(2);
-/// The log may have forgotten the copy that a send repeats, if it takes the send this late.
-const TOO_LATE_TO_TELL: Duration = Duration::from_millis(REMEMBERED_MS).saturating_sub(LOOK_BACK);
-
-pub struct Request {
-    pub tx: SignedTx,
-    pub arrived_at: Instant,
-    pub let_in: LetIn,
-    /// Its check could not see copies from here on. `None` if it took in the whole log.
-    pub unread_from: Option<Position>,
-}
-
-#[derive(Clone, Copy)]
-pub enum Answer {
-    Accepted,
-    /// Accepted, but by this moment the log already had a copy from another send.
-    Repeat(Instant),
-    /// Accepted, but an earlier copy may lie where neither this node nor the log has looked.
-    Unsearched,
-    /// The log's backlog is at its limit, and it has taken no copy from this request.
-    Busy,
-    /// The log may have the transaction, or may take it until this moment. That holds even if no
-    /// attempt left this node, since the bytes may be a resend.
-    InDoubt(Instant),
-}
-
-struct Reply {
-    answer: Appended,
-    now_ms: u64,
-    /// Whether another attempt of the call may have been applied too.
-    was_retried: bool,
-}
+/// After this long with no reply, a wallet does better to try another node.
+const CALL_TIME: Duration = Duration::from_secs(5);
+const LOG_IS_FULL: &str = "the log's backlog is at its limit";
 
 pub struct Appender {
-    progress: Arc<Progress>,
+    groups: Batcher<Vec<Request>, Vec<Reply>>,
+    search: Arc<LogSearch>,
+}
+
+struct Request {
+    tx: SignedTx,
+    unread_from: Position,
+    deadline: Instant,
+    counted: Option<Arc<Vec<LetIn>>>,
+    /// It is dropped before the send is answered.
+    unanswered: Weak<()>,
+}
+
+/// What the log said, and from where it looked for repeats.
+type Reply = (Verdict, Position);
+
+/// The calls to the log's leader.
+struct Link {
     log: Group,
+    progress: Arc<Progress>,
     next_id: AtomicU32,
-    /// What the log's clock said, and when this node heard it.
-    reading: Mutex<Option<(u64, Instant)>>,
-    /// Held by the one call that only reads that clock.
-    asking_time: Arc<tokio::sync::Mutex<()>>,
+    heard: Mutex<FenceMark>,
+    round_trip_ms: AtomicU32,
     call_size: Mutex<CallSize>,
 }
 
 impl Appender {
-    /// Takes groups of requests, and answers each request.
-    pub fn spawn(progress: Arc<Progress>, log: Group) -> Batcher<Vec<Request>, Vec<Answer>> {
-        let (next_id, reading) = (rand::random::<u32>().into(), Mutex::default());
-        let (asking_time, call_size) = Default::default();
-        let appender = Arc::new(Self { progress, log, next_id, reading, asking_time, call_size });
-        Batcher::spawn_overtaking(SHAPE, EXTRA_SLOTS, move |groups| {
-            let (appender, (requests, regroup)) = (appender.clone(), in_groups(groups));
-            async move { regroup(appender.append_all(requests).await) }
-        })
+    pub fn spawn(progress: Arc<Progress>, log: Group, search: Arc<LogSearch>) -> Self {
+        let (next_id, (heard, round_trip_ms, call_size)) =
+            (rand::random::<u32>().into(), Default::default());
+        let link = Link { log, progress, next_id, heard, round_trip_ms, call_size };
+        let link = Arc::new(link);
+        let groups = Batcher::spawn_overtaking(SHAPE, EXTRA_SLOTS, move |groups| {
+            let (link, (requests, regroup)) = (link.clone(), in_groups(groups));
+            async move { regroup(link.append_all(&requests).await) }
+        });
+        Self { groups, search }
     }
 
-    async fn append_all(self: &Arc<Self>, requests: Vec<Request>) -> Vec<Answer> {
-        let mut answers = Vec::with_capacity(requests.len());
-        let mut requests = requests.into_iter().peekable();
-        while let Some(first) = requests.next() {
-            let mut call = Vec::with_capacity(PackedTxs::MAX_COUNT.min(requests.len() + 1));
-            let (mut bytes, most_bytes) = (first.tx.raw.len(), self.call_size.lock().bytes());
-            call.push(first);
-            while call.len() < PackedTxs::MAX_COUNT
-                && let Some(next) = requests.next_if(|next| bytes + next.tx.raw.len() <= most_bytes)
-            {
-                bytes += next.tx.raw.len();
-                call.push(next);
-            }
-            answers.extend(self.append(call, bytes).await);
+    /// Appends the cases that pass. `counted` stays with them until they show among the open ones.
+    pub async fn append(
+        &self,
+        cases: &mut [&mut Case],
+        counted: Vec<LetIn>,
+        permit: &Arc<Permit>,
+        deadline: Instant,
+    ) {
+        let passing = among(cases, |it| *it == Verdict::Passes);
+        if passing.is_empty() {
+            return;
         }
-        answers
-    }
-
-    async fn append(self: &Arc<Self>, requests: Vec<Request>, bytes: usize) -> Vec<Answer> {
-        let (count, started, progress) = (requests.len(), Instant::now(), &self.progress);
-        let (txs, arrivals, mut let_in, unread): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) = requests
-            .into_iter()
-            .map(|it| (it.tx, it.arrived_at, it.let_in, it.unread_from))
-            .collect();
-        let earliest = arrivals.iter().copied().min().unwrap_or(started);
-        let by = arrivals.iter().copied().max().unwrap_or(started) + SEND_TIME;
-        let answer = self.call(PackedTxs::pack(&txs), by - earliest + LOOK_BACK, by).await;
-        let now = Instant::now();
-        metrics::histogram!("kestrel_rpc_append_seconds").record(now - started);
-        match answer {
-            Ok(_) => self.call_size.lock().answered(bytes, now - started),
-            Err(_) => self.call_size.lock().unanswered(bytes),
-        }
-        match answer.inspect_err(|error| tracing::warn!(count, %error, "sends are in doubt")) {
-            Ok(Reply { answer: Appended::At(first, repeats), now_ms, .. }) => {
-                let end = Position(first.0 + count as u64);
-                progress.heard_log(end, now);
-                let_in.retain(LetIn::is_counted);
-                self.keep_until_read(let_in, end);
-                let answer = |(arrived_at, unread_from): (Instant, Option<Position>)| {
-                    if now - arrived_at >= TOO_LATE_TO_TELL {
-                        Answer::InDoubt(now)
-                    } else if unread_from.is_some_and(|from| from < repeats.searched_from) {
-                        Answer::Unsearched
-                    } else {
-                        Answer::Accepted
-                    }
-                };
-                let mut answers = Vec::from_iter(arrivals.into_iter().zip(unread).map(answer));
-                for repeat in repeats.found {
-                    let age = Duration::from_millis(now_ms.saturating_sub(repeat.first_ms));
-                    answers[usize::from(repeat.index)] =
-                        Answer::Repeat(now.checked_sub(age).unwrap_or(now));
+        let (unanswered, counted) = (Arc::new(()), Arc::new(counted));
+        let request = |case: &&mut Case| Request {
+            tx: case.tx.to_signed(),
+            unread_from: case.unread_from,
+            deadline,
+            counted: (!counted.is_empty()).then(|| counted.clone()),
+            unanswered: Arc::downgrade(&unanswered),
+        };
+        let requests = passing.iter().map(request).collect();
+        let replies = self.groups.submit_holding(requests, permit.clone()).await;
+        let mut searches = Vec::new();
+        for (case, (verdict, searched_from)) in passing.into_iter().zip(replies.unwrap_or_default())
+        {
+            match verdict {
+                Verdict::Accepted if case.unread_from < searched_from => {
+                    searches.push(self.look_back(case, searched_from));
                 }
-                answers
+                verdict => case.verdict = verdict,
             }
-            Ok(Reply { was_retried: false, .. }) => vec![Answer::Busy; count],
-            Ok(_) | Err(_) => vec![Answer::InDoubt(by); count],
         }
+        join_all(searches).await;
     }
 
-    /// Counts transactions against their senders' allowances until they show among the open ones.
-    fn keep_until_read(&self, let_in: Vec<LetIn>, end: Position) {
-        if !let_in.is_empty() {
+    /// The log remembers only seconds, so an earlier copy may lie where nobody has looked yet.
+    async fn look_back(&self, case: &mut Case, searched_from: Position) {
+        case.verdict = match self.search.has(&case.tx, case.unread_from..searched_from).await {
+            Some(false) => Verdict::Accepted,
+            Some(true) => Verdict::Known(Status::Accepted),
+            None => Verdict::InDoubt,
+        };
+    }
+}
+
+impl Link {
+    async fn append_all(&self, mut requests: &[Request]) -> Vec<Reply> {
+        let mut replies = Vec::with_capacity(requests.len());
+        while !requests.is_empty() {
+            let (mut bytes, most_bytes) = (0, self.call_size.lock().bytes());
+            let fitting = requests.iter().take(PackedTxs::MAX_COUNT).take_while(|request| {
+                bytes += request.tx.raw.len();
+                bytes <= most_bytes
+            });
+            let (call, rest) = requests.split_at(fitting.count().max(1));
+            replies.extend(self.append(call).await);
+            requests = rest;
+        }
+        replies
+    }
+
+    async fn append(&self, requests: &[Request]) -> Vec<Reply> {
+        let started = Instant::now();
+        let (sent, answer) = self.call_until_taken(requests).await;
+        metrics::histogram!("kestrel_rpc_append_seconds").record(started.elapsed());
+        let mut replies = Vec::from_iter(requests.iter().map(|_| (Verdict::InDoubt, Position(0))));
+        match answer {
+            Some(Appended::At(first, repeats)) => {
+                let end = Position(first.0 + sent.len() as u64);
+                self.progress.heard_log(end, Instant::now());
+                self.count_until_read(requests, end);
+                sent.iter()
+                    .for_each(|at| replies[*at] = (Verdict::Accepted, repeats.searched_from));
+                for index in repeats.found {
+                    replies[sent[usize::from(index)]].0 = Verdict::Known(Status::Accepted);
+                }
+            }
+            Some(Appended::Busy) => {
+                sent.iter().for_each(|at| replies[*at].0 = Verdict::Busy(LOG_IS_FULL));
+            }
+            None => {}
+        }
+        replies
+    }
+
+    fn count_until_read(&self, requests: &[Request], end: Position) {
+        let counted = Vec::from_iter(requests.iter().filter_map(|request| request.counted.clone()));
+        if !counted.is_empty() {
             let progress = self.progress.clone();
             tokio::spawn(async move {
                 progress.read_to(end, CATCH_UP_TIME).await;
-                drop(let_in);
+                drop(counted);
             });
         }
     }
 
-    /// Asks for the repeats of the last `window` before `by`. A call that is too late on the log's
-    /// clock brings back a reading with which to try again.
-    async fn call(
-        self: &Arc<Self>,
-        txs: PackedTxs,
-        window: Duration,
-        by: Instant,
-    ) -> Result<Reply, CallError> {
-        let (settled, id) = (self.progress.heartbeat().end, self.next_id.fetch_add(1, Relaxed));
-        let mut call = AppendBy { append: Append { txs, settled, id, since_ms: 0 }, by_ms: 0 };
-        let mut was_retried = false;
+    /// Tries again while a barrier voids the call. Also says which requests were in the last attempt.
+    async fn call_until_taken(&self, requests: &[Request]) -> (Vec<usize>, Option<Appended>) {
+        let (mut id, mut count) = (0, 0);
         loop {
-            let late = |_| CallError::InDoubt("the log has not answered in time".into());
-            call.by_ms = timeout_at(by.into(), self.log_time_at(by)).await.map_err(late)??;
-            call.append.since_ms = call.by_ms.saturating_sub(window.as_millis() as u64);
-            let limit = by.saturating_duration_since(Instant::now());
-            // A call that moves outlasts its limit, but the log takes nothing after `by`.
-            let answered = timeout(limit, self.log.call_noting_repeats(&call, limit)).await;
-            let (reply, is_repeated) = answered.map_err(late)??;
-            was_retried |= is_repeated;
-            *self.reading.lock() = Some((reply.now_ms, Instant::now()));
-            if let Some(answer) = reply.answer {
-                return Ok(Reply { answer, now_ms: reply.now_ms, was_retried });
+            // The mark must be read first.
+            let heard = *self.heard.lock();
+            let (sent, waiting): (Vec<_>, Vec<_>) = requests
+                .iter()
+                .enumerate()
+                .filter(|(_, it)| it.unanswered.strong_count() > 0)
+                .unzip();
+            let Some(deadline) = waiting.iter().map(|it| it.deadline).max() else {
+                return (sent, None);
+            };
+            // The log knows an earlier attempt's copies by the call's number and their places in it.
+            if std::mem::replace(&mut count, sent.len()) != sent.len() {
+                id = self.next_id.fetch_add(1, Relaxed);
+            }
+            let call = Append {
+                heard,
+                round_trip_ms: self.round_trip_ms.load(Relaxed),
+                settled: self.progress.heartbeat().end,
+                id,
+                unread_from: waiting.iter().map(|it| it.unread_from).min().unwrap_or_default(),
+                txs: PackedTxs::pack(&Vec::from_iter(waiting.iter().map(|it| it.tx.clone()))),
+            };
+            match self.call(&call, deadline).await {
+                Some(AppendReply { answer: None, .. }) => {}
+                reply => return (sent, reply.and_then(|reply| reply.answer)),
             }
         }
     }
 
-    /// The least that the log's clock can say at `moment`.
-    async fn log_time_at(self: &Arc<Self>, moment: Instant) -> Result<u64, CallError> {
-        let (then_ms, heard) = self.recent_reading().await?;
-        let elapsed_ms = moment.saturating_duration_since(heard).as_millis() as u64;
-        // A group's clock runs up to 1% slow while it slews.
-        Ok(then_ms + elapsed_ms - elapsed_ms / 100)
-    }
-
-    /// If there is none it asks, by a call that outlasts the send. So even where a send has no time
-    /// for two calls, its resend finds the clock read and the leader known.
-    async fn recent_reading(self: &Arc<Self>) -> Result<(u64, Instant), CallError> {
-        let recent = || self.reading.lock().filter(|(_, heard)| heard.elapsed() < READING_LASTS);
-        if let Some(reading) = recent() {
-            return Ok(reading);
+    async fn call(&self, call: &Append, deadline: Instant) -> Option<AppendReply> {
+        let (started, leader, bytes) =
+            (Instant::now(), self.log.leader(), call.txs.raw_bytes as usize);
+        let limit = deadline.saturating_duration_since(started).min(CALL_TIME);
+        // A call whose bytes keep moving would outlast its own limit.
+        let late = |_| Err(CallError::InDoubt("the log has not answered in time".into()));
+        let reply = match timeout(limit, self.log.call(call, limit)).await.unwrap_or_else(late) {
+            Ok(reply) => reply,
+            Err(error) => {
+                tracing::warn!(count = call.txs.count, %error, "sends are in doubt");
+                self.call_size.lock().unanswered(bytes);
+                return None;
+            }
+        };
+        let (took, is_void) = (started.elapsed(), reply.answer.is_none());
+        if !is_void {
+            self.call_size.lock().answered(bytes, took);
         }
-        let (turn, this) = (self.asking_time.clone().lock_owned().await, self.clone());
-        if let Some(reading) = recent() {
-            return Ok(reading);
+        // The search for a new leader says nothing about the distance.
+        if is_void || leader == self.log.leader() {
+            let round_trip = took.saturating_sub(Duration::from_millis(reply.served_ms.into()));
+            self.round_trip_ms.store(round_trip.as_millis() as u32, Relaxed);
         }
-        let asking = tokio::spawn(async move {
-            let reply = this.log.call(&too_late(), LONGEST_LOOKUP_TIME).await?;
-            let reading = *this.reading.lock().insert((reply.now_ms, Instant::now()));
-            drop(turn);
-            Ok(reading)
-        });
-        asking.await.unwrap_or_else(|ended| Err(CallError::Unavailable(ended.to_string())))
+        // Replies overtake one another, and only a recovery of the log can take a mark back.
+        let mut heard = self.heard.lock();
+        if reply.mark > *heard || (is_void && call.heard == *heard) {
+            *heard = reply.mark;
+        }
+        Some(reply)
     }
-}
-
-/// The smallest append that the log would consider. It takes nothing, since its time has passed.
-fn too_late() -> AppendBy {
-    let (hash, sender, key, raw, origin) = Default::default();
-    let txs = PackedTxs::pack(&[SignedTx { hash, sender, key, raw, origin }]);
-    AppendBy { append: Append { txs, settled: Position(0), id: 0, since_ms: 0 }, by_ms: 0 }
 }

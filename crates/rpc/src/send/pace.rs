@@ -10,7 +10,7 @@ use kestrel_admission::{Budget, Reserve, Shape};
 
 use crate::{
     error::{Error, Result},
-    limits::{FREE_REJECTIONS, REJECTIONS_PER_S, REJECTIONS_WAIT, SEND_UNIT_BYTES},
+    limits::{FREE_REJECTIONS, REJECTIONS_PER_S, SEND_TIME, SEND_UNIT_BYTES},
 };
 
 pub struct Pace(Budget);
@@ -22,14 +22,13 @@ impl Pace {
             capacity: 1,
             client_share: 1,
             reserve: Reserve::NONE,
-            longest_wait: REJECTIONS_WAIT,
+            longest_wait: SEND_TIME,
         }))
     }
 
     /// Returns when a request may have its answers. Each comes with its send's length.
     pub async fn wait_after<T>(&self, answers: &[Result<T>], bytes: impl Iterator<Item = usize>) {
-        let rejected =
-            bytes.zip(answers).filter(|(_, it)| matches!(it, Err(Error::Rejected { .. })));
+        let rejected = bytes.zip(answers).filter(|(_, it)| matches!(it, Err(Error::Rejected(_))));
         let units = rejected.map(|(bytes, _)| bytes.div_ceil(SEND_UNIT_BYTES).max(1));
         let count = units.sum::<usize>().saturating_sub(FREE_REJECTIONS) as u32;
         if count > 0
@@ -46,9 +45,10 @@ mod tests {
     use tokio::time::Instant;
 
     use super::*;
+    use crate::error::Rejection;
 
     fn answers(accepted: usize, rejected: usize) -> Vec<Result<()>> {
-        let rejection = || Err(Error::Rejected { reason: "", message: String::new() });
+        let rejection = || Err(Rejection { reason: "", message: String::new() }.into());
         let accepted = std::iter::repeat_with(|| Ok(())).take(accepted);
         accepted.chain(std::iter::repeat_with(rejection).take(rejected)).collect()
     }

@@ -88,7 +88,7 @@ async fn with_the_archive_away_whatever_is_fresh_is_answered_and_a_doubt_is_sett
     for _ in 0..12 {
         world.finalize(&rpc).await;
     }
-    assert_eq!(rpc.resend(&recent).await, Ok(json!(recent.hash)));
+    crate::repeating::assert_already_known(&rpc.resend(&recent).await.unwrap_err(), &recent);
     let error = rpc.try_send(&bob().pay(0, PAYEE, 2)).await.unwrap_err();
     assert_eq!(error["data"]["reason"], "nonce_too_low");
 }

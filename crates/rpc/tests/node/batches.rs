@@ -14,9 +14,15 @@ async fn assert_same_as_singly(rpc: &Rpc, calls: Vec<Value>) -> Value {
     let together = rpc.post(json!(calls).to_string()).await;
     assert_eq!(together.as_array().map(Vec::len), Some(calls.len()));
     for (index, call) in calls.iter().enumerate() {
-        // For a moment after a transaction is accepted, sending it again is "already known".
-        until(async || rpc.post(call.to_string()).await["error"]["code"] != -32010).await;
-        assert_eq!(together[index], rpc.post(call.to_string()).await, "{call}");
+        let alone = rpc.post(call.to_string()).await;
+        if call["method"] == SEND && together[index]["result"].is_string() {
+            // Only the first send of any bytes gets their hash.
+            assert!(alone["error"]["message"].as_str().unwrap().starts_with("already known"));
+            assert_eq!(together[index]["result"], alone["error"]["data"], "{call}");
+            assert_eq!(together[index]["id"], alone["id"]);
+        } else {
+            assert_eq!(together[index], alone, "{call}");
+        }
     }
     together
 }
@@ -27,7 +33,6 @@ async fn a_batch_gets_the_answers_that_its_calls_would_get_singly() {
     let old = bob().pay(0, PAYEE, 1);
     rpc.send(&old).await;
     world.finalize(&rpc).await;
-    rpc.resend(&old).await.unwrap();
 
     let mut txs: Vec<_> = (0..150).map(|nonce| alice().pay(nonce, PAYEE, 1)).collect();
     let unfunded = Wallet::new(99).pay(0, PAYEE, 1);

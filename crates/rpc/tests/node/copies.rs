@@ -126,7 +126,10 @@ async fn a_forged_record_does_not_reopen_a_finalized_hash() {
     rpc.send(&next).await;
     expect(&mut pushes, &next, "accepted").await;
     assert_eq!(answers(&rpc, &payment).await, before);
-    assert_eq!(rpc.resend(&payment[0]).await, Ok(json!(payment[0].hash)));
+    crate::repeating::assert_already_known(
+        &rpc.resend(&payment[0]).await.unwrap_err(),
+        &payment[0],
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -20,6 +20,8 @@ mod pushing;
 mod quota;
 mod reading;
 mod rebooting;
+mod rejecting;
+mod repeating;
 mod restarting;
 mod rewinding;
 mod sending;

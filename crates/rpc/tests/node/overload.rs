@@ -114,7 +114,10 @@ async fn a_full_backlog_fits_in_the_memory_that_the_manual_gives_an_rpc_node() {
     };
     assert_eq!(refusal["data"]["reason"], "busy");
     assert!(taken > 0 && !world.stores().has(payment(taken).hash));
-    assert_eq!(rpc.resend(&payment(0)).await, Ok(json!(payment(0).hash)));
+    crate::repeating::assert_already_known(
+        &rpc.resend(&payment(0)).await.unwrap_err(),
+        &payment(0),
+    );
 
     world.stores().resume_builder();
     world.finalize(&rpc).await;

@@ -5,26 +5,22 @@ use kestrel_chain::testing::{self, BALANCE, Wallet};
 use kestrel_protocol::{Reason, log::SignedTx};
 use serde_json::{Value, json};
 
-use crate::world::{PAYEE, Rpc, World, alice, bob, hex, request, until, withdrawal};
+use crate::{
+    repeating::assert_already_known,
+    world::{PAYEE, Rpc, World, alice, bob, hex, request, until, withdrawal},
+};
 
-async fn rejection(rpc: &Rpc, tx: &SignedTx) -> Value {
+pub async fn rejection(rpc: &Rpc, tx: &SignedTx) -> Value {
     rpc.try_send(tx).await.unwrap_err()["data"]["reason"].clone()
 }
 
-/// The code and the data are those of a send in doubt, so that no program takes it for a rejection.
-#[track_caller]
-fn assert_already_known(error: &Value, tx: &SignedTx) {
-    assert_eq!((&error["code"], &error["data"]), (&json!(-32010), &json!(tx.hash)));
-    assert!(error["message"].as_str().unwrap().starts_with("already known"), "{error}");
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_resend_gets_the_hash_at_every_stage_and_only_a_finalized_nonce_is_too_low() {
+async fn a_resend_is_already_known_at_every_stage_and_only_a_finalized_nonce_is_too_low() {
     let (world, rpc) = World::start().await;
     let (payment, rival) = (alice().pay(0, PAYEE, 1), alice().pay(0, PAYEE, 2));
     rpc.send(&payment).await;
     assert_eq!(rpc.pending_nonce(alice()).await, hex(1));
-    assert_eq!(rpc.resend(&payment).await, Ok(json!(payment.hash)));
+    assert_already_known(&rpc.resend(&payment).await.unwrap_err(), &payment);
     let block = world.stores().propose();
     rpc.wait_for_status(&payment, "proposed").await;
     let error = rpc.try_send(&rival).await.unwrap_err();
@@ -37,95 +33,12 @@ async fn a_resend_gets_the_hash_at_every_stage_and_only_a_finalized_nonce_is_too
 
     world.stores().commit(&block);
     rpc.wait_until_none_is_open().await;
-    assert_eq!(rpc.resend(&payment).await, Ok(json!(payment.hash)));
+    assert_already_known(&rpc.resend(&payment).await.unwrap_err(), &payment);
     let error = rpc.try_send(&rival).await.unwrap_err();
     assert!(error["message"].as_str().unwrap().starts_with("nonce too low"), "{error}");
     assert_eq!(error["data"]["reason"], "nonce_too_low");
     assert_eq!([&payment, &rival].map(|tx| world.stores().copies(tx.hash)), [1, 0]);
     assert_eq!(rpc.status(&rival).await, Value::Null);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn equal_sends_succeed_once_at_whichever_nodes_they_arrive() {
-    let (world, first) = World::start().await;
-    let second = world.launch("rpc-2").await.ready().await;
-    for nonce in 0..10 {
-        let payment = alice().pay(nonce, PAYEE, 1);
-        let sends = [&first, &second, &first, &second].map(|rpc| rpc.try_send(&payment));
-        let answers = join_all(sends).await;
-        let (successes, errors): (Vec<_>, Vec<_>) = answers.into_iter().partition(Result::is_ok);
-        assert_eq!(successes.len(), 1, "{errors:?}");
-        errors.into_iter().for_each(|error| assert_already_known(&error.unwrap_err(), &payment));
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn equal_sends_in_one_batch_succeed_once_and_a_retry_inside_the_node_is_no_repeat() {
-    let (world, rpc) = World::start().await;
-    let payment = alice().pay(0, PAYEE, 1);
-    let calls = (0..10).map(|id| request(id, "eth_sendRawTransaction", json!([payment.raw])));
-    let replies = rpc.post(Value::from_iter(calls).to_string()).await;
-    assert_eq!(replies[0]["result"], json!(payment.hash));
-    (1..10).for_each(|id| assert_already_known(&replies[id]["error"], &payment));
-
-    let retried = alice().pay(1, PAYEE, 1);
-    world.stores().loses_one_reply = true;
-    rpc.send(&retried).await;
-    assert_eq!(world.stores().copies(retried.hash), 2);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn equal_sends_succeed_once_although_the_node_appends_them_all_twice() {
-    let (world, rpc) = World::start().await;
-    rpc.send(&alice().pay(0, PAYEE, 1)).await;
-    world.stores().loses_one_reply = true;
-    let payment = alice().pay(1, PAYEE, 1);
-    let calls = (0..3).map(|id| request(id, "eth_sendRawTransaction", json!([payment.raw])));
-    let replies = rpc.post(Value::from_iter(calls).to_string()).await;
-    assert_eq!(world.stores().copies(payment.hash), 6);
-    assert_eq!(replies[0]["result"], json!(payment.hash));
-    (1..3).for_each(|id| assert_already_known(&replies[id]["error"], &payment));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn equal_sends_succeed_once_at_a_node_whose_feed_has_stalled() {
-    let (world, rpc) = World::start().await;
-    let (own, elsewhere) = (alice().pay(0, PAYEE, 1), bob().pay(0, PAYEE, 1));
-    let end = world.stores().end();
-    world.stores().feed_stops_at = Some(end);
-    let (first, second) = tokio::join!(rpc.try_send(&own), rpc.try_send(&own));
-    assert_already_known(&first.clone().and(second.clone()).unwrap_err(), &own);
-    assert_eq!(first.or(second), Ok(json!(own.hash)));
-
-    world.stores().races_next_append = Some(elsewhere.clone());
-    assert_already_known(&rpc.try_send(&elsewhere).await.unwrap_err(), &elsewhere);
-    assert_eq!(world.stores().copies(elsewhere.hash), 2);
-    until(async || rpc.try_send(&elsewhere).await == Ok(json!(elsewhere.hash))).await;
-
-    world.stores().feed_stops_at = None;
-    for payment in [&own, &elsewhere] {
-        rpc.wait_for_status(payment, "accepted").await;
-        assert_eq!(rpc.resend(payment).await, Ok(json!(payment.hash)));
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_retried_call_does_not_take_an_equal_sends_copy_for_its_own() {
-    let (world, rpc) = World::start().await;
-    rpc.send(&bob().pay(0, PAYEE, 1)).await;
-    let end = world.stores().end();
-    world.stores().feed_stops_at = Some(end);
-    let payment = alice().pay(0, PAYEE, 1);
-    world.stores().delayed = Some(Vec::new());
-    let retried = rpc.try_send(&payment);
-    let other = async {
-        until(async || world.stores().delayed.as_ref().is_some_and(|it| !it.is_empty())).await;
-        world.stores().delayed = None;
-        world.stores().loses_one_reply = true;
-        rpc.try_send(&payment).await
-    };
-    let (retried, other) = tokio::join!(retried, other);
-    assert!(retried.is_ok() != other.is_ok(), "{retried:?} and {other:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -221,36 +134,6 @@ async fn a_node_that_has_not_read_the_log_denies_nothing() {
     rpc.wait_for_status(&elsewhere, "finalized").await;
     rpc.wait_for("kestrel_getPipeline", json!([]), |pipeline| pipeline["busy"] == false).await;
     rpc.send(&new).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_send_is_turned_away_while_the_log_may_yet_commit_a_copy_and_reads_go_on() {
-    let mut params = testing::params();
-    params.limits.sender_open = 1;
-    let (world, rpc) = World::with(params).await;
-    rpc.send(&alice().pay(0, PAYEE, 1)).await;
-    let cases = [
-        (alice().pay(0, PAYEE, 2), "nonce_pending"),
-        (alice().pay(1, PAYEE, 1), "sender_quota"),
-        (Wallet::new(99).pay(0, PAYEE, 1), "insufficient_funds"),
-        (bob().pay(0, PAYEE, 1), "busy"),
-    ];
-    world.stores().backlog_is_full = true;
-    world.stores().is_unsettled = true;
-    let sends = join_all(cases.iter().map(async |(tx, reason)| {
-        let error = rpc.try_send(tx).await.unwrap_err();
-        assert_eq!(error["code"], -32010, "{reason}: {error}");
-    }));
-    let reads = async {
-        assert_eq!(rpc.pending_nonce(alice()).await, hex(1));
-        assert_eq!(rpc.status(&cases[0].0).await, Value::Null);
-    };
-    tokio::join!(sends, reads);
-
-    world.stores().is_unsettled = false;
-    for (tx, reason) in &cases {
-        assert_eq!(rpc.resend(tx).await.unwrap_err()["data"]["reason"], *reason);
-    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -379,21 +262,4 @@ async fn large_transactions_spend_a_quota_sooner_so_one_wallet_cannot_fill_the_b
     rpc.send(&bulky(2)).await;
     assert_eq!(rpc.pending_nonce(alice()).await, hex(0));
     assert_eq!(rejection(&rpc, &bulky(3)).await, "sender_quota");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_copy_that_was_in_doubt_cannot_land_after_a_resend_was_turned_away() {
-    let (world, rpc) = World::start().await;
-    rpc.send(&bob().pay(0, PAYEE, 1)).await;
-    let payment = alice().pay(0, PAYEE, 1);
-    world.stores().delayed = Some(Vec::new());
-    assert_eq!(rpc.try_send(&payment).await.unwrap_err()["code"], -32010);
-
-    let copies = world.stores().delayed.take().unwrap();
-    world.stores().backlog_is_full = true;
-    assert_eq!(rejection(&rpc, &payment).await, "busy");
-    world.stores().backlog_is_full = false;
-    assert!(!copies.is_empty());
-    copies.into_iter().for_each(|copy| _ = world.stores().take(copy));
-    assert!(!world.stores().has(payment.hash));
 }

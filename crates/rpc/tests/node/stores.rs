@@ -9,17 +9,17 @@ use std::{
 use alloy_primitives::Address;
 use futures::{Stream, stream};
 use kestrel_chain::{Block, Chain, Decoded, Mode, Predictor, next_cut_ms, testing};
-use kestrel_log::{Recent, Taken};
+use kestrel_log::{Fence, Recent, Taken};
 use kestrel_net::{CallError, Caller, Net};
 use kestrel_node::heard::GetHeardHead;
 use kestrel_protocol::{
-    Answer, Denial, HoldPoint, NodeTag, Params, Position, Proof, Proposal, Question, Reason,
-    TxHash,
+    Amendment, Answer, Denial, HoldPoint, NodeTag, Params, Position, Proof, Proposal, Question,
+    Reason, TxHash,
     batch::PackedTxs,
     holds::{HoldEntry, HoldUpdate},
     ledger::{CheckLegs, FollowLedger, GetHead, Heartbeat, LedgerUpdate, SignedUpdate},
     log::{
-        AppendBy, AppendReply, Appended, CheckLog, ControlRecord, Entry, FollowLog, GetLogEnd,
+        Append, AppendReply, Appended, CheckLog, ControlRecord, Entry, FollowLog, GetLogEnd,
         GetLogStart, LogBatch, LogChecked, Record, SearchLog, SettleLog, SignedTx,
     },
 };
@@ -30,6 +30,7 @@ const POLL: Duration = Duration::from_millis(5);
 pub struct Stores {
     records: Vec<Record>,
     recent: Recent,
+    fence: Fence,
     /// The timestamp of the next record. It moves only at a cut.
     now_ms: u64,
     commits: Vec<Proposal>,
@@ -58,6 +59,8 @@ pub struct Stores {
     pub holds_log_end: bool,
     /// The log says where it ends, but has entries that are slow to commit.
     pub is_unsettled: bool,
+    /// A barrier overtakes every append of this node.
+    pub settles_before_appends_of: Option<NodeTag>,
     pub backlog_is_full: bool,
     /// An append of several transactions never arrives, as if the link were too narrow for it.
     pub carries_only_single_appends: bool,
@@ -66,7 +69,7 @@ pub struct Stores {
     /// The same, for the next append only.
     pub loses_one_reply: bool,
     /// Appends that are still on their way, while there is a list to put them in.
-    pub delayed: Option<Vec<(NodeTag, AppendBy)>>,
+    pub delayed: Option<Vec<(NodeTag, Append)>>,
     pub log_is_down: bool,
     pub ledger_is_down: bool,
     /// This node alone cannot reach Harrowgate.
@@ -89,14 +92,16 @@ struct Judge {
     params: Arc<Params>,
     denials: HashMap<TxHash, Denial>,
     is_paused: bool,
+    amendment: Option<Amendment>,
 }
 
 impl Predictor for Judge {
     fn predict(&mut self, _: u64, question: &Question) -> Option<Answer> {
         (!self.is_paused).then(|| match question {
-            Question::Open { timestamp_ms, .. } => {
-                Answer::End { end_ms: next_cut_ms(&self.params, *timestamp_ms), amendment: None }
-            }
+            Question::Open { timestamp_ms, .. } => Answer::End {
+                end_ms: next_cut_ms(&self.params, *timestamp_ms),
+                amendment: self.amendment.take(),
+            },
             Question::Legs { legs, .. } => {
                 self.denials.get(&legs.tx).copied().map_or(Answer::Held, Answer::Denied)
             }
@@ -112,10 +117,12 @@ impl Stores {
         let mut stores = Self {
             records: Vec::new(),
             recent: Recent::default(),
+            fence: Fence::default(),
+            settles_before_appends_of: None,
             now_ms: testing::CREATED_MS,
             commits: Vec::new(),
             builder: Chain::new(genesis),
-            judge: Judge { params, denials: HashMap::new(), is_paused: false },
+            judge: Judge { params, denials: HashMap::new(), is_paused: false, amendment: None },
             epoch: 0,
             holds: Vec::new(),
             started: Instant::now(),
@@ -194,25 +201,27 @@ impl Stores {
         let taken = Taken { first, timestamp_ms: self.clock_ms(), call: (origin, 0) };
         // A real batch has no place for a sender, so a false one stands for a false key.
         if tx.sender == Address::from_raw_public_key(tx.key.as_slice()) {
-            self.recent.add(taken, &PackedTxs::pack(std::slice::from_ref(&tx)), u64::MAX);
+            self.recent.add(taken, &PackedTxs::pack(std::slice::from_ref(&tx)), first);
         }
         self.push(Entry::Transaction(SignedTx { origin, ..tx }))
     }
 
-    pub fn take(&mut self, (caller, call): (NodeTag, AppendBy)) -> AppendReply {
+    pub fn take(&mut self, (caller, call): (NodeTag, Append)) -> AppendReply {
         self.append_calls += 1;
-        let now_ms = self.clock_ms();
-        let answer = (now_ms <= call.by_ms).then(|| {
+        if self.settles_before_appends_of == Some(caller) {
+            self.raise_fence();
+        }
+        let answer = self.fence.admits(call.heard).then(|| {
             if self.backlog_is_full {
                 return Appended::Busy;
             }
             if let Some(rival) = self.races_next_append.take() {
                 self.append(rival);
             }
-            let (first, id) = (self.end(), call.append.id);
+            let (first, id) = (self.end(), call.id);
             let taken = Taken { first, timestamp_ms: self.clock_ms(), call: (caller, id) };
-            let repeats = self.recent.add(taken, &call.append.txs, call.append.since_ms);
-            for tx in call.append.txs.unpack(caller) {
+            let repeats = self.recent.add(taken, &call.txs, call.unread_from);
+            for tx in call.txs.unpack(caller) {
                 self.push(Entry::Transaction(tx));
             }
             Appended::At(first, repeats)
@@ -220,7 +229,7 @@ impl Stores {
         if answer.is_some() && std::mem::take(&mut self.feed_resumes_on_append) {
             self.feed_stops_at = None;
         }
-        AppendReply { now_ms, answer }
+        AppendReply { mark: self.fence.mark, served_ms: 0, answer }
     }
 
     pub fn deny(&mut self, hash: TxHash, reason: Reason) {
@@ -249,6 +258,13 @@ impl Stores {
         self.epoch += 1;
         self.builder.on_holds(self.hold_update());
         self.settle();
+    }
+
+    /// The next block to open changes the parameters.
+    pub fn amend(&mut self, change: fn(&mut Params)) {
+        let mut params = self.judge.params.clone();
+        change(Arc::make_mut(&mut params));
+        self.judge.amendment = Some(Amendment::new(kestrel_protocol::VERSION, params));
     }
 
     /// Nothing is added to the hold list until the builder is resumed.
@@ -325,8 +341,20 @@ impl Stores {
         }
     }
 
-    fn settled_end(&self) -> Result<Position, CallError> {
-        unless(self.log_is_down || self.holds_log_end || self.is_unsettled).map(|()| self.end())
+    fn settled_end(&mut self) -> Result<Position, CallError> {
+        unless(self.log_is_down || self.holds_log_end || self.is_unsettled)?;
+        self.raise_fence();
+        Ok(self.end())
+    }
+
+    fn raise_fence(&mut self) {
+        self.fence.add_mark(0);
+        self.fence.raise_barrier(self.fence.mark);
+    }
+
+    /// As the log does after some seconds.
+    pub fn forget_repeats(&mut self) {
+        self.recent = Recent::default();
     }
 
     fn reach_ledger(&self, caller: NodeTag) -> Result<(), CallError> {
@@ -372,9 +400,9 @@ fn feed<T>(
 }
 
 pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
-    answer(net, stores, |stores, call: (_, AppendBy)| {
+    answer(net, stores, |stores, call: (_, Append)| {
         unless(stores.log_is_down)?;
-        if stores.carries_only_single_appends && call.1.append.txs.fingerprints().count() > 1 {
+        if stores.carries_only_single_appends && call.1.txs.fingerprints().count() > 1 {
             return Err(CallError::InDoubt("still on its way".into()));
         }
         if let Some(delayed) = &mut stores.delayed {
@@ -397,15 +425,16 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
         unless(stores.log_is_down || stores.holds_log_end).map(|()| stores.end())
     });
     answer(net, stores, |stores, (_, SettleLog)| stores.settled_end());
-    answer(net, stores, |stores, (_, SearchLog { from, mut wanted })| {
-        stores.settled_end()?;
-        let unread = stores.records[from.0 as usize..].iter().filter_map(|it| match &it.entry {
-            Entry::Transaction(tx) => Some(tx.clone()),
-            _ => None,
-        });
-        let unread = PackedTxs::pack(&Vec::from_iter(unread));
-        wanted.retain(|wanted| unread.fingerprints().any(|it| it == *wanted));
-        Ok(wanted)
+    answer(net, stores, |stores, (_, SearchLog { among, wanted })| {
+        unless(stores.log_is_down || stores.holds_log_end)?;
+        let mut firsts = HashMap::new();
+        for at in (among.start.0..among.end.0).rev() {
+            if let Entry::Transaction(tx) = &stores.records[at as usize].entry {
+                let packed = PackedTxs::pack(std::slice::from_ref(tx));
+                firsts.extend(packed.fingerprints().map(|it| (it, Position(at))));
+            }
+        }
+        Ok(wanted.iter().filter_map(|it| firsts.remove_entry(it)).collect())
     });
     answer(net, stores, |stores, (_, CheckLog { before })| {
         unless(stores.log_is_down)?;

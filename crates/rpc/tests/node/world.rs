@@ -199,12 +199,12 @@ impl Rpc {
         assert_eq!(self.try_send(tx).await, Ok(json!(tx.hash)));
     }
 
-    /// The first answer that is neither a doubt nor a repeat, for which the manual says to resend.
+    /// The first answer that is not a doubt, for which the manual says to resend.
     pub async fn resend(&self, tx: &SignedTx) -> Result<Value, Value> {
         let answer = std::cell::RefCell::new(Ok(Value::Null));
         until(async || {
             _ = answer.replace(self.try_send(tx).await);
-            !answer.borrow().as_ref().is_err_and(|error| error["code"] == -32010)
+            !is_in_doubt(&answer.borrow())
         })
         .await;
         answer.into_inner()
@@ -258,6 +258,12 @@ impl Pushes {
 
 pub fn request(id: usize, method: &str, params: Value) -> Value {
     json!({ "jsonrpc": "2.0", "id": id, "method": method, "params": params })
+}
+
+pub fn is_in_doubt(answer: &Result<Value, Value>) -> bool {
+    answer.as_ref().is_err_and(|error| {
+        error["code"] == -32010 && error["message"].as_str().unwrap().starts_with("in doubt")
+    })
 }
 
 pub fn hex(number: u64) -> Value {

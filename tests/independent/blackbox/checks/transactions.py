@@ -10,8 +10,6 @@ from blackbox.recorder import is_accepted, is_definite, reason_of
 
 # The ledger's clock and the recorder's may differ by this much.
 SKEW_S = 5
-# The 500 ms in which a resend is a repeat, less what the log's time may gain in them.
-REPEAT_S = 0.49
 CARRY_S, PARKED_BYTES, LEAST_PARKED_BYTES = 30, 32 * 2**20, 256
 
 
@@ -53,7 +51,7 @@ def a_hash_has_one_outcome(record: Record) -> Findings:
 
 
 def sends_tell_the_truth(record: Record) -> Findings:
-    """A send that is turned away is not accepted, and a resend gets the hash or the refusal."""
+    """A send that is turned away is not accepted, and a resend is known or gets the refusal."""
     for hash_, calls in record.sends.items():
         status = record.kestrel["statuses"][hash_]
         told = [(c["t0"], c["t"], c["url"], c.get("error", c.get("lost", "ok"))) for c in calls]
@@ -78,11 +76,10 @@ def sends_tell_the_truth(record: Record) -> Findings:
             yield f"{hash_} was turned away, yet ended as {status}: {told}"
 
 
-def a_quick_repeat_is_no_success(record: Record) -> Findings:
-    """Within 500 ms of the first copy, only one send gets the hash, at whichever nodes."""
-    for hash_, calls in record.sends.items():
-        end = record.first_sent[hash_] + REPEAT_S
-        if sum("result" in call and call["t"] < end for call in calls) > 1:
+def a_repeat_is_no_success(record: Record) -> Findings:
+    """Only one send of any bytes gets the hash, at whichever nodes and however late."""
+    for calls in record.sends.values():
+        if sum("result" in call for call in calls) > 1:
             yield f"two equal payments both looked made: {calls}"
 
 

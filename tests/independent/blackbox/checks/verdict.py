@@ -67,7 +67,7 @@ CHECKS: list[Check] = [
     holds.no_leg_is_held_too_late,
     times.timestamps_keep_their_rules,
     times.the_ledgers_time_never_leaps,
-    transactions.a_quick_repeat_is_no_success,
+    transactions.a_repeat_is_no_success,
     transactions.a_nonce_too_low_is_final,
     transactions.refusals_give_the_next_nonce,
     transactions.early_nonces_wait,

@@ -109,8 +109,7 @@ async def ask_kestrel(stage: Stage, relics: Relics, node: Node, when: str, well:
 
     async def resend(signed: tuple[str, str], reason: str | None) -> None:
         call = await ask("eth_sendRawTransaction", signed[1], url=url, hash=signed[0])
-        # A node that is behind gives the hash, and the books show that it ran no second time.
-        if is_definite(call) and (well or "error" in call):
+        if is_definite(call):
             stage.rule(f"a resend {when}: {call}", reason_of(call), reason)
 
     async def reread(method: str, params: list[Json], first: Json) -> None:

@@ -9,7 +9,7 @@ use kestrel_protocol::batch::PackedTxs;
 use kestrel_protocol::holds::Object;
 use kestrel_protocol::judge::SourceBatch;
 use kestrel_protocol::ledger::LedgerUpdate;
-use kestrel_protocol::log::{Append, AppendBy, Appended, ControlRecord, LogBatch, SignedTx};
+use kestrel_protocol::log::{Append, Appended, ControlRecord, LogBatch, SignedTx};
 use rand::Rng;
 
 use super::World;
@@ -188,8 +188,7 @@ impl World {
 
     fn append(&mut self, from: &str, tx: SignedTx) {
         self.trace.update([tx.hash.as_slice(), &self.now_ms.to_be_bytes()].concat());
-        let is_late = self.weather.strikes(self.now_ms, &mut self.rng);
-        let by_ms = self.log.clock.now_ms - u64::from(is_late);
+        let is_void = self.weather.strikes(self.now_ms, &mut self.rng);
         let (hash, settled) = (tx.hash, self.ledger.machine.record().end);
         let is_hash_false = keccak256(&tx.raw) != hash;
         let mut txs = PackedTxs::pack(&[tx]);
@@ -197,7 +196,9 @@ impl World {
         if is_hash_false {
             txs.bytes = txs.bytes.slice(1..);
         }
-        let call = AppendBy { append: Append::new(txs, settled), by_ms };
+        let mut call = Append::new(txs, settled);
+        // The log has written no such mark.
+        call.heard.count += u64::from(is_void);
         match self.log.apply(Command::append(from, call).unwrap()) {
             Some(Appended::At(position, _)) if from == FORGER => self.promises.on_forged(position),
             Some(Appended::At(..)) => self.promises.on_accepted(hash),

@@ -1,0 +1,137 @@
+//! One send on its way, and the answer that it has earned so far.
+
+use alloy_primitives::{B512, Bytes, U256};
+use kestrel_chain::{Admitted, Tx, ValidationError, admit_all, identify_all};
+use kestrel_protocol::{NodeTag, Params, Position, TxHash, log::SignedTx};
+
+use crate::{
+    error::{Error, Rejection, Result},
+    status::Status,
+};
+
+/// A transaction whose sender has been recovered.
+pub struct Candidate {
+    /// As execution will see it, but for its place in the log.
+    pub record: Tx,
+    key: B512,
+    pub max_cost: U256,
+    pub gas_limit: u64,
+    /// Its sender's nonce at the tip, when it was first judged.
+    pub sealed_nonce: u64,
+}
+
+pub struct Case {
+    pub tx: Candidate,
+    pub verdict: Verdict,
+    /// The judge has looked for a copy before this position.
+    pub unread_from: Position,
+    /// Whether a denial has been checked against the settled log, or an open copy's status against
+    /// Harrowgate's head.
+    pub is_confirmed: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It may have ended in a block that is not in memory.
+    Old,
+    /// It fails against this node's state, which may be out of date.
+    Suspect,
+    /// It passes at the tip, but its sender's later transactions may have taken its nonce or funds.
+    Doubtful,
+    /// It came during an overload, behind a nonce that this node has not read.
+    Early,
+    /// It is to be appended.
+    Passes,
+    /// This send put the first copy in the log.
+    Accepted,
+    /// The log has a copy from another send.
+    Known(Status),
+    Rejected(Rejection),
+    Busy(&'static str),
+    InDoubt,
+}
+
+impl Verdict {
+    /// Whether it tells the wallet that the transaction is not accepted.
+    pub fn is_denial(&self) -> bool {
+        matches!(self, Self::Rejected(_) | Self::Busy(_))
+    }
+}
+
+impl Candidate {
+    /// What to append to the log.
+    pub fn to_signed(&self) -> SignedTx {
+        let Tx { hash, sender, raw, .. } = self.record.clone();
+        SignedTx { hash, sender, key: self.key, raw, origin: NodeTag::default() }
+    }
+}
+
+impl Case {
+    /// Checks the rules that need no state, and recovers the senders. Bytes that no node can ever
+    /// have accepted get their rejection at once.
+    pub fn open_all(params: &Params, raws: Vec<Bytes>) -> Vec<Result<Self, Rejection>> {
+        let admitted = admit_all(params, raws.clone());
+        let needs_sender = |it: &Result<_, _>| it.as_ref().is_err_and(may_have_passed);
+        let flawed = raws.into_iter().zip(&admitted).filter(|(_, it)| needs_sender(it));
+        let mut identified = identify_all(flawed.map(|(raw, _)| raw).collect()).into_iter();
+        let open = |admitted: Result<Admitted, ValidationError>| {
+            admitted.map(|tx| Self::new(tx, Verdict::InDoubt)).or_else(|flaw| {
+                let rejection = Rejection { reason: flaw.code(), message: flaw.to_string() };
+                match may_have_passed(&flaw).then(|| identified.next()?).flatten() {
+                    Some(tx) => Ok(Self::new(tx, Verdict::Rejected(rejection))),
+                    None => Err(rejection),
+                }
+            })
+        };
+        admitted.into_iter().map(open).collect()
+    }
+
+    fn new(Admitted { tx, nonce, gas_limit, max_cost }: Admitted, verdict: Verdict) -> Self {
+        let SignedTx { hash, sender, key, raw, .. } = tx;
+        let record = Tx { hash, sender, nonce, position: Position(0), timestamp_ms: 0, raw };
+        let tx = Candidate { record, key, max_cost, gas_limit, sealed_nonce: 0 };
+        Self { tx, verdict, unread_from: Position(0), is_confirmed: false }
+    }
+
+    /// Only the send that put a transaction in the log gets its hash. Two equal payments with one
+    /// nonce are the same bytes, and a second hash would tell their wallet that both were made.
+    pub fn answer(self) -> Result<TxHash> {
+        let hash = self.tx.record.hash;
+        Err(match (self.verdict, self.is_confirmed) {
+            (Verdict::Accepted, _) => return Ok(hash),
+            (Verdict::Known(Status::Refused(_, cause)), _) => Error::AlreadyRefused(cause),
+            (Verdict::Known(Status::Refusing(cause)), true) => {
+                Error::AlreadyRefusing { hash, cause }
+            }
+            (Verdict::Known(Status::Finalized(_)), _) | (Verdict::Known(_), true) => {
+                Error::Repeat(hash)
+            }
+            (Verdict::Rejected(rejection), true) => rejection.into(),
+            (Verdict::Busy(why), true) => Error::Busy(why),
+            _ => Error::InDoubt(hash),
+        })
+    }
+}
+
+/// Whether an earlier copy can have passed this rule, before an amendment or a release changed it.
+/// A new rule counts as one that can change, which costs only time.
+fn may_have_passed(flaw: &ValidationError) -> bool {
+    use ValidationError::*;
+    !matches!(
+        flaw,
+        Undecodable(_)
+            | Blob
+            | UnknownType(_)
+            | Unprotected { .. }
+            | WrongChain { .. }
+            | TipAboveMaxFee { .. }
+            | NoAuthorization
+            | MaxNonce
+            | BadSignature
+    )
+}
+
+/// The cases that a step concerns.
+pub fn among<'a>(cases: &'a mut [&mut Case], is_wanted: fn(&Verdict) -> bool) -> Vec<&'a mut Case> {
+    cases.iter_mut().map(|case| &mut **case).filter(|case| is_wanted(&case.verdict)).collect()
+}
