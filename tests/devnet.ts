@@ -2,10 +2,11 @@
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { connect } from "node:net";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { type TestContext, after } from "node:test";
+import { dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { type Hex, concat, keccak256, toHex } from "viem";
@@ -123,6 +124,15 @@ export async function startDevnet(flags: Partial<typeof SMALL> = {}, ...switches
     nodes.forEach((node) => process.kill(node.pid, "SIGSTOP"));
     return work().finally(() => nodes.forEach((node) => process.kill(node.pid, "SIGCONT")));
   };
+  /** Gives a node a fault, or with none ends it. The devnet must have `--faults`. */
+  const setFault = async (name: string, fault?: object) => {
+    const { config } = cluster.nodes.find((node) => node.name === name)!;
+    const folder = join(dirname(config), "faults");
+    if (fault) writeFileSync(join(folder, "test.json"), JSON.stringify(fault));
+    else rmSync(join(folder, "test.json"));
+    const [answer] = await once(connect(join(folder, "socket")), "data");
+    if (String(answer) !== "ok\n") throw new Error(`${name} refused the fault: ${answer}`);
+  };
   /** Stops the devnet, does `work`, and starts it again on the same ports. */
   const whileStopped = async (work: () => Promise<unknown>) => {
     await stop();
@@ -151,6 +161,7 @@ export async function startDevnet(flags: Partial<typeof SMALL> = {}, ...switches
     kestrel,
     bank,
     allocate,
+    setFault,
     whilePaused,
     whileStopped,
     restart,

@@ -61,6 +61,19 @@ test("equal payments in a row pay as often as they succeed", async () => {
   for (const error of errors) assert.match(error, /already known|replacement|already been used/);
 });
 
+test("an equal payment fails after the first is final, and a program that keeps resending ends", async () => {
+  const wallet = viem();
+  const serializedTransaction = await wallet.signTransaction(
+    await wallet.prepareTransactionRequest({ to: PAYEE, value: 1n }),
+  );
+  const send = () => wallet.sendRawTransaction({ serializedTransaction });
+  const hash = await send();
+  await receipt(hash);
+  await receipt(await wallet.sendTransaction({ to: PAYEE }));
+  await assert.rejects(send(), /already known/);
+  assert.equal(await eventually("the hash", () => send().catch(() => null)), hash);
+});
+
 test("a nonce that is only pending is not called too low", () =>
   whileNothingIsFinal(async () => {
     const [wallet, tx] = [ethers(), { to: PAYEE, nonce: 0 }];

@@ -1,10 +1,8 @@
 // What the page says while its node is cut off, paused or restored. The tests share a devnet.
 
 import assert from "node:assert/strict";
-import { mkdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
-import { createConnection } from "node:net";
-import { dirname, join } from "node:path";
-import { text } from "node:stream/consumers";
+import { mkdirSync, renameSync, rmSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Hex, encodeFunctionData, toHex } from "viem";
@@ -24,15 +22,9 @@ const named = (prefix: string) => net.cluster.nodes.filter(({ name }) => name.st
 
 /** Does `work` while the page's node is cut off from the nodes whose names start with `prefixes`. */
 async function whileCut(prefixes: string[], work: () => Promise<void>) {
-  const folder = join(dirname(named("rpc-1")[0].config), "faults");
-  const apply = async () => assert.equal(await text(createConnection(`${folder}/socket`)), "ok\n");
   const peers = prefixes.flatMap(named).map(({ name }) => name);
-  writeFileSync(`${folder}/cut.json`, JSON.stringify({ fault: "cut", peers }));
-  await apply();
-  await work().finally(() => {
-    rmSync(`${folder}/cut.json`);
-    return apply();
-  });
+  await net.setFault("rpc-1", { fault: "cut", peers });
+  await work().finally(() => net.setFault("rpc-1"));
   await sees("verdict", /^\s*Running/);
 }
 

@@ -50,7 +50,7 @@ use crate::{
         reach::{Read, Source},
         statuses::Statuses,
     },
-    send::{Admission, head_gate::HeadGate, judge::Judge},
+    send::{Admission, judge::Judge},
     sync::SyncState,
     watchers::Watchers,
 };
@@ -78,7 +78,6 @@ struct Api {
     load: Arc<Load>,
     watchers: Arc<Watchers>,
     admission: Admission,
-    head_gate: Arc<HeadGate>,
     barrier: Arc<LogBarrier>,
     pending_reads: Arc<PendingReads>,
     statuses: Arc<Statuses>,
@@ -102,19 +101,11 @@ impl Api {
             Statuses::new(txs.clone(), sync.clone(), barrier.clone(), pending_reads.clone());
         let head_check =
             Arc::new(HeadCheck::spawn(blocks.clone(), sync.clone(), net.group(Role::Ledger)));
-        let head_gate = Arc::new(HeadGate::new(sync.clone(), head_check.clone()));
         let judge =
             Judge::spawn(parts.clone(), barrier.clone(), pending_reads.clone(), head_check.clone());
         let log = net.group(Role::Log);
         Self {
-            admission: Admission::spawn(
-                parts,
-                judge.into(),
-                barrier.clone(),
-                head_gate.clone(),
-                log,
-            ),
-            head_gate,
+            admission: Admission::spawn(parts, judge.into(), barrier.clone(), log),
             head_check,
             ledger: net.group(Role::Ledger),
             filters: Filters::new(node),

@@ -62,12 +62,6 @@ pub enum Error {
     AlreadyRefusing { hash: TxHash, cause: Cause },
     #[error("in doubt: this node cannot tell whether {0} is accepted; send the same bytes again")]
     InDoubt(TxHash),
-    /// This call appended nothing, but the node cannot speak for other copies.
-    #[error(
-        "in doubt: this node is behind the chain or cut off, and has not passed {0} on; send the same \
-         bytes to another node"
-    )]
-    Declined(TxHash),
     #[error("busy: {0}; try again shortly")]
     Busy(&'static str),
     #[error("limit exceeded: {0}")]
@@ -127,10 +121,7 @@ impl Error {
             Self::Unavailable(_) | Self::History(_) => -32002,
             Self::Rejected(_) | Self::AlreadyRefused(_) => -32003,
             Self::Busy(_) | Self::Limit(_) => -32005,
-            Self::InDoubt(_)
-            | Self::Declined(_)
-            | Self::Repeat(_)
-            | Self::AlreadyRefusing { .. } => -32010,
+            Self::InDoubt(_) | Self::Repeat(_) | Self::AlreadyRefusing { .. } => -32010,
             Self::Param { .. } => -32602,
         }
     }
@@ -146,10 +137,7 @@ impl Error {
                 }
                 data
             }
-            Self::InDoubt(hash)
-            | Self::Declined(hash)
-            | Self::Repeat(hash)
-            | Self::AlreadyRefusing { hash, .. } => {
+            Self::InDoubt(hash) | Self::Repeat(hash) | Self::AlreadyRefusing { hash, .. } => {
                 json!(hash)
             }
             Self::Busy(_) => json!({ "reason": "busy" }),

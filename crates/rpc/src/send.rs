@@ -14,11 +14,13 @@ mod call_size;
 mod case;
 mod check;
 mod checker;
-mod crowded;
-pub mod head_gate;
+mod clients;
 pub mod judge;
 mod pace;
+mod recent;
+mod retries;
 mod search;
+mod senders_head;
 mod unfunded;
 
 use std::{
@@ -28,7 +30,7 @@ use std::{
 
 use alloy_primitives::{Bytes, keccak256};
 use futures::{StreamExt, future::join_all, stream};
-use kestrel_admission::{Budget, Permit};
+use kestrel_admission::{Budget, Caller, Permit};
 use kestrel_net::Group;
 use kestrel_protocol::TxHash;
 use tokio::time::timeout_at;
@@ -37,11 +39,12 @@ use self::{
     append::Appender,
     case::{Case, Verdict, among},
     checker::Checker,
-    crowded::Crowded,
-    head_gate::HeadGate,
+    clients::RecentClients,
     judge::Judge,
     pace::Pace,
+    retries::Retries,
     search::LogSearch,
+    senders_head::SendersHead,
 };
 use crate::{
     error::{Error, Rejection, Result},
@@ -51,6 +54,7 @@ use crate::{
     load::Load,
     parts::Parts,
     read::barrier::LogBarrier,
+    status::Status,
     sync::{Freshness, SyncState},
 };
 
@@ -63,16 +67,21 @@ const CLOSED_GROUP: usize = 16 * GROUP;
 const QUEUED_GROUPS: usize = SENDS.capacity + SENDS.reserve.capacity;
 /// A node that keeps up has read the settled log within this, and needs no search of it.
 const SHORTEST_READING: Duration = Duration::from_millis(300);
+/// How long a client counts as one that has found no room.
+const CROWDED_FOR: Duration = Duration::from_secs(5);
 const CROWDED: &str = "too many sends are waiting at this node";
 
 pub struct Admission {
     sync: Arc<SyncState>,
     load: Arc<Load>,
     barrier: Arc<LogBarrier>,
-    head_gate: Arc<HeadGate>,
     judge: Arc<Judge>,
     sends: Budget,
-    crowded: Crowded,
+    /// The clients whose good sends have found no room. Their later nonces can only wait for the
+    /// missing ones, so they are turned away early. Their flood changes nothing for other clients.
+    crowded: RecentClients,
+    pub senders_head: SendersHead,
+    retries: Retries,
     pace: Pace,
     checker: Checker,
     appender: Appender,
@@ -83,24 +92,19 @@ pub struct Admission {
 type Room = Result<(Permit, Permit), &'static str>;
 
 impl Admission {
-    pub fn spawn(
-        parts: &Parts,
-        judge: Arc<Judge>,
-        barrier: Arc<LogBarrier>,
-        head_gate: Arc<HeadGate>,
-        log: Group,
-    ) -> Self {
+    pub fn spawn(parts: &Parts, judge: Arc<Judge>, barrier: Arc<LogBarrier>, log: Group) -> Self {
         let search = Arc::new(LogSearch::spawn(log.clone()));
         Self {
             sync: parts.sync.clone(),
             load: parts.load.clone(),
             sends: Budget::new(SENDS),
-            crowded: Crowded::default(),
+            crowded: RecentClients::default(),
+            senders_head: SendersHead::new(parts.sync.clone()),
+            retries: Retries::default(),
             pace: Pace::new(),
             checker: Checker::spawn(judge.clone()),
             appender: Appender::spawn(parts.sync.progress.clone(), log, search.clone()),
             barrier,
-            head_gate,
             judge,
             search,
         }
@@ -109,14 +113,17 @@ impl Admission {
     /// Gives one answer for each transaction, in order, within [`SEND_TIME`].
     pub async fn send_all(&self, raws: Vec<Bytes>) -> Vec<Result<TxHash>> {
         let arrived = Instant::now();
-        let mut answers = match self.head_gate.admits_send(arrived).await {
-            true => self.send_in_groups(&raws, arrived).await,
-            false => fail_all(&raws, Error::Declined),
+        self.senders_head.note_send();
+        // Otherwise any answer may rest on a block that has been undone.
+        let can_tell = || self.sync.freshness() != Freshness::MissedRecovery;
+        let answers = if can_tell()
+            && let answers = self.send_in_groups(&raws, arrived).await
+            && can_tell()
+        {
+            answers
+        } else {
+            all_in_doubt(&raws)
         };
-        // Any of them may rest on a block that has been undone.
-        if self.sync.freshness() == Freshness::MissedRecovery {
-            answers = fail_all(&raws, Error::InDoubt);
-        }
         count_failures(&answers);
         let pacing = self.pace.wait_after(&answers, raws.iter().map(|raw| raw.len()));
         timeout_at((arrived + SEND_TIME).into(), pacing).await.ok();
@@ -143,8 +150,11 @@ impl Admission {
 
     async fn wait_for_room(&self, raws: &[Bytes], arrived: Instant, shed_draw: f64) -> Room {
         self.load.overload(Instant::now(), shed_draw).map_or(Ok(()), Err)?;
-        let wait =
-            if self.crowded.has_caller(arrived) { CROWDED_QUEUE_TIME } else { CHECK_QUEUE_TIME };
+        let wait = if self.crowded.has_caller(CROWDED_FOR, arrived) {
+            CROWDED_QUEUE_TIME
+        } else {
+            CHECK_QUEUE_TIME
+        };
         let (units, until) = (units_of(raws), arrived + wait);
         let sending = self.sends.take_until(units, until).await.or(Err(CROWDED))?;
         Ok((sending, self.checker.wait_for_turn(units, until).await.or(Err(CROWDED))?))
@@ -169,10 +179,7 @@ impl Admission {
         };
         timeout_at((arrived + SEND_TIME).into(), deciding).await.ok();
         let answer = |case: Result<Case, Rejection>| case?.answer();
-        checked.map_or_else(
-            || fail_all(raws, Error::InDoubt),
-            |cases| cases.into_iter().map(answer).collect(),
-        )
+        checked.map_or_else(|| all_in_doubt(raws), |cases| cases.into_iter().map(answer).collect())
     }
 
     /// Each step leaves alone the cases that do not need it. Nearly all end at the first append.
@@ -184,7 +191,8 @@ impl Admission {
     ) {
         match sending {
             Ok(permit) => {
-                let counted = self.judge.admit(cases, self.crowded.has_caller(arrived)).await;
+                let counted =
+                    self.judge.admit(cases, self.crowded.has_caller(CROWDED_FOR, arrived)).await;
                 self.appender.append(cases, counted, &permit, arrived + SEND_TIME).await;
                 if cases.iter().all(|case| case.verdict == Verdict::Accepted) {
                     return;
@@ -196,12 +204,17 @@ impl Admission {
         }
         Box::pin(self.confirm_denials(cases, arrived)).await;
         Box::pin(self.judge.confirm_known(cases)).await;
+        for case in among(cases, |it| matches!(it, Verdict::Known(Status::Finalized(_)))) {
+            if self.retries.count(Caller::current().client, case.tx.record.hash, arrived) {
+                case.verdict = Verdict::Accepted;
+            }
+        }
     }
 
     fn shed(&self, cases: &mut [&mut Case], why: &'static str) {
         let is_good = |it: &&mut Case| matches!(it.verdict, Verdict::Passes | Verdict::Doubtful);
         if why == CROWDED && cases.iter().any(is_good) {
-            self.crowded.note(Instant::now());
+            self.crowded.note_caller();
         }
         for case in among(cases, |it| !matches!(it, Verdict::Known(_) | Verdict::Rejected(_))) {
             case.verdict = Verdict::Busy(why);
@@ -229,8 +242,8 @@ impl Admission {
     }
 }
 
-fn fail_all(raws: &[Bytes], error: fn(TxHash) -> Error) -> Vec<Result<TxHash>> {
-    raws.iter().map(|raw| Err(error(keccak256(raw)))).collect()
+fn all_in_doubt(raws: &[Bytes]) -> Vec<Result<TxHash>> {
+    raws.iter().map(|raw| Err(Error::InDoubt(keccak256(raw)))).collect()
 }
 
 fn units_of(raws: &[Bytes]) -> usize {
@@ -243,7 +256,7 @@ fn count_failures(answers: &[Result<TxHash>]) {
             Error::Rejected(rejection) => rejection.reason,
             Error::AlreadyRefused(_) => "refused",
             Error::Repeat(_) | Error::AlreadyRefusing { .. } => "already_known",
-            Error::InDoubt(_) | Error::Declined(_) => "in_doubt",
+            Error::InDoubt(_) => "in_doubt",
             _ => "busy",
         });
     for run in reasons.collect::<Vec<_>>().chunk_by(|a, b| a == b) {

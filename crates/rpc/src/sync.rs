@@ -58,6 +58,8 @@ pub struct SyncState {
     pub peers_told_at: Mutex<Option<Instant>>,
     /// Whether it has been behind for so long that its subscribers must go elsewhere.
     is_stranded: watch::Sender<bool>,
+    /// The last head that the log's leader has named to this node.
+    pub logs_head: Mutex<u64>,
 }
 
 impl SyncState {
@@ -71,6 +73,7 @@ impl SyncState {
             peers_head: Mutex::default(),
             peers_told_at: Mutex::default(),
             is_stranded: watch::Sender::new(false),
+            logs_head: Mutex::default(),
         }
     }
 
@@ -106,6 +109,12 @@ impl SyncState {
     fn is_behind_peers(&self) -> bool {
         let peers_head = *self.peers_head.lock();
         peers_head > PeersHead::At(self.blocks.head_number())
+    }
+
+    /// The newest head that a replica has vouched for. Builders and other rpc nodes may lie.
+    pub fn highest_trusted_head(&self) -> u64 {
+        let logs_head = *self.logs_head.lock();
+        logs_head.max(self.progress.heartbeat().number).max(self.blocks.head_number())
     }
 
     /// Stricter than [`Self::harrowgate_reachable`], which outlasts an election.

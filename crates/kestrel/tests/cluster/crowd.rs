@@ -42,10 +42,6 @@ async fn call_each<T: DeserializeOwned>(
         let mut replies: Vec<Value> = reply.json().await.unwrap();
         replies.sort_by_key(|reply| reply["id"].as_u64());
         for mut reply in replies {
-            if reply["error"]["message"].as_str().is_some_and(|it| it.starts_with("already known"))
-            {
-                reply = json!({ "result": reply["error"]["data"] });
-            }
             // Only a node that is in doubt, or cannot tell yet, may be asked again.
             if matches!(reply["error"]["code"].as_i64(), Some(-32010 | -32002)) {
                 return None;

@@ -174,7 +174,7 @@ async fn a_builder_and_a_verifier_that_lose_the_log_are_named_and_not_ready_unti
 }
 
 #[tokio::test]
-async fn an_rpc_node_whose_disk_is_stuck_is_not_ready_and_sends_wallets_elsewhere() {
+async fn an_rpc_node_whose_disk_is_stuck_is_not_ready_and_still_takes_sends() {
     let devnet = Devnet::start(&["--faults"]).await;
     let client = &devnet.client;
     set_fault(&devnet, "rpc-1", Some(Fault::StuckSync { only: Syncs::default() })).await;
@@ -210,16 +210,11 @@ async fn an_rpc_node_whose_disk_is_stuck_is_not_ready_and_sends_wallets_elsewher
         assert_eq!(reply["error"]["code"], code, "{reply}");
     }))
     .await;
-    let (mut hashes, mut only_second) = (Vec::new(), client.clone());
-    Arc::make_mut(&mut only_second.cluster).rpc.remove(0);
+    let mut hashes = Vec::new();
     for nonce in 0..40 {
         let raw = wallet::sign(DEV_KEYS[0], TxEip1559 { nonce, ..tx.clone() }).unwrap();
-        let reply = reply_of_first_rpc(&devnet, "eth_sendRawTransaction", json!([raw])).await;
-        let message = reply["error"]["message"].as_str().unwrap_or_default();
-        assert!(message.starts_with("in doubt") && message.ends_with("another node"), "{reply}");
-        // The hash shows that the first node passed nothing on.
-        let sent = only_second.rpc("eth_sendRawTransaction", json!([raw])).await;
-        hashes.push(sent.expect("the send is accepted"));
+        let hash = ask_first_rpc(&devnet, "eth_sendRawTransaction", json!([raw])).await;
+        hashes.push(serde_json::from_value(hash).expect("the send is accepted"));
         // The node's lag grows meanwhile, to where one that is overloaded turns sends away.
         tokio::time::sleep(Duration::from_millis(150)).await;
     }

@@ -34,13 +34,17 @@ async fn payments(devnet: &Devnet, key: B256, count: u64, bytes: usize) -> Vec<B
     (0..count).map(|nonce| wallet::sign(key, payment(nonce)).unwrap()).collect()
 }
 
-/// Sends one batch, and gives the error code of each answer, or `None` for a hash.
+/// Sends one batch, and gives the error code of each answer, or `None` if it says "accepted".
 async fn send(devnet: &Devnet, node: &str, raws: &[Bytes]) -> Vec<Option<i64>> {
     let call = |(id, raw)| json!({ "jsonrpc": "2.0", "id": id, "method": "eth_sendRawTransaction", "params": [raw] });
     let batch = Value::from_iter(raws.iter().enumerate().map(call));
     let reply = reqwest::Client::new().post(devnet.node(node).url.as_ref().unwrap()).json(&batch);
     let answers: Vec<Value> = reply.send().await.unwrap().json().await.unwrap();
-    answers.iter().map(|answer| answer["error"]["code"].as_i64()).collect()
+    let code = |error: &Value| {
+        let is_known = error["message"].as_str()?.starts_with("already known");
+        error["code"].as_i64().filter(|_| !is_known)
+    };
+    answers.iter().map(|answer| code(&answer["error"])).collect()
 }
 
 async fn send_until_settled(devnet: &Devnet, node: &str, raws: &[Bytes]) -> Vec<Option<i64>> {
@@ -115,4 +119,38 @@ async fn a_resend_is_not_turned_away_while_its_first_copy_waits_for_slow_syncs()
 async fn a_resend_is_not_turned_away_while_its_first_copy_crosses_narrow_links() {
     let narrow = Fault::CappedLink { kbit_s: 2_500.try_into().unwrap() };
     nothing_that_is_turned_away_is_accepted((narrow, true), (29, 120_000)).await;
+}
+
+/// Each `busy` raises the log's fence against the very bytes that the distant node is appending.
+#[tokio::test]
+async fn a_stream_of_rejections_does_not_starve_a_distant_node() {
+    let devnet = with_a_full_node().await;
+    let unsent = payments(&devnet, DEV_KEYS[1], 1, 0).await;
+    for (key, (delay_ms, count)) in DEV_KEYS[2..].iter().zip([(30, 40), (150, 12), (500, 6)]) {
+        let raws = payments(&devnet, *key, count, 0).await;
+        set_fault(&devnet, "rpc-1", Some(Fault::SlowLink { delay_ms, except: [].into() })).await;
+        let all = [&unsent[..], &raws].concat();
+        let keep_resending = async |lane| {
+            tokio::time::sleep(Duration::from_millis(130) * lane).await;
+            loop {
+                assert_ne!(send(&devnet, "rpc-2", &all).await[0], None);
+            }
+        };
+        let send_each_once = async {
+            assert_eq!(send_until_settled(&devnet, "rpc-2", &unsent).await, [Some(BUSY)]);
+            let mut errors = Vec::new();
+            for raw in raws.chunks(1) {
+                errors.extend(send(&devnet, "rpc-1", raw).await[0]);
+            }
+            errors
+        };
+        let errors = tokio::select! {
+            _ = join_all((0..16).map(keep_resending)) => unreachable!(),
+            errors = send_each_once => errors,
+        };
+        println!("{delay_ms} ms away, {} of {count} sends failed", errors.len());
+        // On a busy machine an election may put one send in doubt.
+        assert!(matches!(errors[..], [] | [IN_DOUBT]), "{errors:?}");
+        set_fault(&devnet, "rpc-1", None).await;
+    }
 }

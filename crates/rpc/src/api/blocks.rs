@@ -1,6 +1,6 @@
 //! Blocks, transactions and receipts.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::U64;
@@ -41,8 +41,11 @@ pub fn register(methods: &mut Methods) {
 }
 
 async fn block_number(api: Arc<Api>, _: Params) -> Result<U64> {
-    api.head_gate.before_block_number().await?;
-    Ok(U64::from(api.blocks.head_number()))
+    let arrived = Instant::now();
+    Ok(U64::from(match api.head_check.before_read().await {
+        Ok(_) => api.blocks.head_number(),
+        Err(error) => api.admission.senders_head.for_read(arrived).await.ok_or(error)?,
+    }))
 }
 
 /// Reads a method's first parameter, which names a block.

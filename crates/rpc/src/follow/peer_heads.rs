@@ -27,6 +27,9 @@ pub async fn watch(blocks: &Blocks, sync: &SyncState, net: &Net) -> ! {
                 let known = sync.progress.heartbeat().recovery();
                 let mut heads = ask_peers(net, role, GetHeardHead(known)).map(from_wire);
                 while let Some(head) = heads.next().await {
+                    if let (Role::Log, PeersHead::At(number)) = (role, head) {
+                        *sync.logs_head.lock() = number;
+                    }
                     if head != PeersHead::Unknown && !sync.hears_harrowgate() {
                         *sync.peers_told_at.lock() = Some(Instant::now());
                         let mut known = sync.peers_head.lock();

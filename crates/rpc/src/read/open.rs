@@ -174,10 +174,7 @@ impl OpenTxs {
 
     /// Follows records, which come in log order, each with whether this node appended it. Returns
     /// those that it does not, since an entry already stands for their hash.
-    pub fn accept<'a>(
-        &self,
-        txs: impl Iterator<Item = (&'a Arc<Tx>, bool)>,
-    ) -> Vec<&'a Arc<Tx>> {
+    pub fn accept<'a>(&self, txs: impl Iterator<Item = (&'a Arc<Tx>, bool)>) -> Vec<&'a Arc<Tx>> {
         let (mut new, mut copies) = (Vec::new(), Vec::new());
         let store = |new: &mut Vec<OpenTx>| {
             self.count.fetch_add(new.len() as u64, Relaxed);

@@ -42,7 +42,7 @@ pub enum Verdict {
     Early,
     /// It is to be appended.
     Passes,
-    /// This send put the first copy in the log.
+    /// This send put the first copy in the log, or ends a long run of retries.
     Accepted,
     /// The log has a copy from another send.
     Known(Status),
@@ -93,8 +93,8 @@ impl Case {
         Self { tx, verdict, unread_from: Position(0), is_confirmed: false }
     }
 
-    /// Only the send that put a transaction in the log gets its hash. Two equal payments with one
-    /// nonce are the same bytes, and a second hash would tell their wallet that both were made.
+    /// A repeat gets an error. Two equal payments with one nonce are the same bytes, and a second hash
+    /// would tell their wallet that both were made.
     pub fn answer(self) -> Result<TxHash> {
         let hash = self.tx.record.hash;
         Err(match (self.verdict, self.is_confirmed) {

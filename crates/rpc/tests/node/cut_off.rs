@@ -1,15 +1,11 @@
 //! A node that has lost one group gives no old answer that a stock client would take for true.
 
-use std::{pin::pin, time::Duration};
-
-use futures::{FutureExt, StreamExt, future::join_all, stream};
 use kestrel_chain::Mode;
 use kestrel_follower::Options;
 use kestrel_protocol::{NodeTag, Reason, log::SignedTx};
 use serde_json::json;
-use tokio::time::{sleep, timeout};
 
-use crate::world::{PAYEE, Rpc, TIMEOUT, World, alice, bob, hex, until, withdrawal};
+use crate::world::{PAYEE, Rpc, World, alice, bob, hex, until, withdrawal};
 
 /// Commits everything in the log, and `rpc-1` does not hear of it.
 pub fn commit_unheard(world: &World) {
@@ -56,9 +52,18 @@ async fn a_node_that_alone_has_lost_harrowgate_is_not_ready_and_cannot_tell() {
         assert_eq!(rpc.error(method, params).await["code"], -32002, "{method}");
     }
     assert_eq!(rpc.call("eth_syncing", json!([])).await["highestBlock"], hex(1));
-    let next = alice().pay(1, PAYEE, 1);
-    assert_in_doubt(&rpc, &next).await;
-    assert!(!world.stores().has(next.hash));
+    rpc.send(&alice().pay(1, PAYEE, 1)).await;
+
+    // ethers sends this batch, and keeps the hash from its caller if the other call fails.
+    until(async || rpc.try_call("eth_blockNumber", json!([])).await.is_err()).await;
+    assert_eq!(rpc.error("eth_blockNumber", json!([])).await["code"], -32002);
+    let next = alice().pay(2, PAYEE, 1);
+    let batch = json!([
+        { "jsonrpc": "2.0", "id": 1, "method": "eth_blockNumber", "params": [] },
+        { "jsonrpc": "2.0", "id": 2, "method": "eth_sendRawTransaction", "params": [next.raw] },
+    ]);
+    let replies = rpc.post(batch.to_string()).await;
+    assert_eq!([&replies[0]["result"], &replies[1]["result"]], [&hex(0), &json!(next.hash)]);
 
     world.stores().ledger_is_down_for = None;
     rpc.wait_for("eth_getTransactionCount", nonce, |nonce| *nonce == hex(1)).await;
@@ -218,45 +223,42 @@ async fn a_node_that_has_missed_a_forced_recovery_calls_nothing_final() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_node_that_cannot_read_the_log_declines_sends_until_it_has_caught_up() {
+async fn a_node_that_cannot_read_the_log_gives_a_hash_to_new_bytes_and_none_to_refused_ones() {
     let (world, rpc) = World::start().await;
-    let refused = refuse_unread(&world);
-    let block = world.stores().propose();
-    world.stores().commit(&block);
+    let peer = world.launch("rpc-2").await.ready().await;
+    world.stores().feed_is_frozen_for = Some(NodeTag::of("rpc-1"));
+    let refused = withdrawal(alice(), 0);
+    world.stores().deny(refused.hash, Reason::AllocationRevoked);
+    peer.send(&refused).await;
+    world.finalize(&peer).await;
     until(async || !rpc.node.health.is_ready()).await;
-    let payment = bob().pay(0, PAYEE, 1);
-    join_all([&refused, &payment].map(|tx| assert_in_doubt(&rpc, tx))).await;
-    assert_eq!([&refused, &payment].map(|tx| world.stores().copies(tx.hash)), [1, 0]);
-
-    until(async || rpc.try_call("eth_blockNumber", json!([])).await.is_err()).await;
-    world.stores().feed_stops_at = None;
-    rpc.wait_for("eth_blockNumber", json!([]), |head| *head == hex(1)).await;
-    rpc.send(&payment).await;
+    world.stores().forget_repeats();
+    assert_in_doubt(&rpc, &refused).await;
+    rpc.send(&bob().pay(0, PAYEE, 1)).await;
 }
 
-/// Pairs start all the time, from before the node is cut off until after it is back.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_send_is_taken_while_the_head_that_ethers_reads_beside_it_fails() {
+async fn the_head_that_ethers_reads_apart_from_its_send_does_not_fail_at_a_node_that_is_cut_off() {
     let (world, rpc) = World::start().await;
     let _peer = world.launch("rpc-2").await.ready().await;
-    let pay = async |nonce| {
-        let payment = alice().pay(nonce, PAYEE, 1);
-        let (head, _) =
-            tokio::join!(rpc.try_call("eth_blockNumber", json!([])), rpc.try_send(&payment));
-        let is_made = world.stores().has(payment.hash);
-        assert!(head.is_ok() || !is_made, "ethers would throw for a payment that was accepted");
-        (head.is_ok(), is_made)
-    };
-    let nonces =
-        stream::iter(0..).then(|nonce| sleep(Duration::from_millis(20)).map(move |()| nonce));
-    let mut pairs = pin!(nonces.map(&pay).buffered(256));
-    let mut until_pair = async |wanted| {
-        let pairs = async { while pairs.next().await != Some(wanted) {} };
-        timeout(TIMEOUT, pairs).await.expect("it happens in the end");
-    };
-    until_pair((true, true)).await;
     commit_unheard(&world);
-    until_pair((false, false)).await;
-    world.stores().ledger_is_down_for = None;
-    until_pair((true, true)).await;
+    until(async || rpc.try_call("eth_blockNumber", json!([])).await.is_err()).await;
+    let payment = alice().pay(0, PAYEE, 1);
+    let (head, sent) =
+        tokio::join!(rpc.try_call("eth_blockNumber", json!([])), rpc.resend(&payment));
+    assert_eq!(sent, Ok(json!(payment.hash)));
+    // Only a peer has named a higher head, and a peer may lie.
+    assert_eq!(head, Ok(hex(0)), "ethers would throw for a payment that was accepted");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_head_beside_a_send_is_the_one_that_the_log_has_heard_of() {
+    let (world, rpc) = World::start().await;
+    world.stores().log_tells_head = true;
+    commit_unheard(&world);
+    commit_unheard(&world);
+    rpc.wait_for("eth_syncing", json!([]), |it| it["highestBlock"] == hex(2)).await;
+    let payment = alice().pay(0, PAYEE, 1);
+    let (head, ()) = tokio::join!(rpc.call("eth_blockNumber", json!([])), rpc.send(&payment));
+    assert_eq!(head, hex(2));
 }

@@ -1,10 +1,12 @@
-//! Of all the sends of the same bytes, at most one gets the hash.
+//! Only the first send of any bytes gets the hash, unless a client keeps resending.
+
+use std::time::Duration;
 
 use futures::future::join_all;
 use kestrel_protocol::log::SignedTx;
 use serde_json::{Value, json};
 
-use crate::world::{PAYEE, Rpc, World, alice, bob, is_in_doubt, request, until};
+use crate::world::{PAYEE, Rpc, World, alice, bob, hex, is_in_doubt, request, until};
 
 /// The code and the data are those of a send in doubt, so that no program takes it for a rejection.
 #[track_caller]
@@ -105,6 +107,11 @@ async fn of_two_equal_payments_only_one_succeeds_however_late_the_second_arrives
         assert_already_known(&rpc.resend(&payment).await.unwrap_err(), &payment);
     };
     first.send(&payment).await;
+    // Until it is final, no number of repeats gets the hash.
+    for _ in 0..7 {
+        tokio::time::sleep(Duration::from_millis(1_200)).await;
+        repeat(&first).await;
+    }
     world.stores().forget_repeats();
     join_all([&first, &second].map(&repeat)).await;
     for _ in 0..3 {
@@ -114,6 +121,22 @@ async fn of_two_equal_payments_only_one_succeeds_however_late_the_second_arrives
     }
     world.lose_history(second).await;
     repeat(&world.launch("rpc-2").await.ready().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_program_that_takes_already_known_for_a_doubt_gets_the_hash_once_its_payment_is_final() {
+    let (world, first) = World::start().await;
+    let second = world.launch("rpc-2").await.ready().await;
+    let payment = alice().pay(0, PAYEE, 1);
+    // The program never sees this reply.
+    first.send(&payment).await;
+    world.finalize(&first).await;
+    let hash = Ok(json!(payment.hash));
+    until(async || {
+        first.try_send(&payment).await == hash || second.try_send(&payment).await == hash
+    })
+    .await;
+    assert_eq!(first.pending_nonce(alice()).await, hex(1));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

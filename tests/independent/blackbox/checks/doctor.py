@@ -187,7 +187,14 @@ def lies_about_time_and_sends(record: Record) -> Iterator[Lie]:
     low = next(c for c in sends if "error" in c and record.signed[c["hash"]]["flaw"])
     yield transactions.a_nonce_too_low_is_final, low["error"], "data", {"reason": "nonce_too_low"}
     answers = record.answered("eth_sendRawTransaction")
-    yield transactions.a_repeat_is_no_success, answers[-1], "hash", answers[0]["hash"]
+    sent = next(c for c in answers if c["t"] < record.first_sent[c["hash"]] + 0.4)
+    copy = next(c for c in answers if c["hash"] != sent["hash"])
+    yield (
+        transactions.a_repeat_is_no_success,
+        copy,
+        None,
+        {k: sent[k] for k in ("hash", "t0", "t")},
+    )
 
 
 def lies_about_pending(record: Record) -> Iterator[Lie]:

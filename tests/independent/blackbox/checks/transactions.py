@@ -10,6 +10,8 @@ from blackbox.recorder import is_accepted, is_definite, reason_of
 
 # The ledger's clock and the recorder's may differ by this much.
 SKEW_S = 5
+# How often, and how far apart, a client hears `already known` before a resend gets the hash.
+TIMES_TOLD, SPACING_S = 5, 1
 CARRY_S, PARKED_BYTES, LEAST_PARKED_BYTES = 30, 32 * 2**20, 256
 
 
@@ -77,9 +79,16 @@ def sends_tell_the_truth(record: Record) -> Findings:
 
 
 def a_repeat_is_no_success(record: Record) -> Findings:
-    """Only one send of any bytes gets the hash, at whichever nodes and however late."""
+    """One send of any bytes gets the hash. Each further one takes five errors from its node."""
     for calls in record.sends.values():
-        if sum("result" in call for call in calls) > 1:
+        unearned = 0
+        for url in {call["url"] for call in calls}:
+            accepted = [call for call in calls if call["url"] == url and is_accepted(call)]
+            hashes = sum("result" in call for call in accepted)
+            lost = sum(call["url"] == url and "lost" in call for call in calls)
+            unearned += max(0, hashes - (len(accepted) - hashes + lost) // TIMES_TOLD)
+        early = min(call["t0"] for call in calls) + TIMES_TOLD * SPACING_S
+        if unearned > 1 or sum("result" in call and call["t"] < early for call in calls) > 1:
             yield f"two equal payments both looked made: {calls}"
 
 

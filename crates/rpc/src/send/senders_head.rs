@@ -1,0 +1,44 @@
+//! Keeps a node that takes a send from failing the read of the head that came with it.
+//!
+//! ethers calls `eth_blockNumber` beside every send, often in a request or on a connection of its
+//! own. If that fails, it throws and keeps the hash from its caller, who may pay again. So a node
+//! that is behind holds such a read for a moment, and answers it if the same client sends meanwhile
+//! or has just sent.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tokio::time::sleep_until;
+
+use super::clients::RecentClients;
+use crate::sync::{Freshness, SyncState};
+
+/// It covers the 250 ms for which ethers reuses a call, and the setting up of a second connection.
+const TOGETHER: Duration = Duration::from_secs(1);
+
+pub struct SendersHead {
+    sync: Arc<SyncState>,
+    senders: RecentClients,
+}
+
+impl SendersHead {
+    pub(super) fn new(sync: Arc<SyncState>) -> Self {
+        Self { sync, senders: RecentClients::default() }
+    }
+
+    pub(super) fn note_send(&self) {
+        self.senders.note_caller();
+    }
+
+    /// The head's number for a read that would otherwise fail, if it came beside a send.
+    pub async fn for_read(&self, arrived: Instant) -> Option<u64> {
+        let has_sent = || self.senders.has_caller(TOGETHER, arrived);
+        if !has_sent() {
+            sleep_until((arrived + TOGETHER).into()).await;
+        }
+        let takes_sends = self.sync.freshness() != Freshness::MissedRecovery;
+        (takes_sends && has_sent()).then(|| self.sync.highest_trusted_head())
+    }
+}

@@ -1,0 +1,44 @@
+// ethers reads the head beside every send, and throws if that read fails.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { JsonRpcProvider, WebSocketProvider } from "ethers";
+import { eventually, post, request, startDevnet } from "../devnet.ts";
+import { clientsOf } from "./clients.ts";
+import { PAYEE } from "./fixtures.ts";
+
+const net = await startDevnet({}, "--faults");
+const healthy = clientsOf(net.cluster.rpc[1]);
+await net.setFault("rpc-1", { fault: "cut", peers: ["ledger-1"] });
+await eventually("reads to fail", async () => {
+  return (await post(net.url, request("eth_blockNumber"))).error?.code === -32002;
+});
+
+const transports = {
+  "in batches": () => new JsonRpcProvider(net.url),
+  "with batching off": () => new JsonRpcProvider(net.url, undefined, { batchMaxCount: 1 }),
+  "over a WebSocket": () => new WebSocketProvider(net.wsUrl),
+};
+
+for (const [transport, connect] of Object.entries(transports)) {
+  for (const hasPolled of [true, false]) {
+    const when = hasPolled ? ", just after a poll of the head" : "";
+    test(`ethers gets its hash from a node that is cut off, ${transport}${when}`, async (t) => {
+      const [wallet, provider] = [healthy.ethers(), connect()];
+      t.after(() => provider.destroy());
+      const raw = await wallet.signTransaction(await wallet.populateTransaction({ to: PAYEE }));
+      await provider.getNetwork();
+      await eventually("the last send to be forgotten", async () => {
+        return (await post(net.url, request("eth_blockNumber"))).error;
+      });
+      if (hasPolled) {
+        // For 250 ms ethers reuses this call's result, even if that is an error.
+        provider.getBlockNumber().catch(() => {});
+        await sleep(100);
+      }
+      const { hash } = await provider.broadcastTransaction(raw);
+      assert.equal((await healthy.receipt(hash)).status, "0x1");
+    });
+  }
+}
