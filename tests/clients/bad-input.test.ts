@@ -66,6 +66,30 @@ const fees = {
   accessList: [{ address: token, storageKeys: [hash] }],
 };
 const filter = { fromBlock: "0x0", toBlock: "latest", address: [token], topics: [null, [hash]] };
+const account = { balance: ones(20), nonce: "0x1", stateDiff: { [hash]: hash } };
+const stateOverrides = {
+  [call.from]: account,
+  // It reads every field of its block, and pays the fee recipient.
+  [token]: { ...account, code: "0x4243444548404a41ff" },
+  [toHex(1, { size: 20 })]: { movePrecompileToAddress: PAYEE },
+};
+const blockOverrides = {
+  number: "0x3",
+  time: ones(8),
+  gasLimit: ones(8),
+  feeRecipient: PAYEE,
+  prevRandao: hash,
+  baseFeePerGas: "0x1",
+  blobBaseFee: "0x1",
+};
+const priced = { ...call, gasPrice: ones(8) };
+const overridden = [priced, "latest", stateOverrides, blockOverrides];
+const withdrawals = [{ index: "0x0", validatorIndex: "0x0", address: call.from, amount: "0x1" }];
+const block = {
+  stateOverrides,
+  blockOverrides: { ...blockOverrides, withdrawals },
+  calls: [priced],
+};
 const KESTREL_CALLS = {
   eth_sendRawTransaction: ["0x02c0"],
   eth_getBlockByNumber: ["0x1", true],
@@ -81,6 +105,8 @@ const KESTREL_CALLS = {
   eth_getProof: [token, [hash], "latest"],
   eth_call: [{ ...call, gasPrice: "0x1" }, "latest"],
   eth_estimateGas: [{ ...call, ...fees }, "pending"],
+  eth_createAccessList: overridden,
+  eth_simulateV1: [{ blockStateCalls: [block, {}], validation: true, traceTransfers: true }, "0x1"],
   eth_feeHistory: ["0x2", "latest", [10, 90]],
   eth_getLogs: [filter],
   eth_newFilter: [filter],
@@ -139,6 +165,8 @@ async function answersEachMutation(
 test("Kestrel answers each mutation of each call", async () => {
   for (const [method, params] of Object.entries(KESTREL_CALLS))
     await answersEachMutation(net.url, method, params);
+  for (const method of ["eth_call", "eth_estimateGas"])
+    await answersEachMutation(net.url, method, overridden);
 });
 
 test("Harrowgate answers each mutation of each call", async () => {

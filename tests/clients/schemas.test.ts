@@ -118,6 +118,12 @@ test("replies fit the schemas", { skip: !vectors && "KESTREL_VECTORS is not set"
     }
     await call("eth_call", { to: cluster.token, input: "0x95d89b41" }, block);
     await call("eth_estimateGas", { to: PAYEE }, block);
+    const calls = [
+      { to: cluster.token, input: "0x95d89b41" },
+      { to: cluster.token },
+      { input: "0xfe" },
+    ];
+    await call("eth_simulateV1", { blockStateCalls: [{ calls }] }, block);
     await call("eth_feeHistory", "0x4", block, [25, 75]);
   }
   for (const name of "chainId blockNumber syncing coinbase accounts gasPrice maxPriorityFeePerGas baseFee blobBaseFee".split(

@@ -7,7 +7,7 @@ import unittest
 from pathlib import Path
 from unittest.mock import patch
 
-from eth_typing import BlockNumber
+from eth_typing import BlockNumber, HexStr
 from kestrel import Refused, connect, gateway, until_final
 from web3 import AsyncWeb3, Web3, WebSocketProvider
 from web3.exceptions import ContractLogicError, Web3Exception
@@ -41,6 +41,13 @@ class Defaults(unittest.TestCase):
         self.assertEqual(deployed.functions.symbol().call(), "DEV")
         with self.assertRaisesRegex(ContractLogicError, "balance too low"):
             deployed.functions.transfer(PAYEE, 1).estimate_gas()
+
+    def test_a_call_takes_an_override(self) -> None:
+        own_balance = HexStr("0x475f5260205ff3")
+        output = w3.eth.call(
+            {"to": OTHER}, "latest", {OTHER: {"balance": Wei(5), "code": own_balance}}
+        )
+        self.assertEqual(int.from_bytes(output), 5)
 
     def test_logs_arrive_by_search_and_by_filter(self) -> None:
         watch = token.events.Transfer.create_filter(from_block="latest")

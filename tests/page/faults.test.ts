@@ -69,6 +69,7 @@ for (const [prefix, group] of [
       await sees("verdict", RegExp(`Cut off\\s*This node cannot hear ${group}.*Try another`));
       await search(id);
       await sees("story", /This node cannot tell|Committed by Harrowgate\s*Unknown/);
+      assert.doesNotMatch(await textOf("story"), /cannot tell.*cannot tell/);
     }));
 }
 
@@ -129,7 +130,7 @@ test("with the log away, a search says in plain words that it has no answer", ()
   net.whilePaused("log", async () => {
     await search(toHex(1, { size: 32 }));
     await sees("story", "This node cannot tell");
-    assert.doesNotMatch(await textOf("story"), /signal|cannot tell.*cannot tell/);
+    assert.doesNotMatch(await textOf("story"), /signal/);
   }));
 
 test("an open story is read again after a restore has undone it", async () => {

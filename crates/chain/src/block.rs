@@ -185,6 +185,13 @@ pub(crate) fn blank_header(env: &BlockEnv, state_root: B256, manifest: &Manifest
         state_root,
         extra_data: manifest.hash().into(),
         base_fee_per_gas: Some(env.base_fee()),
+        ..empty_header()
+    }
+}
+
+/// The fields that every such header shares.
+pub(crate) fn empty_header() -> Header {
+    Header {
         withdrawals_root: Some(EMPTY_ROOT_HASH),
         blob_gas_used: Some(0),
         excess_blob_gas: Some(0),

@@ -1,8 +1,14 @@
-//! Trying a transaction on some state without keeping its effects: calls, estimates and access lists.
+//! Trying a transaction on some state without keeping its effects: calls, estimates, access lists and
+//! simulations.
 
 mod effects;
 mod estimate;
+mod overlay;
+mod overrides;
+mod precompiles;
 mod request;
+mod simulator;
+mod transfers;
 mod trial;
 
 use alloy_eips::eip2930::{AccessList, AccessListItem};
@@ -11,8 +17,14 @@ use kestrel_protocol::{Leg, Params, Reason};
 use kestrel_rules::{StateView, validate::ValidationError};
 use revm::context_interface::transaction::AuthorizationTr;
 
+use self::overlay::Overlay;
 use self::trial::{Payer, Run, Trial};
-pub use self::{estimate::estimate_gas, request::CallRequest};
+pub use self::{
+    estimate::estimate_gas,
+    overrides::{BadOverride, Overrides},
+    request::CallRequest,
+    simulator::{Attempt, Simulator},
+};
 
 /// What a successful call did.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,7 +75,8 @@ pub fn call(
     view: &dyn StateView,
     request: &CallRequest,
 ) -> Result<CallOutput, CallError> {
-    let mut trial = Trial::new(params, view, request)?;
+    let view = Overlay::new(view, &request.overrides);
+    let mut trial = Trial::new(params, &view, request)?;
     trial.run(trial.most_gas, payer(request)).result
 }
 
@@ -85,7 +98,8 @@ pub fn access_list(
     view: &dyn StateView,
     request: &CallRequest,
 ) -> Result<Accessed, CallError> {
-    let mut trial = Trial::new(params, view, request)?;
+    let view = Overlay::new(view, &request.overrides);
+    let mut trial = Trial::new(params, &view, request)?;
     let state = trial.run(trial.most_gas, payer(request)).state;
     let delegate = request.to.and_then(|to| state.get(&to)?.info.code.as_ref()?.eip7702_address());
     let authorities = trial
@@ -94,11 +108,12 @@ pub fn access_list(
         .iter()
         .filter(|it| it.chain_id().is_zero() || it.chain_id() == U256::from(params.chain_id));
     let mut always_warm = AddressSet::from_iter(authorities.filter_map(|it| it.authority()));
-    always_warm
-        .extend([request.from, params.operator].into_iter().chain(request.to).chain(delegate));
+    always_warm.extend(
+        [request.from, view.block.beneficiary].into_iter().chain(request.to).chain(delegate),
+    );
     let mut items = Vec::new();
     for (address, account) in state {
-        let is_warm = always_warm.contains(&address) || trial.is_precompile(address);
+        let is_warm = always_warm.contains(&address) || view.precompiles.has(&address);
         let is_needless = account.is_created() || (is_warm && account.storage.is_empty());
         if !is_needless {
             let mut storage_keys: Vec<_> = account.storage.into_keys().map(B256::from).collect();
@@ -108,10 +123,6 @@ pub fn access_list(
     }
     items.sort_by_key(|item| item.address);
     trial.tx.access_list = AccessList(items);
-    match trial.run(trial.most_gas, payer(request)) {
-        Run { gas_used: 0, result: Err(error), .. } => Err(error),
-        Run { gas_used, result, .. } => {
-            Ok(Accessed { list: trial.tx.access_list, gas_used, result })
-        }
-    }
+    let Run { gas_used, result, .. } = trial.run(trial.most_gas, payer(request)).started()?;
+    Ok(Accessed { list: trial.tx.access_list, gas_used, result })
 }

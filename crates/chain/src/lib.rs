@@ -29,7 +29,10 @@ mod v1;
 pub use admit::{Admitted, admit, admit_all, identify_all, signers};
 pub use authentic::are_all_authentic;
 pub use block::Block;
-pub use call::{Accessed, CallError, CallOutput, CallRequest, access_list, call, estimate_gas};
+pub use call::{
+    Accessed, Attempt, BadOverride, CallError, CallOutput, CallRequest, Overrides, Simulator,
+    access_list, call, estimate_gas,
+};
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use derive::{DeriveError, derive, derive_with};
 pub use executors::{ExecutorKind, PendingState};

@@ -1,6 +1,7 @@
 //! The JSON-RPC methods, and the server that carries them over HTTP and WebSocket.
 
 mod blocks;
+mod call_request;
 mod calls;
 mod capacity;
 mod deferred;
@@ -8,11 +9,13 @@ mod fees;
 mod filters;
 mod freshness;
 mod kestrel;
+mod leg_check;
 mod logs;
 mod memo;
 mod overview;
 mod params;
 mod render;
+mod simulate;
 mod state;
 mod story;
 mod subscriptions;
@@ -32,6 +35,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tower_http::cors::CorsLayer;
 
+pub use self::simulate::Flaw;
 use self::{filters::Filters, memo::HeadMemo, params::Args};
 use crate::{
     error::{Error, Result},
@@ -168,6 +172,7 @@ impl Methods {
         blocks::register(&mut methods);
         state::register(&mut methods);
         calls::register(&mut methods);
+        simulate::register(&mut methods);
         fees::register(&mut methods);
         freshness::register(&mut methods);
         logs::register(&mut methods);

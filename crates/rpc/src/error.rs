@@ -3,12 +3,12 @@
 use alloy_primitives::Bytes;
 use alloy_sol_types::{Revert, SolError};
 use jsonrpsee::types::{ErrorObject, ErrorObjectOwned};
-use kestrel_chain::{CallError, PriceFloor};
+use kestrel_chain::{BadOverride, CallError, PriceFloor};
 use kestrel_history::HistoryError;
 use kestrel_protocol::{Denial, TxHash};
 use serde_json::json;
 
-use crate::status::Cause;
+use crate::{api::Flaw, status::Cause};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -68,6 +68,11 @@ pub enum Error {
     Limit(String),
     #[error("{0} not found")]
     NotFound(String),
+    /// A block that does not exist yet. alloy asks again on exactly these words.
+    #[error("header not found")]
+    NoBlock,
+    #[error("{1}")]
+    Simulation(Flaw, String),
     /// Clients know this wording and its code, and install the filter again.
     #[error("filter not found")]
     NoFilter,
@@ -108,15 +113,20 @@ impl Error {
         json!({
             "reason": reason,
             "message": format!("execution reverted: {self}"),
-            "data": Bytes::from(Revert::from(self.to_string()).abi_encode()),
+            "data": self.revert_data(),
         })
+    }
+
+    pub fn revert_data(&self) -> Bytes {
+        Revert::from(self.to_string()).abi_encode().into()
     }
 
     pub fn code(&self) -> i32 {
         match self {
             Self::Call(CallError::Reverted(_)) => 3,
+            Self::Simulation(flaw, _) => *flaw as i32,
             Self::Call(_) | Self::LegDenied(_) | Self::NoFilter => -32000,
-            Self::NotFound(_) | Self::LostFilter | Self::UndoneFilter => -32001,
+            Self::NotFound(_) | Self::NoBlock | Self::LostFilter | Self::UndoneFilter => -32001,
             Self::History(error) if error.is_local() => -32603,
             Self::Unavailable(_) | Self::History(_) => -32002,
             Self::Rejected(_) | Self::AlreadyRefused(_) => -32003,
@@ -150,6 +160,12 @@ impl Error {
             Self::Call(CallError::UnknownSigner { .. }) => self.as_revert("unknown_signer"),
             _ => return None,
         })
+    }
+}
+
+impl From<BadOverride> for Error {
+    fn from(BadOverride { field, problem }: BadOverride) -> Self {
+        Self::param(field, problem)
     }
 }
 

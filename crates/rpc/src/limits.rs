@@ -112,6 +112,14 @@ pub const FEE_HISTORY_BLOCKS: u64 = 1_024;
 pub const FEE_HISTORY_PERCENTILES: usize = 100;
 pub const PROOF_SLOTS: usize = 1_024;
 
+/// The blocks that one simulation may span, and the calls in all of them.
+pub const SIMULATED_BLOCKS: u64 = 256;
+pub const SIMULATED_CALLS: usize = 2_000;
+/// A simulation starts no call once it has used this many times the gas that one transaction may.
+pub const SIMULATED_GAS_LIMITS: u64 = 3;
+/// Its calls' outputs, errors and logs, as JSON.
+pub const SIMULATED_BYTES: usize = 16 << 20;
+
 pub const FILTER_IDLE_TIME: Duration = Duration::from_secs(300);
 
 /// What a subscription or a filter counts as, and what each address, topic or hash in it adds.

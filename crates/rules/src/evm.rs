@@ -14,7 +14,7 @@ use revm::{Database, MainBuilder};
 
 use crate::{AccountView, BlockEnv, StateView};
 
-const FORK: SpecId = SpecId::OSAKA;
+pub const FORK: SpecId = SpecId::OSAKA;
 pub const TRANSFER_GAS: u64 = 21_000;
 
 pub type Evm<DB> = MainnetEvm<MainnetContext<DB>>;
@@ -26,12 +26,18 @@ pub fn new<DB: Database>(db: DB) -> Evm<DB> {
 /// Puts `evm` in one block of this chain.
 pub fn enter<DB: Database>(evm: &mut Evm<DB>, env: &BlockEnv) {
     evm.ctx.cfg.chain_id = env.params.chain_id;
-    let block = &mut evm.ctx.block;
-    block.number = U256::from(env.number());
-    block.timestamp = U256::from(env.timestamp);
-    block.beneficiary = env.params.operator;
-    block.gas_limit = env.gas_limit();
-    block.basefee = env.base_fee();
+    evm.ctx.block = block_env(env);
+}
+
+pub fn block_env(env: &BlockEnv) -> revm::context::BlockEnv {
+    revm::context::BlockEnv {
+        number: U256::from(env.number()),
+        timestamp: U256::from(env.timestamp),
+        beneficiary: env.params.operator,
+        gas_limit: env.gas_limit(),
+        basefee: env.base_fee(),
+        ..Default::default()
+    }
 }
 
 pub fn tx_env(sender: Address, tx: &TxEnvelope) -> TxEnv {

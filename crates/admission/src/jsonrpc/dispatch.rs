@@ -120,11 +120,11 @@ impl Running<'_> {
         for (index, call) in calls.iter().enumerate() {
             let Some(method) = call.method.as_ref().and_then(|name| table.by_name.get(&**name))
             else {
-                let code = match call.method {
-                    Some(_) => ErrorCode::MethodNotFound,
-                    None => ErrorCode::InvalidRequest,
+                let error = match &call.method {
+                    Some(name) => wire::no_such_method(name),
+                    None => ErrorCode::InvalidRequest.into(),
                 };
-                self.made.lock().answers.push((index, Err(code.into())));
+                self.made.lock().answers.push((index, Err(error)));
                 continue;
             };
             let (jobs, count) = lanes.entry(method.budget).or_default();
@@ -155,7 +155,7 @@ impl Running<'_> {
             answers.extend(indices.iter().map(|index| (*index, Err(wire::busy()))));
         }
         answers.sort_unstable_by_key(|(index, _)| *index);
-        answers.into_iter().map(|(_, answer)| answer).collect()
+        answers.into_iter().map(|(index, answer)| table.reword(&calls[index], answer)).collect()
     }
 
     async fn run_job(&self, job: Job<'_>, calls: &[Call<'_>]) {

@@ -7,6 +7,7 @@ use jsonrpsee::types::ErrorObjectOwned;
 use serde_json::value::RawValue;
 
 use super::Sink;
+use super::wire::{Call, LIMIT_EXCEEDED};
 use crate::Budget;
 
 pub type Json = Box<RawValue>;
@@ -50,6 +51,7 @@ pub(super) struct Method {
     /// Which of the budgets its calls wait for.
     pub budget: Option<usize>,
     pub amends: Option<Amends>,
+    omits_busy_data: bool,
 }
 
 pub(super) enum Kind {
@@ -102,8 +104,26 @@ impl Methods {
         self.by_name.get_mut(name).expect("it was added").amends = Some(Box::new(amends));
     }
 
+    /// For a method whose clients take any error with `data` for the call's own outcome.
+    pub fn omit_busy_data(&mut self, name: &str) {
+        self.by_name.get_mut(name).expect("it was added").omits_busy_data = true;
+    }
+
+    pub(super) fn reword(&self, call: &Call, answer: Answer) -> Answer {
+        let omits = |name: &str| self.by_name.get(name).is_some_and(|it| it.omits_busy_data);
+        answer.map_err(|error| match error.code() {
+            LIMIT_EXCEEDED if call.method.as_deref().is_some_and(omits) => {
+                ErrorObjectOwned::owned(LIMIT_EXCEEDED, error.message(), None::<()>)
+            }
+            _ => error,
+        })
+    }
+
     fn insert(&mut self, name: &'static str, kind: Kind) {
-        let earlier = self.by_name.insert(name, Method { kind, budget: self.budget, amends: None });
+        let earlier = self.by_name.insert(
+            name,
+            Method { kind, budget: self.budget, amends: None, omits_busy_data: false },
+        );
         assert!(earlier.is_none(), "{name} is added twice");
     }
 }

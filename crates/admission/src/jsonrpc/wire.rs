@@ -14,7 +14,7 @@ use super::Answer;
 use crate::Permit;
 
 /// EIP-1474's code for "limit exceeded".
-const LIMIT_EXCEEDED: i32 = -32005;
+pub const LIMIT_EXCEEDED: i32 = -32005;
 /// Shorter than any call.
 const SHORTEST_ITEM_BYTES: usize = 16;
 /// A longer string may hold only printable ASCII. A parser's error quotes a string
@@ -239,6 +239,12 @@ pub fn counted(text: impl Into<Bytes>, permits: Vec<Permit>) -> Bytes {
 
 pub fn over_limit(limit: impl fmt::Display) -> ErrorObjectOwned {
     ErrorObject::owned(LIMIT_EXCEEDED, format!("limit exceeded: {limit}"), None::<()>)
+}
+
+/// In geth's words, which ethers knows.
+pub fn no_such_method(name: &str) -> ErrorObjectOwned {
+    let message = format!("the method {name:.64} does not exist/is not available");
+    ErrorObject::owned(ErrorCode::MethodNotFound.code(), message, None::<()>)
 }
 
 pub fn busy() -> ErrorObjectOwned {

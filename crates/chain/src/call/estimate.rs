@@ -4,6 +4,7 @@ use kestrel_protocol::{Leg, Params, gateway};
 use kestrel_rules::{StateView, evm::TRANSFER_GAS};
 
 use super::effects::Ample;
+use super::overlay::Overlay;
 use super::trial::{Payer, Trial};
 use super::{CallError, CallOutput, CallRequest};
 
@@ -21,6 +22,7 @@ pub fn estimate_gas(
     view: &dyn StateView,
     request: &CallRequest,
 ) -> Result<CallOutput, CallError> {
+    let view = &Overlay::new(view, &request.overrides);
     request.validate(params, view)?;
     let is_free = request.max_fee == 0;
     let trial = || {
@@ -30,14 +32,14 @@ pub fn estimate_gas(
         }
         Ok::<_, CallError>(trial)
     };
-    let mut now = Search::new(params, trial()?)?;
+    let mut now = Search::new(trial()?)?;
     let mut gas = now.least_gas(0)?;
     let mut next = None;
     if gas > TRANSFER_GAS {
         // The first call in a block often costs more, as when a pool notes the time.
         let mut trial = trial()?;
         trial.enter_next_block();
-        match Search::new(params, trial) {
+        match Search::new(trial) {
             Ok(search) => gas = next.insert(search).least_gas(gas)?,
             Err(error @ (CallError::OutOfGas { .. } | CallError::InsufficientFunds { .. })) => {
                 return Err(error);
@@ -66,9 +68,9 @@ struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    fn new(params: &Params, mut trial: Trial<'a>) -> Result<Self, CallError> {
+    fn new(mut trial: Trial<'a>) -> Result<Self, CallError> {
         // The request's own limit may already be one with which a contract skips work.
-        let limit = params.limits.tx_gas;
+        let limit = trial.gas_cap;
         let most = trial.run(limit, Payer::Lender);
         let less = trial.run(limit - limit / ESTIMATE_PRECISION, Payer::Lender);
         let ample = Ample { most: most.effects, less: less.effects };

@@ -13,7 +13,7 @@ use alloy_primitives::{Address, Bytes, Signature, U256, map::AddressMap};
 use kestrel_protocol::{Params, genesis::BASE_FEE};
 use kestrel_rules::{StateView, validate};
 
-use super::CallError;
+use super::{CallError, Overrides};
 
 /// An unsigned transaction. It runs at the sender's next nonce.
 #[derive(Clone, Debug, Default)]
@@ -32,9 +32,23 @@ pub struct CallRequest {
     pub tip: u128,
     pub access_list: AccessList,
     pub authorizations: Vec<SignedAuthorization>,
+    pub overrides: Overrides,
 }
 
 impl CallRequest {
+    /// revm checks this too, but clients know only these words for it.
+    pub(super) fn check_fee_cap(&self, base_fee: u64) -> Result<(), CallError> {
+        let Self { max_fee, tip, .. } = *self;
+        let problem = if tip > max_fee {
+            validate::ValidationError::TipAboveMaxFee { tip, max_fee }.to_string()
+        } else if max_fee < base_fee.into() {
+            format!("max fee per gas less than block base fee: {max_fee} < {base_fee}")
+        } else {
+            return Ok(());
+        };
+        Err(CallError::Invalid(problem))
+    }
+
     /// Applies admission's rules to the longest transaction that signing this could give.
     pub(super) fn validate(&self, params: &Params, view: &dyn StateView) -> Result<(), CallError> {
         let enough = u128::from(params.min_gas_price + BASE_FEE);
@@ -112,6 +126,6 @@ impl CallRequest {
 /// `spent` is how many of `signer`'s nonces the transaction has used before this authorization.
 fn could_sign(view: &dyn StateView, signer: Address, it: &Authorization, spent: u64) -> bool {
     let code = view.code(signer);
-    view.account(signer).nonce + spent == it.nonce
+    view.account(signer).nonce.checked_add(spent) == Some(it.nonce)
         && (code.is_empty() || code.starts_with(&EIP7702_DELEGATION_DESIGNATOR))
 }

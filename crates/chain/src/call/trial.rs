@@ -2,36 +2,72 @@
 
 use std::convert::Infallible;
 
-use alloy_primitives::{Address, B256, U256, keccak256};
+use alloy_primitives::{Address, B256, Log, U256, keccak256};
 use kestrel_protocol::Params;
-use kestrel_rules::evm::{self, ViewDb};
-use kestrel_rules::{AccountView, Executed, StateView, legs};
+use kestrel_rules::{AccountView, Executed, StateView, evm, legs, validate::ValidationError};
 use revm::context::result::{EVMError, ExecutionResult, HaltReason, InvalidTransaction};
-use revm::context::{Transaction, TxEnv};
+use revm::context::{Evm, Transaction, TxEnv};
 use revm::context_interface::{TransactionType, either::Either};
-use revm::handler::{MainnetContext, MainnetEvm};
+use revm::handler::{EthFrame, MainnetContext, instructions::EthInstructions};
+use revm::interpreter::interpreter::EthInterpreter;
 use revm::state::{AccountInfo, Bytecode, EvmState};
 use revm::{Database, InspectEvm};
 
-use super::{CallError, CallOutput, CallRequest, effects::Effects};
+use super::{
+    CallError, CallOutput, CallRequest, effects::Effects, overlay::Overlay,
+    precompiles::Precompiles, transfers::Transfers,
+};
+
+type TrialEvm<Context> = Evm<
+    Context,
+    (Effects, Transfers),
+    EthInstructions<EthInterpreter, Context>,
+    Precompiles,
+    EthFrame,
+>;
 
 pub struct Trial<'a> {
-    evm: MainnetEvm<MainnetContext<TrialDb<'a>>, Effects>,
+    evm: TrialEvm<MainnetContext<TrialDb<'a>>>,
     params: &'a Params,
-    view: &'a dyn StateView,
+    view: &'a Overlay<'a>,
     pub tx: TxEnv,
+    /// What the chain and the block allow.
+    pub gas_cap: u64,
     /// What the request allows and its sender can pay for.
     pub most_gas: u64,
     /// Whether it is the sender's balance that sets `most_gas`.
-    is_short_of_funds: bool,
+    pub is_short_of_funds: bool,
 }
 
 pub struct Run {
     pub result: Result<CallOutput, CallError>,
     /// 0 if it could not start.
     pub gas_used: u64,
+    pub gas_before_refunds: u64,
     pub effects: Effects,
+    pub logs: Vec<Log>,
+    pub transfers: Transfers,
     pub state: EvmState,
+}
+
+impl Run {
+    /// Fails if it could not start.
+    pub fn started(self) -> Result<Self, CallError> {
+        match self {
+            Self { gas_used: 0, result: Err(error), .. } => Err(error),
+            run => Ok(run),
+        }
+    }
+}
+
+/// For a block whose hash nobody knows yet.
+pub fn stand_in_hash(number: u64) -> B256 {
+    keccak256(number.to_be_bytes())
+}
+
+/// How much later than its parent a block is taken to be.
+pub fn step_s(params: &Params) -> u64 {
+    params.block_interval_ms.div_ceil(1000)
 }
 
 /// Who pays in advance for a run's gas limit.
@@ -45,7 +81,7 @@ pub enum Payer {
 
 /// The view, with the sender's loan, and with a hash for the view's own block.
 struct TrialDb<'a> {
-    view: &'a dyn StateView,
+    view: &'a Overlay<'a>,
     sender: Address,
     loan: U256,
 }
@@ -66,37 +102,42 @@ impl Database for TrialDb<'_> {
     }
 
     fn code_by_hash(&mut self, hash: B256) -> Result<Bytecode, Infallible> {
-        ViewDb(self.view).code_by_hash(hash)
+        Ok(self.view.bytecode(hash))
     }
 
     fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {
-        ViewDb(self.view).storage(address, slot)
+        Ok(self.view.storage(address, slot))
     }
 
     /// Only a run in the next block asks for the view's own hash, which nobody knows yet.
     fn block_hash(&mut self, number: u64) -> Result<B256, Infallible> {
         let is_own = number == self.view.number();
-        Ok(if is_own { keccak256(number.to_be_bytes()) } else { self.view.block_hash(number) })
+        Ok(if is_own { stand_in_hash(number) } else { self.view.block_hash(number) })
     }
 }
 
 impl<'a> Trial<'a> {
     pub fn new(
         params: &'a Params,
-        view: &'a dyn StateView,
+        view: &'a Overlay<'a>,
         request: &CallRequest,
     ) -> Result<Self, CallError> {
+        if request.max_fee > 0 {
+            request.check_fee_cap(view.base_fee())?;
+        }
         let (sender, price) = (view.account(request.from), U256::from(request.max_fee));
         let needed = request.value.saturating_add(price * U256::from(evm::TRANSFER_GAS));
         if sender.balance < needed {
             return Err(CallError::InsufficientFunds { balance: sender.balance, needed });
         }
         let affordable = (sender.balance - request.value).checked_div(price).unwrap_or(U256::MAX);
-        let allowed = request.gas.unwrap_or(u64::MAX).min(params.limits.tx_gas);
+        let gas_cap = params.limits.tx_gas.min(view.block.gas_limit);
+        let allowed = request.gas.unwrap_or(u64::MAX).min(gas_cap);
         let most_gas = allowed.min(affordable.saturating_to());
 
         let mut evm = evm::new(TrialDb { view, sender: request.from, loan: U256::ZERO });
         evm::enter(&mut evm, view.env());
+        evm.ctx.block = view.block.clone();
         // A call that names no price is free, and still sees the base fee.
         evm.ctx.cfg.disable_base_fee = request.max_fee == 0;
         evm.ctx.cfg.disable_nonce_check = true;
@@ -121,8 +162,8 @@ impl<'a> Trial<'a> {
             authorization_list: request.authorities(view)?.into_iter().map(Either::Right).collect(),
             ..TxEnv::default()
         };
-        let evm = evm.with_inspector(Effects::default());
-        Ok(Self { evm, params, view, tx, most_gas, is_short_of_funds: most_gas < allowed })
+        let evm = evm.with_inspector(Default::default()).with_precompiles(view.precompiles.clone());
+        Ok(Self { evm, params, view, tx, gas_cap, most_gas, is_short_of_funds: most_gas < allowed })
     }
 
     /// Makes a free trial see a price, as every signed transaction does. Only the lender can pay it.
@@ -134,11 +175,7 @@ impl<'a> Trial<'a> {
     pub fn enter_next_block(&mut self) {
         let block = &mut self.evm.ctx.block;
         block.number += U256::ONE;
-        block.timestamp += U256::from(self.params.block_interval_ms.div_ceil(1000));
-    }
-
-    pub fn is_precompile(&self, address: Address) -> bool {
-        self.evm.precompiles.contains(&address)
+        block.timestamp += U256::from(step_s(self.params));
     }
 
     pub fn run(&mut self, gas: u64, payer: Payer) -> Run {
@@ -151,22 +188,33 @@ impl<'a> Trial<'a> {
         }
         self.evm.ctx.journaled_state.database.loan = loan;
         let done = self.evm.inspect_tx(tx);
-        let mut effects = std::mem::take(&mut self.evm.inspector);
-        let error = match done {
-            Ok(done) => {
-                let fee_parties = [self.tx.caller, self.params.operator];
-                effects.finish(done.result.logs(), (self.view, &done.state), fee_parties);
-                let gas_used = done.result.tx_gas_used();
-                let result = self.judge(done.result, &done.state);
-                return Run { result, gas_used, effects, state: done.state };
+        let (mut effects, transfers) = std::mem::take(&mut self.evm.inspector);
+        let (mut gas_used, mut gas_before_refunds, mut logs, mut state) = Default::default();
+        let result = done.map_err(|error| self.explain(error)).and_then(|done| {
+            let fee_parties = [self.tx.caller, self.view.block.beneficiary];
+            effects.finish(done.result.logs(), (self.view, &done.state), fee_parties);
+            (gas_used, state) = (done.result.tx_gas_used(), done.state);
+            gas_before_refunds = done.result.gas().total_gas_spent().max(gas_used);
+            if done.result.is_success() {
+                logs = done.result.logs().to_vec();
             }
-            Err(EVMError::Transaction(
+            self.judge(done.result, &state)
+        });
+        Run { result, gas_used, gas_before_refunds, effects, logs, transfers, state }
+    }
+
+    /// Why a run could not start.
+    fn explain(&self, error: EVMError<Infallible>) -> CallError {
+        match error {
+            EVMError::Transaction(
                 InvalidTransaction::CallGasCostMoreThanGasLimit { .. }
                 | InvalidTransaction::GasFloorMoreThanGasLimit { .. },
-            )) => self.out_of_gas(),
-            Err(error) => CallError::Invalid(error.to_string()),
-        };
-        Run { result: Err(error), gas_used: 0, effects, state: EvmState::default() }
+            ) => self.out_of_gas(),
+            EVMError::Transaction(InvalidTransaction::CreateInitCodeSizeLimit) => {
+                ValidationError::InitcodeSize { bytes: self.tx.data.len() }.into()
+            }
+            error => CallError::Invalid(error.to_string()),
+        }
     }
 
     pub fn out_of_gas(&self) -> CallError {
@@ -189,10 +237,13 @@ impl<'a> Trial<'a> {
                 return Err(self.out_of_gas());
             }
             ExecutionResult::Halt { reason, .. } => {
-                return Err(CallError::Halted(reason.to_string()));
+                return Err(CallError::Halted(describe(reason)));
             }
         };
         let mut executed = Executed::new(result, 0);
+        if !self.view.has_true_gateway() {
+            return Ok(CallOutput { output, gas: executed.gas_used, legs: Vec::new() });
+        }
         let before = &self.evm.ctx.journaled_state.database;
         for (&address, account) in state.iter().filter(|(_, account)| account.is_touched()) {
             executed.record(self.tx.caller, address, before.account(address), account);
@@ -201,5 +252,16 @@ impl<'a> Trial<'a> {
         let base_fee = if self.tx.gas_price == 0 { 0 } else { self.view.base_fee() };
         executed.check(self.params, base_fee, &legs).map_err(CallError::Refused)?;
         Ok(CallOutput { output, gas: executed.gas_used, legs })
+    }
+}
+
+/// In geth's words, where revm's differ.
+fn describe(halt: &HaltReason) -> String {
+    match halt {
+        HaltReason::OpcodeNotFound | HaltReason::InvalidFEOpcode | HaltReason::NotActivated => {
+            "invalid opcode".into()
+        }
+        HaltReason::StackOverflow => "stack limit reached 1024".into(),
+        other => other.to_string(),
     }
 }

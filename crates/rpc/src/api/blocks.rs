@@ -166,8 +166,6 @@ async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<Json>> {
 }
 
 fn has_brief_receipt(outcome: &Outcome) -> bool {
-    /// A rendered log, with four topics and no data.
-    const LOG_BYTES: usize = 640;
     let logs = outcome.ending.executed().into_iter().flat_map(|executed| &executed.logs);
-    logs.map(|log| LOG_BYTES + 2 * log.data.data.len()).sum::<usize>() <= BRIEF_RECEIPT_BYTES
+    render::logs_bytes(logs) <= BRIEF_RECEIPT_BYTES
 }

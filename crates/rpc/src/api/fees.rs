@@ -58,7 +58,7 @@ async fn fee_history(api: Arc<Api>, params: Params) -> Result<Json> {
         let view = blocks.view();
         let (is_by_number, newest) = (newest.is_number(), number_of(&view, newest));
         if newest > view.head_number() {
-            return Err(Error::NotFound(format!("block {newest}")));
+            return Err(Error::NoBlock);
         }
         let oldest = (newest + 1).saturating_sub(count);
         let ratio = |number| {

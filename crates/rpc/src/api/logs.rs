@@ -60,23 +60,30 @@ pub fn search_all(blocks: &Blocks, filter: &Filter) -> Result<Vec<Json>> {
     check_span(from, to)?;
     match search(blocks, &view, filter, from..=to, |_| true)? {
         (logs, next) if next > to => Ok(logs),
-        (_, next) => Err(Error::Limit(format!(
-            "a log search may return {LOG_RESULTS} logs or {} MiB, and read \
-             {LOG_SEARCH_TRANSACTIONS} transactions; try the block range [{from:#x}, {:#x}]",
-            SERVER.response_bytes >> 20,
-            next - 1
-        ))),
+        (_, next) => {
+            let limit = format!(
+                "query exceeds max results: a log search may return {LOG_RESULTS} logs or {} MiB, \
+                 and read {LOG_SEARCH_TRANSACTIONS} transactions",
+                SERVER.response_bytes >> 20,
+            );
+            Err(with_range_that_fits(&limit, from, next - 1))
+        }
     }
 }
 
 fn check_span(from: u64, to: u64) -> Result<()> {
     let last = from + LOG_RANGE_BLOCKS - 1;
     if to > last {
-        return Err(Error::Limit(format!(
-            "a log search may span {LOG_RANGE_BLOCKS} blocks; try the block range [{from:#x}, {last:#x}]"
-        )));
+        let limit =
+            format!("block range too large: a log search may span {LOG_RANGE_BLOCKS} blocks");
+        return Err(with_range_that_fits(&limit, from, last));
     }
     Ok(())
+}
+
+/// Indexers such as Ponder take the range from exactly these words, and otherwise give up.
+fn with_range_that_fits(limit: &str, from: u64, to: u64) -> Error {
+    Error::Limit(format!("{limit}. Try with this block range [{from:#x}, {to:#x}]"))
 }
 
 fn range(blocks: &Blocks, view: &View, filter: &Filter) -> Result<RangeInclusive<u64>> {
@@ -94,11 +101,13 @@ fn range(blocks: &Blocks, view: &View, filter: &Filter) -> Result<RangeInclusive
     let head = view.head_number();
     for (field, number) in [("fromBlock", from), ("toBlock", to)] {
         if number > head {
-            return Err(Error::param(field, format!("block {number} is past the head, {head}")));
+            let problem =
+                format!("block range extends beyond current head block: {number} > {head}");
+            return Err(Error::param(field, problem));
         }
     }
     if from > to {
-        return Err(Error::param("fromBlock", "it is after toBlock"));
+        return Err(Error::param("fromBlock", "invalid block range: it is after toBlock"));
     }
     Ok(from..=to)
 }

@@ -10,7 +10,7 @@ use alloy_eips::{Decodable2718, eip4895::Withdrawals};
 use alloy_primitives::{Address, U256, logs_bloom};
 use alloy_rpc_types_eth::{Block, BlockTransactions, Header, Log, Transaction, TransactionReceipt};
 use kestrel_history::Summary;
-use kestrel_protocol::{BlockHeader, Reason, result::Outcome};
+use kestrel_protocol::{BlockHeader, Reason, TxHash, result::Outcome};
 use serde::Serialize;
 
 use super::{Json, json};
@@ -23,12 +23,12 @@ use crate::{
 pub type Place<'a> = (&'a BlockHeader, u32);
 
 pub fn header(summary: &Summary) -> Header {
-    Header {
-        hash: summary.header.hash(),
-        inner: (*summary.header).clone(),
-        total_difficulty: None,
-        size: Some(U256::from(summary.size_bytes)),
-    }
+    sized_header(&summary.header, summary.size_bytes)
+}
+
+pub fn sized_header(header: &BlockHeader, block_bytes: u64) -> Header {
+    let size = Some(U256::from(block_bytes));
+    Header { hash: header.hash(), inner: (**header).clone(), total_difficulty: None, size }
 }
 
 pub fn block<T>(summary: &Summary, transactions: BlockTransactions<T>) -> Block<T> {
@@ -54,37 +54,61 @@ fn decode(raw: &[u8]) -> Result<TxEnvelope> {
 
 /// A transaction, with no block if it is still open.
 pub fn transaction(raw: &[u8], sender: Address, place: Option<Place>) -> Result<Transaction> {
-    let envelope = decode(raw)?;
+    Ok(decoded_transaction(decode(raw)?, sender, place))
+}
+
+pub fn decoded_transaction(
+    envelope: TxEnvelope,
+    sender: Address,
+    place: Option<Place>,
+) -> Transaction {
     // Without a block there is no base fee, and the price shown is the most that it may pay.
     let base_fee = place.and_then(|(header, _)| header.base_fee_per_gas);
-    Ok(Transaction {
+    Transaction {
         effective_gas_price: Some(envelope.effective_gas_price(base_fee)),
         inner: Recovered::new_unchecked(envelope, sender),
         block_hash: place.map(|(header, _)| header.hash()),
         block_number: place.map(|(header, _)| header.number),
         block_timestamp: place.map(|(header, _)| header.timestamp),
         transaction_index: place.map(|(_, index)| index.into()),
-    })
+    }
 }
 
 /// The logs of an outcome for which `wanted` holds.
 pub fn logs<'a>(
     outcome: &'a Outcome,
-    (header, index): Place<'a>,
+    place: Place<'a>,
     wanted: impl Fn(&alloy_primitives::Log) -> bool + 'a,
 ) -> impl Iterator<Item = Log> + 'a {
     let executed = outcome.ending.executed().into_iter();
     let numbered = executed.flat_map(|executed| (executed.first_log..).zip(&executed.logs));
-    numbered.filter(move |(_, log)| wanted(log)).map(move |(log_index, log)| Log {
-        inner: log.clone(),
+    let wanted = numbered.filter(move |(_, log)| wanted(log));
+    wanted.map(move |(log_index, it)| log(it.clone(), outcome.hash, place, log_index))
+}
+
+pub fn log(
+    inner: alloy_primitives::Log,
+    tx: TxHash,
+    (header, index): Place,
+    log_index: u32,
+) -> Log {
+    Log {
+        inner,
         block_hash: Some(header.hash()),
         block_number: Some(header.number),
         block_timestamp: Some(header.timestamp),
-        transaction_hash: Some(outcome.hash),
+        transaction_hash: Some(tx),
         transaction_index: Some(index.into()),
         log_index: Some(log_index.into()),
         removed: false,
-    })
+    }
+}
+
+/// About how long these are once rendered.
+pub fn logs_bytes<'a>(logs: impl Iterator<Item = &'a alloy_primitives::Log>) -> usize {
+    /// With four topics and no data.
+    const LOG_BYTES: usize = 640;
+    logs.map(|log| LOG_BYTES + 2 * log.data.data.len()).sum()
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -43,7 +43,7 @@ pub fn register(methods: &mut Methods) {
 }
 
 /// A block whose state this node still has. `pending` gives the tip.
-async fn block_with_state(blocks: &Arc<Blocks>, id: BlockId) -> Result<Arc<Block>> {
+pub async fn block_with_state(blocks: &Arc<Blocks>, id: BlockId) -> Result<Arc<Block>> {
     blocks.read(move |blocks: &Blocks| recent_block(blocks, id)).await
 }
 
@@ -53,11 +53,13 @@ fn recent_block(blocks: &Blocks, id: BlockId) -> Result<Arc<Block>> {
         return Ok(view.tip().block.clone());
     }
     let number = blocks.finalized_number(&view, id)?;
-    let number = number.ok_or_else(|| Error::NotFound(format!("block {id}")))?;
+    let number = number.ok_or(Error::NoBlock)?;
     let live = view.finalized(number).ok_or_else(|| {
         let oldest = view.oldest_number();
+        // Foundry knows geth's words for a state that has been pruned.
         Error::Unavailable(format!(
-            "the state of block {number} is no longer kept; the oldest that can be read is {oldest}"
+            "missing trie node: the state of block {number} is no longer kept; the oldest that can \
+             be read is {oldest}"
         ))
     })?;
     Ok(live.block.clone())

@@ -19,7 +19,7 @@ async fn a_bad_parameter_is_named() {
         ("eth_feeHistory", json!(["0x1", "latest", [90, 10]]), "rewardPercentiles"),
         (
             "eth_call",
-            json!([{ "to": PAYEE }, "latest", { PAYEE.to_string(): {} }]),
+            json!([{ "to": PAYEE }, "latest", { PAYEE.to_string(): 7 }]),
             "stateOverrides",
         ),
         ("kestrel_getTransactionStatus", json!([null]), "transactionHash"),
@@ -83,4 +83,16 @@ async fn parameters_with_too_many_values_are_refused_before_they_are_parsed() {
     }
     let text = r#"\",{["#.repeat(40_000);
     assert_eq!(rpc.call("eth_call", json!([{ "to": PAYEE, "unknown": text }])).await, "0x");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_busy_nodes_answer_to_a_call_has_no_data_that_a_client_could_take_for_a_revert() {
+    let (world, rpc) = World::start().await;
+    let end = world.stores().end();
+    world.stores().feed_stops_at = Some(end);
+    world.stores().pad(1);
+    for method in ["eth_call", "eth_estimateGas"] {
+        let error = rpc.error(method, json!([{ "to": PAYEE }, "pending"])).await;
+        assert_eq!((&error["code"], error.get("data")), (&json!(-32005), None), "{error}");
+    }
 }

@@ -19,7 +19,7 @@ const RPC_WITH_PARAMS: &str = "eth_call eth_createAccessList eth_estimateGas eth
     eth_getTransactionByBlockHashAndIndex eth_getTransactionByBlockNumberAndIndex \
     eth_getTransactionByHash eth_getTransactionCount eth_getTransactionReceipt eth_newFilter \
     eth_sendRawTransaction eth_uninstallFilter kestrel_getBlockStatus kestrel_getStory \
-    kestrel_getTransactionStatus kestrel_getWithdrawalStatus";
+    kestrel_getTransactionStatus kestrel_getWithdrawalStatus eth_simulateV1";
 const RPC_WITHOUT_PARAMS: &str = "eth_accounts eth_baseFee eth_blobBaseFee eth_blockNumber \
     eth_chainId eth_coinbase eth_gasPrice eth_maxPriorityFeePerGas eth_newBlockFilter \
     eth_newPendingTransactionFilter eth_syncing kestrel_checkHead kestrel_getGeneration \

@@ -1,0 +1,81 @@
+//! `eth_simulateV1`: calls that build on each other, in blocks that follow a real one.
+//!
+//! A simulation takes one worker's turn. `plan` reads it and checks its size, and `run` executes it.
+
+mod plan;
+mod run;
+
+use std::sync::Arc;
+
+use alloy_eips::BlockId;
+use kestrel_chain::Simulator;
+
+use self::{
+    plan::Plan,
+    run::{Simulated, Simulation},
+};
+use super::{Api, Args, Json, Methods, Params, deferred::Subjects, state::block_with_state};
+use crate::{
+    error::{Error, Result},
+    read::head_check::mark_stale,
+};
+
+/// Why a whole simulation fails, with the code that the execution API gives it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    NonceTooLow = -38010,
+    NonceTooHigh = -38011,
+    IntrinsicGas = -38013,
+    InsufficientFunds = -38014,
+    BlockGasLimit = -38015,
+    BlockNumber = -38020,
+    BlockTime = -38021,
+    InitcodeSize = -38025,
+    Limit = -38026,
+    InvalidCall = -32602,
+}
+
+impl Flaw {
+    fn because(self, message: impl ToString) -> Error {
+        Error::Simulation(self, message.to_string())
+    }
+}
+
+pub fn register(methods: &mut Methods) {
+    methods.add("eth_simulateV1", simulate);
+}
+
+async fn simulate(api: Arc<Api>, params: Params) -> Result<Json> {
+    let mut args = Args::new(&params);
+    let plan = Plan::new(&api.blocks.view().tip().block.params, args.required("payload")?)?;
+    let id: BlockId = args.optional("block")?.unwrap_or_default();
+    let leg_check = api.leg_check(id);
+    let simulated = if id.is_pending() {
+        let simulate = move |state: &dyn kestrel_chain::StateView| {
+            let simulator = Simulator::after_pending(state, plan.validates);
+            Simulation::new(simulator, &plan, &leg_check).run()
+        };
+        api.try_on_state(id, Subjects::state(Default::default()), may_lack_a_transaction, simulate)
+            .await?
+    } else {
+        let block = block_with_state(&api.blocks, id).await?;
+        let simulate = move || {
+            Simulation::new(Simulator::after(&block, plan.validates), &plan, &leg_check).run()
+        };
+        api.blocks.workers.run(simulate).await?
+    };
+    if simulated.has_unchecked_legs {
+        mark_stale();
+    }
+    Ok(simulated.reply)
+}
+
+/// Whether anything failed that an earlier transaction could have prevented.
+fn may_lack_a_transaction(result: &Result<Simulated>) -> bool {
+    match result {
+        Ok(simulated) => simulated.has_failed_call,
+        Err(error) => {
+            matches!(error, Error::Simulation(Flaw::NonceTooHigh | Flaw::InsufficientFunds, _))
+        }
+    }
+}
