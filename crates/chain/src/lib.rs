@@ -17,6 +17,7 @@ mod call;
 mod checkpoint;
 mod derive;
 mod executors;
+mod forecast;
 mod genesis;
 mod pending;
 mod roots;
@@ -36,6 +37,7 @@ pub use call::{
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use derive::{DeriveError, derive, derive_with};
 pub use executors::{ExecutorKind, PendingState};
+pub use forecast::{Forecast, ForecastCursor, ForecastInput, Outlook};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
 pub use kestrel_executor::{STEPS_AHEAD, Tuning, set_up_long_thread};
 pub use kestrel_rules::legs::{asked_for as leg_asked_for, from_logs as legs_from_logs};

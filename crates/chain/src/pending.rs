@@ -94,6 +94,13 @@ impl PendingBlock {
         unsealed
     }
 
+    /// The same, but it seals this block first, on the caller's thread, and keeps no receipts.
+    pub(crate) fn seal_and_become_child(&mut self) {
+        let parent = self.parent.clone().expect("its parent is sealed");
+        let block = self.pass_to_child().seal(&parent, false);
+        self.set_parent(Arc::new(block));
+    }
+
     pub(crate) fn set_parent(&mut self, parent: Arc<Block>) {
         self.parent = Some(parent);
         // The parent's writes can go, now that a trie has them.
@@ -197,6 +204,15 @@ impl PendingBlock {
 
     pub fn is_deferred(&self, sender: Address) -> bool {
         self.execution.cross_block().is_deferred(sender)
+    }
+
+    pub(crate) fn deferred_senders(&self) -> impl Iterator<Item = Address> {
+        self.execution.cross_block().deferred_senders()
+    }
+
+    /// See [`Body::raised_nonces`](kestrel_rules::Body::raised_nonces).
+    pub(crate) fn raised_nonces(&self) -> &[(usize, Address)] {
+        &self.execution.body().raised_nonces
     }
 
     pub fn first_deferred(&self) -> Option<Position> {

@@ -14,6 +14,7 @@
 mod commits;
 mod control_records;
 mod event;
+mod forecasting;
 mod hold_list;
 mod pending;
 mod refusals;

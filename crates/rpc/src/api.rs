@@ -47,6 +47,7 @@ use crate::{
     read::{
         barrier::LogBarrier,
         blocks::Blocks,
+        forecaster::Forecaster,
         head_check::HeadCheck,
         index::TxIndex,
         pending::Pending,
@@ -84,6 +85,7 @@ struct Api {
     admission: Admission,
     barrier: Arc<LogBarrier>,
     pending_reads: Arc<PendingReads>,
+    forecaster: Forecaster,
     statuses: Arc<Statuses>,
     head_check: Arc<HeadCheck>,
     ledger: Group,
@@ -118,6 +120,7 @@ impl Api {
             head_block: HeadMemo::default(),
             head_outcomes: HeadMemo::default(),
             statuses: statuses.into(),
+            forecaster: Forecaster::spawn(pending.clone(), sync.progress.clone()),
             barrier,
             pending_reads,
             blocks,

@@ -5,6 +5,7 @@ pub mod block_reader;
 pub mod blocks;
 pub mod code_changes;
 pub mod first;
+pub mod forecaster;
 pub mod head_check;
 pub mod index;
 pub mod legs;

@@ -76,6 +76,10 @@ impl CrossBlockState {
         self.turns.has(sender)
     }
 
+    pub fn deferred_senders(&self) -> impl Iterator<Item = Address> {
+        self.turns.by_ticket.values().copied()
+    }
+
     /// Where the oldest deferred transaction was accepted.
     pub fn first_deferred(&self) -> Option<Position> {
         let mut queued = self.queued().take_while(|_| !self.turns.by_ticket.is_empty());

@@ -86,6 +86,8 @@ pub struct Executed {
     gateway_gain: U256,
     /// Accounts other than the sender whose nonce rose, each with its nonce before.
     pub(crate) authorities: Vec<(Address, u64)>,
+    /// Whether the sender's nonce rose by more than the transaction's own.
+    pub(crate) spent_further_nonces: bool,
 }
 
 impl Executed {
@@ -131,6 +133,7 @@ impl Executed {
         if address != sender && after.nonce > before.nonce {
             self.authorities.push((address, before.nonce));
         }
+        self.spent_further_nonces |= address == sender && after.nonce > before.nonce + 1;
         after
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use alloy_eips::eip4895::Withdrawal;
-use alloy_primitives::{B256, Bloom, Log};
+use alloy_primitives::{Address, B256, Bloom, Log};
 use kestrel_protocol::holds::HoldEntry;
 use kestrel_protocol::result::{self, DeniedLegs, Grounds};
 use kestrel_protocol::{Answer, Manifest, ManifestV2, Position, Question, Reason, TxLegs, VERSION};
@@ -71,6 +71,9 @@ pub struct Body {
     /// The block's part of the hold list.
     pub entries: Vec<(Question, Answer)>,
     pub voids: Vec<Position>,
+    /// The accounts that spent a nonce on an authorization or a creation, each after the index in
+    /// `txs` of the transaction that made them.
+    pub raised_nonces: Vec<(usize, Address)>,
     /// One for each step that has been executed to its end.
     pub(crate) records: Chunked<Summary>,
 }

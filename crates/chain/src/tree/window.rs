@@ -129,6 +129,10 @@ impl Window {
         Some((tx, self.origins[index]))
     }
 
+    pub fn last_void(&self) -> Option<Position> {
+        self.last_void
+    }
+
     pub fn has_void(&self) -> bool {
         self.last_void >= Some(self.start)
     }

@@ -7,6 +7,7 @@ mod deferring;
 mod differential;
 mod estimates;
 mod fees;
+mod forecasting;
 mod fuzzing;
 mod gateway;
 mod harness;

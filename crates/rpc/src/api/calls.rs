@@ -42,11 +42,13 @@ async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
     let Parsed { request, id, .. } = parse(&api, &params, BlockId::pending())?;
     let (from, tip) = (request.from, request.tip);
     let sender = async { if id.is_pending() { api.check_sender(from, tip).await } else { Ok(()) } };
-    let estimate = api.read_state(id, Subjects::estimate(&request), move |state| {
+    let subjects = Subjects::estimate(&request);
+    let estimate = api.try_on_states(id, subjects, may_lack_a_transaction, move |state| {
         Ok(kestrel_chain::estimate_gas(&state.env().params, state, &request)?)
     });
     let (estimate, sender) = tokio::join!(estimate, sender);
-    let estimate = estimate.and_then(|estimate| sender.map(|()| estimate))?;
+    let estimate =
+        estimate.and_then(|estimate| sender.map(|()| estimate.costliest(|it| it.gas)))?;
     api.check_legs(id, estimate.legs).await.map(|()| U64::from(estimate.gas))
 }
 
@@ -55,10 +57,10 @@ async fn access_list(api: Arc<Api>, params: Params) -> Result<Json> {
     let has_failed = |tried: &Result<Accessed>| {
         may_lack_a_transaction(tried) || tried.as_ref().is_ok_and(|it| it.result.is_err())
     };
-    let accessed = api.try_on_state(id, Subjects::estimate(&request), has_failed, move |state| {
+    let accessed = api.try_on_states(id, Subjects::estimate(&request), has_failed, move |state| {
         Ok(kestrel_chain::access_list(&state.env().params, state, &request)?)
     });
-    let Accessed { list, gas_used, result } = accessed.await?;
+    let Accessed { list, gas_used, result } = accessed.await?.costliest(|it| it.gas_used);
     let error = match result {
         Ok(called) => api.check_legs(id, called.legs).await.err().map(|error| error.to_string()),
         Err(error) => Some(error.to_string()),

@@ -55,8 +55,8 @@ async fn simulate(api: Arc<Api>, params: Params) -> Result<Json> {
             let simulator = Simulator::after_pending(state, plan.validates);
             Simulation::new(simulator, &plan, &leg_check).run()
         };
-        api.try_on_state(id, Subjects::state(Default::default()), may_lack_a_transaction, simulate)
-            .await?
+        let subjects = Subjects::state(Default::default());
+        api.try_on_states(id, subjects, may_lack_a_transaction, simulate).await?.first
     } else {
         let block = block_with_state(&api.blocks, id).await?;
         let simulate = move || {

@@ -23,7 +23,6 @@ use crate::{
     limits::PROOF_SLOTS,
     read::{
         blocks::Blocks,
-        code_changes::may_create,
         head_check::mark_stale,
         pending::{PendingAccount, PendingCopy},
         reach::Source,
@@ -75,51 +74,66 @@ impl Api {
         subjects: Subjects,
         read: impl Fn(&dyn StateView) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
-        self.try_on_state(id, subjects, may_lack_a_transaction, read).await
+        Ok(self.try_on_states(id, subjects, may_lack_a_transaction, read).await?.first)
     }
 
-    /// As [`Self::read_state`]. `has_failed` picks the results that only the whole state may give.
-    pub(super) async fn try_on_state<T: Send + 'static>(
+    /// As [`Self::read_state`], but on both scenarios of the forecast, if `subjects` need one.
+    /// `has_failed` picks the results that may be given only once no transaction waits.
+    pub(super) async fn try_on_states<T: Send + 'static>(
         &self,
         id: BlockId,
         subjects: Subjects,
         has_failed: fn(&Result<T>) -> bool,
         read: impl Fn(&dyn StateView) -> Result<T> + Send + Sync + 'static,
-    ) -> Result<T> {
+    ) -> Result<Tried<T>> {
         if !id.is_pending() {
             let block = block_with_state(&self.blocks, id).await?;
-            return self.blocks.workers.run(move || read(&*block)).await;
+            return self.blocks.workers.run(move || read(&*block).map(Tried::once)).await;
         }
         let (read, end) = (Arc::new(read), self.barrier.log_end().await?);
         let attempt = async || {
-            self.await_deferred(subjects, end).await?;
-            let (pending, read) = (self.pending.clone(), read.clone());
-            let (asked_at, now_ms) = (Instant::now(), self.sync.progress.unix_ms());
-            let reading = self.blocks.workers.run(move || {
-                let copy = pending.snapshot(asked_at, now_ms, end)?;
-                Ok((read(&*copy.state), subjects.basis(&*copy.state), copy))
-            });
-            let (result, basis, PendingCopy { state, is_partial }) = reading.await?;
-            // Stock clients ignore the stale mark. They would take a failure for the transaction's
-            // own, and send it with too little gas for what its sender has done just before.
-            let is_doubtful = match basis {
-                _ if !is_partial => false,
-                _ if has_failed(&result) => true,
-                Some(basis) => self.lacks_any(state, basis, end).await?,
-                None => false,
-            };
-            Ok::<_, Error>((!is_doubtful).then_some((result, is_partial)))
+            let (tried, is_partial) = self.try_on_pending(subjects, end, read.clone()).await?;
+            // Stock clients ignore the stale mark, and would take a failure for the transaction's own.
+            let is_doubtful =
+                is_partial && tried.second.iter().chain([&tried.first]).any(has_failed);
+            Ok::<_, Error>((!is_doubtful).then_some((tried, is_partial)))
         };
         let mut answer = attempt().await?;
         if answer.is_none() && self.await_judging(end).await {
             answer = attempt().await?;
         }
-        let (result, is_partial) =
+        let (Tried { first, second }, is_partial) =
             answer.ok_or_else(|| unrun("some sender", "waits for Harrowgate"))?;
         if is_partial {
             mark_stale();
         }
-        result
+        Ok(Tried { first: first?, second: second.transpose()? })
+    }
+
+    /// Also says whether a transaction before `end` waits for Harrowgate.
+    async fn try_on_pending<T: Send + 'static>(
+        &self,
+        subjects: Subjects,
+        end: Position,
+        read: Arc<impl Fn(&dyn StateView) -> Result<T> + Send + Sync + 'static>,
+    ) -> Result<(Tried<Result<T>>, bool)> {
+        self.await_deferred(subjects, end).await?;
+        let (pending, on_judged) = (self.pending.clone(), read.clone());
+        let (asked_at, now_ms) = (Instant::now(), self.sync.progress.unix_ms());
+        let judged = self.blocks.workers.run(move || {
+            let PendingCopy { state, is_partial } = pending.snapshot(asked_at, now_ms, end)?;
+            let needs_forecast = is_partial && subjects.is_for_a_transaction();
+            Ok((!needs_forecast).then(|| (Tried::once(on_judged(&*state)), is_partial)))
+        });
+        if let Some(answer) = judged.await? {
+            return Ok(answer);
+        }
+        let outlooks = self.forecast(subjects, end).await?;
+        let on_both = self.blocks.workers.run(move || {
+            let [first, second] = outlooks.each_ref().map(|outlook| read(&outlook.state));
+            Ok((Tried { first, second: Some(second) }, true))
+        });
+        on_both.await
     }
 
     /// Whether the hold list lets execution get to `end` soon.
@@ -133,23 +147,51 @@ impl Api {
         self.sync.progress.executed() >= end
     }
 
-    /// A pending nonce that is too low would have the wallet sign a nonce that is taken, so this
-    /// fails if it cannot catch up with the log.
-    async fn account(
+    /// Fails if this node cannot catch up with the log. Also returns the log's end.
+    async fn pending_account(
         &self,
-        params: &Params,
-        subjects: fn(Address) -> Subjects,
-    ) -> Result<PendingAccount> {
-        let mut args = Args::new(params);
-        let address: Address = args.required("address")?;
-        let id: BlockId = args.optional("block")?.unwrap_or_default();
-        if id.is_pending() {
-            let end = self.barrier.log_end().await?;
-            self.await_deferred(subjects(address), end).await?;
-            return self.pending_reads.account(address, end).await;
+        address: Address,
+        subjects: Subjects,
+    ) -> Result<(PendingAccount, Position)> {
+        let end = self.barrier.log_end().await?;
+        self.await_deferred(subjects, end).await?;
+        Ok((self.pending_reads.account(address, end).await?, end))
+    }
+
+    /// The nonce that the account's next transaction needs. Each of its transactions that waits for
+    /// Harrowgate counts as one. Only running those, and everybody else's, shows whether an
+    /// authorization or a creation spends more.
+    pub(super) async fn pending_nonce(&self, address: Address) -> Result<u64> {
+        let subjects = Subjects::nonce(address);
+        let (PendingAccount { account, is_partial, .. }, end) =
+            self.pending_account(address, subjects).await?;
+        if !is_partial {
+            return Ok(account.nonce);
         }
-        let account = block_with_state(&self.blocks, id).await?.account(address);
-        Ok(PendingAccount { account, ..PendingAccount::default() })
+        let outlooks = self.forecast(subjects, end).await?;
+        let [if_held, if_denied] =
+            outlooks.each_ref().map(|it| it.raised_nonce(address).unwrap_or(0).max(account.nonce));
+        if if_held != if_denied {
+            return Err(unrun("some sender", "waits for Harrowgate"));
+        }
+        Ok(if_held)
+    }
+}
+
+/// What a read gave on one state, or on the two scenarios of a forecast.
+pub struct Tried<T> {
+    pub first: T,
+    second: Option<T>,
+}
+
+impl<T> Tried<T> {
+    fn once(first: T) -> Self {
+        Self { first, second: None }
+    }
+
+    /// The one that needs more gas.
+    pub fn costliest(self, gas: impl Fn(&T) -> u64) -> T {
+        self.second.filter(|second| gas(second) > gas(&self.first)).unwrap_or(self.first)
     }
 }
 
@@ -158,36 +200,33 @@ pub fn may_lack_a_transaction<T>(result: &Result<T>) -> bool {
     matches!(result, Err(Error::Call(error)) if !matches!(error, CallError::Rejected(_)))
 }
 
-async fn balance(api: Arc<Api>, params: Params) -> Result<U256> {
-    let PendingAccount { account, is_partial, .. } = api.account(&params, Subjects::state).await?;
-    if is_partial {
-        mark_stale();
-    }
-    Ok(account.balance)
+fn address_and_block(params: &Params) -> Result<(Address, BlockId)> {
+    let mut args = Args::new(params);
+    Ok((args.required("address")?, args.optional("block")?.unwrap_or_default()))
 }
 
-/// Each transaction that waits for the hold list counts as one nonce, but code that runs as the
-/// account spends another for each contract that it creates.
-async fn nonce(api: Arc<Api>, params: Params) -> Result<U64> {
-    let PendingAccount { account, is_partial, has_unjudged, .. } =
-        api.account(&params, Subjects::nonce).await?;
-    if is_partial && account.has_code() {
-        let address = Args::new(&params).required("address")?;
-        if may_create(&*api.blocks.view().tip().block, address, account.code_hash) {
-            if has_unjudged {
-                return Err(unrun(address, "waits for Harrowgate"));
-            }
-            // Others can run its code at any moment, so no nonce is ever safe from them.
-            mark_stale();
-        }
+async fn balance(api: Arc<Api>, params: Params) -> Result<U256> {
+    let (address, id) = address_and_block(&params)?;
+    if !id.is_pending() {
+        return Ok(block_with_state(&api.blocks, id).await?.account(address).balance);
     }
-    Ok(U64::from(account.nonce))
+    let (pending, _) = api.pending_account(address, Subjects::state(address)).await?;
+    if pending.is_partial {
+        mark_stale();
+    }
+    Ok(pending.account.balance)
+}
+
+async fn nonce(api: Arc<Api>, params: Params) -> Result<U64> {
+    let (address, id) = address_and_block(&params)?;
+    if id.is_pending() {
+        return api.pending_nonce(address).await.map(U64::from);
+    }
+    Ok(U64::from(block_with_state(&api.blocks, id).await?.account(address).nonce))
 }
 
 async fn code(api: Arc<Api>, params: Params) -> Result<Json> {
-    let mut args = Args::new(&params);
-    let address: Address = args.required("address")?;
-    let id = args.optional("block")?.unwrap_or_default();
+    let (address, id) = address_and_block(&params)?;
     api.read_state(id, Subjects::state(address), move |state| json(&state.code(address))).await
 }
 

@@ -16,7 +16,7 @@ use alloy_primitives::{
     Address,
     map::{HashMap, HashSet},
 };
-use kestrel_chain::{AccountView, Chain, PriceFloor, Step, Tx};
+use kestrel_chain::{AccountView, Chain, ForecastCursor, ForecastInput, PriceFloor, Step, Tx};
 use kestrel_protocol::{Leg, Position, TxHash};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -61,18 +61,9 @@ pub struct PendingAccount {
     pub account: AccountView,
     /// Whether any accepted transaction waits so, in which case the balance may yet change.
     pub is_partial: bool,
-    /// Whether one of those is its own, and is counted in the nonce.
-    pub has_unjudged: bool,
     /// The nonce from which its transactions are deferred.
     pub deferred_from: Option<u64>,
     pub price_floor: Option<PriceFloor>,
-}
-
-/// A sender's accepted transactions that have yet to run.
-pub struct Unrun {
-    /// Its nonce without them.
-    pub judged_nonce: u64,
-    pub txs: Vec<Arc<Tx>>,
 }
 
 /// The pending block's whole state.
@@ -101,7 +92,7 @@ pub struct Questions {
 
 struct Snapshot {
     state: Arc<kestrel_chain::PendingState>,
-    /// The first transaction that the copy lacks.
+    /// The first record whose effects the copy may lack.
     first_unjudged: Option<Position>,
     reach: Reach,
     taken_at: Instant,
@@ -201,13 +192,9 @@ impl Pending {
         self.read_at(end, move |chain, reach| read_accounts(chain, &addresses, reach)).await.ok()
     }
 
-    /// What has yet to run of each sender, after every record before `end`.
-    pub async fn unrun(
-        &self,
-        senders: Vec<Address>,
-        end: Position,
-    ) -> Result<HashMap<Address, Arc<Unrun>>> {
-        self.read_at(end, move |chain, reach| read_unrun(chain, &senders, reach)).await
+    /// See [`Chain::forecast_input`]. `None` too if the driver is stuck.
+    pub async fn forecast_input(&self, cursor: Option<ForecastCursor>) -> Option<ForecastInput> {
+        self.ask(Position(0), move |chain, _| chain.forecast_input(cursor)).await.ok()?
     }
 
     /// Where the oldest deferred transaction was accepted, after every record before `end`.
@@ -259,9 +246,7 @@ impl Pending {
             let now_ms = now_ms + asked_at.elapsed().as_millis() as u64;
             let (taken_at, state) = (Instant::now(), Arc::new(chain.pending().snapshot_at(now_ms)));
             let next_at = taken_at + (taken_at.elapsed() * COPY_SPACING).min(LONGEST_SPACING);
-            let first_unjudged =
-                chain.steps_from(chain.executed_to()).find_map(Step::tx).map(|tx| tx.position);
-            Snapshot { state, first_unjudged, reach, taken_at, next_at }
+            Snapshot { state, first_unjudged: first_unjudged(chain), reach, taken_at, next_at }
         };
         latest.insert(futures::executor::block_on(self.ask(end, copy))?).reaching(end)
     }
@@ -278,32 +263,25 @@ pub fn stuck() -> Error {
     Error::Unavailable("cannot tell: this node's execution is behind; ask another".into())
 }
 
+/// The first record past the pending block that may run a transaction: its own, or a queued one.
+fn first_unjudged(chain: &Chain) -> Option<Position> {
+    if chain.pending().queued().next().is_some() {
+        return Some(chain.executed_to());
+    }
+    chain.steps_from(chain.executed_to()).find_map(Step::tx).map(|tx| tx.position)
+}
+
 fn unjudged(chain: &Chain, reach: Reach) -> impl Iterator<Item = &Arc<Tx>> {
     let start = chain.pending().end();
     chain.steps_from(start).take((reach.end.0 - start.0) as usize).filter_map(Step::tx)
 }
 
-fn read_unrun(chain: &Chain, senders: &[Address], reach: Reach) -> HashMap<Address, Arc<Unrun>> {
-    let pending = chain.pending();
-    let empty = |sender| Unrun { judged_nonce: pending.account(sender).nonce, txs: Vec::new() };
-    let mut all: HashMap<_, _> = senders.iter().map(|it| (*it, empty(*it))).collect();
-    for tx in unjudged(chain, reach).chain(pending.queued()) {
-        if let Some(unrun) = all.get_mut(&tx.sender)
-            && !pending.is_tombstoned(tx)
-        {
-            unrun.txs.push(tx.clone());
-        }
-    }
-    all.into_iter().map(|(sender, unrun)| (sender, Arc::new(unrun))).collect()
-}
-
 fn read_accounts(chain: &Chain, addresses: &[Address], reach: Reach) -> Vec<PendingAccount> {
     let pending = chain.pending();
-    let mut unjudged = unjudged(chain, reach).peekable();
-    let is_partial = unjudged.peek().is_some();
+    let is_partial = first_unjudged(chain).is_some_and(|first| first < reach.end);
     let mut nonces: HashMap<Address, HashSet<u64>> = HashMap::default();
     nonces.extend(addresses.iter().filter(|_| is_partial).map(|it| (*it, HashSet::default())));
-    for tx in unjudged {
+    for tx in unjudged(chain, reach) {
         if let Some(nonces) = nonces.get_mut(&tx.sender)
             && !pending.is_tombstoned(tx)
         {
@@ -313,22 +291,14 @@ fn read_accounts(chain: &Chain, addresses: &[Address], reach: Reach) -> Vec<Pend
     let account = |address: &Address| {
         let mut account = pending.account(*address);
         let deferred_from = pending.is_deferred(*address).then_some(account.nonce);
-        let mut has_unjudged = false;
         // Queued and deferred transactions count too, once those before them fill the gap.
         loop {
             account.nonce = pending.first_gap(*address, account.nonce);
             let is_unjudged = nonces.get(address).is_some_and(|it| it.contains(&account.nonce));
             if !is_unjudged {
                 let price_floor = pending.price_floor(*address);
-                return PendingAccount {
-                    account,
-                    is_partial,
-                    has_unjudged,
-                    deferred_from,
-                    price_floor,
-                };
+                return PendingAccount { account, is_partial, deferred_from, price_floor };
             }
-            has_unjudged = true;
             account.nonce += 1;
         }
     };

@@ -11,7 +11,7 @@ use crate::{
     limits::QUEUED_LOOKUPS,
     read::{
         barrier::{BEHIND, CROWDED, LogBarrier},
-        pending::{Pending, PendingAccount, Unrun},
+        pending::{Pending, PendingAccount},
     },
 };
 
@@ -23,20 +23,18 @@ const DEFERRALS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, s
 pub struct PendingReads {
     barrier: Arc<LogBarrier>,
     accounts: Batcher<(Address, Position), Option<PendingAccount>>,
-    unrun: Batcher<(Address, Position), Option<Arc<Unrun>>>,
     /// For each end, whether a transaction before it is deferred.
     deferrals: Batcher<Position, Option<bool>>,
 }
 
 impl PendingReads {
     pub fn spawn(pending: Arc<Pending>, barrier: Arc<LogBarrier>) -> Self {
-        let (for_accounts, for_unrun) = (pending.clone(), pending.clone());
+        let for_accounts = pending.clone();
         Self {
             barrier,
             accounts: Batcher::spawn(PENDING_READS, move |reads| {
                 read_all(for_accounts.clone(), reads)
             }),
-            unrun: Batcher::spawn(PENDING_READS, move |reads| find_unrun(for_unrun.clone(), reads)),
             deferrals: Batcher::spawn(DEFERRALS, move |ends| find_deferred(pending.clone(), ends)),
         }
     }
@@ -45,11 +43,6 @@ impl PendingReads {
     pub async fn account(&self, address: Address, end: Position) -> Result<PendingAccount> {
         self.barrier.reach(end).await?;
         self.accounts.submit((address, end)).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
-    }
-
-    /// What has yet to run of a sender, after every record before `end`.
-    pub async fn unrun(&self, sender: Address, end: Position) -> Result<Arc<Unrun>> {
-        self.unrun.submit((sender, end)).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
     }
 
     /// Whether any transaction before `end` is deferred.
@@ -68,16 +61,6 @@ async fn read_all(
         Some(accounts) => accounts.into_iter().map(Some).collect(),
         None => vec![None; ends.len()],
     }
-}
-
-async fn find_unrun(
-    pending: Arc<Pending>,
-    reads: Vec<(Address, Position)>,
-) -> Vec<Option<Arc<Unrun>>> {
-    let (senders, ends): (Vec<_>, Vec<_>) = reads.into_iter().unzip();
-    let end = ends.into_iter().max().unwrap_or_default();
-    let found = pending.unrun(senders.clone(), end).await.unwrap_or_default();
-    senders.iter().map(|sender| found.get(sender).cloned()).collect()
 }
 
 async fn find_deferred(pending: Arc<Pending>, ends: Vec<Position>) -> Vec<Option<bool>> {

@@ -59,7 +59,7 @@ pub fn delegation_sent_to(
 }
 
 /// The first answer that is no error. The cut comes only once the read has had time to answer.
-async fn across_cut(world: &World, rpc: &Rpc, method: &str, params: Value) -> Value {
+pub async fn across_cut(world: &World, rpc: &Rpc, method: &str, params: Value) -> Value {
     let cutting = async {
         loop {
             tokio::time::sleep(Duration::from_millis(500)).await;
@@ -117,8 +117,7 @@ async fn an_authorization_that_waits_for_the_hold_list_gives_no_nonce_that_it_wi
     world.stores().pause_builder();
     rpc.send(&withdrawal(bob(), 1)).await;
     rpc.send(&delegation(alice(), 0, alice(), 1, PAYEE)).await;
-    let error = rpc.error("eth_getTransactionCount", json!([alice().address, "pending"])).await;
-    assert_eq!(error["code"], -32002);
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(2));
     world.stores().resume_builder();
     let params = json!([alice().address, "pending"]);
     rpc.wait_for("eth_getTransactionCount", params, |nonce| *nonce == hex(2)).await;

@@ -2,12 +2,12 @@
 
 use alloy_consensus::TxLegacy;
 use alloy_primitives::{Address, B256, Bytes, TxKind, U64, U128, U256, hex};
-use kestrel_chain::testing::{self, Wallet, unsigned};
-use kestrel_protocol::{gateway, genesis::BulkWallets};
+use kestrel_chain::testing::{self, Then, Wallet, unsigned};
+use kestrel_protocol::{Reason, gateway, genesis::BulkWallets};
 use serde_json::{from_value, json};
 
 use crate::{
-    deferring::{delegation, delegation_sent_to},
+    deferring::{across_cut, delegation, delegation_sent_to},
     world::{PAYEE, Rpc, World, alice, bob, hex, withdrawal},
 };
 
@@ -78,7 +78,7 @@ async fn a_wallet_whose_funds_wait_for_the_hold_list_is_not_told_that_it_has_non
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn without_the_hold_list_only_what_accepted_transactions_can_change_is_in_doubt() {
+async fn without_the_hold_list_only_a_failure_behind_waiting_transactions_is_in_doubt() {
     let (world, rpc) = World::start().await;
     let estimate = async |call: &serde_json::Value| {
         let answer = rpc.try_call("eth_estimateGas", json!([call])).await;
@@ -96,9 +96,9 @@ async fn without_the_hold_list_only_what_accepted_transactions_can_change_is_in_
         [&[0xa9, 0x05, 0x9c, 0xbb], &PAYEE.into_word()[..], &B256::with_last_byte(1)[..]].concat();
     let leg = testing::withdraw_input(B256::ZERO, B256::repeat_byte(9), "bank-02");
     let cases = [
-        (from(alice(), BulkWallets::TOKEN, transfer.clone(), 0), Err(-32002)),
+        (from(alice(), BulkWallets::TOKEN, transfer.clone(), 0), Ok(())),
         (from(bob(), BulkWallets::TOKEN, transfer, 0), Ok(())),
-        (from(alice(), PAYEE, Vec::new(), 1), Err(-32002)),
+        (from(alice(), PAYEE, Vec::new(), 1), Ok(())),
         (from(bob(), PAYEE, Vec::new(), 1), Ok(())),
         (from(alice(), gateway::ADDRESS, leg, 1), Ok(())),
     ];
@@ -136,21 +136,20 @@ pub async fn gas_to_pay(rpc: &Rpc, to: Address, data: &str) -> Result<u64, i64> 
     gas.map(|gas| from_value::<U64>(gas).unwrap().to()).map_err(|it| it["code"].as_i64().unwrap())
 }
 
-/// Checks payments to a contract that one of Alice's accepted transactions will make.
-async fn assert_in_doubt_until_made(world: &World, rpc: &Rpc, made: Address) {
-    let (bare, with_data) =
-        tokio::join!(gas_to_pay(rpc, made, "0x"), gas_to_pay(rpc, made, "0x01"));
-    assert_eq!([bare, with_data], [Err(-32002); 2], "it was estimated as a plain payment");
+/// Checks that payments to a contract that a waiting transaction will make are estimated as they
+/// are once it has been made.
+async fn assert_has_gas_for_its_code(world: &World, rpc: &Rpc, made: Address) {
+    let estimate =
+        async || [gas_to_pay(rpc, made, "0x").await, gas_to_pay(rpc, made, "0x01").await];
+    let foreseen = estimate().await;
+    assert!(foreseen.iter().all(|gas| gas.is_ok_and(|gas| gas > 43_000)), "{foreseen:?}");
     world.stores().resume_builder();
     rpc.wait_for("eth_getCode", json!([made, "pending"]), |code| code != "0x").await;
-    for data in ["0x", "0x01"] {
-        let gas = gas_to_pay(rpc, made, data).await.unwrap();
-        assert!(gas > 43_000, "{gas} gas cannot store a slot");
-    }
+    assert_eq!(foreseen, estimate().await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_payment_to_what_its_senders_waiting_call_of_a_factory_will_make_is_in_doubt() {
+async fn a_payment_to_what_its_senders_waiting_call_of_a_factory_will_make_gets_its_gas() {
     let check = async |data: &[u8], is_queued: bool| {
         let (world, rpc, factory) = with_factory().await;
         let making = alice().sign(unsigned(1, factory.into(), 0, data.into()));
@@ -164,41 +163,41 @@ async fn a_payment_to_what_its_senders_waiting_call_of_a_factory_will_make_is_in
             rpc.send(&making).await;
         }
         rpc.send(&alice().pay(2, PAYEE, 1)).await;
-        assert_in_doubt_until_made(&world, &rpc, factory.create(1)).await;
+        assert_has_gas_for_its_code(&world, &rpc, factory.create(1)).await;
     };
     tokio::join!(check(&[1], false), check(&[], false), check(&[], true));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_payment_to_what_a_delegated_wallets_waiting_claim_will_make_is_in_doubt() {
+async fn a_payment_to_what_a_delegated_wallets_waiting_claim_will_make_gets_its_gas() {
     let (world, rpc, factory) = with_factory().await;
     // The authorization spends her nonce 0, and the call that comes with it nonce 1.
     world.stores().append(delegation(bob(), 1, alice(), 0, factory));
     world.finalize(&rpc).await;
     begin_outage(&world, &rpc, 2).await;
     rpc.send(&alice().claim(2, B256::repeat_byte(7), 1)).await;
-    assert_in_doubt_until_made(&world, &rpc, alice().address.create(3)).await;
+    assert_has_gas_for_its_code(&world, &rpc, alice().address.create(3)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_waiting_payment_counts_as_running_code_if_the_creation_of_its_payee_waits_too() {
+async fn an_estimate_allows_for_a_waiting_payment_to_a_factory_whose_creation_waits_too() {
     let (world, rpc) = World::start().await;
     begin_outage(&world, &rpc, 0).await;
     rpc.send(&bob().sign(unsigned(1, TxKind::Create, 0, FACTORY.into()))).await;
     let factory = bob().address.create(1);
     rpc.send(&alice().sign(unsigned(0, factory.into(), 0, Vec::new()))).await;
-    assert_in_doubt_until_made(&world, &rpc, factory.create(1)).await;
+    assert_has_gas_for_its_code(&world, &rpc, factory.create(1)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_waiting_payment_counts_as_running_code_if_the_delegation_of_its_payee_waits_too() {
+async fn an_estimate_allows_for_a_waiting_payment_to_a_wallet_whose_delegation_waits_too() {
     let (world, rpc, factory) = with_factory().await;
     begin_outage(&world, &rpc, 1).await;
     // The authorization spends the wallet's nonce 0, and the call that comes with it nonce 1.
     let wallet = Wallet::new(77);
     rpc.send(&delegation(bob(), 2, wallet, 0, factory)).await;
     rpc.send(&alice().sign(unsigned(0, wallet.address.into(), 0, Vec::new()))).await;
-    assert_in_doubt_until_made(&world, &rpc, wallet.address.create(2)).await;
+    assert_has_gas_for_its_code(&world, &rpc, wallet.address.create(2)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -223,4 +222,76 @@ async fn a_payment_is_estimated_behind_its_senders_waiting_payments_and_legs() {
         rpc.send(&tx).await;
     }
     assert_eq!(gas_to_pay(&rpc, PAYEE, "0x").await, Ok(21_000));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_estimate_allows_for_a_payee_that_another_senders_waiting_call_will_make() {
+    let (world, rpc, factory) = with_factory().await;
+    begin_outage(&world, &rpc, 1).await;
+    rpc.send(&bob().sign(unsigned(2, factory.into(), 0, Vec::new()))).await;
+    assert_has_gas_for_its_code(&world, &rpc, factory.create(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_estimate_allows_for_a_waiting_delegation_that_was_sent_to_another_account() {
+    let (world, rpc, factory) = with_factory().await;
+    begin_outage(&world, &rpc, 1).await;
+    let wallet = Wallet::new(77);
+    rpc.send(&delegation_sent_to(PAYEE, bob(), 2, wallet, 0, factory)).await;
+    rpc.send(&alice().sign(unsigned(0, wallet.address.into(), 0, Vec::new()))).await;
+    assert_has_gas_for_its_code(&world, &rpc, wallet.address.create(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_estimate_allows_for_a_payee_that_is_made_only_if_a_leg_is_denied() {
+    let (world, rpc, factory) = with_factory().await;
+    world.stores().deny(withdrawal(bob(), 1).hash, Reason::AllocationRevoked);
+    begin_outage(&world, &rpc, 1).await;
+    // Another node took this rival for the withdrawal's nonce.
+    world.stores().append(bob().sign(unsigned(1, factory.into(), 0, Vec::new())));
+    assert_has_gas_for_its_code(&world, &rpc, factory.create(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_estimate_allows_for_a_deferred_call_that_a_waiting_cut_will_run() {
+    let (world, rpc, factory) = with_factory().await;
+    rpc.send(&bob().heavy(1, 100_000, Then::Stop)).await;
+    rpc.send(&bob().sign(unsigned(2, factory.into(), 0, Vec::new()))).await;
+    world.stores().pause_builder();
+    world.stores().propose();
+    assert_has_gas_for_its_code(&world, &rpc, factory.create(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_estimate_waits_for_its_senders_call_that_the_forecast_defers() {
+    let (world, rpc, factory) = with_factory().await;
+    begin_outage(&world, &rpc, 1).await;
+    rpc.send(&alice().heavy(0, 100_000, Then::Stop)).await;
+    rpc.send(&alice().sign(unsigned(1, factory.into(), 0, Vec::new()))).await;
+    let payment = json!([{ "from": alice().address, "to": factory.create(1) }]);
+    let gas = across_cut(&world, &rpc, "eth_estimateGas", payment).await;
+    assert!(from_value::<U64>(gas).unwrap() > U64::from(43_000));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_payment_of_coins_that_a_waiting_transaction_spends_gets_no_estimate() {
+    let (world, rpc) = World::start().await;
+    begin_outage(&world, &rpc, 0).await;
+    let most = testing::BALANCE / 4 * 3;
+    rpc.send(&alice().pay(0, PAYEE, most)).await;
+    let again = json!([{ "from": alice().address, "to": PAYEE, "value": U128::from(most) }]);
+    assert_eq!(rpc.error("eth_estimateGas", again).await["code"], -32002);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_pending_nonce_counts_a_waiting_authorization_unless_a_leg_decides_whether_it_runs() {
+    let (world, rpc) = World::start().await;
+    begin_outage(&world, &rpc, 0).await;
+    let (sure, unsure) = (Wallet::new(77), Wallet::new(78));
+    rpc.send(&delegation_sent_to(PAYEE, alice(), 0, sure, 0, Address::ZERO)).await;
+    rpc.send(&delegation_sent_to(PAYEE, bob(), 1, unsure, 0, PAYEE)).await;
+    assert_eq!(rpc.pending_nonce(sure).await, hex(1));
+    let error = rpc.error("eth_getTransactionCount", json!([unsure.address, "pending"])).await;
+    assert_eq!(error["code"], -32002);
+    assert_eq!(rpc.pending_nonce(bob()).await, hex(2));
 }

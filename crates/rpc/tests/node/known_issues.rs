@@ -2,16 +2,13 @@
 
 use std::future::pending;
 
-use kestrel_chain::testing::{Wallet, unsigned};
 use kestrel_net::{CallError, Caller};
 use kestrel_rpc::{FetchBlock, Page};
 use serde_json::{Value, json};
 
 use crate::{
-    deferring::delegation_sent_to,
-    estimating::{begin_outage, gas_to_pay, with_factory},
     restarting::some_history,
-    world::{PAYEE, World, alice, bob},
+    world::{PAYEE, World, bob},
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -32,26 +29,4 @@ async fn a_new_node_says_that_a_hash_is_unknown_before_it_has_checked_every_bloc
     let cannot_tell = receipt.as_ref().is_err_and(|error| error["code"] == -32002);
     assert!(!cannot_tell, "a new node could not say that a hash is unknown");
     assert_eq!(receipt, Ok(Value::Null));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a payment to a contract was estimated as a plain one")]
-async fn an_estimate_allows_for_a_payee_that_another_senders_waiting_call_will_make() {
-    let (world, rpc, factory) = with_factory().await;
-    begin_outage(&world, &rpc, 1).await;
-    rpc.send(&bob().sign(unsigned(2, factory.into(), 0, Vec::new()))).await;
-    let gas = gas_to_pay(&rpc, factory.create(1), "0x").await;
-    assert_ne!(gas, Ok(21_000), "a payment to a contract was estimated as a plain one");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a payment to a contract was estimated as a plain one")]
-async fn an_estimate_allows_for_a_waiting_delegation_that_was_sent_to_another_account() {
-    let (world, rpc, factory) = with_factory().await;
-    begin_outage(&world, &rpc, 1).await;
-    let wallet = Wallet::new(77);
-    rpc.send(&delegation_sent_to(PAYEE, bob(), 2, wallet, 0, factory)).await;
-    rpc.send(&alice().sign(unsigned(0, wallet.address.into(), 0, Vec::new()))).await;
-    let gas = gas_to_pay(&rpc, wallet.address.create(1), "0x").await;
-    assert_ne!(gas, Ok(21_000), "a payment to a contract was estimated as a plain one");
 }

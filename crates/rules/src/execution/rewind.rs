@@ -111,6 +111,7 @@ impl<E: Executor> Execution<E> {
         body.refusals.truncate(mark.refusals);
         body.entries.truncate(mark.entries);
         body.voids.retain(|position| *position < end);
+        body.raised_nonces.retain(|(index, _)| *index < mark.txs);
         body.records.truncate((end.0 - self.start.position.0) as usize);
         if mark.entries == 0 {
             self.env = self.start_env.clone();

@@ -197,6 +197,9 @@ impl<E: Executor> Execution<E> {
         self.progress.used.gas += executed.gas_used;
         self.progress.used.bytes += tx.raw.len() as u64;
         let authorities = std::mem::take(&mut executed.authorities);
+        let own = executed.spent_further_nonces.then_some(tx.sender);
+        let (raised, index) = (authorities.iter().map(|it| it.0).chain(own), self.body.txs.len());
+        self.body.raised_nonces.extend(raised.map(|address| (index, address)));
         self.body.include(tx, executed, legs);
         self.after_nonce_rose(tx.sender, tx.nonce);
         for (authority, old_nonce) in authorities {

@@ -1,0 +1,164 @@
+//! What the accepted transactions will do once Harrowgate answers for them.
+//!
+//! Execution stops at the first question that the hold list has not answered. A [`Forecast`] goes on
+//! from there in two scenarios: every further leg is held, or every one is denied. Each builds
+//! ordinary blocks, which nobody else sees. So whatever turns on at most one of Harrowgate's answers
+//! comes out as in one of the two, unless it depends on a block's time, number or hash.
+//!
+//! A scenario keeps one block and its state, and executes each record once.
+
+use std::sync::Arc;
+
+use alloy_primitives::Address;
+use alloy_primitives::map::AddressSet;
+use kestrel_protocol::holds::HoldEntry;
+use kestrel_protocol::{Answer, Denial, HoldPoint, Position, Question, Reason};
+use kestrel_rules::meter::Work;
+
+use crate::{Block, ExecutorKind, PendingBlock, PendingState, StateView, Step, Stop, next_cut_ms};
+
+/// Why a leg was denied changes no state.
+const DENIED: Answer = Answer::Denied(Denial { leg: 0, reason: Reason::AllocationRevoked });
+
+/// How far a forecast has come, which [`Chain::forecast_input`](crate::Chain::forecast_input) needs.
+#[derive(Clone, Copy)]
+pub struct ForecastCursor {
+    pub(crate) origin: Origin,
+    /// The first record that it has not executed.
+    pub end: Position,
+    /// What making it has cost.
+    pub(crate) work: Work,
+}
+
+/// What the chain knew when a forecast began.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Origin {
+    pub holds: HoldPoint,
+    pub last_void: Option<Position>,
+    pub executed_to: Position,
+}
+
+/// What a chain hands to a forecast, which runs on another thread.
+pub struct ForecastInput {
+    /// `None` if the forecast goes on from where it is.
+    pub(crate) start: Option<Start>,
+    pub(crate) steps: Vec<Step>,
+    /// The chain's, which `steps` may fall short of.
+    pub log_end: Position,
+}
+
+pub(crate) struct Start {
+    pub origin: Origin,
+    pub executor: ExecutorKind,
+    pub tip: Arc<Block>,
+    /// The hold list past `tip`.
+    pub listed: Vec<HoldEntry>,
+}
+
+pub struct Forecast {
+    origin: Origin,
+    /// The hold list's entries from this index on.
+    listed: (u64, Vec<HoldEntry>),
+    scenarios: [Scenario; 2],
+}
+
+impl Forecast {
+    /// Executes `input`, which was made for the cursor of `old`.
+    pub fn advance(old: Option<Self>, input: ForecastInput) -> Self {
+        let mut forecast = input.start.map(Self::new).or(old).expect("a first input has a start");
+        let (listed, steps) = (&forecast.listed, &Vec::from_iter(&input.steps));
+        // Sealing may wait for rayon's threads, so it cannot run on one of them.
+        std::thread::scope(|scope| {
+            let [held, denied] = &mut forecast.scenarios;
+            scope.spawn(|| denied.run(listed, steps));
+            held.run(listed, steps);
+        });
+        forecast
+    }
+
+    fn new(Start { origin, executor, tip, listed }: Start) -> Self {
+        let scenario = |answer| Scenario {
+            answer,
+            pending: PendingBlock::on(executor, tip.clone()),
+            sealed_work: 0,
+            raised: Arc::default(),
+            noted_raises: 0,
+        };
+        let scenarios = [Answer::Held, DENIED].map(scenario);
+        Self { origin, listed: (tip.holds().len, listed), scenarios }
+    }
+
+    pub fn cursor(&self) -> ForecastCursor {
+        let work = self.scenarios.iter().map(|it| it.sealed_work + it.pending.work()).sum();
+        ForecastCursor { origin: self.origin, end: self.scenarios[0].pending.end(), work }
+    }
+
+    /// If every leg is held, and if every leg is denied, for a transaction that is sent at `now_ms`.
+    pub fn outlooks(&self, now_ms: u64) -> [Outlook; 2] {
+        self.scenarios.each_ref().map(|Scenario { pending, raised, .. }| Outlook {
+            state: pending.snapshot_at(now_ms),
+            deferred: pending.deferred_senders().collect(),
+            raised: raised.clone(),
+        })
+    }
+}
+
+struct Scenario {
+    /// To every question about legs that the hold list has not answered.
+    answer: Answer,
+    pending: PendingBlock,
+    sealed_work: Work,
+    /// See [`PendingBlock::raised_nonces`], of which this many are in the set.
+    raised: Arc<AddressSet>,
+    noted_raises: usize,
+}
+
+impl Scenario {
+    fn run(&mut self, (first_listed, listed): &(u64, Vec<HoldEntry>), steps: &[&Step]) {
+        let Some(last) = steps.last() else { return };
+        // A builder that came back now would name this end.
+        let end_ms = next_cut_ms(self.pending.params(), last.timestamp_ms());
+        let (first, assumed) = (self.pending.end(), self.answer.clone());
+        let mut answers = |index: u64, question: &Question| {
+            let entry = listed.get((index - first_listed) as usize);
+            Some(match (entry.filter(|it| it.question == question.digest()), question) {
+                (Some(entry), _) => entry.answer.clone(),
+                (None, Question::Open { .. }) => Answer::End { end_ms, amendment: None },
+                (None, Question::Legs { .. }) => assumed.clone(),
+            })
+        };
+        loop {
+            let rest = &steps[(self.pending.end().0 - first.0) as usize..];
+            let stop = self.pending.run(rest, rest.len(), &mut answers);
+            for &(_, address) in &self.pending.raised_nonces()[self.noted_raises..] {
+                Arc::make_mut(&mut self.raised).insert(address);
+                self.noted_raises += 1;
+            }
+            if stop != Stop::Ended {
+                return;
+            }
+            self.sealed_work += self.pending.work();
+            self.pending.seal_and_become_child();
+            self.noted_raises = 0;
+        }
+    }
+}
+
+/// One scenario at one moment, to read on any thread.
+pub struct Outlook {
+    pub state: PendingState,
+    deferred: AddressSet,
+    raised: Arc<AddressSet>,
+}
+
+impl Outlook {
+    /// Whether `sender` is deferred before it has used this nonce.
+    pub fn defers(&self, sender: Address, nonce: u64) -> bool {
+        self.deferred.contains(&sender) && self.state.account(sender).nonce <= nonce
+    }
+
+    /// The account's nonce, if counting its transactions would fall short of it.
+    pub fn raised_nonce(&self, address: Address) -> Option<u64> {
+        self.raised.contains(&address).then(|| self.state.account(address).nonce)
+    }
+}

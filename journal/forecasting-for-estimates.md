@@ -1,0 +1,39 @@
+# Estimates run the waiting transactions, and no longer guess about them
+
+**Problem.** Execution stops at the first question that Harrowgate has not answered, and a new transaction runs after everything that waits there. [Earlier fixes](an-estimate-for-a-factorys-contract.md) guessed
+from the shape of the sender's waiting transactions whether they might give its payee code, and a scan of opcodes guessed whether an account might spend further nonces. Two tests still showed a payment
+to a contract estimated at 21,000 gas, which then ran out of gas and paid. The guesses also failed good estimates, such as that of any payment behind its sender's token transfer.
+
+That entry argued that counting other senders' transactions would let any wallet stop every estimate. It assumed that a transaction cannot be run until Harrowgate has answered. A model that reviewed the open bugs saw that it can.
+
+## What to run
+
+| Option | Verdict |
+| --- | --- |
+| More guesses | Only running a call shows what it makes. |
+| Go on as if every leg were held, as the review proposed | It passes both tests. It misses whatever happens only if a leg is denied, such as a rival for that leg's nonce, and it promises success to a wallet whose funds hang on a leg. |
+| That, and the state after the last judged transaction | That state is no possible future, since waiting transactions with no leg run in any case. |
+| **Two scenarios: every leg held, and every leg denied** | Chosen. An estimate is the larger of the two, and "cannot tell" if either fails. |
+
+Only the last was built. Each scenario is an ordinary `PendingBlock` with assumed answers, and seals blocks that nobody sees, so there is no second copy of any rule. Reads of balances and storage still come from the judged state,
+marked stale, since they promise what has happened.
+
+**One forecast serves all readers.** It starts at the first read that needs it, and is extended as the log grows. The first plan started it again whenever Harrowgate answered. But while a backlog is worked off
+answers arrive all the time, and each read would have run the whole backlog twice. So a forecast that has cost over 100 ms is kept until half of its backlog is done.
+
+**Nonces.** A kept forecast may include a transaction that has since been refused, so its nonces cannot simply be reported. The pending nonce is still counted, and the forecast corrects only accounts
+that spent a nonce on an authorization or a creation.
+
+This deleted the outline of a transaction, the search of a sender's waiting ones, and the scan of opcodes. The index of transactions that name an account to which they give code stays, for deferred transactions only.
+A new transaction overtakes those, so waiting for them is a courtesy.
+
+## What no estimate can promise
+
+Suppose that n legs wait, each of which sets a bit in a contract, and that the payee does costly work only if the hash of those bits has a certain value. Harrowgate may hold any subset of the legs, and
+to find the costly one a node must try 2^n. A node could instead refuse every estimate that reads anything that a waiting leg might write, but it cannot know that set without the same search.
+And a transaction that is accepted between the estimate and the send has the same effect with no outage at all, as on Ethereum.
+
+The bound that holds is this: an estimate suffices if what the transaction does turns on at most one of the answers that were open when the forecast began, and not on a block's time, number or hash.
+
+**Tests.** `each_scenario_comes_true_if_harrowgate_answers_as_it_assumed` compares both scenarios with what a chain then does, on seeded traffic. `estimating` in the rpc node's tests has the two that were expected to fail,
+a payee that exists only if a leg is denied, and a deferred call that only a waiting cut would run, which the old code did not even mark as stale. Four tests that expected -32002 now expect the very gas that is estimated after the outage.
