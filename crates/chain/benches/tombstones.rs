@@ -19,7 +19,7 @@ fn main() {
     println!("tombstones  empty_block_us  refusal_us  checkpoint_bytes");
     for _ in 0..=10 {
         let mut child = |txs| {
-            log.cut(head.params.carry_ms);
+            log.outwait_queue(&head.params);
             (0..txs).for_each(|_| drop(log.append(traffic.next_tx())));
             let started = Instant::now();
             let block = Arc::new(child_with(head.clone(), log.from(head.end())));

@@ -252,6 +252,14 @@ impl Log {
         self.steps.push(Step::Cut { timestamp_ms: self.now_ms });
     }
 
+    /// Cuts in every interval, as a log that is up does, until whatever is queued has timed out.
+    pub fn outwait_queue(&mut self, params: &Params) {
+        let until_ms = self.now_ms + params.carry_ms;
+        while self.now_ms < until_ms {
+            self.cut(next_cut_ms(params, self.now_ms) - self.now_ms);
+        }
+    }
+
     pub fn from(&self, position: Position) -> &[Step] {
         &self.steps[position.0 as usize..]
     }

@@ -2,6 +2,7 @@
 //! and deferred senders, and the budgets for work.
 
 mod changes;
+mod outages;
 mod queue;
 mod refusing;
 mod tombstones;
@@ -18,6 +19,7 @@ use crate::budgets::Budgets;
 use crate::meter::Work;
 use crate::{BlockEnv, Tx, v1};
 pub use changes::TombstoneChanges;
+use outages::Outages;
 use queue::Queue;
 pub use tombstones::PriceFloor;
 use tombstones::{Standing, Tombstone, Tombstones};
@@ -40,6 +42,7 @@ pub(crate) enum Edit {
     Budgets(Budgets),
     Standing(Address, Standing),
     Served(Served),
+    Outage { end_ms: u64, excused_ms: Option<u64> },
 }
 
 /// It is serialized as the edits that build it.
@@ -47,6 +50,7 @@ pub(crate) enum Edit {
 #[serde(into = "Edits", try_from = "Edits")]
 pub struct CrossBlockState {
     pub(crate) queue: Queue,
+    pub(crate) outages: Outages,
     pub(crate) tombstones: Tombstones,
     /// The senders that have been refused at their next nonce since the last cut, with that nonce.
     pub(crate) blocked: BTreeMap<Address, u64>,
@@ -89,6 +93,13 @@ impl CrossBlockState {
     /// Whether this transaction was refused, and its nonce is still unspent.
     pub fn is_tombstoned(&self, sender: Address, nonce: u64, hash: TxHash) -> bool {
         self.tombstones.has(sender, nonce, hash)
+    }
+
+    /// Whether a transaction of `sender` with this unspent nonce was refused. A price floor keeps only
+    /// the highest nonce of the tombstones that it stands for, so it counts for every lower one too.
+    pub(crate) fn has_refused(&self, sender: Address, nonce: u64) -> bool {
+        self.tombstones.has_nonce(sender, nonce)
+            || self.price_floor(sender).is_some_and(|floor| nonce <= floor.nonce)
     }
 
     pub fn price_floor(&self, sender: Address) -> Option<PriceFloor> {
@@ -139,6 +150,9 @@ impl CrossBlockState {
                 Edit::Standing(sender, self.tombstones.set_standing(sender, new))
             }
             Edit::Served(new) => Edit::Served(std::mem::replace(&mut self.turns.served, new)),
+            Edit::Outage { end_ms, excused_ms } => {
+                Edit::Outage { end_ms, excused_ms: self.outages.set(end_ms, excused_ms) }
+            }
         }
     }
 
@@ -152,6 +166,10 @@ impl CrossBlockState {
         // What a later version added is left out while it is empty, as it always is before that.
         if self.turns.served != Served::default() {
             hasher.update(postcard::to_stdvec(&self.turns.served).expect("it can be encoded"));
+        }
+        if !self.outages.by_end.is_empty() {
+            let outages = ("outages", &self.outages.by_end);
+            hasher.update(postcard::to_stdvec(&outages).expect("they can be encoded"));
         }
         hasher.finalize()
     }
@@ -195,8 +213,10 @@ impl From<CrossBlockState> for Edits {
         let budgets = (state.budgets != Budgets::default()).then_some(Edit::Budgets(state.budgets));
         let served =
             (state.turns.served != Served::default()).then_some(Edit::Served(state.turns.served));
+        let outages = (state.outages.by_end.iter())
+            .map(|(&end_ms, &excused_ms)| Edit::Outage { end_ms, excused_ms: Some(excused_ms) });
         let edits = queued.chain(limits).chain(blocked).chain(floors).chain(tombstones);
-        Self(edits.chain(turns).chain(budgets).chain(served).collect())
+        Self(edits.chain(turns).chain(budgets).chain(served).chain(outages).collect())
     }
 }
 
@@ -221,7 +241,8 @@ impl TryFrom<Edits> for CrossBlockState {
                 | Edit::PriceFloor(..)
                 | Edit::Budgets(_)
                 | Edit::Standing(..)
-                | Edit::Served(_) => true,
+                | Edit::Served(_)
+                | Edit::Outage { .. } => true,
             };
             is_sound.then(|| state.apply(edit)).ok_or("the cross-block state is damaged")?;
         }

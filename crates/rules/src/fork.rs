@@ -30,6 +30,13 @@ pub enum Fork {
     /// When the room for tombstones is full, the sender that takes most of it loses one. Before,
     /// the sender that added one did.
     GreediestLosesTombstone,
+
+    /// An outage of the log counts as one block interval of a queued transaction's wait. Before, all
+    /// of it counted.
+    OutagesAreExcused,
+    /// A transaction that times out because the nonce that it lacks was refused gets
+    /// `earlier_transaction_refused`, not `nonce_gap`.
+    RefusalIsNoGap,
 }
 
 impl Fork {
@@ -46,6 +53,7 @@ impl Fork {
             | Self::RefusalPlaces
             | Self::DeferredLines
             | Self::GreediestLosesTombstone => 3,
+            Self::OutagesAreExcused | Self::RefusalIsNoGap => 4,
         }
     }
 }

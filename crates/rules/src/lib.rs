@@ -11,7 +11,7 @@
 //!
 //! - A block is a function of its parent, its range of the log and the answers to its questions.
 //! - Each transaction is included, refused or queued, unless it is a copy of one that is queued or
-//!   has a tombstone. A queued one ends by the first step timestamped `carry_ms` after it.
+//!   has a tombstone. A queued one ends once the log has been up for `carry_ms` after it.
 //! - Every operation is [metered](meter). What is too heavy to run at once is deferred until after a
 //!   cut, so the work between a payment and the end of its block is bounded.
 //! - A hash that has been refused is never included.

@@ -113,7 +113,7 @@ impl Bench {
         let (_, mut head) = testing::genesis(testing::params(), &[]);
         let mut refuse = |count| {
             (0..count).for_each(|_| drop(log.append(traffic.next_tx())));
-            log.cut(head.params.carry_ms);
+            log.outwait_queue(&head.params);
             log.cut(0);
             let (steps, params) = (Vec::from_iter(log.from(head.end())), head.params.clone());
             let (started, mut work) = (ThreadTime::now(), 0.0);

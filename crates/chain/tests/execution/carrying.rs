@@ -27,6 +27,7 @@ fn a_gap_that_stays_open_is_refused_by_the_first_timestamp_after_the_carry_time(
     let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
     let early = chain.send(alice.pay(1, bob.address, 1));
     chain.block();
+    (0..14).for_each(|_| chain.cut());
     chain.log.cut(early.timestamp_ms + 29_999 - chain.log.now_ms);
     assert_eq!(chain.build().refusals(), []);
     chain.log.cut(1);

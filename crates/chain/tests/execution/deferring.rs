@@ -84,7 +84,7 @@ fn ten_thousand_wallets_get_only_the_work_that_they_bring_and_are_refused_for_fr
     assert_eq!((included(&block), block.queued().count()), (vec![payment.hash], 10_000));
     assert!(work < 50 * MS + LARGE + 10_001 * (SMALL + 6_000), "{work} ns");
 
-    chain.log.cut(28_000);
+    (0..14).for_each(|_| chain.cut());
     let block = chain.commit(chain.build().seal());
     assert_eq!(block.refusals, [], "none has waited 30 s");
     let (ran, block) = (block.txs.len(), chain.block());
@@ -148,18 +148,19 @@ fn senders_take_turns_and_one_keeps_its_turn_until_the_budget_ends() {
 
 #[test]
 fn one_that_has_waited_too_long_takes_its_senders_later_ones_with_it() {
-    let mut chain = among(2, 80);
-    let (mallory, alice) = (chain.wallets[0], chain.wallets[1]);
-    chain.send(mallory.heavy(0, WHOLE_BUDGET, Then::Stop));
+    let mut chain = Harness::with(|params| (params.block_interval_ms, params.carry_ms) = (80, 800));
+    let (alice, mallory) = alice_and_bob();
+    // It overdraws the budget by more than the next ten cuts bring.
+    chain.send(mallory.heavy(0, 8 * WHOLE_BUDGET, Then::Stop));
     let heavy = chain.send(alice.heavy(0, HEAVY, Then::Stop));
     chain.log.now_ms += 5;
     let later = chain.send(alice.pay(1, mallory.address, 1));
     chain.block();
-    chain.log.cut(30_000);
-    assert_eq!(chain.commit(chain.build().seal()).txs.len(), 1);
+    chain.log.outwait_queue(&chain.params);
     let expected =
         [(heavy.hash, Reason::DeferredTooLong), (later.hash, Reason::EarlierTransactionRefused)];
-    assert_eq!(refused(&chain.block()), expected);
+    let block = chain.block();
+    assert_eq!((block.txs.len(), refused(&block)), (1, expected.into()));
     let again = chain.send(alice.pay(0, mallory.address, 2));
     assert_eq!(included(&chain.block()), [again.hash]);
 }

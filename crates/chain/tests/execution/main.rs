@@ -26,3 +26,4 @@ mod validating;
 mod vectors;
 mod verifying;
 mod version_3;
+mod version_4;

@@ -40,6 +40,7 @@ fn for_each_block(
                 traffic.play(&mut chain, if seed % 2 == 1 { 4 } else { 12 });
             } else {
                 chain.log.cut(chain.params.carry_ms);
+                chain.log.outwait_queue(&chain.params);
             }
             while let pending = chain.build()
                 && pending.has_ended()

@@ -169,6 +169,11 @@ impl Tombstones {
         self.by_nonce.contains_key(&(sender, nonce, hash))
     }
 
+    pub fn has_nonce(&self, sender: Address, nonce: u64) -> bool {
+        let next = self.by_nonce.get_next(&(sender, nonce, B256::ZERO));
+        next.is_some_and(|(found, _)| (found.0, found.1) == (sender, nonce))
+    }
+
     pub fn has_exactly(&self, Tombstone { sender, nonce, hash, price }: &Tombstone) -> bool {
         self.by_nonce.get(&(*sender, *nonce, *hash)) == Some(price)
     }

@@ -92,6 +92,9 @@ impl<E: Executor> Execution<E> {
 
     /// Does what the time of `step` brings.
     pub(super) fn move_clock(&mut self, step: &Step) {
+        if self.env.has(Fork::OutagesAreExcused) {
+            self.excuse_outage(step.timestamp_ms());
+        }
         self.progress.budgets.take_income_until(&self.env.params, step.timestamp_ms());
         let is_cut = matches!(step, Step::Cut { .. });
         while is_cut && let Some((&sender, _)) = self.cross_block.blocked.first_key_value() {
@@ -111,13 +114,35 @@ impl<E: Executor> Execution<E> {
         }
     }
 
+    /// A log that is up cuts in every interval, so a longer silence before `now_ms` was an outage.
+    fn excuse_outage(&mut self, now_ms: u64) {
+        let Some(newest) = self.cross_block.queued().next_back() else { return };
+        // What version 1 left queued is newer than the budgets' clock.
+        let last_ms = self.progress.budgets.clock_ms.max(newest.timestamp_ms);
+        let excused_ms = now_ms.saturating_sub(last_ms + self.env.params.block_interval_ms);
+        if excused_ms > 0 {
+            self.edit(Edit::Outage { end_ms: now_ms, excused_ms: Some(excused_ms) });
+        }
+    }
+
+    /// The oldest queued transaction, and how long it has waited while the log was up.
+    fn longest_waiting(&mut self) -> Option<(Position, u64)> {
+        let oldest = self.cross_block.queue.oldest().map(|tx| (tx.position, tx.timestamp_ms));
+        let since_ms = oldest.map_or(u64::MAX, |(_, accepted_ms)| accepted_ms);
+        while let Some(end_ms) = self.cross_block.outages.first_over_by(since_ms) {
+            self.edit(Edit::Outage { end_ms, excused_ms: None });
+        }
+        let (position, accepted_ms) = oldest?;
+        let passed_ms = self.progress.now_ms.saturating_sub(accepted_ms);
+        Some((position, passed_ms.saturating_sub(self.cross_block.outages.total_ms)))
+    }
+
     fn expire(&mut self) {
         let (now_ms, carry_ms) = (self.progress.now_ms, self.env.params.carry_ms);
-        let wait_ms = longest_wait_ms(&self.env.params);
-        while let Some(tx) = self.cross_block.queue.oldest()
-            && tx.timestamp_ms.saturating_add(wait_ms) <= now_ms
+        while let Some((position, waited_ms)) = self.longest_waiting()
+            && waited_ms >= longest_wait_ms(&self.env.params)
         {
-            self.give_up(tx.position);
+            self.give_up(position);
         }
         while let Some(sender) = self.cross_block.v1_limits.first_forgiven(now_ms, carry_ms) {
             self.edit(Edit::SenderLimit(sender, None));
@@ -130,10 +155,19 @@ impl<E: Executor> Execution<E> {
         if self.cross_block.turns.has(tx.sender) && tx.nonce == self.nonce(tx.sender) {
             self.drop_with_later(&tx, Reason::DeferredTooLong, 0);
             self.end_turn_if_done(tx.sender);
-        } else if self.env.has(Fork::GapNeedsMissingNonce) && self.missing_nonce(&tx).is_none() {
-            self.refuse(&tx, Reason::DeferredTooLong);
         } else {
-            self.refuse(&tx, Reason::NonceGap);
+            self.refuse(&tx, self.why_it_never_ran(&tx));
+        }
+    }
+
+    fn why_it_never_ran(&self, tx: &Tx) -> Reason {
+        let was_refused = |nonce| {
+            self.env.has(Fork::RefusalIsNoGap) && self.cross_block.has_refused(tx.sender, nonce)
+        };
+        match self.missing_nonce(tx) {
+            None if self.env.has(Fork::GapNeedsMissingNonce) => Reason::DeferredTooLong,
+            Some(nonce) if was_refused(nonce) => Reason::EarlierTransactionRefused,
+            _ => Reason::NonceGap,
         }
     }
 

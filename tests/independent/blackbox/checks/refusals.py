@@ -59,6 +59,10 @@ class Excuses:
             # A sender is blocked until the next cut, which may be the next block's first record.
             if any(n < nonce and 0 <= number - b <= 1 for n, b in self.record.refusals[sender]):
                 found.add("earlier_transaction_refused")
+            # One that came later was queued, and timed out while a refused nonce was still unused.
+            refused = (n for n, b in self.record.refusals[sender] if n < nonce and b <= number)
+            if any(self.took.get((sender, n), (math.inf,))[0] >= number for n in refused):
+                found.add("earlier_transaction_refused")
         return found
 
     def of_leg(self, tx: Json, legs: list[Json], number: int, turn: int | None) -> set[str]:
