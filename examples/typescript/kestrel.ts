@@ -20,6 +20,7 @@ export const kestrel = defineChain({
   name: "Kestrel",
   nativeCurrency: { name: "Coin", symbol: "COIN", decimals: 18 },
   rpcUrls: { default: { http: ["http://127.0.0.1:8545"] } },
+  contracts: { multicall3: { address: "0xcA11bde05977b3631167028862bE2a173976CA11" } },
   blockTime: 2_000,
   // Nothing on Kestrel is ever replaced, and to check viem would download every block in full.
   supportsTransactionReplacementDetection: false,

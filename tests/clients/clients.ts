@@ -11,6 +11,7 @@ import { initcode } from "./fixtures.ts";
 // The package's own launcher exits with 0 even when cast fails.
 const platform = `${process.platform}-${process.arch.replace("x64", "amd64")}`;
 export const CAST = `node_modules/@foundry-rs/cast-${platform}/bin/cast`;
+export const FORGE = `node_modules/@foundry-rs/forge-${platform}/bin/forge`;
 
 export function clientsOf(url: string) {
   let wallets = 0;

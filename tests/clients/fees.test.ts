@@ -1,13 +1,10 @@
 import assert from "node:assert/strict";
-import { cpSync, mkdtempSync, rmSync, symlinkSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join, resolve } from "node:path";
 import { test } from "node:test";
 import { concat, encodeRlp, keccak256, toBeArray } from "ethers";
 import { createPublicClient, http } from "viem";
-import { devKey, eventually, startDevnet } from "../devnet.ts";
+import { eventually, startDevnet } from "../devnet.ts";
 import { clientsOf } from "./clients.ts";
-import { MISSING_ALLOCATION, PAYEE, TOKEN_CODE, TOKEN_INITCODE, withdrawal } from "./fixtures.ts";
+import { MISSING_ALLOCATION, PAYEE, withdrawal } from "./fixtures.ts";
 
 const net = await startDevnet();
 const { provider, ethers, viem, ask, status, receipt } = clientsOf(net.url);
@@ -56,24 +53,4 @@ test("signing again at once on `refusing` gives a new hash", async () => {
     hashes.add(hash);
   }
   assert.equal(hashes.size, 10);
-});
-
-test("Hardhat Ignition deploys a contract", async (t) => {
-  const scratch = mkdtempSync(join(tmpdir(), "kestrel-ignition-"));
-  t.after(() => rmSync(scratch, { recursive: true }));
-  cpSync("tests/clients/hardhat", scratch, { recursive: true });
-  for (const name of ["package.json", "node_modules"])
-    symlinkSync(resolve(name), join(scratch, name));
-  const settings = [
-    `PRIVATE_KEY=${devKey(19)}`,
-    `INITCODE=${TOKEN_INITCODE}`,
-    "CI=true",
-    "HARDHAT_DISABLE_TELEMETRY=true",
-    // Otherwise it asks at the terminal.
-    "HARDHAT_IGNITION_CONFIRM_DEPLOYMENT=false",
-  ];
-  const deploy = ["ignition", "deploy", "ignition/modules/token.ts", "--network", "kestrel"];
-  const output = await net.run("env", "-C", scratch, ...settings, "hardhat", ...deploy);
-  const address = /Token#DevToken - (0x\w{40})/.exec(output)?.[1];
-  assert.equal(await ask("eth_getCode", address, "latest"), TOKEN_CODE, output);
 });

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use kestrel_executor::{Fast, Tuning, Unhashed, View};
-use kestrel_protocol::Position;
+use kestrel_protocol::{Changes, Position};
 use kestrel_rules::meter::Work;
 use kestrel_rules::{
     AccountView, BlockEnv, Executed, Executor, NotExecuted, Serial, StateView, Step, Tx,
@@ -94,6 +94,10 @@ impl Executor for AnyExecutor {
 
     fn credit(&mut self, address: Address, amount: U256) {
         on_either!(self, executor => executor.credit(address, amount));
+    }
+
+    fn install(&mut self, changes: Changes) {
+        on_either!(self, executor => executor.install(changes));
     }
 
     fn savepoint(&self) -> usize {

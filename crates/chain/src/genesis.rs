@@ -8,11 +8,12 @@ use alloy_eips::eip7002::WITHDRAWAL_REQUEST_PREDEPLOY_ADDRESS;
 use alloy_eips::eip7251::CONSOLIDATION_REQUEST_PREDEPLOY_ADDRESS;
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use kestrel_crypto::keccak_each;
+use kestrel_executor::account_in;
 use kestrel_protocol::genesis::{BulkWallets, GenesisAccount, Limits, TOTAL_SUPPLY};
 use kestrel_protocol::{
     Genesis, Manifest, ManifestV2, Params, Position, Proposal, VERSION, apps, gateway, payout,
 };
-use kestrel_rules::contracts::{from_hex, gateway_code};
+use kestrel_rules::contracts::{from_hex, gateway_code, standard_contracts};
 use kestrel_rules::{Ancestors, BlockEnv, CrossBlockState, Fork, refusals_root, v1};
 use kestrel_state::{AccountChange, Changes, State};
 use rayon::prelude::*;
@@ -131,7 +132,11 @@ fn opening_state(genesis: &Genesis, wallets: &[Address]) -> Result<State, Genesi
     if let Some(twice) = first_repeat(listed.chain(wallets)) {
         return Err(GenesisError::Duplicate(twice));
     }
-    let state = State::default().apply(&changes);
+    let mut state = State::default().apply(&changes);
+    if Fork::StandardContracts.is_active_in(genesis.version) {
+        let account = |address| account_in(&state, address);
+        state = state.apply(&standard_contracts(genesis.params.chain_id, account));
+    }
     let Some(bulk) = &genesis.wallets else { return Ok(state) };
     let slots_of = |owners: &[Address]| keccak_each(owners.iter().map(|owner| balance_key(*owner)));
     let state = state.with_slots(&BulkWallets::TOKEN, wallets, slots_of, bulk.token_balance);

@@ -25,7 +25,7 @@ mod writes;
 use std::sync::Arc;
 
 use alloy_primitives::{Address, U256};
-use kestrel_protocol::Position;
+use kestrel_protocol::{Changes, Position};
 use kestrel_rules::meter::{LONG, Work};
 use kestrel_rules::{AccountView, BlockEnv, Executed, Executor, NotExecuted, Step, Tx};
 
@@ -176,6 +176,10 @@ impl Executor for Fast {
 
     fn credit(&mut self, address: Address, amount: U256) {
         self.writes.credit(address.into(), amount);
+    }
+
+    fn install(&mut self, changes: Changes) {
+        self.writes.install(changes);
     }
 
     fn savepoint(&self) -> usize {

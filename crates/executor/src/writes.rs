@@ -6,7 +6,8 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use alloy_primitives::{Address, B256, U256};
+use alloy_primitives::{Address, B256, U256, keccak256};
+use kestrel_protocol::Changes;
 use kestrel_rules::{AccountView, Ancestors, Chunked};
 
 use crate::layer::{Key, Layer, Slot, latest};
@@ -117,6 +118,24 @@ impl Writes {
         let after = AccountView { balance: before.balance + amount, ..before };
         self.overlay.top.accounts.insert(address, after);
         self.undo.push(Undo::Account(address.key, before));
+    }
+
+    /// Makes `changes` as if they were a transaction's writes.
+    pub fn install(&mut self, changes: Changes) {
+        let overlay = &mut self.overlay;
+        overlay.trace.clear();
+        for (address, change) in changes.accounts {
+            let (change, at) =
+                (change.expect("no account is deleted"), overlay.read_account(address));
+            overlay.trace.accounts[at].written = Some((&change).into());
+            for (slot, value) in change.storage {
+                let key = (address, slot).into();
+                let found = overlay.peek_slot(&key);
+                overlay.trace.slots.push(Access { key, found, written: Some(value) });
+            }
+        }
+        overlay.trace.code.extend(changes.code.into_iter().map(|code| (keccak256(&code), code)));
+        self.commit();
     }
 
     pub fn savepoint(&self) -> usize {

@@ -1,6 +1,10 @@
 //! The contracts that the rules themselves put on a chain.
 
+mod standard;
+
 use alloy_primitives::Bytes;
+
+pub use standard::standard_contracts;
 
 pub fn gateway_code() -> Bytes {
     from_hex(include_str!("../../../contracts/compiled/Gateway.hex"))

@@ -13,10 +13,11 @@ use kestrel_protocol::genesis::Limits;
 use kestrel_protocol::{Amendment, Answer, BlockHash, Manifest, Position, Question, VERSION};
 
 use crate::budgets::{Budgets, block_work};
+use crate::contracts::standard_contracts;
 use crate::cross_block::Edit;
 use crate::meter::Work;
 use crate::{
-    BlockEnv, Body, Chunked, CrossBlockState, Executor, Outcome, Step, Tx, block_timestamp,
+    BlockEnv, Body, Chunked, CrossBlockState, Executor, Fork, Outcome, Step, Tx, block_timestamp,
     next_cut_ms,
 };
 use rewind::{Asked, Mark};
@@ -237,6 +238,10 @@ impl<E: Executor> Execution<E> {
         self.progress.end_ms = Some(end_ms);
         self.env.timestamp = block_timestamp(&self.env.params, self.start.timestamp, end_ms);
         self.executor.enter(&self.env);
+        if self.env.has(Fork::StandardContracts) && !self.start_env.has(Fork::StandardContracts) {
+            let account = |address| self.executor.account(address);
+            self.executor.install(standard_contracts(self.env.params.chain_id, account));
+        }
         Ok(end_ms)
     }
 

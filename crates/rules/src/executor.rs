@@ -2,7 +2,7 @@
 
 use alloy_consensus::TxEnvelope;
 use alloy_primitives::{Address, Log, U256};
-use kestrel_protocol::{Leg, LegKind, Params, Position, Reason, gateway};
+use kestrel_protocol::{Changes, Leg, LegKind, Params, Position, Reason, gateway};
 use revm::context::result::ExecutionResult;
 use revm::state::Account;
 
@@ -37,6 +37,9 @@ pub trait Executor {
 
     /// Raises a balance, as an EIP-4895 withdrawal does.
     fn credit(&mut self, address: Address, amount: U256);
+
+    /// Writes accounts that had no storage, outside any transaction. It deletes none.
+    fn install(&mut self, changes: Changes);
 
     /// Names this moment for [`Executor::rollback`].
     fn savepoint(&self) -> usize;

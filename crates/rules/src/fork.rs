@@ -37,6 +37,9 @@ pub enum Fork {
     /// A transaction that times out because the nonce that it lacks was refused gets
     /// `earlier_transaction_refused`, not `nonce_gap`.
     RefusalIsNoGap,
+    /// The chain has the [standard contracts](crate::contracts::standard_contracts). Its first block
+    /// with this fork installs them, before any transaction.
+    StandardContracts,
 }
 
 impl Fork {
@@ -53,7 +56,7 @@ impl Fork {
             | Self::RefusalPlaces
             | Self::DeferredLines
             | Self::GreediestLosesTombstone => 3,
-            Self::OutagesAreExcused | Self::RefusalIsNoGap => 4,
+            Self::OutagesAreExcused | Self::RefusalIsNoGap | Self::StandardContracts => 4,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use alloy_primitives::{Address, B256, Bytes, U256};
+use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use kestrel_protocol::Changes;
 use revm::ExecuteEvm;
 
@@ -137,6 +137,19 @@ impl Executor for Serial {
         let mut account = StateView::account(self, address);
         account.balance += amount;
         self.write(Write::Account(address, Some(account)));
+    }
+
+    fn install(&mut self, changes: Changes) {
+        for (address, change) in changes.accounts {
+            let change = change.expect("no account is deleted");
+            self.write(Write::Account(address, Some((&change).into())));
+            for (slot, value) in change.storage {
+                self.write(Write::Slot((address, slot), Some(value)));
+            }
+        }
+        for code in changes.code {
+            self.write(Write::Code(keccak256(&code), Some(code)));
+        }
     }
 
     fn savepoint(&self) -> usize {

@@ -19,6 +19,12 @@ impl Default for AccountView {
     }
 }
 
+impl From<&AccountChange> for AccountView {
+    fn from(&AccountChange { nonce, balance, code_hash, .. }: &AccountChange) -> Self {
+        Self { nonce, balance, code_hash }
+    }
+}
+
 impl AccountView {
     pub fn has_code(&self) -> bool {
         self.code_hash != KECCAK256_EMPTY

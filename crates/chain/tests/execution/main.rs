@@ -17,6 +17,7 @@ mod probe;
 mod properties;
 mod sample;
 mod speculating;
+mod standard_contracts;
 mod time;
 mod tombstones;
 mod traffic;

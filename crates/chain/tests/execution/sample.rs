@@ -10,6 +10,7 @@ use kestrel_chain::testing::unsigned;
 use kestrel_chain::{Block, StateView, token_balance_slot};
 use kestrel_protocol::genesis::BulkWallets;
 use kestrel_protocol::{apps, gateway, payout};
+use kestrel_rules::contracts::standard_contracts;
 use serde_json::{Value, json};
 
 use crate::differential::{self, CONTRACTS, History, contract};
@@ -107,10 +108,12 @@ fn accounts(genesis: &Block, wallets: &[Address]) -> BTreeMap<Address, Value> {
             json!({ "nonce": account.nonce, "balance": account.balance, "code": code, "storage": storage }),
         )
     };
+    let standard = standard_contracts(genesis.params.chain_id, |_| Default::default()).accounts;
     let all = wallets
         .iter()
         .copied()
         .chain(contracts)
+        .chain(standard.into_iter().map(|(address, _)| address))
         .chain(apps::POOLS)
         .chain((0..CONTRACTS).map(contract));
     all.filter(|address| genesis.state.account(address).is_some()).map(describe).collect()
