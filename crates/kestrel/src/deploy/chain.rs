@@ -16,7 +16,7 @@ use kestrel_protocol::{
 use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use super::{Millis, MillisRange};
+use super::{Millis, MillisRange, contract::ContractSpec};
 use crate::wallet;
 
 const DEV_ACCOUNT_COINS: u128 = 10_000;
@@ -40,6 +40,9 @@ pub struct ChainSpec {
     /// Opening balances on Kestrel, in coins.
     #[serde(deserialize_with = "distinct_accounts")]
     pub accounts: BTreeMap<Address, String>,
+    /// Contracts that block 0 has besides the built-in ones. Release 0.3.0 would not read the key.
+    #[serde(deserialize_with = "distinct_accounts", skip_serializing_if = "BTreeMap::is_empty")]
+    pub contracts: BTreeMap<Address, ContractSpec>,
     /// Whether to fund the ten accounts of Anvil and Hardhat.
     pub dev_accounts: bool,
     pub dev_wallets: u64,
@@ -56,6 +59,7 @@ impl Default for ChainSpec {
             banks: 40,
             bank_cash: "1000000000".into(),
             accounts: BTreeMap::new(),
+            contracts: BTreeMap::new(),
             dev_accounts: false,
             dev_wallets: 0,
         }
@@ -115,6 +119,9 @@ impl ChainSpec {
         for (address, amount) in &self.accounts {
             coins(amount).with_context(|| format!("accounts.{address}"))?;
         }
+        for (address, contract) in &self.contracts {
+            contract.account(*address).with_context(|| format!("contracts.{address}"))?;
+        }
         Ok(())
     }
 
@@ -136,8 +143,10 @@ impl ChainSpec {
     }
 
     pub fn funds_anybody(&self) -> bool {
-        let is_some = |amount: &String| coins(amount).is_ok_and(|amount| !amount.is_zero());
-        self.dev_accounts || self.dev_wallets > 0 || self.accounts.values().any(is_some)
+        let can_pay = |(address, amount): (_, &String)| {
+            !self.contracts.contains_key(address) && coins(amount).is_ok_and(|it| !it.is_zero())
+        };
+        self.dev_accounts || self.dev_wallets > 0 || self.accounts.iter().any(can_pay)
     }
 
     pub fn funds_known_keys(&self) -> anyhow::Result<bool> {
@@ -149,6 +158,10 @@ impl ChainSpec {
 
     /// Fails, naming the key, unless `self` asks for the chain that `existing` made.
     pub fn check_unchanged(&self, existing: &Self) -> anyhow::Result<()> {
+        ensure!(
+            self.contracts == existing.contracts,
+            "contracts differ from those in this chain's genesis, and cannot change"
+        );
         let (asked, existing) = (toml::Table::try_from(self)?, toml::Table::try_from(existing)?);
         match existing.iter().find(|(key, value)| asked.get(*key) != Some(value)) {
             Some((key, value)) => {
@@ -159,15 +172,15 @@ impl ChainSpec {
     }
 }
 
-/// One address has many spellings, and a map of addresses would keep only one of their balances.
-fn distinct_accounts<'de, D: Deserializer<'de>>(
+/// One address has many spellings, and a map of addresses would keep only one of their values.
+fn distinct_accounts<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     input: D,
-) -> Result<BTreeMap<Address, String>, D::Error> {
+) -> Result<BTreeMap<Address, T>, D::Error> {
     let mut accounts = BTreeMap::new();
-    for (text, amount) in BTreeMap::<String, String>::deserialize(input)? {
+    for (text, value) in BTreeMap::<String, T>::deserialize(input)? {
         let address: Address =
             text.parse().map_err(|_| de::Error::custom(format!("{text} is not an address")))?;
-        if accounts.insert(address, amount).is_some() {
+        if accounts.insert(address, value).is_some() {
             let problem = format!("the account {address} is listed twice, in different spellings");
             return Err(de::Error::custom(problem));
         }
@@ -260,6 +273,10 @@ impl ChainSecrets {
         }
         for (address, amount) in &self.chain.accounts {
             accounts.insert(*address, funded(coins(amount)?));
+        }
+        for (address, contract) in &self.chain.contracts {
+            let account = accounts.entry(*address).or_default();
+            *account = GenesisAccount { balance: account.balance, ..contract.account(*address)? };
         }
         Ok(accounts)
     }

@@ -271,9 +271,11 @@ fn check_time_sources(TimeSources { sources, ca }: &TimeSources) -> anyhow::Resu
 }
 
 fn check_checksums(description: &toml::Table) -> anyhow::Result<()> {
-    let accounts = description.get("chain").and_then(|chain| chain.get("accounts")?.as_table());
-    for text in accounts.into_iter().flat_map(toml::Table::keys) {
-        crate::address::parse(text).context("[chain.accounts]")?;
+    for name in ["accounts", "contracts"] {
+        let table = description.get("chain").and_then(|chain| chain.get(name)?.as_table());
+        for text in table.into_iter().flat_map(toml::Table::keys) {
+            crate::address::parse(text).with_context(|| format!("[chain.{name}]"))?;
+        }
     }
     Ok(())
 }

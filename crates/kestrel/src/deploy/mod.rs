@@ -2,6 +2,7 @@
 
 pub mod bootstrap;
 mod chain;
+mod contract;
 mod description;
 pub mod edited_secrets;
 mod folder;

@@ -2,7 +2,10 @@
 
 use std::{fs, path::Path};
 
+use kestrel_chain::{CallRequest, StateView, call, genesis_block};
+use kestrel_net::files;
 use kestrel_node::config::Config;
+use kestrel_protocol::{Genesis, genesis::COIN};
 use tempfile::TempDir;
 
 use crate::{
@@ -123,4 +126,39 @@ async fn a_value_is_read_as_it_was_meant_or_refused_by_name() {
         let config = Config::read(&home.path().join("deployment/nodes/rpc-1/config.toml")).unwrap();
         assert_eq!(config.public.unwrap().listen.ip().to_string(), listen);
     }
+}
+
+#[tokio::test]
+async fn a_contract_goes_into_genesis_only_if_it_is_well_formed_and_then_cannot_change() {
+    const AT: &str = "0x00000000000000000000000000000000000c0de1";
+    let home = TempDir::new().unwrap();
+    let with = |at: &str, fields: &str| {
+        let contract = format!("chain.accounts.{AT} = '2'\nchain.contracts.{at} = {{ {fields} }}");
+        format!("{FUNDED}{contract}\n{}", hosts(&["a", "b", "c"]))
+    };
+    for (at, fields, why) in [
+        (AT, "code = '0x'", "runtime bytecode"),
+        (AT, "code = '0xef0100'", "runtime bytecode"),
+        (AT, "storage = {}", "code"),
+        (AT, "code = '0x00', storage = { 10 = '0x1' }", "not a hex number"),
+        (AT, "code = '0x00', storage = { 0x1 = '0x1', 0x01 = '0x2' }", "listed twice"),
+        (&KNOWN.replace("Fd6", "fd6"), "code = '0x00'", "checksum"),
+        ("0x0000000000000000000000000000000000000001", "code = '0x00'", "precompiles"),
+        ("0x0000000000000000000000000000000000007447", "code = '0x00'", "built-in contract"),
+    ] {
+        init(home.path(), &with(at, fields), &[]).await.failed_naming(&[why]);
+    }
+
+    // It returns its slot 0.
+    let description = with(AT, "code = '0x5f545f5260205ff3', storage = { 0x0 = '0x2a' }");
+    for _ in 0..2 {
+        init(home.path(), &description, &[]).await.succeeded();
+    }
+    let genesis: Genesis = files::read_json(&home.path().join("deployment/genesis.json")).unwrap();
+    let (block, to) = (genesis_block(&genesis, &[]).unwrap(), AT.parse().unwrap());
+    let called = call(&genesis.params, &block, &CallRequest { to: Some(to), ..Default::default() });
+    assert_eq!((block.hash(), called.unwrap().output[31]), (genesis.hash, 0x2a));
+    assert_eq!(block.account(to).balance.to::<u128>(), 2 * COIN);
+    let changed = description.replace("0x2a", "0x2b");
+    init(home.path(), &changed, &[]).await.failed_naming(&["contracts", "cannot change"]);
 }
