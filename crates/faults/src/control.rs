@@ -81,7 +81,8 @@ impl Control {
 
     /// Turns the node's last stop into a power cut. Call it while the node is down.
     pub fn cut_power(&self) -> io::Result<()> {
-        fs::write(self.0.join(POWER_CUT), "")
+        // The file's time is the boot's. The kernel would not know that a test is on virtual time.
+        File::create(self.0.join(POWER_CUT))?.set_modified(SystemTime::now())
     }
 
     /// Does now to `data` what a power cut would do at the node's next start.

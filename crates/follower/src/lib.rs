@@ -28,6 +28,9 @@
 //! It follows one generation of the chain, and stops on evidence that either group has lost history:
 //! see `watchdog`. [`Replay`] derives old blocks, for a reader that needs no uncommitted ones.
 
+#[cfg(test)]
+use kestrel_virtual_time as _;
+
 mod checkpoints;
 mod committed;
 mod decode;

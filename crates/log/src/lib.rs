@@ -26,6 +26,9 @@
 //! The machine is loaded from its last checkpoint and Raft applies the later commands again.
 //! Followers resume by position, so nothing about them is kept.
 
+#[cfg(test)]
+use kestrel_virtual_time as _;
+
 mod allowance;
 mod command;
 mod feed;

@@ -22,6 +22,7 @@ use kestrel_raft::{
     admin::{self, Bootstrap, Origin},
 };
 use kestrel_retention::{Survey, open_archive};
+use kestrel_virtual_time as _;
 use tokio::runtime::{Builder, Runtime};
 
 const LIMIT: Duration = Duration::from_secs(60);

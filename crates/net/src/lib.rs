@@ -17,6 +17,9 @@
 //!
 //! Nothing is stored here. Connections are made on first use and again after any failure.
 
+#[cfg(test)]
+use kestrel_virtual_time as _;
+
 pub mod batcher;
 mod blocking;
 pub mod checked;

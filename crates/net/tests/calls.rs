@@ -20,6 +20,7 @@ use kestrel_protocol::{
     Call, Position, Role, call,
     log::{Entry, FollowLog, GetLogEnd, LogBatch, Record},
 };
+use kestrel_virtual_time as _;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep, timeout};

@@ -20,6 +20,7 @@ use kestrel_protocol::{
     Position, Role, call,
     log::{Entry, FollowLog, LogBatch, Record, SignedTx},
 };
+use kestrel_virtual_time as _;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};

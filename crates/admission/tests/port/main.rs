@@ -18,6 +18,7 @@ use kestrel_node::{
     testing::{TestCluster, empty_genesis},
 };
 use kestrel_protocol::Role;
+use kestrel_virtual_time as _;
 use serde_json::{Value, json, value::to_raw_value};
 use tempfile::TempDir;
 use tokio::{

@@ -1,5 +1,7 @@
 //! Harrowgate's rules in memory, and its services on real replicas.
 
+use kestrel_virtual_time as _;
+
 mod access;
 mod archiving;
 mod bad_input;

@@ -264,6 +264,11 @@ fn tx_bytes(records: &[Record]) -> u64 {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..ProptestConfig::default()
+    })]
+
     #[test]
     fn any_history_keeps_the_invariants(steps in steps(), from in 0..100u64) {
         let mut params = params();

@@ -1,6 +1,8 @@
 //! Faults done to real replica processes. Each test ends by reading back, from every member, all
 //! that was acknowledged.
 
+use kestrel_virtual_time as _;
+
 mod copies;
 mod crashes;
 mod cuts;

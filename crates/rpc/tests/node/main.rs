@@ -1,6 +1,8 @@
 //! Real rpc nodes, reached over HTTP and WebSocket, against a log and a ledger that each test
 //! scripts. That puts a node in states, such as "behind", which a cluster passes through by chance.
 
+use kestrel_virtual_time as _;
+
 mod archived;
 mod backfill;
 mod backing_off;

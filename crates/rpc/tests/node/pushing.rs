@@ -110,18 +110,11 @@ async fn a_subscriber_that_stops_reading_holds_no_worker() {
     let calls = (0..20).map(|id| request(id, "eth_call", json!([{ "to": PAYEE }])));
     let calls = Value::from_iter(calls).to_string();
 
-    // On a busy machine, the lookups themselves may keep the workers for that long.
-    'attempts: for _ in 0..3 {
-        let subscriptions = (0..32).map(|id| request(id, "kestrel_subscribe", filter.clone()));
-        let _stuck = send_and_stop_reading(&rpc, subscriptions).await;
-        for _ in 0..30 {
-            let replies = rpc.post(calls.clone()).await;
-            if replies.as_array().unwrap().iter().any(|it| it["result"] != "0x") {
-                continue 'attempts;
-            }
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-        }
-        return;
+    let subscriptions = (0..32).map(|id| request(id, "kestrel_subscribe", filter.clone()));
+    let _stuck = send_and_stop_reading(&rpc, subscriptions).await;
+    for _ in 0..30 {
+        let replies = rpc.post(calls.clone()).await;
+        assert!(replies.as_array().unwrap().iter().all(|it| it["result"] == "0x"), "{replies}");
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
-    panic!("calls failed while a subscriber read nothing");
 }
