@@ -182,7 +182,7 @@ async fn a_leg_behind_its_senders_bad_leg_holds_nothing() {
 async fn a_leg_signed_after_the_expiry_inherits_no_hold_from_one_with_the_same_terms() {
     let scene = Scene::start(PAYOUT).await;
     let (client, banks) = (&scene.net.client, &scene.net.client.cluster.banks);
-    let expires_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() + 10_000;
+    let expires_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() + 30_000;
     let terms = json!({
         "recipient": RECIPIENT, "amount": coins(1), "drawer": "any", "expiresAt": U256::from(expires_ms),
     });

@@ -1,5 +1,7 @@
 //! Many wallets at once: contracts that they share, batches of sends, and their outcomes.
 
+use std::collections::BTreeMap;
+
 use alloy_primitives::{Address, B256, TxKind, hex};
 use kestrel::client::TxStatus;
 use kestrel_chain::testing::{Wallet, unsigned};
@@ -26,37 +28,38 @@ pub async fn deploy(net: &Devnet, owner: Wallet, code: &str) -> Address {
     owner.address.create(0)
 }
 
-/// Makes one call for each transaction, in batches to the first rpc node. `None` if any fails.
+/// Makes one call for each transaction, in batches to the first rpc node.
 async fn call_each<T: DeserializeOwned>(
     net: &Devnet,
     method: &str,
     txs: &[SignedTx],
     param: fn(&SignedTx) -> Value,
-) -> Option<Vec<T>> {
+) -> Vec<T> {
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    let mut results = Vec::new();
-    for batch in txs.chunks(BATCH_CALLS) {
-        let call = |(id, tx)| json!({ "jsonrpc": "2.0", "id": id, "method": method, "params": [param(tx)] });
-        let calls: Vec<_> = batch.iter().enumerate().map(call).collect();
-        let reply = http.post(&net.client.cluster.rpc[0]).json(&calls).send().await.unwrap();
-        let mut replies: Vec<Value> = reply.json().await.unwrap();
-        replies.sort_by_key(|reply| reply["id"].as_u64());
-        for mut reply in replies {
-            // Only a node that is in doubt, or cannot tell yet, may be asked again.
-            if matches!(reply["error"]["code"].as_i64(), Some(-32010 | -32002)) {
-                return None;
+    let call = |id: usize| json!({ "jsonrpc": "2.0", "id": id, "method": method, "params": [param(&txs[id])] });
+    let mut results = BTreeMap::new();
+    let answer_all = async || {
+        let open = (0..txs.len()).filter(|id| !results.contains_key(id));
+        for batch in Vec::from_iter(open.map(call)).chunks(BATCH_CALLS) {
+            let reply = http.post(&net.client.cluster.rpc[0]).json(batch).send().await.unwrap();
+            for mut reply in reply.json::<Vec<Value>>().await.unwrap() {
+                // Only a call that is in doubt, or cannot be answered yet, is made again.
+                if !matches!(reply["error"]["code"].as_i64(), Some(-32010 | -32002)) {
+                    assert!(reply["error"].is_null(), "{method}: {reply}");
+                    let result = serde_json::from_value(reply["result"].take()).unwrap();
+                    results.insert(reply["id"].as_u64().unwrap() as usize, result);
+                }
             }
-            assert!(reply["error"].is_null(), "{method}: {reply}");
-            results.push(serde_json::from_value(reply["result"].take()).unwrap());
         }
-    }
-    Some(results)
+        (results.len() == txs.len()).then_some(())
+    };
+    eventually(&format!("every answer to {method}"), answer_all).await;
+    results.into_values().collect()
 }
 
 /// Returns once all are accepted, in any order.
 pub async fn send(net: &Devnet, txs: &[SignedTx]) {
-    let send = async || call_each(net, "eth_sendRawTransaction", txs, |tx| json!(tx.raw)).await;
-    let _: Vec<B256> = eventually("the sends accepted", send).await;
+    call_each::<B256>(net, "eth_sendRawTransaction", txs, |tx| json!(tx.raw)).await;
 }
 
 /// Puts the groups in the log in this order, while every node of a role is paused.
@@ -78,7 +81,7 @@ pub async fn until_all(net: &Devnet, txs: &[SignedTx], is_done: fn(&TxStatus) ->
     for txs in [&txs[txs.len() - 1..], txs] {
         eventually("the statuses", async || {
             let method = "kestrel_getTransactionStatus";
-            let statuses = call_each(net, method, txs, |tx| json!(tx.hash)).await?;
+            let statuses = call_each(net, method, txs, |tx| json!(tx.hash)).await;
             statuses.iter().all(is_done).then_some(())
         })
         .await;
@@ -88,7 +91,7 @@ pub async fn until_all(net: &Devnet, txs: &[SignedTx], is_done: fn(&TxStatus) ->
 /// Waits for each final outcome: `succeeded`, `reverted`, or the reason for a refusal.
 pub async fn outcomes(net: &Devnet, txs: &[SignedTx]) -> Vec<String> {
     until_all(net, txs, TxStatus::is_final).await;
-    let read = async || call_each(net, "eth_getTransactionReceipt", txs, |tx| json!(tx.hash)).await;
+    let receipts = call_each(net, "eth_getTransactionReceipt", txs, |tx| json!(tx.hash)).await;
     let name = |receipt: &Value| {
         let ran = match receipt["status"].as_str().expect("a final transaction has a receipt") {
             "0x1" => "succeeded",
@@ -96,7 +99,7 @@ pub async fn outcomes(net: &Devnet, txs: &[SignedTx]) -> Vec<String> {
         };
         receipt["refusalReason"].as_str().unwrap_or(ran).to_owned()
     };
-    eventually("the receipts", read).await.iter().map(name).collect()
+    receipts.iter().map(name).collect()
 }
 
 /// Every transaction ends in this way.
