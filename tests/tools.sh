@@ -26,3 +26,21 @@ need_kestrel() {
   cargo build --quiet --locked --package kestrel
   export KESTREL=${CARGO_TARGET_DIR:-$PWD/target}/debug/kestrel
 }
+
+# `part NAME COMMAND...` runs one part of a suite. CI runs the parts side by side, so each must stand
+# alone. KESTREL_PART picks one by its name, and KESTREL_PART=list prints the names and runs none.
+part() {
+  local name=$1
+  shift
+  case ${KESTREL_PART:-$name} in
+  list) echo "part $name" ;;
+  "$name") "$@" ;;
+  esac
+}
+
+# Makes a part of each file of TypeScript tests.
+parts_in_typescript() {
+  for file in "$@"; do
+    part "$(basename "$file" .test.ts)" tsx --test --test-reporter spec "$file"
+  done
+}
