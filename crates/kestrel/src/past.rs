@@ -13,7 +13,7 @@ use kestrel_net::{CallError, Net, blocking, unix_ms};
 use kestrel_node::Node;
 use kestrel_protocol::{BlockHash, Role, call};
 use kestrel_raft::admin::{last_recovery, number_recovery};
-use kestrel_retention::{Lineage, group_archive, last_stored, lineages};
+use kestrel_retention::{Lineage, group_archive, last_stored};
 use serde::{Deserialize, Serialize};
 
 const ARCHIVE_LIMIT: Duration = Duration::from_secs(10);
@@ -89,16 +89,19 @@ async fn read_archive(
     let Some(Settings { url, .. }) = archive else { return Ok(None) };
     let [log, ledger] = [Role::Log, Role::Ledger].map(|role| group_archive(url, genesis, role));
     let (log, ledger) = (log?, ledger?);
-    let (of_log, of_ledger) = tokio::try_join!(log.list(""), ledger.list(""))?;
-    if of_log.is_empty() && of_ledger.is_empty() {
-        return Ok(None);
-    }
-    let (mut logs, mut ledgers) = tokio::try_join!(lineages(&log), Histories::read(&ledger))?;
-    logs.sort_by_key(Lineage::rank);
-    for (generation, lineage) in BTreeMap::from_iter(logs.iter().map(|it| (it.rank().0, *it))) {
-        if let Some((index, time_ms)) = last_stored(&log, lineage).await? {
-            reaches.insert((Role::Log, generation), Reach { index, time_ms });
+    let (stored, mut ledgers) = tokio::try_join!(last_stored(&log), Histories::read(&ledger))?;
+    // With no history there is little to list, unless all but the segments has been removed.
+    if stored.is_empty() && ledgers.all.is_empty() {
+        let (of_log, of_ledger) = tokio::try_join!(log.list(""), ledger.list(""))?;
+        if of_log.is_empty() && of_ledger.is_empty() {
+            return Ok(None);
         }
+    }
+    let mut logs = Vec::from_iter(stored.keys().copied());
+    logs.sort_by_key(Lineage::rank);
+    for lineage in &logs {
+        let (index, time_ms) = stored[lineage];
+        reaches.insert((Role::Log, lineage.identity.generation), Reach { index, time_ms });
     }
     ledgers.all.sort_by_key(|it| it.life.lineage.rank());
     for History { life, last_index, .. } in &ledgers.all {

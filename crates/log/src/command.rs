@@ -7,7 +7,7 @@ use kestrel_protocol::{
     log::{Append, ControlRecord, FenceMark, MAX_FORGED},
     v1::ControlRecord as V1ControlRecord,
 };
-use kestrel_retention::Step;
+use kestrel_retention::{Segment, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::v1;
@@ -43,6 +43,8 @@ pub enum Request {
     },
     /// Voids every later append that carries an earlier mark than this.
     Barrier(FenceMark),
+    /// Gives a restored log a page of the segments that only the archive has.
+    Expand(Vec<Segment>),
 }
 
 /// An append that is void once the log's clock has passed `by_ms`.

@@ -9,7 +9,7 @@ use kestrel_protocol::{
     log::{Append, Appended, Entry, LogBatch, Record},
 };
 use kestrel_raft::{Machine, MemoryTables, ReadTables, Table, Tables, decode, encode};
-use kestrel_retention::{Archived, SEGMENT_LIST, SEGMENTS};
+use kestrel_retention::{Archived, SEGMENT_LIST, SEGMENTS, expand};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -218,6 +218,7 @@ impl Log {
             | Request::Tick => {}
             Request::Retain(step) => drop(segments.progress.apply(step, tables)),
             Request::Migrate => segments.migrate(tables),
+            Request::Expand(entries) => expand(&entries, tables),
         }
         if let Some(batch) = batch {
             write(self, &mut segments, batch, tables);

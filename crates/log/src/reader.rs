@@ -76,6 +76,11 @@ impl Reader {
     /// The fetch goes on if its callers give up, so one that comes back finds the segment here.
     fn fetch(&self, segment: Segment) -> Result<Fetch, CallError> {
         let unavailable = |why: &str| CallError::Unavailable(why.into());
+        if segment.is_span() {
+            return Err(unavailable(
+                "the restored log has not found these records in the archive yet",
+            ));
+        }
         let mut fetched = self.fetched.lock();
         let found = fetched.iter().position(|(first, _)| *first == segment.first);
         if let Some(found) = found.and_then(|index| fetched.remove(index)) {

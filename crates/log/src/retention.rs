@@ -9,7 +9,7 @@ use kestrel_node::Node;
 use kestrel_protocol::{Role, ledger::GetHead};
 use kestrel_raft::{Identity, Replica};
 use kestrel_retention::{
-    Life, Lineage, Owner, PIECE_INTERVAL, Progress, Step, Tail, Watch, Witness, holding,
+    Keeper, Life, Lineage, Owner, PIECE_INTERVAL, Progress, Step, Tail, Watch, Witness, holding,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -64,8 +64,11 @@ pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Ar
             watch.upload_problem(stored.err().map(|error| error.to_string()));
         }
     };
+    let manifest = Keeper::<LogOwner> { replica, archive: &archive, watch: &watch };
     tokio::join!(
         store,
+        manifest.write(&witness),
+        manifest.load(|entries| Command::V2(Request::Expand(entries))),
         watch.run(&node, replica, &archive),
         witness_ledger(&node, replica, &witness)
     );

@@ -3,6 +3,7 @@
 //! A machine appends rows to its open [`Segment`], and applies each [`Step`] to its [`Progress`].
 //! [`Retention`] is what the leader does in the background, and proposes those steps.
 //! [`Tail`] puts the open segment in the archive too, so that a history can be [`Archived`] whole.
+//! Each history's [`Manifest`] says which objects it consists of.
 //!
 //! # Invariants
 //!
@@ -13,20 +14,30 @@
 //! - No machine waits for the archive.
 
 mod archived;
+mod checksum;
 mod index;
 mod leader;
+mod leading;
 mod lineage;
+mod manifest;
 mod scrub;
 mod segments;
 mod sharing;
+mod survey;
 mod suspects;
 mod tail;
+#[cfg(test)]
+mod tests;
 mod watch;
 
-pub use archived::{Archived, Survey, find_damage};
+pub use archived::{Archived, find_damage, newest_before};
+pub use checksum::{seal, unseal};
 pub use index::Index;
 pub use leader::{Owner, Retention, group_archive, open_archive};
+pub use leading::{problem, while_leading};
 pub use lineage::{Life, Lineage};
-pub use segments::{Progress, SEGMENT_LIST, SEGMENTS, Segment, Step, holding, sealed};
-pub use tail::{Tail, Witness, last_stored, lineages};
+pub use manifest::{Keeper, Manifest};
+pub use segments::{Progress, SEGMENT_LIST, SEGMENTS, Segment, Step, expand, holding, sealed};
+pub use survey::Survey;
+pub use tail::{Tail, Witness, last_stored};
 pub use watch::{PIECE_INTERVAL, RESTORE_LOSS, Watch};

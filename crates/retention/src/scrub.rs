@@ -78,7 +78,8 @@ impl<O: Owner> Scrub<'_, O> {
         let mut known = std::mem::take(stamps);
         let (known, (missing, suspects), recent_from) = blocking(move || {
             let view = replica.view();
-            let all = Vec::from_iter(sealed(&view, Position(0)).take_while(|it| it.end <= end));
+            let all = sealed(&view, Position(0)).take_while(|it| it.end <= end);
+            let all = Vec::from_iter(all.filter(|it| !it.is_span()));
             let found = known.compare(&all, listed, marked.into_iter().map(|(name, _)| name));
             (known, found, recent_from(&all))
         })
@@ -131,6 +132,9 @@ impl<O: Owner> Scrub<'_, O> {
 
     /// Reads a segment, and mends it if need be. It fails only if it cannot tell.
     async fn check(&self, segment: Segment) -> Result<(), Error> {
+        if segment.is_span() {
+            return Ok(());
+        }
         match segment.fetch(&self.of.archive).await {
             Ok(_) => {}
             // Others may have gone with it, so it is mended only once a listing has shown which.

@@ -17,12 +17,14 @@ pub const SEGMENT_LIST: Table = Table("segment_list");
 const OPEN: u64 = u64::MAX;
 
 pub(crate) type Hash = [u8; 32];
+/// A position, and the hash chained over the rows before it.
+pub(crate) type Point = (Position, Hash);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
     pub first: Position,
     pub end: Position,
-    /// The size of its file.
+    /// The size of its file. If a listing gave it, it may be that of a copy which was cut short.
     pub bytes: u64,
     /// The size of the [`Index`](crate::Index) that follows the file in the archive, if one does.
     pub(crate) index_bytes: Option<u64>,
@@ -45,6 +47,26 @@ impl Segment {
     /// The first of a chain of segments whose rows can be fetched one at a time.
     pub fn indexed() -> Self {
         Self { index_bytes: Some(0), ..Self::default() }
+    }
+
+    /// The [span](Segment::is_span) of the rows between two points.
+    pub(crate) fn span((first, hash_before): Point, (end, hash): Point) -> Self {
+        Self { first, end, hash_before, hash, is_dropped: true, ..Self::default() }
+    }
+
+    /// Whether this stands for several archived segments, which a page of the manifest lists. Only a
+    /// restored log has such entries in its list, until its leader has had each [`expand`]ed.
+    pub fn is_span(&self) -> bool {
+        self.is_dropped && self.bytes == 0
+    }
+
+    /// Whether `entries` are consecutive, cover just this span's rows, and say more than it does.
+    pub(crate) fn is_made_of(&self, entries: &[Self]) -> bool {
+        let step =
+            |at, it: &Self| (follows(it.start(), at) && it.end > it.first).then(|| it.point());
+        let is_itself = matches!(entries, [only] if only.is_span());
+        let end = entries.iter().try_fold(self.start(), step);
+        !is_itself && end.is_some_and(|end| follows(self.point(), end))
     }
 
     /// Adds the row that ends at `end`.
@@ -101,12 +123,14 @@ impl Segment {
 
     /// The rows in `object`, unless it is not this segment's.
     pub fn check(&self, object: &Bytes) -> Option<Vec<(Position, Bytes)>> {
+        if self.index_bytes.is_none() {
+            // The hash covers every byte, whatever size was recorded.
+            return Self { bytes: object.len() as u64, ..*self }
+                .rows_after(&self.emptied(), object);
+        }
         let (file, index) = object.split_at_checked(usize::try_from(self.bytes).ok()?)?;
-        let has_index = match self.index_bytes {
-            Some(_) => crate::Index::check(self, index).is_some(),
-            None => index.is_empty(),
-        };
-        self.rows_after(&self.emptied(), &object.slice_ref(file)).filter(|_| has_index)
+        crate::Index::check(self, index)?;
+        self.rows_after(&self.emptied(), &object.slice_ref(file))
     }
 
     /// The rows in `file`, unless they are not what this segment has gained since it was `earlier`.
@@ -124,12 +148,12 @@ impl Segment {
     }
 
     /// The position and the hash that it goes on from.
-    pub(crate) fn start(&self) -> (Position, Hash) {
+    pub(crate) fn start(&self) -> Point {
         (self.first, self.hash_before)
     }
 
     /// The position and the hash that it leads to.
-    pub(crate) fn point(&self) -> (Position, Hash) {
+    pub(crate) fn point(&self) -> Point {
         (self.end, self.hash)
     }
 
@@ -138,11 +162,12 @@ impl Segment {
         self,
         archive: &Archive,
     ) -> Result<Vec<(Position, Bytes)>, kestrel_archive::Error> {
-        archive.fetch(&self.name(), self.object_bytes(), move |object| self.check(&object)).await
+        let size = self.index_bytes.map(|_| self.object_bytes());
+        archive.fetch(&self.name(), size, move |object| self.check(&object)).await
     }
 
     /// Its name in the archive. With the hash, a restored group overwrites nothing of the lost one.
-    /// With the rest, a list of names is enough to find every segment of a chain.
+    /// With the rest, a list of names is enough to rebuild a manifest.
     pub fn name(&self) -> String {
         let [before, hash] = [self.hash_before, self.hash].map(blake3::Hash::from);
         format!("{:020}-{}-{before}-{hash}", self.first.0, self.end.0)
@@ -154,8 +179,9 @@ impl Segment {
         let [first, end] = [first, end].map(|number| number.parse().ok().map(Position));
         let [before, hash] = [before, hash].map(|hex| blake3::Hash::from_hex(hex).ok());
         let (hash_before, hash) = (before?.into(), hash?.into());
-        let segment = Self { end: end?, bytes, hash_before, hash, ..Self::starting(first?) };
-        (segment.first < segment.end).then_some(Self { is_dropped: true, ..segment })
+        let rows = Self::span((first?, hash_before), (end?, hash));
+        // A copy that was cut to nothing is still a segment, and no span.
+        (rows.first < rows.end).then_some(Self { bytes: bytes.max(1), ..rows })
     }
 
     /// The empty segment that follows it.
@@ -168,6 +194,12 @@ impl Segment {
     pub(crate) fn emptied(&self) -> Self {
         Self { end: self.first, hash: self.hash_before, ..*self }.next()
     }
+}
+
+/// Whether a segment that starts at `start` may follow one that ends at `end`. The hashes start anew
+/// after the records of release 0.1.0.
+pub(crate) fn follows(start: Point, end: Point) -> bool {
+    start == end || start == (end.0, Hash::default())
 }
 
 pub(crate) fn row_hash(row: &[u8]) -> Hash {
@@ -196,6 +228,14 @@ pub fn holding(tables: &dyn ReadTables, position: Position) -> Option<Segment> {
 pub fn sealed(tables: &dyn ReadTables, first: Position) -> impl Iterator<Item = Segment> {
     let starting = move |at| holding(tables, at).filter(|it| it.first == at && it.end > at);
     std::iter::successors(starting(first), move |last| starting(last.end))
+}
+
+/// Replaces a span in the list with the `entries` that it stands for. A repeat does nothing.
+pub fn expand(entries: &[Segment], tables: &mut dyn Tables) {
+    let span = entries.first().and_then(|entry| holding(tables, entry.first));
+    if span.is_some_and(|span| span.is_span() && span.is_made_of(entries)) {
+        entries.iter().for_each(|entry| entry.store(entry.end.0, tables));
+    }
 }
 
 /// What the leader asks of the machine. Each names a segment by its first position, and does

@@ -5,7 +5,7 @@
 //! upload replaces one piece with another, however late it is and whoever sends it. The index is of a
 //! Raft entry that the group had committed by then.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -15,9 +15,15 @@ use kestrel_protocol::Position;
 use kestrel_raft::{ReadTables, encode, push_segment_row};
 use serde::{Deserialize, Serialize};
 
-use crate::{Life, Lineage, Progress, Segment, holding, segments::Hash};
+use crate::{
+    Life, Lineage, Progress, Segment,
+    checksum::digest,
+    holding,
+    manifest::{Manifest, newest_heads},
+    segments::Point,
+};
 
-pub(crate) const FOLDER: &str = "tail";
+const FOLDER: &str = "tail";
 const FORMAT: u32 = 2;
 /// Release 0.2.0 stored these as `tail/REPLICA/N`.
 const FORMAT_WITHOUT_WITNESS: u32 = 1;
@@ -26,7 +32,7 @@ const PIECES_PER_CHECK: usize = 4;
 const BYTES_PER_CHECK: u64 = 1 << 20;
 
 /// Stored with its hash in front, and its witness behind.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Piece {
     format: u32,
     pub lineage: Lineage,
@@ -74,31 +80,73 @@ impl Piece {
     fn name(&self, object: &[u8], index: u64) -> String {
         let Segment { first, hash_before, end, last_ms, .. } = self.open;
         let folder = segment_folder(self.lineage, (first, hash_before));
-        let digest = blake3::Hash::from_slice(&object[..32]).expect("it starts with its hash");
-        format!("{folder}/{:020}-{last_ms}-{:.32}-{index}", end.0, digest.to_hex())
+        format!("{folder}/{:020}-{last_ms}-{}-{index}", end.0, digest(object))
     }
 }
 
 /// Every lineage that has stored a piece, but for those of release 0.2.0.
-pub async fn lineages(archive: &Archive) -> Result<Vec<Lineage>, Error> {
+pub(crate) async fn lineages(archive: &Archive) -> Result<Vec<Lineage>, Error> {
     Ok(archive.list(FOLDER).await?.iter().filter_map(|(name, _)| name.parse().ok()).collect())
 }
 
-/// The Raft index and the time in the name of a lineage's last piece.
-pub async fn last_stored(archive: &Archive, of: Lineage) -> Result<Option<(u64, u64)>, Error> {
-    let folder = format!("{FOLDER}/{of}");
-    let Some((segment, _)) = archive.list(&folder).await?.pop() else { return Ok(None) };
-    let named = |name: &str| Some((name.split('-').nth(3)?.parse().ok()?, named_time_ms(name)?));
-    let pieces = archive.list(&format!("{folder}/{segment}")).await?;
-    Ok(pieces.iter().filter_map(|(name, _)| named(name)).max())
+/// The whole pieces of release 0.2.0, which are those of about one segment for each replica.
+pub(crate) async fn old_pieces(archive: &Archive) -> Result<Vec<Piece>, Error> {
+    let (mut folders, mut pieces) = (archive.list(FOLDER).await?, Vec::new());
+    folders.retain(|(name, size)| size.is_none() && name.parse::<Lineage>().is_err());
+    for (replica, _) in folders {
+        for (name, size) in archive.list(&format!("{FOLDER}/{replica}")).await? {
+            let Some(size) = size else { continue };
+            match Piece::fetch(archive, &format!("{FOLDER}/{replica}/{name}"), size).await {
+                Err(error) if error.is_loss() => {}
+                piece => pieces.push(piece?),
+            }
+        }
+    }
+    Ok(pieces)
 }
 
-pub(crate) fn segment_folder(lineage: Lineage, (first, before): (Position, Hash)) -> String {
+/// Where the segments start of which a lineage has stored pieces, in order, from a position on.
+pub(crate) async fn starts(
+    archive: &Archive,
+    of: Lineage,
+    from: Position,
+) -> Result<Vec<Point>, Error> {
+    let listed = archive.list_after(&format!("{FOLDER}/{of}"), &format!("{:020}", from.0)).await?;
+    Ok(listed.iter().filter_map(|(name, _)| named_start(name)).collect())
+}
+
+/// The Raft index and the time of what each lineage stored last. Release 0.2.0 recorded neither.
+pub async fn last_stored(archive: &Archive) -> Result<BTreeMap<Lineage, (u64, u64)>, Error> {
+    let named = |name: &str| Some((name.split('-').nth(3)?.parse().ok()?, named_time_ms(name)?));
+    let (manifests, lineages) = tokio::try_join!(Manifest::all(archive), lineages(archive))?;
+    let (mut all, mut sealed_ends) = (BTreeMap::new(), BTreeMap::new());
+    let mut note = |lineage, (index, time_ms)| {
+        let last: &mut (u64, u64) = all.entry(lineage).or_default();
+        *last = (last.0.max(index), last.1.max(time_ms));
+    };
+    for (manifest, head) in newest_heads(archive, &manifests).await? {
+        let Some(lineage) = manifest.lineage else { continue };
+        let last = head.entries().next_back().unwrap_or_default();
+        note(lineage, (head.index, last.last_ms));
+        let end = sealed_ends.entry(lineage).or_insert(last.end);
+        *end = last.end.max(*end);
+    }
+    for lineage in lineages {
+        let from = sealed_ends.get(&lineage).copied().unwrap_or_default();
+        let Some(open) = starts(archive, lineage, from).await?.pop() else { continue };
+        for (name, _) in archive.list(&segment_folder(lineage, open)).await? {
+            note(lineage, named(&name).unwrap_or_default());
+        }
+    }
+    Ok(all)
+}
+
+pub(crate) fn segment_folder(lineage: Lineage, (first, before): Point) -> String {
     format!("{FOLDER}/{lineage}/{:020}-{}", first.0, blake3::Hash::from(before))
 }
 
 /// Where the segment starts whose pieces lie in the folder of this name.
-pub(crate) fn named_start(folder: &str) -> Option<(Position, Hash)> {
+fn named_start(folder: &str) -> Option<Point> {
     let (first, before) = folder.split_once('-')?;
     Some((Position(first.parse().ok()?), blake3::Hash::from_hex(before).ok()?.into()))
 }
@@ -159,7 +207,7 @@ impl Tail {
         let due = self.pieces.iter().take(PIECES_PER_CHECK).take_while(has_room);
         let read = join_all(due.map(|(name, size)| Piece::fetch(&self.archive, name, *size))).await;
         for piece in read {
-            if let Err(Error::Missing(_) | Error::Damaged(_)) = piece {
+            if piece.as_ref().is_err_and(Error::is_loss) {
                 (self.stored, self.pieces) = (None, VecDeque::new());
             }
             piece?;
@@ -190,6 +238,3 @@ fn next_rows(
     }
     Some((open, file.into()))
 }
-
-#[cfg(test)]
-mod tests;

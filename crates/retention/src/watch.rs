@@ -29,13 +29,21 @@ struct Found {
     current_at: Instant,
     upload: Option<String>,
     check: Option<String>,
+    manifest: Option<String>,
     sharing: Option<String>,
     note: Option<String>,
 }
 
 impl Default for Found {
     fn default() -> Self {
-        Self { current_at: Instant::now(), upload: None, check: None, sharing: None, note: None }
+        Self {
+            current_at: Instant::now(),
+            upload: None,
+            check: None,
+            manifest: None,
+            sharing: None,
+            note: None,
+        }
     }
 }
 
@@ -50,6 +58,10 @@ impl Watch {
 
     pub fn check_problem(&self, problem: Option<String>) {
         self.0.send_modify(|found| found.check = problem);
+    }
+
+    pub fn manifest_problem(&self, problem: Option<String>) {
+        self.0.send_modify(|found| found.manifest = problem);
     }
 
     /// Something to know before a restore, which is no fault.
@@ -92,7 +104,8 @@ impl Watch {
             let found = self.0.borrow().clone();
             let behind = Some(found.current_at.elapsed()).filter(|it| *it > RESTORE_LOSS);
             let behind = behind.map(|it| format!("it is {} s behind", it.as_secs()));
-            let problem = found.upload.or(found.check).or(behind).or(found.sharing);
+            let problem =
+                found.upload.or(found.check).or(behind).or(found.manifest).or(found.sharing);
             let problem = problem
                 .map(|why| format!("the {} cannot be restored from the archive: {why}", node.role));
             failing.set(u8::from(problem.is_some()));

@@ -8,24 +8,23 @@ use std::{
 use alloy_primitives::B128;
 use anstream::{eprintln, println};
 use anyhow::{Context, ensure};
-use kestrel_archive::Error;
 use kestrel_ledger::rules::Ledger;
 use kestrel_log::Log;
 use kestrel_net::{blocking, files};
 use kestrel_node::config::Config;
-use kestrel_protocol::{Genesis, Role};
+use kestrel_protocol::{Genesis, Position, Role};
 use kestrel_raft::{
     Machine,
     admin::{self, Origin},
 };
-use kestrel_retention::{Lineage, find_damage};
+use kestrel_retention::Lineage;
 use tempfile::TempPath;
 
 use super::cluster_arg::ClusterArg;
 use crate::restore::{
     archive::{Archives, Plan, last_record_ms},
     backup::Checked,
-    date,
+    damage, date,
 };
 
 /// Copy the ledger and the log from a running cluster into a new folder
@@ -70,6 +69,10 @@ pub struct RestoreArgs {
     /// Restore this one of the archive's histories, and lose all that only the others hold
     #[arg(long, value_name = "NAME", requires = "from_archive", conflicts_with = "folder")]
     history: Option<Lineage>,
+    /// Give up the log's segment that starts at this position, and ALL THAT FOLLOWS IT. Use it only
+    /// if that segment is lost for good and followers cannot start without it
+    #[arg(long, value_name = "POSITION", requires = "accept_loss", conflicts_with = "folder")]
+    stop_at_segment: Option<u64>,
     /// The config of the node to restore
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
@@ -177,17 +180,15 @@ async fn from_archive(
     let url = &archive.as_ref().with_context(|| format!("{name}'s config has no [archive]"))?.url;
     // Reading the archive can take long, so this is not left to the end.
     admin::check_unused::<Log>(data_dir)?;
-    let archives = Archives::open(url, genesis)?;
+    let stop_at = args.stop_at_segment.map(Position);
+    let archives = Archives { stop_at, ..Archives::open(url, genesis)? };
     let plan = archives.plan(genesis, args.history).await.with_context(|| url.to_string())?;
     let Plan { id, ledger, stop, log, losses, notes } = plan;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     args.accept(losses)?;
-    let unreadable = |damage: Vec<Error>| {
-        damage.iter().map(|it| format!("{it}, so that part of history cannot be read")).collect()
-    };
 
     if *role == Role::Log {
-        args.accept(unreadable(find_damage(&archives.log, log.sealed()).await?))?;
+        args.accept(damage::of_log(&archives.log, &log).await?)?;
         let tables = kestrel_log::restored_tables(&log, genesis.params.clone());
         let now_ms =
             Log::load(&kestrel_log::Config::new(genesis.params.clone()), &tables).next_cut_ms();
@@ -200,7 +201,7 @@ async fn from_archive(
     let existed = data_dir.try_exists()?;
     let replayed = ledger.replay((&archives.ledger, genesis), stop, (name, data_dir));
     let (replay, dropped) = replayed.await?;
-    if let Err(refused) = args.accept(unreadable(find_damage(&archives.ledger, dropped).await?)) {
+    if let Err(refused) = args.accept(damage::of_ledger(&archives.ledger, dropped).await?) {
         drop(replay);
         if !existed {
             fs::remove_dir_all(data_dir)?;

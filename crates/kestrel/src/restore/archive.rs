@@ -3,14 +3,15 @@
 //! The ledger's lineage is chosen first, since only it says what is final. The log is then the one
 //! that has the records of most of its blocks. Both groups' commands come to the same plan.
 
-use std::{cmp::Reverse, fmt::Write};
+use std::{cmp::Reverse, fmt::Write, pin::pin};
 
 use alloy_primitives::{B128, keccak256};
 use anyhow::{Context, bail, ensure};
+use futures::TryStreamExt;
 use kestrel_archive::{Archive, Error, Location};
 use kestrel_ledger::backup::{Histories, History, Jump, Source, Summary};
 use kestrel_log::Log;
-use kestrel_protocol::{Genesis, Proposal, Role, log::LogReach};
+use kestrel_protocol::{Genesis, Position, Proposal, Role, log::LogReach};
 use kestrel_raft::{BackupId, Identity, admin::Place, encode};
 use kestrel_retention::{Archived, Life, Lineage, RESTORE_LOSS, Survey, Witness, group_archive};
 
@@ -24,6 +25,8 @@ const TICK_MS: u64 = 100;
 pub struct Archives {
     pub log: Archive,
     pub ledger: Archive,
+    /// The log's segment at this position is given up, with all that follows it.
+    pub stop_at: Option<Position>,
 }
 
 pub struct Plan {
@@ -47,14 +50,14 @@ struct Pair {
 
 impl Archives {
     pub fn open(url: &Location, genesis: &Genesis) -> Result<Self, Error> {
-        let open = |role| group_archive(url, genesis.hash, role);
-        Ok(Self { log: open(Role::Log)?, ledger: open(Role::Ledger)? })
+        let open = |role| group_archive(url, genesis.hash, role).map(|it| it.insisting());
+        Ok(Self { log: open(Role::Log)?, ledger: open(Role::Ledger)?, stop_at: None })
     }
 
     /// Plans the restore of `chosen`, or else of the one lineage that has replaced all others.
     pub async fn plan(&self, genesis: &Genesis, chosen: Option<Lineage>) -> anyhow::Result<Plan> {
         let mut histories = Histories::read(&self.ledger).await?;
-        let logs = Survey::take(&self.log).await?;
+        let logs = Survey::take_until(&self.log, self.stop_at).await?;
         ensure!(!logs.histories.is_empty(), "the archive holds no log of chain {}", genesis.hash);
         let (everything, newest) = (histories.all.clone(), choose(&histories, chosen)?.life);
         let (mut notes, mut skipped) = (Vec::new(), Vec::new());
@@ -194,8 +197,9 @@ impl Archives {
         notes.extend(
             history.snapshots.is_empty().then(|| format!("{} has none", history.life.lineage)),
         );
-        for snapshot in &history.snapshots {
-            let ledger = match Source::read(&self.ledger, genesis, snapshot).await? {
+        let mut snapshots = pin!(history.every_snapshot(&self.ledger));
+        while let Some(snapshot) = snapshots.try_next().await? {
+            let ledger = match Source::read(&self.ledger, genesis, &snapshot).await? {
                 Ok(ledger) => ledger,
                 Err(damage) => {
                     notes.push(damage);
@@ -214,8 +218,8 @@ impl Archives {
                 break;
             }
         }
-        let damaged = best.iter().flat_map(|best| &best.ledger.damaged);
-        notes.extend(damaged.map(|piece| format!("{piece} is damaged")));
+        let lost = best.iter().flat_map(|best| best.ledger.lost.iter().chain(&logs.0.lost));
+        notes.extend(lost.map(Error::to_string));
         Ok(best)
     }
 
@@ -230,7 +234,8 @@ impl Archives {
             let is_own = log.lineage.is_none_or(|lineage| lineage.identity == identity);
             Reverse((is_own, last_record_ms(log), log.end(), log.digest()))
         });
-        let mut best = None;
+        let is_own = |log: &Archived| log.lineage.is_some_and(|it| it.identity == identity);
+        let (mut best, own_logs) = (None, logs.iter().filter(|log| is_own(log)).count());
         for log in logs {
             let reached = blocks.iter().take_while(|it| it.manifest.end() <= log.end()).count();
             if best.is_some_and(|(count, _)| count >= reached) {
@@ -239,7 +244,12 @@ impl Archives {
             // Where two histories have parted, no later block fits.
             let (mut fitting, mut too_many, mut count) = (0, reached + 1, reached);
             while count > fitting {
-                match self.fits(&blocks[..count], log).await? {
+                // Lost records cannot be compared, but they can only have been those of the one log.
+                match self
+                    .fits(&blocks[..count], log)
+                    .await?
+                    .unwrap_or(is_own(log) && own_logs == 1)
+                {
                     true => fitting = count,
                     false => too_many = count,
                 }
@@ -252,12 +262,11 @@ impl Archives {
         best.context("the archive holds no log")
     }
 
-    async fn fits(&self, blocks: &[Proposal], log: &Archived) -> Result<bool, Error> {
+    /// `None` if the records of the last of `blocks` are lost.
+    async fn fits(&self, blocks: &[Proposal], log: &Archived) -> Result<Option<bool>, Error> {
         let blocks = LastBlocks::of(blocks);
-        match log.rows(&self.log, blocks.records()).await {
-            Err(Error::Missing(_) | Error::Damaged(_)) => Ok(false),
-            rows => Ok(blocks.contradicted_by(&rows?).is_none()),
-        }
+        let rows = log.rows(&self.log, blocks.records()).await?;
+        Ok(blocks.are_reached_by(&rows).then(|| blocks.contradicted_by(&rows).is_none()))
     }
 }
 

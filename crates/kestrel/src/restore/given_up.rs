@@ -77,10 +77,11 @@ async fn may_have_transactions(
 ) -> Result<bool, Error> {
     for first in (from.0..log.end().0).step_by(RECORDS_AT_ONCE as usize) {
         let wanted = Position(first)..Position(first + RECORDS_AT_ONCE);
-        let rows = match log.rows(&archives.log, wanted).await {
-            Err(Error::Missing(_) | Error::Damaged(_)) => return Ok(true),
-            rows => rows?,
-        };
+        let rows = log.rows(&archives.log, wanted).await?;
+        // Records that are lost may have been transactions.
+        if rows.first().is_none_or(|row| Log::records_in(row.clone()).0 > Position(first)) {
+            return Ok(true);
+        }
         let batches = rows.into_iter().map(Log::records_in);
         let mut records = batches.flat_map(|(first, records)| (first.0..).zip(records));
         if records.any(|(at, it)| at >= from.0 && matches!(it.entry, Entry::Transaction(_))) {

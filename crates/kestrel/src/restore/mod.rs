@@ -3,12 +3,14 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `pairing` | whether a log has the very records that a ledger's blocks were made from |
+//! | `damage` | reads the newest segments, and says what each lost one costs |
 //! | `backup` | checks a backup's two files |
 //! | `given_up` | whether a history that an older one has outlived may be the chain's |
 //! | `archive` | picks a ledger and a log from the archive, and says what they would lose |
 
 pub mod archive;
 pub mod backup;
+pub mod damage;
 mod given_up;
 mod pairing;
 

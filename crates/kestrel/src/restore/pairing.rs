@@ -43,6 +43,13 @@ impl LastBlocks {
         start..ranges().map(|it| it.end).max().unwrap_or_default()
     }
 
+    /// Whether the log's consecutive `rows` begin early enough to compare the last block, if any.
+    pub fn are_reached_by(&self, rows: &[(Position, Bytes)]) -> bool {
+        let first = rows.first().map(|row| Log::records_in(row.clone()).0);
+        let last = self.0.iter().find(|block| !block.records.is_empty());
+        last.is_none_or(|last| first.is_some_and(|first| first <= last.records.start))
+    }
+
     /// A block that was made from other records than those in the log's consecutive `rows`, if one
     /// was. Blocks that begin before the rows are not compared.
     pub fn contradicted_by(&self, rows: &[(Position, Bytes)]) -> Option<u64> {

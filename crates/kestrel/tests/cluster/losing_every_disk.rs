@@ -2,6 +2,7 @@
 
 mod choosing;
 mod drawing;
+mod lost_objects;
 mod mending;
 mod numbering;
 

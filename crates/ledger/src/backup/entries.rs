@@ -8,11 +8,9 @@ use futures::{Stream, StreamExt, stream};
 use kestrel_archive::{Archive, Error};
 use kestrel_protocol::log::LogReach;
 use kestrel_raft::admin::Entries;
-use kestrel_retention::Lineage;
+use kestrel_retention::{Lineage, seal, unseal};
 
-use super::{seal, unseal};
-
-pub(super) const FOLDER: &str = "entries";
+const FOLDER: &str = "entries";
 /// About an hour's worth, so that finding the pieces after a snapshot lists few others.
 const ENTRIES_PER_FOLDER: u64 = 1 << 20;
 const PIECES_AHEAD: usize = 8;
@@ -52,58 +50,72 @@ impl Piece {
         Some(LogReach { generation, forced_s, last_ms: numbers.next()?? })
     }
 
-    /// `None` if it is missing or damaged. An archive that is only away is an error.
-    pub async fn fetch_whole(&self, archive: &Archive) -> Result<Option<Entries>, Error> {
+    async fn fetch(&self, archive: &Archive) -> Result<Entries, Error> {
         let span = (self.after, self.last);
         let check = move |object: kestrel_raft::Bytes| {
             unseal::<Entries>(&object).filter(|entries| entries.span() == span)
         };
-        match archive.fetch(&self.name, self.bytes, check).await {
-            Err(Error::Missing(_) | Error::Damaged(_)) => Ok(None),
+        archive.fetch(&self.name, self.bytes, check).await
+    }
+
+    /// `None` if it is lost. An archive that is only away is an error.
+    pub async fn fetch_whole(&self, archive: &Archive) -> Result<Option<Entries>, Error> {
+        match self.fetch(archive).await {
+            Err(error) if error.is_loss() => Ok(None),
             read => read.map(Some),
         }
     }
 
-    /// As [`Piece::fetch_whole`], for each in turn.
+    /// Reads each in turn. The inner error says how that piece is lost.
     pub fn fetch_each(
         archive: &Archive,
         pieces: Vec<Self>,
-    ) -> impl Stream<Item = anyhow::Result<(Self, Option<Entries>)>> + Unpin {
+    ) -> impl Stream<Item = anyhow::Result<(Self, Result<Entries, Error>)>> + Unpin {
         let fetch = |piece: Self| {
             let archive = archive.clone();
-            tokio::spawn(async move { piece.fetch_whole(&archive).await.map(|it| (piece, it)) })
+            tokio::spawn(async move {
+                match piece.fetch(&archive).await {
+                    Err(error) if !error.is_loss() => Err(error),
+                    read => Ok((piece, read)),
+                }
+            })
         };
         stream::iter(pieces).map(fetch).buffered(PIECES_AHEAD).map(|fetched| Ok(fetched??))
     }
 
     /// Those that end after entry `index`, in order.
     pub async fn after(archive: &Archive, of: Lineage, index: u64) -> Result<Vec<Self>, Error> {
-        let mut folders = folders(archive, of).await?;
-        folders.retain(|number| *number >= index / ENTRIES_PER_FOLDER);
-        let mut pieces = Self::within(archive, of, folders).await?;
+        let mut pieces = Vec::new();
+        for folder in folders(archive, of, index).await? {
+            pieces.extend(Self::within(archive, of, Some(&folder)).await?);
+        }
         pieces.retain(|piece| piece.last > index);
+        pieces.sort();
         Ok(pieces)
     }
 
-    /// Those of the first folder and the last, in the order of their ends.
-    pub async fn oldest_and_newest(archive: &Archive, of: Lineage) -> Result<Vec<Self>, Error> {
-        let mut folders = folders(archive, of).await?;
-        if folders.len() > 2 {
-            folders.drain(1..folders.len() - 1);
-        }
-        let mut pieces = Self::within(archive, of, folders).await?;
-        pieces.sort_by_key(|piece| piece.last);
-        Ok(pieces)
+    /// Those of the first folder, in the order of their ends.
+    pub async fn oldest(archive: &Archive, of: Lineage) -> Result<Vec<Self>, Error> {
+        Self::within(archive, of, folders(archive, of, 0).await?.first()).await
     }
 
-    async fn within(archive: &Archive, of: Lineage, folders: Vec<u64>) -> Result<Vec<Self>, Error> {
-        let mut found = Vec::new();
-        for number in folders {
-            let folder = format!("{FOLDER}/{of}/{number:014}");
-            let listed = archive.list(&folder).await?;
-            found.extend(listed.iter().flat_map(|(name, size)| Self::named(&folder, name, *size)));
-        }
-        found.sort();
+    /// Those of the last folder, in the order of their ends, unless that is well before entry `index`.
+    pub async fn newest(archive: &Archive, of: Lineage, index: u64) -> Result<Vec<Self>, Error> {
+        let folders = folders(archive, of, index.saturating_sub(ENTRIES_PER_FOLDER)).await?;
+        Self::within(archive, of, folders.last()).await
+    }
+
+    async fn within(
+        archive: &Archive,
+        of: Lineage,
+        number: Option<&u64>,
+    ) -> Result<Vec<Self>, Error> {
+        let Some(number) = number else { return Ok(Vec::new()) };
+        let folder = format!("{FOLDER}/{of}/{number:014}");
+        let listed = archive.list(&folder).await?.into_iter();
+        let mut found =
+            Vec::from_iter(listed.flat_map(|(name, size)| Self::named(&folder, &name, size)));
+        found.sort_by_key(|piece| piece.last);
         Ok(found)
     }
 
@@ -114,8 +126,17 @@ impl Piece {
     }
 }
 
-async fn folders(archive: &Archive, of: Lineage) -> Result<Vec<u64>, Error> {
-    let listed = archive.list(&format!("{FOLDER}/{of}")).await?;
+/// Every lineage that has stored a piece.
+pub(super) async fn lineages(archive: &Archive) -> Result<Vec<Lineage>, Error> {
+    Ok(archive.list(FOLDER).await?.iter().filter_map(|(name, _)| name.parse().ok()).collect())
+}
+
+/// The numbers of a lineage's folders, from the one for entry `index` on.
+async fn folders(archive: &Archive, of: Lineage, index: u64) -> Result<Vec<u64>, Error> {
+    let before = (index / ENTRIES_PER_FOLDER).checked_sub(1);
+    // The tilde sorts after all that lies in that folder.
+    let after = before.map(|number| format!("{number:014}~")).unwrap_or_default();
+    let listed = archive.list_after(&format!("{FOLDER}/{of}"), &after).await?;
     Ok(listed.iter().filter_map(|(number, _)| number.parse().ok()).collect())
 }
 

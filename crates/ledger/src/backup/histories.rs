@@ -4,33 +4,18 @@
 //! up, has a higher generation than the chain that goes on, and clocks can be wrong. So each leader
 //! notes how far it has seen every other lineage get, as an empty object `seen/OWN_OTHER_INDEX`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kestrel_archive::{Archive, Error};
-use kestrel_protocol::log::LogReach;
 use kestrel_retention::{Life, Lineage, PIECE_INTERVAL, RESTORE_LOSS};
 
-use super::{
-    entries::{self, Piece},
-    snapshots::Snapshot,
-};
+use super::{History, entries::Piece};
 
 const SEEN: &str = "seen";
 /// A later lineage that has run beside an earlier one may be a drill, until it has outlived it by this.
 const SETTLED_AFTER_MS: u64 = 24 * 3_600_000;
 /// As many pieces as a restore may lose. Counting them measures a silence with no clock.
 const MISSED_PIECES: u128 = RESTORE_LOSS.as_millis() / PIECE_INTERVAL.as_millis();
-
-#[derive(Clone, Debug)]
-pub struct History {
-    pub life: Life,
-    /// The newest first.
-    pub snapshots: Vec<Snapshot>,
-    /// The furthest that its leaders heard the log get.
-    pub log_reach: Option<LogReach>,
-    /// Its last Raft entry in the archive.
-    pub last_index: u64,
-}
 
 #[derive(Debug, Default)]
 pub struct Histories {
@@ -39,51 +24,9 @@ pub struct Histories {
     seen: BTreeMap<(Lineage, Lineage), Vec<u64>>,
 }
 
-async fn lineages(archive: &Archive, of: &[Snapshot]) -> Result<BTreeSet<Lineage>, Error> {
-    let folders = archive.list(entries::FOLDER).await?;
-    let with_entries = folders.iter().filter_map(|(name, _)| name.parse().ok());
-    Ok(with_entries.chain(of.iter().map(|it| it.label.lineage)).collect())
-}
-
-impl History {
-    async fn read(archive: &Archive, of: Lineage, all: &[Snapshot]) -> Result<Option<Self>, Error> {
-        let snapshots = Vec::from_iter(all.iter().filter(|it| it.label.lineage == of).cloned());
-        let pieces = Piece::oldest_and_newest(archive, of).await?;
-        let mut times = Vec::from_iter(snapshots.iter().map(|it| it.label.now_ms));
-        let first = first_time(archive, pieces.iter()).await?;
-        times.extend(first.map(|((first_ms, _), unread_ms)| first_ms.saturating_sub(unread_ms)));
-        let last = first_time(archive, pieces.iter().rev()).await?;
-        times.extend(last.map(|((_, last_ms), unread_ms)| last_ms + unread_ms));
-
-        let (first_ms, last_ms) = (times.iter().min(), times.iter().max());
-        let [first_ms, last_ms] = [first_ms, last_ms].map(|ms| ms.copied().unwrap_or(0));
-        let indexes = snapshots.iter().map(|it| it.label.index);
-        let last_index = indexes.chain(pieces.iter().map(|piece| piece.last)).max();
-        let life = Life { lineage: of, first_ms, last_ms };
-        let log_reach = pieces.iter().filter_map(Piece::log_reach).max();
-        Ok(last_index.map(|last_index| Self { life, snapshots, log_reach, last_index }))
-    }
-}
-
-/// The times in the first of `pieces` that has any, and about how long the damaged ones before it took.
-async fn first_time(
-    archive: &Archive,
-    pieces: impl Iterator<Item = &Piece>,
-) -> Result<Option<((u64, u64), u64)>, Error> {
-    let mut unread_ms = 0;
-    for piece in pieces {
-        match piece.fetch_whole(archive).await?.map(|entries| entries.times_ms()) {
-            Some(Some(times)) => return Ok(Some((times, unread_ms))),
-            Some(None) => {}
-            None => unread_ms += PIECE_INTERVAL.as_millis() as u64,
-        }
-    }
-    Ok(None)
-}
-
 impl Histories {
     pub async fn read(archive: &Archive) -> Result<Self, Error> {
-        let (snapshots, mut found) = (Snapshot::list(archive).await?, Self::default());
+        let mut found = Self { all: History::all(archive).await?, ..Self::default() };
         for (name, _) in archive.list(SEEN).await? {
             let parse = || {
                 let [own, other, index] = Vec::from_iter(name.split('_')).try_into().ok()?;
@@ -93,9 +36,6 @@ impl Histories {
             if let Some((pair, index)) = parse() {
                 found.seen.entry(pair).or_default().push(index);
             }
-        }
-        for lineage in lineages(archive, &snapshots).await? {
-            found.all.extend(History::read(archive, lineage, &snapshots).await?);
         }
         Ok(found)
     }

@@ -4,14 +4,14 @@ use std::{collections::VecDeque, path::Path, sync::Arc};
 
 use anyhow::ensure;
 use futures::TryStreamExt;
-use kestrel_archive::Archive;
+use kestrel_archive::{Archive, Error};
 use kestrel_net::blocking;
 use kestrel_protocol::{Genesis, Position, Proposal, Role};
 use kestrel_raft::{
     Bytes, Machine, MemoryTables, Table, Tables,
     admin::{Contents, Origin, Place, Replay},
 };
-use kestrel_retention::{Lineage, Segment, sealed};
+use kestrel_retention::{Lineage, Segment, newest_before};
 use parking_lot::Mutex;
 
 use super::{
@@ -103,8 +103,8 @@ impl Summary {
 pub struct Source {
     /// Its blocks go on with those that the entries commit.
     pub summary: Summary,
-    /// The names of the damaged pieces that would have led further.
-    pub damaged: Vec<String>,
+    /// What is wrong with each piece that would have led further.
+    pub lost: Vec<Error>,
     /// For how long it had been closed for review at the snapshot, if it was.
     pub closed_ms: Option<u64>,
     /// Where the snapshot's head ends in the log.
@@ -137,10 +137,14 @@ impl Source {
         let (mut stops, mut pieces, mut unread) = (Vec::new(), Vec::new(), Vec::new());
         let (closed_ms, mut has_changes) = (ledger.review().map(|(_, age_ms)| age_ms), false);
         let listed = Piece::after(archive, snapshot.label.lineage, at.index()).await?;
-        let mut fetched = Piece::fetch_each(archive, listed);
+        let (mut fetched, mut listed_end) = (Piece::fetch_each(archive, listed), at.index());
         while let Some((piece, entries)) = fetched.try_next().await? {
-            let Some(entries) = entries else {
-                unread.push(piece);
+            if piece.after > listed_end {
+                let gap = format!("entries {} to {} of the ledger", listed_end + 1, piece.after);
+                unread.push((piece.after, Error::Missing(gap)));
+            }
+            listed_end = listed_end.max(piece.last);
+            let Ok(entries) = entries.map_err(|lost| unread.push((piece.last, lost))) else {
                 continue;
             };
             let before = at;
@@ -166,11 +170,10 @@ impl Source {
             stops.push(before);
         }
         stops.push(at);
-        let damaged =
-            unread.into_iter().filter(|it| it.last > at.index()).map(|it| it.name).collect();
+        unread.retain(|(last, _)| *last > at.index());
         Ok(Ok(Self {
             summary,
-            damaged,
+            lost: unread.into_iter().map(|(_, lost)| lost).collect(),
             closed_ms,
             head_end: ledger.record().end,
             has_changes,
@@ -188,7 +191,7 @@ impl Source {
     }
 
     /// Rebuilds the ledger at `stop` in the empty `data_dir` of the node `name`, which stays unused
-    /// until the replay is finished. Also returns the segments that only the archive has by then.
+    /// until the replay is finished. Also returns the newest segments that only the archive has.
     pub async fn replay(
         self,
         (archive, genesis): (&Archive, &Genesis),
@@ -202,14 +205,14 @@ impl Source {
             move || Replay::begin(&config, (input, source.as_ref()), origin, (&name, &data_dir));
         let mut replay: Replay<Ledger> = blocking(begin).await?;
         let mut fetched = Piece::fetch_each(archive, self.pieces);
-        while let Some((_, Some(entries))) = fetched.try_next().await? {
+        while let Some((_, Ok(entries))) = fetched.try_next().await? {
             let apply = move || replay.apply(&entries, stop.index()).map(|()| replay);
             replay = blocking(apply).await?;
         }
         ensure!(replay.place() == stop, "the archive has changed, so nothing was restored");
         let dropped = |ledger: &mut Ledger, tables: &mut dyn Tables| {
             ledger.drop_absent(tables);
-            Vec::from_iter(sealed(tables, Position(0)).take_while(|segment| segment.is_dropped))
+            newest_before(tables, ledger.retention().unwrap_or_default().kept_from)
         };
         let (dropped, replay) = blocking(move || (replay.edit(dropped), replay)).await;
         Ok((replay, dropped))

@@ -17,16 +17,17 @@ use kestrel_raft::{
     admin::{AdminError, Contents, Export, Origin},
     segment_key,
 };
-use kestrel_retention::{Lineage, SEGMENTS};
+use kestrel_retention::{Lineage, SEGMENTS, seal, unseal};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::mpsc, task::spawn_blocking};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
-use super::{lineage_of, seal, unseal};
+use super::lineage_of;
 use crate::rules::Ledger;
 
 const FOLDER: &str = "snapshots";
 const LABEL_BYTES: usize = 128;
+const NAMES_OF_RELEASE_0_2: [&str; 3] = ["0", "1", "2"];
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Label {
@@ -48,7 +49,7 @@ impl Label {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
     pub name: String,
     pub(super) bytes: u64,
@@ -56,18 +57,49 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// The newest first.
-    pub(super) async fn list(archive: &Archive) -> Result<Vec<Self>, Error> {
+    /// Those of every lineage.
+    pub(super) async fn all(archive: &Archive) -> Result<Vec<Self>, Error> {
+        let (listed, old) = tokio::try_join!(archive.list(FOLDER), Self::of_release_0_2(archive))?;
+        Ok(listed.into_iter().filter_map(Self::named).chain(old).collect())
+    }
+
+    /// Those of one lineage, the newest first, back to `known` if one is given. That one may be lost.
+    pub(super) async fn since(
+        archive: &Archive,
+        of: Lineage,
+        known: Option<Self>,
+    ) -> Result<Vec<Self>, Error> {
+        let next = known.as_ref().map_or(0, |it| it.label.index + 1);
+        let mut found = match known {
+            Some(known) => vec![known],
+            None => Self::of_release_0_2(archive).await?,
+        };
+        let (after, before) = (format!("{of}_{next:020}"), format!("{of}_~"));
+        let listed = archive.list_between(FOLDER, &after, &before).await?;
+        found.extend(listed.into_iter().filter_map(Self::named));
+        found.retain(|it| it.label.lineage == of);
+        found.sort_by_key(|it| std::cmp::Reverse((it.label.now_ms, it.label.index)));
+        Ok(found)
+    }
+
+    fn named((name, bytes): (String, Option<u64>)) -> Option<Self> {
+        Some(Self { label: Label::named(&name)?, name: format!("{FOLDER}/{name}"), bytes: bytes? })
+    }
+
+    /// Only their labels say what these are, so one whose label is lost is left out.
+    async fn of_release_0_2(archive: &Archive) -> Result<Vec<Self>, Error> {
         let mut found = Vec::new();
-        for (name, size) in archive.list(FOLDER).await? {
-            let (mut label, name) = (Label::named(&name), format!("{FOLDER}/{name}"));
-            if label.is_none() {
-                let start = archive.read_start(&name, LABEL_BYTES as u64).await?;
-                label = start.and_then(|start| unseal(&start));
+        for name in NAMES_OF_RELEASE_0_2.map(|name| format!("{FOLDER}/{name}")) {
+            let read = async {
+                let Some(bytes) = archive.find(&name).await? else { return Ok(None) };
+                let label = archive.fetch_range(&name, 0..LABEL_BYTES as u64, |it| unseal(&it));
+                Ok::<_, Error>(Some(Self { label: label.await?, name: name.clone(), bytes }))
+            };
+            match read.await {
+                Err(error) if error.is_loss() => {}
+                read => found.extend(read?),
             }
-            found.extend(label.zip(size).map(|(label, bytes)| Self { name, bytes, label }));
         }
-        found.sort_by_key(|it: &Self| std::cmp::Reverse((it.label.now_ms, it.label.index)));
         Ok(found)
     }
 
@@ -127,11 +159,12 @@ impl Snapshot {
     ) -> anyhow::Result<Result<Contents, String>> {
         let (failure, name) = (Arc::<OnceLock<Error>>::default(), self.name.clone());
         let input = match self.open_noting(archive, failure.clone()).await {
-            Err(missing @ Error::Missing(_)) => return Ok(Err(missing.to_string())),
+            Err(lost) if lost.is_loss() => return Ok(Err(lost.to_string())),
             input => input?,
         };
         let scan = move || Contents::scan::<Ledger>((input, name.as_ref()), origin, keep);
         match (blocking(scan).await, failure.get()) {
+            (_, Some(lost)) if lost.is_loss() => Ok(Err(lost.to_string())),
             // An archive that is only away must not cost what it holds.
             (_, Some(failure)) => Err(failure.clone().into()),
             (Err(damage @ AdminError::Backup { .. }), None) => Ok(Err(damage.to_string())),

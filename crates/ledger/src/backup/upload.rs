@@ -11,7 +11,7 @@ use kestrel_protocol::{
     log::{GetLogReach, LogReach},
 };
 use kestrel_raft::{Replica, admin::Origin};
-use kestrel_retention::{Lineage, PIECE_INTERVAL, Watch};
+use kestrel_retention::{Lineage, PIECE_INTERVAL, Watch, problem, while_leading};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{
     check::{Checker, Finding},
     entries::{Piece, reach},
+    history::{History, announce, update_manifests},
     lineage_of,
     snapshots::Snapshot,
 };
@@ -29,6 +30,8 @@ const CALL_LIMIT: Duration = Duration::from_secs(10);
 /// The pause after a check is this many times as long as it took, within these bounds.
 const CHECK_PAUSE_FACTOR: u32 = 4;
 const LONGEST_CHECK_PAUSE: Duration = Duration::from_secs(60);
+/// A manifest that is behind only makes its readers list a little more.
+const MANIFEST_INTERVAL: Duration = Duration::from_secs(10);
 const PIECE_BYTES: usize = 8 << 20;
 /// A snapshot is due when the entries after the last one are this share of its size, and no less than
 /// this. To replay a byte takes about four times as long as to load one.
@@ -45,6 +48,7 @@ pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive
     tokio::select! {
         never = backing_up.upload() => never,
         never = backing_up.check() => never,
+        never = while_leading(&backing_up.replica, || backing_up.keep_manifests()) => never,
         never = backing_up.witness_log(node) => never,
         never = backing_up.watch.run(node, &backing_up.replica, &backing_up.archive) => never,
     }
@@ -93,10 +97,11 @@ impl Stored {
         replica: &Replica<Ledger>,
         lineage: Lineage,
     ) -> anyhow::Result<Option<Self>> {
-        let newest =
-            Snapshot::list(archive).await?.into_iter().find(|it| it.label.lineage == lineage);
+        let history = History::read(archive, lineage).await?;
+        let newest = history.and_then(|it| it.snapshots.into_iter().next());
         let applied = || replica.applied().borrow().index;
         let Some(Snapshot { bytes, label, .. }) = newest else {
+            announce(archive, lineage).await?;
             return Ok(Some(Self::uncovered(lineage, applied())));
         };
         let pieces = Piece::after(archive, lineage, label.index).await?;
@@ -147,6 +152,15 @@ impl BackingUp {
             }
             self.watch.upload_problem(problem(round));
             sleep(PIECE_INTERVAL).await;
+        }
+    }
+
+    async fn keep_manifests(&self) -> ! {
+        loop {
+            let updated = update_manifests(&self.archive).await;
+            let pause = if updated.is_ok() { MANIFEST_INTERVAL } else { PIECE_INTERVAL };
+            self.watch.manifest_problem(updated.err().map(|error| error.to_string()));
+            sleep(pause).await;
         }
     }
 
@@ -239,9 +253,4 @@ impl BackingUp {
         }
         Ok(())
     }
-}
-
-/// A lost election is no fault of the archive's.
-fn problem<T>(result: anyhow::Result<T>) -> Option<String> {
-    result.err().filter(|it| !it.is::<kestrel_raft::Error>()).map(|error| format!("{error:#}"))
 }

@@ -9,16 +9,14 @@ use alloy_primitives::Address;
 use kestrel::wallet::DEV_KEYS;
 use kestrel_node::config::Config;
 
-use super::{
-    bring_back, destroy, is_final, objects, restore, restore_with, start_small, until_archived,
-};
+use super::{bring_back, destroy, is_final, objects, restore, start_small, until_archived};
 use crate::{
     archiving::until_logged,
     archiving::{files_under, flip_a_bit},
     harness::{Devnet, eventually, pay},
 };
 
-async fn until_status(net: &Devnet, code: i32, words: &str) {
+pub(super) async fn until_status(net: &Devnet, code: i32, words: &str) {
     eventually(words, async || {
         let ran = net.run(&["status"]).await;
         (ran.code == Some(code) && ran.stdout.contains(words)).then_some(())
@@ -113,42 +111,6 @@ async fn a_segment_that_only_the_archive_has_fails_status_and_a_restore_while_it
     until_status(&net, 1, "lost 1 of the ledger's segments").await;
     [&log, &ledger].into_iter().for_each(|segment| flip_a_bit(segment));
     until_status(&net, 0, "").await;
-}
-
-/// Known issue: a restore links the log's segments by their names, and stops at the first gap.
-#[tokio::test]
-#[should_panic(expected = "one missing segment cost the later blocks")]
-async fn a_missing_old_segment_costs_a_restore_no_later_block() {
-    let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
-    first_segments(&net).await;
-    let three = async || Some(objects(&net, "/log/0")).filter(|found| found.len() >= 3);
-    let second = eventually("three segments", three).await.into_iter().nth_back(1).unwrap();
-    until_archived(&net).await;
-    destroy(&mut net).await;
-    fs::remove_file(second).unwrap();
-    let said = restore(&net, "ledger-1").await.stderr;
-    assert!(!said.contains("final blocks"), "one missing segment cost the later blocks: {said}");
-}
-
-/// Known issue: a restore takes each segment's size from the archive's listing.
-#[tokio::test]
-#[should_panic(expected = "the good copy was called damaged")]
-async fn a_segment_that_was_cut_short_at_a_restore_can_be_put_back() {
-    let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
-    let (segment, _) = first_segments(&net).await;
-    until_archived(&net).await;
-    destroy(&mut net).await;
-    let whole = fs::read(&segment).unwrap();
-    fs::write(&segment, &whole[..whole.len() / 2]).unwrap();
-    restore_with(&net, "log-1", &["--accept-loss"]).await.succeeded();
-    restore_with(&net, "ledger-1", &["--accept-loss"]).await.succeeded();
-    fs::write(&segment, whole).unwrap();
-    net.resume(&[]).await;
-    for _ in 0..60 {
-        let said = net.run(&["status"]).await.stdout;
-        assert!(!said.contains("lost 1 of"), "the good copy was called damaged");
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-    }
 }
 
 #[tokio::test]

@@ -1,0 +1,133 @@
+//! What the log's leader does for the manifest, in the background. Nothing else waits for it.
+
+use std::time::Duration;
+
+use anyhow::anyhow;
+use kestrel_archive::Archive;
+use kestrel_net::blocking;
+use kestrel_protocol::Position;
+use kestrel_raft::{Machine, Replica};
+use parking_lot::Mutex;
+use tokio::{
+    sync::SetOnce,
+    time::{Instant, sleep},
+};
+
+use super::{
+    pages,
+    writer::{Writer, convert},
+};
+use crate::{
+    Lineage, Owner, PIECE_INTERVAL, Segment, Watch, Witness, problem, sealed, while_leading,
+};
+
+/// Well under [`PIECE_INTERVAL`], so that a head usually comes before the next segment's first piece.
+const ROUND: Duration = Duration::from_millis(250);
+/// After a failed search, the pause is this many times as long as the search took, or this if longer.
+const RETRY_PAUSE_FACTOR: u32 = 20;
+const LEAST_RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// Another history's manifest may be lost at any time, and each restore would then list the archive.
+const CONVERSION_INTERVAL: Duration = Duration::from_secs(600);
+
+/// Makes the command that has the machine [`expand`](crate::expand) a span.
+type Expand<O> = fn(Vec<Segment>) -> <<O as Owner>::Machine as Machine>::Command;
+
+pub struct Keeper<'a, O: Owner> {
+    pub replica: &'a Replica<O::Machine>,
+    pub archive: &'a Archive,
+    pub watch: &'a Watch,
+}
+
+impl<O: Owner> Keeper<'_, O> {
+    /// Keeps this history's manifest current and whole, and gives one to any history that has none.
+    pub async fn write(&self, witness: &Mutex<Witness>) -> ! {
+        while_leading(self.replica, || async {
+            let has_head = SetOnce::new();
+            let convert_others = async {
+                has_head.wait().await;
+                loop {
+                    // The uploads report an archive that is away. A failure would start it over.
+                    let is_done = convert(&self.archive.insisting()).await.is_ok();
+                    sleep(if is_done { CONVERSION_INTERVAL } else { LEAST_RETRY_PAUSE }).await;
+                }
+            };
+            tokio::join!(self.keep_writing(witness, &has_head), convert_others);
+        })
+        .await
+    }
+
+    async fn keep_writing(&self, witness: &Mutex<Witness>, has_head: &SetOnce<()>) {
+        let (mut writer, mut checked) = (None, Instant::now());
+        loop {
+            let round = self.round(&mut writer, witness, &mut checked).await;
+            if round.is_ok() {
+                has_head.set(()).ok();
+            }
+            let pause = if round.is_ok() { ROUND } else { LEAST_RETRY_PAUSE };
+            self.watch.manifest_problem(problem(round));
+            sleep(pause).await;
+        }
+    }
+
+    async fn round(
+        &self,
+        writer: &mut Option<Writer>,
+        witness: &Mutex<Witness>,
+        checked: &mut Instant,
+    ) -> anyhow::Result<()> {
+        let (replica, lineage) = (self.replica, Lineage::of(self.replica));
+        let committed = async { Ok(replica.barrier().await.map(|_| replica.view())?) };
+        let writer = match writer.take().filter(|it| it.lineage() == Some(lineage)) {
+            Some(known) => writer.insert(known),
+            None => writer.insert(Writer::resume(self.archive, lineage, committed).await?),
+        };
+        let (heard, reading) =
+            ((*witness.lock(), replica.applied().borrow().index), replica.clone());
+        let progress = blocking(move || reading.read(|machine, _| O::progress(machine))).await;
+        writer.extend(heard, progress.unwrap_or_default().archived_end, replica.view()).await?;
+        if checked.elapsed() >= PIECE_INTERVAL {
+            writer.check(replica.view()).await?;
+            *checked = Instant::now();
+        }
+        Ok(())
+    }
+
+    /// Has a restored group replace each span in its list of segments with what that stands for, the
+    /// newest first. A gap is reported, and tried again until its segments have been put back.
+    pub async fn load(&self, command: Expand<O>) -> ! {
+        while_leading(self.replica, || async {
+            loop {
+                let (began, pass) = (Instant::now(), self.load_spans(command).await);
+                let is_done = pass.is_ok();
+                self.watch.check_problem(problem(pass));
+                if is_done {
+                    return;
+                }
+                sleep(LEAST_RETRY_PAUSE.max(began.elapsed() * RETRY_PAUSE_FACTOR)).await;
+            }
+        })
+        .await
+    }
+
+    async fn load_spans(&self, command: Expand<O>) -> anyhow::Result<()> {
+        // The last leader's commands may not have been applied yet.
+        self.replica.barrier().await?;
+        let (view, mut result) = (self.replica.view(), Ok(()));
+        let find = move || Vec::from_iter(sealed(&view, Position(0)).filter(Segment::is_span));
+        let mut spans = blocking(find).await;
+        while let Some(span) = spans.pop() {
+            match pages::open(&self.archive.insisting(), span).await {
+                Err(error) if error.is_loss() => {
+                    result =
+                        Err(anyhow!("records {} to {} are lost: {error}", span.first, span.end));
+                }
+                entries => {
+                    let entries = entries?;
+                    spans.extend(entries.iter().filter(|entry| entry.is_span()));
+                    self.replica.propose(command(entries)).await?;
+                }
+            }
+        }
+        result
+    }
+}
