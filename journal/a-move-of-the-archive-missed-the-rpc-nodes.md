@@ -1,6 +1,6 @@
 # A move of the archive that misses every rpc node goes unseen
 
-This bug is still open, and no fix has been tried.
+[A command that moves the archive](moving-the-archive.md) has since fixed this.
 
 **Found by** a model that tried to break [the comparison of the replicas' archives](a-move-of-the-archive-missed-a-host.md).
 
@@ -8,4 +8,4 @@ This bug is still open, and no fix has been tried.
 
 **Cause.** Only the replicas compare their archives. An rpc node's keys may be limited to its history, so it cannot look for their objects. They would have to look for its catalog.
 
-**Test.** `status_fails_while_a_move_of_the_archive_has_missed_the_rpc_nodes` is expected to fail.
+**Test.** `status_fails_while_a_move_of_the_archive_has_missed_the_rpc_nodes` was expected to fail, and now passes.

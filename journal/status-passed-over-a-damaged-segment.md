@@ -12,7 +12,7 @@ A segment that was found damaged is marked in the archive, and a new leader read
 **Tests.** `a_segment_that_is_written_over_is_found_by_the_next_listing_and_fails_status`, and those of `scrub` and `suspects` in `kestrel-retention`.
 
 **Cost.** A leader reads up to 8 MiB a second, where it read 4, and keeps about 40 bytes for each segment. Decay with no write in an older segment is still found only by the slow pass. Nothing but reading it can show that, since no store that we support reports a checksum that it has just computed.
-`status_fails_as_soon_as_an_archived_segment_has_decayed` is expected to fail. A `status` that read the whole archive would pass it, and would take hours and be out of date when it ended.
+`status_fails_as_soon_as_an_archived_segment_has_decayed` was expected to fail, until [a bound and a second store](a-second-store.md) replaced it. A `status` that read the whole archive would pass it, and would take hours and be out of date when it ended.
 
 **Why no fix is possible.** Take any run in which `status` rightly exits with 0, and any byte of the archive that nothing reads between the start of that command and its end. Flip that byte just before the start, and keep the object's size and time.
 Every read gives what it gave before, so `status` exits with 0 again. To be right it must therefore read every byte each time, and a byte can still decay once it has been read. Only the delay can be chosen, and it is the archive's size divided by the scrub's rate.

@@ -124,6 +124,21 @@ groups:
         annotations:
           summary: The archive is not within seconds of the log or the ledger. See `kestrel status`.
 
+      - alert: ArchiveDamaged
+        expr: max(kestrel_log_archive_lost_segments) > 0 or max(kestrel_ledger_archive_lost_segments) > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: An archived segment is lost, or cannot be checked. `kestrel status` names it.
+
+      - alert: ArchiveUnchecked
+        expr: >-
+          kestrel_log_archive_check_age_seconds > kestrel_log_archive_check_limit_seconds
+          or kestrel_ledger_archive_check_age_seconds > kestrel_ledger_archive_check_limit_seconds
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} has not read every archived segment within `check_within`."
+
       - alert: StateNotArchived
         expr: max(kestrel_state_archive_failing) == 1
         for: 10m

@@ -135,3 +135,25 @@ tests:
           - exp_labels: { severity: ticket, node: log-2 }
             exp_annotations:
               summary: log-2 could not serve old records from the archive. Its log says why.
+
+  - name: a lost segment and a scrub that is overdue are reported
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_ledger_archive_lost_segments{node="ledger-1"}', values: 0x4 1x5 }
+      - { series: 'kestrel_log_archive_check_age_seconds{node="log-1"}', values: 0+60x10 }
+      - { series: 'kestrel_log_archive_check_limit_seconds{node="log-1"}', values: 300x10 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: ArchiveDamaged, exp_alerts: [] }
+      - { eval_time: 4m, alertname: ArchiveUnchecked, exp_alerts: [] }
+      - eval_time: 8m
+        alertname: ArchiveDamaged
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: An archived segment is lost, or cannot be checked. `kestrel status` names it.
+      - eval_time: 8m
+        alertname: ArchiveUnchecked
+        exp_alerts:
+          - exp_labels: { severity: ticket, node: log-1 }
+            exp_annotations:
+              summary: log-1 has not read every archived segment within `check_within`.

@@ -1,6 +1,6 @@
 //! An archive in the part of an S3 bucket that its URL names.
 
-use std::{error::Error as StdError, iter::successors};
+use std::{collections::HashMap, error::Error as StdError, iter::successors};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use object_store::{
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
-use tokio::sync::OnceCell;
+use parking_lot::Mutex;
 
 use crate::{
     Error, Stamp,
@@ -18,35 +18,36 @@ use crate::{
     store::{Extent, IfPresent, Page, Store},
 };
 
+const PART_DEPTH: usize = 2;
+
 pub(crate) struct Bucket {
     s3: AmazonS3,
-    /// As the URL has it, with its escapes.
-    path: String,
-    /// The folder under that path which the caller's chain uses.
-    chain: Path,
-    root: OnceCell<Path>,
+    /// The URL's path as release 0.2.0 read it, which escaped it a second time.
+    escaped: Path,
+    /// What the path means, if that differs.
+    plain: Option<Path>,
+    /// The root that each part of a chain, such as `GENESIS_HASH/log`, has been found to use.
+    roots: Mutex<HashMap<Path, Path>>,
 }
 
 impl Bucket {
-    pub fn new(s3: AmazonS3, path: &str, prefix: &str) -> Self {
-        Self { s3, path: path.into(), chain: prefix.into(), root: OnceCell::new() }
+    pub fn new(s3: AmazonS3, path: &str) -> Self {
+        let escaped = Path::from(path);
+        let plain = Path::from_url_path(path).ok().filter(|plain| *plain != escaped);
+        Self { s3, escaped, plain, roots: Mutex::default() }
     }
 
-    /// The whole key in the bucket. Release 0.2.0 escaped the path a second time, and what it has
-    /// stored there stays in use.
+    /// The whole key in the bucket. What release 0.2.0 has stored under its path stays in use.
     async fn locate(&self, key: &Path) -> Result<Path, Error> {
-        let root = async || {
-            let escaped = Path::from(self.path.as_str());
-            let plain = Path::from_url_path(&self.path).ok().filter(|plain| *plain != escaped);
-            let Some(plain) = plain else { return Ok(escaped) };
-            let old = self.page(&as_prefix(&join(&escaped, &self.chain)), "", None).await?;
-            Ok::<_, Error>(if old.entries.is_empty() && old.next.is_none() {
-                plain
-            } else {
-                escaped
-            })
-        };
-        Ok(join(self.root.get_or_try_init(root).await?, key))
+        let Some(plain) = &self.plain else { return Ok(join(&self.escaped, key)) };
+        let part = Path::from_iter(key.parts().take(PART_DEPTH));
+        if let Some(root) = self.roots.lock().get(&part) {
+            return Ok(join(root, key));
+        }
+        let old = self.page(&as_prefix(&join(&self.escaped, &part)), "", None).await?;
+        let root = if old.entries.is_empty() && old.next.is_none() { plain } else { &self.escaped };
+        self.roots.lock().insert(part, root.clone());
+        Ok(join(root, key))
     }
 
     /// Any failure is the store's. "Not found" here means that the bucket does not exist.
@@ -82,17 +83,19 @@ impl Bucket {
         }
     }
 
-    async fn is_listed(&self, key: &Path) -> Result<bool, Error> {
-        let mut token = None;
-        loop {
-            let page = self.page(key.as_ref(), "", token).await?;
-            let mut objects = page.entries.iter().filter(|(_, stamp)| stamp.is_some());
-            let is_listed = objects.any(|(name, _)| Some(&**name) == key.filename());
-            if is_listed || page.next.is_none() {
-                return Ok(is_listed);
-            }
-            token = page.next;
+    async fn all_pages(&self, prefix: &str) -> Result<Vec<(String, Option<Stamp>)>, Error> {
+        let Page { mut entries, mut next } = self.page(prefix, "", None).await?;
+        while next.is_some() {
+            let page = self.page(prefix, "", next).await?;
+            entries.extend(page.entries);
+            next = page.next;
         }
+        Ok(entries)
+    }
+
+    async fn is_listed(&self, key: &Path) -> Result<bool, Error> {
+        let entries = self.all_pages(key.as_ref()).await?;
+        Ok(entries.iter().any(|(name, stamp)| stamp.is_some() && Some(&**name) == key.filename()))
     }
 }
 
@@ -161,7 +164,14 @@ impl Store for Bucket {
     }
 
     async fn list(&self, folder: &Path, after: &str, token: Option<String>) -> Result<Page, Error> {
-        self.page(&as_prefix(&self.locate(folder).await?), after, token).await
+        let Some(plain) = self.plain.as_ref().filter(|_| folder.parts().count() < PART_DEPTH)
+        else {
+            return self.page(&as_prefix(&self.locate(folder).await?), after, token).await;
+        };
+        // A chain's few parts may lie under either root.
+        let [old, new] = [&self.escaped, plain].map(|root| as_prefix(&join(root, folder)));
+        let (old, new) = tokio::try_join!(self.all_pages(&old), self.all_pages(&new))?;
+        Ok(Page { entries: [old, new].concat(), next: None })
     }
 }
 

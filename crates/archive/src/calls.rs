@@ -71,6 +71,7 @@ impl Archive {
 
     fn bounded(mut self, change: &impl Fn(&mut Bounds)) -> Self {
         change(&mut self.bounds);
+        self.second = self.second.map(|second| second.bounded(change).into());
         self
     }
 

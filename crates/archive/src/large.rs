@@ -31,15 +31,20 @@ impl Archive {
         }
         self.upload_step(name, async move { upload.complete().await.map(drop) }).await?;
 
-        let mut found = blake3::Hasher::new();
-        let mut stored = pin!(self.read_parts(name).await?);
-        while let Some(part) = stored.try_next().await? {
-            found.update(&part);
-        }
-        match found.finalize() == sent.finalize() {
+        match self.digest(name).await? == sent.finalize() {
             true => Ok(sent.count()),
             false => Err(self.damaged(name)),
         }
+    }
+
+    /// The hash of the first store's object.
+    pub(crate) async fn digest(&self, name: &str) -> Result<blake3::Hash, Error> {
+        let mut hasher = blake3::Hasher::new();
+        let mut parts = pin!(self.first().read_parts(name).await?);
+        while let Some(part) = parts.try_next().await? {
+            hasher.update(&part);
+        }
+        Ok(hasher.finalize())
     }
 
     async fn put_parts(

@@ -6,7 +6,8 @@
 //!   has recorded, or is an error.
 //! - An object counts as stored only once it has been read back.
 //! - A name stands for one content, so storing an object again can only mend it. The exceptions are
-//!   a state snapshot and an rpc node's catalog, which only save time, and replace older ones.
+//!   a state snapshot, an rpc node's catalog, the scrub's progress and probes, which hold no history.
+//! - An object that counts as stored is still there after any [`Move`], and so is the winner of a claim.
 //! - A failure is never taken for an absence. See [`Error`] for the kinds.
 //! - An archive that hangs holds a few tasks and threads, however many calls are made.
 //! - Nothing is ever deleted.
@@ -15,9 +16,15 @@ mod bucket;
 mod calls;
 mod error;
 mod folder;
+mod following;
 mod large;
+mod listings;
+mod marks;
+mod moving;
 mod patience;
+mod route;
 mod s3;
+mod second;
 mod settings;
 mod store;
 #[cfg(any(test, feature = "testing"))]
@@ -30,17 +37,21 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 pub use error::Error;
 pub use large::PART_BYTES;
+pub use moving::Move;
 use object_store::path::Path;
 pub use s3::S3Access;
 pub use settings::{Location, Retention, Settings};
 pub use store::Stamp;
-use tokio::{sync::watch, task::spawn_blocking};
+use tokio::task::spawn_blocking;
 
 use crate::{
     bucket::Bucket,
     calls::Bounds,
     error::{if_present, unavailable},
     folder::Folder,
+    following::Following,
+    marks::{Open, Place},
+    route::Route,
     store::{Extent, IfPresent, Store},
 };
 
@@ -65,25 +76,50 @@ pub struct Archive {
     store: Arc<dyn Store>,
     prefix: String,
     bounds: Bounds,
-    last_stored: Arc<watch::Sender<Option<String>>>,
+    second: Option<Box<Self>>,
 }
 
 impl Archive {
-    /// The part of `location` under `prefix`. It touches nothing yet, so the archive may be away.
+    /// A folder of the archive that [moves](Move) as one, wherever it is by then, with its second store.
+    /// It touches nothing yet, so the archive may be away.
+    pub fn follow(settings: &Settings, folder: &str) -> Result<Self, Error> {
+        let second = settings.second.as_ref().map(|it| Self::open(it, folder).map(Box::new));
+        let start = Place::unread(&settings.url, opener(folder))?;
+        Ok(Self { second: second.transpose()?, ..Self::over(Following::new(start), folder) })
+    }
+
+    /// Where the folder is now that was once at `start`.
+    pub async fn whereabouts(start: &Location, folder: &str) -> Result<Location, Error> {
+        Ok(Route::find(&Place::unread(start, insisting_opener(folder))?).await?.home.location)
+    }
+
+    /// One of its folders, with bounds of its own.
+    pub fn part(&self, folder: &str) -> Self {
+        Self {
+            store: self.store.clone(),
+            prefix: format!("{}/{folder}", self.prefix),
+            bounds: Bounds::default(),
+            second: self.second.as_ref().map(|second| second.part(folder).into()),
+        }
+    }
+
+    /// The part of just this location under `prefix`, whether or not the archive has moved away.
     /// A bucket's endpoint and keys come from the environment.
     pub fn open(location: &Location, prefix: &str) -> Result<Self, Error> {
-        Self::open_with(location, prefix, || S3Access::read(|name| std::env::var(name).ok()))
+        Self::open_with(location, prefix, |bucket| {
+            S3Access::of_bucket(bucket, |name| std::env::var(name).ok())
+        })
     }
 
     pub fn open_with(
         location: &Location,
         prefix: &str,
-        access: impl FnOnce() -> Result<S3Access, Error>,
+        access: impl FnOnce(&str) -> Result<S3Access, Error>,
     ) -> Result<Self, Error> {
         Ok(match location {
             Location::Folder(path) => Self::over(Folder::new(path.clone()), prefix),
             Location::S3 { bucket, path } => {
-                Self::over(Bucket::new(access()?.connect(bucket)?, path, prefix), prefix)
+                Self::over(Bucket::new(access(bucket)?.connect(bucket)?, path), prefix)
             }
         })
     }
@@ -93,18 +129,14 @@ impl Archive {
             store: Arc::new(store),
             prefix: prefix.to_owned(),
             bounds: Bounds::default(),
-            last_stored: Arc::default(),
+            second: None,
         }
     }
 
     /// Stores an object durably, and reads it back.
     pub async fn store(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
         self.put(name, bytes.clone(), IfPresent::Replace).await?;
-        self.fetch(name, bytes.len() as u64, move |found| (found == bytes).then_some(())).await?;
-        if name != PROBE {
-            self.last_stored.send_replace(Some(name.to_owned()));
-        }
-        Ok(())
+        self.fetch(name, bytes.len() as u64, move |found| (found == bytes).then_some(())).await
     }
 
     /// Stores an object durably unless one has that name, and says whose bytes it has then.
@@ -127,11 +159,6 @@ impl Archive {
         Ok(())
     }
 
-    /// The object that [`Archive::store`] stored last, through this or a clone.
-    pub fn last_stored(&self) -> Option<String> {
-        self.last_stored.borrow().clone()
-    }
-
     /// Stores one byte. After a failure this comes first, so that a retry prepares no megabytes for an
     /// archive that is still away or full.
     pub async fn probe(&self) -> Result<(), Error> {
@@ -139,10 +166,10 @@ impl Archive {
     }
 
     /// An object of up to 64 MiB, which the caller must check. `None` means that the store says that
-    /// there is none.
+    /// there is none. It is for objects that never change: use [`Archive::fetch`] for the others.
     pub async fn read(&self, name: &str) -> Result<Option<Bytes>, Error> {
         let read = self.call(name, |store, key| async move {
-            if_present(store.get(&key, Extent::Whole(MOST_UNSIZED_BYTES)).await)
+            if_present(store.get_lasting(&key, Extent::Whole(MOST_UNSIZED_BYTES)).await)
         });
         read.await?.map(|bytes| bytes.ok_or_else(|| self.damaged(name))).transpose()
     }
@@ -171,7 +198,23 @@ impl Archive {
         self.checked(name, Extent::Part(range), check).await
     }
 
+    /// The second store stands in for an object that the first has lost.
     async fn checked<T: Send + 'static>(
+        &self,
+        name: &str,
+        extent: Extent,
+        check: impl FnOnce(Bytes) -> Option<T> + Clone + Send + 'static,
+    ) -> Result<T, Error> {
+        match (self.checked_here(name, extent.clone(), check.clone()).await, &self.second) {
+            (Err(loss), Some(second)) if loss.is_loss() => {
+                let read = second.checked_here(name, extent, check).await;
+                read.map_err(|error| if error.is_loss() { loss } else { second::of_second(error) })
+            }
+            (read, _) => read,
+        }
+    }
+
+    async fn checked_here<T: Send + 'static>(
         &self,
         name: &str,
         extent: Extent,
@@ -260,4 +303,15 @@ impl Archive {
     fn damaged(&self, name: &str) -> Error {
         Error::Damaged(self.key(name).to_string()).counted()
     }
+}
+
+fn opener(folder: &str) -> Open {
+    let folder = folder.to_owned();
+    Arc::new(move |location| Archive::open(location, &folder))
+}
+
+/// For commands.
+fn insisting_opener(folder: &str) -> Open {
+    let open = opener(folder);
+    Arc::new(move |location| Ok(open(location)?.insisting()))
 }

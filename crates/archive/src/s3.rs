@@ -8,7 +8,7 @@ use object_store::{
 };
 use url::Url;
 
-use crate::Error;
+use crate::{Error, listings::CheckListings};
 
 /// Few, because a node tries again by itself and reports the failure meanwhile, and a command uses
 /// [`crate::Archive::insisting`].
@@ -25,19 +25,38 @@ pub struct S3Access {
 }
 
 impl S3Access {
+    /// A bucket that has an endpoint of its own, such as `AWS_ENDPOINT_URL_FOR_MY_BUCKET`, takes every
+    /// variable with that ending, so that one provider is never sent another's keys.
+    pub fn of_bucket(
+        bucket: &str,
+        variable: impl Fn(&str) -> Option<String>,
+    ) -> Result<Self, Error> {
+        let ending = bucket.to_uppercase().replace(|it: char| !it.is_ascii_alphanumeric(), "_");
+        let ending = format!("_FOR_{ending}");
+        let has_own =
+            variable(&format!("AWS_ENDPOINT_URL{ending}")).is_some_and(|it| !it.is_empty());
+        Self::read_ending(if has_own { &ending } else { "" }, variable)
+    }
+
     /// Reads them under the names of the usual environment variables.
     pub fn read(variable: impl Fn(&str) -> Option<String>) -> Result<Self, Error> {
-        let optional = |name| variable(name).filter(|value| !value.is_empty());
+        Self::read_ending("", variable)
+    }
+
+    fn read_ending(ending: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Self, Error> {
+        let optional =
+            |name| variable(&format!("{name}{ending}")).filter(|value| !value.is_empty());
         let required = |name| {
-            let problem = || format!("an s3:// archive needs the environment variable {name}");
+            let problem =
+                || format!("an s3:// archive needs the environment variable {name}{ending}");
             optional(name).ok_or_else(|| Error::Setup(problem()))
         };
         let endpoint =
             required("AWS_ENDPOINT_URL").or_else(|error| optional("AWS_ENDPOINT").ok_or(error))?;
         if !Url::parse(&endpoint).is_ok_and(|url| matches!(url.scheme(), "http" | "https")) {
-            return Err(Error::Setup(
-                "AWS_ENDPOINT_URL must start with https:// or http://".into(),
-            ));
+            return Err(Error::Setup(format!(
+                "AWS_ENDPOINT_URL{ending} must start with https:// or http://"
+            )));
         }
         Ok(Self {
             endpoint,
@@ -57,6 +76,7 @@ impl S3Access {
         let mut builder = AmazonS3Builder::new()
             // Each call has the archive's own limit.
             .with_client_options(ClientOptions::new().with_timeout_disabled())
+            .with_http_connector(CheckListings)
             .with_bucket_name(bucket)
             .with_allow_http(self.endpoint.starts_with("http://"))
             .with_endpoint(self.endpoint)

@@ -13,6 +13,46 @@ pub struct Settings {
     pub url: Location,
     #[serde(default)]
     pub retain: Retention,
+    /// Another store, from which the scrub mends the first. With it, an object that decays costs
+    /// nothing. It is off by default because only the operator can provide a store that fails apart
+    /// from the first, and it doubles the space. Give one to any chain whose history matters. See
+    /// `journal/a-second-store.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second: Option<Location>,
+    /// See [`Settings::check_limit`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub check_within: Option<Retention>,
+}
+
+impl Settings {
+    const USUAL_CHECK_LIMIT: Duration = Duration::from_secs(30 * 24 * 3600);
+
+    pub fn new(url: Location, retain: Retention) -> Self {
+        Self { url, retain, second: None, check_within: None }
+    }
+
+    /// The longest that an archived segment may go unread.
+    pub fn check_limit(&self) -> Duration {
+        self.check_within.map_or(Self::USUAL_CHECK_LIMIT, |it| it.0)
+    }
+
+    pub fn locations(&self) -> impl Iterator<Item = &Location> {
+        [&self.url].into_iter().chain(&self.second)
+    }
+
+    pub fn folders_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        [&mut self.url].into_iter().chain(&mut self.second).filter_map(|location| match location {
+            Location::Folder(path) => Some(path),
+            Location::S3 { .. } => None,
+        })
+    }
+
+    pub fn check(&self) -> Result<(), &'static str> {
+        match self.second.as_ref() == Some(&self.url) {
+            true => Err("archive.second: must be another place than archive.url"),
+            false => Ok(()),
+        }
+    }
 }
 
 /// `file:///PATH` or just a path, or `s3://BUCKET/PATH`.
@@ -20,6 +60,26 @@ pub struct Settings {
 pub enum Location {
     Folder(PathBuf),
     S3 { bucket: String, path: String },
+}
+
+impl Location {
+    pub fn folder(&self) -> Option<&PathBuf> {
+        match self {
+            Self::Folder(path) => Some(path),
+            Self::S3 { .. } => None,
+        }
+    }
+
+    /// With a folder's path in full, and no `..` in it. Links stay, since hosts may differ in them.
+    pub fn absolute(self) -> Self {
+        let Some(Ok(path)) = self.folder().map(std::path::absolute) else { return self };
+        let up_to_last_step_back = path.ancestors().find(|it| it.ends_with(".."));
+        let plain = up_to_last_step_back.and_then(|start| {
+            let start_in_full = start.canonicalize().ok()?;
+            Some(start_in_full.iter().chain(path.strip_prefix(start).ok()?).collect())
+        });
+        Self::Folder(plain.unwrap_or(path))
+    }
 }
 
 impl FromStr for Location {

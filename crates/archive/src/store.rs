@@ -62,6 +62,11 @@ pub(crate) trait Store: Send + Sync {
     /// `None` means that the object's size does not fit `extent`.
     async fn get(&self, key: &Path, extent: Extent) -> Result<Option<Bytes>, Error>;
 
+    /// As [`Store::get`], for bytes that will still be there after a move that is under way.
+    async fn get_lasting(&self, key: &Path, extent: Extent) -> Result<Option<Bytes>, Error> {
+        self.get(key, extent).await
+    }
+
     async fn size(&self, key: &Path) -> Result<u64, Error>;
 
     /// Atomic, and whatever has this key afterwards is durable.

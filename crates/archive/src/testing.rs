@@ -1,6 +1,6 @@
 //! A store in memory whose faults a test chooses, call by call.
 
-use std::{collections::BTreeMap, mem::take, sync::Arc};
+use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -9,8 +9,11 @@ use object_store::{MultipartUpload, PutPayload, PutResult, UploadPart, path::Pat
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::{
-    Archive, Error, Stamp,
+    Archive, Error, Location, Move, Stamp,
     error::unavailable,
+    following::Following,
+    marks::{Open, Place},
+    route::Route,
     store::{Extent, IfPresent, Page, Store},
 };
 
@@ -36,6 +39,8 @@ pub enum Fault {
     ReplyLost,
     /// The call fails, and takes effect at [`Memory::deliver_late`].
     Late,
+    /// The call waits this long, so that others overtake it, and then works.
+    Slow(Duration),
 }
 
 type Faults = Box<dyn FnMut(Op, &str) -> Option<Fault> + Send>;
@@ -81,12 +86,15 @@ impl Memory {
         }
     }
 
-    fn fault(&self, op: Op, key: &Path) -> Option<Fault> {
-        self.faults.lock().as_mut().and_then(|faults| faults(op, key.as_ref()))
+    async fn fault(&self, op: Op, key: &Path) -> Option<Fault> {
+        let fault = self.faults.lock().as_mut().and_then(|faults| faults(op, key.as_ref()));
+        let Some(Fault::Slow(delay)) = fault else { return fault };
+        tokio::time::sleep(delay).await;
+        None
     }
 
-    fn object(&self, key: &Path) -> Result<Bytes, Error> {
-        match (self.fault(Op::Get, key), self.objects().get(key.as_ref())) {
+    async fn object(&self, key: &Path) -> Result<Bytes, Error> {
+        match (self.fault(Op::Get, key).await, self.objects().get(key.as_ref())) {
             (None, Some(bytes)) => Ok(bytes.clone()),
             (None | Some(Fault::Unreadable), None) => Err(Error::Missing(key.to_string())),
             (Some(Fault::Unreadable), _) => Err(Error::Unreadable(key.to_string(), PLANNED.into())),
@@ -95,23 +103,83 @@ impl Memory {
     }
 }
 
+/// Stores between which one folder of an archive can move. Each is known by its index.
+#[derive(Clone)]
+pub struct Places {
+    pub stores: Vec<Memory>,
+    folder: String,
+}
+
+impl Places {
+    pub fn new(count: usize, folder: &str) -> Self {
+        Self { stores: (0..count).map(|_| Memory::default()).collect(), folder: folder.into() }
+    }
+
+    /// The archive of a node whose config names `start`.
+    pub fn follow(&self, start: usize) -> Archive {
+        Archive::over(Following::new(self.place(start)), &self.folder)
+    }
+
+    /// As [`Places::follow`], with a second store.
+    pub fn follow_with_second(&self, start: usize, second: usize) -> Archive {
+        let second = Some(self.stores[second].archive(&self.folder).into());
+        Archive { second, ..self.follow(start) }
+    }
+
+    /// As [`Archive::whereabouts`].
+    pub async fn whereabouts(&self, start: usize) -> Result<usize, Error> {
+        Ok(self.index(&Route::find(&self.place(start)).await?.home.location))
+    }
+
+    /// As [`Move::begin`].
+    pub async fn begin_move(&self, start: usize, to: usize) -> Result<Option<Move>, Error> {
+        Move::begin_with(self.opener(), &location(start), &location(to)).await
+    }
+
+    /// Every step of a move. It fails if an object cannot be read.
+    pub async fn move_to(&self, start: usize, to: usize) -> Result<(), Error> {
+        let Some(moving) = self.begin_move(start, to).await? else { return Ok(()) };
+        if let Some(unreadable) = moving.copy(&[], drop).await?.pop() {
+            return Err(unreadable);
+        }
+        moving.finish().await
+    }
+
+    fn place(&self, index: usize) -> Place {
+        Place::unread(&location(index), self.opener()).expect("a store in memory opens")
+    }
+
+    fn index(&self, of: &Location) -> usize {
+        (0..self.stores.len()).find(|index| location(*index) == *of).expect("marks name these")
+    }
+
+    fn opener(&self) -> Open {
+        let this = self.clone();
+        Arc::new(move |place| Ok(this.stores[this.index(place)].archive(&this.folder)))
+    }
+}
+
+fn location(index: usize) -> Location {
+    Location::S3 { bucket: format!("place-{index}"), path: String::new() }
+}
+
 const PLANNED: &str = "the test makes it fail";
 
 #[async_trait]
 impl Store for Memory {
     async fn get(&self, key: &Path, extent: Extent) -> Result<Option<Bytes>, Error> {
-        let bytes = self.object(key)?;
+        let bytes = self.object(key).await?;
         let range = extent.within(bytes.len() as u64);
         Ok(range.map(|range| bytes.slice(range.start as usize..range.end as usize)))
     }
 
     async fn size(&self, key: &Path) -> Result<u64, Error> {
-        Ok(self.object(key)?.len() as u64)
+        Ok(self.object(key).await?.len() as u64)
     }
 
     async fn put(&self, key: &Path, bytes: Bytes, if_present: IfPresent) -> Result<(), Error> {
         let op = if if_present == IfPresent::Keep { Op::Create } else { Op::Put };
-        let fault = self.fault(op, key).filter(|fault| *fault != Fault::Unreadable);
+        let fault = self.fault(op, key).await.filter(|fault| *fault != Fault::Unreadable);
         match fault {
             Some(Fault::Away) => {}
             Some(Fault::Late) => self.late.lock().push((key.to_string(), bytes, if_present)),
@@ -125,7 +193,7 @@ impl Store for Memory {
     }
 
     async fn list(&self, folder: &Path, after: &str, token: Option<String>) -> Result<Page, Error> {
-        if self.fault(Op::List, folder).is_some_and(|fault| fault != Fault::Unreadable) {
+        if self.fault(Op::List, folder).await.is_some_and(|fault| fault != Fault::Unreadable) {
             return Err(unavailable(PLANNED));
         }
         let (objects, prefix) = (self.objects(), crate::bucket::as_prefix(folder));

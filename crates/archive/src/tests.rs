@@ -1,5 +1,7 @@
 mod buckets;
 mod folders;
+mod moves;
+mod second;
 mod server;
 
 use std::{fs, time::Duration};
@@ -61,7 +63,7 @@ async fn a_server_that_never_answers_fails_every_call_in_time() {
     let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", silent.local_addr().unwrap());
     let location = "s3://bucket".parse().unwrap();
-    let archive = Archive::open_with(&location, "chain", || access(endpoint)).unwrap();
+    let archive = Archive::open_with(&location, "chain", |_| access(endpoint)).unwrap();
     let mut calls = tokio::task::JoinSet::new();
     let started = tokio::time::Instant::now();
     for archive in vec![archive; 5 * CALLS_AT_ONCE] {
@@ -88,6 +90,17 @@ fn the_documented_variable_names_the_endpoint_even_if_the_older_one_is_set() {
     };
     assert!(with("http://127.0.0.1:1", "no endpoint").is_ok());
     assert!(with("no endpoint", "http://127.0.0.1:1").is_err());
+}
+
+#[test]
+fn a_bucket_with_its_own_endpoint_is_never_sent_the_usual_keys() {
+    let variable = |name: &str| {
+        let is_set = !name.contains("_FOR_") || name == "AWS_ENDPOINT_URL_FOR_FAR_AWAY";
+        is_set.then(|| "http://127.0.0.1:1".into())
+    };
+    assert!(S3Access::of_bucket("near", variable).is_ok());
+    let Err(Error::Setup(problem)) = S3Access::of_bucket("far-away", variable) else { panic!() };
+    assert!(problem.ends_with("AWS_ACCESS_KEY_ID_FOR_FAR_AWAY"), "{problem}");
 }
 
 #[test]
@@ -144,7 +157,7 @@ async fn a_forbidden_object_is_missing_only_if_a_listing_lacks_it() {
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(serve_only_listings(listener));
     let location = "s3://bucket".parse().unwrap();
-    let archive = Archive::open_with(&location, "chain", || access(endpoint)).unwrap();
+    let archive = Archive::open_with(&location, "chain", |_| access(endpoint)).unwrap();
     for missing in [NAME, "log/sec", "log/third"] {
         assert_eq!(archive.find(missing).await, Ok(None));
         assert_eq!(archive.read_start(missing, 1).await, Ok(None));

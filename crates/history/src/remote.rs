@@ -105,11 +105,11 @@ impl Remote {
         matches!(error, Error::Unavailable(why) if why == UNTRIED)
     }
 
-    /// Reads an object, and fails unless it is `whole`.
+    /// Reads an object, and fails unless it is `whole`, or the second store can mend it.
     pub async fn check(&self, name: &str, whole: Page) -> Result<()> {
         let (archive, name) = (self.bulk.clone(), name.to_owned());
-        let check = move |bytes: Bytes| (hash(&bytes) == whole.hash).then_some(());
-        self.run(async move { archive.fetch(&name, u64::from(whole.len), check).await }).await
+        let is_good = move |bytes: &Bytes| hash(bytes) == whole.hash;
+        self.run(async move { archive.scrub(&name, Some(whole.len.into()), is_good).await }).await
     }
 
     /// Sees to it that the archive has an object, and reads it back. `bytes` gives it if it is lacking.
@@ -127,7 +127,8 @@ impl Remote {
                 checked => return checked,
             }
         }
-        self.store(name, bytes()?).await
+        self.store(name, bytes()?).await?;
+        if self.bulk.has_second() { self.check(name, whole).await } else { Ok(()) }
     }
 
     pub async fn store(&self, name: &str, bytes: Bytes) -> Result<()> {

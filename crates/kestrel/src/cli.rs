@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::commands::{
-    audit, backup, bench, bootstrap, devnet,
+    archive, audit, backup, bench, bootstrap, devnet,
     harrowgate::{bank, operator},
     init, node, replica, status,
 };
@@ -39,6 +39,7 @@ enum Command {
     Node(node::Args),
     Bootstrap(bootstrap::Args),
     Replica(replica::Args),
+    Archive(archive::Args),
     Backup(backup::BackupArgs),
     Restore(backup::RestoreArgs),
 }
@@ -59,6 +60,7 @@ impl Cli {
             Command::Bench(args) => bench::run(args),
             Command::Replica(args) => block_on(replica::run(args)).map(succeeded),
             Command::Bootstrap(args) => block_on(bootstrap::run(args)).map(succeeded),
+            Command::Archive(args) => block_on(archive::run(args)).map(succeeded),
             Command::Backup(args) => block_on(backup::backup(args)).map(succeeded),
             Command::Restore(args) => backup::restore(args).map(succeeded),
             Command::Init(args) => block_on(init::run(args)).map(succeeded),

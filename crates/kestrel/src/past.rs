@@ -7,10 +7,10 @@ use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use anstream::eprintln;
 use futures::future::join_all;
-use kestrel_archive::{Error, Settings};
+use kestrel_archive::{Archive, Error, Settings};
 use kestrel_ledger::backup::{Histories, History};
 use kestrel_net::{CallError, Net, blocking, unix_ms};
-use kestrel_node::Node;
+use kestrel_node::{Node, archive::chain_folder};
 use kestrel_protocol::{BlockHash, Role, call};
 use kestrel_raft::admin::{last_recovery, number_recovery};
 use kestrel_retention::{Lineage, group_archive, last_stored};
@@ -57,10 +57,10 @@ call!(NumberRecovery => (), "/kestrel/NumberRecovery", &[Role::Operator]);
 
 /// A replica answers from the start of its process, whatever its folder holds.
 pub fn serve(node: &Node) {
-    let (archive, genesis) = (node.archive.clone(), node.genesis.hash);
+    let archive = node.open_archive();
     node.net.handle(move |_, AskPast| {
         let archive = archive.clone();
-        async move { Ok(Known::read(archive.as_ref(), genesis).await) }
+        async move { Ok(Known::read(archive).await) }
     });
     let data_dir = node.data_dir.clone();
     node.net.handle(move |_, NumberRecovery(unix_s)| {
@@ -71,9 +71,9 @@ pub fn serve(node: &Node) {
 }
 
 impl Known {
-    async fn read(archive: Option<&Settings>, genesis: BlockHash) -> Self {
+    async fn read(archive: Result<Option<Archive>, Error>) -> Self {
         let mut reaches = Reaches::new();
-        let archived = read_archive(archive, genesis, &mut reaches);
+        let archived = read_archive(archive, &mut reaches);
         let archived = tokio::time::timeout(ARCHIVE_LIMIT, archived).await;
         let archived = archived.unwrap_or(Err(Error::Unavailable("it does not answer".into())));
         let archived = archived.map_err(|error| error.to_string());
@@ -82,13 +82,11 @@ impl Known {
 }
 
 async fn read_archive(
-    archive: Option<&Settings>,
-    genesis: BlockHash,
+    archive: Result<Option<Archive>, Error>,
     reaches: &mut Reaches,
 ) -> Result<Option<Archived>, Error> {
-    let Some(Settings { url, .. }) = archive else { return Ok(None) };
-    let [log, ledger] = [Role::Log, Role::Ledger].map(|role| group_archive(url, genesis, role));
-    let (log, ledger) = (log?, ledger?);
+    let Some(chain) = archive? else { return Ok(None) };
+    let [log, ledger] = [Role::Log, Role::Ledger].map(|role| group_archive(&chain, role));
     let (stored, mut ledgers) = tokio::try_join!(last_stored(&log), Histories::read(&ledger))?;
     // With no history there is little to list, unless all but the segments has been removed.
     if stored.is_empty() && ledgers.all.is_empty() {
@@ -128,7 +126,8 @@ impl Past {
 
     /// As the replica on this machine would answer.
     pub async fn read(archive: Option<&Settings>, genesis: BlockHash) -> Self {
-        Self(vec![Known::read(archive, genesis).await])
+        let archive = archive.map(|it| Archive::follow(it, &chain_folder(genesis)));
+        Self(vec![Known::read(archive.transpose()).await])
     }
 
     pub fn archived(&self) -> Option<Archived> {

@@ -1,12 +1,19 @@
 //! What `kestrel status` finds: every node's own status, and one rpc node's view of the pipeline.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+mod archive;
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    time::{Duration, Instant},
+};
 
 use alloy_primitives::{B256, U64};
 use kestrel_node::survey::{
     NodeReport, State, confirmers, is_barred, missing, protocol_version, refusals, strays, voters,
 };
 use kestrel_protocol::Role;
+use kestrel_retention::RESTORE_LOSS;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 
@@ -14,6 +21,7 @@ use crate::client::{Client, JsonRpc};
 
 /// The node has just said that it is ready, so this only has to end a call to one that hangs.
 const PIPELINE_TIMEOUT: Duration = Duration::from_secs(10);
+const LEADER_POLL: Duration = Duration::from_millis(250);
 /// What a builder waits for once the next block has every confirmation.
 const COMMIT: &str = "Harrowgate to commit";
 /// The most blocks or node names on one screen. `--json` has them all.
@@ -87,15 +95,7 @@ impl Report {
     }
 
     pub async fn gather(client: &Client) -> anyhow::Result<Self> {
-        let listed = &client.cluster.nodes;
-        let statuses = client.node_statuses(listed).await;
-        let nodes: Vec<_> = listed
-            .iter()
-            .zip(statuses)
-            .map(|(node, status)| {
-                NodeReport::new(&node.name, node.role, node.participant.as_deref(), status)
-            })
-            .collect();
+        let (listed, nodes) = (&client.cluster.nodes, node_reports(client).await);
 
         // The rpc node that is furthest on has the truest view.
         let rpcs =
@@ -116,7 +116,7 @@ impl Report {
         if pipeline.is_none() {
             missing.push("an rpc node (none answers)".into());
         }
-        let (mut pipeline, unarchived) = (pipeline.unwrap_or_default(), unarchived(&nodes));
+        let (mut pipeline, unarchived) = (pipeline.unwrap_or_default(), archive::problems(&nodes));
         if pipeline.waiting_for == "confirmations" && has_confirmations(&nodes) {
             pipeline.waiting_for = COMMIT.into();
         }
@@ -159,20 +159,19 @@ fn shown_confirmers(nodes: &[NodeReport]) -> Vec<String> {
     shown.unwrap_or_default()
 }
 
-/// A sentence for each leader that has found the archive damaged, or that alone has none.
-fn unarchived(nodes: &[NodeReport]) -> Vec<String> {
-    let has_archive = |node: &NodeReport| node.details.contains_key("hasArchive");
-    let describe = |node: &NodeReport| {
-        let is_replica = matches!(node.role, Role::Log | Role::Ledger);
-        if is_replica && node.leads() && !has_archive(node) && nodes.iter().any(has_archive) {
-            return Some(format!(
-                "{} leads and archives nothing: its config has no [archive]",
-                node.name
-            ));
+/// Every node's status, once each new leader has had the time to show that it archives.
+async fn node_reports(client: &Client) -> Vec<NodeReport> {
+    let (listed, deadline) = (&client.cluster.nodes, Instant::now() + RESTORE_LOSS);
+    loop {
+        let statuses = listed.iter().zip(client.node_statuses(listed).await);
+        let nodes = Vec::from_iter(statuses.map(|(node, status)| {
+            NodeReport::new(&node.name, node.role, node.participant.as_deref(), status)
+        }));
+        if !nodes.iter().any(archive::is_unproved) || Instant::now() >= deadline {
+            return nodes;
         }
-        Some(node.details.get("archiveDamage")?.as_str()?.to_owned())
-    };
-    nodes.iter().filter_map(describe).collect()
+        tokio::time::sleep(LEADER_POLL).await;
+    }
 }
 
 impl fmt::Display for Report {
@@ -194,6 +193,7 @@ impl fmt::Display for Report {
         }
         let mut notes = self.nodes.iter().filter_map(|it| it.details.get("archiveNote")?.as_str());
         notes.try_for_each(|note| writeln!(f, "{note}"))?;
+        archive::checks(&self.nodes).try_for_each(|line| writeln!(f, "{line}"))?;
         if let (Some(head), Some(open)) = (&self.head, self.open_transactions) {
             writeln!(f, "Head {} {}", head.number, head.hash)?;
             writeln!(f, "Blocks in flight: {}. Open transactions: {open}", self.blocks.len())?;

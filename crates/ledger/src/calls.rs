@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use kestrel_archive::Error as ArchiveError;
 use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_protocol::{
     Denial, Submission,
@@ -62,9 +61,7 @@ pub fn serve(
         async move {
             match reader.check_archived(first).await {
                 Ok(next) => Ok(Ok(next)),
-                Err(lost @ (ArchiveError::Damaged(_) | ArchiveError::Missing(_))) => {
-                    Ok(Err(lost.to_string()))
-                }
+                Err(lost) if lost.is_loss() => Ok(Err(lost.to_string())),
                 Err(away) => Err(CallError::Unavailable(away.to_string())),
             }
         }
@@ -217,7 +214,7 @@ pub enum NoVerdict {
     #[error(transparent)]
     Group(#[from] Error),
     #[error(transparent)]
-    Archive(#[from] ArchiveError),
+    Archive(#[from] kestrel_archive::Error),
 }
 
 /// Examines a submission beside the machine, and replicates it only if it passes and is new.

@@ -69,7 +69,7 @@ pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Ar
         store,
         manifest.write(&witness),
         manifest.load(|entries| Command::V2(Request::Expand(entries))),
-        watch.run(&node, replica, &archive),
+        watch.run(&node, replica),
         witness_ledger(&node, replica, &witness)
     );
 }

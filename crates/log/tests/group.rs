@@ -59,10 +59,8 @@ fn run(
 ) -> (Node, Runtime) {
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
     let mut node = runtime.block_on(cluster.open(name, Secrets::default(), injector));
-    node.archive = archive.map(|folder| Settings {
-        url: Location::Folder(folder.into()),
-        retain: Default::default(),
-    });
+    node.archive =
+        archive.map(|folder| Settings::new(Location::Folder(folder.into()), Default::default()));
     runtime.spawn(kestrel_log::run(node.clone()));
     (node, runtime)
 }

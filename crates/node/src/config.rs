@@ -8,7 +8,6 @@ use std::{
 
 use alloy_primitives::{B256, keccak256};
 use kestrel_admission::Settings;
-use kestrel_archive::Location;
 use kestrel_net::{
     SetupError, files,
     tls::{Identity, TlsFiles},
@@ -64,10 +63,7 @@ impl Config {
 
         let folder = path.parent().unwrap_or(path);
         let tls = config.public.iter_mut().flat_map(|public| &mut public.tls);
-        let archive = config.archive.iter_mut().filter_map(|archive| match &mut archive.url {
-            Location::Folder(path) => Some(path),
-            Location::S3 { .. } => None,
-        });
+        let archive = config.archive.iter_mut().flat_map(|archive| archive.folders_mut());
         [&mut config.data_dir, &mut config.genesis, &mut config.topology, &mut config.keys]
             .into_iter()
             .chain(tls.flat_map(|tls| [&mut tls.certificate, &mut tls.key]))
@@ -85,6 +81,7 @@ impl Config {
         if self.archive.is_some() && !self.role.uses_archive() {
             return Err("archive: only log, ledger and rpc nodes have this section");
         }
+        self.archive.iter().try_for_each(|archive| archive.check())?;
         if self.reference.is_some() && self.role != Role::Verifier {
             return Err("reference: only verifiers have this key");
         }

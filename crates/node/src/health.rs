@@ -1,6 +1,7 @@
 //! What a node says about itself at `/ready` and `/status`.
 
 use std::{
+    collections::BTreeMap,
     path::Path,
     sync::Arc,
     time::{Duration, Instant},
@@ -65,6 +66,8 @@ pub struct Status {
 #[derive(Clone, Debug)]
 pub struct Health {
     status: Arc<Mutex<Status>>,
+    /// Each [age](Health::set_age), and when it was set.
+    ages: Arc<Mutex<BTreeMap<&'static str, (Duration, Instant)>>>,
     awaited: Arc<Mutex<Awaited>>,
     noticed: Arc<Mutex<Noticed>>,
     heartbeats: Arc<Heartbeats>,
@@ -88,6 +91,7 @@ impl Health {
         let (status, raised) = (Arc::new(status.into()), watch::Sender::new(None));
         let health = Self {
             status,
+            ages: Arc::default(),
             awaited: Arc::default(),
             noticed: Arc::default(),
             heartbeats: Arc::default(),
@@ -225,6 +229,22 @@ impl Health {
         }
     }
 
+    /// Sets a key to an age in milliseconds, which goes on growing until it is set again. So work that
+    /// has stopped shows in the status, even if it can no longer say so.
+    ///
+    /// | Key | From | The time since |
+    /// | --- | --- | --- |
+    /// | `archiveLagMs` | log, ledger | the archive had all that the group had, or with `archivePending` this leader's election |
+    /// | `archiveWaitMs` | log, ledger | a sealed segment was archived, or none waited |
+    /// | `archiveCheckAgeMs` | log, ledger | the oldest check of a segment, which `archiveCheckLimitMs` bounds |
+    pub fn set_age(&self, key: &'static str, age: Option<Duration>) {
+        let mut ages = self.ages.lock();
+        match age {
+            Some(age) => ages.insert(key, (age, Instant::now())),
+            None => ages.remove(key),
+        };
+    }
+
     pub fn is_ready(&self) -> bool {
         let is_cut_off = self.noticed.lock().is_cut_off;
         self.status.lock().ready && !is_cut_off && !self.is_stuck()
@@ -233,7 +253,11 @@ impl Health {
     pub fn status(&self) -> Status {
         let ready = self.is_ready();
         let Noticed { pulse, is_cut_off } = *self.noticed.lock();
-        let status = self.status.lock().clone();
+        let mut status = self.status.lock().clone();
+        for (key, (age, set_at)) in self.ages.lock().iter() {
+            let age_ms = (*age + set_at.elapsed()).as_millis() as u64;
+            status.details.insert((*key).to_owned(), age_ms.into());
+        }
         let slow = (self.is_disk_stuck().then_some(Slowness::StuckDisk))
             .or(self.heartbeats.any_frozen().then_some(Slowness::Frozen))
             .or(status.slow)

@@ -28,6 +28,7 @@
 //! This crate stores the data folder's identity file and its alarm. Each is written in one step.
 
 mod alarm;
+pub mod archive;
 mod behind;
 pub mod cluster;
 pub mod config;

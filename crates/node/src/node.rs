@@ -3,7 +3,7 @@
 use std::{
     future::poll_fn,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     task::{Context, Poll},
     time::Duration,
 };
@@ -11,6 +11,7 @@ use std::{
 use alloy_primitives::keccak256;
 use axum::{Router, middleware::map_response, response::Response};
 use kestrel_admission::Settings;
+use kestrel_archive::Archive;
 use kestrel_faults::Injector;
 use kestrel_net::{Net, SetupError, files, listen, threads, tls, topology};
 use kestrel_protocol::{Genesis, Role};
@@ -64,6 +65,7 @@ pub struct Node {
     /// The limits of the public port.
     pub limits: Settings,
     public: Arc<Mutex<Option<PublicListener>>>,
+    pub(crate) opened_archive: Arc<OnceLock<Result<Archive, kestrel_archive::Error>>>,
 }
 
 struct PublicListener {
@@ -149,6 +151,7 @@ impl Node {
             provers_per_block: config.provers_per_block.unwrap_or(2),
             is_reference: config.reference.unwrap_or(false),
             archive: config.archive.clone(),
+            opened_archive: Arc::default(),
             net,
             health,
             group_thread,

@@ -67,7 +67,7 @@ impl NodeReport {
         self.is_ready() || self.slow == Some(Slowness::StuckDisk)
     }
 
-    fn detail(&self, key: &str) -> Option<&str> {
+    pub fn detail(&self, key: &str) -> Option<&str> {
         self.details.get(key)?.as_str()
     }
 

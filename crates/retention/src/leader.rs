@@ -11,14 +11,14 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, FuturesUnordered},
 };
-use kestrel_archive::{Archive, Error, Location};
+use kestrel_archive::{Archive, Error};
 use kestrel_net::blocking;
 use kestrel_node::Node;
-use kestrel_protocol::{BlockHash, Position, Role, call};
+use kestrel_protocol::{Position, Role, call};
 use kestrel_raft::{Machine, Replica};
 use metrics::{Gauge, counter, gauge};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{Progress, Segment, Step, segments};
 
@@ -52,13 +52,13 @@ pub trait Owner {
 
 /// The part of the archive that belongs to this node's group, and its window, if it has an archive.
 pub fn open_archive(node: &Node) -> Result<Option<(Archive, Duration)>, Error> {
-    let Some(settings) = &node.archive else { return Ok(None) };
-    Ok(Some((group_archive(&settings.url, node.genesis.hash, node.role)?, settings.retain.0)))
+    let opened = node.open_archive()?.zip(node.archive.as_ref());
+    Ok(opened.map(|(chain, settings)| (group_archive(&chain, node.role), settings.retain.0)))
 }
 
-/// The part of an archive that belongs to one group of one chain.
-pub fn group_archive(url: &Location, genesis: BlockHash, role: Role) -> Result<Archive, Error> {
-    Archive::open(url, &format!("{genesis:x}/{role}")).map(Archive::apart)
+/// The part of a chain's folder that belongs to one group.
+pub fn group_archive(chain: &Archive, role: Role) -> Archive {
+    chain.part(&role.to_string()).apart()
 }
 
 pub struct Retention<O: Owner> {
@@ -105,10 +105,15 @@ impl<O: Owner> Retention<O> {
     }
 
     async fn report(&self) {
+        let mut advanced = (Position(0), Instant::now());
         loop {
             let Progress { archived_end, kept_from, .. } =
                 self.progress().await.unwrap_or_default();
             let oldest = self.sealed(archived_end, 1).await.pop();
+            if oldest.is_none() || archived_end != advanced.0 {
+                advanced = (archived_end, Instant::now());
+            }
+            self.node.health.set_age("archiveWaitMs", Some(advanced.1.elapsed()));
             let waited_ms = oldest.map_or(0, |it| self.replica.now_ms().saturating_sub(it.last_ms));
             self.gauge("archive_lag_seconds").set(waited_ms as f64 / 1e3);
             self.gauge("archived_records").set(archived_end.0 as f64);
@@ -179,15 +184,17 @@ impl<O: Owner> Retention<O> {
         Ok(self.archive.store(&segment.name(), file).await?)
     }
 
-    /// The upload may be a whole window old, so the last chance to mend it is taken. A majority must
-    /// see it too, or a folder that is not shared would leave one copy, on the leader's machine.
+    /// The upload may be a whole window old, so the last chance to mend it is taken, in both stores.
+    /// A majority must see it too,
+    /// or a folder that is not shared would leave one copy, on the leader's machine.
     async fn confirm(&self, segment: Segment) -> anyhow::Result<()> {
-        match segment.fetch(&self.archive).await {
-            Err(error @ (Error::Missing(_) | Error::Damaged(_))) => {
+        match segment.scrub(&self.archive).await {
+            Err(error) if error.is_loss() => {
                 tracing::warn!(%error, "archiving a segment again");
                 self.upload(segment).await?;
+                segment.scrub(&self.archive).await?;
             }
-            read => drop(read?),
+            scrubbed => scrubbed?,
         }
         let (net, find) = (&self.node.net, FindArchived(segment.name()));
         let topology = net.topology();

@@ -38,6 +38,7 @@ pub use leading::{problem, while_leading};
 pub use lineage::{Life, Lineage};
 pub use manifest::{Keeper, Manifest};
 pub use segments::{Progress, SEGMENT_LIST, SEGMENTS, Segment, Step, expand, holding, sealed};
+pub use sharing::{Probe, Unshared, serve_probes};
 pub use survey::Survey;
 pub use tail::{Tail, Witness, last_stored};
 pub use watch::{PIECE_INTERVAL, RESTORE_LOSS, Watch};

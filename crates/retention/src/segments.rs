@@ -162,8 +162,16 @@ impl Segment {
         self,
         archive: &Archive,
     ) -> Result<Vec<(Position, Bytes)>, kestrel_archive::Error> {
-        let size = self.index_bytes.map(|_| self.object_bytes());
-        archive.fetch(&self.name(), size, move |object| self.check(&object)).await
+        archive.fetch(&self.name(), self.known_size(), move |object| self.check(&object)).await
+    }
+
+    /// See [`Archive::scrub`].
+    pub(crate) async fn scrub(self, archive: &Archive) -> Result<(), kestrel_archive::Error> {
+        archive.scrub(&self.name(), self.known_size(), move |it| self.check(it).is_some()).await
+    }
+
+    fn known_size(&self) -> Option<u64> {
+        self.index_bytes.map(|_| self.object_bytes())
     }
 
     /// Its name in the archive. With the hash, a restored group overwrites nothing of the lost one.

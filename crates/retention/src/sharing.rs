@@ -1,57 +1,134 @@
-//! Checks that every replica of both groups has the archive to which a leader writes.
+//! Checks that nodes have the same archive: each stores a token, and the asker looks for it in its own.
 //!
-//! One that a move has missed, or whose folder is not shared, would leave a restore only a part.
+//! A node whose config names another place, or whose folder is not shared, would leave a restore only a
+//! part. Comparing URLs would miss the second case.
 
 use std::time::Duration;
 
-use futures::future::join_all;
-use kestrel_archive::Archive;
-use kestrel_node::Node;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use kestrel_archive::{Archive, Error, Location};
+use kestrel_net::{CallError, Caller, Net, NodeInfo};
+use kestrel_node::{
+    Node,
+    archive::{HISTORY, folder_of},
+};
 use kestrel_protocol::{Role, call};
 use serde::{Deserialize, Serialize};
 
-use crate::group_archive;
-
 const CALL_LIMIT: Duration = Duration::from_secs(10);
-const GROUPS: [Role; 2] = [Role::Log, Role::Ledger];
+const NODES_AT_ONCE: usize = 32;
+const ROLES: [Role; 3] = [Role::Log, Role::Ledger, Role::Rpc];
 
-/// Asks a replica whether its own archive answers, and has no such object of that group.
+/// Has a node put a token in its probe, unless that has it already.
 #[derive(Clone, Serialize, Deserialize)]
-struct LacksArchived(Role, String);
-call!(LacksArchived => bool, "/retention/LacksArchived", &GROUPS);
+pub struct Probe {
+    token: u64,
+    /// By default it uses its own archive. Only the operator may name another place.
+    place: Option<Location>,
+}
+call!(Probe => Stored, "/retention/Probe", &[Role::Log, Role::Operator]);
 
-pub(crate) fn serve(node: &Node) {
-    let open = |role| group_archive(&node.archive.as_ref()?.url, node.genesis.hash, role).ok();
-    let archives = GROUPS.map(|role| (role, open(role)));
-    node.net.handle(move |_, LacksArchived(group, name)| {
-        let archive = archives.iter().find(|it| it.0 == group).and_then(|it| it.1.clone());
-        async move {
-            let Some(archive) = archive else { return Ok(false) };
-            Ok(lacks(&archive, &name).await)
-        }
+#[derive(Serialize, Deserialize)]
+pub enum Stored {
+    Done,
+    Failed(String),
+    NoArchive,
+}
+
+/// Why a node's token was not found.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unshared {
+    #[error("what it stores does not appear here")]
+    Elsewhere,
+    #[error("{0}")]
+    Failed(String),
+    #[error("it does not answer, or runs a release that cannot follow a move ({0})")]
+    Silent(CallError),
+}
+
+/// Every node whose role uses the archive answers probes, whatever its data folder holds.
+pub fn serve_probes(node: &Node) {
+    let own = node.clone();
+    node.net.handle(move |caller: Caller, Probe { token, place }| {
+        let archive = match place {
+            None => own.open_archive(),
+            Some(place) if caller.role == Role::Operator && own.archive.is_some() => {
+                Archive::open(&place, &folder_of(own.role, own.genesis.hash)).map(Some)
+            }
+            Some(_) => Ok(None),
+        };
+        let name = probe_name(&own.name, &caller.name);
+        let store = async move {
+            let Some(archive) = archive?.map(Archive::apart) else { return Ok(Stored::NoArchive) };
+            if !has_token(&archive, &name, token).await? {
+                archive.store(&name, token.to_string().into()).await?;
+            }
+            Ok(Stored::Done)
+        };
+        async { Ok(store.await.unwrap_or_else(|error: Error| Stored::Failed(error.to_string()))) }
     });
 }
 
-async fn lacks(archive: &Archive, name: &str) -> bool {
-    matches!(archive.find(name).await, Ok(None))
+fn probe_name(node: &str, asker: &str) -> String {
+    format!("probe/{node}-for-{asker}")
 }
 
-/// A sentence that names the replicas which lack what this one stored last. Silence counts for nothing.
-pub(crate) async fn problem(node: &Node, archive: &Archive) -> Option<String> {
-    let (ask, topology) = (&LacksArchived(node.role, archive.last_stored()?), node.net.topology());
-    let replicas = GROUPS.into_iter().flat_map(|role| topology.of_role(role));
-    let asks = replicas.filter(|other| other.name != node.name).map(|other| async move {
-        let is_lacking = node.net.peer(&other.name).call(ask, CALL_LIMIT).await == Ok(true);
-        is_lacking.then(|| other.name.to_string())
-    });
-    let lacking = Vec::from_iter(join_all(Vec::from_iter(asks)).await.into_iter().flatten());
-    // An object that has been lost for all is the other checks' business.
-    if lacking.is_empty() || archive.size(&ask.1).await.is_err() {
-        return None;
+async fn has_token(archive: &Archive, name: &str, token: u64) -> Result<bool, Error> {
+    let is_token = move |found: Bytes| (found == token.to_string()).then_some(true);
+    let found = archive.fetch(name, None, is_token).await;
+    found.or_else(|error| if error.is_loss() { Ok(false) } else { Err(error) })
+}
+
+impl Probe {
+    pub fn new(place: Option<Location>) -> Self {
+        Self { token: rand::random(), place }
     }
-    Some(format!(
-        "{} leads, and its archive is not that of {}; give every replica the same one",
-        node.name,
-        lacking.join(", ")
-    ))
+
+    /// Asks every other node, and returns those whose token is not in `chain`, a chain's folder.
+    pub async fn ask_all(&self, net: &Net, chain: &Archive) -> Vec<(String, Unshared)> {
+        let topology = net.topology();
+        let nodes = ROLES.into_iter().flat_map(|role| topology.of_role(role));
+        let asks = nodes.filter(|node| node.name != net.name()).map(|node| async move {
+            Some((node.name.clone(), self.ask(net, node, chain).await.err()?))
+        });
+        let answers = stream::iter(Vec::from_iter(asks)).buffered(NODES_AT_ONCE);
+        answers.collect::<Vec<_>>().await.into_iter().flatten().collect()
+    }
+
+    async fn ask(&self, net: &Net, node: &NodeInfo, chain: &Archive) -> Result<(), Unshared> {
+        match net.peer(&node.name).call(self, CALL_LIMIT).await.map_err(Unshared::Silent)? {
+            Stored::Done => {}
+            Stored::Failed(why) => return Err(Unshared::Failed(why)),
+            Stored::NoArchive => return Ok(()),
+        }
+        let name = probe_name(&node.name, net.name());
+        let name = if node.role == Role::Rpc { format!("{HISTORY}/{name}") } else { name };
+        match has_token(chain, &name, self.token).await {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(Unshared::Elsewhere),
+            Err(error) => Err(Unshared::Failed(error.to_string())),
+        }
+    }
+
+    /// A sentence that names the nodes whose archive is not this leader's. Silence counts for nothing.
+    ///
+    /// While all is well the token stays, and nobody writes. After a miss it changes, so that copying
+    /// one place to the other does not end the report, and all are asked again to rule out a race.
+    pub(crate) async fn problem(&mut self, node: &Node) -> Option<String> {
+        let (chain, mut names) = (node.open_archive().ok()??.apart(), Vec::new());
+        for _ in 0..2 {
+            let answers = self.ask_all(&node.net, &chain).await.into_iter();
+            names = answers.filter(|it| it.1 == Unshared::Elsewhere).map(|it| it.0).collect();
+            if names.is_empty() {
+                return None;
+            }
+            *self = Self::new(None);
+        }
+        Some(format!(
+            "{} leads, and its archive is not that of {}; give every node the same one",
+            node.name,
+            names.join(", ")
+        ))
+    }
 }

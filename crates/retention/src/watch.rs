@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use kestrel_archive::Archive;
 use kestrel_node::Node;
+use kestrel_protocol::Role;
 use kestrel_raft::{Machine, Replica};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
 };
 
-use crate::sharing;
+use crate::Probe;
 
 /// How often a leader stores what its group has gained.
 pub const PIECE_INTERVAL: Duration = Duration::from_secs(2);
@@ -27,6 +27,8 @@ pub struct Watch(watch::Sender<Found>);
 struct Found {
     /// The archive can restore all that the group had at this moment.
     current_at: Instant,
+    /// Until this holds, that moment is only when this replica began to lead.
+    has_stored: bool,
     upload: Option<String>,
     check: Option<String>,
     manifest: Option<String>,
@@ -38,6 +40,7 @@ impl Default for Found {
     fn default() -> Self {
         Self {
             current_at: Instant::now(),
+            has_stored: false,
             upload: None,
             check: None,
             manifest: None,
@@ -49,7 +52,10 @@ impl Default for Found {
 
 impl Watch {
     pub fn current_at(&self, moment: Instant) {
-        self.0.send_modify(|found| found.current_at = found.current_at.max(moment));
+        self.0.send_modify(|found| {
+            found.has_stored |= moment >= found.current_at;
+            found.current_at = found.current_at.max(moment);
+        });
     }
 
     pub fn upload_problem(&self, problem: Option<String>) {
@@ -70,24 +76,19 @@ impl Watch {
     }
 
     /// It is apart from the work, so that an upload which hangs is reported as one that fails is.
-    pub async fn run<M: Machine>(&self, node: &Node, replica: &Replica<M>, archive: &Archive) -> ! {
-        sharing::serve(node);
+    pub async fn run<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
         tokio::select! {
             never = self.report(node, replica) => never,
-            never = self.check_sharing(node, replica, archive) => never,
+            never = self.check_sharing(node, replica), if node.role == Role::Log => never,
         }
     }
 
-    async fn check_sharing<M: Machine>(
-        &self,
-        node: &Node,
-        replica: &Replica<M>,
-        archive: &Archive,
-    ) -> ! {
+    async fn check_sharing<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
+        let mut probe = Probe::new(None);
         loop {
             sleep(SHARING_INTERVAL).await;
             if replica.status().borrow().leading {
-                let problem = sharing::problem(node, archive).await;
+                let problem = probe.problem(node).await;
                 self.0.send_modify(|found| found.sharing = problem);
             }
         }
@@ -95,6 +96,7 @@ impl Watch {
 
     async fn report<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
         let failing = metrics::gauge!(format!("kestrel_{}_archive_tail_failing", node.role));
+        node.health.set("archivePending", true);
         node.health.set("hasArchive", true);
         loop {
             sleep(REPORT_INTERVAL).await;
@@ -102,6 +104,8 @@ impl Watch {
                 self.0.send_replace(Found::default());
             }
             let found = self.0.borrow().clone();
+            node.health.set_age("archiveLagMs", Some(found.current_at.elapsed()));
+            node.health.set("archivePending", (!found.has_stored).then_some(true));
             let behind = Some(found.current_at.elapsed()).filter(|it| *it > RESTORE_LOSS);
             let behind = behind.map(|it| format!("it is {} s behind", it.as_secs()));
             let problem =

@@ -98,8 +98,23 @@ async fn a_listing_that_outlasts_a_calls_limit_goes_on_from_the_page_that_failed
 #[tokio::test]
 async fn a_path_with_an_accent_means_itself_unless_the_last_release_has_used_it() {
     let server = Server::start().await;
-    for (key, part) in [("zürich west", "moved"), ("z%25C3%25BCrich%2520west", "old")] {
+    for (key, part) in [("zürich west", "chain/moved"), ("z%25C3%25BCrich%2520west", "chain/old")]
+    {
         server.insert(&format!("{key}/{part}/first"));
         assert_eq!(server.archive("s3://bucket/zürich west", part).size("first").await, Ok(7));
+    }
+}
+
+#[tokio::test]
+async fn a_reply_that_is_no_whole_listing_is_not_taken_for_an_empty_folder() {
+    let server = Server::start().await;
+    for body in [
+        "<html><body>Down for maintenance</body></html>",
+        "<Error><Code>InternalError</Code></Error>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+    ] {
+        server.set_faults(move |_, _| Some(Fault::Answer(body)));
+        let listed = server.archive(URL, "chain").list("log").await;
+        assert!(matches!(listed, Err(Error::Unavailable(_))), "{body} gave {listed:?}");
     }
 }

@@ -25,6 +25,8 @@ pub(super) enum Fault {
     LoseReply,
     IgnoreCondition,
     Hang,
+    /// Status 200, with this body.
+    Answer(&'static str),
 }
 
 /// It is given the method, or `LIST`, and the key, or the token of a listing's page.
@@ -51,7 +53,7 @@ impl Server {
     }
 
     pub fn archive(&self, url: &str, prefix: &str) -> Archive {
-        Archive::open_with(&url.parse().unwrap(), prefix, || super::access(self.endpoint.clone()))
+        Archive::open_with(&url.parse().unwrap(), prefix, |_| super::access(self.endpoint.clone()))
             .unwrap()
     }
 
@@ -67,6 +69,7 @@ impl Server {
         let fault = self.faults.lock()(method, key);
         match fault {
             Some(Fault::Refuse(status, code)) => Err(refusal(status, code)),
+            Some(Fault::Answer(body)) => Err(body.into_response()),
             Some(Fault::Hang) => std::future::pending().await,
             fault => Ok(fault),
         }

@@ -82,19 +82,19 @@ pub(crate) struct Slots(pub Archive);
 
 impl Slots {
     pub fn open(node: &Node) -> Result<Option<Self>, Error> {
-        let prefix = format!("{:x}/state", node.genesis.hash);
-        node.archive
-            .as_ref()
-            .map(|it| Archive::open(&it.url, &prefix).map(Archive::apart).map(Self))
-            .transpose()
+        Ok(node.open_archive()?.map(|chain| Self(chain.part("state").apart())))
     }
 
-    /// A slot whose label is damaged counts as empty.
+    /// A slot whose label is damaged or cannot be read counts as empty, so that it hides no other.
     pub async fn list(&self) -> Result<Vec<Label>, Error> {
-        let label = async |slot| {
-            let start = self.0.read_start(&slot_name(slot), Label::BYTES as u64).await?;
-            Ok::<_, Error>(start.and_then(|bytes| Label::decode(&bytes)))
-        };
+        let label =
+            async |slot| match self.0.read_start(&slot_name(slot), Label::BYTES as u64).await {
+                Err(error) if error.is_loss() => {
+                    tracing::warn!(%error, "a snapshot of the state is passed over");
+                    Ok(None)
+                }
+                start => Ok::<_, Error>(start?.and_then(|bytes| Label::decode(&bytes))),
+            };
         let labels = try_join_all((0..SLOTS).map(label)).await?;
         Ok(labels.into_iter().flatten().collect())
     }

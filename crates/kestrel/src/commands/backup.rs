@@ -177,11 +177,12 @@ async fn from_archive(
     genesis: &Genesis,
 ) -> anyhow::Result<String> {
     let Config { name, role, data_dir, archive, .. } = config;
-    let url = &archive.as_ref().with_context(|| format!("{name}'s config has no [archive]"))?.url;
+    let settings = archive.as_ref().with_context(|| format!("{name}'s config has no [archive]"))?;
+    let url = &settings.url;
     // Reading the archive can take long, so this is not left to the end.
     admin::check_unused::<Log>(data_dir)?;
     let stop_at = args.stop_at_segment.map(Position);
-    let archives = Archives { stop_at, ..Archives::open(url, genesis)? };
+    let archives = Archives { stop_at, ..Archives::open(settings, genesis).await? };
     let plan = archives.plan(genesis, args.history).await.with_context(|| url.to_string())?;
     let Plan { id, ledger, stop, log, losses, notes } = plan;
     notes.iter().for_each(|note| eprintln!("note: {note}"));

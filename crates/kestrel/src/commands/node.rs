@@ -131,6 +131,9 @@ async fn run_role(node: Node) -> anyhow::Result<()> {
     if matches!(node.role, Role::Ledger | Role::Log) {
         crate::past::serve(&node);
     }
+    if node.role.uses_archive() {
+        kestrel_retention::serve_probes(&node);
+    }
     match node.role {
         Role::Ledger => kestrel_ledger::run(node).await,
         Role::Log => tokio::select! {

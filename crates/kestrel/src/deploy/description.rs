@@ -8,7 +8,6 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use kestrel_archive::Location;
 use kestrel_net::{NodeInfo, Topology, files, topology::TimeSources};
 use kestrel_protocol::Role;
 use serde::Deserialize;
@@ -128,8 +127,12 @@ impl Description {
             matches!(self.provers_per_block, None | Some(1 | 2)),
             "provers_per_block: must be 1 or 2"
         );
-        if let Some(Location::Folder(path)) = self.archive.as_ref().map(|archive| &archive.url) {
-            ensure!(path.is_absolute(), "[archive] url: a folder is written as file:///PATH");
+        if let Some(archive) = &self.archive {
+            archive.check().map_err(anyhow::Error::msg)?;
+            for (key, location) in ["url", "second"].into_iter().zip(archive.locations()) {
+                let is_full = location.folder().is_none_or(|path| path.is_absolute());
+                ensure!(is_full, "[archive] {key}: a folder is written as file:///PATH");
+            }
         }
         self.time.iter().try_for_each(check_time_sources).context("[time]")?;
         for name in self.reference_participants.iter().flatten() {

@@ -1,5 +1,6 @@
 //! Writing a cluster's files.
 
+pub mod archive_url;
 pub mod bootstrap;
 mod chain;
 mod contract;

@@ -58,19 +58,27 @@ pub(super) fn write(
 /// new node none although its peers have one. The archive may have history's only copy.
 pub fn check_archives(folder: &Folder, nodes: &[Placement]) -> anyhow::Result<()> {
     const ADVICE: &str = "Nothing was changed. Put the archive that is in use under [archive] in \
-                          the description, or if that is right as it stands, give --change-archive";
+                          the description, and move it only with `kestrel archive move`. If the \
+                          description is right as it stands, give --change-archive";
     let path = |node: &Placement| folder.node_dir(&node.name).join("config.toml");
     let (old, new): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| path(node).exists());
     for node in old {
         let Some(has) = files::read_toml::<Config>(&path(node))?.archive else { continue };
         let has_text =
             format!("{}'s config keeps {} and archives to {}", node.name, has.retain, has.url);
-        if let Some(asked) = node.archive.as_ref().filter(|asked| **asked != has) {
+        let differs =
+            |it: &&kestrel_archive::Settings| (&it.url, it.retain) != (&has.url, has.retain);
+        if let Some(asked) = node.archive.as_ref().filter(differs) {
             bail!(
                 "{has_text}, but the description says {} and {}. {ADVICE}",
                 asked.retain,
                 asked.url
             );
+        }
+        if let Some((second, asked)) = has.second.as_ref().zip(node.archive.as_ref())
+            && asked.second.as_ref() != Some(second)
+        {
+            bail!("{has_text} and to {second}, which the description lacks. {ADVICE}");
         }
         if let Some(peer) = new.iter().find(|new| new.role == node.role && new.archive.is_none()) {
             bail!("{has_text}, but {} would have no archive. {ADVICE}", peer.name);

@@ -50,6 +50,12 @@ pub struct Flags {
     /// How much history stays on the nodes' own disks; at least 30s [default: 1d]
     #[arg(long, value_name = "TIME", help_heading = "History")]
     retain: Option<Retention>,
+    /// A second store, from which the archive is mended: a folder that exists, or a bucket [default: none]
+    #[arg(long, value_name = "URL", help_heading = "History")]
+    second_archive: Option<Location>,
+    /// The longest that an archived segment may go unchecked; at least 30s [default: 30d]
+    #[arg(long, value_name = "TIME", help_heading = "History")]
+    check_within: Option<Retention>,
 
     /// Participants that must confirm every block [default: 3]
     #[arg(long, value_name = "N", help_heading = GENESIS, value_parser = value_parser!(u16).range(1..))]
@@ -96,6 +102,10 @@ pub struct Settings {
     archive: Option<Location>,
     #[serde(default)]
     retain: Retention,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    second_archive: Option<Location>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    check_within: Option<Retention>,
 }
 
 impl Settings {
@@ -130,6 +140,7 @@ impl Settings {
     fn checked(self) -> anyhow::Result<Self> {
         let (asked, all) = (self.reference_participants, self.confirmers);
         ensure!(asked <= all, "--reference-participants {asked} is more than --confirmers {all}");
+        self.archive().check().map_err(anyhow::Error::msg)?;
         Ok(self)
     }
 
@@ -147,12 +158,25 @@ impl Settings {
         Ok(files::write_json(&folder.path.join(FILE), self, Access::Everyone)?)
     }
 
+    /// Has the devnet in `folder`, if it is one, use `url` from its next start.
+    pub fn move_archive(folder: &std::path::Path, url: &Location) -> anyhow::Result<()> {
+        let path = folder.join(FILE);
+        if path.exists() {
+            let moved =
+                Self { archive: Some(url.clone()), ..files::read_versioned(&path, VERSION)? };
+            files::write_json(&path, &moved, Access::Everyone)?;
+        }
+        Ok(())
+    }
+
     /// As a node's config has it. The default is relative, so that the devnet's folder can be moved.
     pub fn archive(&self) -> kestrel_archive::Settings {
         let usual = || Location::Folder(["../..", ARCHIVE].iter().collect());
         kestrel_archive::Settings {
             url: self.archive.clone().unwrap_or_else(usual),
             retain: self.retain,
+            second: self.second_archive.clone(),
+            check_within: self.check_within,
         }
     }
 
@@ -178,6 +202,8 @@ impl Settings {
             reference_participants: usual_reference_participants(),
             archive: None,
             retain: Retention::default(),
+            second_archive: None,
+            check_within: None,
         }
     }
 
@@ -205,19 +231,15 @@ impl Settings {
             reference_participants: flags
                 .reference_participants
                 .unwrap_or(self.reference_participants),
-            archive: flags.archive.clone().map(absolute).or(self.archive),
+            archive: flags.archive.clone().map(Location::absolute).or(self.archive),
             retain: flags.retain.unwrap_or(self.retain),
+            second_archive: (flags.second_archive.clone().map(Location::absolute))
+                .or(self.second_archive),
+            check_within: flags.check_within.or(self.check_within),
         }
     }
 }
 
 fn usual_reference_participants() -> u16 {
     1
-}
-
-fn absolute(location: Location) -> Location {
-    match location {
-        Location::Folder(path) => Location::Folder(std::path::absolute(&path).unwrap_or(path)),
-        bucket => bucket,
-    }
 }

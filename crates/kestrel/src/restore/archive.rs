@@ -8,9 +8,10 @@ use std::{cmp::Reverse, fmt::Write, pin::pin};
 use alloy_primitives::{B128, keccak256};
 use anyhow::{Context, bail, ensure};
 use futures::TryStreamExt;
-use kestrel_archive::{Archive, Error, Location};
+use kestrel_archive::{Archive, Error, Settings};
 use kestrel_ledger::backup::{Histories, History, Jump, Source, Summary};
 use kestrel_log::Log;
+use kestrel_node::archive::chain_folder;
 use kestrel_protocol::{Genesis, Position, Proposal, Role, log::LogReach};
 use kestrel_raft::{BackupId, Identity, admin::Place, encode};
 use kestrel_retention::{Archived, Life, Lineage, RESTORE_LOSS, Survey, Witness, group_archive};
@@ -49,9 +50,18 @@ struct Pair {
 }
 
 impl Archives {
-    pub fn open(url: &Location, genesis: &Genesis) -> Result<Self, Error> {
-        let open = |role| group_archive(url, genesis.hash, role).map(|it| it.insisting());
-        Ok(Self { log: open(Role::Log)?, ledger: open(Role::Ledger)?, stop_at: None })
+    /// It refuses a place that the archive has left, or has yet to arrive at.
+    pub async fn open(settings: &Settings, genesis: &Genesis) -> anyhow::Result<Self> {
+        let (url, folder) = (&settings.url, chain_folder(genesis.hash));
+        let home = Archive::whereabouts(url, &folder).await.with_context(|| url.to_string())?;
+        ensure!(
+            home == *url,
+            "the archive has moved, or is being moved, and {url} is not whole: name {home} under \
+             [archive] in the config"
+        );
+        let chain = Archive::follow(settings, &folder)?;
+        let open = |role| group_archive(&chain, role).insisting();
+        Ok(Self { log: open(Role::Log), ledger: open(Role::Ledger), stop_at: None })
     }
 
     /// Plans the restore of `chosen`, or else of the one lineage that has replaced all others.

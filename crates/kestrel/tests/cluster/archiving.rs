@@ -211,8 +211,7 @@ async fn nothing_is_dropped_until_most_replicas_share_the_archive() {
         let (path, folder) = (net.node(replica).config.clone(), net.home().join(folder));
         fs::create_dir_all(&folder).unwrap();
         let mut config = Config::read(&path).unwrap();
-        config.archive =
-            Some(Settings { url: Location::Folder(folder), retain: "30s".parse().unwrap() });
+        config.archive = Some(Settings::new(Location::Folder(folder), "30s".parse().unwrap()));
         fs::write(path, toml::to_string(&config).unwrap()).unwrap();
         net.kill(replica).await;
         net.restart(replica);
@@ -274,7 +273,7 @@ async fn init_gives_the_archive_to_the_replicas_and_takes_no_relative_folder() {
     let with = |url| format!("{REPLICAS}\n{WORKERS}\n[archive]\nurl = '{url}'\nretain = '12h'");
     hosts.try_init(&[("only", &with("archive"))], &[]).await.failed_naming(&["[archive] url"]);
     let url = "s3://bucket/kestrel";
-    let wanted = Settings { url: url.parse().unwrap(), retain: "12h".parse().unwrap() };
+    let wanted = Settings::new(url.parse().unwrap(), "12h".parse().unwrap());
     for node in hosts.init(&[("only", &with(url))]).await.nodes {
         let archive = Config::read(&node.config).unwrap().archive;
         assert_eq!(archive, node.role.uses_archive().then(|| wanted.clone()));

@@ -4,7 +4,9 @@ mod choosing;
 mod drawing;
 mod lost_objects;
 mod mending;
+mod moving;
 mod numbering;
+mod scrubbing;
 
 use std::fs;
 

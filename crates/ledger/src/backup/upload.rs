@@ -50,7 +50,7 @@ pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive
         never = backing_up.check() => never,
         never = while_leading(&backing_up.replica, || backing_up.keep_manifests()) => never,
         never = backing_up.witness_log(node) => never,
-        never = backing_up.watch.run(node, &backing_up.replica, &backing_up.archive) => never,
+        never = backing_up.watch.run(node, &backing_up.replica) => never,
     }
 }
 

@@ -54,7 +54,7 @@ async fn old_history_is_served_from_the_archive_or_not_at_all_and_live_state_nev
     let home = tempfile::tempdir().unwrap();
     let [folder, away] = ["archive", "away"].map(|name| home.path().join(name));
     let retain = Retention(Duration::from_secs(1));
-    let settings = Settings { url: Location::Folder(folder.clone()), retain };
+    let settings = Settings::new(Location::Folder(folder.clone()), retain);
     let group = Group::configured(|node| node.archive = Some(settings.clone())).await;
 
     let creates = (0..300).map(|_| request("createAllocation", json!([group.command(offer())])));
@@ -127,7 +127,7 @@ async fn old_history_is_served_from_the_archive_or_not_at_all_and_live_state_nev
 async fn one_damaged_segment_shows_a_stranger_nothing() {
     let home = tempfile::tempdir().unwrap();
     let retain = Retention(Duration::from_secs(1));
-    let settings = Settings { url: Location::Folder(home.path().into()), retain };
+    let settings = Settings::new(Location::Folder(home.path().into()), retain);
     let group = Group::configured(|node| node.archive = Some(settings.clone())).await;
     let settled = leg(1, group.live().await, 7);
     let submission = group.list(std::slice::from_ref(&settled)).await.first_block();
@@ -187,7 +187,7 @@ impl Drop for Hung {
 async fn a_read_that_waits_for_the_archive_holds_up_no_subscription_and_ends_with_its_token() {
     let home = tempfile::tempdir().unwrap();
     let retain = Retention(Duration::from_secs(1));
-    let settings = Settings { url: Location::Folder(home.path().into()), retain };
+    let settings = Settings::new(Location::Folder(home.path().into()), retain);
     let group = Group::configured(|node| node.archive = Some(settings.clone())).await;
     let create = async || group.write("alder", "createAllocation", offer()).await;
     futures::future::join_all((0..100).map(|_| create())).await;

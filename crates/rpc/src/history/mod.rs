@@ -10,7 +10,6 @@ pub mod writer;
 use std::sync::Arc;
 
 use anyhow::Context;
-use kestrel_archive::Archive;
 use kestrel_history::{History, Key, Setup, Upkeep};
 use kestrel_net::blocking;
 use kestrel_node::{Health, Node};
@@ -22,7 +21,6 @@ use crate::{follow::driver::TICK, read::legs::legs_of};
 pub async fn open(node: &Node) -> anyhow::Result<(Arc<History>, Upkeep)> {
     let (chain, chain_id) = (node.genesis.hash, node.genesis.params.chain_id);
     let (folder, settings) = (node.data_dir.join("history"), node.archive.as_ref());
-    let archive = settings.map(|it| Archive::open(&it.url, &format!("{chain:x}/history")));
     let in_folder = format!("cannot use {}", folder.display());
     let topology = node.net.topology();
     let names = Vec::from_iter(topology.of_role(Role::Rpc).map(|it| &it.name));
@@ -32,7 +30,7 @@ pub async fn open(node: &Node) -> anyhow::Result<(Arc<History>, Upkeep)> {
         chain,
         node: node.name.clone(),
         secret: node.own_secret,
-        archive: archive.transpose()?,
+        archive: node.open_archive()?,
         window: settings.map(|it| it.retain).unwrap_or_default().0,
         turn: (before as u64, names.len() as u64),
         more_keys: Box::new(move |outcome| leg_keys(chain_id, outcome)),

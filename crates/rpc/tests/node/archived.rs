@@ -22,7 +22,7 @@ pub async fn launch(world: &World, name: &str, archive: &Path) -> Rpc {
 async fn launch_with(world: &World, name: &str, archive: &Path, secret: [u8; 32]) -> Rpc {
     let mut node = world.open(name).await;
     let (url, retain) = (Location::Folder(archive.into()), "30s".parse().unwrap());
-    (node.archive, node.own_secret) = (Some(Settings { url, retain }), secret);
+    (node.archive, node.own_secret) = (Some(Settings::new(url, retain)), secret);
     world.run(node).ready().await
 }
 

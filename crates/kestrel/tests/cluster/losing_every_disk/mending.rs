@@ -51,7 +51,7 @@ async fn lost_pieces_and_a_damaged_snapshot_are_replaced() {
 }
 
 /// Returns the log's first segment, and the ledger's once only the archive has that.
-async fn first_segments(net: &Devnet) -> (PathBuf, PathBuf) {
+pub(super) async fn first_segments(net: &Devnet) -> (PathBuf, PathBuf) {
     let first = |role| objects(net, &format!("/{role}/{:020}-", 0)).pop();
     let both = eventually("a segment of each group", async || first("log").zip(first("ledger")));
     let both = both.await;
@@ -71,24 +71,6 @@ async fn a_segment_that_is_written_over_is_found_by_the_next_listing_and_fails_s
     // A pass over so few segments finds it as well, but over many that would take hours.
     until_logged(&net, &["ledger-1"], "a listing has led to a damaged segment").await;
     until_status(&net, 1, "lost 1 of the ledger's segments").await;
-}
-
-/// Known issue: only reading a segment shows its decay, and the scrub reads each in its turn.
-#[tokio::test]
-#[should_panic(expected = "status passed over a decayed segment")]
-async fn status_fails_as_soon_as_an_archived_segment_has_decayed() {
-    let net = start_small(&["--logs", "1", "--retain", "30s"]).await;
-    let (_, segment) = first_segments(&net).await;
-    // Now and then it is that segment's turn.
-    for _ in 0..20 {
-        until_status(&net, 0, "").await;
-        let written = fs::metadata(&segment).unwrap().modified().unwrap();
-        flip_a_bit(&segment);
-        fs::File::open(&segment).unwrap().set_modified(written).unwrap();
-        let said = net.run(&["status"]).await.stdout;
-        assert!(said.contains("lost 1 of"), "status passed over a decayed segment");
-        flip_a_bit(&segment);
-    }
 }
 
 #[tokio::test]
@@ -131,58 +113,6 @@ async fn status_fails_while_the_archive_is_away_or_a_leader_has_none() {
     eventually("the chain move", async || (net.status().await["stalled"] == false).then_some(()))
         .await;
     assert_eq!(net.status().await["unrestorable"], true);
-}
-
-async fn move_one(net: &mut Devnet, name: &str) {
-    let path = net.node(name).config.clone();
-    let mut config = Config::read(&path).unwrap();
-    let new = net.home().join("moved");
-    config.archive.as_mut().unwrap().url = kestrel_archive::Location::Folder(new);
-    fs::write(path, toml::to_string(&config).unwrap()).unwrap();
-    net.kill(name).await;
-    net.restart(name);
-    net.until_ready(name).await;
-}
-
-/// A devnet in which only the log's replicas have moved to a copy of the archive.
-async fn half_moved() -> Devnet {
-    let mut net = start_small(&["--logs", "3"]).await;
-    let [old, new] = [".kestrel/archive", "moved"].map(|path| net.home().join(path));
-    until_status(&net, 0, "").await;
-    // An upload's temporary file can go while it is copied.
-    for file in files_under(&old) {
-        let copy = new.join(file.strip_prefix(&old).unwrap());
-        fs::create_dir_all(copy.parent().unwrap()).unwrap();
-        fs::copy(file, copy).ok();
-    }
-    for name in ["log-1", "log-2", "log-3"] {
-        move_one(&mut net, name).await;
-    }
-    net
-}
-
-#[tokio::test]
-async fn status_fails_while_a_move_of_the_archive_has_missed_a_replica() {
-    let mut net = half_moved().await;
-    until_status(&net, 1, "its archive is not that of ledger-1").await;
-    move_one(&mut net, "ledger-1").await;
-    until_status(&net, 0, "").await;
-}
-
-/// Known issue: only the replicas compare their archives.
-#[tokio::test]
-#[should_panic(expected = "status passed with every rpc node on the old archive")]
-async fn status_fails_while_a_move_of_the_archive_has_missed_the_rpc_nodes() {
-    let mut net = half_moved().await;
-    until_status(&net, 1, "its archive is not that of ledger-1").await;
-    move_one(&mut net, "ledger-1").await;
-    let verdict = async || {
-        let ran = net.run(&["status"]).await;
-        let names_one = ran.stdout.contains("its archive is not that of rpc-");
-        (ran.code == Some(0) || names_one).then_some(names_one)
-    };
-    let fails = eventually("a verdict", verdict).await;
-    assert!(fails, "status passed with every rpc node on the old archive");
 }
 
 #[tokio::test]

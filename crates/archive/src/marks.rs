@@ -1,0 +1,142 @@
+//! The marks with which each place records the moves to it and from it.
+//!
+//! They are the objects `moves/1`, `moves/2` and so on. Each is created only if it is absent, so of two
+//! commands that have seen the same marks only one adds the next. One read shows that none has been added.
+
+use std::sync::Arc;
+
+use kestrel_net::checked;
+use serde::{Deserialize, Serialize};
+
+use crate::{Archive, Created, Error, Location, error::unavailable};
+
+pub(crate) const FOLDER: &str = "moves";
+
+/// Opens one folder, always the same, at any location.
+pub(crate) type Open = Arc<dyn Fn(&Location) -> Result<Archive, Error> + Send + Sync>;
+
+/// Two commands that begin the same move give it the same ID, and so write the same marks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MoveId {
+    pub from: Location,
+    pub to: Location,
+    /// That of its first mark in the old place.
+    pub number: u64,
+}
+
+/// A move writes the first four in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) enum Step {
+    /// In the new place, which is not yet whole.
+    Incoming,
+    /// In the old place. From here on, whoever writes there also writes to the new one.
+    Leaving,
+    /// In the old place. This one decides the move.
+    Moved,
+    /// In the new place, which no longer needs the old one.
+    Arrived,
+    /// In the old place, instead of `Moved`.
+    Cancelled,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub step: Step,
+    #[serde(flatten)]
+    pub id: MoveId,
+}
+
+/// A location, and its marks when they were last read.
+#[derive(Clone)]
+pub(crate) struct Place {
+    pub location: Location,
+    pub archive: Archive,
+    open: Open,
+    /// Those that are whole, in order.
+    marks: Vec<Mark>,
+    /// The number of the next mark, or 0 if they have not been read.
+    pub next: u64,
+}
+
+impl Place {
+    pub fn unread(location: &Location, open: Open) -> Result<Self, Error> {
+        let (location, archive) = (location.clone(), open(location)?);
+        Ok(Self { location, archive, open, marks: Vec::new(), next: 0 })
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.next > 0
+    }
+
+    pub async fn read_other(&self, location: &Location) -> Result<Self, Error> {
+        Self::unread(location, self.open.clone())?.read().await
+    }
+
+    /// A mark that is lost is left out, since the other place of its move has one that says the same.
+    pub async fn read(&self) -> Result<Self, Error> {
+        let names = self.archive.list(FOLDER).await?;
+        let mut numbers = Vec::from_iter(names.iter().filter_map(|(it, _)| it.parse::<u32>().ok()));
+        numbers.sort_unstable();
+        let mut marks = Vec::new();
+        for number in &numbers {
+            let decode = |bytes: bytes::Bytes| checked::decode::<Mark>(&bytes).ok();
+            match self.archive.fetch(&name((*number).into()), None, decode).await {
+                Err(error) if error.is_loss() => {}
+                mark => marks.push(mark?.value),
+            }
+        }
+        if marks.is_empty() && !numbers.is_empty() {
+            return Err(unavailable(format!("{} are all damaged", self.describe_marks())));
+        }
+        let next = numbers.last().map_or(0, |last| u64::from(*last)) + 1;
+        Ok(Self { marks, next, ..self.clone() })
+    }
+
+    pub fn describe_marks(&self) -> String {
+        format!("the marks in {}/{}", self.location, self.archive.key(FOLDER))
+    }
+
+    pub async fn is_unchanged(&self) -> Result<bool, Error> {
+        match self.archive.read(&name(self.next)).await {
+            Err(error) if error.is_loss() => Ok(false),
+            next => Ok(next?.is_none()),
+        }
+    }
+
+    pub fn last(&self) -> Option<&Mark> {
+        self.marks.last()
+    }
+
+    /// The move by which the archive last went away from here.
+    pub fn last_departure(&self) -> Option<&MoveId> {
+        self.marks.iter().rfind(|mark| mark.step == Step::Moved).map(|mark| &mark.id)
+    }
+
+    /// How far a move has got, as far as this place knows.
+    pub fn step_of(&self, id: &MoveId) -> Option<Step> {
+        self.marks.iter().rfind(|mark| mark.id == *id).map(|mark| mark.step)
+    }
+
+    /// Adds a mark unless it is the last already. It fails if another has come since they were read.
+    pub async fn mark(&mut self, step: Step, id: &MoveId) -> Result<(), Error> {
+        let mark = Mark { step, id: id.clone() };
+        if self.last() == Some(&mark) {
+            return Ok(());
+        }
+        match self.archive.create(&name(self.next), checked::encode(&mark).into()).await? {
+            Created::Ours => self.marks.push(mark),
+            Created::Taken(_) => return Err(overtaken()),
+        }
+        self.next += 1;
+        Ok(())
+    }
+}
+
+fn name(number: u64) -> String {
+    format!("{FOLDER}/{number}")
+}
+
+pub(crate) fn overtaken() -> Error {
+    Error::Setup("another command has changed this move of the archive meanwhile".into())
+}

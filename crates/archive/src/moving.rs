@@ -1,0 +1,186 @@
+//! Moves the archive while nodes use it. Each step may be interrupted anywhere, and run again.
+//!
+//! [`Move::begin`] marks both places, [`Move::copy`] copies what was stored before that, and
+//! [`Move::finish`] makes the new place the archive. Nodes [follow](crate::following) the marks.
+
+use std::hash::{BuildHasher, RandomState};
+
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::{
+    Created, Error, Location, PART_BYTES,
+    error::if_present,
+    marks::{self, Mark, MoveId, Open, Place, Step, overtaken},
+    route::Route,
+};
+
+const COPIES_AT_ONCE: usize = 8;
+/// An object up to this size is copied in one piece.
+const WHOLE_BYTES: u64 = 3 * PART_BYTES as u64;
+/// How often an object is copied before the move gives up on it, as one that keeps changing.
+const MOST_COPIES: usize = 8;
+/// The folder of the objects that say which history is the chain.
+const CLAIMS: &str = "epochs";
+const PROBES: &str = "probe";
+const PROBE: &str = "probe/move";
+
+pub struct Move {
+    id: MoveId,
+    source: Place,
+    target: Place,
+}
+
+impl Move {
+    /// Begins to move `folder` from wherever the marks at `start` lead,
+    /// or takes up such a move. `None` means that it is at `to` already, and that any
+    /// move away from there is now cancelled.
+    pub async fn begin(
+        start: &Location,
+        folder: &str,
+        to: &Location,
+    ) -> Result<Option<Self>, Error> {
+        Self::begin_with(crate::insisting_opener(folder), start, to).await
+    }
+
+    pub(crate) async fn begin_with(
+        open: Open,
+        start: &Location,
+        to: &Location,
+    ) -> Result<Option<Self>, Error> {
+        let mut source = Route::find(&Place::unread(start, open)?).await?.home;
+        match source.last().cloned() {
+            Some(Mark { step: Step::Incoming, id }) => source.mark(Step::Arrived, &id).await?,
+            Some(Mark { step: Step::Leaving, id }) if id.to != *to && source.location != *to => {
+                return Err(Error::Setup(format!(
+                    "a move to {} is under way: name that place to finish it, or {} to cancel it",
+                    id.to, source.location
+                )));
+            }
+            Some(Mark { step: Step::Leaving, id }) => {
+                let target = source.read_other(to).await?;
+                if target.step_of(&id) == Some(Step::Incoming) {
+                    return Ok(Some(Self { id, source, target }));
+                }
+                source.mark(Step::Cancelled, &id).await?;
+            }
+            _ => {}
+        }
+        if source.location == *to {
+            return Ok(None);
+        }
+        let mut target = source.read_other(to).await?;
+        check_target(&source, &target).await?;
+        // Another command may have finished this move by now, and the target would then be in use.
+        if !source.is_unchanged().await? {
+            return Err(overtaken());
+        }
+        let id = MoveId { from: source.location.clone(), to: to.clone(), number: source.next };
+        target.mark(Step::Incoming, &id).await?;
+        source.mark(Step::Leaving, &id).await?;
+        Ok(Some(Self { id, source, target }))
+    }
+
+    /// Sees to it that the new place has the same bytes as the old one for every object, except in
+    /// the folders `left_out`. `note` is given the size of each. Returns those that cannot be read.
+    pub async fn copy(
+        &self,
+        left_out: &[&str],
+        mut note: impl FnMut(u64),
+    ) -> Result<Vec<Error>, Error> {
+        let (mut folders, mut unreadable) = (vec![String::new()], Vec::new());
+        while let Some(folder) = folders.pop() {
+            let mut objects = Vec::new();
+            for (name, size) in self.source.archive.list(&folder).await? {
+                let name = format!("{folder}{name}");
+                match size {
+                    Some(size) => objects.push((name, size)),
+                    None if [marks::FOLDER, PROBES].contains(&&*name)
+                        || left_out.contains(&&*name) => {}
+                    None => folders.push(name + "/"),
+                }
+            }
+            let copy = |(name, size): (String, _)| async move {
+                // Old objects may be removed at any time.
+                if_present(self.make_equal(&name, size).await.map(|()| size))
+            };
+            let mut copies = stream::iter(objects).map(copy).buffer_unordered(COPIES_AT_ONCE);
+            while let Some(copied) = copies.next().await {
+                match copied {
+                    Err(error) if error.is_loss() => unreadable.push(error),
+                    copied => copied?.into_iter().for_each(&mut note),
+                }
+            }
+        }
+        Ok(unreadable)
+    }
+
+    /// A node may replace the object in both places meanwhile. So a copy that replaces anything could
+    /// be stale, and is compared afterwards. A loss is always the old place's.
+    async fn make_equal(&self, name: &str, size: u64) -> Result<(), Error> {
+        let (from, to) = (&self.source.archive, &self.target.archive);
+        let of_target = |error: Error| Error::Setup(format!("{}: {error}", self.id.to));
+        if size <= WHOLE_BYTES {
+            let bytes = from.fetch(name, None, Some).await?;
+            match to.create(name, bytes).await {
+                Ok(Created::Ours) => return Ok(()),
+                Err(error) if !error.is_loss() => return Err(of_target(error)),
+                _ => {}
+            }
+        }
+        for _ in 0..MOST_COPIES {
+            let wanted = from.digest(name).await?;
+            match to.digest(name).await {
+                Ok(found) if found == wanted => return Ok(()),
+                Err(error) if !error.is_loss() => return Err(of_target(error)),
+                // Once the move has ended, the new place is right wherever the two differ.
+                _ if !self.source.is_unchanged().await? => return Err(overtaken()),
+                _ if size <= WHOLE_BYTES => {
+                    to.store(name, from.fetch(name, None, Some).await?).await.map_err(of_target)?;
+                }
+                _ => {
+                    let parts = from.read_parts(name).await?.map_err(std::io::Error::other);
+                    to.store_parts(name, parts).await.map_err(of_target)?;
+                }
+            }
+        }
+        Err(Error::Setup(format!("{name} keeps changing while it is copied")))
+    }
+
+    /// Call it only after [`Move::copy`] has succeeded.
+    pub async fn finish(mut self) -> Result<(), Error> {
+        // A place that has been emptied meanwhile has lost its mark too.
+        self.target = self.target.read().await?;
+        match self.target.step_of(&self.id) {
+            Some(Step::Incoming) => {}
+            Some(Step::Arrived) => return Ok(()),
+            _ => return Err(overtaken()),
+        }
+        self.source.mark(Step::Moved, &self.id).await?;
+        self.target.mark(Step::Arrived, &self.id).await
+    }
+}
+
+/// The new place may have an earlier copy of the archive, but must not be the archive under another
+/// name, or one from which another chain has been started.
+async fn check_target(source: &Place, target: &Place) -> Result<(), Error> {
+    let (from, to) = (&source.location, &target.location);
+    let token = bytes::Bytes::from(RandomState::new().hash_one(PROBE).to_string());
+    target.archive.store(PROBE, token.clone()).await?;
+    match source.archive.read(PROBE).await {
+        Ok(found) if found == Some(token) => {
+            return Err(Error::Setup(format!("{to} is {from} under another name")));
+        }
+        Err(error) if !error.is_loss() => return Err(error),
+        _ => {}
+    }
+    for (name, _) in target.archive.list(CLAIMS).await? {
+        let name = format!("{CLAIMS}/{name}");
+        if target.archive.read(&name).await? != source.archive.read(&name).await? {
+            let key = target.archive.key(&name);
+            return Err(Error::Setup(format!(
+                "{to} has its own {key}, so another cluster may have used it: name an empty place"
+            )));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,49 @@
+//! The optional second store, which has a copy of each object that no node keeps any more.
+//!
+//! No upload waits for it, and it decides no claim. [`Archive::scrub`] fills it, and mends either store
+//! from the other.
+
+use bytes::Bytes;
+
+use crate::{Archive, Error, error::unavailable};
+
+impl Archive {
+    pub fn has_second(&self) -> bool {
+        self.second.is_some()
+    }
+
+    pub(crate) fn first(&self) -> Self {
+        Self { second: None, ..self.clone() }
+    }
+
+    /// Succeeds once each store has a copy of the object that `is_good`. `size` is as for
+    /// [`Archive::fetch`]. A [loss](Error::is_loss) is always the first store's.
+    pub async fn scrub(
+        &self,
+        name: &str,
+        size: Option<u64>,
+        is_good: impl Fn(&Bytes) -> bool + Clone + Send + 'static,
+    ) -> Result<(), Error> {
+        let check = move |bytes| Some(bytes).filter(is_good);
+        let first = self.first().fetch(name, size, check.clone()).await;
+        let answers = first.as_ref().err().is_none_or(Error::is_loss);
+        let Some(second) = self.second.as_ref().filter(|_| answers) else { return first.map(drop) };
+        match (first, second.fetch(name, size, check).await) {
+            (Ok(_), Ok(_)) => Ok(()),
+            (Ok(good), Err(error)) if error.is_loss() => {
+                second.store(name, good).await.map_err(of_second)
+            }
+            (Ok(_), Err(error)) => Err(of_second(error)),
+            (Err(loss), Ok(good)) => {
+                tracing::warn!(error = %loss, "mending an object from the second store");
+                metrics::counter!("kestrel_archive_mended_total").increment(1);
+                self.store(name, good).await.or(Err(loss))
+            }
+            (Err(loss), Err(_)) => Err(loss),
+        }
+    }
+}
+
+pub(crate) fn of_second(error: Error) -> Error {
+    unavailable(format!("its second store fails: {error}"))
+}

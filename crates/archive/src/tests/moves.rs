@@ -1,0 +1,124 @@
+mod search;
+
+use bytes::Bytes;
+use futures::stream;
+
+use super::{NAME, read};
+use crate::{
+    Archive, Error, Location, Move, PART_BYTES, Retention, Settings,
+    testing::{Fault, Op, Places},
+};
+
+async fn with_one_object() -> (Places, Archive) {
+    let places = Places::new(3, "chain");
+    let node = places.follow(0);
+    node.store(NAME, "history".into()).await.unwrap();
+    (places, node)
+}
+
+fn assert_refused<T>(result: Result<T, Error>, words: &str) {
+    let error = result.err().expect("a refusal").to_string();
+    assert!(error.contains(words), "{error}");
+}
+
+#[tokio::test]
+async fn both_places_lead_to_the_old_one_until_the_move_ends_and_then_to_the_new_one() {
+    let (places, node) = with_one_object().await;
+    let homes = async || (places.whereabouts(0).await, places.whereabouts(1).await);
+    let moving = places.begin_move(0, 1).await.unwrap().unwrap();
+    assert_eq!(moving.copy(&[], drop).await, Ok(Vec::new()));
+    assert_eq!(homes().await, (Ok(0), Ok(0)));
+    moving.finish().await.unwrap();
+    assert_eq!(homes().await, (Ok(1), Ok(1)));
+
+    node.store("log/next", Bytes::new()).await.unwrap();
+    places.stores[0].set_faults(|_, _| Some(Fault::Away));
+    assert_eq!(node.list("log").await.unwrap().len(), 2);
+    assert_eq!(read(&places.follow(1), "history").await, Ok(()));
+}
+
+#[tokio::test]
+async fn no_one_lost_or_damaged_mark_makes_the_old_place_the_archive_again() {
+    for (place, number, is_lost) in (0..8).map(|it| (it & 1, 1 + (it >> 1 & 1), it >= 4)) {
+        let (places, _) = with_one_object().await;
+        places.move_to(0, 1).await.unwrap();
+        let key = format!("chain/moves/{number}");
+        places.stores[place].objects().remove(&key).unwrap();
+        places.stores[place].objects().extend((!is_lost).then(|| (key, "{}".into())));
+        assert_eq!((places.whereabouts(0).await, places.whereabouts(1).await), (Ok(1), Ok(1)));
+    }
+}
+
+#[tokio::test]
+async fn a_place_that_was_left_or_is_half_filled_is_refused_when_the_other_is_gone() {
+    for (is_finished, gone, words) in [(false, 0, "has not ended"), (true, 1, "has moved")] {
+        let (places, _) = with_one_object().await;
+        places.begin_move(0, 1).await.unwrap();
+        if is_finished {
+            places.move_to(0, 1).await.unwrap();
+        }
+        places.stores[gone].objects().clear();
+        assert_refused(places.whereabouts(1 - gone).await, words);
+        assert_refused(places.follow(1 - gone).probe().await, words);
+        assert!(places.stores[gone].objects().is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_move_to_a_place_that_has_failed_can_be_cancelled() {
+    let (places, node) = with_one_object().await;
+    let stuck = places.begin_move(0, 1).await.unwrap().unwrap();
+    places.stores[1].set_faults(|_, _| Some(Fault::Away));
+    assert_refused(node.probe().await, "`kestrel archive move s3://place-0/` would cancel");
+    assert_eq!(read(&node, "history").await, Ok(()));
+    assert_refused(places.move_to(0, 2).await, "is under way");
+    places.move_to(0, 0).await.unwrap();
+    assert_eq!(node.probe().await, Ok(()));
+
+    places.stores[1].set_faults(|_, _| None);
+    assert_refused(stuck.finish().await, "another command");
+    assert_eq!(places.whereabouts(1).await, Ok(0));
+}
+
+#[tokio::test]
+async fn an_earlier_copy_is_corrected_unless_it_has_an_epoch_of_its_own() {
+    let (places, _) = with_one_object().await;
+    let copy = ["chain/log/first", "chain/epochs/2"].map(|key| (key.into(), "histOry".into()));
+    places.stores[1].objects().extend(copy);
+    assert_refused(places.move_to(0, 1).await, "its own chain/epochs/2");
+    places.stores[1].objects().remove("chain/epochs/2");
+    places.move_to(0, 1).await.unwrap();
+    assert_eq!(read(&places.follow(1), "history").await, Ok(()));
+}
+
+#[tokio::test]
+async fn an_object_that_cannot_be_read_is_named_and_the_rest_are_copied() {
+    let (places, node) = with_one_object().await;
+    node.store("log/next", Bytes::new()).await.unwrap();
+    let is_cold = |op, key: &str| op == Op::Get && key.ends_with(NAME);
+    places.stores[0].set_faults(move |op, key| is_cold(op, key).then_some(Fault::Unreadable));
+    assert_refused(places.move_to(0, 1).await, "chain/log/first in the archive cannot be read");
+    assert!(places.stores[1].objects().contains_key("chain/log/next"));
+}
+
+#[tokio::test]
+async fn large_objects_move_between_folders_and_a_folder_does_not_move_to_itself() {
+    let dir = tempfile::tempdir().unwrap();
+    let [old, new, alias] = ["old", "new", "alias"].map(|name| dir.path().join(name));
+    [&old, &new].into_iter().for_each(|folder| std::fs::create_dir(folder).unwrap());
+    std::os::unix::fs::symlink(&old, &alias).unwrap();
+    let [old, new, alias] = [old, new, alias].map(Location::Folder);
+    let node = Archive::follow(&Settings::new(old.clone(), Retention::default()), "chain").unwrap();
+    let parts = |count| stream::iter((0..count).map(|it| Ok(Bytes::from(vec![it; PART_BYTES]))));
+    node.store_parts("before", parts(4)).await.unwrap();
+
+    assert_refused(Move::begin(&old, "chain", &alias).await, "under another name");
+    let moving = Move::begin(&old, "chain", &new).await.unwrap().unwrap();
+    moving.copy(&[], drop).await.unwrap();
+    node.store_parts("during", parts(2)).await.unwrap();
+    moving.finish().await.unwrap();
+    for name in ["before", "during"] {
+        let digest = async |at| Archive::open(at, "chain").unwrap().digest(name).await.unwrap();
+        assert_eq!(digest(&new).await, digest(&old).await);
+    }
+}

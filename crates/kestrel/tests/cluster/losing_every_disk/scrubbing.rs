@@ -1,0 +1,114 @@
+//! The scrub meets decay, objects that cannot be read, and a second store.
+
+use std::{
+    fs,
+    os::unix::{fs::symlink, net::UnixListener},
+    path::Path,
+};
+
+use super::{
+    bring_back, destroy,
+    mending::{first_segments, until_status},
+    objects, start_small, until_archived,
+};
+use crate::{
+    archiving::flip_a_bit,
+    harness::{Devnet, eventually},
+};
+
+/// Changes a bit so that no listing shows it.
+fn decay(segment: &Path) {
+    let (written, copy) = (fs::metadata(segment).unwrap().modified(), segment.with_extension("#1"));
+    fs::copy(segment, &copy).unwrap();
+    flip_a_bit(&copy);
+    fs::File::open(&copy).unwrap().set_modified(written.unwrap()).unwrap();
+    fs::rename(copy, segment).unwrap();
+}
+
+fn replace_with_link(segment: &Path, target: &Path) {
+    symlink(target, segment.with_extension("#1")).unwrap();
+    fs::rename(segment.with_extension("#1"), segment).unwrap();
+}
+
+/// The age of the ledger's oldest check, and the damage that it reports.
+async fn scrubbed(net: &Devnet) -> Option<(u128, Option<String>)> {
+    let status = net.client.node_status(net.node("ledger-1")).await?;
+    let damage = status.details.get("archiveDamage").map(|it| it.to_string());
+    Some((status.details.get("archiveCheckAgeMs")?.as_u64()?.into(), damage))
+}
+
+#[tokio::test]
+async fn status_fails_for_any_decay_that_is_older_than_the_oldest_check() {
+    let net = start_small(&["--logs", "1", "--retain", "30s"]).await;
+    let (_, segment) = first_segments(&net).await;
+    until_status(&net, 0, "The oldest check of the ledger's").await;
+    decay(&segment);
+    let decayed = std::time::Instant::now();
+    let newer_check = async || {
+        let since_ms = decayed.elapsed().as_millis();
+        scrubbed(&net).await.filter(|(age_ms, _)| *age_ms < since_ms)
+    };
+    let (_, damage) = eventually("a whole pass", newer_check).await;
+    assert!(damage.is_some(), "status passed over a decayed segment");
+    until_status(&net, 1, "lost 1 of the ledger's segments").await;
+}
+
+#[tokio::test]
+async fn a_scrub_that_hangs_fails_status_past_the_limit_and_a_restart_does_not_reset_its_age() {
+    let mut net = start_small(&["--logs", "1", "--retain", "30s", "--check-within", "30s"]).await;
+    let ((_, segment), pipe) = (first_segments(&net).await, net.home().join("pipe"));
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    replace_with_link(&segment, &pipe);
+    until_status(&net, 1, "ledger-1 leads, and some archived segments have not been checked").await;
+    net.kill("ledger-1").await;
+    net.restart("ledger-1");
+    let (age_ms, _) = eventually("its age", async || scrubbed(&net).await).await;
+    assert!(age_ms > 25_000, "the new leader says {age_ms} ms");
+}
+
+#[tokio::test]
+async fn a_segment_that_cannot_be_read_is_named_and_the_scrub_goes_on() {
+    let net = start_small(&["--logs", "1", "--retain", "30s"]).await;
+    let ((_, segment), socket) = (first_segments(&net).await, net.home().join("socket"));
+    let (whole, name) = (fs::read(&segment).unwrap(), segment.file_name().unwrap().display());
+    // A folder knows the first failure for a file's own. The second could be the whole host's.
+    let _socket = UnixListener::bind(&socket).unwrap();
+    for (target, words) in [
+        (&segment, format!("{name} in the archive cannot be read")),
+        (&socket, format!("cannot be checked, such as {name}")),
+    ] {
+        replace_with_link(&segment, target);
+        until_status(&net, 1, &words).await;
+        let newest = objects(&net, "/ledger/0").swap_remove(0);
+        let good = fs::read(&newest).unwrap();
+        decay(&newest);
+        let is_mended = async || (fs::read(&newest).unwrap() == good).then_some(());
+        eventually("a later segment mended", is_mended).await;
+    }
+    fs::remove_file(&segment).unwrap();
+    fs::write(&segment, whole).unwrap();
+    until_status(&net, 0, "").await;
+}
+
+#[tokio::test]
+async fn a_second_store_mends_a_dropped_segment_and_stands_in_for_it_in_a_restore() {
+    let second = tempfile::tempdir().unwrap();
+    let flag = format!("--second-archive={}", second.path().display());
+    let mut net = start_small(&["--logs", "1", "--retain", "30s", &flag]).await;
+    let (_, segment) = first_segments(&net).await;
+    let copy = segment.strip_prefix(net.home().join(".kestrel/archive")).unwrap();
+    let (whole, copy) = (fs::read(&segment).unwrap(), second.path().join(copy));
+    assert_eq!(fs::read(&copy).unwrap(), whole, "it was dropped with one copy");
+    let until_mended = async |path| {
+        eventually("the mending", async || fs::read(path).ok().filter(|it| *it == whole)).await
+    };
+    decay(&copy);
+    until_mended(&copy).await;
+
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    decay(&segment);
+    bring_back(&mut net, &[]).await;
+    until_mended(&segment).await;
+    until_status(&net, 0, "").await;
+}
