@@ -11,7 +11,7 @@ use kestrel_net::threads::yielding;
 use parking_lot::{Condvar, Mutex};
 
 use self::{retention::Retention, scrub::Scrub};
-use crate::{History, HistoryError, Reach, error::Result};
+use crate::{History, HistoryError, Part, Reach, error::Result};
 
 /// The pause of a job that has nothing to do, or has failed.
 pub(crate) const ROUND: Duration = Duration::from_millis(if cfg!(test) { 10 } else { 500 });
@@ -28,6 +28,7 @@ struct Jobs {
     stopped: Condvar,
     /// Why each job last failed.
     problems: Mutex<BTreeMap<&'static str, String>>,
+    lost_parts: Mutex<Vec<Arc<Part>>>,
 }
 
 impl Upkeep {
@@ -41,6 +42,7 @@ impl Upkeep {
         upkeep.spawn("scrub", "check its old history", move |history, jobs| {
             let stepped = scrub.step(history);
             jobs.report("damage", scrub.damage(&history.setup.node));
+            *jobs.lost_parts.lock() = scrub.lost_parts(history);
             stepped
         })?;
         if upkeep.history.storage.remote.is_some() {
@@ -88,6 +90,11 @@ impl Upkeep {
     pub fn problem(&self) -> Option<String> {
         let problems = Vec::from_iter(self.jobs.problems.lock().values().cloned());
         (!problems.is_empty()).then(|| problems.join("; "))
+    }
+
+    /// The parts that have an object with no good copy, and so need a [`Rebuild`](crate::Rebuild).
+    pub fn lost_parts(&self) -> Vec<Arc<Part>> {
+        self.jobs.lost_parts.lock().clone()
     }
 
     /// Whether the scrub knows of an object that has no good copy.

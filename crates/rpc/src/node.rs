@@ -96,6 +96,7 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
         spawn_thread("encoder", move |_| Ok(encoding.run()?))?,
         spawn_thread("history", move |_| storing.run().context("cannot write the history"))?,
         backfill::fill(&node, blocks),
+        history::mend::mend(&node, blocks, &upkeep),
         history::report(&upkeep, &node.health),
         doubts::settle(txs, doubts).map(Ok),
         serving,

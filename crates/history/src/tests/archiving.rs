@@ -421,3 +421,31 @@ fn what_the_archive_loses_while_the_node_is_down_is_put_back_too() {
     history.adopt(history.recall().unwrap().parts).unwrap();
     check(&history, 0..64).expect("the catalog names what the archive has lost");
 }
+
+#[test]
+fn a_part_that_only_the_archive_had_is_missed_between_passes_and_is_made_again_byte_for_byte() {
+    let site = archived_site();
+    let (history, upkeep) = start(Setup { window: Duration::from_secs(9_999), ..site.setup("a") });
+    until("the pass end", || history.scrubbed_to.load(Relaxed) >= 168);
+    let part = history.contents().parts[1].clone();
+    let folder = site.archive().join("chain").join(part.name());
+    let objects = || Vec::from_iter(files_under(&folder).iter().map(|it| fs::read(it).unwrap()));
+    let whole = objects();
+    fs::remove_dir_all(&folder).unwrap();
+    fs::remove_file(&archived_blocks(&site)[70]).unwrap();
+    until("the loss", || upkeep.has_found_damage() && upkeep.lost_parts() == [part.clone()]);
+
+    let mut rebuild = Rebuild::default();
+    for number in part.blocks.clone() {
+        let outcomes = (0..size(number)).map(|index| outcome(number, index));
+        let block = history.encode(&summary(number, size(number)), outcomes, || None).unwrap();
+        rebuild.push(&history, block).unwrap();
+    }
+    assert_eq!(objects(), whole);
+    until("the report go", || upkeep.problem().is_none());
+    check(&history, 0..170).unwrap();
+
+    damage(&files_under(&folder)[0]);
+    assert!(history.merge_again(&part).unwrap());
+    assert_eq!(objects(), whole);
+}

@@ -23,11 +23,11 @@ impl History {
         self.remove_retired()?;
         let Some(run) = self.next_merge(&self.contents(), reach) else { return Ok(ROUND) };
         let store = |object: Object, whole: Page, bytes: Bytes| {
-            drop(self.changes()?);
-            match self.storage.remote.as_ref().filter(|_| reach == Reach::Archive) {
-                Some(remote) => reach.wait(remote.confirm(&object.name, whole, || Ok(bytes))),
-                None => Ok(self.storage.write(&object.path, &bytes)?),
+            if reach == Reach::Archive {
+                return self.archive(object, whole, bytes);
             }
+            drop(self.changes()?);
+            Ok(self.storage.write(&object.path, &bytes)?)
         };
         // The archive's copy serves for an input that is damaged, or has just left this disk.
         let part = Arc::new(Part::merged(&self.storage, &run, Reach::Archive, &store)?);

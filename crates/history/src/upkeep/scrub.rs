@@ -2,7 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::atomic::Ordering::Relaxed,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ROUND;
 use crate::{
-    History, HistoryError, Reach,
+    History, HistoryError, Part, Reach,
     error::Result,
     remote::Remote,
     storage::{Hash, Object, Page, read_local},
@@ -40,6 +40,7 @@ pub(super) struct Scrub {
     /// Where this pass ends.
     end: u64,
     next_recheck_at: Option<Instant>,
+    next_roll_call_at: Option<Instant>,
 }
 
 /// What outlasts a restart. The catalog says how far the pass has got.
@@ -61,10 +62,14 @@ impl Scrub {
     pub fn step(&mut self, history: &History) -> Result<Duration> {
         let now = Instant::now();
         let pause = match self.kept.damaged.front().filter(|_| self.next_recheck_at <= Some(now)) {
-            Some((target, _)) => {
+            Some(&(target, _)) => {
                 self.next_recheck_at = Some(now + 2 * ROUND);
-                self.check(history, *target)?
+                let (count, pause) = (self.kept.damaged.len(), self.check(history, target)?);
+                // Objects tend to come back together.
+                self.next_recheck_at.take_if(|_| self.kept.damaged.len() < count);
+                pause
             }
+            None if self.next_roll_call_at <= Some(now) => self.call_roll(history)?,
             None => self.advance(history)?,
         };
         if !self.is_saved {
@@ -78,6 +83,40 @@ impl Scrub {
     pub fn damage(&self, node: &str) -> Option<String> {
         let ((_, cause), count) = (self.kept.damaged.front()?, self.kept.damaged.len());
         Some(format!("{node} has found {count} of its history's objects lost or damaged ({cause})"))
+    }
+
+    /// A part whose blocks are not all archived yet is still this disk's business.
+    pub fn lost_parts(&self, history: &History) -> Vec<Arc<Part>> {
+        let contents = history.contents();
+        let archived = contents.parts.iter().filter(|it| it.blocks.end <= contents.archived_below);
+        archived.filter(|part| self.has_lost(part)).cloned().collect()
+    }
+
+    fn has_lost(&self, part: &Part) -> bool {
+        self.kept.damaged.iter().any(|(it, _)| matches!(it, Target::Pack(id, _) if *id == part.id))
+    }
+
+    /// Looks for the last object of each part that only the archive has, at about one a second. Every
+    /// search needs those parts, so their loss cannot wait for the next pass.
+    fn call_roll(&mut self, history: &History) -> Result<Duration> {
+        let (storage, contents) = (&history.storage, history.contents());
+        let parts = Vec::from_iter(contents.parts.iter().filter(|it| !it.is_local(storage)));
+        let pause = 2 * ROUND * (1 + parts.len() as u32);
+        self.next_roll_call_at = Some(Instant::now() + pause);
+        let Some(remote) = &storage.remote else { return Ok(Duration::ZERO) };
+        for part in parts {
+            let name = part.object(storage, part.outline.pack).name;
+            match Reach::Archive.wait(remote.has(&name, part.outline)) {
+                Ok(false) if !self.has_lost(part) => {
+                    self.check(history, Target::Pack(part.id, part.outline.pack))?;
+                }
+                Ok(_) => {}
+                // The uploads report an archive that is away.
+                Err(_) => break,
+            }
+        }
+        self.next_roll_call_at = Some(Instant::now() + pause);
+        Ok(Duration::ZERO)
     }
 
     fn advance(&mut self, history: &History) -> Result<Duration> {
@@ -99,7 +138,7 @@ impl Scrub {
             // A part that has been merged since the pass began may end beyond it.
             let part =
                 contents.part_with(number).filter(|it| it.blocks.end.min(self.end) == number + 1);
-            let packs = |part: &crate::Part| (part.id, 0..=part.outline.pack);
+            let packs = |part: &Part| (part.id, 0..=part.outline.pack);
             if let Some((id, packs)) = part.map(|part| packs(part)) {
                 self.next.extend(packs.map(|pack| Target::Pack(id, pack)));
             }

@@ -16,8 +16,9 @@ use std::{
     time::Duration,
 };
 
+use kestrel_chain::Block;
 use kestrel_follower::{Replay, archived_state, load_genesis};
-use kestrel_history::{HistoryError, Reach, Times};
+use kestrel_history::{HistoryError, Reach, Summary, Times};
 use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_node::Node;
 use kestrel_protocol::{
@@ -183,10 +184,14 @@ async fn fetch_all(
             if !blocks.history.contains(number) {
                 if commit.manifest.v2().is_none() {
                     return Ok(Some(update.heartbeat.first_v2_block.map_or(u64::MAX, |it| it - 1)));
-                } else if !fetch_from_any(&node.net, blocks, &commit, &mut turn).await? {
+                }
+                let fetched = fetch_from_any(&node.net, blocks, &commit, &mut turn).await;
+                let Some((summary, outcomes)) = fetched else {
                     tracing::warn!(number, "no peer has this block");
                     return Ok(Some(u64::MAX));
-                }
+                };
+                let history = blocks.history.clone();
+                blocking(move || history.put(&summary, outcomes.into_iter())).await?;
                 report_missing(blocks);
             }
             // The catalog from the archive can close most of the gap at once.
@@ -197,50 +202,44 @@ async fn fetch_all(
     }
 }
 
-/// Stores a block from any other rpc node, starting with the one that last helped. False if none did.
-async fn fetch_from_any(
+/// A checked block from any other rpc node, starting with the one that last helped.
+pub(super) async fn fetch_from_any(
     net: &Net,
-    blocks: &Arc<Blocks>,
+    blocks: &Blocks,
     commit: &Proposal,
     turn: &mut usize,
-) -> Result<bool, HistoryError> {
+) -> Option<(Summary, Vec<Outcome>)> {
     let topology = net.topology();
     let peers: Vec<_> = topology.of_role(Role::Rpc).filter(|it| it.name != net.name()).collect();
     for _ in 0..ROUNDS {
         for _ in 0..peers.len() {
             let peer = &peers[*turn % peers.len()].name;
-            if !net.shuns(peer) && take_from(net, peer, blocks, commit).await? {
-                return Ok(true);
+            if !net.shuns(peer)
+                && let Some(block) = take_from(net, peer, blocks, commit).await
+            {
+                return Some(block);
             }
             *turn += 1;
         }
         tokio::time::sleep(RETRY_AFTER).await;
     }
-    Ok(false)
+    None
 }
 
 async fn take_from(
     net: &Net,
     peer: &str,
-    blocks: &Arc<Blocks>,
+    blocks: &Blocks,
     commit: &Proposal,
-) -> Result<bool, HistoryError> {
-    let Some(fetched) = fetch(net, peer, commit, &blocks.params.limits).await else {
-        return Ok(false);
-    };
-    let (blocks, commit, number) = (blocks.clone(), commit.clone(), commit.header.number);
-    let stored = blocking(move || {
+) -> Option<(Summary, Vec<Outcome>)> {
+    let fetched = fetch(net, peer, commit, &blocks.params.limits).await?;
+    let (commit, number) = (commit.clone(), commit.header.number);
+    let checked = blocking(move || {
         let result = fetched?;
-        let summary = verify(&result, &commit)?;
-        Ok::<_, Forgery>(blocks.history.put(&summary, result.outcomes.into_iter()))
+        Ok::<_, Forgery>((verify(&result, &commit)?, result.outcomes))
     });
-    match stored.await {
-        Ok(stored) => stored.map(|()| true),
-        Err(forgery) => {
-            net.accuse(peer, format!("sent a false result for block {number}: {forgery}"));
-            Ok(false)
-        }
-    }
+    let accuse = |it| net.accuse(peer, format!("sent a false result for block {number}: {it}"));
+    checked.await.map_err(accuse).ok()
 }
 
 /// `None` if the peer does not have the block, or does not answer.
@@ -269,21 +268,15 @@ async fn fetch(
     }
 }
 
-/// Derives and stores blocks up to `last`, or until the history has no gap. It starts from the last
-/// archived state before the gap, or else from genesis, and holds a second copy of the state.
+/// Derives and stores blocks up to `last`, or until the history has no gap. It holds a second copy
+/// of the state.
 async fn derive(node: &Node, blocks: &Arc<Blocks>, last: u64) -> anyhow::Result<()> {
     let store = async |block| {
         let (live, node) =
             (LiveBlock::new(block, BlockStage::Proved, Times::default()), blocks.clone());
         blocking(move || store(&node.history, &live)).await
     };
-    let archived = match blocks.history.complete_below().checked_sub(1) {
-        Some(stored @ 1..) => archived_state(&node.net, &blocks.params, stored).await,
-        _ => None,
-    };
-    let (genesis, folder) = (node.genesis.clone(), node.genesis_dir.clone());
-    let start = move || archived.map_or_else(|| load_genesis(&genesis, &folder), Ok);
-    let start = Arc::new(blocking(start).await?);
+    let start = replay_start(node, blocks, blocks.history.complete_below()).await?;
     // Any start but genesis is stored already.
     store(start.clone()).await?;
     // A replay reads the log ahead as soon as it exists.
@@ -296,4 +289,19 @@ async fn derive(node: &Node, blocks: &Arc<Blocks>, last: u64) -> anyhow::Result<
         report_missing(blocks);
     }
     Ok(())
+}
+
+/// The last archived state before block `first`, or else genesis.
+pub(super) async fn replay_start(
+    node: &Node,
+    blocks: &Blocks,
+    first: u64,
+) -> anyhow::Result<Arc<Block>> {
+    let archived = match first.checked_sub(1) {
+        Some(before @ 1..) => archived_state(&node.net, &blocks.params, before).await,
+        _ => None,
+    };
+    let (genesis, folder) = (node.genesis.clone(), node.genesis_dir.clone());
+    let start = move || archived.map_or_else(|| load_genesis(&genesis, &folder), Ok);
+    Ok(Arc::new(blocking(start).await?))
 }

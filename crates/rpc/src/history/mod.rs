@@ -3,6 +3,7 @@
 
 pub mod backfill;
 pub mod committed;
+pub mod mend;
 mod recall;
 mod verify;
 pub mod writer;

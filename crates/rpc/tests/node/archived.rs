@@ -122,6 +122,39 @@ async fn a_wiped_node_needs_no_old_block_and_a_new_one_checks_them_all() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_node_puts_back_the_index_and_blocks_that_its_archive_has_lost_since() {
+    for has_peer in [true, false] {
+        let (archive, world) = (tempfile::tempdir().unwrap(), World::new(testing::params()).await);
+        let rpc = launch(&world, "rpc-1", archive.path()).await;
+        let txs = some_history(&world, &rpc).await;
+        for _ in 0..20 {
+            world.finalize(&rpc).await;
+        }
+        let before = answers(&rpc, &txs).await.unwrap();
+        // It has no archive, so it keeps every block and puts none back.
+        let peer = world.run(world.open("rpc-2").await).ready().await;
+        until(async || answers(&peer, &txs).await.is_ok()).await;
+        outlast_window(&world, rpc).await;
+        fs::remove_dir_all(world.data_dir("rpc-1").join("history")).unwrap();
+        let rpc = launch(&world, "rpc-1", archive.path()).await;
+        until(async || answers(&rpc, &txs).await.is_ok()).await;
+        rpc.stop().await;
+
+        world.stores().hides_start = has_peer;
+        if !has_peer {
+            peer.stop().await;
+        }
+        let history = archive.path().read_dir().unwrap().next().unwrap().unwrap().path();
+        fs::remove_dir_all(history).unwrap();
+        let rpc = launch(&world, "rpc-1", archive.path()).await;
+        let is_damaged = || rpc.node.health.status().details.contains_key("historyDamaged");
+        until(async || is_damaged()).await;
+        until(async || !is_damaged() && answers(&rpc, &txs).await.is_ok()).await;
+        assert_eq!(answers(&rpc, &txs).await.unwrap(), before);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_catalog_is_taken_back_only_as_far_as_its_blocks_are_still_committed() {
     let archive = tempfile::tempdir().unwrap();
     let [undone, kept] = [1, 2].map(|amount| bob().pay(0, PAYEE, amount));
