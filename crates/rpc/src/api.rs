@@ -1,4 +1,4 @@
-//! The JSON-RPC methods, and the server that carries them over HTTP and WebSocket.
+//! The JSON-RPC methods that read the chain.
 
 mod blocks;
 mod call_request;
@@ -20,29 +20,29 @@ mod state;
 mod story;
 mod subscriptions;
 
-use std::{future::Future, sync::Arc};
+use std::{collections::HashMap, future::Future, sync::Arc};
 
-use alloy_primitives::{Address, Bytes, U64, hex::FromHex};
-use axum::{Router, middleware::from_fn};
+use alloy_primitives::{Address, U64, hex::FromHex};
+use futures::{FutureExt, future::join_all};
+use jsonrpsee::types::Params as RawParams;
 use kestrel_admission::{
     Budget, Permit,
     jsonrpc::{self, Answer, Json, Params},
 };
 use kestrel_net::{Group, Net};
 use kestrel_node::Node;
-use kestrel_protocol::{Role, TxHash};
+use kestrel_protocol::Role;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tower_http::cors::CorsLayer;
 
-pub use self::simulate::Flaw;
 use self::{filters::Filters, memo::HeadMemo, params::Args};
+pub use self::{freshness::mark_staleness, simulate::Flaw};
 use crate::{
+    backend::{Answers, Backend, ReadMethod},
     error::{Error, Result},
     follow::syncing,
     limits,
     load::Load,
-    page,
     parts::Parts,
     read::{
         barrier::LogBarrier,
@@ -55,24 +55,34 @@ use crate::{
         reach::{Read, Source},
         statuses::Statuses,
     },
-    send::{Admission, judge::Judge},
+    send::judge::Judge,
     sync::SyncState,
     watchers::Watchers,
 };
 
-const SEND: &str = "eth_sendRawTransaction";
-
-/// Also returns the work that must go on while the router serves.
-pub fn router(parts: &Parts, node: &Node) -> (Router, impl Future<Output = ()> + use<>) {
-    let (net, settings) = (&node.net, &node.limits);
+/// Starts what answers from the chain.
+pub fn spawn(parts: &Parts, node: &Node) -> (Backend, Feeds) {
     let api = Arc::new(Api::spawn(parts, node));
     api.load_filters();
-    let methods = Methods::all(api.clone(), net);
-    let service = jsonrpc::Service { methods, limits: limits::SERVER, tokens: None, losable: SEND };
-    let router = service.router(settings, net).layer(from_fn(page::serve));
-    // The node holds no keys and takes no cookies, so a page from any origin may call it.
-    let router = router.layer(from_fn(freshness::mark)).layer(CorsLayer::permissive());
-    (router, async move { api.filters.keep_spare().await })
+    let reads = Methods::all(api.clone(), &node.net);
+    let Api { barrier, pending_reads, head_check, .. } = &*api;
+    let judge =
+        Judge::spawn(parts.clone(), barrier.clone(), pending_reads.clone(), head_check.clone());
+    (Backend::new(judge, reads, parts.clone(), barrier.clone(), head_check.clone()), Feeds(api))
+}
+
+/// Subscriptions and filters. Unlike a read, they must know what reaches their client.
+pub struct Feeds(Arc<Api>);
+
+impl Feeds {
+    pub fn attach(&self, table: &mut jsonrpc::Methods) {
+        subscriptions::attach(&self.0, table);
+        filters::attach(self.0.clone(), table);
+    }
+
+    pub async fn keep_filters(&self) -> ! {
+        self.0.filters.keep_spare().await
+    }
 }
 
 struct Api {
@@ -82,7 +92,6 @@ struct Api {
     sync: Arc<SyncState>,
     load: Arc<Load>,
     watchers: Arc<Watchers>,
-    admission: Admission,
     barrier: Arc<LogBarrier>,
     pending_reads: Arc<PendingReads>,
     forecaster: Forecaster,
@@ -107,11 +116,7 @@ impl Api {
             Statuses::new(txs.clone(), sync.clone(), barrier.clone(), pending_reads.clone());
         let head_check =
             Arc::new(HeadCheck::spawn(blocks.clone(), sync.clone(), net.group(Role::Ledger)));
-        let judge =
-            Judge::spawn(parts.clone(), barrier.clone(), pending_reads.clone(), head_check.clone());
-        let log = net.group(Role::Log);
         Self {
-            admission: Admission::spawn(parts, judge.into(), barrier.clone(), log),
             head_check,
             ledger: net.group(Role::Ledger),
             filters: Filters::new(node),
@@ -154,16 +159,13 @@ fn json(value: &impl Serialize) -> Result<Json> {
 
 /// The table of methods while it is being filled.
 struct Methods {
-    table: jsonrpc::Methods,
+    table: HashMap<&'static str, ReadMethod>,
     api: Arc<Api>,
 }
 
 impl Methods {
-    fn all(api: Arc<Api>, net: &Net) -> jsonrpc::Methods {
+    fn all(api: Arc<Api>, net: &Net) -> HashMap<&'static str, ReadMethod> {
         let mut methods = Self { table: Default::default(), api };
-        // A send has budgets of its own, since it must be looked for before it is turned away.
-        methods.add_grouped(SEND, "transaction", send);
-        methods.table.budget(Budget::new(limits::CALLS));
         methods.add_plain("eth_chainId", |api| U64::from(api.blocks.params.chain_id));
         methods.add_plain("net_version", |api| api.blocks.params.chain_id.to_string());
         methods.add_plain("net_listening", |_| true);
@@ -183,7 +185,6 @@ impl Methods {
         kestrel::register(&mut methods);
         overview::register(&mut methods, net);
         story::register(&mut methods);
-        subscriptions::register(&mut methods);
         methods.table
     }
 
@@ -193,7 +194,7 @@ impl Methods {
         name: &'static str,
         method: impl Fn(Arc<Api>, Params) -> Replying + Clone + Send + Sync + 'static,
     ) where
-        Reply: Serialize,
+        Reply: Serialize + 'static,
         Replying: Future<Output = Result<Reply>> + Send + 'static,
     {
         self.add_unchecked(name, move |api, params| {
@@ -211,18 +212,19 @@ impl Methods {
         name: &'static str,
         method: impl Fn(Arc<Api>, Params) -> Replying + Clone + Send + Sync + 'static,
     ) where
-        Reply: Serialize,
+        Reply: Serialize + 'static,
         Replying: Future<Output = Result<Reply>> + Send + 'static,
     {
         let api = self.api.clone();
-        self.table.add(name, move |params| {
-            let replying = method(api.clone(), params);
-            async move { answer(replying.await) }
-        });
+        let answer_all = move |calls: Vec<RawParams>| {
+            let ask = |params: RawParams| method(api.clone(), params.into_owned()).map(answer);
+            join_all(calls.into_iter().map(ask)).boxed()
+        };
+        self.table.insert(name, ReadMethod { answer: Box::new(answer_all), is_brief: false });
     }
 
-    /// Adds a method of one parameter that gets all its calls in a request at once. Sends and
-    /// status queries are nearly all of a busy node's calls, and most of their work can be shared.
+    /// Adds a method of one parameter that gets all its calls in a request at once. Status
+    /// queries are nearly all of a busy node's reads, and most of their work can be shared.
     fn add_grouped<Param, Reply, Replying>(
         &mut self,
         name: &'static str,
@@ -234,20 +236,10 @@ impl Methods {
         Replying: Future<Output = Vec<Result<Reply>>> + Send + 'static,
     {
         let api = self.api.clone();
-        self.table.add_grouped(name, move |calls| {
-            let mut good = Vec::with_capacity(calls.len());
-            let parse =
-                |params| Args::only_hex(params, field).map(|it| good.push(it)).err().map(Box::new);
-            let flaws: Vec<_> = calls.iter().map(parse).collect();
-            let replying = method(api.clone(), good);
-            async move {
-                let mut replies = replying.await.into_iter();
-                let reply = |flaw: Option<Box<Error>>| {
-                    flaw.map(|flaw| Err(*flaw)).or_else(|| replies.next())
-                };
-                flaws.into_iter().filter_map(reply).map(answer).collect()
-            }
-        });
+        let answer_all = move |calls: Vec<RawParams>| {
+            answer_hex_calls(&calls, field, |good| method(api.clone(), good))
+        };
+        self.table.insert(name, ReadMethod { answer: Box::new(answer_all), is_brief: true });
     }
 
     /// Adds a method that takes no parameters, cannot fail, and does not wait for Harrowgate.
@@ -259,10 +251,29 @@ impl Methods {
     }
 }
 
-fn answer(reply: Result<impl Serialize>) -> Answer {
+pub fn answer(reply: Result<impl Serialize>) -> Answer {
     Ok(json(&reply?)?)
 }
 
-async fn send(api: Arc<Api>, raws: Vec<Bytes>) -> Vec<Result<TxHash>> {
-    api.admission.send_all(raws).await
+/// Answers calls that have one parameter in hex. `method` gets all those that are well formed.
+pub fn answer_hex_calls<Param, Reply, Replying>(
+    calls: &[RawParams],
+    field: &'static str,
+    method: impl FnOnce(Vec<Param>) -> Replying,
+) -> Answers
+where
+    Param: DeserializeOwned + FromHex,
+    Reply: Serialize,
+    Replying: Future<Output = Vec<Result<Reply>>> + Send + 'static,
+{
+    let mut good = Vec::with_capacity(calls.len());
+    let parse = |params| Args::only_hex(params, field).map(|it| good.push(it)).err().map(Box::new);
+    let flaws: Vec<_> = calls.iter().map(parse).collect();
+    let replying = method(good);
+    Box::pin(async move {
+        let mut replies = replying.await.into_iter();
+        let reply =
+            |flaw: Option<Box<Error>>| flaw.map(|flaw| Err(*flaw)).or_else(|| replies.next());
+        flaws.into_iter().filter_map(reply).map(answer).collect()
+    })
 }

@@ -26,9 +26,11 @@
 //! Harrowgate reported after it started, so `finalized` never goes back.
 
 mod api;
+mod backend;
 mod backlog;
 mod error;
 mod follow;
+mod front;
 mod health;
 mod history;
 mod limits;

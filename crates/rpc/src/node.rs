@@ -1,7 +1,7 @@
 //! The whole pipeline of an rpc node. It stops when any part fails.
 //!
 //! ```text
-//!  wallet --> api --> admission --> LOG --> arrivals --> driver <-- HARROWGATE: commits, hold list
+//!  wallet -> front -> admission --> LOG --> arrivals --> driver <-- HARROWGATE: commits, hold list
 //!              |                               |          |  owns the Chain, and only executes
 //!              |                               v          v
 //!              +-- reads, pushes <-- open transactions <- publisher --> view of recent blocks
@@ -20,6 +20,7 @@ use kestrel_chain::{Chain, Mode};
 use kestrel_follower::{Follower, Options};
 use kestrel_history::HistoryError;
 use kestrel_node::Node;
+use kestrel_protocol::Role;
 use tokio::sync::oneshot;
 
 use crate::{
@@ -32,6 +33,7 @@ use crate::{
         publisher::{Publisher, QUEUED_TURNS},
         shedding, syncing,
     },
+    front,
     history::{self, backfill, committed, writer},
     parts::Parts,
     read::pending,
@@ -75,10 +77,12 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
     let serving = async {
         // If the driver stops first, its own error is the one to report.
         if ready.await.is_ok() {
-            let (router, upkeep) = api::router(&parts, &node);
-            node.serve_public(router)?;
+            let (backend, feeds) = api::spawn(&parts, &node);
+            let mut methods = front::methods(backend.into(), node.net.group(Role::Log));
+            feeds.attach(&mut methods);
+            node.serve_public(front::router(methods, &node))?;
             tokio::select! {
-                () = upkeep => {}
+                never = feeds.keep_filters() => never,
                 never = syncing::watch(blocks, sync, load, &node.health) => never,
                 never = peer_heads::watch(blocks, sync, &node.net) => never,
                 never = shedding::watch(load, sync, &node.net, &node.health) => never,

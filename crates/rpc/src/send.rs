@@ -40,22 +40,18 @@ use self::{
     case::{Case, Verdict, among},
     checker::Checker,
     clients::RecentClients,
-    judge::Judge,
     pace::Pace,
     retries::Retries,
     search::LogSearch,
     senders_head::SendersHead,
 };
 use crate::{
+    backend::Backend,
     error::{Error, Rejection, Result},
     limits::{
         CATCH_UP_TIME, CHECK_QUEUE_TIME, CROWDED_QUEUE_TIME, SEND_TIME, SEND_UNIT_BYTES, SENDS,
     },
-    load::Load,
-    parts::Parts,
-    read::barrier::LogBarrier,
     status::Status,
-    sync::{Freshness, SyncState},
 };
 
 /// The most sends in a group.
@@ -72,10 +68,7 @@ const CROWDED_FOR: Duration = Duration::from_secs(5);
 const CROWDED: &str = "too many sends are waiting at this node";
 
 pub struct Admission {
-    sync: Arc<SyncState>,
-    load: Arc<Load>,
-    barrier: Arc<LogBarrier>,
-    judge: Arc<Judge>,
+    backend: Arc<Backend>,
     sends: Budget,
     /// The clients whose good sends have found no room. Their later nonces can only wait for the
     /// missing ones, so they are turned away early. Their flood changes nothing for other clients.
@@ -92,20 +85,17 @@ pub struct Admission {
 type Room = Result<(Permit, Permit), &'static str>;
 
 impl Admission {
-    pub fn spawn(parts: &Parts, judge: Arc<Judge>, barrier: Arc<LogBarrier>, log: Group) -> Self {
+    pub fn spawn(backend: Arc<Backend>, log: Group) -> Self {
         let search = Arc::new(LogSearch::spawn(log.clone()));
         Self {
-            sync: parts.sync.clone(),
-            load: parts.load.clone(),
             sends: Budget::new(SENDS),
             crowded: RecentClients::default(),
-            senders_head: SendersHead::new(parts.sync.clone()),
+            senders_head: SendersHead::new(backend.clone()),
             retries: Retries::default(),
             pace: Pace::new(),
-            checker: Checker::spawn(judge.clone()),
-            appender: Appender::spawn(parts.sync.progress.clone(), log, search.clone()),
-            barrier,
-            judge,
+            checker: Checker::spawn(backend.judge.clone()),
+            appender: Appender::spawn(backend.clone(), log, search.clone()),
+            backend,
             search,
         }
     }
@@ -114,8 +104,7 @@ impl Admission {
     pub async fn send_all(&self, raws: Vec<Bytes>) -> Vec<Result<TxHash>> {
         let arrived = Instant::now();
         self.senders_head.note_send();
-        // Otherwise any answer may rest on a block that has been undone.
-        let can_tell = || self.sync.freshness() != Freshness::MissedRecovery;
+        let can_tell = || !self.backend.has_missed_recovery();
         let answers = if can_tell()
             && let answers = self.send_in_groups(&raws, arrived).await
             && can_tell()
@@ -149,7 +138,7 @@ impl Admission {
     }
 
     async fn wait_for_room(&self, raws: &[Bytes], arrived: Instant, shed_draw: f64) -> Room {
-        self.load.overload(Instant::now(), shed_draw).map_or(Ok(()), Err)?;
+        self.backend.overload(shed_draw).map_or(Ok(()), Err)?;
         let wait = if self.crowded.has_caller(CROWDED_FOR, arrived) {
             CROWDED_QUEUE_TIME
         } else {
@@ -191,19 +180,22 @@ impl Admission {
     ) {
         match sending {
             Ok(permit) => {
-                let counted =
-                    self.judge.admit(cases, self.crowded.has_caller(CROWDED_FOR, arrived)).await;
+                let counted = self
+                    .backend
+                    .judge
+                    .admit(cases, self.crowded.has_caller(CROWDED_FOR, arrived))
+                    .await;
                 self.appender.append(cases, counted, &permit, arrived + SEND_TIME).await;
                 if cases.iter().all(|case| case.verdict == Verdict::Accepted) {
                     return;
                 }
-                let counted = Box::pin(self.judge.admit_afresh(cases)).await;
+                let counted = Box::pin(self.backend.judge.admit_afresh(cases)).await;
                 self.appender.append(cases, counted, &permit, arrived + SEND_TIME).await;
             }
             Err(why) => self.shed(cases, why),
         }
         Box::pin(self.confirm_denials(cases, arrived)).await;
-        Box::pin(self.judge.confirm_known(cases)).await;
+        Box::pin(self.backend.judge.confirm_known(cases)).await;
         for case in among(cases, |it| matches!(it, Verdict::Known(Status::Finalized(_)))) {
             if self.retries.count(Caller::current().client, case.tx.record.hash, arrived) {
                 case.verdict = Verdict::Accepted;
@@ -228,14 +220,14 @@ impl Admission {
         if denied.is_empty() {
             return;
         }
-        let Ok(end) = self.barrier.settled_end().await else {
-            return self.judge.find_copies(&mut denied).await;
+        let Ok(end) = self.backend.settled_end().await else {
+            return self.backend.judge.find_copies(&mut denied).await;
         };
         let patience = CATCH_UP_TIME.saturating_sub(arrived.elapsed()).max(SHORTEST_READING);
-        let unread = self.judge.read_towards(end, patience).await..end;
+        let unread = self.backend.read_towards(end, patience).await..end;
         let searches = denied.iter().map(|case| self.search.has(&case.tx, unread.clone()));
         let found = join_all(Vec::from_iter(searches)).await;
-        self.judge.find_copies(&mut denied).await;
+        self.backend.judge.find_copies(&mut denied).await;
         for (case, found) in denied.into_iter().zip(found) {
             case.is_confirmed = case.verdict.is_denial() && found == Some(false);
         }

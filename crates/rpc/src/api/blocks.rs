@@ -1,6 +1,6 @@
 //! Blocks, transactions and receipts.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::U64;
@@ -26,7 +26,6 @@ const RECEIPTS_ADVICE: &str = "get its hashes from eth_getBlockByNumber, then ca
      eth_getTransactionReceipt for them in batches";
 
 pub fn register(methods: &mut Methods) {
-    methods.add_unchecked("eth_blockNumber", block_number);
     methods.add("eth_getBlockByNumber", |api, params| block(api, params, by_number));
     methods.add("eth_getBlockByHash", |api, params| block(api, params, by_hash));
     methods
@@ -38,14 +37,6 @@ pub fn register(methods: &mut Methods) {
     methods.add("eth_getBlockReceipts", block_receipts);
     methods.add("eth_getTransactionByHash", transaction);
     methods.add("eth_getTransactionReceipt", receipt);
-}
-
-async fn block_number(api: Arc<Api>, _: Params) -> Result<U64> {
-    let arrived = Instant::now();
-    Ok(U64::from(match api.head_check.before_read().await {
-        Ok(_) => api.blocks.head_number(),
-        Err(error) => api.admission.senders_head.for_read(arrived).await.ok_or(error)?,
-    }))
 }
 
 /// Reads a method's first parameter, which names a block.

@@ -22,8 +22,6 @@ pub fn register(methods: &mut Methods) {
     methods.add("eth_call", call);
     methods.add("eth_estimateGas", estimate_gas);
     methods.add("eth_createAccessList", access_list);
-    // web3.py would call a busy node's answer a revert.
-    ["eth_call", "eth_estimateGas"].into_iter().for_each(|it| methods.table.omit_busy_data(it));
 }
 
 async fn call(api: Arc<Api>, params: Params) -> Result<Json> {

@@ -12,7 +12,10 @@ use std::{
 
 use alloy_primitives::{U128, keccak256, map::HashMap};
 use alloy_rpc_types_eth::Filter;
-use kestrel_admission::{Caller, Client, Permit, jsonrpc::when_answered};
+use kestrel_admission::{
+    Caller, Client, Permit,
+    jsonrpc::{self, when_answered},
+};
 use kestrel_net::Net;
 use kestrel_node::{Node, data_dir::DataIdentity};
 use kestrel_protocol::Role;
@@ -51,11 +54,6 @@ pub fn register(methods: &mut Methods) {
         Ok(api.filters.end(id).then(|| api.filters.note_replaceable(id, recovery)).is_some())
     });
     methods.add_unchecked("eth_getFilterChanges", poll);
-    let api = methods.api.clone();
-    methods.table.if_withheld("eth_getFilterChanges", move |params| {
-        // The client never sees these changes, so no later poll may seem to follow on from them.
-        filter_id(params).map(|id| api.filters.end(id)).ok();
-    });
     methods.add("eth_getFilterLogs", |api, params| async move {
         let polled = api.filters.get(&params)?;
         api.work(move |blocks: &Blocks| match &polled.terms.logs {
@@ -63,6 +61,13 @@ pub fn register(methods: &mut Methods) {
             None => Err(Error::param("filterId", "it is not a log filter")),
         })
         .await
+    });
+}
+
+pub fn attach(api: Arc<Api>, table: &mut jsonrpc::Methods) {
+    table.if_withheld("eth_getFilterChanges", move |params| {
+        // The client never sees these changes, so no later poll may seem to follow on from them.
+        filter_id(params).map(|id| api.filters.end(id)).ok();
     });
 }
 

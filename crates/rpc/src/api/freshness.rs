@@ -13,7 +13,7 @@ pub fn register(methods: &mut Methods) {
     methods.add_unchecked("kestrel_checkHead", check_head);
 }
 
-pub async fn mark(request: Request, next: Next) -> Response {
+pub async fn mark_staleness(request: Request, next: Next) -> Response {
     let (mut response, is_stale) = noting_staleness(next.run(request)).await;
     if is_stale {
         response.headers_mut().insert("kestrel-stale", HeaderValue::from_static("true"));

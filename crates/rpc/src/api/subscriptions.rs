@@ -19,7 +19,7 @@ use kestrel_history::Summary;
 use serde::Deserialize;
 
 pub use self::statuses::OLD_STATUSES;
-use super::{Api, Args, Json, Methods, Params, json, logs, render};
+use super::{Api, Args, Json, Params, json, logs, render};
 use crate::{
     error::{Error, Result},
     limits::{LOG_RANGE_BLOCKS, OUTCOMES_REPLAY_BLOCKS},
@@ -40,10 +40,10 @@ const KESTREL: SubscriptionNames = SubscriptionNames {
     can_notify_error: true,
 };
 
-pub fn register(methods: &mut Methods) {
+pub fn attach(api: &Arc<Api>, table: &mut jsonrpc::Methods) {
     for (names, open) in [(ETH, open_eth as Open), (KESTREL, open_kestrel)] {
-        let api = methods.api.clone();
-        methods.table.add_subscription(names, move |params| {
+        let api = api.clone();
+        table.add_subscription(names, move |params| {
             std::future::ready(start(api.clone(), &params, open).map_err(Into::into))
         });
     }

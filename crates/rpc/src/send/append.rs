@@ -34,7 +34,7 @@ use super::{
     in_groups,
     search::LogSearch,
 };
-use crate::{follow::progress::Progress, limits::CATCH_UP_TIME, status::Status};
+use crate::{backend::Backend, limits::CATCH_UP_TIME, status::Status};
 
 /// Up to 1,024 groups leave for the log together.
 const SHAPE: Shape = Shape { queue: QUEUED_GROUPS, batch: 1_024, slots: 4 };
@@ -64,7 +64,7 @@ type Reply = (Verdict, Position);
 /// The calls to the log's leader.
 struct Link {
     log: Group,
-    progress: Arc<Progress>,
+    backend: Arc<Backend>,
     next_id: AtomicU32,
     heard: Mutex<FenceMark>,
     round_trip_ms: AtomicU32,
@@ -72,10 +72,10 @@ struct Link {
 }
 
 impl Appender {
-    pub fn spawn(progress: Arc<Progress>, log: Group, search: Arc<LogSearch>) -> Self {
+    pub fn spawn(backend: Arc<Backend>, log: Group, search: Arc<LogSearch>) -> Self {
         let (next_id, (heard, round_trip_ms, call_size)) =
             (rand::random::<u32>().into(), Default::default());
-        let link = Link { log, progress, next_id, heard, round_trip_ms, call_size };
+        let link = Link { log, backend, next_id, heard, round_trip_ms, call_size };
         let link = Arc::new(link);
         let groups = Batcher::spawn_overtaking(SHAPE, EXTRA_SLOTS, move |groups| {
             let (link, (requests, regroup)) = (link.clone(), in_groups(groups));
@@ -153,7 +153,7 @@ impl Link {
         match answer {
             Some(Appended::At(first, repeats)) => {
                 let end = Position(first.0 + sent.len() as u64);
-                self.progress.heard_log(end, Instant::now());
+                self.backend.note_appended(end);
                 self.count_until_read(requests, end);
                 sent.iter()
                     .for_each(|at| replies[*at] = (Verdict::Accepted, repeats.searched_from));
@@ -172,9 +172,9 @@ impl Link {
     fn count_until_read(&self, requests: &[Request], end: Position) {
         let counted = Vec::from_iter(requests.iter().filter_map(|request| request.counted.clone()));
         if !counted.is_empty() {
-            let progress = self.progress.clone();
+            let backend = self.backend.clone();
             tokio::spawn(async move {
-                progress.read_to(end, CATCH_UP_TIME).await;
+                backend.read_towards(end, CATCH_UP_TIME).await;
                 drop(counted);
             });
         }
@@ -201,7 +201,7 @@ impl Link {
             let call = Append {
                 heard,
                 round_trip_ms: self.round_trip_ms.load(Relaxed),
-                settled: self.progress.heartbeat().end,
+                settled: self.backend.committed_end(),
                 id,
                 unread_from: waiting.iter().map(|it| it.unread_from).min().unwrap_or_default(),
                 txs: PackedTxs::pack(&Vec::from_iter(waiting.iter().map(|it| it.tx.clone()))),

@@ -198,12 +198,6 @@ impl Judge {
         }
     }
 
-    /// Waits up to `patience` to have read the log to `end`, and says how far it has.
-    pub async fn read_towards(&self, end: Position, patience: Duration) -> Position {
-        self.parts.sync.progress.read_to(end, patience).await;
-        self.parts.sync.progress.read()
-    }
-
     /// Looks for copies in all that this node has read. If a block that it cannot read may have ended
     /// one, the send is in doubt.
     pub async fn find_copies(&self, cases: &mut [&mut Case]) {

@@ -13,19 +13,19 @@ use std::{
 use tokio::time::sleep_until;
 
 use super::clients::RecentClients;
-use crate::sync::{Freshness, SyncState};
+use crate::backend::Backend;
 
 /// It covers the 250 ms for which ethers reuses a call, and the setting up of a second connection.
 const TOGETHER: Duration = Duration::from_secs(1);
 
 pub struct SendersHead {
-    sync: Arc<SyncState>,
+    backend: Arc<Backend>,
     senders: RecentClients,
 }
 
 impl SendersHead {
-    pub(super) fn new(sync: Arc<SyncState>) -> Self {
-        Self { sync, senders: RecentClients::default() }
+    pub(super) fn new(backend: Arc<Backend>) -> Self {
+        Self { backend, senders: RecentClients::default() }
     }
 
     pub(super) fn note_send(&self) {
@@ -38,7 +38,7 @@ impl SendersHead {
         if !has_sent() {
             sleep_until((arrived + TOGETHER).into()).await;
         }
-        let takes_sends = self.sync.freshness() != Freshness::MissedRecovery;
-        (takes_sends && has_sent()).then(|| self.sync.highest_trusted_head())
+        let takes_sends = !self.backend.has_missed_recovery();
+        (takes_sends && has_sent()).then(|| self.backend.highest_trusted_head())
     }
 }

@@ -1,0 +1,105 @@
+//! All that a [front](crate::front) asks of a node that executes the chain.
+//!
+//! Every question about transactions or state takes a batch of plain data and gives one back: sends
+//! as cases for the [`Judge`], and reads as their JSON. No block or state passes through here.
+
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures::future::BoxFuture;
+use jsonrpsee::types::Params;
+use kestrel_admission::jsonrpc::Answer;
+use kestrel_protocol::Position;
+
+use crate::{
+    error::Result,
+    parts::Parts,
+    read::{barrier::LogBarrier, head_check::HeadCheck},
+    send::judge::Judge,
+    sync::Freshness,
+};
+
+/// One answer for each call, in their order.
+pub type Answers = BoxFuture<'static, Vec<Answer>>;
+type Answerer = Box<dyn Fn(Vec<Params>) -> Answers + Send + Sync>;
+
+pub struct ReadMethod {
+    pub answer: Answerer,
+    /// Whether its answers are small, so that all of a request's calls may be asked at once.
+    /// Otherwise they are asked only while the reply has room.
+    pub is_brief: bool,
+}
+
+pub struct Backend {
+    pub judge: Arc<Judge>,
+    reads: HashMap<&'static str, ReadMethod>,
+    parts: Parts,
+    barrier: Arc<LogBarrier>,
+    head_check: Arc<HeadCheck>,
+}
+
+impl Backend {
+    pub fn new(
+        judge: Judge,
+        reads: HashMap<&'static str, ReadMethod>,
+        parts: Parts,
+        barrier: Arc<LogBarrier>,
+        head_check: Arc<HeadCheck>,
+    ) -> Self {
+        Self { judge: judge.into(), reads, parts, barrier, head_check }
+    }
+
+    /// Each method that [`Self::read`] takes, and whether it [is brief](ReadMethod::is_brief).
+    pub fn read_methods(&self) -> impl Iterator<Item = (&'static str, bool)> {
+        self.reads.iter().map(|(name, method)| (*name, method.is_brief))
+    }
+
+    pub fn read(&self, method: &'static str, calls: Vec<Params>) -> Answers {
+        (self.reads[method].answer)(calls)
+    }
+
+    /// The head's number, which never goes back from one node to another.
+    pub async fn checked_head(&self) -> Result<u64> {
+        self.head_check.before_read().await?;
+        Ok(self.parts.blocks.head_number())
+    }
+
+    /// For when [`Self::checked_head`] fails.
+    pub fn highest_trusted_head(&self) -> u64 {
+        self.parts.sync.highest_trusted_head()
+    }
+
+    /// If so, any answer may rest on a block that has been undone.
+    pub fn has_missed_recovery(&self) -> bool {
+        self.parts.sync.freshness() == Freshness::MissedRecovery
+    }
+
+    /// Why a send with this `shed_draw`, from 0 to 1, should be turned away, if it should.
+    pub fn overload(&self, shed_draw: f64) -> Option<&'static str> {
+        self.parts.load.overload(Instant::now(), shed_draw)
+    }
+
+    /// Where Harrowgate's head ends in the log, as last heard.
+    pub fn committed_end(&self) -> Position {
+        self.parts.sync.progress.heartbeat().end
+    }
+
+    /// See [`LogBarrier::settled_end`].
+    pub async fn settled_end(&self) -> Result<Position> {
+        self.barrier.settled_end().await
+    }
+
+    /// Tells it that the log has records up to `end`.
+    pub fn note_appended(&self, end: Position) {
+        self.parts.sync.progress.heard_log(end, Instant::now());
+    }
+
+    /// Waits up to `patience` to have read the log to `end`, and says how far it has.
+    pub async fn read_towards(&self, end: Position, patience: Duration) -> Position {
+        self.parts.sync.progress.read_to(end, patience).await;
+        self.parts.sync.progress.read()
+    }
+}

@@ -1,0 +1,71 @@
+//! The half of an rpc node that faces wallets. It holds their connections, checks signatures and
+//! appends to the log. It follows nothing, and asks a [`Backend`] for whatever depends on the chain.
+
+use std::{sync::Arc, time::Instant};
+
+use alloy_primitives::U64;
+use axum::{Router, middleware::from_fn};
+use futures::FutureExt;
+use kestrel_admission::{
+    Budget,
+    jsonrpc::{Methods, Service},
+};
+use kestrel_net::Group;
+use kestrel_node::Node;
+use tower_http::cors::CorsLayer;
+
+use crate::{
+    api::{answer, answer_hex_calls, mark_staleness},
+    backend::Backend,
+    error::Result,
+    limits, page,
+    send::Admission,
+};
+
+const SEND: &str = "eth_sendRawTransaction";
+
+pub fn router(methods: Methods, node: &Node) -> Router {
+    let service = Service { methods, limits: limits::SERVER, tokens: None, losable: SEND };
+    let router = service.router(&node.limits, &node.net).layer(from_fn(page::serve));
+    // The node holds no keys and takes no cookies, so a page from any origin may call it.
+    router.layer(from_fn(mark_staleness)).layer(CorsLayer::permissive())
+}
+
+/// Every method but the subscriptions.
+pub fn methods(backend: Arc<Backend>, log: Group) -> Methods {
+    let admission = Arc::new(Admission::spawn(backend.clone(), log));
+    let (mut table, sends) = (Methods::default(), admission.clone());
+    // A send has budgets of its own, since it must be looked for before it is turned away.
+    table.add_grouped(SEND, move |calls| {
+        let sends = sends.clone();
+        answer_hex_calls(calls, "transaction", |raws| async move { sends.send_all(raws).await })
+    });
+    table.budget(Budget::new(limits::CALLS));
+    add_reads(&mut table, &backend);
+    table.add("eth_blockNumber", move |_| {
+        block_number(backend.clone(), admission.clone()).map(answer)
+    });
+    table
+}
+
+fn add_reads(table: &mut Methods, backend: &Arc<Backend>) {
+    for (name, is_brief) in backend.read_methods() {
+        let backend = backend.clone();
+        match is_brief {
+            true => table.add_grouped(name, move |calls| backend.read(name, calls.to_vec())),
+            false => table.add(name, move |call| {
+                backend.read(name, vec![call]).map(|mut answers| answers.remove(0))
+            }),
+        }
+    }
+    // web3.py would call a busy node's answer a revert.
+    ["eth_call", "eth_estimateGas"].into_iter().for_each(|name| table.omit_busy_data(name));
+}
+
+async fn block_number(backend: Arc<Backend>, admission: Arc<Admission>) -> Result<U64> {
+    let arrived = Instant::now();
+    Ok(U64::from(match backend.checked_head().await {
+        Ok(number) => number,
+        Err(error) => admission.senders_head.for_read(arrived).await.ok_or(error)?,
+    }))
+}
