@@ -35,3 +35,12 @@ A refusal is free, an address is free, and both time and memory are bounded. Eac
   The wallets can come again after paying for one transaction each. Remembering them for longer gains nothing, since the same fee moves their coins to new addresses.
 - **The largest of a crowd.** Refused bytes must never run, and telling each from a new transaction takes memory for each. If enough wallets that look alike fill any fixed room, one of them must lose a tombstone that it would have kept alone.
   A cap that depends on the sender alone would end that in name, by giving every new wallet's first payroll a floor even when there is no flood.
+
+## A single credit would not end them
+
+A model that reviewed release 0.3.0 proposed one credit for each sender, earned by fees or a deposit, in place of the lines, tries and refunds. Heavy calls with credit would run first, by price.
+We argued it against the flood tests, and did not build it.
+
+- In all three open tests the victim is a new wallet, with the balance and the price of every flooder. All would have no credit, so all three would still fail. It would help a wallet that has paid or deposited.
+- Among wallets with no credit it has no short tries, as version 2 had none. `a_shorter_call_gets_past_the_first_wave_of_a_flood` shows that a new wallet's short call then times out.
+- It would delete no rule, since blocks of version 3 must still derive. And a higher price buys nothing today, which wallets are told.

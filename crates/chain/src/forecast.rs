@@ -152,9 +152,9 @@ pub struct Outlook {
 }
 
 impl Outlook {
-    /// Whether `sender` is deferred before it has used this nonce.
-    pub fn defers(&self, sender: Address, nonce: u64) -> bool {
-        self.deferred.contains(&sender) && self.state.account(sender).nonce <= nonce
+    /// Whether `sender`'s next transaction is deferred.
+    pub fn defers(&self, sender: Address) -> bool {
+        self.deferred.contains(&sender)
     }
 
     /// The account's nonce, if counting its transactions would fall short of it.

@@ -46,6 +46,16 @@ struct Awaited {
     needs_code: bool,
 }
 
+impl Awaited {
+    fn waits_in(&self, outlook: &Outlook) -> bool {
+        let account = outlook.state.account(self.sender);
+        // Counting its sender's transactions stops at a nonce that was spent otherwise.
+        let is_uncounted = outlook.raised_nonce(self.sender).is_some();
+        let is_due = account.nonce <= self.nonce && (!self.needs_code || account.has_code());
+        outlook.defers(self.sender) && (is_due || is_uncounted)
+    }
+}
+
 impl Subjects {
     /// An account's balance, storage or code.
     pub fn state(address: Address) -> Self {
@@ -102,13 +112,9 @@ impl Api {
     pub(super) async fn forecast(&self, subjects: Subjects, end: Position) -> Result<Outlooks> {
         let (deadline, awaited) =
             (self.deadline_for_deferred(), self.awaited(subjects, end).await?);
-        let defers = |outlook: &Outlook, it: &Awaited| {
-            outlook.defers(it.sender, it.nonce)
-                && (!it.needs_code || outlook.state.account(it.sender).has_code())
-        };
         loop {
             let outlooks = self.forecaster.outlooks().await?;
-            match awaited.iter().find(|it| outlooks.iter().any(|outlook| defers(outlook, it))) {
+            match awaited.iter().find(|it| outlooks.iter().any(|outlook| it.waits_in(outlook))) {
                 Some(it) => pause_until(deadline, it.sender).await?,
                 None => return Ok(outlooks),
             }

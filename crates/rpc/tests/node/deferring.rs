@@ -213,3 +213,17 @@ async fn a_call_that_tries_a_transaction_waits_only_for_its_own_senders_deferred
     assert_eq!(call(bob(), 0).await, Ok(json!("0x")));
     assert_eq!(call(alice(), 1).await.unwrap_err()["code"], -32002);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_pending_nonce_counts_what_the_forecast_defers_behind_an_authorization() {
+    for code in [PAYEE, Address::ZERO] {
+        let (world, rpc) = World::start().await;
+        world.stores().pause_builder();
+        rpc.send(&withdrawal(bob(), 0)).await;
+        rpc.send(&delegation(alice(), 0, alice(), 1, code)).await;
+        rpc.send(&alice().heavy(2, 100_000, Then::Stop)).await;
+        let params = json!([alice().address, "pending"]);
+        assert_eq!(rpc.error("eth_getTransactionCount", params.clone()).await["code"], -32002);
+        assert_eq!(across_cut(&world, &rpc, "eth_getTransactionCount", params).await, hex(3));
+    }
+}
