@@ -15,7 +15,7 @@ The Python example's wait also ended on that error, for a withdrawal that then s
 
 **Cost.** This is the one call that a batch answers differently than it would alone.
 
-## Still open: a read of the head in a request of its own
+## What that left: a read of the head in a request of its own
 
 Over a WebSocket, with batching off, or within 250 ms of a poll of its own, ethers reads the head in another request, and can still throw for a payment that is made. Both answers are true: the send gets its hash, and the read says that the node cannot tell.
 
@@ -33,4 +33,4 @@ ethers ignores a failed poll of the head, but not a failure of the reads that a 
 It can only give an old number, which ethers takes for current, or fail. The second has no reason to refuse the payment. Matching a read with a send on the same socket would cover only that socket, and would give it an old number with no stale mark.
 A connection that is lost after the send has the same effect on ethers, so its caller must [keep the nonce](../examples/README.md#paying-once) in any case.
 
-`the_head_that_ethers_reads_apart_from_its_send_does_not_fail_at_a_node_that_is_cut_off` is expected to fail.
+`the_head_that_ethers_reads_apart_from_its_send_does_not_fail_at_a_node_that_is_cut_off` was expected to fail until [the node learnt to hold that read](the-head-beside-a-send.md).

@@ -1,6 +1,6 @@
 # Three answers to wallets that are not mended
 
-**Found by** a model that read the promises against the code. Each has a test in `crates/rpc/tests/node/known_issues.rs` that is expected to fail.
+**Found by** a model that read the promises against the code. The first two have since been mended: see [equal payments](equal-payments.md), which finds the gap in the argument below, and [the fence](a-fence-without-a-clock.md).
 
 ## Equal payments over 500 ms apart both get a hash
 
