@@ -22,8 +22,9 @@ need_python() {
 
 # Builds the binary, unless KESTREL names one.
 need_kestrel() {
-  [ -n "${KESTREL:-}" ] && return
-  cargo build --quiet --locked --package kestrel
+  [[ -n ${KESTREL:-} || ${KESTREL_PART:-} = list ]] && return
+  # A plain build would select other features than the tests do, and so compile everything again.
+  cargo test --quiet --locked --workspace --test suites --no-run
   export KESTREL=${CARGO_TARGET_DIR:-$PWD/target}/debug/kestrel
 }
 
