@@ -32,6 +32,15 @@ async fn a_devnet_stops_its_nodes_and_resumes_its_chain() {
 async fn nodes_do_not_outlive_a_killed_devnet() {
     let mut net = Devnet::start(&[]).await;
     net.signal("prover-1", Signal::SIGSTOP);
+    // The kernel wakes an orphan only if it had stopped by the time that its parent died.
+    let threads = format!("/proc/{}/task", net.node("prover-1").pid.unwrap());
+    let has_stopped = |thread: std::fs::DirEntry| {
+        std::fs::read_to_string(thread.path().join("status"))
+            .is_ok_and(|it| it.contains("(stopped)"))
+    };
+    let all_have =
+        async || std::fs::read_dir(&threads).ok()?.flatten().all(has_stopped).then_some(());
+    eventually("the prover stop", all_have).await;
     net.process.kill().await.unwrap();
     for node in &net.client.cluster.nodes {
         // An orphan may linger as a zombie, but only a live node has its folder locked.
