@@ -139,6 +139,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has not read every archived segment within `check_within`."
 
+      - alert: EpochInDoubt
+        expr: max(kestrel_log_epoch_failing) == 1 or max(kestrel_ledger_epoch_failing) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: Another cluster has run on this archive, or its epochs cannot be read. See `kestrel status`.
+
       - alert: StateNotArchived
         expr: max(kestrel_state_archive_failing) == 1
         for: 10m

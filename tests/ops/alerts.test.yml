@@ -106,6 +106,18 @@ tests:
             exp_annotations:
               summary: rpc-2 has found part of its history lost or damaged. `kestrel status` names it.
 
+  - name: a contested epoch is reported
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_ledger_epoch_failing{node="ledger-1"}', values: 1x4 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: EpochInDoubt
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: Another cluster has run on this archive, or its epochs cannot be read. See `kestrel status`.
+
   - name: an archive that fails, falls behind or cannot be read is reported
     interval: 1m
     input_series:

@@ -267,7 +267,7 @@ impl Witness {
         loop {
             let read = self.read.lock().clone();
             let head = ask(&self.node, Role::Ledger, &GetHead).await;
-            if head.generation > own {
+            if has_been_restored(&self.node, &head) {
                 return leave_for(&self.node, head.generation).await;
             }
             self.note_generation("Harrowgate", "olderLedger", head.generation);
@@ -347,6 +347,12 @@ impl Witness {
     }
 }
 
+/// A drill has the highest generation, but any real chain that takes over its hosts comes after it.
+fn has_been_restored(node: &Node, head: &Heartbeat) -> bool {
+    let own = node.data.generation();
+    head.generation > own || node.is_drill() && head.generation != own
+}
+
 /// Harrowgate's head now. It waits while Harrowgate is away, or is of another generation.
 pub async fn ledger_head(node: &Node) -> Heartbeat {
     loop {
@@ -363,7 +369,7 @@ pub async fn ledger_head(node: &Node) -> Heartbeat {
 pub async fn until_restored(node: &Node) {
     loop {
         let head = ask(node, Role::Ledger, &GetHead).await;
-        if head.generation > node.data.generation() {
+        if has_been_restored(node, &head) {
             return leave_for(node, head.generation).await;
         }
         sleep(period(node)).await;

@@ -34,6 +34,8 @@ pub struct Setup {
     pub secret: [u8; 32],
     /// With none, nothing is dropped.
     pub archive: Option<Archive>,
+    /// False in a drill, which only reads the archive.
+    pub may_upload: bool,
     pub window: Duration,
     /// This node's place among those that share the archive, and their number. They take turns to upload.
     pub turn: (u64, u64),

@@ -42,6 +42,7 @@ impl Site {
 
     fn setup(&self, node: &str) -> Setup {
         Setup {
+            may_upload: true,
             folder: self.folder(node),
             chain: B256::repeat_byte(1),
             node: node.into(),

@@ -45,7 +45,7 @@ impl Upkeep {
             *jobs.lost_parts.lock() = scrub.lost_parts(history);
             stepped
         })?;
-        if upkeep.history.storage.remote.is_some() {
+        if upkeep.history.storage.remote.is_some() && upkeep.history.setup.may_upload {
             let merge = |history: &History, _: &Jobs| history.merge(Reach::Archive);
             upkeep.spawn("merge-archived", "merge the index", merge)?;
             let mut retention = Retention::default();

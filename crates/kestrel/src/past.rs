@@ -1,54 +1,65 @@
-//! What a chain has been through, so that no genesis, generation or recovery's number is used twice.
+//! How the operator's commands learn a chain's past, and claim its next epoch.
 //!
-//! Data folders can all be old or empty at once, and any clock can be wrong. So the operator's commands
-//! also go by the archive, which the replicas read for them, and by the deployment's `recovery.json`.
+//! Data folders can all be old or empty at once, and any clock can be wrong, so only the archive can
+//! show which generations and recovery numbers have been used. The operator's machine need not
+//! reach the archive: the replicas read and write it on its behalf.
 
-use std::{collections::BTreeMap, path::Path, time::Duration};
+use std::{path::Path, time::Duration};
 
-use anstream::eprintln;
-use futures::future::join_all;
+use anstream::{eprintln, println};
+use anyhow::{Context, bail, ensure};
+use futures::future::try_join_all;
 use kestrel_archive::{Archive, Error, Settings};
-use kestrel_ledger::backup::{Histories, History};
-use kestrel_net::{CallError, Net, blocking, unix_ms};
+use kestrel_net::{CallError, Net, Peer, blocking, unix_ms};
 use kestrel_node::{Node, archive::chain_folder};
 use kestrel_protocol::{BlockHash, Role, call};
 use kestrel_raft::admin::{last_recovery, number_recovery};
-use kestrel_retention::{Lineage, group_archive, last_stored};
+use kestrel_retention::{
+    epochs::{self, ClaimError, Epoch, Intent, OBJECTION_WAIT, Past, Reaches},
+    group_archive,
+};
 use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
 
-const ARCHIVE_LIMIT: Duration = Duration::from_secs(10);
-const CALL_LIMIT: Duration = Duration::from_secs(15);
+/// How long a command waits for the archive if it can go on without it, and if it cannot.
+pub const BRIEFLY: Duration = Duration::from_secs(10);
+pub const PATIENTLY: Duration = Duration::from_secs(600);
+const CALL_MARGIN: Duration = Duration::from_secs(5);
 
-/// The highest numbers in a chain's part of the archive.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Archived {
-    pub generation: u64,
-    /// A recovery's number is a time, and its history uses up the seconds for which it runs.
-    recovery_s: u64,
-}
+/// One chain's part of an archive.
+#[derive(Clone)]
+pub struct ChainArchive(Archive);
 
-/// A committed Raft entry that the archive has, and about when it was stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Reach {
-    pub index: u64,
-    pub time_ms: u64,
-}
+/// The archive in a config, if there is one and it can be opened.
+type Opened = Result<Option<ChainArchive>, Error>;
 
-/// How far each group's last history of each generation got.
-type Reaches = BTreeMap<(Role, u64), Reach>;
-
-/// What one replica knows.
+/// What a replica finds in its archive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Known {
-    clock_s: u64,
-    /// `None` if it has no archive, or that has nothing of this chain.
-    archived: Result<Option<Archived>, String>,
-    reaches: Reaches,
+pub enum Archived {
+    NoArchive,
+    /// Nothing follows from this, and least of all that the archive is empty.
+    Unread(String),
+    /// It has nothing at all of this chain.
+    Empty,
+    Found(Past),
 }
+
+/// One step of a claim. Each is safe to repeat.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Step {
+    Reserve,
+    CheckForObjections,
+    Confirm,
+}
+
+/// The reply has the replica's time in seconds too.
+#[derive(Clone, Serialize, Deserialize)]
+struct AskPast(Duration);
+call!(AskPast => (u64, Archived), "/kestrel/AskEpochs", &[Role::Operator]);
 
 #[derive(Clone, Serialize, Deserialize)]
-struct AskPast;
-call!(AskPast => Known, "/kestrel/AskPast", &[Role::Operator]);
+struct ClaimEpoch(Step, Epoch);
+call!(ClaimEpoch => Result<(), ClaimError>, "/kestrel/ClaimEpoch", &[Role::Operator]);
 
 /// Gives a restored replica the number that it will start with.
 #[derive(Clone, Serialize, Deserialize)]
@@ -57,10 +68,19 @@ call!(NumberRecovery => (), "/kestrel/NumberRecovery", &[Role::Operator]);
 
 /// A replica answers from the start of its process, whatever its folder holds.
 pub fn serve(node: &Node) {
-    let archive = node.open_archive();
-    node.net.handle(move |_, AskPast| {
+    let archive = node.open_archive().map(|it| it.map(ChainArchive));
+    if let Ok(Some(archive)) = archive.clone() {
+        node.net.handle(move |_, ClaimEpoch(step, epoch)| {
+            let archive = archive.clone();
+            async move { Ok(archive.take(step, &epoch).await) }
+        });
+    }
+    node.net.handle(move |_, AskPast(limit)| {
         let archive = archive.clone();
-        async move { Ok(Known::read(archive).await) }
+        async move {
+            let archived = Archived::read(&archive, limit).await;
+            Ok((unix_ms() / 1000, archived))
+        }
     });
     let data_dir = node.data_dir.clone();
     node.net.handle(move |_, NumberRecovery(unix_s)| {
@@ -68,98 +88,201 @@ pub fn serve(node: &Node) {
         let failed = |error: kestrel_raft::Fatal| CallError::Unavailable(error.to_string());
         async move { blocking(move || number_recovery(&data_dir, unix_s)).await.map_err(failed) }
     });
+    crate::restore::provenance::serve(node);
 }
 
-impl Known {
-    async fn read(archive: Result<Option<Archive>, Error>) -> Self {
-        let mut reaches = Reaches::new();
-        let archived = read_archive(archive, &mut reaches);
-        let archived = tokio::time::timeout(ARCHIVE_LIMIT, archived).await;
-        let archived = archived.unwrap_or(Err(Error::Unavailable("it does not answer".into())));
-        let archived = archived.map_err(|error| error.to_string());
-        Self { clock_s: unix_ms() / 1000, archived, reaches }
+impl ChainArchive {
+    pub fn open(settings: &Settings, genesis: BlockHash) -> Result<Self, Error> {
+        Archive::follow(settings, &chain_folder(genesis)).map(Self)
     }
-}
 
-async fn read_archive(
-    archive: Result<Option<Archive>, Error>,
-    reaches: &mut Reaches,
-) -> Result<Option<Archived>, Error> {
-    let Some(chain) = archive? else { return Ok(None) };
-    let [log, ledger] = [Role::Log, Role::Ledger].map(|role| group_archive(&chain, role));
-    let (stored, mut ledgers) = tokio::try_join!(last_stored(&log), Histories::read(&ledger))?;
-    // With no history there is little to list, unless all but the segments has been removed.
-    if stored.is_empty() && ledgers.all.is_empty() {
-        let (of_log, of_ledger) = tokio::try_join!(log.list(""), ledger.list(""))?;
-        if of_log.is_empty() && of_ledger.is_empty() {
-            return Ok(None);
+    /// Waits out a store that throttles, or is away for a while.
+    pub async fn read(&self) -> Result<Past, Error> {
+        read_past(&self.0.insisting()).await
+    }
+
+    async fn survey(&self) -> Result<Archived, Error> {
+        // The first error says more than a timeout would.
+        let past = match read_past(&self.0).await {
+            Err(first) => timeout(BRIEFLY / 2, self.read()).await.unwrap_or(Err(first))?,
+            Ok(past) => past,
+        };
+        if past.epochs.last_number() == 0 && past.extents.is_empty() {
+            let list = async |role| group_archive(&self.0, role).list("").await;
+            if list(Role::Log).await?.is_empty() && list(Role::Ledger).await?.is_empty() {
+                return Ok(Archived::Empty);
+            }
+        }
+        Ok(Archived::Found(past))
+    }
+
+    async fn take(&self, step: Step, epoch: &Epoch) -> Result<(), ClaimError> {
+        let store = epochs::epochs_archive(&self.0).insisting();
+        match step {
+            Step::Reserve => epochs::reserve(&store, epoch).await,
+            Step::CheckForObjections => epochs::check_for_objections(&store, epoch).await,
+            Step::Confirm => epochs::confirm(&store, epoch).await,
         }
     }
-    let mut logs = Vec::from_iter(stored.keys().copied());
-    logs.sort_by_key(Lineage::rank);
-    for lineage in &logs {
-        let (index, time_ms) = stored[lineage];
-        reaches.insert((Role::Log, lineage.identity.generation), Reach { index, time_ms });
-    }
-    ledgers.all.sort_by_key(|it| it.life.lineage.rank());
-    for History { life, last_index, .. } in &ledgers.all {
-        let reach = Reach { index: *last_index, time_ms: life.last_ms };
-        reaches.insert((Role::Ledger, life.lineage.identity.generation), reach);
-    }
-    let lives = ledgers.all.iter().map(|it| (it.life.lineage, it.life.last_ms - it.life.first_ms));
-    let all = lives.chain(logs.into_iter().map(|lineage| (lineage, 0)));
-    Ok(Some(all.fold(Archived::default(), |most, (lineage, life_ms)| Archived {
-        generation: most.generation.max(lineage.identity.generation),
-        recovery_s: most.recovery_s.max(lineage.forced_s + life_ms / 1000),
-    })))
 }
 
-/// What some replicas know.
-pub struct Past(Vec<Known>);
+async fn read_past(chain: &Archive) -> Result<Past, Error> {
+    // The epochs come second, so that they include that of any history which is found.
+    let extents = kestrel_ledger::backup::extents(chain.clone()).await?;
+    Ok(Past { epochs: epochs::read(&epochs::epochs_archive(chain)).await?, extents })
+}
 
-impl Past {
-    pub async fn ask(net: &Net, replicas: impl Iterator<Item = &str>) -> anyhow::Result<Self> {
-        let ask = async |name| net.peer(name).call(&AskPast, CALL_LIMIT).await;
-        let answers = join_all(replicas.map(ask)).await;
-        Ok(Self(answers.into_iter().collect::<Result<_, _>>()?))
+impl Archived {
+    async fn read(archive: &Opened, limit: Duration) -> Self {
+        let archive = match archive {
+            Ok(Some(archive)) => archive,
+            Ok(None) => return Self::NoArchive,
+            Err(error) => return Self::Unread(error.to_string()),
+        };
+        let silent = |_| Error::Unavailable("it does not answer".into());
+        let surveyed = timeout(limit, archive.survey()).await.map_err(silent).flatten();
+        surveyed.unwrap_or_else(|error| Self::Unread(error.to_string()))
     }
 
-    /// As the replica on this machine would answer.
-    pub async fn read(archive: Option<&Settings>, genesis: BlockHash) -> Self {
-        let archive = archive.map(|it| Archive::follow(it, &chain_folder(genesis)));
-        Self(vec![Known::read(archive.transpose()).await])
-    }
-
-    pub fn archived(&self) -> Option<Archived> {
-        let found = self.0.iter().filter_map(|known| *known.archived.as_ref().ok()?);
-        found.reduce(|one, other| Archived {
-            generation: one.generation.max(other.generation),
-            recovery_s: one.recovery_s.max(other.recovery_s),
-        })
-    }
-
-    pub fn reach(&self, role: Role, generation: u64) -> Option<Reach> {
-        self.0.iter().filter_map(|known| known.reaches.get(&(role, generation)).copied()).max()
-    }
-
-    /// Why a replica could not read its archive, unless another has found the chain there.
-    pub fn unread(&self) -> Option<&str> {
-        let why = self.0.iter().find_map(|known| known.archived.as_ref().err());
-        why.filter(|_| self.archived().is_none()).map(String::as_str)
-    }
-
-    /// The replicas' time, or a number beyond every earlier one if that is higher. It is recorded in
-    /// `folder`, which is the deployment's, or with no deployment at hand the replica's own.
-    pub fn next_recovery(&self, folder: &Path) -> anyhow::Result<u64> {
-        if let Some(why) = self.unread() {
-            eprintln!("warning: earlier recoveries cannot be looked up in the archive: {why}");
+    /// Replicas differ only while some have the wrong archive, or cannot reach it.
+    fn weight(&self) -> (u8, u64, Option<u64>) {
+        match self {
+            Self::NoArchive => (0, 0, None),
+            Self::Empty => (1, 0, None),
+            Self::Unread(_) => (2, 0, None),
+            Self::Found(past) => (3, past.epochs.last_number(), past.last_generation()),
         }
-        let mut clocks = Vec::from_iter(self.0.iter().map(|known| known.clock_s));
-        clocks.sort_unstable();
-        let last = last_recovery(folder)?.max(self.archived().map(|it| it.recovery_s));
-        let now_s = clocks.get(clocks.len() / 2).copied().unwrap_or(0);
-        let next = now_s.max(last.unwrap_or(0) + 1);
-        number_recovery(folder, next)?;
-        Ok(next)
+    }
+}
+
+/// How a command reaches the archive.
+enum Route {
+    Replica(Peer),
+    Direct(ChainArchive),
+}
+
+/// What a command has learned of the chain's past.
+pub struct Inquiry {
+    pub archived: Archived,
+    /// The median of the replicas' clocks.
+    clock_s: u64,
+    route: Option<Route>,
+}
+
+impl Inquiry {
+    pub async fn through(
+        net: &Net,
+        replicas: impl Iterator<Item = &str>,
+        limit: Duration,
+    ) -> anyhow::Result<Self> {
+        let ask = async |name| {
+            let peer = net.peer(name);
+            let (clock_s, archived) = peer.call(&AskPast(limit), limit + CALL_MARGIN).await?;
+            anyhow::Ok(Self { archived, clock_s, route: Some(Route::Replica(peer)) })
+        };
+        let mut answers = try_join_all(replicas.map(ask)).await?;
+        answers.sort_by_key(|it| it.clock_s);
+        let clock_s = answers.get(answers.len() / 2).map_or(0, |it| it.clock_s);
+        let best = answers.into_iter().max_by_key(|it| it.archived.weight());
+        Ok(Self { clock_s, ..best.context("no replica answers")? })
+    }
+
+    /// For a command that runs on a replica's own machine.
+    pub async fn briefly(archive: Option<&Settings>, genesis: BlockHash) -> Self {
+        Self::direct(archive.map(|it| ChainArchive::open(it, genesis)).transpose(), BRIEFLY).await
+    }
+
+    pub async fn direct(archive: Opened, limit: Duration) -> Self {
+        let archived = Archived::read(&archive, limit).await;
+        Self {
+            archived,
+            clock_s: unix_ms() / 1000,
+            route: archive.ok().flatten().map(Route::Direct),
+        }
+    }
+
+    pub fn past(&self) -> Option<&Past> {
+        if let Archived::Found(past) = &self.archived { Some(past) } else { None }
+    }
+
+    /// The replicas' time, or a number beyond every earlier one if that is higher. `folder` is the
+    /// deployment's, or with no deployment at hand the replica's own.
+    pub fn next_recovery(&self, folder: &Path, parents: &Reaches) -> anyhow::Result<u64> {
+        let known =
+            last_recovery(folder)?.into_iter().chain(self.past().map(Past::last_recovery_s));
+        let last = known.chain(parents.keys().map(|it| it.lineage.forced_s)).max();
+        Ok(self.clock_s.max(last.unwrap_or(0) + 1))
+    }
+
+    /// `None` if there is no archive to claim an epoch in. A leader claims one once there is.
+    pub fn draft(&self, intent: Intent) -> anyhow::Result<Option<Epoch>> {
+        let draft = match &self.archived {
+            Archived::Found(past) => past.draft(intent),
+            Archived::Empty => Past::default().draft(intent),
+            Archived::NoArchive => {
+                ensure!(intent.replace.is_empty(), "--replace: only an archive has epochs");
+                return Ok(None);
+            }
+            Archived::Unread(why) => {
+                ensure!(
+                    intent.replace.is_empty(),
+                    "--replace needs the archive, but {why}. Nothing was changed. Leave the flag \
+                     out, and give it to `kestrel bootstrap` once the archive is back"
+                );
+                eprintln!("warning: {why}. The leaders will claim an epoch once it is back.");
+                return Ok(None);
+            }
+        };
+        Ok(Some(draft.context("nothing was changed")?))
+    }
+
+    pub async fn reserve(&self, epoch: &Epoch) -> anyhow::Result<()> {
+        self.take(Step::Reserve, epoch).await
+    }
+
+    /// Fails if a running leader objects to a reserved epoch that does not name it.
+    pub async fn hear_objections(&self, epoch: &Epoch) -> anyhow::Result<()> {
+        if self.past().is_some_and(|past| past.rivals(&epoch.begins) != epoch.replaces) {
+            sleep(OBJECTION_WAIT).await;
+            self.take(Step::CheckForObjections, epoch).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn confirm(&self, epoch: &Epoch) -> anyhow::Result<()> {
+        self.take(Step::Confirm, epoch).await
+    }
+
+    /// Tells the operator the epoch's number, and how to stop any old hosts that it leaves free.
+    pub fn announce(&self, epoch: &Epoch) {
+        println!("The archive records this as epoch {}.", epoch.number);
+        if let Some(past) = self.past().filter(|past| past.rivals(&epoch.begins) != epoch.replaces)
+        {
+            let flag = past.replace_flag(&epoch.begins);
+            println!(
+                "Hosts of an earlier epoch would go on serving if they came back. To have them \
+                 stop, run `kestrel bootstrap {flag}` once this chain runs."
+            );
+        }
+    }
+
+    async fn take(&self, step: Step, epoch: &Epoch) -> anyhow::Result<()> {
+        let (number, claim) = (epoch.number, ClaimEpoch(step, epoch.clone()));
+        let taken = match self.route.as_ref().context("only an archive has epochs")? {
+            Route::Direct(archive) => archive.take(step, epoch).await,
+            Route::Replica(peer) => {
+                let called = peer.call(&claim, PATIENTLY).await;
+                called.unwrap_or_else(|error| Err(ClaimError::Archive(error.to_string())))
+            }
+        };
+        match (taken, step, self.past()) {
+            (Err(ClaimError::Lost), Step::CheckForObjections, Some(past)) => bail!(
+                "the chain is still running elsewhere, so nothing was started. A drill needs \
+                 `kestrel restore --drill`. {}",
+                past.advice(&epoch.begins)
+            ),
+            (taken, ..) => taken
+                .with_context(|| format!("cannot claim epoch {number}; run this command again")),
+        }
     }
 }

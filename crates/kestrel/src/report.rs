@@ -3,7 +3,7 @@
 mod archive;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     time::{Duration, Instant},
 };
@@ -42,6 +42,8 @@ pub struct Report {
     refusals: Vec<String>,
     /// The highest that a node reports. Each restore raises it.
     generation: Option<u64>,
+    /// The leaders' epochs in the archive, which `--replace` takes.
+    epochs: BTreeSet<u64>,
     /// Replicas whose data is of another history.
     strays: Vec<String>,
     /// Absent when no rpc node answers.
@@ -124,7 +126,7 @@ impl Report {
             stalled: pipeline.stalled || !missing.is_empty(),
             waiting_for: if missing.is_empty() { pipeline.waiting_for } else { missing.join("; ") },
             unrestorable: !unarchived.is_empty()
-                || ["archiveTailProblem", "historyDamaged"]
+                || ["archiveTailProblem", "epochProblem", "historyDamaged"]
                     .iter()
                     .any(|key| nodes.iter().any(|node| node.details.contains_key(*key))),
             open_transactions: pipeline.head.is_some().then_some(pipeline.open_transactions),
@@ -132,6 +134,7 @@ impl Report {
                 .iter()
                 .filter_map(|node| node.details.get("generation")?.as_u64())
                 .max(),
+            epochs: nodes.iter().filter_map(|node| node.details.get("epoch")?.as_u64()).collect(),
             version: kestrel_node::RELEASE,
             protocol_version,
             refusals: [refusals(&nodes), unarchived].concat(),
@@ -188,8 +191,18 @@ impl fmt::Display for Report {
         slow.take(SHOWN).try_for_each(|(name, how)| writeln!(f, "{name} {how}"))?;
         let protocol = self.protocol_version.map_or("unknown".into(), |known| known.to_string());
         writeln!(f, "Kestrel {}, protocol version {protocol}", self.version)?;
-        if let Some(generation @ 1..) = self.generation {
-            writeln!(f, "Generation {generation}: the chain has been restored from a backup")?;
+        match self.generation {
+            Some(kestrel_node::Node::DRILL_GENERATION) => {
+                writeln!(f, "This is a DRILL, which writes nothing to the archive")?;
+            }
+            Some(generation @ 1..) => {
+                writeln!(f, "Generation {generation}: the chain has been restored from a backup")?;
+            }
+            _ => {}
+        }
+        if !self.epochs.is_empty() {
+            let epochs = Vec::from_iter(self.epochs.iter().map(u64::to_string));
+            writeln!(f, "Epoch {} in the archive", epochs.join(","))?;
         }
         let mut notes = self.nodes.iter().filter_map(|it| it.details.get("archiveNote")?.as_str());
         notes.try_for_each(|note| writeln!(f, "{note}"))?;

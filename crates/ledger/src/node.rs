@@ -46,12 +46,13 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         node.serve_public(api::router(&node, &replica, &genesis_config, reader))?;
     }
     let retain = async {
-        if let Some((archive, window)) = uploads {
+        if let Some((archive, window)) = uploads.filter(|_| !node.is_drill()) {
+            let epoch = backup::hold_epoch(&node, &replica);
             let backing_up = backup::keep_current(&node, &replica, archive.clone());
             let (node, replica) = (node.clone(), replica.clone());
             join(
                 Retention { owner: LedgerOwner, node, replica, archive, window }.run(),
-                backing_up,
+                join(backing_up, epoch),
             )
             .await;
         }

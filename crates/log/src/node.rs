@@ -21,7 +21,7 @@ use crate::{
     Command, Config, Log,
     feed::Feed,
     reader::{Reader, ViewTables},
-    retention::{LogOwner, archive_tail, migrate},
+    retention::{LogOwner, archive_tail, hold_epoch, migrate},
     search::search,
     tail::Tail,
     writes,
@@ -48,11 +48,12 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     serve_followers(&node.net, &replica, &feed);
     let net = node.net.clone();
     let retain = async {
-        if let Some((archive, window)) = archive {
+        if let Some((archive, window)) = archive.filter(|_| !node.is_drill()) {
+            let epoch = hold_epoch(node.clone(), &replica);
             let owner = LogOwner { node: node.clone(), replica: replica.clone(), reader };
             let tail = archive_tail(node.clone(), &replica, archive.clone());
             let retention = Retention { owner, node, replica: replica.clone(), archive, window };
-            tokio::join!(retention.run(), tail);
+            tokio::join!(retention.run(), tail, epoch);
         }
     };
     let work = async {

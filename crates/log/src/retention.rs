@@ -9,7 +9,9 @@ use kestrel_node::Node;
 use kestrel_protocol::{Role, ledger::GetHead};
 use kestrel_raft::{Identity, Replica};
 use kestrel_retention::{
-    Keeper, Life, Lineage, Owner, PIECE_INTERVAL, Progress, Step, Tail, Watch, Witness, holding,
+    Keeper, Life, Lineage, Owner, PIECE_INTERVAL, Progress, Step, Tail, Watch, Witness,
+    epochs::{self, Own, Timeline},
+    holding, log_extents,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -29,6 +31,14 @@ pub(crate) async fn migrate(replica: &Replica<Log>) {
         }
         sleep(MIGRATION_PAUSE).await;
     }
+}
+
+pub(crate) async fn hold_epoch(node: Node, replica: &Replica<Log>) {
+    let own = || {
+        let lineage = Lineage::of(replica);
+        Own { timeline: Timeline { role: Role::Log, lineage }, ordered: lineage, jumps: Vec::new() }
+    };
+    epochs::hold_epoch((&node, replica), own, log_extents).await;
 }
 
 /// While this replica leads, keeps the archive within seconds of the log's end.

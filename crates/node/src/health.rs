@@ -203,6 +203,8 @@ impl Health {
     /// | `archiveDamage` | log, ledger | which dropped segments the archive has lost |
     /// | `historyDamaged` | rpc | true while an object of its history has no good copy |
     /// | `archiveTailProblem` | log, ledger | why a restore from the archive would lack its newest records |
+    /// | `epoch` | log, ledger | the leader's epoch in the archive |
+    /// | `epochProblem` | log, ledger | that the leader's epoch is contested, or cannot be read |
     /// | `forcingProblem` | log, ledger | what its forced start is waiting for |
     /// | `timeProblem` | log, ledger | why its group does not take the time from its wall clocks |
     /// | `timeSourceProblem` | log, ledger | a time source that cannot be read, or is wrong |

@@ -146,6 +146,7 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
             "olderLog",
             "archiveProblem",
             "archiveTailProblem",
+            "epochProblem",
             "snapshotProblem",
             "timeProblem",
             "timeSourceProblem",

@@ -4,6 +4,7 @@
 //! [`Retention`] is what the leader does in the background, and proposes those steps.
 //! [`Tail`] puts the open segment in the archive too, so that a history can be [`Archived`] whole.
 //! Each history's [`Manifest`] says which objects it consists of.
+//! [`epochs`] record which of the archive's histories is the chain.
 //!
 //! # Invariants
 //!
@@ -15,6 +16,8 @@
 
 mod archived;
 mod checksum;
+pub mod epochs;
+mod extents;
 mod index;
 mod leader;
 mod leading;
@@ -32,6 +35,7 @@ mod watch;
 
 pub use archived::{Archived, find_damage, newest_before};
 pub use checksum::{seal, unseal};
+pub use extents::log_extents;
 pub use index::Index;
 pub use leader::{Owner, Retention, group_archive, open_archive};
 pub use leading::{problem, while_leading};

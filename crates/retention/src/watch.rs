@@ -33,7 +33,6 @@ struct Found {
     check: Option<String>,
     manifest: Option<String>,
     sharing: Option<String>,
-    note: Option<String>,
 }
 
 impl Default for Found {
@@ -45,7 +44,6 @@ impl Default for Found {
             check: None,
             manifest: None,
             sharing: None,
-            note: None,
         }
     }
 }
@@ -68,11 +66,6 @@ impl Watch {
 
     pub fn manifest_problem(&self, problem: Option<String>) {
         self.0.send_modify(|found| found.manifest = problem);
-    }
-
-    /// Something to know before a restore, which is no fault.
-    pub fn note(&self, note: Option<String>) {
-        self.0.send_modify(|found| found.note = note);
     }
 
     /// It is apart from the work, so that an upload which hangs is reported as one that fails is.
@@ -114,7 +107,6 @@ impl Watch {
                 .map(|why| format!("the {} cannot be restored from the archive: {why}", node.role));
             failing.set(u8::from(problem.is_some()));
             node.health.set("archiveTailProblem", problem);
-            node.health.set("archiveNote", found.note);
         }
     }
 }

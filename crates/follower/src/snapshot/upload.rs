@@ -113,6 +113,12 @@ impl Uploader {
             tokio::join!(ledger.call(&GetHead, STALL), log.call(&GetLogStart, STALL));
         self.is_cut_off.store(head.is_err() || log_start.is_err(), Relaxed);
         let Ok(log_start) = log_start else { return Ok(Progress::Unknown) };
+        // This replica may have yet to learn its own generation.
+        if self.node.is_drill()
+            || head.as_ref().is_ok_and(|it| it.generation == Node::DRILL_GENERATION)
+        {
+            return Ok(Progress::Current);
+        }
         if self.is_due(head.as_ref().ok(), log_start) {
             self.look().await?;
         }

@@ -8,23 +8,27 @@ use std::{
 use alloy_primitives::B128;
 use anstream::{eprintln, println};
 use anyhow::{Context, ensure};
+use chrono::{DateTime, FixedOffset};
 use kestrel_ledger::rules::Ledger;
 use kestrel_log::Log;
 use kestrel_net::{blocking, files};
-use kestrel_node::config::Config;
+use kestrel_node::{Node, config::Config};
 use kestrel_protocol::{Genesis, Position, Role};
 use kestrel_raft::{
     Machine,
     admin::{self, Origin},
 };
-use kestrel_retention::Lineage;
+use kestrel_retention::epochs::{Past, Reaches, Timeline, check_not_before};
 use tempfile::TempPath;
 
 use super::cluster_arg::ClusterArg;
+use crate::past::{ChainArchive, Inquiry};
 use crate::restore::{
     archive::{Archives, Plan, last_record_ms},
     backup::Checked,
     damage, date,
+    fence::stop_old_hosts,
+    provenance::Provenance,
 };
 
 /// Copy the ledger and the log from a running cluster into a new folder
@@ -47,14 +51,14 @@ pub struct BackupArgs {
 /// Stop every log and ledger node, and move their data folders aside. Restore one of each from the
 /// same backup, start them all, and run `kestrel bootstrap`. The other nodes copy or recompute
 /// their data. Each of the two hosts needs the backup's whole folder. The archive is only a few
-/// seconds behind, so prefer it to a backup. If it would lose more than 10 s, or holds more than one
-/// history that may be the chain's, this changes nothing and says what is at stake.
+/// seconds behind, so prefer it to a backup. If it would lose more than 10 s, or drop archived events
+/// that nobody has given up, this changes nothing and says what is at stake.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
-  kestrel restore --from-archive --config nodes/log-1/config.toml     # or: restore backups/monday
-  kestrel restore --from-archive --config nodes/ledger-1/config.toml
-  kestrel bootstrap --cluster deployment      # once every node runs; a devnet does this itself
+  kestrel restore --from-archive --not-before 2027-01-08T09:30:00Z --config nodes/log-1/config.toml
+  kestrel restore --from-archive --not-before 2027-01-08T09:30:00Z --config nodes/ledger-1/config.toml
+  kestrel bootstrap --cluster deployment --replace 1    # once every node runs; a devnet does this itself
   kestrel operator --cluster deployment reopen    # once you have reviewed tokens and freezes")]
 pub struct RestoreArgs {
     /// The folder that `kestrel backup` wrote
@@ -68,17 +72,63 @@ pub struct RestoreArgs {
     accept_loss: bool,
     /// Restore this one of the archive's histories, and lose all that only the others hold
     #[arg(long, value_name = "NAME", requires = "from_archive", conflicts_with = "folder")]
-    history: Option<Lineage>,
+    history: Vec<Timeline>,
     /// Give up the log's segment that starts at this position, and ALL THAT FOLLOWS IT. Use it only
     /// if that segment is lost for good and followers cannot start without it
     #[arg(long, value_name = "POSITION", requires = "accept_loss", conflicts_with = "folder")]
     stop_at_segment: Option<u64>,
+    /// Refuse unless both groups can be restored as of this time or later, such as
+    /// 2027-01-08T09:30:00Z. An old copy of an archive cannot show its own age, so give the last
+    /// time at which you know that the chain ran, less 10 s
+    #[arg(long, value_name = "TIME", value_parser = parse_time_ms)]
+    not_before: Option<u64>,
+    /// Only rehearse. The restored cluster claims no epoch, writes nothing to the archive, and can
+    /// never become the chain
+    #[arg(long)]
+    drill: bool,
+    /// First stop any hosts that still run these epochs, so that all they have archived is restored
+    #[arg(long, value_name = "EPOCHS", value_delimiter = ',', conflicts_with_all = ["folder", "drill"])]
+    replace: Vec<u64>,
     /// The config of the node to restore
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
 }
 
+fn parse_time_ms(text: &str) -> Result<u64, &'static str> {
+    let time = text.trim().parse::<DateTime<FixedOffset>>().ok();
+    let unix_ms = time.and_then(|it| it.timestamp_millis().try_into().ok());
+    unix_ms.ok_or(
+        "give a date, a time and a zone, as in 2027-01-08T09:30:00Z or 2027-01-08T10:30:00+01:00",
+    )
+}
+
 impl RestoreArgs {
+    /// Fails if what has been `reached` is too old. `past` is what a restore from the archive has read.
+    fn provenance(&self, reached: Reaches, past: Option<&Past>) -> anyhow::Result<Provenance> {
+        check_not_before(&reached, self.not_before.unwrap_or(0))?;
+        let (is_drill, must_be_current) =
+            (self.drill, self.not_before.is_some() && !self.accept_loss);
+        Ok(Provenance {
+            is_drill,
+            must_be_current,
+            parents: reached,
+            seen: past.map(Past::reaches),
+        })
+    }
+
+    async fn plan(
+        &self,
+        archives: &Archives,
+        genesis: &Genesis,
+        past: &Past,
+    ) -> anyhow::Result<(Plan, Provenance)> {
+        let plan = archives.plan(genesis, past, &self.history).await?;
+        plan.notes.iter().for_each(|note| eprintln!("note: {note}"));
+        let provenance = self.provenance(plan.reached.clone(), Some(past))?;
+        self.accept(plan.losses.clone())?;
+        Ok((plan, provenance))
+    }
+
     /// Fails unless there are no `losses`, or the operator accepts them.
     fn accept(&self, losses: Vec<String>) -> anyhow::Result<()> {
         ensure!(
@@ -129,7 +179,7 @@ pub async fn backup(BackupArgs { folder, cluster }: BackupArgs) -> anyhow::Resul
     copied.context("backing up the ledger")?;
     let copied = admin::backup::<Log>(&net, origin(Role::Log), id, &log).await;
     copied.context("backing up the log")?;
-    let checked = Checked::read(&ledger, &log, &genesis)?;
+    let (checked, _) = Checked::read(&ledger, &log, &genesis)?;
 
     [ledger, log].into_iter().zip(&paths).try_for_each(|(file, path)| file.persist(path))?;
     directory.sync_all().and_then(|()| File::open(folder.join(".."))?.sync_all())?;
@@ -145,24 +195,43 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         "{name} is a {role} node; it needs no backup, so start it with an empty folder"
     );
     let genesis = read_genesis(&config.genesis)?;
+    let runtime = tokio::runtime::Runtime::new()?;
     let source = match &args.folder {
-        Some(folder) => from_backup(folder, &config, &genesis)?.to_string(),
-        None => tokio::runtime::Runtime::new()?.block_on(from_archive(&args, &config, &genesis))?,
+        Some(folder) => from_backup(&args, folder, &config, &genesis)?.to_string(),
+        None => runtime.block_on(from_archive(&args, &config, &genesis))?,
     };
     println!(
         "Restored {name} from {source}.\nOnce one log node and one ledger node hold it, start \
          every node and run `kestrel bootstrap`."
     );
+    let archive = config.archive.as_ref().filter(|_| !args.drill);
+    let inquiry = runtime.block_on(Inquiry::briefly(archive, genesis.hash));
+    if let Some(past) = inquiry.past().filter(|past| !past.rivals(&[].into()).is_empty()) {
+        println!("That command should name what it replaces. {}", past.advice(&[].into()));
+    }
+    runtime.shutdown_background();
     Ok(())
 }
 
-fn from_backup(folder: &Path, config: &Config, genesis: &Genesis) -> anyhow::Result<Checked> {
+fn from_backup(
+    args: &RestoreArgs,
+    folder: &Path,
+    config: &Config,
+    genesis: &Genesis,
+) -> anyhow::Result<Checked> {
     let Config { name, role, data_dir, .. } = config;
     let [ledger, log] = ROLES.map(|role| file(folder, role));
     for path in [&ledger, &log] {
         ensure!(path.exists(), "{} is missing, so this is not a whole backup", path.display());
     }
-    let checked = Checked::read(&ledger, &log, genesis)?;
+    let (checked, reached) = Checked::read(&ledger, &log, genesis)?;
+    ensure!(
+        args.drill || checked.id.of.generation != Node::DRILL_GENERATION,
+        "this is the backup of a drill, so it can be restored only with --drill"
+    );
+    let provenance = args.provenance(reached, None)?;
+    admin::check_unused::<Log>(data_dir)?;
+    provenance.write(data_dir)?;
     let source = (Origin { role: *role, genesis: genesis.hash }, checked.id);
     match role {
         Role::Ledger => admin::restore::<Ledger>(&ledger, source, name, data_dir)?,
@@ -178,15 +247,22 @@ async fn from_archive(
 ) -> anyhow::Result<String> {
     let Config { name, role, data_dir, archive, .. } = config;
     let settings = archive.as_ref().with_context(|| format!("{name}'s config has no [archive]"))?;
-    let url = &settings.url;
     // Reading the archive can take long, so this is not left to the end.
     admin::check_unused::<Log>(data_dir)?;
     let stop_at = args.stop_at_segment.map(Position);
     let archives = Archives { stop_at, ..Archives::open(settings, genesis).await? };
-    let plan = archives.plan(genesis, args.history).await.with_context(|| url.to_string())?;
-    let Plan { id, ledger, stop, log, losses, notes } = plan;
-    notes.iter().for_each(|note| eprintln!("note: {note}"));
-    args.accept(losses)?;
+    let archive = &ChainArchive::open(settings, genesis.hash)?;
+    let plan = async {
+        // A restore that would be refused stops nobody.
+        let planned = args.plan(&archives, genesis, &archive.read().await?).await?;
+        if args.replace.is_empty() {
+            return Ok(planned);
+        }
+        let past = stop_old_hosts(archive, args.replace.iter().copied().collect()).await?;
+        args.plan(&archives, genesis, &past).await
+    };
+    let (Plan { id, ledger, stop, log, .. }, provenance) =
+        plan.await.with_context(|| settings.url.to_string())?;
 
     if *role == Role::Log {
         args.accept(damage::of_log(&archives.log, &log).await?)?;
@@ -194,6 +270,7 @@ async fn from_archive(
         let now_ms =
             Log::load(&kestrel_log::Config::new(genesis.params.clone()), &tables).next_cut_ms();
         let origin = Origin { role: *role, genesis: genesis.hash };
+        provenance.write(data_dir)?;
         admin::restore_tables::<Log>((&tables, now_ms), (origin, id), name, data_dir)?;
         let at = date(last_record_ms(&log));
         return Ok(format!("the archive: {id}, with {} records, as of {at}", log.end()));
@@ -210,6 +287,7 @@ async fn from_archive(
         return Err(refused);
     }
     let head = replay.machine.record().number;
+    provenance.write(data_dir)?;
     blocking(move || replay.finish(id)).await?;
     Ok(format!("the archive: {}", Checked { id, head, at_ms: stop.now_ms }))
 }

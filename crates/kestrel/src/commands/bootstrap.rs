@@ -7,7 +7,7 @@ use anstream::println;
 use super::cluster_arg::ClusterArg;
 use crate::{
     client::Client,
-    deploy::bootstrap::{self, Outcome},
+    deploy::bootstrap::{self, Options, Outcome},
 };
 
 const WAIT_FOR_REPLICAS: Duration = Duration::from_secs(60);
@@ -17,24 +17,42 @@ const WAIT_FOR_REPLICAS: Duration = Duration::from_secs(60);
 /// Log and ledger replicas never start a chain by themselves, because an empty data folder may
 /// only be a volume that is not mounted. This command does, once: it records that in the
 /// deployment's bootstrap.json. It needs every replica, and waits a minute for them. It is safe to
-/// run again.
+/// run again. With an archive, it claims the chain's next epoch there.
 #[derive(clap::Args)]
 #[command(after_help = "\
-Example:
-  kestrel bootstrap --cluster deployment")]
+Examples:
+  kestrel bootstrap --cluster deployment
+  kestrel bootstrap --cluster deployment --replace 1    # after a restore: old hosts stop")]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArg,
-    /// After a restore, if bootstrap.json is lost or old: the highest generation that the chain has had
+    /// After a restore, if there is no archive or it cannot be read: the highest generation that the chain has had
     #[arg(long, value_name = "N")]
     last_generation: Option<u64>,
+    /// Stop any hosts that still run these epochs, and give up what only they hold. On a running
+    /// chain, this declares it to be the chain in their place
+    #[arg(long, value_name = "EPOCHS", value_delimiter = ',')]
+    replace: Vec<u64>,
+    /// Start a restore from the archive although the chain has gone on for over 10 s since it was read
+    #[arg(long)]
+    accept_loss: bool,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = Client::new(args.cluster.read()?)?;
-    match bootstrap::run(&client, args.last_generation, WAIT_FOR_REPLICAS).await? {
+    let Args { last_generation, replace, accept_loss, .. } = args;
+    let options = Options { last_generation, replace: replace.into_iter().collect(), accept_loss };
+    match bootstrap::run(&client, options, WAIT_FOR_REPLICAS).await? {
         Outcome::AlreadyStarted(identity) => {
             println!("Nothing to do: the chain has been started already, as {identity}.");
+        }
+        Outcome::Drill => println!(
+            "The drill is running, and writes nothing to the archive.\nBanks and legs wait until you run `kestrel operator reopen`."
+        ),
+        Outcome::Declared(epoch) => {
+            println!(
+                "This cluster is the chain, as epoch {epoch}. Hosts that it replaces will stop."
+            );
         }
         Outcome::New(identity) => println!("Started the chain as {identity}."),
         Outcome::Restored(identity) => println!(

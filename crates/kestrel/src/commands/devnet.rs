@@ -124,7 +124,7 @@ async fn supervise(
 
 /// Bootstraps a new or restored chain, and waits for every node.
 async fn start(client: &Client) -> anyhow::Result<()> {
-    let bootstrap = bootstrap::run(client, None, Duration::MAX);
+    let bootstrap = bootstrap::run(client, bootstrap::Options::default(), Duration::MAX);
     tokio::select! {
         started = async { tokio::try_join!(bootstrap, until_ready(client).map(Ok)) } => started?,
         failed = keep_confirming_time(client) => return failed,

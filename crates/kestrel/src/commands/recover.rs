@@ -1,6 +1,8 @@
 //! `kestrel replica recover`.
 
-use std::time::Duration;
+mod epoch;
+
+use std::{collections::BTreeSet, time::Duration};
 
 use anstream::{eprintln, println};
 use anyhow::{Context, bail, ensure};
@@ -17,8 +19,7 @@ use kestrel_raft::admin::{self, GroupSurvey, Holding, Inspection, Upset};
 
 use crate::{
     client::Client,
-    past::{Past, Reach},
-    restore::date,
+    past::{BRIEFLY, Inquiry},
 };
 
 /// How long the command watches a group that it has told to go on.
@@ -29,8 +30,11 @@ const REVIEW: &str = "After a forced recovery, Harrowgate is closed to banks and
     freeze or change of confirmers that was lost, and then run `kestrel operator reopen`.";
 const POLL: Duration = Duration::from_millis(200);
 
+/// The epochs to replace, if the operator has given `--force`.
+type Force = Option<BTreeSet<u64>>;
+
 /// Shows what every reachable node knows, and with `force` lets each halted group go on.
-pub async fn running_replicas(cluster: Cluster, force: bool) -> anyhow::Result<()> {
+pub async fn running_replicas(cluster: Cluster, force: Force) -> anyhow::Result<()> {
     let (net, client) = (cluster.operator_net()?, Client::new(cluster)?);
     let (ledger, log, statuses) = tokio::join!(
         GroupSurvey::take(&net, Role::Ledger),
@@ -50,11 +54,9 @@ pub async fn running_replicas(cluster: Cluster, force: bool) -> anyhow::Result<(
         print_replicas(group, &statuses);
         check_for_strays(group)?;
         println!("{}", risk(group).join("\n"));
-        if let Some((name, Some(last))) = group.newest().map(|(name, best)| (name, best.last())) {
-            let own = statuses.iter().find(|status| status.name == name);
-            let generation = own.and_then(|status| status.details.get("generation")?.as_u64());
-            let past = Past::ask(&net, [name].into_iter()).await.context("run this again")?;
-            print_archive(&past, (*role, generation.unwrap_or(0)), last);
+        if let Some(((name, _), survivor)) = group.newest().zip(group.survivor()) {
+            let inquiry = Inquiry::through(&net, [name].into_iter(), BRIEFLY).await;
+            epoch::print_archive(&inquiry.context("run this again")?, *role, survivor);
         }
         if *role == Role::Ledger {
             println!("{REVIEW}");
@@ -68,16 +70,20 @@ pub async fn running_replicas(cluster: Cluster, force: bool) -> anyhow::Result<(
     }
     check_for_upsets(&halted)?;
     halted.iter().try_for_each(|(_, group)| check_for_obstacles(group, &statuses))?;
-    if !force {
+    let Some(replace) = force else {
         println!(
             "\nNothing was changed. To accept the risk and go on, run this again with --force."
         );
         return Ok(());
-    }
+    };
     // The ledger comes first, so that it can stop the blocks in flight before the log loses their records.
     for (role, group) in halted {
-        let past = Past::ask(&net, group.present().map(|(name, _)| name)).await;
-        let number = past.context("run this again")?.next_recovery(client.cluster.folder())?;
+        let inquiry = Inquiry::through(&net, group.present().map(|(name, _)| name), BRIEFLY).await;
+        let (inquiry, folder) = (inquiry.context("run this again")?, client.cluster.folder());
+        let survivor = group.survivor().context("no replica has any of the group's data")?;
+        let recovery = epoch::Recovery::draft(inquiry, (role, survivor), replace.clone(), folder)?;
+        let number = recovery.reserve(folder).await?;
+        admin::number_recovery(folder, number)?;
         if role == Role::Log {
             let stopped = stop_blocks(&net, RESUME_LIMIT).await;
             stopped.context("Harrowgate has not stopped the blocks in flight; run this again")?;
@@ -277,42 +283,29 @@ fn risk(group: &GroupSurvey) -> Vec<String> {
     lines
 }
 
-/// Says so if the archive has committed entries that the survivor, which ends at `last`, lacks.
-fn print_archive(past: &Past, (role, generation): (Role, u64), last: Holding) {
-    if let Some(why) = past.unread() {
-        println!("The archive may reach further, but cannot be read: {why}");
-    } else if let Some(Reach { index, time_ms }) = past.reach(role, generation)
-        && index > last.index
-    {
-        println!(
-            "The archive reaches further, to entry {index} at {}, so EXPECT TO LOSE DATA that \
-             `kestrel restore --from-archive` would bring back.",
-            date(time_ms)
-        );
-    }
-}
-
 /// Shows how far one stopped replica got, and with `force` makes it its group's only source.
 pub async fn stopped_replica(
     config: &Config,
-    force: bool,
+    force: Force,
     without_harrowgate: bool,
 ) -> anyhow::Result<()> {
     let Config { name, role, data_dir, .. } = config;
-    let holding = match role {
-        Role::Log => admin::holding::<Log>(data_dir),
-        Role::Ledger => admin::holding::<Ledger>(data_dir),
+    let survivor = match role {
+        Role::Log => admin::survivor::<Log>(data_dir),
+        Role::Ledger => admin::survivor::<Ledger>(data_dir),
         _ => bail!("{name} is a {role} node; only the log and the ledger have replicas"),
     }?;
-    println!("{name} got to {holding}.");
+    println!("{name} got to {}.", survivor.holding);
     let genesis = kestrel_net::files::read_genesis(&config.genesis)?.hash;
-    let past = Past::read(config.archive.as_ref(), genesis).await;
-    print_archive(&past, (*role, kestrel_node::data_dir::generation(data_dir)?), holding);
-    if force {
+    let inquiry = Inquiry::briefly(config.archive.as_ref(), genesis).await;
+    epoch::print_archive(&inquiry, *role, survivor);
+    if let Some(replace) = force {
+        let recovery = epoch::Recovery::draft(inquiry, (*role, survivor), replace, data_dir)?;
+        let number = recovery.reserve(data_dir).await?;
         if *role == Role::Log {
             stop_blocks_as(config, without_harrowgate).await?;
         }
-        past.next_recovery(data_dir)?;
+        admin::number_recovery(data_dir, number)?;
         match role {
             Role::Log => admin::force_recovery::<Log>(data_dir),
             _ => admin::force_recovery::<Ledger>(data_dir),

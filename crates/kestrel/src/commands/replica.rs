@@ -73,6 +73,9 @@ enum Action {
         /// commit over lost records. Nothing is risked if the ledger is being forced too
         #[arg(long, requires_all = ["config", "force"])]
         without_harrowgate: bool,
+        /// Stop any hosts that still run this group in these epochs, and give up what only they hold
+        #[arg(long, value_name = "EPOCHS", value_delimiter = ',', requires = "force")]
+        replace: Vec<u64>,
         #[command(flatten)]
         cluster: ClusterArg,
     },
@@ -83,10 +86,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::List { cluster } => list(&cluster.read()?.operator_net()?).await,
         Action::Replace { old, new, cluster } => replace(&cluster.read()?, old, new).await,
         Action::ConfirmTime { cluster } => confirm_time(&cluster.read()?.operator_net()?).await,
-        Action::Recover { config: Some(config), force, without_harrowgate, .. } => {
+        Action::Recover { config: Some(config), force, without_harrowgate, replace, .. } => {
+            let force = force.then(|| replace.into_iter().collect());
             recover::stopped_replica(&Config::read(&config)?, force, without_harrowgate).await
         }
-        Action::Recover { config: None, force, cluster, .. } => {
+        Action::Recover { config: None, force, cluster, replace, .. } => {
+            let force = force.then(|| replace.into_iter().collect());
             recover::running_replicas(cluster.read()?, force).await
         }
     }

@@ -6,138 +6,109 @@
 //! so does an archive that has anything of the chain, since the file may be an old copy.
 
 mod plan;
+mod record;
+mod start;
 
 use std::{
-    path::Path,
+    collections::BTreeSet,
     time::{Duration, Instant},
 };
 
 use anstream::eprintln;
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use futures::future::join_all;
-use kestrel_net::{
-    Net,
-    files::{self, Access},
-};
+use kestrel_net::Net;
+use kestrel_node::{Node, Status};
 use kestrel_protocol::Role;
-use kestrel_raft::{
-    BackupId, Identity,
-    admin::{self, Identify},
-};
-use serde::{Deserialize, Serialize};
+use kestrel_raft::{Identity, admin::Identify};
+use kestrel_retention::epochs::{AskTimeline, Intent, Reaches, Source};
+use plan::{Plan, Replica, Seen};
+pub use record::{Record, last_epoch, note_epoch};
+use start::Start;
 
 use crate::{
     client::Client,
-    past::{NumberRecovery, Past},
+    past::{Inquiry, PATIENTLY},
 };
-use plan::{InArchive, Plan, Replica, Seen};
 
-const FILE: &str = "bootstrap.json";
-const VERSION: u32 = 1;
 const ASK_LIMIT: Duration = Duration::from_secs(2);
 const ASK_INTERVAL: Duration = Duration::from_millis(50);
-const NUMBER_LIMIT: Duration = Duration::from_secs(60);
+const LEADER_LIMIT: Duration = Duration::from_secs(15);
 const REPORT_AFTER: Duration = Duration::from_secs(10);
 
-/// How far the chain has got.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub enum Record {
-    New,
-    /// Written before either group is told, so that an interrupted command can be finished and no
-    /// generation is given out twice.
-    Starting {
-        identity: Identity,
-        from: Option<BackupId>,
-    },
-    Started(Identity),
-}
-
-#[derive(Serialize, Deserialize)]
-struct RecordFile {
-    version: u32,
-    chain: Record,
-}
-
-impl Record {
-    /// None for a deployment from before the file existed.
-    pub fn read(folder: &Path) -> anyhow::Result<Option<Self>> {
-        let path = folder.join(FILE);
-        let read = || files::read_versioned::<RecordFile>(&path, VERSION);
-        Ok(path.exists().then(read).transpose()?.map(|file| file.chain))
-    }
-
-    pub fn write(self, folder: &Path) -> anyhow::Result<()> {
-        let file = RecordFile { version: VERSION, chain: self };
-        Ok(files::write_json(&folder.join(FILE), &file, Access::Everyone)?)
-    }
+/// The flags of `kestrel bootstrap`.
+#[derive(Default)]
+pub struct Options {
+    pub last_generation: Option<u64>,
+    pub replace: BTreeSet<u64>,
+    pub accept_loss: bool,
 }
 
 pub enum Outcome {
     AlreadyStarted(Identity),
     New(Identity),
     Restored(Identity),
+    Drill,
+    /// The running chain has replaced other histories, in this epoch.
+    Declared(u64),
 }
 
 /// Starts both groups if they are waiting for that. `wait` is how long a replica may take to answer.
-pub async fn run(
-    client: &Client,
-    last_generation: Option<u64>,
-    wait: Duration,
-) -> anyhow::Result<Outcome> {
-    let net = client.cluster.operator_net()?;
-    let folder = client.cluster.folder();
+pub async fn run(client: &Client, options: Options, wait: Duration) -> anyhow::Result<Outcome> {
+    let (net, folder) = (client.cluster.operator_net()?, client.cluster.folder());
     let replicas = survey(&net, wait).await?;
     let record = Record::read(folder)?;
     let statuses = client.node_statuses(&client.cluster.nodes).await;
-    let highest = |key| {
-        statuses.iter().flatten().filter_map(|status| status.details.get(key)?.as_u64()).max()
+    let reported = |key| {
+        statuses.iter().flatten().filter_map(move |it: &Status| it.details.get(key)?.as_u64())
     };
-    let generation = highest("generation").max(last_generation);
-    let mut seen = Seen { generation, head: highest("head"), archive: InArchive::Nothing };
+    let generation = reported("generation").filter(|it| *it != Node::DRILL_GENERATION).max();
+    let seen = Seen {
+        generation: generation.max(options.last_generation),
+        is_vouched_for: options.last_generation.is_some(),
+        head: reported("head").max(),
+        ..Seen::default()
+    };
     // A chain that runs already does not wait for the archive.
-    let is_due = matches!(plan::make(&replicas, record, seen)?, Plan::Start { .. });
-    let past = Past::ask(&net, replicas.iter().filter(|_| is_due).map(|it| &*it.name)).await?;
-    seen.archive = match (past.archived(), past.unread()) {
-        (Some(archived), _) => InArchive::Generation(archived.generation),
-        (None, Some(_)) => InArchive::Unknown,
-        (None, None) => InArchive::Nothing,
+    let Plan::AlreadyStarted(identity) = plan::make(&replicas, record, seen)? else {
+        let start = Start { net: &net, folder, replicas: &replicas, options: &options };
+        return start.run(record, seen).await;
     };
-
-    let plan = plan::make(&replicas, record, seen).map_err(|refused| match past.unread() {
-        Some(why) => anyhow!("{refused}: {why}"),
-        None => refused.into(),
-    });
-    match plan? {
-        Plan::AlreadyStarted(identity) => {
-            let is_behind = record.and_then(plan::generation) <= Some(identity.generation);
-            if is_behind && record != Some(Record::Started(identity)) {
-                Record::Started(identity).write(folder)?;
-            }
-            Ok(Outcome::AlreadyStarted(identity))
-        }
-        Plan::Start { order, first_members } => {
-            let (identity, from) = (order.identity, order.from);
-            if record.is_none() && last_generation.is_none() {
-                eprintln!(
-                    "warning: there is no {FILE}, so this takes generation {} to be unused",
-                    identity.generation
-                );
-            }
-            Record::Starting { identity, from }.write(folder)?;
-            let number = from.map(|_| past.next_recovery(folder)).transpose()?;
-            for name in first_members {
-                if let Some(number) = number {
-                    let told = net.peer(&name).call(&NumberRecovery(number), NUMBER_LIMIT).await;
-                    told.with_context(|| format!("cannot start {name}; run this command again"))?;
-                }
-                let told = admin::bootstrap(&net, &name, &order).await;
-                told.with_context(|| format!("cannot start {name}; run this command again"))?;
-            }
-            Record::Started(identity).write(folder)?;
-            Ok(if from.is_some() { Outcome::Restored(identity) } else { Outcome::New(identity) })
-        }
+    if identity.generation == Node::DRILL_GENERATION {
+        ensure!(options.replace.is_empty(), "--replace: a drill replaces nothing");
+        return Ok(Outcome::Drill);
     }
+    let is_behind = record.and_then(Record::generation) <= Some(identity.generation);
+    if is_behind && record != Some(Record::Started(identity)) {
+        Record::Started(identity).write(folder)?;
+    }
+    if options.replace.is_empty() {
+        return Ok(Outcome::AlreadyStarted(identity));
+    }
+    let inquiry = Inquiry::through(&net, replicas.iter().map(|it| &*it.name), PATIENTLY).await?;
+    declare(client, &inquiry, options.replace).await.map(Outcome::Declared)
+}
+
+/// Records that the running groups are the chain, in place of the epochs in `replace`.
+async fn declare(
+    client: &Client,
+    inquiry: &Inquiry,
+    replace: BTreeSet<u64>,
+) -> anyhow::Result<u64> {
+    let (net, folder) = (client.cluster.operator_net()?, client.cluster.folder());
+    let mut begins = BTreeSet::new();
+    for role in [Role::Log, Role::Ledger].into_iter().filter(|_| inquiry.past().is_some()) {
+        let asked = net.group(role).call(&AskTimeline, LEADER_LIMIT).await;
+        begins.insert(asked.with_context(|| format!("the {role} group must be running"))?);
+    }
+    let (parents, last_known, nonce) = (Reaches::new(), last_epoch(folder)?, rand::random());
+    let intent = Intent { source: Source::Running, begins, parents, replace, last_known, nonce };
+    let epoch = inquiry.draft(intent)?.filter(|it| !it.begins.is_empty());
+    let epoch = epoch.context("--replace: the archive has no epochs")?;
+    inquiry.reserve(&epoch).await?;
+    note_epoch(folder, epoch.number)?;
+    inquiry.confirm(&epoch).await?;
+    Ok(epoch.number)
 }
 
 /// What every replica's folder holds.

@@ -1,26 +1,28 @@
 //! Picks a ledger and a log from the archive, and says what they would lose.
 //!
-//! The ledger's lineage is chosen first, since only it says what is final. The log is then the one
-//! that has the records of most of its blocks. Both groups' commands come to the same plan.
+//! The epochs say which ledger is the chain's, and only that says what is final. The log is then the
+//! one that has the records of most of its blocks. Both groups' commands come to the same plan.
 
-use std::{cmp::Reverse, fmt::Write, pin::pin};
+use std::{cmp::Reverse, pin::pin};
 
 use alloy_primitives::{B128, keccak256};
 use anyhow::{Context, bail, ensure};
 use futures::TryStreamExt;
 use kestrel_archive::{Archive, Error, Settings};
-use kestrel_ledger::backup::{Histories, History, Jump, Source, Summary};
+use kestrel_ledger::backup::{History, Source};
 use kestrel_log::Log;
 use kestrel_node::archive::chain_folder;
 use kestrel_protocol::{Genesis, Position, Proposal, Role, log::LogReach};
 use kestrel_raft::{BackupId, Identity, admin::Place, encode};
-use kestrel_retention::{Archived, Life, Lineage, RESTORE_LOSS, Survey, Witness, group_archive};
+use kestrel_retention::{
+    Archived, Life, Lineage, RESTORE_LOSS, Survey, Witness,
+    epochs::{Chain, Past, Reach, Reaches, Timeline},
+    group_archive,
+};
 
-use super::{date, given_up, pairing::LastBlocks};
+use super::{date, pairing::LastBlocks, unused::is_unused};
 
 pub(super) const LOSS_MS: u64 = RESTORE_LOSS.as_millis() as u64;
-/// A ledger's own time can be this far behind that of its last entry.
-const TICK_MS: u64 = 100;
 
 /// One chain's part of an archive.
 pub struct Archives {
@@ -37,6 +39,7 @@ pub struct Plan {
     pub ledger: Source,
     pub stop: Place,
     pub log: Archived,
+    pub reached: Reaches,
     /// What would be lost beyond [`RESTORE_LOSS`].
     pub losses: Vec<String>,
     /// What was passed over.
@@ -64,44 +67,55 @@ impl Archives {
         Ok(Self { log: open(Role::Log), ledger: open(Role::Ledger), stop_at: None })
     }
 
-    /// Plans the restore of `chosen`, or else of the one lineage that has replaced all others.
-    pub async fn plan(&self, genesis: &Genesis, chosen: Option<Lineage>) -> anyhow::Result<Plan> {
-        let mut histories = Histories::read(&self.ledger).await?;
-        let logs = Survey::take_until(&self.log, self.stop_at).await?;
+    /// Plans the restore of the chain that the epochs in `past` show, or of the `named` histories.
+    pub async fn plan(
+        &self,
+        genesis: &Genesis,
+        past: &Past,
+        named: &[Timeline],
+    ) -> anyhow::Result<Plan> {
+        let (histories, mut past) = (History::all(&self.ledger).await?, past.clone());
+        let mut logs = Survey::take_until(&self.log, self.stop_at).await?;
         ensure!(!logs.histories.is_empty(), "the archive holds no log of chain {}", genesis.hash);
-        let (everything, newest) = (histories.all.clone(), choose(&histories, chosen)?.life);
-        let (mut notes, mut skipped) = (Vec::new(), Vec::new());
-        let (life, Pair { ledger, stop, log }) = loop {
-            let history = choose(&histories, chosen)?;
-            let (life, identity) = (history.life, newest.lineage.identity);
-            if let Some(pair) = self.pair(genesis, history, (&logs, identity), &mut notes).await? {
-                break (life, pair);
+        let held = |lineage| histories.iter().find(|it| it.life.lineage == lineage);
+        for history in past.contested_restores().into_iter().filter_map(held) {
+            if is_unused((self, genesis), &logs, history).await? {
+                past.leave_out(history.life.lineage, named);
             }
-            histories.all.retain(|other| other.life != life);
-            skipped.push(life);
-            ensure!(
-                chosen.is_none() && !histories.all.is_empty(),
-                "the archive has no usable snapshot of the ledger: {}",
+        }
+        let chain = past.chain(named)?;
+        let identity = chain.ledgers[0].identity;
+        sort_logs(&mut logs.histories, &chain);
+        let (mut notes, mut skipped, mut found) = (Vec::new(), Vec::new(), None);
+        for lineage in &chain.ledgers {
+            let Some(history) = held(*lineage) else {
+                notes.push(format!("the archive has nothing of the ledger {lineage}"));
+                continue;
+            };
+            if let Some(pair) = self.pair(genesis, history, (&logs, identity), &mut notes).await? {
+                found = Some((history.life, pair));
+                break;
+            }
+            skipped.push(history.life);
+        }
+        let Some((life, Pair { ledger, stop, log })) = found else {
+            let why = format!(
+                "the archive has no usable snapshot of the chain's ledger: {}",
                 notes.join("; ")
             );
+            bail!(past.undecided(why));
         };
-        let others = histories.all.iter().map(|other| other.life).filter(|other| *other != life);
-        if chosen.is_none()
-            && let Some(why) = self.undone(genesis, (&histories, &logs), life, &ledger).await?
-        {
-            bail!(undecided(&histories, &format!("{why}, so it may be a drill")));
+        if named.is_empty() {
+            past.check_nothing_dropped(
+                &chain.kept(life.lineage, log.lineage),
+                &ledger.summary.jumps,
+            )?;
         }
-        if chosen.is_none()
-            && let Some(why) =
-                given_up::in_doubt((self, genesis), (&histories, &logs), life.lineage).await?
-        {
-            bail!(undecided(&histories, &why));
-        }
+        let others = histories.iter().map(|other| other.life).filter(|other| *other != life);
         let later = others.filter(|other| other.last_ms > life.first_ms);
         notes.extend(later.map(|other| format!("the history {} is left out", describe(other))));
 
-        let reach = histories.get(life.lineage).and_then(|history| history.log_reach);
-        let identity = newest.lineage.identity;
+        let reach = held(life.lineage).and_then(|history| history.log_reach);
         let passed_over = passed_over(&logs, &log, identity);
         let reach = reach.filter(|_| passed_over.is_none()).zip(Some(life));
         let mut losses =
@@ -110,9 +124,9 @@ impl Archives {
         let own = heard.iter().filter(|it| it.lineage == life.lineage).map(|it| it.last_ms);
         let last_ms = own.fold(life.last_ms, u64::max);
         let is_unknown = |it: &&Life| {
-            everything.iter().all(|known| known.life.lineage != it.lineage)
+            histories.iter().all(|known| known.life.lineage != it.lineage)
                 && it.last_ms > life.last_ms
-                && chosen.is_none()
+                && named.is_empty()
         };
         let unknown = heard.iter().filter(is_unknown).max_by_key(|it| it.last_ms);
         skipped.extend(unknown.map(|it| Life { first_ms: it.first_ms.max(stop.now_ms), ..*it }));
@@ -130,69 +144,14 @@ impl Archives {
         }
 
         // The next generation must be above every one that clients may have seen.
-        let lineages = everything.iter().map(|history| history.life.lineage);
+        let lineages = histories.iter().map(|history| history.life.lineage);
         let lineages = lineages.chain(logs.witnesses.iter().map(|(of, _)| *of));
         let generation = lineages.map(|it| it.identity.generation).max().unwrap_or(0);
         let digest = keccak256(encode(&(log.digest(), life.lineage, stop)));
         let of = Identity { generation, ..life.lineage.identity };
         let id = BackupId { id: B128::from_slice(&digest[..B128::len_bytes()]), of };
-        Ok(Plan { id, ledger, stop, log, losses, notes })
-    }
-
-    /// A drill runs the same commands as a real restore or recovery, reopening included. So `life` takes
-    /// the place of earlier lineages by itself only if it left each with all that a restore would bring back.
-    async fn undone(
-        &self,
-        genesis: &Genesis,
-        (histories, logs): (&Histories, &Survey),
-        life: Life,
-        Source { summary, .. }: &Source,
-    ) -> anyhow::Result<Option<String>> {
-        let own = life.lineage;
-        let is_earlier = |other: Lineage| {
-            other != own
-                && (other.rank() < own.rank() || Jump::past(other, &summary.jumps).is_some())
-        };
-        let earlier = || histories.all.iter().filter(|it| is_earlier(it.life.lineage));
-        // Only the lineage that a jump began can tell that it came from old disks.
-        let mut jumps = summary.jumps.clone();
-        for history in earlier().filter(|it| it.life.lineage.forced_s > 0) {
-            if let Some(first) =
-                self.summary(genesis, history).await?.and_then(|mut it| it.jumps.pop())
-                && let Some(same) = jumps.iter_mut().find(|it| it.rank == first.rank)
-            {
-                same.from_ms = same.from_ms.min(first.from_ms);
-            }
-        }
-        for earlier in earlier() {
-            let Life { lineage, last_ms, .. } = earlier.life;
-            let jump = Jump::past(lineage, &jumps);
-            let from_ms = jump.map_or(life.first_ms, |it| it.from_ms);
-            // The best survivor of a group may be a little behind the archive.
-            let is_forced = jump.is_some_and(|it| !it.is_restore());
-            let allowed_ms = from_ms + if is_forced { LOSS_MS } else { TICK_MS };
-            if last_ms <= allowed_ms {
-                continue;
-            }
-            let pair =
-                self.pair(genesis, earlier, (logs, lineage.identity), &mut Vec::new()).await?;
-            let reached_ms = pair.map_or(last_ms.saturating_sub(LOSS_MS), |it| it.stop.now_ms);
-            if reached_ms > allowed_ms {
-                let from =
-                    if from_ms == 0 { "old disks".into() } else { date(from_ms).to_string() };
-                return Ok(Some(format!("{own} went back to {from}, and {lineage} has more")));
-            }
-        }
-        Ok(None)
-    }
-
-    async fn summary(&self, genesis: &Genesis, of: &History) -> anyhow::Result<Option<Summary>> {
-        for snapshot in &of.snapshots {
-            if let Ok(source) = Source::read(&self.ledger, genesis, snapshot).await? {
-                return Ok(Some(source.summary));
-            }
-        }
-        Ok(None)
+        let reached = reached(&past, (life.lineage, stop), &log);
+        Ok(Plan { id, ledger, stop, log, reached, losses, notes })
     }
 
     /// The latest state of `history` whose blocks one of the logs has the records of.
@@ -233,17 +192,13 @@ impl Archives {
         Ok(best)
     }
 
-    /// The log that fits most of `blocks`, and how many. Of several, it is the latest of `identity`.
+    /// The first of the logs that fit most of `blocks`, and how many.
     async fn best_log<'a>(
         &self,
         blocks: &[Proposal],
         (logs, identity): (&'a Survey, Identity),
     ) -> anyhow::Result<(usize, &'a Archived)> {
-        let mut logs = Vec::from_iter(&logs.histories);
-        logs.sort_by_cached_key(|log| {
-            let is_own = log.lineage.is_none_or(|lineage| lineage.identity == identity);
-            Reverse((is_own, last_record_ms(log), log.end(), log.digest()))
-        });
+        let logs = &logs.histories;
         let is_own = |log: &Archived| log.lineage.is_some_and(|it| it.identity == identity);
         let (mut best, own_logs) = (None, logs.iter().filter(|log| is_own(log)).count());
         for log in logs {
@@ -280,22 +235,26 @@ impl Archives {
     }
 }
 
-fn choose(histories: &Histories, chosen: Option<Lineage>) -> anyhow::Result<&History> {
-    ensure!(!histories.all.is_empty(), "the archive has no usable snapshot of the ledger");
-    let (found, why) = match chosen {
-        Some(chosen) => (histories.get(chosen), format!("the archive has no history {chosen}")),
-        None => (histories.current(), "more than one history may be the chain's".into()),
+/// Puts the chain's own log first. One whose pieces are all lost has no name, and may be that one.
+fn sort_logs(logs: &mut [Archived], chain: &Chain) {
+    let rank = |lineage: Lineage| {
+        let place = chain.logs.iter().position(|it| *it == lineage);
+        (lineage.identity != chain.ledgers[0].identity, place.unwrap_or(usize::MAX))
     };
-    found.with_context(|| undecided(histories, &why))
+    let best = logs.iter().filter_map(|log| log.lineage).map(rank).min();
+    logs.sort_by_cached_key(|log| {
+        (log.lineage.map(rank).or(best), Reverse((last_record_ms(log), log.end(), log.digest())))
+    });
 }
 
-fn undecided(histories: &Histories, why: &str) -> String {
-    let mut text = format!(
-        "{why}. Nothing was changed. Give both groups' commands --history with one of these, and \
-         all that only the others hold is lost:"
-    );
-    histories.all.iter().for_each(|it| _ = write!(text, "\n  {}", describe(it.life)));
-    text
+/// How far both groups are restored. Only the whole of a log's history has a known Raft index.
+fn reached(past: &Past, (lineage, stop): (Lineage, Place), log: &Archived) -> Reaches {
+    let (of_log, time_ms) = (log.lineage.unwrap_or(lineage), last_record_ms(log));
+    let log = Timeline { role: Role::Log, lineage: of_log };
+    let whole = past.reaches().remove(&log).filter(|it| it.time_ms == time_ms);
+    let ledger = Reach { index: stop.index(), time_ms: stop.now_ms };
+    let log = (log, whole.unwrap_or(Reach { index: 0, time_ms }));
+    [(Timeline { role: Role::Ledger, lineage }, ledger), log].into()
 }
 
 fn describe(Life { lineage, first_ms, last_ms }: Life) -> String {
@@ -322,15 +281,11 @@ fn heard_of(logs: &Survey, log: &Archived, lineage: Lineage) -> Vec<Life> {
     heard
 }
 
-/// The log of `identity` that went on after `log`, if the ledger's blocks have ruled it out.
+/// A log of `identity` that comes before `log`, if the ledger's blocks have ruled one out.
 fn passed_over(logs: &Survey, log: &Archived, identity: Identity) -> Option<String> {
-    let later = |other: &Archived| {
-        let lineage = other.lineage.filter(|it| it.identity == identity)?;
-        let is_forced = log.lineage.is_some_and(|own| own.rank() < lineage.rank());
-        let is_later = is_forced || last_record_ms(other) > last_record_ms(log);
-        (is_later && other.digest() != log.digest()).then(|| (last_record_ms(other), lineage))
-    };
-    let (last_ms, lineage) = logs.histories.iter().filter_map(later).max()?;
+    let before = logs.histories.iter().take_while(|other| other.digest() != log.digest());
+    let named = before.filter_map(|other| Some((last_record_ms(other), other.lineage?)));
+    let (last_ms, lineage) = named.filter(|(_, it)| it.identity == identity).max()?;
     Some(format!(
         "the log {lineage} ran until {}, but lacks records of final blocks, so it would be left \
          out with the transactions that only it accepted",

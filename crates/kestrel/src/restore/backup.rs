@@ -11,9 +11,12 @@ use kestrel_log::Log;
 use kestrel_protocol::{Genesis, Position, Role};
 use kestrel_raft::{
     BackupId, Machine,
-    admin::{Contents, Origin},
+    admin::{Contents, Origin, Place},
 };
-use kestrel_retention::SEGMENTS;
+use kestrel_retention::{
+    Lineage, SEGMENTS,
+    epochs::{Reach, Reaches, Timeline},
+};
 
 use super::{date, pairing::LastBlocks};
 
@@ -24,13 +27,18 @@ pub struct Checked {
 }
 
 impl Checked {
-    pub fn read(ledger_file: &Path, log_file: &Path, genesis: &Genesis) -> anyhow::Result<Self> {
+    /// Also returns where in their histories the two copies were taken.
+    pub fn read(
+        ledger_file: &Path,
+        log_file: &Path,
+        genesis: &Genesis,
+    ) -> anyhow::Result<(Self, Reaches)> {
         let origin = |role| Origin { role, genesis: genesis.hash };
         let (input, picker) = ((Contents::open(ledger_file)?, ledger_file), Picker::default());
         let ledger = Contents::scan::<Ledger>(input, origin(Role::Ledger), |table, key, row| {
             picker.keep(table, key, row)
         })?;
-        let blocks = Summary::of(&ledger, picker, genesis)?.blocks;
+        let Summary { blocks, forced_s, .. } = Summary::of(&ledger, picker, genesis)?;
         let (last_blocks, mut rows) = (LastBlocks::of(&blocks), Vec::<(Position, _)>::new());
         let (input, wanted) = ((Contents::open(log_file)?, log_file), last_blocks.records());
         let log = Contents::scan::<Log>(input, origin(Role::Log), |table, key, row| {
@@ -60,7 +68,13 @@ impl Checked {
                  records than the log has"
             );
         }
-        Ok(Self { id, head, at_ms: ledger.place.now_ms })
+        let point = |(role, forced_s, at): (Role, u64, Place)| {
+            let timeline = Timeline { role, lineage: Lineage { identity: id.of, forced_s } };
+            (timeline, Reach { index: at.index(), time_ms: at.now_ms })
+        };
+        let points =
+            [(Role::Ledger, forced_s, ledger.place), (Role::Log, log.place.forced_s(), log.place)];
+        Ok((Self { id, head, at_ms: ledger.place.now_ms }, points.map(point).into()))
     }
 }
 

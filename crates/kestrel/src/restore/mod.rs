@@ -5,17 +5,17 @@
 //! | `pairing` | whether a log has the very records that a ledger's blocks were made from |
 //! | `damage` | reads the newest segments, and says what each lost one costs |
 //! | `backup` | checks a backup's two files |
-//! | `given_up` | whether a history that an older one has outlived may be the chain's |
+//! | `unused` | whether a restored chain took nothing from any client |
 //! | `archive` | picks a ledger and a log from the archive, and says what they would lose |
+//! | `fence` | stops hosts that still write to the archive |
+//! | `provenance` | what `kestrel bootstrap` needs to know of a restore |
 
 pub mod archive;
 pub mod backup;
 pub mod damage;
-mod given_up;
+pub mod fence;
 mod pairing;
+pub mod provenance;
+mod unused;
 
-use std::time::{Duration, UNIX_EPOCH};
-
-pub fn date(unix_ms: u64) -> humantime::Rfc3339Timestamp {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms))
-}
+pub use kestrel_retention::epochs::date;

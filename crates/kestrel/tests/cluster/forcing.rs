@@ -144,41 +144,54 @@ async fn followers_that_are_cut_off_from_a_forced_log_commit_nothing_over_its_lo
     assert_eq!(operator(&net, "harrowgate_getWithdrawal", json!({ "id": id })).await, Value::Null);
 }
 
-#[tokio::test]
-async fn no_block_commits_over_lost_records_before_a_forced_log_has_reached_harrowgate() {
-    // Nothing shows when the verifier has sealed the block, and a cut before that shows nothing.
-    for wait_s in [2, 10, 30] {
-        let mut net = start().await;
-        let (_, id) = hold_what_will_be_lost(&mut net).await;
-        tokio::time::sleep(Duration::from_secs(wait_s)).await;
-        let logs = names(&net, Role::Log);
-        let ledgers = names(&net, Role::Ledger);
-        for name in ledgers.iter().map(String::as_str).chain(["builder-1"]) {
+/// Nothing shows when the verifier has sealed the block, and a cut before that shows nothing. So
+/// three tests wait for different times.
+async fn no_block_commits_before_a_forced_log_has_reached_harrowgate(wait_s: u64) {
+    let mut net = start().await;
+    let (_, id) = hold_what_will_be_lost(&mut net).await;
+    tokio::time::sleep(Duration::from_secs(wait_s)).await;
+    let logs = names(&net, Role::Log);
+    let ledgers = names(&net, Role::Ledger);
+    for name in ledgers.iter().map(String::as_str).chain(["builder-1"]) {
+        set_fault(&net, name, Some(Fault::cut(&logs))).await;
+    }
+    let both = logs.iter().map(String::as_str).chain(["builder-1"]);
+    set_fault(&net, "verifier-1", Some(Fault::cut(both))).await;
+    lose_all_but(&mut net, Role::Log, "log-3").await;
+    let unheard = order(&net, "log-3", &[]).await;
+    if unheard.code != Some(0) {
+        unheard.failed_naming(&["Nothing was changed", "--without-harrowgate"]);
+        // The command reaches Harrowgate, and the forced log never does.
+        for name in &ledgers {
+            set_fault(&net, name, None).await;
+        }
+        order(&net, "log-3", &[]).await.succeeded();
+        for name in &ledgers {
             set_fault(&net, name, Some(Fault::cut(&logs))).await;
         }
-        let both = logs.iter().map(String::as_str).chain(["builder-1"]);
-        set_fault(&net, "verifier-1", Some(Fault::cut(both))).await;
-        lose_all_but(&mut net, Role::Log, "log-3").await;
-        let unheard = order(&net, "log-3", &[]).await;
-        if unheard.code != Some(0) {
-            unheard.failed_naming(&["Nothing was changed", "--without-harrowgate"]);
-            // The command reaches Harrowgate, and the forced log never does.
-            for name in &ledgers {
-                set_fault(&net, name, None).await;
-            }
-            order(&net, "log-3", &[]).await.succeeded();
-            for name in &ledgers {
-                set_fault(&net, name, Some(Fault::cut(&logs))).await;
-            }
-        }
-        start_group(&mut net, Role::Log).await;
-        set_fault(&net, "verifier-1", Some(Fault::cut(&logs))).await;
-        for _ in 0..60 {
-            let paid = operator(&net, "harrowgate_getWithdrawal", json!({ "id": id })).await;
-            assert!(paid.is_null(), "a block committed over lost records");
-            tokio::time::sleep(Duration::from_millis(500)).await;
-        }
     }
+    start_group(&mut net, Role::Log).await;
+    set_fault(&net, "verifier-1", Some(Fault::cut(&logs))).await;
+    for _ in 0..60 {
+        let paid = operator(&net, "harrowgate_getWithdrawal", json!({ "id": id })).await;
+        assert!(paid.is_null(), "a block committed over lost records");
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
+#[tokio::test]
+async fn no_block_commits_over_lost_records_after_a_wait_of_2_s() {
+    no_block_commits_before_a_forced_log_has_reached_harrowgate(2).await;
+}
+
+#[tokio::test]
+async fn no_block_commits_over_lost_records_after_a_wait_of_10_s() {
+    no_block_commits_before_a_forced_log_has_reached_harrowgate(10).await;
+}
+
+#[tokio::test]
+async fn no_block_commits_over_lost_records_after_a_wait_of_30_s() {
+    no_block_commits_before_a_forced_log_has_reached_harrowgate(30).await;
 }
 
 #[tokio::test]

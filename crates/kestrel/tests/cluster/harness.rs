@@ -158,7 +158,18 @@ impl Devnet {
         let usual = SMALL.iter().filter(|(flag, _)| !flags.contains(flag));
         let flags: Vec<_> =
             usual.flat_map(|&(flag, value)| [flag, value]).chain(flags.iter().copied()).collect();
-        let (process, client) = launch(home.path(), &flags).await;
+        Self::launch(home, &flags, _permit).await
+    }
+
+    /// Runs a second cluster in the same test, from the chain that `prepare` puts in its home folder.
+    pub async fn start_beside(&self, prepare: impl AsyncFnOnce(&Path)) -> Self {
+        let home = TempDir::new().unwrap();
+        prepare(home.path()).await;
+        Self::launch(home, &[], PERMITS.try_acquire_many(0).unwrap()).await
+    }
+
+    async fn launch(home: TempDir, flags: &[&str], _permit: SemaphorePermit<'static>) -> Self {
+        let (process, client) = launch(home.path(), flags).await;
         Self {
             client,
             process,

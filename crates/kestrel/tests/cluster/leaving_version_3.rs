@@ -36,6 +36,7 @@ async fn the_archive_of_release_0_3_brings_its_chain_back() {
 #[tokio::test]
 #[ignore = "writes the fixture; KESTREL_RELEASE must name a binary of release 0.3.0"]
 async fn write_the_fixture() {
+    crate::losing_every_disk::converting::write_the_fixtures().await;
     let flags = [ONE_OF_EACH, &["--provers", "8", "--retain", "30s"]].concat();
     let (net, denied) = chain_with_history(&flags).await;
 

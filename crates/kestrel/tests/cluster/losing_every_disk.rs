@@ -1,11 +1,13 @@
 //! With every data folder destroyed, the chain comes back from the archive alone.
 
 mod choosing;
+pub mod converting;
 mod drawing;
 mod lost_objects;
 mod mending;
 mod moving;
 mod numbering;
+mod replacing;
 mod scrubbing;
 
 use std::fs;
@@ -57,6 +59,21 @@ async fn bring_back(net: &mut Devnet, flags: &[&str]) {
     net.run(&["operator", "reopen"]).await.succeeded();
 }
 
+async fn restore_backup(net: &Devnet) {
+    for name in ["log-1", "ledger-1"] {
+        let config = net.node(name).config.to_str().unwrap();
+        net.run(&["restore", "monday", "--config", config]).await.succeeded();
+    }
+}
+
+async fn until_status_says(net: &Devnet, code: i32, words: &str) {
+    let says = async || {
+        let ran = net.run(&["status"]).await;
+        (ran.code == Some(code) && ran.stdout.contains(words)).then_some(())
+    };
+    eventually(&format!("a status that says {words}"), says).await;
+}
+
 async fn is_final(net: &Devnet, hash: B256) -> bool {
     // A node that has committed a new block has every earlier one.
     pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
@@ -72,10 +89,15 @@ fn objects(net: &Devnet, part: &str) -> Vec<std::path::PathBuf> {
         .collect()
 }
 
+async fn until_archived(net: &Devnet) {
+    until_archived_by(net, "").await;
+}
+
 /// Each group stores one piece after another, so the second from now was begun after this call. The
 /// third makes that one safe to rely on when the last is damaged.
-async fn until_archived(net: &Devnet) {
-    let three_more = async |part| {
+async fn until_archived_by(net: &Devnet, history: &str) {
+    let three_more = async |folder| {
+        let part = &format!("{folder}{history}");
         for _ in 0..3 {
             let newest =
                 || objects(net, part).iter().flat_map(|it| it.metadata()?.modified()).max();

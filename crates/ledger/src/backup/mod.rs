@@ -5,7 +5,7 @@
 //! | `snapshots` | copies of the tables |
 //! | `entries` | every Raft entry, in pieces |
 //! | `history` | how much the archive holds of each lineage, by its manifest |
-//! | `histories` | which lineage a restore takes |
+//! | `extents` | what the epochs need to know of them |
 //! | `upload` | the leader stores snapshots and entries |
 //! | `check` | the leader checks that a restore would work |
 //! | `commits` | which blocks the entries commit |
@@ -14,17 +14,18 @@
 mod check;
 mod commits;
 mod entries;
-mod histories;
+mod extents;
 mod history;
 mod restore;
 mod snapshots;
 mod upload;
 
-pub use histories::Histories;
+pub use extents::extents;
+pub(crate) use extents::hold_epoch;
 pub use history::History;
 use kestrel_raft::Replica;
 use kestrel_retention::Lineage;
-pub use restore::{Jump, LAST_BLOCKS, Picker, Source, Summary};
+pub use restore::{LAST_BLOCKS, Picker, Source, Summary};
 pub use snapshots::Snapshot;
 pub(crate) use upload::keep_current;
 

@@ -11,12 +11,13 @@ use kestrel_raft::{
     Bytes, Machine, MemoryTables, Table, Tables,
     admin::{Contents, Origin, Place, Replay},
 };
-use kestrel_retention::{Lineage, Segment, newest_before};
+use kestrel_retention::{Segment, epochs::Jump, newest_before};
 use parking_lot::Mutex;
 
 use super::{
     commits::{Commits, Link},
     entries::Piece,
+    extents::jumps,
     snapshots::Snapshot,
 };
 use crate::rules::{Command, Entry, GenesisConfig, Ledger, ROOT, read_proposal};
@@ -47,37 +48,8 @@ pub struct Summary {
     pub blocks: Vec<Proposal>,
     /// The restores and recoveries that it has been through, the oldest first.
     pub jumps: Vec<Jump>,
-}
-
-#[derive(Clone, Copy)]
-pub struct Jump {
-    /// The [rank](Lineage::rank) of the lineage that it began, or more if clocks were wrong.
-    pub rank: (u64, u64),
-    /// The time of the state that it went on from, rounded up by as much as two seconds. It is 0 if
-    /// the ledger had run on old disks, whose age is unknown.
-    pub from_ms: u64,
-}
-
-impl Jump {
-    /// Those of a ledger whose group was last forced at `forced_s`.
-    pub(super) fn all(ledger: &Ledger, forced_s: u64) -> Vec<Self> {
-        let mut all = Vec::from_iter(ledger.jumps().map(|(rank, from_ms)| Self { rank, from_ms }));
-        if let Some(unforced) = all.last_mut().filter(|_| ledger.recovery().forced_s > forced_s) {
-            unforced.from_ms = 0;
-        }
-        all
-    }
-
-    /// The first that a ledger made after `other` had begun, if it has made one. A recovery's number
-    /// is above every other in the archive, so that shows even against a later generation.
-    pub fn past(other: Lineage, all: &[Self]) -> Option<Self> {
-        let outranking = all.iter().find(|jump| jump.rank > other.rank());
-        outranking.or_else(|| all.iter().find(|jump| jump.rank.1 > other.forced_s)).copied()
-    }
-
-    pub fn is_restore(&self) -> bool {
-        self.rank.1 == 0
-    }
+    /// The number in the name of its lineage.
+    pub forced_s: u64,
 }
 
 impl Summary {
@@ -95,7 +67,8 @@ impl Summary {
         let head = ledger.record().number;
         let numbers = head.saturating_sub(LAST_BLOCKS as u64)..=head;
         let blocks = numbers.filter_map(|number| read_proposal(number, &last)).collect();
-        Self { blocks, jumps: Jump::all(ledger, at.forced_s()) }
+        let forced_s = at.forced_s().max(ledger.recovery().forced_s);
+        Self { blocks, jumps: jumps(ledger, at.forced_s()), forced_s }
     }
 }
 

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    check::{Checker, Finding},
+    check::Checker,
     entries::{Piece, reach},
     history::{History, announce, update_manifests},
     lineage_of,
@@ -187,20 +187,18 @@ impl BackingUp {
             }
             let (began, own) = (Instant::now(), lineage_of(&self.replica));
             let restorable = self.shared.lock().restorable.filter(|(of, _)| *of == own);
-            let (of, last) = ((&self.archive, &self.replica, self.origin), restorable.unzip().1);
-            match checker.check(of, own, last).await {
-                Ok(Some(Finding::Broken(why))) => {
+            let (of, last) = ((&self.archive, self.origin), restorable.unzip().1);
+            match checker.find_break(of, own, last).await {
+                Ok(Some(why)) => {
                     tracing::warn!(why, "the archive needs a new snapshot of the ledger");
                     *self.shared.lock() = Shared { restorable: None, is_broken: true };
                     is_broken = true;
                     self.watch.check_problem(Some(why));
                 }
-                Ok(Some(Finding::Contested(why))) => self.watch.check_problem(Some(why)),
                 // The new snapshot is still on its way.
                 Ok(None) if is_broken && last.is_none() => {}
                 checked => self.watch.check_problem(problem(checked)),
             }
-            self.watch.note(checker.note.clone());
             let pause = began.elapsed() * CHECK_PAUSE_FACTOR;
             sleep(pause.clamp(PIECE_INTERVAL, LONGEST_CHECK_PAUSE)).await;
         }

@@ -18,7 +18,7 @@ use kestrel_protocol::{Role, call};
 use openraft::raft::AppendEntriesRequest;
 use serde::{Deserialize, Serialize};
 
-use super::{Holding, Identify};
+use super::{Holding, Identify, Survivor};
 use crate::{
     FolderState, Identity, Machine, Replica, forced,
     quorum::round::Roll,
@@ -48,6 +48,8 @@ pub struct Inspection {
     configs: Vec<BTreeSet<String>>,
     term: u64,
     boot: BootId,
+    /// The group's time at its last applied entry.
+    time_ms: u64,
     /// The survey asks for this with a call of its own.
     #[serde(skip)]
     identity: Option<Identity>,
@@ -83,6 +85,7 @@ call!(GoOn => (), "/raft/GoOn", &[Role::Operator]);
 pub(crate) async fn inspect<M: Machine>(replica: &Replica<M>) -> Result<Inspection, CallError> {
     let (own, missing) = (replica.0.quorum.sender(), replica.0.quorum.missing());
     let in_touch = replica.0.status.borrow().in_touch;
+    let time_ms = replica.applied().borrow().now_ms;
     let read = replica.0.raft.with_raft_state(move |state| {
         let members = state.membership_state.effective();
         let name = |id| members.get_node(id).map(|member| member.name.clone());
@@ -97,6 +100,7 @@ pub(crate) async fn inspect<M: Machine>(replica: &Replica<M>) -> Result<Inspecti
             configs: configs.map(|ids| ids.iter().filter_map(name).collect()).collect(),
             term: state.vote_ref().leader_id.term,
             boot: own.boot,
+            time_ms,
             identity: None,
         }
     });
@@ -154,6 +158,11 @@ impl GroupSurvey {
     pub fn newest(&self) -> Option<(&str, &Inspection)> {
         let holding = self.present().filter(|(_, replica)| replica.last().is_some());
         holding.max_by_key(|(name, replica)| (replica.last, replica.has_voter(name)))
+    }
+
+    pub fn survivor(&self) -> Option<Survivor> {
+        let (_, best) = self.newest()?;
+        Some(Survivor { holding: best.last()?, identity: best.identity, time_ms: best.time_ms })
     }
 
     pub fn upset(&self) -> Option<Upset<'_>> {
@@ -237,6 +246,7 @@ mod tests {
                 configs: configs.map(|voters| voters.chars().map(String::from).collect()).collect(),
                 term: 1,
                 boot: BootId(0),
+                time_ms: 0,
                 identity: None,
             })
         };

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::AdminError;
 use crate::{
-    Fatal, Machine,
+    Fatal, Identity, Machine, forced,
     order::{Moment, Order},
     quorum::QuorumTracker,
     rejoin::BootId,
@@ -35,8 +35,25 @@ impl fmt::Display for Holding {
     }
 }
 
+/// The data that a forced recovery would go on from.
+#[derive(Clone, Copy, Debug)]
+pub struct Survivor {
+    pub holding: Holding,
+    /// None in a folder of release 0.1.0, or one that waits for `kestrel bootstrap`.
+    pub identity: Option<Identity>,
+    /// The group's time at the last entry that it has applied.
+    pub time_ms: u64,
+}
+
+impl Survivor {
+    /// As [`Replica::forced_s`](crate::Replica::forced_s).
+    pub fn forced_s(&self) -> u64 {
+        forced::unix_s(self.holding.term)
+    }
+}
+
 /// Reads how far the stopped replica in `data_dir` got, and changes nothing.
-pub fn holding<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
+pub fn survivor<M: Machine>(data_dir: &Path) -> Result<Survivor, AdminError> {
     let folder = Folder::of::<M>(data_dir);
     if !folder.is_used() {
         return Err(AdminError::Empty(data_dir.to_owned()));
@@ -45,13 +62,16 @@ pub fn holding<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
         Err(SetupError::DataDirInUse(_)) => Err(fatal(data_dir, kestrel_disk::Error::InUse))?,
         locked => locked?,
     };
-    let last = folder.with_twin(|twin| {
+    let (last, time_ms) = folder.with_twin(|twin| {
         let disk = twin.open()?;
         let log = Log::open(twin.wal(), QuorumTracker::new(0, BootId(0)))?;
-        Ok(log.last().max(disk.checkpoint(&disk.snapshot()).applied))
+        let checkpoint = disk.checkpoint(&disk.snapshot());
+        Ok((log.last().max(checkpoint.applied), checkpoint.now_ms))
     })?;
     match last {
-        Some(last) if last.index > 0 => Ok(last.into()),
+        Some(last) if last.index > 0 => {
+            Ok(Survivor { holding: last.into(), identity: folder.identity()?, time_ms })
+        }
         _ => Err(AdminError::Empty(data_dir.to_owned())),
     }
 }
@@ -61,7 +81,7 @@ pub fn holding<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
 pub fn force_recovery<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
     // A write that is made while this runs must count as later than the order.
     let now = Moment::now();
-    let holding = holding::<M>(data_dir)?;
+    let holding = survivor::<M>(data_dir)?.holding;
     let folder = Folder::of::<M>(data_dir);
     // A restored backup has no other way to start.
     if !folder.is_forced()? || folder.order()?.is_some() {

@@ -292,6 +292,10 @@ impl Folder {
         })
     }
 
+    pub fn identity(&self) -> Result<Option<Identity>, Fatal> {
+        Ok(self.read_header()?.and_then(|header| header.state?.identity()))
+    }
+
     pub fn founders(&self) -> Result<Vec<String>, Fatal> {
         Ok(self.read_header()?.map(|header| header.founders).unwrap_or_default())
     }

@@ -131,7 +131,7 @@ async fn members_that_were_further_on_take_the_survivors_history(stop: fn(&mut G
     let kept = group.client.acknowledged.lock().clone();
     group.client.put(50, 100).await;
     (1..3).for_each(|member| stop(&mut group, member));
-    let holding = |member| admin::holding::<Numbering>(&group.data(member)).unwrap();
+    let holding = |member| admin::survivor::<Numbering>(&group.data(member)).unwrap().holding;
     assert!(holding(0) < holding(1).max(holding(2)));
 
     admin::force_recovery::<Numbering>(&group.data(0)).unwrap();

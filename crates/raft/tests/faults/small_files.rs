@@ -97,7 +97,7 @@ async fn reading_how_far_a_stopped_replica_got_changes_none_of_its_files() {
         BTreeMap::from_iter(files.map(|file| (file.clone(), fs::read(file).unwrap())))
     };
     let before = contents();
-    assert!(admin::holding::<Numbering>(&group.data(0)).unwrap().index > 10);
+    assert!(admin::survivor::<Numbering>(&group.data(0)).unwrap().holding.index > 10);
     assert!(contents() == before);
 }
 

@@ -32,6 +32,7 @@ pub async fn open(node: &Node) -> anyhow::Result<(Arc<History>, Upkeep)> {
         node: node.name.clone(),
         secret: node.own_secret,
         archive: node.open_archive()?,
+        may_upload: !node.is_drill(),
         window: settings.map(|it| it.retain).unwrap_or_default().0,
         turn: (before as u64, names.len() as u64),
         more_keys: Box::new(move |outcome| leg_keys(chain_id, outcome)),

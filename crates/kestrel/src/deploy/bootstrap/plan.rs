@@ -1,6 +1,7 @@
 //! Whether the groups may be started, and from which replicas.
 
 use kestrel_ledger::rules::LAST_GENERATION;
+use kestrel_node::Node;
 use kestrel_protocol::Role;
 use kestrel_raft::{BackupId, FolderState, Identity, admin::Bootstrap};
 
@@ -15,10 +16,14 @@ pub struct Replica {
     pub state: FolderState,
 }
 
-/// The highest figures that any running node reports.
+/// What is known besides the folders and the record.
 #[derive(Clone, Copy, Default)]
 pub struct Seen {
+    /// The highest that any running node reports, or that the operator names.
     pub generation: Option<u64>,
+    /// The operator has named the last generation, so the archive need not.
+    pub is_vouched_for: bool,
+    pub is_drill: bool,
     pub head: Option<u64>,
     pub archive: InArchive,
 }
@@ -28,7 +33,8 @@ pub struct Seen {
 pub enum InArchive {
     #[default]
     Nothing,
-    Unknown,
+    /// It cannot be read whole, so it may have more than this generation.
+    Unknown(u64),
     /// The highest.
     Generation(u64),
 }
@@ -54,6 +60,12 @@ pub enum Refused {
     Archived,
     #[error("only the archive can show that this chain has never been started")]
     ArchiveUnread,
+    #[error(
+        "bootstrap.json may be an old copy, so without the archive a generation could be given \
+         twice. Nothing was changed. Run this again once it can be read, or give --last-generation \
+         with the highest that the chain has had. That is at least {0}"
+    )]
+    GenerationUnknown(u64),
     #[error("generation {0} would be past the last, {LAST_GENERATION}; check --last-generation")]
     NoGenerationLeft(u64),
     #[error(
@@ -81,14 +93,6 @@ pub enum Refused {
     Mismatched { log: Identity, ledger: Identity },
 }
 
-/// The highest generation that the record has given out.
-pub fn generation(record: Record) -> Option<u64> {
-    match record {
-        Record::New => None,
-        Record::Starting { identity, .. } | Record::Started(identity) => Some(identity.generation),
-    }
-}
-
 pub fn make(replicas: &[Replica], record: Option<Record>, seen: Seen) -> Result<Plan, Refused> {
     let of = |role| replicas.iter().filter(move |replica| replica.role == role);
     let identity_of = |role| of(role).filter_map(|replica| replica.state.identity()).max();
@@ -103,7 +107,10 @@ pub fn make(replicas: &[Replica], record: Option<Record>, seen: Seen) -> Result<
         Some(Record::Starting { identity, from }) if identity_of(Role::Log) == Some(identity) => {
             Some(Bootstrap { identity, from })
         }
-        _ => None,
+        _ => {
+            let drill = restored.and_then(backup_in).map(drill_of);
+            drill.filter(|drill| identity_of(Role::Log) == Some(drill.identity))
+        }
     };
     let left = &GROUPS[usize::from(begun.is_some())..];
     let Some(restored) = restored else {
@@ -115,7 +122,7 @@ pub fn make(replicas: &[Replica], record: Option<Record>, seen: Seen) -> Result<
         }
         match (&begun, seen.archive) {
             (None, InArchive::Generation(_)) => return Err(Refused::Archived),
-            (None, InArchive::Unknown) => return Err(Refused::ArchiveUnread),
+            (None, InArchive::Unknown(_)) => return Err(Refused::ArchiveUnread),
             _ => {}
         }
         let order = begun.unwrap_or(Bootstrap { identity: Identity::random(), from: None });
@@ -125,19 +132,43 @@ pub fn make(replicas: &[Replica], record: Option<Record>, seen: Seen) -> Result<
 
     let sources = left.iter().map(|role| only_restored(of(*role), *role, restored));
     let sources = sources.collect::<Result<Vec<_>, _>>()?;
-    let (backup, known) = (sources[0].1, record.and_then(generation).max(seen.generation));
-    let archived = if let InArchive::Generation(highest) = seen.archive { highest } else { 0 };
-    let generation = known.unwrap_or(0).max(archived).max(backup.of.generation).saturating_add(1);
-    if generation > LAST_GENERATION {
-        return Err(Refused::NoGenerationLeft(generation));
-    }
-    let identity = Identity { generation, ..backup.of };
-    let order = begun.unwrap_or(Bootstrap { identity, from: Some(backup) });
+    let backup = sources[0].1;
+    let order = match begun {
+        Some(begun) => begun,
+        None if seen.is_drill => drill_of(backup),
+        None => restore_of(backup, record, seen)?,
+    };
     if sources.iter().any(|(_, backup)| Some(*backup) != order.from) {
         let holdings = sources.iter().map(|(name, backup)| format!("{name} holds {backup}"));
         return Err(Refused::Unpaired(holdings.collect::<Vec<_>>().join(", and ")));
     }
     Ok(Plan::Start { order, first_members: sources.into_iter().map(|(name, _)| name).collect() })
+}
+
+/// The order that starts `backup` in a generation above every one that is known.
+fn restore_of(backup: BackupId, record: Option<Record>, seen: Seen) -> Result<Bootstrap, Refused> {
+    let known = record.and_then(Record::generation).max(seen.generation);
+    let known = known.unwrap_or(0).max(backup.of.generation);
+    let last = match seen.archive {
+        InArchive::Nothing => known,
+        InArchive::Unknown(least) if !seen.is_vouched_for => {
+            return Err(Refused::GenerationUnknown(known.max(least)));
+        }
+        InArchive::Unknown(archived) | InArchive::Generation(archived) => known.max(archived),
+    };
+    match last.saturating_add(1) {
+        generation @ ..=LAST_GENERATION => {
+            Ok(Bootstrap { identity: Identity { generation, ..backup.of }, from: Some(backup) })
+        }
+        generation => Err(Refused::NoGenerationLeft(generation)),
+    }
+}
+
+/// A drill is another group than the chain, so a replica of the chain that meets one does not take
+/// it for a later generation and stop.
+fn drill_of(backup: BackupId) -> Bootstrap {
+    let identity = Identity { id: backup.id, generation: Node::DRILL_GENERATION };
+    Bootstrap { identity, from: Some(backup) }
 }
 
 fn backup_in(replica: &Replica) -> Option<BackupId> {
@@ -231,13 +262,29 @@ mod tests {
     #[test]
     fn the_archive_outweighs_an_old_record() {
         let (new, seen) = (Some(Record::New), |archive| Seen { archive, ..Seen::default() });
-        let [archived, unknown] = [InArchive::Generation(7), InArchive::Unknown].map(seen);
+        let [archived, unknown] = [InArchive::Generation(7), InArchive::Unknown(0)].map(seen);
         assert_eq!(plan("--- ---", new, archived).unwrap_err(), Refused::Archived);
         assert_eq!(plan("--- ---", new, unknown).unwrap_err(), Refused::ArchiveUnread);
         assert_eq!(start("a-- a--", new, archived).0, 8);
         // The log of an interrupted command has begun to archive.
         let starting = Some(Record::Starting { identity: identity(0), from: None });
         assert_eq!(start("00- ---", starting, archived), (0, "ledger-1".into()));
+    }
+
+    #[test]
+    fn without_the_archive_only_the_operator_can_say_which_generation_is_unused() {
+        let started = Some(Record::Started(identity(2)));
+        let unknown = Seen { archive: InArchive::Unknown(0), ..Seen::default() };
+        assert_eq!(plan("a-- a--", started, unknown).unwrap_err(), Refused::GenerationUnknown(2));
+        let named = Seen { generation: Some(4), is_vouched_for: true, ..unknown };
+        assert_eq!(start("a-- a--", started, named).0, 5);
+    }
+
+    #[test]
+    fn a_drill_takes_no_generation_of_the_chain_and_needs_no_archive() {
+        let seen = Seen { archive: InArchive::Unknown(0), is_drill: true, ..Seen::default() };
+        assert_eq!(start("a-- a--", None, seen).0, Node::DRILL_GENERATION);
+        const { assert!(Node::DRILL_GENERATION > LAST_GENERATION) };
     }
 
     #[test]

@@ -12,11 +12,15 @@ use kestrel_protocol::{
 
 use kestrel_retention::RESTORE_LOSS;
 
-use super::{bring_back, destroy, is_final, objects, restore, start_small, until_archived};
+use super::{
+    bring_back, destroy, is_final, objects, restore, restore_backup, start_small, until_archived,
+    until_status_says,
+};
 use crate::harness::{Devnet, coins, eventually, pay};
 
 const PAYEE: Address = Address::repeat_byte(1);
 pub const RAN_AGAIN: &str = "old folders merely ran again";
+const UNDOES_A_RESTORE: &str = "would undo that restore";
 const REACHES_FURTHER: &str = "The archive reaches further";
 
 /// Moves every data folder of a stopped devnet from one extension to another.
@@ -28,14 +32,12 @@ pub fn move_disks(net: &Devnet, from: &str, to: &str) {
     }
 }
 
-/// Stops the devnet, keeps its disks, and starts the backup `monday` on the same archive.
+/// Stops the devnet, keeps its disks, and starts the backup `monday` on the same archive, with
+/// neither `--drill` nor `--replace`.
 pub async fn start_a_drill(net: &mut Devnet) {
     net.stop().await;
     move_disks(net, "", "live");
-    for name in ["log-1", "ledger-1"] {
-        let config = net.node(name).config.to_str().unwrap();
-        net.run(&["restore", "monday", "--config", config]).await.succeeded();
-    }
+    restore_backup(net).await;
     net.resume(&[]).await;
 }
 
@@ -55,19 +57,15 @@ async fn a_restore_that_was_given_up_does_not_take_the_chains_place() {
     until_archived(&net).await;
     end_the_drill(&mut net).await;
     let paid = pay(&net.client, DEV_KEYS[1], PAYEE).await;
-    let is_told = async || {
-        let ran = net.run(&["status"]).await;
-        (ran.code == Some(0) && ran.stdout.contains("restore with --history 0-")).then_some(())
-    };
-    eventually("a note in a status that does not fail", is_told).await;
+    until_status_says(&net, 1, "kestrel bootstrap --replace 2").await;
     until_archived(&net).await;
     destroy(&mut net).await;
 
-    // Without the leaders' notes, as in an archive of release 0.2.0, nothing says which is the chain.
-    let notes = objects(&net, "/ledger/seen/");
-    notes.iter().for_each(|note| fs::remove_file(note).unwrap());
+    // Without the epochs, as in an archive of an earlier release, nothing says which is the chain.
+    let epochs = objects(&net, "/epochs/")[0].parent().unwrap().to_owned();
+    fs::rename(&epochs, net.home().join("epochs")).unwrap();
     let refused = restore(&net, "log-1").await;
-    notes.iter().for_each(|note| fs::write(note, "").unwrap());
+    fs::rename(net.home().join("epochs"), epochs).unwrap();
     refused.failed_naming(&["--history", "generation 0", "generation 1"]);
 
     // Each has a final payment, and old hosts that return after the chain's death leave the same.
@@ -87,16 +85,15 @@ async fn a_drill_that_begins_after_the_chain_has_stopped_does_not_take_its_place
     net.run(&["operator", "reopen"]).await.succeeded();
     until_archived(&net).await;
     destroy(&mut net).await;
-    refused_for_want_of_a_choice(&net, "may be a drill").await;
+    let first = refused_for_want_of_a_choice(&net, "may be a drill").await;
 
-    // The drill goes on with a restore that loses nothing of its own.
+    // The operator picks the drill by mistake. What that gives up can still be named.
     let refused = restore(&net, "log-1").await;
     let listed = refused.stderr.lines().find(|line| line.contains("(generation 1"));
     bring_back(&mut net, &["--history", listed.unwrap().split_whitespace().next().unwrap()]).await;
     until_histories_have_snapshots(&net, 3).await;
     until_archived(&net).await;
     destroy(&mut net).await;
-    let first = refused_for_want_of_a_choice(&net, "may be a drill").await;
     bring_back(&mut net, &["--history", &first]).await;
     assert!(is_final(&net, paid).await, "the drill was restored");
 }
@@ -279,19 +276,14 @@ async fn a_trial_recovery_on_a_disk_from_before_a_restore_does_not_take_the_chai
     fs::remove_dir_all(&ledger.data_dir).ok();
     fs::rename(ledger.data_dir.with_extension("old"), &ledger.data_dir).unwrap();
     let config = ledger.config.to_str().unwrap();
-    net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
-    net.restart("ledger-1");
-    until_histories_have_snapshots(&net, 3).await;
-    let has_noted = async || (objects(&net, "/ledger/seen/0-").len() >= 2).then_some(());
-    eventually("its notes of both others", has_noted).await;
-    net.kill("ledger-1").await;
+    let recover = ["replica", "recover", "--config", config, "--force"];
+    assert!(net.run(&recover[..4]).await.succeeded().contains(UNDOES_A_RESTORE));
+    let archived = objects(&net, "");
+    net.run(&recover).await.failed_naming(&[UNDOES_A_RESTORE, "generation 1", "--replace 1,2"]);
+    assert_eq!(objects(&net, ""), archived);
     fs::remove_dir_all(&ledger.data_dir).unwrap();
 
-    let refused = restore(&net, "ledger-1").await;
-    let listed = refused.stderr.lines().find(|line| line.contains("(generation 1"));
-    let name = listed.and_then(|line| line.split_whitespace().next()).map(str::to_owned);
-    refused.failed_naming(&["may be a drill", "--history"]);
-    bring_back(&mut net, &["--history", &name.unwrap()]).await;
+    bring_back(&mut net, &[]).await;
     assert!(is_final(&net, paid).await);
 }
 
@@ -316,7 +308,7 @@ async fn folders_from_before_a_restore_that_merely_run_again_do_not_take_the_cha
     let before = objects(&net, "/ledger/entries/0-").len();
     net.restart("ledger-1");
     let has_run = async || {
-        let has_noted = !objects(&net, "/ledger/seen/0-").is_empty();
+        let has_noted = !objects(&net, ".contested").is_empty();
         (has_noted && objects(&net, "/ledger/entries/0-").len() > before).then_some(())
     };
     eventually("it to archive again", has_run).await;
@@ -344,12 +336,48 @@ async fn old_hosts_that_take_a_payment_and_are_forced_do_not_take_the_chains_pla
     until_archived(&net).await;
     net.kill("ledger-1").await;
     let config = net.node("ledger-1").config.to_str().unwrap();
-    net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+    let force = ["replica", "recover", "--config", config, "--force"];
+    net.run(&force).await.failed_naming(&[UNDOES_A_RESTORE]);
+    // A group must be able to go on while the archive is away. It claims its epoch later.
+    let [archive, away] = ["archive", "away"].map(|name| net.home().join(".kestrel").join(name));
+    fs::rename(&archive, &away).unwrap();
+    net.run(&force).await.succeeded();
+    fs::rename(&away, &archive).unwrap();
     net.restart("ledger-1");
     until_histories_have_snapshots(&net, 3).await;
+    eventually("its claim", async || objects(&net, "/epochs/3.mark").pop()).await;
     until_archived(&net).await;
     destroy(&mut net).await;
     restore(&net, "log-1").await.failed_naming(&[RAN_AGAIN, "--history", "generation 1"]);
+}
+
+#[tokio::test]
+async fn a_restore_that_replaced_the_chain_is_undone_by_recoveries_that_name_it() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    until_histories_have_snapshots(&net, 1).await;
+    start_a_drill(&mut net).await;
+    net.run(&["bootstrap", "--replace", "1"]).await.succeeded();
+    let undone = pay(&net.client, DEV_KEYS[1], PAYEE).await;
+    until_archived(&net).await;
+    net.stop().await;
+    move_disks(&net, "live", "");
+    for name in ["ledger-1", "log-1"] {
+        let config = net.node(name).config.to_str().unwrap();
+        let force = ["replica", "recover", "--config", config, "--force", "--replace", "3"];
+        net.run(&force).await.succeeded();
+        net.restart(name);
+        net.until_ready(name).await;
+    }
+    until_status_says(&net, 1, "Epoch 4,5").await;
+    until_histories_have_snapshots(&net, 3).await;
+    until_archived(&net).await;
+    net.kill("ledger-1").await;
+    net.kill("log-1").await;
+    move_disks(&net, "", "lost");
+    bring_back(&mut net, &[]).await;
+    assert!(is_final(&net, paid).await && !is_final(&net, undone).await);
 }
 
 #[tokio::test]

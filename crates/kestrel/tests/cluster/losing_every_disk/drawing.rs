@@ -29,14 +29,8 @@ use crate::harness::{Devnet, pay};
 const PAYEE: Address = Address::repeat_byte(1);
 const RESTORES: usize = 5;
 /// The kinds of object that a restore reads. Segments start with their first position.
-const KINDS: [&str; 6] = [
-    "/log/tail/",
-    "/log/0",
-    "/ledger/0",
-    "/ledger/entries/",
-    "/ledger/snapshots/",
-    "/ledger/seen/",
-];
+const KINDS: [&str; 6] =
+    ["/log/tail/", "/log/0", "/ledger/0", "/ledger/entries/", "/ledger/snapshots/", "/epochs/"];
 
 type Copy = BTreeMap<PathBuf, Vec<u8>>;
 
@@ -112,7 +106,10 @@ async fn live_through(net: &mut Devnet, rng: &mut StdRng) -> (Vec<(B256, Instant
             Event::ForcedRecovery => {
                 net.kill("ledger-1").await;
                 let config = net.node("ledger-1").config.to_str().unwrap();
-                net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+                let force =
+                    ["replica", "recover", "--config", config, "--force", "--replace", "1,2"];
+                // The drill was not declared, so a recovery after it has to name it.
+                net.run(&force[..if undone.is_empty() { 5 } else { 7 }]).await.succeeded();
                 net.restart("ledger-1");
                 net.until_ready("ledger-1").await;
                 net.run(&["operator", "reopen"]).await.succeeded();

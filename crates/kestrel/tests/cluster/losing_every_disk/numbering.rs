@@ -7,7 +7,7 @@ use kestrel_node::config::Config;
 use kestrel_raft::admin::{last_recovery, number_recovery};
 use serde_json::json;
 
-use super::{bring_back, destroy, objects, start_small, until_archived};
+use super::{bring_back, destroy, objects, restore_backup, start_small, until_archived};
 use crate::harness::{Devnet, eventually};
 
 async fn until_recovery_is_above(net: &Devnet, least: u64) -> u64 {
@@ -56,10 +56,7 @@ async fn a_recovery_whose_clock_was_ahead_does_not_outnumber_the_next() {
     destroy(&mut net).await;
     let archive = net.home().join(".kestrel/archive");
     fs::remove_dir_all(&archive).and_then(|()| fs::create_dir(archive)).unwrap();
-    for name in ["log-1", "ledger-1"] {
-        let config = net.node(name).config.to_str().unwrap();
-        net.run(&["restore", "monday", "--config", config]).await.succeeded();
-    }
+    restore_backup(&net).await;
     net.resume(&[]).await;
     until_recovery_is_above(&net, restored).await;
 }

@@ -1,46 +1,17 @@
-//! Whether a history that an older one has outlived may be left out without asking.
-//!
-//! It may be a drill, or a restore that was given up. But it may as well be the chain, after whose
-//! death the folders from before its restore have run again. Having the last word shows neither.
+//! Whether a restored chain took nothing from any client, so that leaving it out loses nothing.
 
 use kestrel_archive::Error;
-use kestrel_ledger::backup::{Histories, History, Source};
+use kestrel_ledger::backup::{History, Source};
 use kestrel_log::Log;
 use kestrel_protocol::{Genesis, Position, log::Entry};
-use kestrel_retention::{Archived, Lineage, Survey};
+use kestrel_retention::{Archived, Survey};
 
 use super::archive::{Archives, LOSS_MS};
 
 const RECORDS_AT_ONCE: u64 = 1 << 16;
 
-/// Says why one of the histories that `own` would replace may be the chain's, if one may. None is,
-/// if an older one ran beside it all along, or if it has nothing to lose.
-pub async fn in_doubt(
-    (archives, genesis): (&Archives, &Genesis),
-    (histories, logs): (&Histories, &Survey),
-    own: Lineage,
-) -> anyhow::Result<Option<String>> {
-    'histories: for newer in histories.all.iter().filter(|it| it.life.lineage != own) {
-        let lineage = newer.life.lineage;
-        let Some(first) = histories.older_survivors(newer).next() else { continue };
-        for older in histories.older_survivors(newer) {
-            if histories.ran_beside(&archives.ledger, older, lineage).await? {
-                continue 'histories;
-            }
-        }
-        if !is_unused((archives, genesis), logs, newer).await? {
-            return Ok(Some(format!(
-                "{lineage} may have taken transactions or banks' edits while the older {first} \
-                 was silent, so either it was given up, or it is the chain and old folders merely \
-                 ran again"
-            )));
-        }
-    }
-    Ok(None)
-}
-
 /// Whether it took nothing, with no more of its life unknown than a restore may lose.
-async fn is_unused(
+pub async fn is_unused(
     (archives, genesis): (&Archives, &Genesis),
     logs: &Survey,
     History { life, snapshots, .. }: &History,

@@ -1,0 +1,71 @@
+//! The deployment's `bootstrap.json`.
+
+use std::path::Path;
+
+use kestrel_net::files::{self, Access};
+use kestrel_raft::{BackupId, Identity};
+use serde::{Deserialize, Serialize};
+
+pub const FILE: &str = "bootstrap.json";
+const VERSION: u32 = 1;
+
+/// How far the chain has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Record {
+    New,
+    /// Written before an epoch is claimed or either group is told, so that an interrupted command
+    /// can be finished and no generation is given out twice.
+    Starting {
+        identity: Identity,
+        from: Option<BackupId>,
+    },
+    Started(Identity),
+}
+
+#[derive(Serialize, Deserialize)]
+struct RecordFile {
+    version: u32,
+    chain: Record,
+    /// The last epoch that was claimed from this folder.
+    #[serde(default)]
+    epoch: u64,
+}
+
+fn read_file(folder: &Path) -> anyhow::Result<Option<RecordFile>> {
+    let path = folder.join(FILE);
+    Ok(path.exists().then(|| files::read_versioned(&path, VERSION)).transpose()?)
+}
+
+fn write_file(folder: &Path, chain: Record, epoch: u64) -> anyhow::Result<()> {
+    let file = RecordFile { version: VERSION, chain, epoch };
+    Ok(files::write_json(&folder.join(FILE), &file, Access::Everyone)?)
+}
+
+impl Record {
+    /// None for a deployment from before the file existed.
+    pub fn read(folder: &Path) -> anyhow::Result<Option<Self>> {
+        Ok(read_file(folder)?.map(|file| file.chain))
+    }
+
+    pub fn write(self, folder: &Path) -> anyhow::Result<()> {
+        write_file(folder, self, last_epoch(folder)?)
+    }
+
+    /// The highest generation that it has given out.
+    pub fn generation(self) -> Option<u64> {
+        match self {
+            Self::New => None,
+            Self::Starting { identity, .. } | Self::Started(identity) => Some(identity.generation),
+        }
+    }
+}
+
+pub fn last_epoch(folder: &Path) -> anyhow::Result<u64> {
+    Ok(read_file(folder)?.map_or(0, |file| file.epoch))
+}
+
+/// Keeps `epoch` from being given again, even if the archive goes back to an old copy.
+pub fn note_epoch(folder: &Path, epoch: u64) -> anyhow::Result<()> {
+    Record::read(folder)?.map_or(Ok(()), |chain| write_file(folder, chain, epoch))
+}

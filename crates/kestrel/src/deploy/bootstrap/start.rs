@@ -1,0 +1,167 @@
+//! Claims the epoch of a new or restored chain, and then starts its groups.
+
+use std::{path::Path, time::Duration};
+
+use anstream::eprintln;
+use anyhow::{Context, anyhow, ensure};
+use kestrel_net::Net;
+use kestrel_raft::{
+    FolderState,
+    admin::{self, Bootstrap, last_recovery, number_recovery},
+};
+use kestrel_retention::{
+    Lineage,
+    epochs::{Intent, Source, Timeline},
+};
+
+use super::{
+    Options, Outcome, Record, last_epoch, note_epoch,
+    plan::{self, InArchive, Plan, Replica, Seen},
+    record::FILE,
+};
+use crate::{
+    past::{Archived, BRIEFLY, Inquiry, NumberRecovery, PATIENTLY},
+    restore::provenance::{AskProvenance, Provenance},
+};
+
+const CALL_LIMIT: Duration = Duration::from_secs(60);
+
+/// Replicas that are waiting to be started.
+pub struct Start<'a> {
+    pub net: &'a Net,
+    /// The deployment's.
+    pub folder: &'a Path,
+    pub replicas: &'a [Replica],
+    pub options: &'a Options,
+}
+
+impl Start<'_> {
+    pub async fn run(&self, record: Option<Record>, seen: Seen) -> anyhow::Result<Outcome> {
+        let provenance = self.provenance().await?;
+        let replaces_nothing = self.options.replace.is_empty();
+        ensure!(replaces_nothing || !provenance.is_drill, "--replace: a drill replaces nothing");
+        let needs_archive = !seen.is_vouched_for && !provenance.is_drill;
+        let names = self.replicas.iter().map(|it| &*it.name);
+        let limit = if needs_archive { PATIENTLY } else { BRIEFLY };
+        let inquiry = Inquiry::through(self.net, names, limit).await?;
+        let (archive, unread) = in_archive(&inquiry.archived, record);
+        let seen = Seen { archive, is_drill: provenance.is_drill, ..seen };
+        let plan = plan::make(self.replicas, record, seen).map_err(|refused| match unread {
+            Some(why) => anyhow!("{refused}: {why}"),
+            None => refused.into(),
+        });
+        let (order, first_members) = match plan? {
+            Plan::AlreadyStarted(identity) => return Ok(Outcome::AlreadyStarted(identity)),
+            Plan::Start { order, first_members } => (order, first_members),
+        };
+        // An interrupted command that has started the log has claimed the epoch too.
+        let is_resumed = first_members.len() == 1;
+        let forced_s = match (order.from, last_recovery(self.folder)?) {
+            (None, _) => 0,
+            (_, Some(number)) if is_resumed && !seen.is_drill => number,
+            _ => inquiry.next_recovery(self.folder, &provenance.parents)?,
+        };
+        if !is_resumed && !seen.is_drill {
+            if record.is_none() && !seen.is_vouched_for {
+                let generation = order.identity.generation;
+                eprintln!(
+                    "warning: there is no {FILE}, so this takes generation {generation} to be unused"
+                );
+            }
+            self.claim(&inquiry, &order, forced_s, provenance).await?;
+        }
+        for name in first_members {
+            let told = self.tell(&name, &order, forced_s).await;
+            told.with_context(|| format!("cannot start {name}; run this command again"))?;
+        }
+        let Bootstrap { identity, from } = order;
+        // A drill may run from the real deployment's folder, so it leaves that as it is.
+        if seen.is_drill {
+            return Ok(Outcome::Drill);
+        }
+        Record::Started(identity).write(self.folder)?;
+        Ok(if from.is_some() { Outcome::Restored(identity) } else { Outcome::New(identity) })
+    }
+
+    /// What `kestrel restore` has left with the restored replicas, if there are any.
+    async fn provenance(&self) -> anyhow::Result<Provenance> {
+        let mut all = Vec::new();
+        for Replica { name, state, .. } in self.replicas {
+            if matches!(state, FolderState::Restored(_)) {
+                let asked = self.net.peer(name).call(&AskProvenance, CALL_LIMIT).await;
+                all.push(asked.with_context(|| format!("cannot ask {name} what it holds"))?);
+            }
+        }
+        ensure!(
+            all.iter().all(|it| it.is_drill == all[0].is_drill),
+            "only one group was restored with --drill. Move one data folder aside, and restore it \
+             as the other was"
+        );
+        Ok(all.pop().unwrap_or_default())
+    }
+
+    async fn claim(
+        &self,
+        inquiry: &Inquiry,
+        &Bootstrap { identity, from }: &Bootstrap,
+        forced_s: u64,
+        Provenance { parents, seen, must_be_current, .. }: Provenance,
+    ) -> anyhow::Result<()> {
+        let source = match (from, seen) {
+            (None, _) => Source::Genesis,
+            (_, None) => Source::Backup,
+            (_, Some(seen)) => Source::Archive {
+                seen: Some(seen).filter(|_| !self.options.accept_loss),
+                may_be_old: !must_be_current || self.options.accept_loss,
+            },
+        };
+        let epoch = inquiry.draft(Intent {
+            source,
+            begins: Timeline::both(Lineage { identity, forced_s }).into(),
+            parents,
+            replace: self.options.replace.clone(),
+            last_known: last_epoch(self.folder)?,
+            nonce: rand::random(),
+        })?;
+        if from.is_some() {
+            number_recovery(self.folder, forced_s)?;
+        }
+        Record::Starting { identity, from }.write(self.folder)?;
+        if let Some(epoch) = &epoch {
+            inquiry.reserve(epoch).await?;
+            note_epoch(self.folder, epoch.number)?;
+            inquiry.hear_objections(epoch).await?;
+            inquiry.confirm(epoch).await?;
+            if from.is_some() {
+                inquiry.announce(epoch);
+            }
+        }
+        Ok(())
+    }
+
+    async fn tell(&self, name: &str, order: &Bootstrap, forced_s: u64) -> anyhow::Result<()> {
+        if order.from.is_some() {
+            self.net.peer(name).call(&NumberRecovery(forced_s), CALL_LIMIT).await?;
+        }
+        Ok(admin::bootstrap(self.net, name, order).await?)
+    }
+}
+
+/// What the archive says of the chain's generations, and why if it cannot say.
+fn in_archive(archived: &Archived, record: Option<Record>) -> (InArchive, Option<String>) {
+    let past = match archived {
+        Archived::NoArchive | Archived::Empty => return (InArchive::Nothing, None),
+        Archived::Unread(why) => return (InArchive::Unknown(0), Some(why.clone())),
+        Archived::Found(past) => past,
+    };
+    let highest = past.last_generation().unwrap_or(0);
+    if let Some(number) = past.epochs.unreadable() {
+        return (InArchive::Unknown(highest), Some(format!("its epoch {number} is damaged")));
+    }
+    // This folder's first bootstrap was interrupted after its claim, before either group started.
+    let was_interrupted = matches!(record, Some(Record::Starting { from: None, .. }));
+    match was_interrupted && past.extents.is_empty() && highest == 0 {
+        true => (InArchive::Nothing, None),
+        false => (InArchive::Generation(highest), None),
+    }
+}

@@ -1,0 +1,195 @@
+//! Epochs on real processes: drills, old hosts that were never stopped, old copies and old files.
+
+use std::{collections::BTreeMap, fs, path::PathBuf, process::Command};
+
+use alloy_primitives::Address;
+use kestrel::wallet::DEV_KEYS;
+use kestrel_retention::{RESTORE_LOSS, epochs::date};
+use nix::sys::signal::Signal;
+use serde_json::json;
+
+use super::{
+    bring_back, choosing::RAN_AGAIN, destroy, is_final, objects, restore, restore_backup,
+    restore_with, start_small, until_archived, until_archived_by, until_status_says,
+};
+use crate::harness::{Devnet, eventually, pay};
+
+const PAYEE: Address = Address::repeat_byte(1);
+const REPLICAS: [&str; 2] = ["log-1", "ledger-1"];
+
+fn contents(net: &Devnet) -> BTreeMap<PathBuf, Vec<u8>> {
+    objects(net, "").into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+/// Starts other hosts with the same keys and archive, restored with these `arguments`.
+async fn restore_beside(old: &Devnet, arguments: &[&str]) -> Devnet {
+    old.start_beside(async |home| {
+        let copy = "tar -C \"$0\" -c --exclude=data --exclude=archive --exclude='*.log' \
+            --exclude=cluster.json .kestrel | tar -x && ln -s \"$0\"/.kestrel/archive .kestrel";
+        let mut shell = Command::new("sh");
+        assert!(
+            shell.args(["-c", copy]).arg(old.home()).current_dir(home).status().unwrap().success()
+        );
+        for name in REPLICAS {
+            let config = format!(".kestrel/nodes/{name}/config.toml");
+            let restore = [&["restore", "--config", &config], arguments].concat();
+            crate::harness::kestrel(home, &restore).await.succeeded();
+        }
+    })
+    .await
+}
+
+async fn until_superseded(net: &Devnet) {
+    for name in REPLICAS {
+        let alarm = async || net.client.node_status(net.node(name)).await?.alarm;
+        let alarm = eventually("an old host to stop", alarm).await.to_string();
+        assert!(alarm.contains("superseded") && alarm.contains("Epoch"), "{alarm}");
+    }
+}
+
+#[tokio::test]
+async fn a_drill_writes_nothing_and_a_real_restore_can_take_over_its_hosts() {
+    let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    let record = || fs::read(net.home().join(".kestrel/bootstrap.json")).unwrap();
+    let before = (contents(&net), record());
+
+    bring_back(&mut net, &["--drill"]).await;
+    let rehearsed = pay(&net.client, DEV_KEYS[1], PAYEE).await;
+    // A chain would have sealed and archived a segment by then.
+    tokio::time::sleep(RESTORE_LOSS).await;
+    assert!(is_final(&net, paid).await);
+    until_status_says(&net, 0, "This is a DRILL").await;
+    net.run(&["bootstrap", "--replace", "1"]).await.failed_naming(&["a drill replaces nothing"]);
+    net.run(&["backup", "rehearsal"]).await.succeeded();
+    net.stop().await;
+    let record = fs::read(net.home().join(".kestrel/bootstrap.json")).unwrap();
+    assert!((contents(&net), record) == before, "the drill has left a trace");
+
+    REPLICAS.iter().for_each(|name| fs::remove_dir_all(&net.node(name).data_dir).unwrap());
+    let config = net.node("log-1").config.to_str().unwrap();
+    net.run(&["restore", "rehearsal", "--config", config]).await.failed_naming(&["--drill"]);
+    bring_back(&mut net, &[]).await;
+    assert!(is_final(&net, paid).await && !is_final(&net, rehearsed).await);
+    assert_eq!(net.status().await["generation"], 1);
+}
+
+#[tokio::test]
+async fn a_restore_stops_the_hosts_that_it_names_and_keeps_what_they_archived() {
+    let mut old = start_small(&["--logs", "1"]).await;
+    let paid = pay(&old.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&old).await;
+    until_status_says(&old, 0, "Epoch 1 in the archive").await;
+    let mut new = restore_beside(&old, &["--from-archive", "--replace", "1"]).await;
+    until_superseded(&old).await;
+    new.run(&["operator", "reopen"]).await.succeeded();
+    let later = pay(&new.client, DEV_KEYS[1], PAYEE).await;
+    until_archived(&old).await;
+    destroy(&mut new).await;
+    destroy(&mut old).await;
+
+    bring_back(&mut old, &[]).await;
+    assert!(is_final(&old, paid).await && is_final(&old, later).await);
+}
+
+/// Restores a backup while the old hosts are too silent to object, and then lets them go on.
+async fn restore_beside_paused(old: &Devnet) -> Devnet {
+    old.run(&["backup", "monday"]).await.succeeded();
+    until_archived(old).await;
+    REPLICAS.iter().for_each(|name| old.signal(name, Signal::SIGSTOP));
+    let new = restore_beside(old, &[old.home().join("monday").to_str().unwrap()]).await;
+    REPLICAS.iter().for_each(|name| old.signal(name, Signal::SIGCONT));
+    new.run(&["operator", "reopen"]).await.succeeded();
+    until_status_says(&new, 1, "kestrel bootstrap --replace 1").await;
+    new
+}
+
+#[tokio::test]
+async fn old_hosts_that_outlive_a_restored_chain_do_not_take_its_place() {
+    let mut old = start_small(&["--logs", "1"]).await;
+    let mut new = restore_beside_paused(&old).await;
+    pay(&new.client, DEV_KEYS[0], PAYEE).await;
+    until_archived_by(&old, "1-").await;
+    destroy(&mut new).await;
+    // Nobody has named them, so they have not stopped.
+    pay(&old.client, DEV_KEYS[1], PAYEE).await;
+    until_archived(&old).await;
+    destroy(&mut old).await;
+    restore(&old, "ledger-1").await.failed_naming(&[RAN_AGAIN, "--history", "generation 1"]);
+}
+
+#[tokio::test]
+async fn naming_old_hosts_later_stops_them_and_settles_which_history_is_the_chain() {
+    let mut old = start_small(&["--logs", "1"]).await;
+    let mut new = restore_beside_paused(&old).await;
+    let given_up = pay(&old.client, DEV_KEYS[1], PAYEE).await;
+    new.run(&["bootstrap", "--replace", "7"]).await.failed_naming(&["no epoch 7"]);
+    new.run(&["bootstrap", "--replace", "2"]).await.failed_naming(&["--replace 1"]);
+    new.run(&["bootstrap", "--replace", "1"]).await.succeeded();
+    until_superseded(&old).await;
+    let paid = pay(&new.client, DEV_KEYS[0], PAYEE).await;
+    until_status_says(&new, 0, "Epoch 3 in the archive").await;
+    until_archived(&old).await;
+    destroy(&mut new).await;
+    destroy(&mut old).await;
+
+    bring_back(&mut old, &[]).await;
+    assert!(is_final(&old, paid).await && !is_final(&old, given_up).await);
+}
+
+#[tokio::test]
+async fn a_source_that_ends_before_the_operators_time_is_refused() {
+    let now = || date(kestrel_net::unix_ms()).to_string();
+    let mut net = start_small(&["--logs", "1"]).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    until_archived(&net).await;
+    let ran = now();
+    until_archived(&net).await;
+    destroy(&mut net).await;
+
+    let later = date(kestrel_net::unix_ms() + 60_000).to_string();
+    for name in REPLICAS {
+        let refused = restore_with(&net, name, &["--not-before", &later, "--accept-loss"]).await;
+        refused.failed_naming(&["--not-before", "would be lost", &later]);
+        let config = net.node(name).config.to_str().unwrap();
+        let refused =
+            net.run(&["restore", "monday", "--config", config, "--not-before", &ran]).await;
+        refused.failed_naming(&["--not-before", "would be lost"]);
+        assert!(!net.node(name).data_dir.exists());
+    }
+    for unclear in ["yesterday", "2027-01-08", "2027-01-08T09:30:00", "1969-01-01T00:00:00Z"] {
+        restore_with(&net, "log-1", &["--not-before", unclear]).await.failed_naming(&["a zone"]);
+    }
+    // The same reading of a clock is an hour later in the west, and an hour earlier in the east.
+    let west = ran.replace('Z', "-01:00");
+    restore_with(&net, "log-1", &["--not-before", &west]).await.failed_naming(&["would be lost"]);
+    restore_with(&net, "log-1", &["--not-before", &later.replace('Z', "+01:00")]).await.succeeded();
+    restore_with(&net, "ledger-1", &["--not-before", &ran]).await.succeeded();
+}
+
+#[tokio::test]
+async fn an_old_record_gives_no_generation_twice_even_while_the_archive_is_away() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    let [record, archive, away] =
+        ["bootstrap.json", "archive", "away"].map(|name| net.home().join(".kestrel").join(name));
+    let old_record = fs::read(&record).unwrap();
+    net.run(&["backup", "monday"]).await.succeeded();
+    destroy(&mut net).await;
+    restore_backup(&net).await;
+    net.resume(&[]).await;
+    destroy(&mut net).await;
+    // Only its epoch shows that generation 1 has been given.
+    objects(&net, "/1-").iter().for_each(|object| fs::remove_file(object).unwrap());
+    fs::write(&record, old_record).unwrap();
+    fs::rename(&archive, &away).unwrap();
+
+    restore_backup(&net).await;
+    REPLICAS.iter().for_each(|name| net.restart(name));
+    net.run(&["bootstrap"]).await.failed_naming(&["given twice", "--last-generation"]);
+    fs::rename(&away, &archive).unwrap();
+    net.run(&["bootstrap", "--replace", "1,2"]).await.succeeded();
+    net.until_ready("ledger-1").await;
+    assert_eq!(net.status().await["generation"], json!(2));
+}

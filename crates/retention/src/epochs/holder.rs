@@ -1,0 +1,127 @@
+//! Looks at the epochs for as long as a replica leads, and reports where its history stands.
+
+use std::{future::ready, time::Duration};
+
+use kestrel_archive::{Archive, Error};
+use kestrel_net::CallError;
+use kestrel_node::{Alarm, Node};
+use kestrel_protocol::{Role, call};
+use kestrel_raft::{Machine, Replica};
+use serde::{Deserialize, Serialize};
+use tokio::{sync::watch, time::sleep};
+
+use super::{
+    ClaimError, Extents, Own, Past, Timeline, epochs_archive,
+    tenure::{Standing, Tenure},
+};
+
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+const LEADER_POLL: Duration = Duration::from_millis(50);
+
+/// Asks a group's leader which history it has.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AskTimeline;
+call!(AskTimeline => Timeline, "/retention/AskTimeline", &[Role::Operator]);
+
+/// Runs beside a replica's uploads. `extents` reads how much of each history the chain's folder
+/// holds, for the replica's own group at least.
+pub async fn hold_epoch<M: Machine, Reading: Future<Output = Result<Extents, Error>>>(
+    (node, replica): (&Node, &Replica<M>),
+    own: impl Fn() -> Own,
+    extents: impl Fn(Archive) -> Reading,
+) {
+    // The role has opened the same archive, and does not start if it cannot.
+    let Some(chain) = node.open_archive().ok().flatten() else { return };
+    let (store, extents) = (epochs_archive(&chain), || extents(chain.clone()));
+    let (led, leading) = watch::channel(None);
+    node.net.handle(move |_, AskTimeline| {
+        let unknown = || CallError::Unavailable("this replica does not lead".into());
+        ready(leading.borrow().ok_or_else(unknown))
+    });
+    let (mut tenure, mut report) = (Tenure::default(), Report::default());
+    loop {
+        // A leader that has been deposed, or has yet to apply its own recovery, speaks for nobody.
+        let is_leading = replica.status().borrow().leading;
+        if !is_leading || replica.barrier().await.is_err() {
+            led.send_replace(None);
+            report = Report::default();
+            report.publish(node);
+            sleep(LEADER_POLL).await;
+            continue;
+        }
+        let own = own();
+        led.send_replace(Some(own.timeline));
+        match tenure.look(&store, &own, extents(), rand::random()).await {
+            Ok(standing @ (Standing::Chain(number) | Standing::Contested(number))) => {
+                if tenure.has_just_read() || report.epoch != Some(number) {
+                    let extents = extents().await.unwrap_or_default();
+                    let past = Past { epochs: tenure.epochs.clone(), extents };
+                    report = Report::of(&past, &own, standing != Standing::Chain(number));
+                }
+            }
+            Ok(Standing::Replaced(by)) => node.health.raise(replaced(own.timeline, by)),
+            Ok(Standing::Conflicting(with)) => node.health.raise(conflict(own.timeline, with)),
+            Ok(Standing::Unrecorded) | Err(ClaimError::Lost) => report = Report::default(),
+            Err(ClaimError::Archive(why)) => {
+                let problem = format!("the {} cannot check its epoch: {why}", node.role);
+                report = Report { problem: Some(problem), ..Report::default() };
+            }
+        }
+        report.publish(node);
+        sleep(LOOK_INTERVAL).await;
+    }
+}
+
+fn replaced(own: Timeline, by: u64) -> Alarm {
+    let detail = format!("Epoch {by} in the archive has replaced this replica's history, {own}.");
+    Alarm::new("superseded", detail)
+}
+
+fn conflict(own: Timeline, with: u64) -> Alarm {
+    let detail = format!(
+        "This replica's history, {own}, began without the archive, where epoch {with} has given \
+         its generation to another restore."
+    );
+    Alarm::new("epoch_conflict", detail)
+}
+
+/// What a leader's status says of its epoch.
+#[derive(Default)]
+struct Report {
+    epoch: Option<u64>,
+    problem: Option<String>,
+    /// Something to know before a restore, which is no fault.
+    note: Option<String>,
+}
+
+impl Report {
+    fn of(past: &Past, Own { timeline, jumps, .. }: &Own, is_contested: bool) -> Self {
+        let heads = past.heads(*timeline);
+        let (flag, number) = (past.replace_flag(&heads), past.epochs.number_of(*timeline));
+        let problem = is_contested.then(|| {
+            format!(
+                "another cluster has written to this archive beside epoch {number}, so a restore \
+                 would need --history. If this one is the chain, run `kestrel bootstrap {flag}`, \
+                 which stops the other"
+            )
+        });
+        let would_ask = timeline.role == Role::Ledger
+            && !past.dropped(&Vec::from_iter(heads), jumps).is_empty();
+        let note = would_ask.then(|| {
+            format!(
+                "The archive has events of another history that nobody has given up, so restore \
+                 with --history {}, or give them up now with `kestrel bootstrap {flag}`",
+                timeline.lineage
+            )
+        });
+        Self { epoch: Some(number), problem, note }
+    }
+
+    fn publish(&self, node: &Node) {
+        let failing = metrics::gauge!(format!("kestrel_{}_epoch_failing", node.role));
+        failing.set(u8::from(self.problem.is_some()));
+        node.health.set("epoch", self.epoch);
+        node.health.set("epochProblem", &self.problem);
+        node.health.set("archiveNote", &self.note);
+    }
+}

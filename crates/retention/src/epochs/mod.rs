@@ -1,0 +1,48 @@
+//! The archive's record of which history is the chain.
+//!
+//! A restore or a forced recovery leaves two histories in the archive, and nothing in their contents
+//! says which one the operator meant to keep. So each of those commands records an [`Epoch`]: the
+//! histories that it begins, where they left their parents, and what the operator gave up.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `record` | the types that are stored |
+//! | `register` | all the epochs of one chain, and what they mean for a running leader |
+//! | `draft` | the next epoch, or the reason to refuse it |
+//! | `choice` | which histories a restore takes, and what that would drop |
+//! | `convert` | epochs for histories that began without one |
+//! | `store` | reading and claiming epochs, in steps that may be interrupted anywhere |
+//! | `tenure` | what a leader does about them, in one look |
+//! | `holder` | the leader's loop of those looks, and its status |
+//!
+//! Only the last three do any I/O.
+//!
+//! # Invariants
+//!
+//! - A record or a mark is created only if it is absent, so no number is given twice, and an epoch
+//!   is either used or void for good.
+//! - A history is stopped only by a used epoch for which the operator named it. Silence is not death,
+//!   since a live chain may only have lost the archive.
+//! - A restore drops no archived event unless an epoch, or the operator, has given that event up.
+
+mod choice;
+mod convert;
+mod draft;
+mod holder;
+mod record;
+mod register;
+#[cfg(test)]
+mod simulation;
+mod store;
+mod tenure;
+
+pub use choice::{Chain, TooOld, Undecided, check_not_before};
+pub use convert::Jump;
+pub use draft::{Intent, Refusal, Source};
+pub use holder::{AskTimeline, hold_epoch};
+pub use record::{Cause, Epoch, Extent, Reach, Reaches, Timeline, date};
+pub use register::{Epochs, Extents, Past};
+pub use store::{
+    ClaimError, OBJECTION_WAIT, check_for_objections, confirm, epochs_archive, read, reserve,
+};
+pub use tenure::Own;

@@ -1,0 +1,135 @@
+//! A seeded search over what operators, leaders and the store can do to one chain's epochs.
+//!
+//! Commands and leaders run the real code of this module. A seed picks which of them makes its next
+//! call to the store, whether that call fails or lands late, and who is killed between two calls.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `bucket` | the store, with its faults |
+//! | `world` | groups, their uploads, and the checks |
+//! | `commands` | restores, drills, forced recoveries and declarations |
+//!
+//! `KESTREL_EPOCH_SEEDS=FROM..TO` runs other seeds.
+
+mod bucket;
+mod commands;
+mod world;
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    rc::Rc,
+    task::{Context, Waker},
+};
+
+use futures::{FutureExt, future::LocalBoxFuture};
+use rand::Rng;
+
+use self::world::World;
+
+const STEPS: usize = 600;
+const COMMANDS_AT_ONCE: usize = 2;
+
+type Shared = Rc<RefCell<World>>;
+
+/// A command, or one look of the leader of this group.
+struct Task {
+    group: Option<usize>,
+    work: LocalBoxFuture<'static, ()>,
+}
+
+struct Run {
+    world: Shared,
+    tasks: Vec<Task>,
+}
+
+impl Run {
+    fn below(&self, bound: usize) -> usize {
+        self.world.borrow_mut().rng.random_range(0..bound)
+    }
+
+    fn step(&mut self) {
+        let groups = self.world.borrow().groups.len();
+        // Most of what happens is to the newest groups.
+        let group = self.below(groups).max(self.below(groups));
+        match self.below(100) {
+            0..3 => self.start_commands(),
+            3..9 => self.start_look(group),
+            9..15 => self.world.borrow_mut().acknowledge(group),
+            15..21 => self.world.borrow_mut().upload(group),
+            21..24 => self.world.borrow_mut().upset(group),
+            _ if self.tasks.is_empty() => {}
+            24 => drop(self.tasks.swap_remove(self.below(self.tasks.len()))),
+            _ => self.advance(self.below(self.tasks.len())),
+        }
+    }
+
+    /// Two that start together read the same past, as two operators may.
+    fn start_commands(&mut self) {
+        let running = self.tasks.iter().filter(|it| it.group.is_none()).count();
+        for _ in running..=self.below(COMMANDS_AT_ONCE) {
+            let work = commands::any(self.world.clone()).boxed_local();
+            self.tasks.push(Task { group: None, work });
+        }
+    }
+
+    fn start_look(&mut self, group: usize) {
+        if self.tasks.iter().all(|it| it.group != Some(group)) {
+            let work = world::look(self.world.clone(), group).boxed_local();
+            self.tasks.push(Task { group: Some(group), work });
+        }
+    }
+
+    fn advance(&mut self, task: usize) {
+        if self.tasks[task].work.poll_unpin(&mut Context::from_waker(Waker::noop())).is_ready() {
+            self.tasks.swap_remove(task);
+        }
+    }
+
+    fn finish(&mut self, work: impl Future<Output = ()> + 'static) {
+        self.tasks = vec![Task { group: None, work: work.boxed_local() }];
+        while !self.tasks.is_empty() {
+            self.advance(0);
+        }
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        if let Some(world) = self.world.try_borrow().ok().filter(|_| std::thread::panicking()) {
+            println!("{}", world.trace.join("\n"));
+        }
+    }
+}
+
+#[test]
+fn every_seed_keeps_the_promises_of_epochs() {
+    let seeds = std::env::var("KESTREL_EPOCH_SEEDS").unwrap_or("0..1500".into());
+    let (from, to) = seeds.split_once("..").expect("FROM..TO");
+    let mut counts = BTreeMap::<_, u64>::new();
+    for seed in from.parse().unwrap()..to.parse().unwrap() {
+        let mut run = Run { world: Rc::new(World::new(seed).into()), tasks: Vec::new() };
+        run.finish(commands::genesis(run.world.clone()));
+        (0..STEPS).for_each(|_| run.step());
+        run.finish(commands::put_everything_right(run.world.clone()));
+        run.world.borrow().counts.iter().for_each(|(it, n)| *counts.entry(*it).or_default() += n);
+    }
+    println!("{counts:#?}");
+    for outcome in [
+        "restored the archive with no flag",
+        "restored a backup",
+        "forced",
+        "declared",
+        "fenced",
+        "drilled",
+        "asked for --history",
+        "refused an old copy",
+        "refused to undo a restore",
+        "a leader objected",
+        "went on without the archive",
+        "stopped",
+        "contested",
+    ] {
+        assert!(counts.contains_key(outcome), "no seed has reached: {outcome}");
+    }
+}
