@@ -11,7 +11,7 @@ Probe = tuple[str, str | None, Json, Json]
 SERVED: Json = {"code": None}
 PAST_LIMIT: Json = {"code": -32005}
 BAD_PARAMETER: Json = {"code": -32602}
-NOT_SERVED = ["eth_sendTransaction", "eth_sign", "eth_signTransaction", "eth_simulateV1"]
+NOT_SERVED = ["eth_sendTransaction", "eth_sign", "eth_signTransaction", "txpool_status"]
 NOT_SERVED += ["eth_fillTransaction", "eth_getStorageValues", "eth_getBlockAccessList"]
 NOT_SERVED += ["eth_config", "eth_capabilities"]
 UNKNOWN = "0x" + "ab" * 32
@@ -53,6 +53,9 @@ def of_kestrel(world: World) -> Iterator[Probe]:
             request("eth_feeHistory", "0x1", "latest", [50] * count),
             wanted,
         )
+    for count, wanted in ((0, BAD_PARAMETER), (256, SERVED), (257, {"code": -38026})):
+        simulation = request("eth_simulateV1", {"blockStateCalls": [{}] * count})
+        yield f"{count} simulated blocks", None, simulation, wanted
     for method in NOT_SERVED:
         yield method, None, request(method), {"code": -32601}
     yield "an unknown filter", None, request("eth_getFilterChanges", "0x1"), {"code": -32000}
