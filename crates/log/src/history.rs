@@ -6,10 +6,11 @@
 use bytes::Bytes;
 use kestrel_protocol::{
     Position,
-    batch::{Batch, BatchHeader},
+    batch::{Batch, BatchHeader, EncodedLogBatch},
+    encoding,
     log::Record,
 };
-use kestrel_raft::{ReadTables, decode, encode};
+use kestrel_raft::{ReadTables, decode};
 use kestrel_retention::{Segment, holding};
 
 use crate::v1::chunks;
@@ -144,9 +145,8 @@ impl Frame {
     ) -> Self {
         let first = batches.first().map_or(from, |batch| batch.first);
         let next = batches.last().map_or(from, |batch| batch.end);
-        let (start, end) =
-            (encode(&(first, batches.len())), encode(&(log_end.max(next), generation)));
-        let parts = [&start[..]].into_iter().chain(batches.iter().map(StoredBatch::batch));
-        Self { bytes: Vec::from_iter(parts.chain([&end[..]])).concat().into(), next }
+        let batches = Vec::from_iter(batches.iter().map(StoredBatch::batch)).concat().into();
+        let message = EncodedLogBatch { first, batches, end: log_end.max(next), generation };
+        Self { bytes: encoding::encode(&message).expect("bytes can be encoded").into(), next }
     }
 }

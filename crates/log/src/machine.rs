@@ -176,7 +176,8 @@ impl Log {
     /// What a follower at `from` is sent next from the tables, in generation 0.
     pub fn read(&self, from: Position, tables: &dyn ReadTables) -> LogBatch {
         let batches = history::find(tables, from).one_frame().unwrap_or_default();
-        decode(&Frame::join(from, &batches, self.end(), 0).bytes)
+        let frame = Frame::join(from, &batches, self.end(), 0);
+        kestrel_protocol::encoding::decode(&frame.bytes).expect("it was just encoded")
     }
 
     fn serve(

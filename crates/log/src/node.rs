@@ -124,7 +124,7 @@ fn serve_followers(net: &Net, replica: &Replica<Log>, feed: &Arc<Feed>) {
     let plain = feed.clone();
     net.handle_encoded_stream(move |caller, FollowLog { from }| {
         let batches = follow(&plain, caller, from);
-        ready(batches.map(|batches| batches.map(|bytes| Ok(Encoded::from_postcard(bytes)))))
+        ready(batches.map(|batches| batches.map(|bytes| Ok(Encoded::from_bytes(bytes)))))
     });
     let (signer, log, feed) = (net.clone(), replica.clone(), feed.clone());
     net.handle_stream(move |caller, FollowSignedLog { from }| {

@@ -1,8 +1,9 @@
-//! Postcard as a gRPC codec.
+//! The protocol's [`encoding`] as a gRPC codec.
 
 use std::marker::PhantomData;
 
 use bytes::{Buf, BufMut, Bytes};
+use kestrel_protocol::encoding;
 use serde::{Serialize, de::DeserializeOwned};
 use tonic::{
     Status,
@@ -21,11 +22,11 @@ impl<T: Serialize> Encoded<T> {
     pub fn new(reply: &T) -> Result<Self, CallError> {
         // The handler has run, so a reply that cannot be sent leaves the caller in doubt.
         let bytes = encode(reply).map_err(|error| CallError::InDoubt(format!("reply: {error}")))?;
-        Ok(Self::from_postcard(bytes))
+        Ok(Self::from_bytes(bytes))
     }
 
-    /// Takes bytes that are already a `T` in postcard.
-    pub fn from_postcard(bytes: Bytes) -> Self {
+    /// Takes bytes that are already an encoded `T`.
+    pub fn from_bytes(bytes: Bytes) -> Self {
         Self(bytes, PhantomData)
     }
 }
@@ -37,7 +38,7 @@ impl<T> Clone for Encoded<T> {
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Result<Bytes, CallError> {
-    let bytes = postcard::to_stdvec(message).map_err(|e| CallError::Invalid(e.to_string()))?;
+    let bytes = encoding::encode(message).map_err(|e| CallError::Invalid(e.to_string()))?;
     if bytes.len() > MAX_MESSAGE_BYTES {
         let size = bytes.len();
         return Err(CallError::Invalid(format!("{size} bytes; the limit is {MAX_MESSAGE_BYTES}")));
@@ -46,15 +47,15 @@ pub(crate) fn encode(message: &impl Serialize) -> Result<Bytes, CallError> {
 }
 
 /// Sends bytes from [`encode`], so that a retry encodes nothing, and receives `T`.
-pub(crate) struct Postcard<T>(PhantomData<fn() -> T>);
+pub(crate) struct Messages<T>(PhantomData<fn() -> T>);
 
-impl<T> Default for Postcard<T> {
+impl<T> Default for Messages<T> {
     fn default() -> Self {
         Self(PhantomData)
     }
 }
 
-impl<T: DeserializeOwned + Send + 'static> Codec for Postcard<T> {
+impl<T: DeserializeOwned + Send + 'static> Codec for Messages<T> {
     type Encode = Bytes;
     type Decode = T;
     type Encoder = Self;
@@ -69,7 +70,7 @@ impl<T: DeserializeOwned + Send + 'static> Codec for Postcard<T> {
     }
 }
 
-impl<T> Encoder for Postcard<T> {
+impl<T> Encoder for Messages<T> {
     type Item = Bytes;
     type Error = Status;
 
@@ -80,14 +81,14 @@ impl<T> Encoder for Postcard<T> {
     }
 }
 
-impl<T: DeserializeOwned> Decoder for Postcard<T> {
+impl<T: DeserializeOwned> Decoder for Messages<T> {
     type Item = T;
     type Error = Status;
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<T>, Status> {
         let bytes = buffer.copy_to_bytes(buffer.remaining());
         metrics::counter!("kestrel_net_received_bytes_total").increment(bytes.len() as u64);
-        postcard::from_bytes(&bytes)
+        encoding::decode(&bytes)
             .map(Some)
             .map_err(|error| Status::internal(format!("undecodable message: {error}")))
     }

@@ -2,6 +2,7 @@
 
 use std::{io, net::SocketAddr, path::PathBuf};
 
+use kestrel_protocol::encoding;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
@@ -39,14 +40,14 @@ impl From<CallError> for Status {
             CallError::Denied(_) => Code::PermissionDenied,
             CallError::Invalid(_) => Code::InvalidArgument,
         };
-        Status::with_details(code, "", postcard::to_stdvec(&error).unwrap_or_default().into())
+        Status::with_details(code, "", encoding::encode(&error).unwrap_or_default().into())
     }
 }
 
 impl From<Status> for CallError {
     /// A status that no node wrote comes from the transport, which cannot know what was applied.
     fn from(status: Status) -> Self {
-        postcard::from_bytes(status.details())
+        encoding::decode(status.details())
             .unwrap_or_else(|_| Self::InDoubt(status.message().to_owned()))
     }
 }

@@ -37,7 +37,7 @@ use tonic::{Status, body::Body, client::Grpc, metadata::MetadataValue};
 
 use crate::{
     CallError, MAX_MESSAGE_BYTES,
-    codec::{self, Postcard},
+    codec::{self, Messages},
     connect::{DIAL_TIMEOUT, Unfinished},
     listen::HANDSHAKE_TIMEOUT,
     net::{Link, Tasks},
@@ -356,7 +356,7 @@ impl Peer {
             request.metadata_mut().insert(GROUP, group.clone());
         }
         let path = PathAndQuery::from_static(C::PATH);
-        let exchange = grpc.streaming(request, path, Postcard::<C::Reply>::default());
+        let exchange = grpc.streaming(request, path, Messages::<C::Reply>::default());
         let Some(response) = wait.on(exchange).await else {
             abandonment.is_clogged = kind != Kind::Small;
             return Err(self.silent());

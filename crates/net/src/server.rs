@@ -19,7 +19,7 @@ use tonic::{Status, body::Body, server::Grpc};
 
 use crate::{
     CallError, MAX_MESSAGE_BYTES, Net, Replies,
-    codec::{Encoded, Postcard},
+    codec::{Encoded, Messages},
     listen,
     peer::{
         BULK, CONNECTION_WINDOW_BYTES, FRAME_BYTES, GROUP, LAST_RESORT, LEADER, STREAM_WINDOW_BYTES,
@@ -138,7 +138,7 @@ impl Routes {
                 }
             });
             let mut grpc =
-                Grpc::new(Postcard::<C>::default()).max_decoding_message_size(MAX_MESSAGE_BYTES);
+                Grpc::new(Messages::<C>::default()).max_decoding_message_size(MAX_MESSAGE_BYTES);
             async move { grpc.streaming(service, request).await }.boxed()
         };
         let route =

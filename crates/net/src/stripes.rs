@@ -135,7 +135,7 @@ impl Invited {
         let outlets = invited.get_mut(&key).filter(|outlets| outlets.len() < STRIPES.into());
         outlets.ok_or_else(broken)?.push((number.parse().map_err(invalid)?, outlet));
         let items = stream::poll_fn(move |cx| items.poll_recv(cx));
-        Ok(items.map(|item| Ok(Encoded::from_postcard(item))).boxed())
+        Ok(items.map(|item| Ok(Encoded::from_bytes(item))).boxed())
     }
 }
 
@@ -164,7 +164,7 @@ impl Spreader {
                     None => return Ok(None),
                 },
             };
-            Ok(Some((Encoded::from_postcard(item), (this, replies))))
+            Ok(Some((Encoded::from_bytes(item), (this, replies))))
         });
         items.boxed()
     }

@@ -99,3 +99,37 @@ impl<'de> de::Visitor<'de> for ByVersion {
         Ok(Amendment { version, params, recoveries })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::{Address, B256};
+
+    use super::*;
+    use crate::{SecretKey, encoding};
+
+    fn amendment(version: u32) -> Amendment {
+        let key = SecretKey::from(B256::repeat_byte(1)).public();
+        let recoveries = Recoveries { generation: 1, ledger_forced_s: 2, log_forced_s: 3 };
+        Amendment::new(version, Params::new(Address::ZERO, key, key)).after(recoveries)
+    }
+
+    /// The fixtures of earlier releases pin the bytes of the parameters.
+    #[test]
+    fn only_version_4_adds_the_recoveries_to_the_bytes_that_are_hashed() {
+        let params = postcard::to_stdvec(&amendment(3).params).unwrap();
+        let hashed = |version| postcard::to_stdvec(&amendment(version)).unwrap();
+        assert_eq!(hashed(3), [&[3], &params[..]].concat());
+        assert_eq!(hashed(4), [&[4], &params[..], &[1, 2, 3]].concat());
+    }
+
+    #[test]
+    fn amendments_of_both_forms_come_back_from_every_encoding() {
+        let all = vec![amendment(3), amendment(4), amendment(3)];
+        let read: [Vec<Amendment>; 3] = [
+            postcard::from_bytes(&postcard::to_stdvec(&all).unwrap()).unwrap(),
+            encoding::decode(&encoding::encode(&all).unwrap()).unwrap(),
+            serde_json::from_value(serde_json::json!(all)).unwrap(),
+        ];
+        read.iter().for_each(|read| assert_eq!(*read, all));
+    }
+}

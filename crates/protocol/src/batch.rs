@@ -180,23 +180,33 @@ impl Batch {
 
 /// A [`LogBatch`] as it is sent.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct EncodedLogBatch {
-    first: Position,
-    batches: Vec<Batch>,
-    end: Position,
-    generation: u64,
+pub struct EncodedLogBatch {
+    pub first: Position,
+    /// One [`Batch`] after another, in postcard, as the log stores them.
+    pub batches: Bytes,
+    pub end: Position,
+    pub generation: u64,
 }
 
-impl From<EncodedLogBatch> for LogBatch {
-    fn from(EncodedLogBatch { first, batches, end, generation }: EncodedLogBatch) -> Self {
-        let records = batches.into_iter().flat_map(Batch::into_records).collect();
-        Self { first, records, end, generation }
+impl TryFrom<EncodedLogBatch> for LogBatch {
+    type Error = postcard::Error;
+
+    fn try_from(encoded: EncodedLogBatch) -> postcard::Result<Self> {
+        let EncodedLogBatch { first, batches, end, generation } = encoded;
+        let (mut records, mut rest) = (Vec::new(), &batches[..]);
+        while !rest.is_empty() {
+            let batch: Batch;
+            (batch, rest) = postcard::take_from_bytes(rest)?;
+            records.extend(batch.into_records());
+        }
+        Ok(Self { first, records, end, generation })
     }
 }
 
 impl From<LogBatch> for EncodedLogBatch {
     fn from(LogBatch { first, records, end, generation }: LogBatch) -> Self {
-        Self { first, batches: vec![Batch::Records(records)], end, generation }
+        let batch = postcard::to_stdvec(&Batch::Records(records)).expect("records can be encoded");
+        Self { first, batches: batch.into(), end, generation }
     }
 }
 

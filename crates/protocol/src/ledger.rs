@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::holds::HoldUpdate;
 use crate::{
     BlockHash, HoldPoint, NodeTag, Position, Proposal, PublicKey, Reason, Recoveries, Role,
-    SecretKey, Signature, Submission, attest, call,
+    SecretKey, Signature, Submission, attest, call, encoding,
 };
 
 /// Asks whether legs could be held now, and holds nothing. The reply is the first one's failure,
@@ -177,18 +177,18 @@ pub struct SignedUpdate {
 
 impl SignedUpdate {
     pub fn sign(chain_id: u64, update: &LedgerUpdate, ledger: &SecretKey) -> Self {
-        let encoded = postcard::to_stdvec(update).expect("an update can be encoded");
+        let encoded = encoding::encode(update).expect("an update can be encoded");
         Self { signature: ledger.sign(Self::digest(chain_id, &encoded)), encoded: encoded.into() }
     }
 
     /// The update, if Harrowgate signed it.
     pub fn open(&self, chain_id: u64, ledger: &PublicKey) -> Option<LedgerUpdate> {
         let is_signed = ledger.signed(Self::digest(chain_id, &self.encoded), &self.signature);
-        is_signed.then(|| postcard::from_bytes(&self.encoded).ok())?
+        is_signed.then(|| encoding::decode(&self.encoded).ok())?
     }
 
     fn digest(chain_id: u64, encoded: &[u8]) -> B256 {
-        attest::digest("kestrel/ledger-update/2", chain_id, &[encoded])
+        attest::digest("kestrel/ledger-update/4", chain_id, &[encoded])
     }
 }
 

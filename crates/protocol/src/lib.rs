@@ -9,8 +9,8 @@
 //! 4. A prover makes a [`Proof`], and each participant's verifier a [`Confirmation`].
 //! 5. The builder hands all of it to Harrowgate as one [`Submission`].
 //!
-//! Every type round-trips through postcard, which carries it between nodes and onto disks, so
-//! fields and variants are never reordered. What protocol version 1 stored is read through [`v1`].
+//! Fields and variants are never reordered, and [`encoding`] says where one may be added. What
+//! protocol version 1 stored is read through [`v1`].
 
 mod amendment;
 pub mod apps;
@@ -19,6 +19,7 @@ pub mod batch;
 mod block;
 mod call;
 mod changes;
+pub mod encoding;
 pub mod gateway;
 pub mod genesis;
 pub mod holds;

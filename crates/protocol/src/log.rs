@@ -268,7 +268,7 @@ call!(FollowLog => LogBatch, "/log/Follow", Role::FOLLOWERS);
 
 /// Consecutive records, which decoding unpacks. A batch with none is a heartbeat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "EncodedLogBatch", into = "EncodedLogBatch")]
+#[serde(try_from = "EncodedLogBatch", into = "EncodedLogBatch")]
 pub struct LogBatch {
     pub first: Position,
     pub records: Vec<Record>,
@@ -304,7 +304,7 @@ pub struct SignedBatch {
 impl SignedBatch {
     /// What the replica signs.
     pub fn message(sent_ms: u64, encoded: &[u8]) -> Vec<u8> {
-        [b"kestrel/log-batch/2".as_slice(), &sent_ms.to_be_bytes(), encoded].concat()
+        [b"kestrel/log-batch/4".as_slice(), &sent_ms.to_be_bytes(), encoded].concat()
     }
 }
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kestrel_net::Net;
-use kestrel_protocol::Call;
+use kestrel_protocol::{Call, encoding};
 use openraft::{
     async_runtime::WatchReceiver,
     errors::{ClientWriteError, RaftError},
@@ -17,7 +17,6 @@ use tokio::{
 use crate::{
     Error, Machine, Status,
     apply::Applier,
-    decode,
     elect::Elections,
     queue::{Done, Priority, Queue},
     quorum::QuorumTracker,
@@ -63,7 +62,9 @@ impl<M: Machine> Proposer<M> {
         let leader = status.clone();
         let to_leader = Queue::start(FORWARD_SPACING, move |commands, priority| {
             let done = ask_leader(net.clone(), Forward(commands, priority), leader.clone());
-            async { Ok(done.await?.map(|reply| decode(&reply))) }
+            let decode =
+                |reply: Bytes| encoding::decode(&reply).expect("it answers a known command");
+            async move { Ok(done.await?.map(decode)) }
         });
         Self { to_raft, to_leader, status }
     }

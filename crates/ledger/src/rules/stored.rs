@@ -1,13 +1,13 @@
 //! How the machine's fields are kept in the table [`ROOT`].
 //!
-//! Releases 0.1.0 to 0.3.0 each added a row, and those three are frozen. To add a field, give it a row
-//! of its own, which is absent for as long as the field has its opening value. No stored byte changes
-//! then, and until a command sets the field, the last release can still open the tables.
+//! Releases 0.1.0 to 0.3.0 each added a row, and those three are frozen. Later rows are
+//! [`Extensible`], and each is absent until its version is active. So until then no stored byte
+//! changes.
 
 use std::{borrow::Cow, collections::BTreeMap};
 
 use alloy_primitives::B256;
-use kestrel_protocol::{Amount, PublicKey, Recoveries};
+use kestrel_protocol::{Amount, PublicKey, Recoveries, encoding::Extensible};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -98,7 +98,9 @@ impl Ledger {
         if let Some(row) = read(THIRD_ROW, tables) {
             self.take_third_row(row);
         }
-        if let Some(VersionsRow { active, head_recoveries }) = read(VERSIONS_ROW, tables) {
+        if let Some(Extensible(VersionsRow { active, head_recoveries })) =
+            read(VERSIONS_ROW, tables)
+        {
             (self.versions.active, self.versions.head_recoveries) = (active, head_recoveries);
         }
     }
@@ -117,7 +119,8 @@ impl Ledger {
         }
         if self.is_active(4) {
             let Versions { active, head_recoveries, .. } = self.versions;
-            tables.put(ROOT, VERSIONS_ROW, encode(&VersionsRow { active, head_recoveries }));
+            let row = Extensible(VersionsRow { active, head_recoveries });
+            tables.put(ROOT, VERSIONS_ROW, encode(&row));
         }
     }
 

@@ -3,8 +3,7 @@
 use std::pin::Pin;
 
 use futures::StreamExt;
-use kestrel_protocol::log::LogBatch;
-use kestrel_raft::decode;
+use kestrel_protocol::{encoding::decode, log::LogBatch};
 use parking_lot::Mutex;
 
 use super::*;
@@ -36,7 +35,7 @@ impl Served {
     }
 
     fn follow(&self, role: Role, from: u64) -> Batches {
-        self.feed.clone().follow(role, Position(from)).map(|bytes| decode(&bytes)).boxed()
+        self.feed.clone().follow(role, Position(from)).map(|bytes| decode(&bytes).unwrap()).boxed()
     }
 
     fn append(&self, ids: std::ops::Range<u64>, bytes: usize) {

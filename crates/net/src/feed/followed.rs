@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use kestrel_protocol::{
-    Call, Params, PublicKey, Role,
+    Call, Params, PublicKey, Role, encoding,
     judge::{FollowSources, SourceBatch},
     ledger::{FollowLedger, LedgerUpdate, SignedUpdate},
     log::{FollowLog, FollowSignedLog, LogBatch, SignedBatch},
@@ -117,8 +117,7 @@ impl Followed for FollowLog {
         if net.topology().node(&name).is_none_or(|node| node.role != Role::Log) {
             return Err(BadBatch::UnlistedSigner(name));
         }
-        let batch: LogBatch =
-            postcard::from_bytes(&signed.encoded).map_err(|_| BadBatch::Unsigned)?;
+        let batch: LogBatch = encoding::decode(&signed.encoded).map_err(|_| BadBatch::Unsigned)?;
         let time_ms = if batch.first < self.from { STANDSTILL } else { signed.sent_ms };
         Ok((self.accept(batch, net, &())?.0, Some(time_ms)))
     }

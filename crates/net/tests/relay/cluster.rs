@@ -136,7 +136,7 @@ pub fn cuts(first: Position, end: Position) -> LogBatch {
 }
 
 pub fn sign(signer: &Net, batch: &LogBatch) -> SignedBatch {
-    signer.sign_batch(postcard::to_stdvec(batch).unwrap().into(), batch.end.0)
+    signer.sign_batch(kestrel_protocol::encoding::encode(batch).unwrap().into(), batch.end.0)
 }
 
 pub fn entry(index: u64) -> HoldEntry {

@@ -72,7 +72,7 @@ async fn records_that_a_relay_changed_are_not_taken() {
     let log = cluster.log.net.clone();
     let lie = move |request: &FollowSignedLog| {
         let mut signed = sign(&log, &cuts(request.from, Position(request.from.0 + 5)));
-        signed.encoded = postcard::to_stdvec(&censored(request)).unwrap().into();
+        signed.encoded = kestrel_protocol::encoding::encode(&censored(request)).unwrap().into();
         signed
     };
     assert_named(follower_after(&cluster, lie).await).await;

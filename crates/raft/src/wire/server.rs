@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{Stream, StreamExt, TryStreamExt};
 use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_node::Node;
-use kestrel_protocol::{Call, Role};
+use kestrel_protocol::{Call, Role, encoding};
 use openraft::raft::VoteResponse;
 use tokio::sync::{Mutex, mpsc};
 use tokio_stream::wrappers::UnboundedReceiverStream;
@@ -21,7 +21,7 @@ use crate::{
     apply,
     clock::ReadClock,
     copy::{Copies, hold_until_caught_up, pins},
-    elect, encode,
+    elect,
     evidence::HistoryCheck,
     identity::Gate,
     order::DiskState,
@@ -69,7 +69,7 @@ pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
     });
     server.handle(|server, _, Forward(commands, priority)| async move {
         let done = server.replica.0.proposer.lead(commands, priority).await;
-        Ok(done.map(|done| done.map(|reply| encode(&reply))))
+        Ok(done.map(|done| done.map(|reply| encoding::encode(&reply).expect("it encodes").into())))
     });
     server.handle(|server, _, ReadIndex| async move {
         Ok(server.replica.0.reads.last_commit(true).await)

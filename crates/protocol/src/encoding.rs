@@ -1,0 +1,112 @@
+//! The encoding to which fields can be added, so that nodes of two releases can work together.
+//!
+//! Calls between nodes use it, and so does any stored value that is wrapped in [`Extensible`]. It is
+//! postbag's slim format: postcard, with a count of fields and a length before each struct.
+//!
+//! - To add a field, put it last in a struct or variant with named fields, with `#[serde(default)]`.
+//!   An older reader skips it, and a newer one takes the default from an older writer.
+//! - Add a variant last. An older reader fails on it, so send it only once its version is active.
+//!   The same goes for a field that a reader must not ignore, as any in a Raft command.
+//! - Tuples, unit structs and bare numbers cannot grow. Replace their call with a new one.
+//!
+//! Whatever is hashed, or stored without that wrapper, is plain postcard and frozen, even if a call
+//! carries it too. `journal/an-encoding-that-can-grow.md` compares the alternatives.
+
+use std::ops::Deref;
+
+use alloy_primitives::Bytes;
+use postbag::cfg::Slim;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, de::DeserializeOwned, ser};
+
+pub use postbag::Error;
+
+/// Without a header, an enum's variant can be put before a value that is encoded already.
+const FORMAT: Slim = Slim::new().with_header(false);
+
+pub fn encode(value: &impl Serialize) -> Result<Vec<u8>, Error> {
+    postbag::to_vec(FORMAT, value)
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    postbag::from_slice(FORMAT, bytes)
+}
+
+/// A value that can gain fields inside one that cannot, such as a Raft entry or a table's row.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Extensible<T>(pub T);
+
+impl<T> Deref for Extensible<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+impl<T: Serialize> Serialize for Extensible<T> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(&encode(&self.0).map_err(ser::Error::custom)?)
+    }
+}
+
+impl<'de, T: DeserializeOwned> Deserialize<'de> for Extensible<T> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        decode(&Bytes::deserialize(from)?).map(Self).map_err(de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Old {
+        name: String,
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct New {
+        name: String,
+        #[serde(default)]
+        deputies: Vec<String>,
+    }
+
+    fn old() -> Old {
+        Old { name: "north".into() }
+    }
+
+    fn new(deputies: usize) -> New {
+        New { name: "north".into(), deputies: vec!["south".into(); deputies] }
+    }
+
+    /// Stores a value in postcard with a number after it, and reads both back.
+    fn read_stored<T: DeserializeOwned>(value: impl Serialize) -> (T, u32) {
+        let row = postcard::to_stdvec(&(Extensible(value), 7u32)).unwrap();
+        let (Extensible(read), after) = postcard::from_bytes(&row).unwrap();
+        (read, after)
+    }
+
+    #[test]
+    fn a_stored_value_gains_a_field_without_moving_what_follows_it() {
+        assert_eq!(read_stored(old()), (new(0), 7));
+        // The longer one spans several of the format's 64 KiB chunks.
+        for deputies in [1, 50_000] {
+            assert_eq!(read_stored(new(deputies)), (old(), 7));
+            assert_eq!(read_stored(new(deputies)), (new(deputies), 7));
+        }
+    }
+
+    #[test]
+    fn a_message_that_is_cut_short_is_not_taken_for_an_older_one() {
+        let whole = encode(&new(2)).unwrap();
+        for length in 0..whole.len() {
+            assert!(decode::<New>(&whole[..length]).is_err(), "{length}");
+        }
+    }
+
+    #[test]
+    fn a_false_length_is_an_error_and_not_an_allocation() {
+        let huge = encode(&(1u64 << 50)).unwrap();
+        assert!(decode::<Bytes>(&huge).is_err() && decode::<Vec<New>>(&huge).is_err());
+    }
+}
