@@ -195,7 +195,7 @@ impl World {
     }
 
     pub fn bank(&self, name: &str) -> BankId {
-        self.ledger.genesis_config().bank(name).unwrap()
+        self.ledger.machine.registry().bank(name).unwrap()
     }
 
     pub fn any_bank(&mut self) -> BankId {

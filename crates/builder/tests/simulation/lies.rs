@@ -50,11 +50,11 @@ impl World {
         amount: Amount,
     ) -> Question {
         let recipient = self.ledger.allocation(allocation).and_then(|found| found.recipient());
-        let config = self.ledger.genesis_config();
+        let registry = self.ledger.machine.registry();
         let leg = Leg {
             kind: LegKind::Withdrawal,
             sender: Address::ZERO,
-            recipient: recipient.map_or(BANKS[0], |bank| config.name(Party::Bank(bank))).into(),
+            recipient: recipient.map_or(BANKS[0], |bank| registry.name(Party::Bank(bank))).into(),
             id: U256::from(self.clients.next_serial()).into(),
             allocation,
             amount,

@@ -53,7 +53,7 @@ pub struct Promises {
 }
 
 fn cash(ledger: &Store<Ledger>) -> Amount {
-    let accounts = ledger.genesis_config().banks().map(|bank| ledger.machine.account(bank));
+    let accounts = ledger.machine.registry().banks().map(|bank| ledger.machine.account(bank));
     accounts.map(|account| account.free + account.allocated).sum::<Amount>()
         + ledger.machine.backing()
 }

@@ -77,6 +77,7 @@ impl From<Error> for ErrorObjectOwned {
                         (-32000, Some("commandId"))
                     }
                     CommandError::ExpiryInPast => (-32000, Some("expiresAt")),
+                    CommandError::InvalidName | CommandError::NameInUse => (-32000, Some("bank")),
                     _ => (-32000, None),
                 };
                 (code, refusal.into(), field)

@@ -15,7 +15,7 @@ use super::{
     error::Error,
     limits::{FIELDS, NAME_BYTES},
 };
-use crate::rules::{BankId, GenesisConfig};
+use crate::rules::{BankId, Registry};
 
 /// How much of a client's own text an error repeats.
 const QUOTED_CHARS: usize = 200;
@@ -142,13 +142,9 @@ impl<'a> Fields<'a> {
         })
     }
 
-    pub fn bank(
-        &mut self,
-        field: &'static str,
-        genesis_config: &GenesisConfig,
-    ) -> Result<BankId, Error> {
+    pub fn bank(&mut self, field: &'static str, registry: &Registry) -> Result<BankId, Error> {
         let name = self.name(field)?;
-        genesis_config.bank(&name).ok_or(Error::Unknown { field, what: "bank", name })
+        registry.bank(&name).ok_or(Error::Unknown { field, what: "bank", name })
     }
 
     /// The page size in `limit`.

@@ -55,11 +55,10 @@ impl Api {
         fields.finish()?;
 
         let (query, replica) = (Query { bank, state, side, after, limit }, self.replica.clone());
-        let answer = self.history(move |tables, genesis_config| {
+        let answer = self.history(move |tables, registry| {
             let Page { found, cursor } =
                 query.among_open(&replica).unwrap_or_else(|| query.in_statement(&replica, tables));
-            let found =
-                found.iter().map(|(_, id, found)| views::allocation(*id, found, genesis_config));
+            let found = found.iter().map(|(_, id, found)| views::allocation(*id, found, registry));
             let numbering = replica.read(|ledger, _| ledger.numbering(Party::Bank(bank)));
             let cursor = cursor.map(|cursor| Quantity::from(numbering.number(cursor)));
             render(&json!({ "allocations": found.collect::<Vec<_>>(), "cursor": cursor }))

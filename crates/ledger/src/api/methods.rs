@@ -58,6 +58,7 @@ pub enum Change {
     RemoveConfirmer,
     RotateToken,
     LiftBar,
+    AddBank,
 }
 
 impl Change {
@@ -76,7 +77,8 @@ impl Change {
             | Self::SetConfirmer
             | Self::RemoveConfirmer
             | Self::RotateToken
-            | Self::LiftBar => party == Party::Operator,
+            | Self::LiftBar
+            | Self::AddBank => party == Party::Operator,
         }
     }
 }

@@ -34,7 +34,7 @@ impl Api {
                 json!({ "number": number, "hash": head.hash, "time": time, "generation": generation })
             }),
             Read::GetParty => {
-                self.summary(fields, |_| json!({ "party": self.genesis_config.name(party) }))
+                self.summary(fields, |ledger| json!({ "party": ledger.registry().name(party) }))
             }
             Read::GetConfirmers => self.get_confirmers(fields).await,
             Read::GetBacking => self.summary(fields, |ledger| {
@@ -42,8 +42,7 @@ impl Api {
                 json!({ "balance": Quantity(ledger.backing()), "blockNumber": number })
             }),
             Read::ListBanks => self.summary(fields, |ledger| {
-                let banks = self.genesis_config.banks();
-                let banks = banks.map(|bank| views::balance(bank, ledger, &self.genesis_config));
+                let banks = ledger.registry().banks().map(|bank| views::balance(bank, ledger));
                 json!({ "banks": banks.collect::<Vec<_>>() })
             }),
             Read::ListBars => self.summary(fields, |ledger| {
@@ -61,8 +60,7 @@ impl Api {
 
     /// Whose business a call is about: the caller's own, unless the operator names a `bank`.
     pub fn subject(&self, caller: Party, fields: &mut Fields) -> Result<Party, Error> {
-        let named =
-            fields.optional("bank", |fields, name| fields.bank(name, &self.genesis_config))?;
+        let named = fields.optional("bank", |fields, name| fields.bank(name, &self.registry()))?;
         match named.map(Party::Bank) {
             Some(bank) if caller == bank || caller == Party::Operator => Ok(bank),
             Some(_) => Err(CommandError::Forbidden.into()),
@@ -84,7 +82,7 @@ impl Api {
 
     fn get_balance(&self, party: Party, mut fields: Fields) -> Answer {
         let bank = self.subject_bank(party, &mut fields)?;
-        self.summary(fields, |ledger| views::balance(bank, ledger, &self.genesis_config))
+        self.summary(fields, |ledger| views::balance(bank, ledger))
     }
 
     fn get_allocation(&self, party: Party, deposit: bool, mut fields: Fields) -> Answer {
@@ -98,7 +96,7 @@ impl Api {
             } else {
                 CommandError::AllocationMissing
             })?;
-        Ok(views::allocation_or_deposit(id, &found, &self.genesis_config))
+        Ok(views::allocation_or_deposit(id, &found, &self.registry()))
     }
 
     async fn get_withdrawal(&self, party: Party, mut fields: Fields<'_>) -> Answer {
@@ -112,7 +110,7 @@ impl Api {
         });
         let found = found.await?;
         let found = found.filter(|found| may_see(party, found.owner, found.payee));
-        let view = found.and_then(|found| views::withdrawal(id, &found, &self.genesis_config));
+        let view = found.and_then(|found| views::withdrawal(id, &found, &self.registry()));
         // Only the archive knows whose a withdrawal from before version 3 is. If `null` did not need
         // it too, its failure would tell a bank that other banks' withdrawal exists.
         if view.is_none() && party != Party::Operator {
@@ -173,12 +171,12 @@ impl Api {
         fields.finish()?;
         let (numbering, recent) =
             self.replica.read(|ledger, _| (ledger.numbering(party), ledger.updates(party, after)));
-        let answer = self.history(move |view, genesis_config| {
+        let answer = self.history(move |view, registry| {
             let last = numbering.number(recent.last).into();
             let updates = recent.read(limit, view);
             render(&views::UpdatePage {
                 base: Some(numbering.base()).filter(|base| *base > 0).map(Into::into),
-                updates: views::updates(party, &numbering, after, &updates, genesis_config),
+                updates: views::updates(party, &numbering, after, &updates, registry),
                 last,
             })
         });

@@ -34,7 +34,7 @@ use super::{
 };
 use crate::{
     reader::{Reader, Turns},
-    rules::{CommandError, GenesisConfig, Ledger, Party, token_hash},
+    rules::{CommandError, GenesisConfig, Ledger, Party, Registry, token_hash},
 };
 
 const TOKEN_MEMORY: Duration = Duration::from_millis(100);
@@ -52,6 +52,8 @@ pub struct Api {
     pub writer: Writer,
     /// Tokens that were valid a moment ago, and when.
     recent_tokens: Mutex<B256Map<(Party, Instant)>>,
+    /// A copy that saves most writes a wait for the machine, and when it was taken.
+    recent_registry: Mutex<Option<(Arc<Registry>, Instant)>>,
     pub subscriptions: Budget,
     pub old_repeats: Budget,
     pub old_updates: Budget,
@@ -75,9 +77,9 @@ pub fn router(
             replica,
             reader.clone(),
             settings.live_state_bytes() / ALLOCATION_BYTES,
-            genesis_config.banks().count(),
         ),
         recent_tokens: Mutex::default(),
+        recent_registry: Mutex::default(),
         subscriptions: Budget::new(SUBSCRIPTIONS),
         old_repeats: Budget::new(OLD_REPEATS),
         old_updates: Budget::new(OLD_UPDATES),
@@ -209,6 +211,22 @@ impl Api {
         Ok(party)
     }
 
+    /// The banks as this replica has them, which may be out of date.
+    pub fn registry(&self) -> Arc<Registry> {
+        self.replica.read(|ledger, _| ledger.registry().clone())
+    }
+
+    /// As [`Api::registry`], but it seldom waits for the machine, and may lack the newest banks.
+    pub fn likely_registry(&self) -> Arc<Registry> {
+        let recent = self.recent_registry.lock().clone();
+        if let Some((registry, _)) = recent.filter(|(_, seen)| seen.elapsed() < TOKEN_MEMORY) {
+            return registry;
+        }
+        let registry = self.registry();
+        *self.recent_registry.lock() = Some((registry.clone(), Instant::now()));
+        registry
+    }
+
     /// Catches up with every acknowledged write, and then checks the token.
     pub async fn admit(
         &self,
@@ -241,9 +259,13 @@ impl Api {
     /// Runs a read that may take long, a few at a time and without holding up the machine.
     pub async fn history<T: Send + 'static>(
         &self,
-        read: impl Fn(&dyn ReadTables, &GenesisConfig) -> T + Send + 'static,
+        read: impl Fn(&dyn ReadTables, &Registry) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let genesis_config = self.genesis_config.clone();
-        Ok(self.reader.read(Some(&self.turns), move |tables| read(tables, &genesis_config)).await?)
+        let replica = self.replica.clone();
+        // The registry is read after the tables were taken, so it has every bank that they name.
+        let read = move |tables: &dyn ReadTables| {
+            read(tables, &replica.read(|ledger, _| ledger.registry().clone()))
+        };
+        Ok(self.reader.read(Some(&self.turns), read).await?)
     }
 }

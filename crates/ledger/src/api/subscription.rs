@@ -98,7 +98,8 @@ impl Subscription {
                     updates = read.await?;
                     turn = sink.turn().await;
                 }
-                let view = views::updates(*party, &numbering, place, &updates, &api.genesis_config);
+                let registry = api.registry();
+                let view = views::updates(*party, &numbering, place, &updates, &registry);
                 sink.send(render(&view)).await;
                 drop(turn);
                 place += updates.len() as u64;

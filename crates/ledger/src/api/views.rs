@@ -8,7 +8,7 @@ use serde::{Serialize, Serializer};
 use serde_json::{Value, json, value::RawValue};
 
 use crate::rules::{
-    About, Allocation, BankId, Bar, Closure, GenesisConfig, Kind, Ledger, Numbering, Party, Payee,
+    About, Allocation, BankId, Bar, Closure, Kind, Ledger, Numbering, Party, Payee, Registry,
     SettledLeg, Settlement, State, Update,
 };
 
@@ -32,10 +32,10 @@ impl Serialize for Quantity {
     }
 }
 
-pub fn balance(bank: BankId, ledger: &Ledger, genesis_config: &GenesisConfig) -> Value {
+pub fn balance(bank: BankId, ledger: &Ledger) -> Value {
     let account = ledger.account(bank);
     json!({
-        "bank": genesis_config.name(Party::Bank(bank)),
+        "bank": ledger.registry().name(Party::Bank(bank)),
         "free": Quantity(account.free),
         "allocated": Quantity(account.allocated),
         "frozen": account.frozen,
@@ -91,13 +91,13 @@ struct Pending {
 pub fn allocation<'a>(
     id: B256,
     allocation: &Allocation,
-    genesis_config: &'a GenesisConfig,
+    registry: &'a Registry,
 ) -> AllocationView<'a> {
     let state = allocation.state();
     AllocationView {
         id,
-        owner: genesis_config.name(Party::Bank(allocation.owner)),
-        recipient: recipient(allocation.payee, genesis_config),
+        owner: registry.name(Party::Bank(allocation.owner)),
+        recipient: recipient(allocation.payee, registry),
         drawer: allocation.drawer.address.map_or(Drawer::Any("any"), Drawer::Only),
         show_funds: allocation.drawer.sees_funds.then_some(true),
         amount: Quantity(allocation.amount),
@@ -125,17 +125,13 @@ struct DepositView<'a> {
     closes_by: Option<Quantity>,
 }
 
-pub fn allocation_or_deposit(
-    id: B256,
-    found: &Allocation,
-    genesis_config: &GenesisConfig,
-) -> Box<RawValue> {
+pub fn allocation_or_deposit(id: B256, found: &Allocation, registry: &Registry) -> Box<RawValue> {
     if found.payee != Payee::Backing {
-        return render(&allocation(id, found, genesis_config));
+        return render(&allocation(id, found, registry));
     }
     render(&DepositView {
         id,
-        bank: genesis_config.name(Party::Bank(found.owner)),
+        bank: registry.name(Party::Bank(found.owner)),
         wallet: found.drawer.address,
         amount: Quantity(found.opening_amount),
         state: state_name(found.state(), found.payee),
@@ -147,9 +143,9 @@ fn closes_by(allocation: &Allocation) -> Option<Quantity> {
     (allocation.state() == State::Closing).then_some(allocation.closes_by_ms.into())
 }
 
-fn recipient(payee: Payee, genesis_config: &GenesisConfig) -> Option<&str> {
+fn recipient(payee: Payee, registry: &Registry) -> Option<&str> {
     match payee {
-        Payee::Bank(bank) => Some(genesis_config.name(Party::Bank(bank))),
+        Payee::Bank(bank) => Some(registry.name(Party::Bank(bank))),
         Payee::Backing => None,
     }
 }
@@ -174,18 +170,14 @@ fn kind_name(kind: Kind, payee: Payee) -> &'static str {
 }
 
 /// `None` for a deposit's claim, which is not a withdrawal.
-pub fn withdrawal(
-    id: B256,
-    settlement: &Settlement,
-    genesis_config: &GenesisConfig,
-) -> Option<Value> {
+pub fn withdrawal(id: B256, settlement: &Settlement, registry: &Registry) -> Option<Value> {
     let mut view = json!({
         "id": id,
         "blockNumber": Quantity::from(settlement.block_number),
         "sender": settlement.sender,
         "allocation": settlement.allocation,
-        "owner": genesis_config.name(Party::Bank(settlement.owner)),
-        "recipient": recipient(settlement.payee, genesis_config)?,
+        "owner": registry.name(Party::Bank(settlement.owner)),
+        "recipient": recipient(settlement.payee, registry)?,
         "amount": Quantity(settlement.amount),
         "settledAt": Quantity::from(settlement.settled_at_ms),
     });
@@ -262,12 +254,12 @@ pub fn updates<'a>(
     numbering: &Numbering,
     after: u64,
     updates: &'a [Update],
-    genesis_config: &'a GenesisConfig,
+    registry: &'a Registry,
 ) -> Vec<UpdateView<'a>> {
     let numbered = updates.iter().enumerate();
     numbered
         .map(|(index, each)| {
-            update(party, numbering.number(after + 1 + index as u64), each, genesis_config)
+            update(party, numbering.number(after + 1 + index as u64), each, registry)
         })
         .collect()
 }
@@ -276,7 +268,7 @@ fn update<'a>(
     party: Party,
     seq: u64,
     update: &'a Update,
-    genesis_config: &'a GenesisConfig,
+    registry: &'a Registry,
 ) -> UpdateView<'a> {
     let is_bank = matches!(party, Party::Bank(_));
     let view = UpdateView {
@@ -293,13 +285,13 @@ fn update<'a>(
         About::Allocation { id, owner, payee, state, remaining, ref leg } => UpdateView {
             kind: kind_name(update.kind, payee),
             id: Some(id),
-            owner: Some(genesis_config.name(Party::Bank(owner))),
-            recipient: recipient(payee, genesis_config),
+            owner: Some(registry.name(Party::Bank(owner))),
+            recipient: recipient(payee, registry),
             state: Some(state_name(state, payee)),
             remaining: Some(Quantity(remaining)),
             ..settled_leg(leg, view)
         },
-        About::Party(party) => UpdateView { party: Some(genesis_config.name(party)), ..view },
+        About::Party(party) => UpdateView { party: Some(registry.name(party)), ..view },
         About::Confirmer(ref name) => UpdateView { participant: Some(name), ..view },
         About::Builder(ref name) => UpdateView { builder: Some(name), ..view },
         About::Restore { generation, previous, block } => UpdateView {

@@ -51,19 +51,18 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// All `banks` together may have `most_open` allocations and deposits.
+    /// All banks together may have `most_open` allocations and deposits.
     pub fn spawn(
         net: &Net,
         replica: &Replica<Ledger>,
         reader: Arc<Reader>,
         most_open: usize,
-        banks: usize,
     ) -> Self {
         let shape =
             Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, slots: ENTRIES_IN_FLIGHT };
         let answering = replica.clone();
         let batcher = Batcher::spawn_overtaking(shape, EXTRA_ENTRIES_IN_FLIGHT, move |writes| {
-            answer(answering.clone(), writes, Room { most_open, banks })
+            answer(answering.clone(), writes, most_open)
         });
         let shape = Shape { queue: QUEUED_WRITES, batch: REPEATS_PER_READ, slots: REPEAT_READERS };
         let repeats = Batcher::spawn(shape, move |writes: Vec<Write>| {
@@ -121,12 +120,14 @@ async fn count_edit_waits(replica: Replica<Ledger>, count: watch::Sender<u64>) {
 }
 
 /// Replicates the writes that are new. A resend of one that has applied costs one read.
-async fn answer(replica: Replica<Ledger>, mut writes: Vec<Write>, room: Room) -> Vec<Reply> {
+async fn answer(replica: Replica<Ledger>, mut writes: Vec<Write>, most_open: usize) -> Vec<Reply> {
     // A replica that is cut off cannot tell whether a token still stands.
     if !replica.status().borrow().in_touch {
         return replicate(replica, writes, None).await;
     }
-    let screened = Some(replica.read(|ledger, _| ledger.screened()));
+    let (screened, banks) =
+        replica.read(|ledger, _| (Some(ledger.screened()), ledger.registry().banks().len()));
+    let room = Room { most_open, banks };
     let (over_share, view) = (over_share(&replica, &writes, room), replica.view());
     let at_once = |(write, is_over): (&Write, bool)| match write.is_repeat(&view) {
         true => Some(Ok((Written::Repeated, false))),

@@ -5,9 +5,10 @@ use kestrel_admission::leave_turn;
 use kestrel_net::blocking;
 use kestrel_protocol::{
     PublicKey, Submission,
+    encoding::Extensible,
     ledger::{Rejection, Verdict},
 };
-use serde_json::json;
+use serde_json::{json, value::RawValue};
 
 use super::{
     error::Error,
@@ -19,7 +20,7 @@ use super::{
 };
 use crate::{
     calls,
-    rules::{Action, Done, Drawer, Edit, Expiry, GenesisConfig, Outcome, Party, Write},
+    rules::{Action, Done, Drawer, Edit, Expiry, NewBank, Outcome, Party, Registry, Write},
 };
 
 impl Api {
@@ -34,25 +35,27 @@ impl Api {
             Ok(party) if method.allows(party) => party,
             _ => self.admit(credential, |party| method.allows(party)).await?,
         };
-        let (command_id, action) = match command(method, params, &self.genesis_config) {
+        let mut registry = self.likely_registry();
+        let mut parsed = command(method, params, &registry);
+        if let Err(Error::Unknown { .. }) = parsed {
+            self.replica.barrier().await?;
+            registry = self.registry();
+            parsed = command(method, params, &registry);
+        }
+        let (command_id, action) = match parsed {
             Ok(command) => command,
             // The error may say which banks there are.
             Err(error) => return self.still_admits(credential, party).and(Err(error)),
         };
 
         let write = Write { party, token_hash: credential.0, command_id, action };
-        let genesis_config = &self.genesis_config;
-        Ok(match self.write(write).await? {
-            Done::Allocation(id, allocation) => {
-                views::allocation_or_deposit(id, &allocation, genesis_config)
-            }
-            Done::Frozen(bank, frozen) => {
-                render(&json!({ "bank": genesis_config.name(Party::Bank(bank)), "frozen": frozen }))
-            }
-            Done::Confirmers(epoch) => render(&json!({ "epoch": Quantity::from(epoch) })),
-            Done::BarLifted(builder) => render(&json!({ "builder": builder })),
-            Done::TokenRotated(party) => render(&json!({ "party": genesis_config.name(party) })),
-        })
+        let done = self.write(write).await?;
+        // The leader's answer can name a bank whose admission this replica has yet to apply.
+        if let Some(bank) = done.newest_bank().filter(|bank| !registry.has(*bank)) {
+            let newer = self.replica.barrier().await.ok().map(|_| self.registry());
+            registry = newer.filter(|it| it.has(bank)).ok_or(kestrel_raft::Error::InDoubt)?;
+        }
+        Ok(result(done, &registry))
     }
 
     async fn write(&self, write: Write) -> Result<Done, Error> {
@@ -119,6 +122,19 @@ impl Api {
     }
 }
 
+fn result(done: Done, registry: &Registry) -> Box<RawValue> {
+    match done {
+        Done::Allocation(id, allocation) => views::allocation_or_deposit(id, &allocation, registry),
+        Done::Frozen(bank, frozen) => {
+            render(&json!({ "bank": registry.name(Party::Bank(bank)), "frozen": frozen }))
+        }
+        Done::Confirmers(epoch) => render(&json!({ "epoch": Quantity::from(epoch) })),
+        Done::BarLifted(builder) => render(&json!({ "builder": builder })),
+        Done::TokenRotated(party) => render(&json!({ "party": registry.name(party) })),
+        Done::BankAdded(bank) => render(&json!({ "bank": registry.name(Party::Bank(bank)) })),
+    }
+}
+
 fn submission(mut fields: Fields) -> Result<Submission, Error> {
     let submission = Submission {
         header: fields.take("header")?,
@@ -134,21 +150,17 @@ fn submission(mut fields: Fields) -> Result<Submission, Error> {
 fn command(
     method: Change,
     params: &Params,
-    genesis_config: &GenesisConfig,
+    registry: &Registry,
 ) -> Result<(String, Action), Error> {
     let mut fields = Fields::new(params)?;
-    let command = (fields.name("commandId")?, action(method, &mut fields, genesis_config)?);
+    let command = (fields.name("commandId")?, action(method, &mut fields, registry)?);
     fields.finish().map(|()| command)
 }
 
-fn action(
-    method: Change,
-    fields: &mut Fields,
-    genesis_config: &GenesisConfig,
-) -> Result<Action, Error> {
+fn action(method: Change, fields: &mut Fields, registry: &Registry) -> Result<Action, Error> {
     Ok(match method {
         Change::CreateAllocation => Action::CreateAllocation {
-            recipient: fields.bank("recipient", genesis_config)?,
+            recipient: fields.bank("recipient", registry)?,
             amount: fields.amount("amount")?,
             drawer: Drawer {
                 address: fields.drawer("drawer")?,
@@ -170,8 +182,8 @@ fn action(
             amount: fields.amount("amount")?,
         },
         Change::CancelDeposit => Action::Edit(fields.hash("id")?, Edit::CancelDeposit),
-        Change::FreezeBank => Action::SetFrozen(fields.bank("bank", genesis_config)?, true),
-        Change::UnfreezeBank => Action::SetFrozen(fields.bank("bank", genesis_config)?, false),
+        Change::FreezeBank => Action::SetFrozen(fields.bank("bank", registry)?, true),
+        Change::UnfreezeBank => Action::SetFrozen(fields.bank("bank", registry)?, false),
         Change::SetConfirmer => {
             let name = fields.name("participant")?;
             let key = PublicKey::try_from(fields.hash("key")?);
@@ -180,10 +192,14 @@ fn action(
         }
         Change::RemoveConfirmer => Action::SetConfirmer(fields.name("participant")?, None),
         Change::LiftBar => Action::LiftBar(fields.name("builder")?),
+        Change::AddBank => Action::AddBank(Extensible(NewBank {
+            name: fields.name("bank")?,
+            token_hash: fields.hash("tokenHash")?,
+        })),
         Change::RotateToken => {
             let (field, name) = ("party", fields.name("party")?);
             let party =
-                genesis_config.party(&name).ok_or(Error::Unknown { field, what: "party", name })?;
+                registry.party(&name).ok_or(Error::Unknown { field, what: "party", name })?;
             Action::RotateToken(party, fields.hash("tokenHash")?)
         }
     })

@@ -44,7 +44,7 @@ impl Book for Exact<'_> {
 
     fn bank(&self, index: u16) -> &Bank {
         let is_frozen = self.ledger.cash.accounts[usize::from(index)].frozen;
-        self.ledger.genesis_config.judged_bank(index, is_frozen)
+        self.ledger.registry.judged_bank(index, is_frozen)
     }
 }
 
@@ -80,7 +80,7 @@ impl Book for Public<'_> {
     }
 
     fn bank(&self, index: u16) -> &Bank {
-        self.0.ledger.genesis_config.judged_bank(index, false)
+        self.0.ledger.registry.judged_bank(index, false)
     }
 }
 

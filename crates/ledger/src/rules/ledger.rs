@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     About, Allocation, BankId, Bar, ChainRecord, Entry, GenesisConfig, Kind, Migration, Party,
-    Reply, SettledLeg, Update,
+    Registry, Reply, SettledLeg, Update,
     amend::Versions,
     book::Book,
     edit_wait::EditWait,
@@ -71,6 +71,7 @@ pub struct Ledger {
     pub(super) versions: Versions,
 
     // The parties.
+    pub(super) registry: Arc<Registry>,
     pub(super) tokens: BTreeMap<B256, Party>,
     pub(super) confirmers: Confirmers,
     /// By the builder's name.
@@ -159,12 +160,13 @@ impl Machine for Ledger {
 impl Ledger {
     /// The ledger before its first command.
     fn opening(genesis_config: &Arc<GenesisConfig>) -> Self {
-        let account = |(_, free): &(String, Amount)| Account { free: *free, ..Account::default() };
-        let accounts = genesis_config.banks.iter().map(account).collect();
+        let account = |free: &Amount| Account { free: *free, ..Account::default() };
+        let accounts = genesis_config.opening_cash.iter().map(account).collect();
         Self {
             genesis_config: genesis_config.clone(),
             now_ms: genesis_config.params.created_ms,
             versions: Versions::opening(genesis_config.version),
+            registry: genesis_config.registry.clone(),
             tokens: genesis_config.tokens.clone(),
             confirmers: Confirmers { keys: genesis_config.confirmers.clone(), epoch: 0 },
             bars: BTreeMap::new(),
@@ -182,7 +184,7 @@ impl Ledger {
             edit_wait: EditWait::default(),
             has_lapsed_early: false,
             history: History::default(),
-            feeds: genesis_config.parties().map(|party| Feed::after(party, 0)).collect(),
+            feeds: genesis_config.registry.parties().map(|party| Feed::after(party, 0)).collect(),
             restores: Restores::default(),
             fencing: Fencing::OPENING,
             v1: v1::State::default(),

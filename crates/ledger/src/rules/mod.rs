@@ -3,6 +3,7 @@
 //! | Modules | Job |
 //! | --- | --- |
 //! | `ledger`, `stored`, `command` | the machine's state, its rows, its commands, and the passing of time |
+//! | `genesis_config`, `registry` | what the ledger opens with, and who the parties are |
 //! | `writes`, `edits`, `edit_wait` | what banks and the operator ask for, and when it applies |
 //! | `hold_list`, `extend`, `cut_back`, `judging` | the hold list, and how it grows and shrinks |
 //! | `examine`, `commit`, `filing` | committing a block that the list starts with |
@@ -10,7 +11,7 @@
 //! | `allocation`, `book`, `closed` | allocations, while they are open and afterwards |
 //! | `history`, `settled`, `updates`, `blocks`, `command_id`, `screening` | what has happened, and how it is stored and looked up |
 //! | `restores`, `log_recovery` | going on after either group has lost history |
-//! | `amend` | moving the chain to protocol version 3 |
+//! | `amend` | the active protocol version, and amendments |
 //! | `v1`, `policies` | the last entries and the tables of protocol version 1, and the policies kept for comparison |
 
 mod allocation;
@@ -36,6 +37,7 @@ mod ledger;
 mod log_recovery;
 mod policies;
 mod queries;
+mod registry;
 mod restores;
 mod screening;
 mod settled;
@@ -58,9 +60,10 @@ pub use edits::Edit;
 pub use examine::{ChainRecord, Examined, ValidationContext};
 pub use extend::extension_size;
 pub use follow::{MAX_ENTRIES_PER_UPDATE, add_commits};
-pub use genesis_config::{BankId, GenesisConfig, GenesisConfigError, Party, token_hash};
+pub use genesis_config::{GenesisConfig, GenesisConfigError, token_hash};
 pub use history::DATED_GRACE_MS;
 pub use ledger::{Account, Ledger};
+pub use registry::{BankId, NewBank, Party, Registry};
 pub use restores::{LAST_GENERATION, NUMBERS_PER_GENERATION, Numbering, Undone};
 pub use screening::{Screened, has_only_new_ids};
 pub use settled::{Settlement, read_parties, read_settlement};

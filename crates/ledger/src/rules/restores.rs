@@ -197,7 +197,7 @@ impl Ledger {
     /// Only the time is beyond what was lost, since that may include other recoveries.
     fn base_after_recovery(&self, unix_s: u64, notices_repeats: bool) -> u64 {
         let last = |party: Party| self.numbering(party).number(self.feeds[party.index()].last());
-        let used = self.genesis_config.parties().map(last).fold(self.allocations_made, u64::max);
+        let used = self.registry.parties().map(last).fold(self.allocations_made, u64::max);
         let own_s = self.now_ms / 1000;
         let base = self.base_at(unix_s.max(own_s));
         // A recovery that is repeated finds the time from before the outage, which shows no clock wrong.
@@ -210,7 +210,7 @@ impl Ledger {
 
     fn close_for_review(&mut self, jump: Jump, tables: &mut dyn Tables) {
         // This comes first, so that whatever else the jump causes has the new numbers.
-        let parties: Vec<_> = self.genesis_config.parties().collect();
+        let parties: Vec<_> = self.registry.parties().collect();
         let kept: Vec<_> = self.feeds.iter().map(|feed| feed.last()).collect();
         let (generation, block) = (self.restores.generation, self.head.number);
         for party in parties {

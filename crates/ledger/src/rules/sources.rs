@@ -22,7 +22,7 @@ const SOURCES_PER_PAGE: usize = 4_096;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Changes {
     version: u64,
-    /// The source that each changed, or `None` for a freeze or a new head. It is not stored.
+    /// The source that each changed, or `None` for a new bank, a freeze or a new head. It is not stored.
     latest: VecDeque<Option<B256>>,
 }
 
@@ -99,7 +99,7 @@ impl SourceFeed {
         let frozen: Vec<bool> = ledger.cash.accounts.iter().map(|bank| bank.frozen).collect();
         if self.frozen.as_ref() != Some(&frozen) {
             let bank = |(index, is_frozen): (u16, &bool)| {
-                ledger.genesis_config.judged_bank(index, *is_frozen).clone()
+                ledger.registry.judged_bank(index, *is_frozen).clone()
             };
             batch.banks = Some((0..).zip(&frozen).map(bank).collect());
             self.frozen = Some(frozen);

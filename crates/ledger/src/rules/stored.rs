@@ -4,7 +4,7 @@
 //! [`Extensible`], and each is absent until its version is active. So until then no stored byte
 //! changes.
 
-use std::{borrow::Cow, collections::BTreeMap};
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 use alloy_primitives::B256;
 use kestrel_protocol::{Amount, PublicKey, Recoveries, encoding::Extensible};
@@ -12,7 +12,7 @@ use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    Account, Bar, ChainRecord, Ledger, Party,
+    Account, BankId, Bar, ChainRecord, Ledger, Party,
     amend::Versions,
     book::Book,
     edit_wait::EditWait,
@@ -80,6 +80,16 @@ struct VersionsRow {
     head_recoveries: Recoveries,
 }
 
+/// A bank that genesis does not have.
+#[derive(Serialize, Deserialize)]
+struct AdmittedRow {
+    name: String,
+}
+
+fn admitted_key(index: usize) -> Vec<u8> {
+    [b"bank-".as_slice(), &(index as u16).to_be_bytes()].concat()
+}
+
 fn read<T: DeserializeOwned>(key: &[u8], tables: &dyn ReadTables) -> Option<T> {
     tables.get(ROOT, key).map(|row| decode(&row))
 }
@@ -87,6 +97,11 @@ fn read<T: DeserializeOwned>(key: &[u8], tables: &dyn ReadTables) -> Option<T> {
 impl Ledger {
     /// Takes a ledger from its opening state to the one in `tables`.
     pub(super) fn read_rows(&mut self, tables: &dyn ReadTables) {
+        while let Some(Extensible(AdmittedRow { name })) =
+            read(&admitted_key(self.registry.banks().len()), tables)
+        {
+            Arc::make_mut(&mut self.registry).push(&name);
+        }
         if let Some(row) = read(FIRST_ROW, tables) {
             self.take_first_row(row);
         }
@@ -124,6 +139,11 @@ impl Ledger {
         }
     }
 
+    pub(super) fn store_admitted(&self, bank: BankId, tables: &mut dyn Tables) {
+        let row = AdmittedRow { name: self.registry.name(Party::Bank(bank)).into() };
+        tables.put(ROOT, &admitted_key(bank.index()), encode(&Extensible(row)));
+    }
+
     fn first_row(&self) -> FirstRow<'_> {
         FirstRow {
             now_ms: self.now_ms,
@@ -149,7 +169,7 @@ impl Ledger {
             Confirmers { keys: row.confirmers.into_owned(), epoch: row.confirmers_epoch };
         self.allocations_made = row.allocations_made;
         (self.v1.holds_epoch, self.v1.holds_granted) = (row.v1_holds_epoch, row.v1_holds_granted);
-        let feeds = self.genesis_config.parties().zip(row.last_updates);
+        let feeds = self.registry.parties().zip(row.last_updates);
         self.feeds = feeds.map(|(party, last)| Feed::after(party, last)).collect();
     }
 

@@ -43,6 +43,7 @@ pub enum Kind {
     BarLifted,
     Restored,
     Reopened,
+    BankAdded,
 }
 
 /// The ID of the leg that an update reports as settled, and its block's number. The first two

@@ -1,13 +1,16 @@
 //! A party's commands: who may give them, and applying each exactly once.
 
 use alloy_primitives::{Address, B256};
-use kestrel_protocol::{Amount, Position, PublicKey};
+use kestrel_protocol::{
+    Amount, Position, PublicKey, encoding::Extensible, gateway::MAX_RECIPIENT_BYTES,
+};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    About, Allocation, BankId, Drawer, Edit, Kind, Ledger, Party, Payee, Written,
+    About, Allocation, BankId, Drawer, Edit, Kind, Ledger, NewBank, Party, Payee, Written,
     history::{Key, Subject},
+    registry::MAX_BANKS,
     tables::ROOT,
 };
 
@@ -42,6 +45,24 @@ pub enum Action {
     RotateToken(Party, B256),
     /// Lets the builder of this name extend the hold list again.
     LiftBar(String),
+    AddBank(Extensible<NewBank>),
+}
+
+impl Action {
+    /// The bank that it names by ID.
+    fn bank(&self) -> Option<BankId> {
+        match *self {
+            Self::CreateAllocation { recipient: bank, .. }
+            | Self::SetFrozen(bank, _)
+            | Self::RotateToken(Party::Bank(bank), _) => Some(bank),
+            Self::RotateToken(Party::Operator | Party::Builder, _)
+            | Self::CreateDeposit { .. }
+            | Self::Edit(..)
+            | Self::SetConfirmer(..)
+            | Self::LiftBar(_)
+            | Self::AddBank(_) => None,
+        }
+    }
 }
 
 /// When a new allocation expires. The first two variants are stored just as format 1 stored an
@@ -73,6 +94,20 @@ pub enum Done {
     Confirmers(u64),
     TokenRotated(Party),
     BarLifted(String),
+    BankAdded(BankId),
+}
+
+impl Done {
+    /// The last to be admitted of the banks that it names.
+    pub fn newest_bank(&self) -> Option<BankId> {
+        match self {
+            Self::Allocation(_, allocation) => allocation.recipient().max(Some(allocation.owner)),
+            Self::Frozen(bank, _)
+            | Self::TokenRotated(Party::Bank(bank))
+            | Self::BankAdded(bank) => Some(*bank),
+            Self::TokenRotated(_) | Self::Confirmers(_) | Self::BarLifted(_) => None,
+        }
+    }
 }
 
 /// Why a command changed nothing.
@@ -140,6 +175,19 @@ pub enum CommandError {
          changed nothing, and the party's updates show whether an earlier one applied"
     )]
     CommandExpired,
+    #[error("this needs a later protocol version; run `kestrel operator activate` first")]
+    NotActivated,
+    #[error("a restore or a forced recovery has undone this bank's admission")]
+    UnknownBank,
+    #[error(
+        "a bank's name has 1 to {MAX_RECIPIENT_BYTES} printable ASCII characters, with no space at \
+         either end"
+    )]
+    InvalidName,
+    #[error("a party has this name already")]
+    NameInUse,
+    #[error("{MAX_BANKS} banks have been admitted already")]
+    TooManyBanks,
 }
 
 pub type Outcome = Result<Done, CommandError>;
@@ -170,6 +218,9 @@ impl Ledger {
         }
         if self.history.has_forgotten(&write.command_id) {
             return Err(CommandError::CommandExpired);
+        }
+        if write.action.bank().is_some_and(|bank| !self.registry.has(bank)) {
+            return Err(CommandError::UnknownBank);
         }
         Ok(())
     }
@@ -216,7 +267,8 @@ impl Ledger {
             Action::SetFrozen(..)
             | Action::SetConfirmer(..)
             | Action::RotateToken(..)
-            | Action::LiftBar(_) => Err(CommandError::Forbidden),
+            | Action::LiftBar(_)
+            | Action::AddBank(_) => Err(CommandError::Forbidden),
             _ if self.account(bank).frozen => Err(CommandError::BankFrozen),
             Action::CreateAllocation { recipient, amount, drawer, expiry } => {
                 let (payee, expires_at_ms) = (Payee::Bank(recipient), expiry.time_ms(self.now_ms));
@@ -238,6 +290,7 @@ impl Ledger {
             Action::SetConfirmer(name, key) => self.set_confirmer(name, key.as_deref(), tables),
             Action::RotateToken(party, hash) => self.rotate_token(*party, *hash, tables),
             Action::LiftBar(builder) => self.lift_bar(builder, tables),
+            Action::AddBank(new) => self.add_bank(new, tables),
             Action::CreateAllocation { .. } | Action::CreateDeposit { .. } | Action::Edit(..) => {
                 Err(CommandError::Forbidden)
             }
@@ -280,15 +333,23 @@ impl Ledger {
         Ok(Done::Confirmers(self.confirmers.epoch))
     }
 
-    fn rotate_token(&mut self, party: Party, hash: B256, tables: &mut dyn Tables) -> Outcome {
-        let retired = |hash: &B256| [b"retired-", hash.as_slice()].concat();
-        if self.tokens.contains_key(&hash) || tables.get(ROOT, &retired(&hash)).is_some() {
+    pub(super) fn check_new_token(
+        &self,
+        hash: B256,
+        tables: &dyn ReadTables,
+    ) -> Result<(), CommandError> {
+        if self.tokens.contains_key(&hash) || tables.get(ROOT, &retired_key(&hash)).is_some() {
             return Err(CommandError::TokenInUse);
         }
+        Ok(())
+    }
+
+    fn rotate_token(&mut self, party: Party, hash: B256, tables: &mut dyn Tables) -> Outcome {
+        self.check_new_token(hash, tables)?;
         // Rotations from before version 3 must replay as they applied.
         if self.is_active(3) {
             for (old, _) in self.tokens.iter().filter(|(_, holder)| **holder == party) {
-                tables.put(ROOT, &retired(old), encode(&party));
+                tables.put(ROOT, &retired_key(old), encode(&party));
             }
         }
         self.tokens.retain(|_, holder| *holder != party);
@@ -297,10 +358,14 @@ impl Ledger {
         Ok(Done::TokenRotated(party))
     }
 
-    fn tell_with_operator(&mut self, party: Party, kind: Kind, tables: &mut dyn Tables) {
+    pub(super) fn tell_with_operator(&mut self, party: Party, kind: Kind, tables: &mut dyn Tables) {
         self.tell(Party::Operator, kind, 0, About::Party(party), tables);
         if let Party::Bank(_) = party {
             self.tell(party, kind, 0, About::Party(party), tables);
         }
     }
+}
+
+fn retired_key(token_hash: &B256) -> Vec<u8> {
+    [b"retired-", token_hash.as_slice()].concat()
 }

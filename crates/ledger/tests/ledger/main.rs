@@ -20,6 +20,7 @@ mod listing;
 mod migration;
 mod nodes;
 mod properties;
+mod registry;
 mod replay;
 mod restores;
 mod retention;

@@ -186,7 +186,7 @@ fn history(world: &World, old: &MemoryTables) -> impl PartialEq + use<> {
     let (tables, head) = (&world.tables, world.ledger.record().number);
     let ids = |table| rows(old, Table(table)).into_iter().map(|(id, _)| B256::from_slice(&id));
     let result = |(key, row): (Bytes, Bytes)| {
-        let party = world.genesis_config.parties().nth(key[1].into()).unwrap();
+        let party = world.ledger.registry().parties().nth(key[1].into()).unwrap();
         let command_id = String::from_utf8(key[2..].to_vec()).unwrap();
         let write = Write { party, token_hash: B256::ZERO, command_id, action: decode(&row) };
         let outcome = write.first_outcome(tables).unwrap();
@@ -197,7 +197,7 @@ fn history(world: &World, old: &MemoryTables) -> impl PartialEq + use<> {
     let mut repeats = results.iter().map(|(write, _)| resent.try_write(write.clone()));
     assert!(repeats.all(|written| written == Written::Repeated));
     (
-        Vec::from_iter(world.genesis_config.parties().map(|party| world.updates(party, 0))),
+        Vec::from_iter(world.ledger.registry().parties().map(|party| world.updates(party, 0))),
         Vec::from_iter(ids("settled").map(|id| read_settlement(id, tables).unwrap())),
         Vec::from_iter(ids("ended").map(|id| world.allocation(id))),
         Vec::from_iter((1..=head).map(|number| read_context(number, tables).unwrap())),
@@ -229,7 +229,7 @@ fn old_history_moves_into_the_same_segments_on_every_replica_and_reads_the_same_
         world.reload();
         assert!(history(&world, &old) == before);
 
-        for bank in world.genesis_config.banks() {
+        for bank in world.ledger.registry().banks() {
             let updates = world.updates(Party::Bank(bank), 0);
             let listed = (0..SHARDS).flat_map(|at| world.ledger.open_listing(bank, at).unwrap());
             for (place, listed, _) in listed {

@@ -92,7 +92,7 @@ impl Run {
     }
 
     fn name(&self, bank: BankId) -> String {
-        self.world.genesis_config.name(Party::Bank(bank)).to_owned()
+        self.world.ledger.registry().name(Party::Bank(bank)).to_owned()
     }
 
     fn recent(&mut self) -> (B256, Allocation) {
@@ -241,7 +241,7 @@ impl Run {
         let accounts = BANKS.map(|name| self.world.account(name));
         let cash: Amount = accounts.iter().map(|account| account.free + account.allocated).sum();
         assert_eq!(cash + ledger.backing(), 3 * OPENING_CASH + CIRCULATION);
-        for (bank, account) in self.world.genesis_config.banks().zip(accounts) {
+        for (bank, account) in self.world.ledger.registry().banks().zip(accounts) {
             let owned = ledger.open_allocations().filter(|(_, open)| open.owner == bank);
             assert_eq!(owned.map(|(_, open)| open.amount).sum::<Amount>(), account.allocated);
         }
@@ -280,7 +280,7 @@ impl Run {
 
     /// Each bank's balances follow from its updates alone, at every update.
     fn check_statements(&self) {
-        for bank in self.world.genesis_config.banks() {
+        for bank in self.world.ledger.registry().banks() {
             let (mut free, mut allocated) = (OPENING_CASH, 0);
             let updates = self.world.updates(Party::Bank(bank), 0);
             for update in &updates {

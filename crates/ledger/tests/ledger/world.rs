@@ -70,7 +70,7 @@ impl World {
     }
 
     pub fn bank(&self, name: &str) -> BankId {
-        self.genesis_config.bank(name).unwrap()
+        self.ledger.registry().bank(name).unwrap()
     }
 
     pub fn account(&self, name: &str) -> Account {
@@ -102,7 +102,7 @@ impl World {
     /// A write with a new command ID.
     pub fn command(&mut self, name: &str, action: Action) -> Write {
         self.commands += 1;
-        let (party, token_hash) = (self.genesis_config.party(name).unwrap(), token_hash(name));
+        let (party, token_hash) = (self.ledger.registry().party(name).unwrap(), token_hash(name));
         Write { party, token_hash, command_id: format!("#{}", self.commands), action }
     }
 

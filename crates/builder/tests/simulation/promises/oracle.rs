@@ -46,7 +46,7 @@ pub fn could_settle(
             Payee::Backing => leg.kind == LegKind::Deposit && leg.amount == source.amount,
             Payee::Bank(bank) => {
                 leg.kind == LegKind::Withdrawal
-                    && ledger.genesis_config().name(Party::Bank(bank)) == leg.recipient
+                    && ledger.machine.registry().name(Party::Bank(bank)) == leg.recipient
             }
         };
         let mut banks = source.recipient().into_iter().chain([source.owner]);

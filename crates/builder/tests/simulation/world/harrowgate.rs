@@ -74,7 +74,7 @@ impl World {
             Action::SetFrozen(bank, true) => Cause::Freeze(bank),
             _ => Cause::Other,
         };
-        let token_hash = token_hash(self.ledger.genesis_config().name(party));
+        let token_hash = token_hash(self.ledger.machine.registry().name(party));
         let command_id = self.clients.next_serial().to_string();
         let write = Write { party, token_hash, command_id, action };
         let Store { machine, tables, clock, .. } = &mut self.ledger;

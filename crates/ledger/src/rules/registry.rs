@@ -1,0 +1,155 @@
+//! Who the parties are, and admitting a bank.
+//!
+//! Stored keys, archived history and builders' copies name a bank by its [`BankId`]. So the registry
+//! only grows: no bank is ever removed or renamed, and neither its ID nor its name is given again.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use alloy_primitives::B256;
+use kestrel_protocol::{gateway::MAX_RECIPIENT_BYTES, judge::Bank};
+use kestrel_raft::Tables;
+use serde::{Deserialize, Serialize};
+
+use super::{Account, CommandError, Done, Kind, Ledger, Outcome, updates::Feed};
+
+const OPERATOR: &str = "operator";
+const BUILDER: &str = "builder";
+pub(super) const MAX_BANKS: usize = 10_000;
+
+/// A bank's place in the [`Registry`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BankId(pub(super) u16);
+
+impl BankId {
+    pub(super) fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// Whoever a token stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Party {
+    Operator,
+    Builder,
+    Bank(BankId),
+}
+
+impl Party {
+    /// A dense number for each party.
+    pub(super) fn index(self) -> usize {
+        match self {
+            Self::Operator => 0,
+            Self::Builder => 1,
+            Self::Bank(bank) => 2 + bank.index(),
+        }
+    }
+
+    /// A table key that belongs to this party alone.
+    pub(super) fn key(self, rest: &[u8]) -> Vec<u8> {
+        [&(self.index() as u16).to_be_bytes(), rest].concat()
+    }
+}
+
+/// Every bank that this history has had: those of genesis by name, and then the rest by admission.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Registry {
+    /// Each bank as the test of legs sees it: when it is not frozen, and when it is.
+    banks: Vec<[Bank; 2]>,
+    ids: BTreeMap<String, BankId>,
+}
+
+impl Registry {
+    /// The caller has checked that no party has this name, and that there is room.
+    pub(super) fn push(&mut self, name: &str) -> BankId {
+        let id = BankId(self.banks.len() as u16);
+        self.banks.push([false, true].map(|is_frozen| Bank { name: name.into(), is_frozen }));
+        self.ids.insert(name.into(), id);
+        id
+    }
+
+    pub fn bank(&self, name: &str) -> Option<BankId> {
+        self.ids.get(name).copied()
+    }
+
+    pub fn party(&self, name: &str) -> Option<Party> {
+        match name {
+            OPERATOR => Some(Party::Operator),
+            BUILDER => Some(Party::Builder),
+            _ => self.bank(name).map(Party::Bank),
+        }
+    }
+
+    /// It is false on a replica that has yet to apply the admission, or once a recovery has undone it.
+    pub fn has(&self, bank: BankId) -> bool {
+        bank.index() < self.banks.len()
+    }
+
+    pub fn banks(&self) -> impl ExactSizeIterator<Item = BankId> + use<> {
+        (0..self.banks.len() as u16).map(BankId)
+    }
+
+    /// The operator, the builder, and then the banks.
+    pub fn parties(&self) -> impl Iterator<Item = Party> + use<> {
+        [Party::Operator, Party::Builder].into_iter().chain(self.banks().map(Party::Bank))
+    }
+
+    /// # Panics
+    /// Unless the registry [has](Self::has) that bank.
+    pub fn name(&self, party: Party) -> &str {
+        match party {
+            Party::Operator => OPERATOR,
+            Party::Builder => BUILDER,
+            Party::Bank(bank) => &self.judged_bank(bank.0, false).name,
+        }
+    }
+
+    pub(super) fn judged_bank(&self, index: u16, is_frozen: bool) -> &Bank {
+        &self.banks[usize::from(index)][usize::from(is_frozen)]
+    }
+}
+
+/// A bank to admit. It starts with no cash.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewBank {
+    pub name: String,
+    pub token_hash: B256,
+}
+
+/// A withdrawal names its recipient, so a bank's name must pass the gateway.
+fn is_bank_name(name: &str) -> bool {
+    (1..=MAX_RECIPIENT_BYTES).contains(&name.len())
+        && name.bytes().all(|byte| matches!(byte, b' '..=b'~'))
+        && name.trim() == name
+}
+
+impl Ledger {
+    pub fn registry(&self) -> &Arc<Registry> {
+        &self.registry
+    }
+
+    pub(super) fn add_bank(&mut self, new: &NewBank, tables: &mut dyn Tables) -> Outcome {
+        if !self.is_active(4) {
+            return Err(CommandError::NotActivated);
+        }
+        if !is_bank_name(&new.name) {
+            return Err(CommandError::InvalidName);
+        }
+        if self.registry.party(&new.name).is_some() {
+            return Err(CommandError::NameInUse);
+        }
+        if self.registry.banks().len() >= MAX_BANKS {
+            return Err(CommandError::TooManyBanks);
+        }
+        self.check_new_token(new.token_hash, tables)?;
+
+        let bank = Arc::make_mut(&mut self.registry).push(&new.name);
+        let party = Party::Bank(bank);
+        self.store_admitted(bank, tables);
+        self.cash.accounts.push(Account::default());
+        self.feeds.push(Feed::after(party, 0));
+        self.tokens.insert(new.token_hash, party);
+        self.book.changes.record(None);
+        self.tell_with_operator(party, Kind::BankAdded, tables);
+        Ok(Done::BankAdded(bank))
+    }
+}
