@@ -1,6 +1,7 @@
 //! What `kestrel status` finds: every node's own status, and one rpc node's view of the pipeline.
 
 mod archive;
+mod upgrade;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,8 +37,9 @@ pub struct Report {
     unrestorable: bool,
     /// This program's release.
     version: &'static str,
-    /// The version under which the next block is built. Absent when Harrowgate does not answer.
+    /// The active version. Absent when Harrowgate does not answer.
     protocol_version: Option<u32>,
+    upgrade: Option<upgrade::Upgrade>,
     /// Nodes that cannot work together, or that have sent false data.
     refusals: Vec<String>,
     /// The highest that a node reports. Each restore raises it.
@@ -137,6 +139,7 @@ impl Report {
             epochs: nodes.iter().filter_map(|node| node.details.get("epoch")?.as_u64()).collect(),
             version: kestrel_node::RELEASE,
             protocol_version,
+            upgrade: protocol_version.and_then(|active| upgrade::Upgrade::pending(active, &nodes)),
             refusals: [refusals(&nodes), unarchived].concat(),
             strays: strays(&nodes),
             head: pipeline.head,
@@ -191,6 +194,7 @@ impl fmt::Display for Report {
         slow.take(SHOWN).try_for_each(|(name, how)| writeln!(f, "{name} {how}"))?;
         let protocol = self.protocol_version.map_or("unknown".into(), |known| known.to_string());
         writeln!(f, "Kestrel {}, protocol version {protocol}", self.version)?;
+        self.upgrade.iter().try_for_each(|upgrade| writeln!(f, "{upgrade}"))?;
         match self.generation {
             Some(kestrel_node::Node::DRILL_GENERATION) => {
                 writeln!(f, "This is a DRILL, which writes nothing to the archive")?;

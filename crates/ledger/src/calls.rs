@@ -5,6 +5,7 @@ use std::sync::Arc;
 use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_protocol::{
     Denial, Submission,
+    activation::Activate,
     holds::{ExtendHolds, Extended, MAX_EXTENSION, Object, ProvingLate, Stopped},
     judge::GetSettledIds,
     ledger::{
@@ -101,6 +102,10 @@ pub fn serve(
     });
     let this = server.clone();
     net.handle(move |caller: Caller, call: ShowSignedHead| this.clone().check_head(caller, call));
+    let this = server.clone();
+    net.handle(move |_: Caller, Activate { version }| {
+        this.clone().submit(Command::activate(version))
+    });
     net.handle(move |_: Caller, call: CheckLegs| server.clone().check_legs(call));
 }
 

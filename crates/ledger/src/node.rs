@@ -72,6 +72,7 @@ async fn keep_time(replica: &Replica<Ledger>) -> ! {
     loop {
         sleep(TICK_CHECK).await;
         let due = |ledger: &Ledger| {
+            // Every node that can call this one knows version 3. Later ones wait for the operator.
             if !ledger.is_active(3) {
                 return Some(Command::BeginVersion3);
             }
@@ -111,7 +112,9 @@ async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
         let confirmers =
             replica.read(|ledger, _| Vec::from_iter(ledger.confirmers().keys().cloned()));
         health.set("confirmers", confirmers);
-        health.set("versionInForce", replica.read(|ledger, _| ledger.heartbeat().protocol_version));
+        let heartbeat = replica.read(|ledger, _| ledger.heartbeat());
+        health.set("versionInForce", heartbeat.protocol_version);
+        health.set("activeVersion", heartbeat.active_version);
         barred = report_bars(replica, health, &barred);
         sleep(REPORT_INTERVAL).await;
     }

@@ -3,7 +3,9 @@
 use kestrel_net::CallError;
 use kestrel_protocol::{
     NodeTag, Position, Role,
+    activation::Activate,
     batch::PackedTxs,
+    encoding::Extensible,
     log::{Append, ControlRecord, FenceMark, MAX_FORGED},
     v1::ControlRecord as V1ControlRecord,
 };
@@ -45,6 +47,8 @@ pub enum Request {
     Barrier(FenceMark),
     /// Gives a restored log a page of the segments that only the archive has.
     Expand(Vec<Segment>),
+    /// Begins this protocol version, which every node has promised to support.
+    Activate(Extensible<Activate>),
 }
 
 /// An append that is void once the log's clock has passed `by_ms`.

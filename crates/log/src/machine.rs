@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kestrel_protocol::{
     NodeTag, Params, Position,
+    activation::KnownVersion,
     batch::{Batch, PackedTxs},
     log::{Append, Appended, Entry, LogBatch, Record},
 };
@@ -36,6 +37,8 @@ const SEGMENTS_KEY: &[u8] = b"segments";
 const RECENT_KEY: &[u8] = b"recent";
 /// The [`Fence`]. The row exists from the first mark on.
 const FENCE_KEY: &[u8] = b"fence";
+/// The active protocol version, from the first activation on.
+const VERSION_KEY: &[u8] = b"version";
 
 /// Payments, token transfers and withdrawals together average less than this.
 const ORDINARY_TX_BYTES: u64 = 256;
@@ -81,6 +84,7 @@ pub struct Log {
     backlog: (u64, u64),
     recent: Recent,
     fence: Fence,
+    activated: Option<KnownVersion>,
     tail: Arc<Tail>,
 }
 
@@ -110,6 +114,7 @@ impl Machine for Log {
             backlog: (0, 0),
             recent: load_recent(tables),
             fence: tables.get(STATE, FENCE_KEY).map(|row| decode(&row)).unwrap_or_default(),
+            activated: tables.get(STATE, VERSION_KEY).map(|row| decode(&row)),
             tail: config.tail.clone(),
         };
         log.tail.reset(log.progress());
@@ -218,6 +223,7 @@ impl Log {
             | Request::Publish(_)
             | Request::Tick => {}
             Request::Retain(step) => drop(segments.progress.apply(step, tables)),
+            Request::Activate(call) => self.activate(call.version, tables),
             Request::Migrate => segments.migrate(tables),
             Request::Expand(entries) => expand(&entries, tables),
         }
@@ -245,6 +251,18 @@ impl Log {
         let taken = Taken { first: self.end(), timestamp_ms, call: (origin, id) };
         let answer = Appended::At(taken.first, self.recent.add(taken, &txs, unread_from));
         (Some(Batch::Transactions { timestamp_ms, origin, txs, id }), Some(answer))
+    }
+
+    fn activate(&mut self, version: KnownVersion, tables: &mut dyn Tables) {
+        if self.activated < Some(version) {
+            self.activated = Some(version);
+            tables.put(STATE, VERSION_KEY, encode(&version));
+        }
+    }
+
+    /// The last protocol version that was activated, if any has been since genesis.
+    pub fn activated(&self) -> Option<u32> {
+        self.activated.map(u32::from)
     }
 
     /// Gives a batch the next positions.

@@ -5,9 +5,11 @@ use std::{future::ready, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use kestrel_net::{CallError, Caller, Encoded, Net};
-use kestrel_node::Node;
+use kestrel_node::{Health, Node};
 use kestrel_protocol::{
     Position,
+    activation::Activate,
+    encoding::Extensible,
     log::{
         CheckLog, FollowLog, FollowSignedLog, GetLogEnd, GetLogReach, GetLogStart, LogChecked,
         LogReach, SearchLog,
@@ -18,7 +20,7 @@ use kestrel_retention::{Retention, open_archive};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Command, Config, Log,
+    Command, Config, Log, Request,
     feed::Feed,
     reader::{Reader, ViewTables},
     retention::{LogOwner, archive_tail, hold_epoch, migrate},
@@ -46,7 +48,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let feed = Arc::new(Feed::new(tail.clone(), reader.clone(), replica.status(), generation, gap));
     serve_calls(&node.net, &replica, &tail, &reader);
     serve_followers(&node.net, &replica, &feed);
-    let net = node.net.clone();
+    let (net, health) = (node.net.clone(), node.health.clone());
     let retain = async {
         if let Some((archive, window)) = archive.filter(|_| !node.is_drill()) {
             let epoch = hold_epoch(node.clone(), &replica);
@@ -60,7 +62,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         tokio::join!(
             feed.pace(),
             tick(&replica, &tail),
-            report(&feed, &tail),
+            report(&replica, &health, &feed, &tail),
             migrate(&replica),
             crate::recovery::keep_reporting(&net, &replica),
             retain
@@ -95,6 +97,11 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc
             log.barrier().await?;
             Ok(log.read(|log, _| log.segments.unwrap_or_default().progress.kept_from))
         }
+    });
+    let log = replica.clone();
+    net.handle(move |_, call: Activate| {
+        let (log, command) = (log.clone(), Command::V2(Request::Activate(Extensible(call))));
+        async move { Ok(log.submit(command).await.map(drop)?) }
     });
     let (log, records) = (replica.clone(), reader.clone());
     net.handle(move |_, GetLogReach| reach(log.clone(), records.clone()));
@@ -163,7 +170,7 @@ async fn tick(replica: &Replica<Log>, tail: &Tail) {
     std::future::pending().await
 }
 
-async fn report(feed: &Feed, tail: &Tail) {
+async fn report(replica: &Replica<Log>, health: &Health, feed: &Feed, tail: &Tail) {
     let progress = tail.progress();
     loop {
         let now = *progress.borrow();
@@ -171,6 +178,7 @@ async fn report(feed: &Feed, tail: &Tail) {
         metrics::gauge!("kestrel_log_backlog_records").set(now.backlog_records as f64);
         metrics::gauge!("kestrel_log_backlog_bytes").set(now.backlog_bytes as f64);
         metrics::gauge!("kestrel_log_followers").set(feed.followers() as f64);
+        health.set("activeVersion", replica.read(|log, _| log.activated()));
         sleep(REPORT_INTERVAL).await;
     }
 }

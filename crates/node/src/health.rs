@@ -213,7 +213,7 @@ impl Health {
     /// | `generation` | any | the generation of its data folder |
     /// | `identity` | log, ledger | its group and generation, once it has them |
     /// | `data` | log, ledger | `empty` or `restored`, until it has an identity |
-    /// | `versionInForce` | ledger | the protocol version under which the next block is built |
+    /// | `activeVersion`, `versionInForce` | ledger | the active protocol version, and that of the next block to commit; a log shows the first after an activation |
     /// | `barredBuilders` | ledger | the names of the builders that may not extend the hold list |
     /// | `reference` | verifier | true if it runs only the reference executor and library cryptography |
     /// | `standbyFor` | verifier | the twin that verifies in its place |

@@ -25,8 +25,10 @@
 //!
 //! # Crash recovery
 //!
-//! This crate stores the data folder's identity file and its alarm. Each is written in one step.
+//! This crate stores the data folder's identity file, its alarm and its minimum protocol version.
+//! Each is written in one step.
 
+pub mod activation;
 mod alarm;
 pub mod archive;
 mod behind;
@@ -37,6 +39,7 @@ pub mod excess;
 mod health;
 pub mod heard;
 mod heartbeat;
+pub mod minimum_version;
 mod node;
 mod ops;
 pub mod output;

@@ -23,7 +23,7 @@ use crate::{
     Health, Secrets,
     config::{Config, Keys, genesis_digest},
     data_dir::{self, DataIdentity},
-    ops, pulse,
+    minimum_version, ops, pulse,
 };
 
 /// On every response of a public port, so that any client can tell that the chain was restored.
@@ -103,6 +103,7 @@ impl Node {
                 format!("nodes: lists no {role} named {name}"),
             ));
         }
+        minimum_version::read(&config.data_dir)?;
         let health = Health::new(&name, role);
         let (lock, data) = data_dir::open(&config.data_dir, genesis.hash, &health)?;
         let health = health.stored_in(&config.data_dir)?;
@@ -125,6 +126,7 @@ impl Node {
         let net = Net::new(&keys.identity, topology, injector)?;
         let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
+        minimum_version::serve(&net, &config.data_dir);
         if serves {
             net.listen(&keys.identity, calls, group_thread.clone().map(|thread| (role, thread)))?;
         }

@@ -95,7 +95,7 @@ pub async fn confirmers(net: &Net, nodes: &[NodeReport]) -> Option<Vec<String>> 
     Some(confirmers.into_keys().collect())
 }
 
-/// The protocol version under which the next block is built, if Harrowgate can say.
+/// The active protocol version, if Harrowgate can say.
 pub async fn protocol_version(net: &Net, nodes: &[NodeReport]) -> Option<u32> {
     let leader = nodes.iter().find(|node| node.role == Role::Ledger && node.leads())?;
     if leader.is_release_0_1() {
@@ -103,8 +103,12 @@ pub async fn protocol_version(net: &Net, nodes: &[NodeReport]) -> Option<u32> {
     }
     // A leader that is far away may not answer a first call in time, but its status has come.
     match net.group(Role::Ledger).call(&GetHead, TIMEOUT).await {
-        Ok(head) => Some(head.protocol_version),
-        Err(_) => leader.details.get("versionInForce")?.as_u64()?.try_into().ok(),
+        Ok(head) => Some(head.active_version),
+        Err(_) => {
+            // Release 0.3.0 reports only the second.
+            let mut shown = ["activeVersion", "versionInForce"].into_iter();
+            shown.find_map(|key| leader.details.get(key))?.as_u64()?.try_into().ok()
+        }
     }
 }
 

@@ -218,6 +218,8 @@ pub struct Heartbeat {
     /// The first block past version 1, which is 0 on a chain that began later. It is `None` until
     /// Harrowgate has left version 1.
     pub first_v2_block: Option<u64>,
+    /// The version that has been activated. Blocks follow it from the next that opens.
+    pub active_version: u32,
 }
 
 /// Differs whenever the confirming participants may. The epoch alone can repeat after a recovery.

@@ -12,6 +12,7 @@
 //! Fields and variants are never reordered, and [`encoding`] says where one may be added. What
 //! protocol version 1 stored is read through [`v1`].
 
+pub mod activation;
 mod amendment;
 pub mod apps;
 mod attest;

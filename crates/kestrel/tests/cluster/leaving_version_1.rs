@@ -1,5 +1,5 @@
 //! A chain that was killed under protocol version 1, with blocks and holds in flight, moves to
-//! version 2 by itself. So does its backup.
+//! version 3 by itself, and on from there when the operator says so. So does its backup.
 
 use std::{fs, time::Duration};
 
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::{
+    activating::activate,
     auditing::chain_with_history,
     following::{ONE_OF_EACH, pay_until_saved},
     forging::append,
@@ -65,6 +66,7 @@ pub async fn assert_goes_on_with_holds(net: &Devnet, may_last: bool) {
     let nonce = json!([refused.sender, "latest"]);
     assert_eq!(client.rpc::<U64>("eth_getTransactionCount", nonce).await.unwrap(), U64::ZERO);
     assert_eq!(net.status().await["protocolVersion"], 3);
+    activate(net, &[]).await;
     let first = outcome(client, refused.hash).await;
     assert_eq!(first.reason.as_deref(), Some("allocation_not_accepted"));
 

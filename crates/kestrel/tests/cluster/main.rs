@@ -1,5 +1,6 @@
 //! Tests on clusters of real processes, one module for each thing that a user does.
 
+mod activating;
 mod archiving;
 mod auditing;
 mod backing_up;

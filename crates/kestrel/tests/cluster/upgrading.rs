@@ -31,7 +31,7 @@ struct Answer {
 }
 
 /// Every Harrowgate replica, or every rpc node, must give the same result.
-async fn ask(client: &Client, method: &str, params: &Value) -> Value {
+pub async fn ask(client: &Client, method: &str, params: &Value) -> Value {
     let cluster = &client.cluster;
     let is_ledgers = method.starts_with("harrowgate_");
     let token = is_ledgers.then_some(cluster.operator_token.as_str());

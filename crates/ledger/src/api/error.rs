@@ -1,6 +1,7 @@
 //! Why a call failed, and how that looks on the wire.
 
 use jsonrpsee::types::ErrorObjectOwned;
+use kestrel_node::activation;
 use serde_json::json;
 
 use super::views::Quantity;
@@ -35,6 +36,8 @@ pub enum Error {
     /// The cause names the operator's own storage, so only the replica's log has it.
     #[error("the answer is in Harrowgate's archive, which cannot be read now; ask again later")]
     Archive(#[from] kestrel_archive::Error),
+    #[error(transparent)]
+    Activation(#[from] activation::Error),
 }
 
 impl Error {
@@ -86,6 +89,11 @@ impl From<Error> for ErrorObjectOwned {
             Error::OverShare => (-32005, "over_share", None),
             Error::Unavailable(_) => (-32010, "unavailable", None),
             Error::Archive(_) => (-32010, "archive_unavailable", None),
+            Error::Activation(error) => match error {
+                activation::Error::UnknownNode(_) => (-32602, "invalid_params", Some("gone")),
+                activation::Error::Missing(_) => (-32000, "nodes_missing", None),
+                activation::Error::Unfinished(..) => (-32010, "unavailable", None),
+            },
         };
         let mut data = json!({ "reason": reason });
         if let Some(field) = field {

@@ -83,6 +83,7 @@ impl Change {
     }
 }
 
+pub const ACTIVATE: &str = "harrowgate_activate";
 pub const COMMIT: &str = "harrowgate_commit";
 pub const UPDATES: SubscriptionNames = SubscriptionNames {
     subscribe: "harrowgate_subscribeUpdates",

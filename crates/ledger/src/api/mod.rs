@@ -1,5 +1,6 @@
 //! Harrowgate's JSON-RPC, for banks, the operator and outside builders.
 
+mod activation;
 mod error;
 mod fields;
 mod limits;

@@ -13,7 +13,10 @@ use kestrel_admission::{
     Budget, Caller, Client,
     jsonrpc::{Methods, Service, Tokens},
 };
-use kestrel_net::batcher::{Batcher, Shape};
+use kestrel_net::{
+    Net,
+    batcher::{Batcher, Shape},
+};
 use kestrel_node::Node;
 use kestrel_raft::{ReadTables, Replica};
 use metrics::{Histogram, histogram};
@@ -28,7 +31,7 @@ use super::{
         ALLOCATION_BYTES, ARCHIVE_READERS, CALLS, HISTORY_READERS, OLD_REPEATS, OLD_UPDATES,
         SUBSCRIPTIONS, TRANSPORT, WRITES,
     },
-    methods::{COMMIT, Change, Read, UPDATES},
+    methods::{ACTIVATE, COMMIT, Change, Read, UPDATES},
     subscription,
     writer::Writer,
 };
@@ -47,6 +50,7 @@ pub struct Credential(pub B256);
 
 /// What every method shares.
 pub struct Api {
+    pub net: Net,
     pub replica: Replica<Ledger>,
     pub genesis_config: Arc<GenesisConfig>,
     pub writer: Writer,
@@ -70,6 +74,7 @@ pub fn router(
     reader: Arc<Reader>,
 ) -> Router {
     let api = Arc::new(Api {
+        net: net.clone(),
         replica: replica.clone(),
         genesis_config: genesis_config.clone(),
         writer: Writer::spawn(
@@ -135,6 +140,10 @@ fn methods(api: &Arc<Api>) -> Methods {
         api.commit(credential, params).await
     });
     methods.if_withheld(COMMIT, |_| ());
+    register(&mut methods, api, ACTIVATE, false, |api, credential, params| async move {
+        api.activate(credential, &params).await
+    });
+    methods.if_withheld(ACTIVATE, |_| ());
     let api = api.clone();
     methods.add_subscription(UPDATES, move |params| subscription::open(api.clone(), params));
     methods

@@ -2,6 +2,8 @@
 
 use kestrel_protocol::{
     Position, Submission,
+    activation::{Activate, KnownVersion},
+    encoding::Extensible,
     holds::{ExtendHolds, Extended, Object},
     ledger::{LogRecovery, Recovery, Verdict},
 };
@@ -65,10 +67,14 @@ pub enum Command {
     /// A follower has Harrowgate's signature, from after this recovery, on a head that it now lacks.
     HeadLost(Recovery),
     /// Begins this protocol version, which every node has promised to support.
-    Activate(u32),
+    Activate(Extensible<Activate>),
 }
 
 impl Command {
+    pub fn activate(version: KnownVersion) -> Self {
+        Self::Activate(Extensible(Activate { version }))
+    }
+
     pub(crate) fn is_routine(&self) -> bool {
         match self {
             Self::Screened(_, command) => command.is_routine(),
@@ -144,8 +150,8 @@ impl Ledger {
                 self.versions.raise_to(3);
                 Reply::Nothing
             }
-            Command::Activate(version) => {
-                self.versions.raise_to(version);
+            Command::Activate(call) => {
+                self.versions.raise_to(call.version.into());
                 Reply::Nothing
             }
             Command::NoteLogRecovery(log) => {

@@ -30,6 +30,7 @@ impl Ledger {
             forced_s: self.restores.forced_s,
             log_forced_s: self.log_forced_s(),
             protocol_version: self.child_version(),
+            active_version: self.versions.active,
             first_v2_block: self.is_active(2).then_some(self.versions.first_v2_block),
         }
     }

@@ -7,7 +7,9 @@
 use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 use alloy_primitives::B256;
-use kestrel_protocol::{Amount, PublicKey, Recoveries, encoding::Extensible};
+use kestrel_protocol::{
+    Amount, PublicKey, Recoveries, activation::KnownVersion, encoding::Extensible,
+};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -76,7 +78,7 @@ struct ThirdRow {
 
 #[derive(Serialize, Deserialize)]
 struct VersionsRow {
-    active: u32,
+    active: KnownVersion,
     head_recoveries: Recoveries,
 }
 
@@ -116,7 +118,8 @@ impl Ledger {
         if let Some(Extensible(VersionsRow { active, head_recoveries })) =
             read(VERSIONS_ROW, tables)
         {
-            (self.versions.active, self.versions.head_recoveries) = (active, head_recoveries);
+            (self.versions.active, self.versions.head_recoveries) =
+                (active.into(), head_recoveries);
         }
     }
 
@@ -134,6 +137,7 @@ impl Ledger {
         }
         if self.is_active(4) {
             let Versions { active, head_recoveries, .. } = self.versions;
+            let active = active.try_into().expect("only a known version is activated");
             let row = Extensible(VersionsRow { active, head_recoveries });
             tables.put(ROOT, VERSIONS_ROW, encode(&row));
         }

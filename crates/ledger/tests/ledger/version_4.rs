@@ -1,7 +1,10 @@
 //! What begins with protocol version 4: activation, and amendments that name recoveries.
 
-use kestrel_ledger::rules::Command;
-use kestrel_protocol::ledger::{Rejection, Verdict};
+use kestrel_ledger::rules::{Command, Entry};
+use kestrel_protocol::{
+    activation::KnownVersion,
+    ledger::{Rejection, Verdict},
+};
 use kestrel_raft::Machine;
 
 use crate::{
@@ -10,7 +13,7 @@ use crate::{
 };
 
 pub fn activate(world: &mut World) {
-    world.execute(Command::Activate(4));
+    world.execute(Command::activate(4.try_into().unwrap()));
     world.reload();
 }
 
@@ -111,4 +114,14 @@ fn an_amendment_that_names_a_recovery_is_issued_again_if_it_is_cut_back() {
     assert_never_commits(&mut world, &lost);
     open_next(&mut world);
     assert_eq!(amendments(&world), [Some(4), None]);
+}
+
+/// A replica stops at an entry that it cannot decode.
+#[test]
+fn the_activation_of_a_later_releases_version_does_not_decode() {
+    let mut entry =
+        postcard::to_stdvec(&Entry::from(Command::activate(KnownVersion::NEWEST))).unwrap();
+    assert!(postcard::from_bytes::<Entry>(&entry).is_ok());
+    *entry.last_mut().unwrap() += 1;
+    assert!(postcard::from_bytes::<Entry>(&entry).is_err());
 }

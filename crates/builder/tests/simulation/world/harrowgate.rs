@@ -1,6 +1,7 @@
 //! Every command that reaches Harrowgate, with the promises checked around each.
 
 use kestrel_ledger::rules::{Action, Command, Done, Party, Write, Written, token_hash};
+use kestrel_protocol::activation::KnownVersion;
 use kestrel_protocol::holds::{ExtendHolds, Extended, Object};
 use kestrel_protocol::ledger::Verdict;
 use kestrel_protocol::{Submission, VERSION};
@@ -14,8 +15,11 @@ impl World {
     /// does only its own work.
     pub(super) fn tick_ledger(&mut self) {
         let Store { machine, tables, clock, .. } = &mut self.ledger;
-        let tick =
-            if machine.is_active(VERSION) { Command::Tick } else { Command::Activate(VERSION) };
+        let tick = if machine.is_active(VERSION) {
+            Command::Tick
+        } else {
+            Command::activate(KnownVersion::NEWEST)
+        };
         machine.execute(clock.now_ms, tick, tables);
         self.promises.list.follow(Cause::Time, &self.ledger);
     }

@@ -84,6 +84,12 @@ enum Command {
     /// After a restore or a forced recovery, let banks and legs in again. First redo every token rotation, freeze and
     /// change of confirmers that came after the backup. It needs --cluster, for the operator's certificate
     Reopen,
+    /// Start the newest protocol version that every node supports. No node can then go back to a release without it
+    Activate {
+        /// Do not wait for this node. It can return only with a release that has the version
+        #[arg(long, value_name = "NAME", value_delimiter = ',')]
+        gone: Vec<String>,
+    },
     /// Print commits and the operator's own changes, in order and without gaps
     Updates(updates::Args),
 }
@@ -101,6 +107,7 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
         Command::Updates(args) => updates::print(&session, args).await?,
         Command::Confirmers { block } => list_confirmers(&session, block).await?,
         Command::Reopen => unreachable!("it needs no session"),
+        Command::Activate { gone } => activate(&session, &gone).await?,
         Command::Bars => list_bars(&session).await?,
         Command::LiftBar { builder } => {
             session.write("liftBar", json!({ "builder": builder })).await?;
@@ -154,6 +161,21 @@ async fn reopen(cluster: &Cluster) -> anyhow::Result<()> {
     ledger.call(&Reopen(recovery), REOPEN_LIMIT).await?;
     anyhow::ensure!(ledger.call(&GetReview, REOPEN_LIMIT).await?.is_none(), unreviewed);
     println!("Harrowgate is open to banks and legs, in generation {}.", recovery.generation);
+    Ok(())
+}
+
+async fn activate(session: &Session, gone: &[String]) -> anyhow::Result<()> {
+    // It needs no command ID, since a repeat only finishes it.
+    let reply = session.read("activate", json!({ "gone": gone })).await?;
+    if session.output.json {
+        return Ok(session.output.record(&reply, &[])?);
+    }
+    let version: U64 = serde_json::from_value(reply["protocolVersion"].clone())?;
+    let outdated: Vec<String> = serde_json::from_value(reply["outdated"].clone())?;
+    println!("Protocol version {version} is active.");
+    if !outdated.is_empty() {
+        println!("A later version waits for an upgrade of {}.", outdated.join(", "));
+    }
     Ok(())
 }
 
