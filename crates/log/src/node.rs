@@ -100,7 +100,7 @@ fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc
     });
     let log = replica.clone();
     net.handle(move |_, call: Activate| {
-        let (log, command) = (log.clone(), Command::V2(Request::Activate(Extensible(call))));
+        let (log, command) = (log.clone(), Command::V2(Request::Activate(Extensible::from(call))));
         async move { Ok(log.submit(command).await.map(drop)?) }
     });
     let (log, records) = (replica.clone(), reader.clone());

@@ -16,7 +16,7 @@ use std::ops::Deref;
 
 use alloy_primitives::Bytes;
 use postbag::cfg::Slim;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de, de::DeserializeOwned, ser};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, de::DeserializeOwned};
 
 pub use postbag::Error;
 
@@ -32,26 +32,46 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
 }
 
 /// A value that can gain fields inside one that cannot, such as a Raft entry or a table's row.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Extensible<T>(pub T);
+///
+/// It keeps the bytes that its author wrote. So replicas of two releases that copy it from a command
+/// into their history write the same bytes, whichever fields they know.
+#[derive(Clone, Debug, Eq)]
+pub struct Extensible<T> {
+    value: T,
+    encoded: Bytes,
+}
+
+impl<T: Serialize> From<T> for Extensible<T> {
+    fn from(value: T) -> Self {
+        Self { encoded: encode(&value).expect("stored types can be encoded").into(), value }
+    }
+}
+
+/// A command that is sent again through a replica of another release is still the same command.
+impl<T: PartialEq> PartialEq for Extensible<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.value == other.value
+    }
+}
 
 impl<T> Deref for Extensible<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
-        &self.0
+        &self.value
     }
 }
 
-impl<T: Serialize> Serialize for Extensible<T> {
+impl<T> Serialize for Extensible<T> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(&encode(&self.0).map_err(ser::Error::custom)?)
+        self.encoded.serialize(to)
     }
 }
 
 impl<'de, T: DeserializeOwned> Deserialize<'de> for Extensible<T> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        decode(&Bytes::deserialize(from)?).map(Self).map_err(de::Error::custom)
+        let encoded = Bytes::deserialize(from)?;
+        Ok(Self { value: decode(&encoded).map_err(de::Error::custom)?, encoded })
     }
 }
 
@@ -81,8 +101,8 @@ mod tests {
 
     /// Stores a value in postcard with a number after it, and reads both back.
     fn read_stored<T: DeserializeOwned>(value: impl Serialize) -> (T, u32) {
-        let row = postcard::to_stdvec(&(Extensible(value), 7u32)).unwrap();
-        let (Extensible(read), after) = postcard::from_bytes(&row).unwrap();
+        let row = postcard::to_stdvec(&(Extensible::from(value), 7u32)).unwrap();
+        let (Extensible { value: read, .. }, after) = postcard::from_bytes(&row).unwrap();
         (read, after)
     }
 
@@ -94,6 +114,18 @@ mod tests {
             assert_eq!(read_stored(new(deputies)), (old(), 7));
             assert_eq!(read_stored(new(deputies)), (new(deputies), 7));
         }
+    }
+
+    #[test]
+    fn a_stored_value_is_written_again_as_it_came_by_either_release() {
+        fn rewritten<T: DeserializeOwned>(row: &[u8]) -> Vec<u8> {
+            postcard::to_stdvec(&postcard::from_bytes::<Extensible<T>>(row).unwrap()).unwrap()
+        }
+        let older = postcard::to_stdvec(&Extensible::from(old())).unwrap();
+        let newer = postcard::to_stdvec(&Extensible::from(new(0))).unwrap();
+        assert_ne!(older, newer);
+        assert_eq!((rewritten::<New>(&older), rewritten::<Old>(&newer)), (older.clone(), newer));
+        assert_eq!(postcard::from_bytes(&older), Ok(Extensible::from(new(0))));
     }
 
     #[test]

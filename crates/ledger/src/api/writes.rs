@@ -192,7 +192,7 @@ fn action(method: Change, fields: &mut Fields, registry: &Registry) -> Result<Ac
         }
         Change::RemoveConfirmer => Action::SetConfirmer(fields.name("participant")?, None),
         Change::LiftBar => Action::LiftBar(fields.name("builder")?),
-        Change::AddBank => Action::AddBank(Extensible(NewBank {
+        Change::AddBank => Action::AddBank(Extensible::from(NewBank {
             name: fields.name("bank")?,
             token_hash: fields.hash("tokenHash")?,
         })),

@@ -72,7 +72,7 @@ pub enum Command {
 
 impl Command {
     pub fn activate(version: KnownVersion) -> Self {
-        Self::Activate(Extensible(Activate { version }))
+        Self::Activate(Extensible::from(Activate { version }))
     }
 
     pub(crate) fn is_routine(&self) -> bool {

@@ -99,10 +99,11 @@ fn read<T: DeserializeOwned>(key: &[u8], tables: &dyn ReadTables) -> Option<T> {
 impl Ledger {
     /// Takes a ledger from its opening state to the one in `tables`.
     pub(super) fn read_rows(&mut self, tables: &dyn ReadTables) {
-        while let Some(Extensible(AdmittedRow { name })) =
-            read(&admitted_key(self.registry.banks().len()), tables)
-        {
-            Arc::make_mut(&mut self.registry).push(&name);
+        for index in self.registry.banks().len().. {
+            let Some(row) = read::<Extensible<AdmittedRow>>(&admitted_key(index), tables) else {
+                break;
+            };
+            Arc::make_mut(&mut self.registry).push(&row.name);
         }
         if let Some(row) = read(FIRST_ROW, tables) {
             self.take_first_row(row);
@@ -115,11 +116,9 @@ impl Ledger {
         if let Some(row) = read(THIRD_ROW, tables) {
             self.take_third_row(row);
         }
-        if let Some(Extensible(VersionsRow { active, head_recoveries })) =
-            read(VERSIONS_ROW, tables)
-        {
-            (self.versions.active, self.versions.head_recoveries) =
-                (active.into(), head_recoveries);
+        if let Some(row) = read::<Extensible<VersionsRow>>(VERSIONS_ROW, tables) {
+            self.versions.active = row.active.into();
+            self.versions.head_recoveries = row.head_recoveries;
         }
     }
 
@@ -138,14 +137,14 @@ impl Ledger {
         if self.is_active(4) {
             let Versions { active, head_recoveries, .. } = self.versions;
             let active = active.try_into().expect("only a known version is activated");
-            let row = Extensible(VersionsRow { active, head_recoveries });
+            let row = Extensible::from(VersionsRow { active, head_recoveries });
             tables.put(ROOT, VERSIONS_ROW, encode(&row));
         }
     }
 
     pub(super) fn store_admitted(&self, bank: BankId, tables: &mut dyn Tables) {
         let row = AdmittedRow { name: self.registry.name(Party::Bank(bank)).into() };
-        tables.put(ROOT, &admitted_key(bank.index()), encode(&Extensible(row)));
+        tables.put(ROOT, &admitted_key(bank.index()), encode(&Extensible::from(row)));
     }
 
     fn first_row(&self) -> FirstRow<'_> {

@@ -17,7 +17,7 @@ use crate::{
 };
 
 fn admission(name: &str, token: &str) -> Action {
-    Action::AddBank(Extensible(NewBank { name: name.into(), token_hash: token_hash(token) }))
+    Action::AddBank(Extensible::from(NewBank { name: name.into(), token_hash: token_hash(token) }))
 }
 
 fn add(world: &mut World, name: &str) -> Outcome {
