@@ -36,3 +36,9 @@ It now follows the amendments: after a recovery, a block counts only if it names
 The old rule stays for as long as version 3 is active, because release 0.3.0's Raft entries must replay as they applied. An end that it had raised is ignored from the activation on.
 
 **Test.** `recoveries_of_the_log_date_no_block_ahead`, which now allows no lead at all, where it had allowed 2 s.
+
+## A false alarm
+
+Just after this change, `forcing::followers_that_are_cut_off_from_a_forced_log_commit_nothing_over_its_lost_records` failed on a busy machine, with four blocks committed over lost records. The first guess was the new fence.
+But the nodes' logs put those commits 0.2 s before the order to force, at the moment when the test replaced the verifier's cut with a wider one. The fault injector ended the old cut before it began the new,
+and the confirmations that it had held back got through in between. It now keeps a cut until its replacement is in force. The test did not change.

@@ -174,10 +174,14 @@ impl Control {
                 unless_gone(read(&path).map(|fault| drop(wanted.insert(path, fault))))?;
             }
         }
-        in_force.retain(|path, (fault, _)| wanted.get(path) == Some(fault));
+        let ended = in_force.extract_if(.., |path, (fault, _)| wanted.get(path) != Some(fault));
+        // A cut outlasts the start of its replacement, or what it holds back would slip through.
+        let old_cuts =
+            Vec::from_iter(ended.filter(|(_, (fault, _))| matches!(fault, Fault::Cut { .. })));
         for (path, fault) in wanted {
             in_force.entry(path).or_insert_with(|| (fault.clone(), injector.inject(fault)));
         }
+        drop(old_cuts);
         CLOCK_OFFSET_MS.store(injector.clock_offset_ms(), Relaxed);
         Ok(())
     }
@@ -186,4 +190,53 @@ impl Control {
 fn read(path: &Path) -> io::Result<Fault> {
     serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))
         .map_err(|error| io::Error::other(format!("{}: {error}", path.display())))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        pin::pin,
+        sync::{Arc, atomic::AtomicBool},
+        task::{Context, Wake, Waker},
+    };
+
+    use super::*;
+    use crate::Remote;
+
+    /// Looks at a link in the very moment at which the faults change.
+    struct Probe {
+        injector: Injector,
+        peer: Remote,
+        got_through: AtomicBool,
+    }
+
+    impl Wake for Probe {
+        fn wake(self: Arc<Self>) {
+            let reachable = pin!(self.injector.until_reachable(&self.peer));
+            let is_open = reachable.poll(&mut Context::from_waker(Waker::noop())).is_ready();
+            self.got_through.store(is_open, Relaxed);
+        }
+    }
+
+    #[test]
+    fn replacing_a_cut_opens_only_the_links_that_the_new_one_leaves_out() {
+        let folder = tempfile::tempdir().unwrap();
+        let (control, injector) = (Control(folder.path().into()), Injector::default());
+        let mut in_force = BTreeMap::new();
+        let mut set = |fault| {
+            control.add("test", &fault).unwrap();
+            control.load(&injector, &mut in_force).unwrap();
+        };
+        set(Fault::cut(["a"]));
+        let peer = Remote::Node("a".into());
+        let probe = Arc::new(Probe { injector: injector.clone(), peer, got_through: false.into() });
+        let waiting = pin!(injector.until_reachable(&probe.peer));
+        assert!(waiting.poll(&mut Context::from_waker(&probe.clone().into())).is_pending());
+        set(Fault::cut(["a", "b"]));
+        assert!(!probe.got_through.load(Relaxed));
+
+        set(Fault::cut(["b"]));
+        probe.wake_by_ref();
+        assert!(probe.got_through.load(Relaxed));
+    }
 }
