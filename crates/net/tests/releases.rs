@@ -8,6 +8,7 @@ use kestrel_node::{
     testing::{TestCluster, empty_genesis},
 };
 use kestrel_protocol::{Role, call};
+use kestrel_virtual_time as _;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
