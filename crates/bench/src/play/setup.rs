@@ -33,12 +33,12 @@ impl Player {
 
         let first = self.history.allocations.len() as AllocationId;
         for _ in 0..population.allocations {
-            self.answers_down_to(MAX_UNANSWERED)?;
+            self.make_room()?;
             self.banks.create(&mut self.history, None, self.clock.now(), planned_zero);
         }
         self.answers_down_to(0)?;
         for allocation in first..first + population.allocations {
-            self.answers_down_to(MAX_UNANSWERED)?;
+            self.make_room()?;
             if self.banks.allocations.get(allocation).stage == Stage::Offered {
                 self.edit(EditKind::Accept, allocation);
             }
@@ -49,8 +49,7 @@ impl Player {
         ensure!(refused == 0, "Harrowgate refused {refused} edits: {:?}", self.history.notes);
 
         let ready = self.clock.now().max(expired_by);
-        let read = self.wait(ready + TIMEOUT, |this| this.statements_reach > ready)?;
-        ensure!(read, "the banks' statements cannot be read: {:?}", self.history.notes);
+        self.read_statements_to(ready)?;
 
         let now = self.clock.now() + Duration::from_millis(10);
         if *population.lifetime.start()
@@ -64,6 +63,19 @@ impl Player {
             self.history.note("ms by which slow set-up shortened the first lifetimes", late_ms);
         }
         Ok(now.max(planned_zero))
+    }
+
+    /// Takes as long as it needs while lines keep coming, since there are four for each allocation.
+    fn read_statements_to(&mut self, time: Time) -> anyhow::Result<()> {
+        let lines = |this: &Self| this.history.statements.iter().map(Vec::len).sum::<usize>();
+        loop {
+            let (before, deadline) = (lines(self), self.clock.now().max(time) + TIMEOUT);
+            if self.wait(deadline, |this| this.statements_reach > time)? {
+                return Ok(());
+            }
+            let notes = &self.history.notes;
+            ensure!(lines(self) > before, "the banks' statements cannot be read: {notes:?}");
+        }
     }
 
     /// Returns when the last of them is surely bad.
@@ -111,6 +123,15 @@ impl Player {
     fn edit(&mut self, kind: EditKind, allocation: AllocationId) {
         let units = u32::from(kind == EditKind::Create);
         self.banks.send(&mut self.history, kind, allocation, units, self.clock.now());
+    }
+
+    /// Lets edits out in waves. If each answer let one out, then among many banks each edit would
+    /// have a request and a connection of its own.
+    fn make_room(&mut self) -> anyhow::Result<()> {
+        if self.banks.unanswered < MAX_UNANSWERED {
+            return Ok(());
+        }
+        self.answers_down_to(MAX_UNANSWERED / 4)
     }
 
     fn answers_down_to(&mut self, most: usize) -> anyhow::Result<()> {
