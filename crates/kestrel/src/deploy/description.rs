@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use icu_normalizer::ComposingNormalizer;
 use kestrel_net::{NodeInfo, Topology, files, topology::TimeSources};
 use kestrel_protocol::Role;
 use serde::Deserialize;
@@ -160,12 +161,13 @@ impl Description {
     fn check_sites(&self, is_new: bool) -> anyhow::Result<()> {
         let mut spellings = BTreeMap::<String, String>::new();
         for Site { host, site, .. } in self.hosts.iter().map(Host::site) {
-            let letters = site.replace(|c: char| !c.is_alphanumeric(), "");
+            let plain = ComposingNormalizer::new_nfkc().normalize(&site);
+            let letters = plain.replace(|c: char| !c.is_alphanumeric(), "");
             ensure!(!letters.is_empty(), "site: {host}'s has no letter or digit");
             let first = spellings.entry(letters).or_insert_with(|| site.clone());
             ensure!(
                 *first == site,
-                "site: {first:?} and {site:?} differ only in spaces or punctuation"
+                "site: {first:?} and {site:?} differ only in spaces, punctuation or encoding"
             );
         }
         let replicas = self.hosts.iter().filter(|host| host.ledgers > 0 || host.logs > 0);

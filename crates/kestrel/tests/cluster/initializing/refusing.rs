@@ -109,6 +109,7 @@ async fn a_value_is_read_as_it_was_meant_or_refused_by_name() {
         ("east 1", "differ only"),
         ("east\u{2013}1", "differ only"),
         ("east-1\u{200b}", "differ only"),
+        ("\u{ff45}ast-1", "differ only"),
         (" ", "no letter"),
     ] {
         refuses(FUNDED.to_owned() + &hosts(&["east-1", twin, "west"]), &["site", why]).await;
