@@ -41,4 +41,7 @@ The strongest test reads a real block's nine transactions back over JSON-RPC, si
 It failed at first: a mined transaction has `gasPrice` beside its fee cap, and we took that for a legacy transaction, which changed its receipt's type.
 The execution API's schema then failed on our messages, which must start with `vm execution error`. The suite of bad inputs replaces each field of the overrides with 23 awkward values.
 
+Once, we also gave anvil 1.7.1 the same 1,800 calls to random contracts that write, log, pay, create, revert and destroy themselves. Every status and gas figure was equal, and so were the output and the contracts' own logs of every call that succeeded.
+With the logs of transfers and of failed calls counted too, 438 calls differed. In the four that we read, anvil kept a failed call's transfer or left out a self-destruct's, and geth's source does as we do.
+
 **What remains.** After `pending` there is no state root, since that state is not hashed. viem pins a block's number when it traces assets, and legs are not checked for a block that is given by number.

@@ -101,9 +101,7 @@ fn range(blocks: &Blocks, view: &View, filter: &Filter) -> Result<RangeInclusive
     let head = view.head_number();
     for (field, number) in [("fromBlock", from), ("toBlock", to)] {
         if number > head {
-            let problem =
-                format!("block range extends beyond current head block: {number} > {head}");
-            return Err(Error::param(field, problem));
+            return Err(Error::param(field, format!("block {number} is past the head, {head}")));
         }
     }
     if from > to {
