@@ -18,4 +18,6 @@ hears of a refusal, which it has had too.
 
 **Tests.** The last three in `version_4` of the chain's tests. The independent check allowed this reason only within a block of the refusal, and now also allows it while the refused nonce is unused.
 
+The same workload on 17 processes then refused 6,036 legs and 40,951 transactions behind them, all with `earlier_transaction_refused` and none with `nonce_gap`.
+
 **What remains.** As many transactions are refused as before, since a dropped leg takes its sender's later ones with it. Only the reason has changed.

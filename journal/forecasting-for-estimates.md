@@ -27,6 +27,12 @@ that spent a nonce on an authorization or a creation.
 This deleted the outline of a transaction, the search of a sender's waiting ones, and the scan of opcodes. The index of transactions that name an account to which they give code stays, for deferred transactions only.
 A new transaction overtakes those, so waiting for them is a courtesy.
 
+## Cost
+
+We cut Harrowgate off for three minutes at 1,500 transactions a second, with a debug build and 17 processes on three cores of a very busy machine. A probe began to ask for an estimate and a nonce when 240,000 transactions
+waited. It was told "cannot tell" twice, and got its first answer after about 18 s. The answers that we looked at in the rest of the outage took 0.3 to 0.9 s. Of its 75 rounds, one more failed, as Harrowgate returned, and
+its estimate took 11.5 s to say so. Release 0.3.0 was not timed, and needs no such start. A forecast executes each waiting transaction twice, so a node that cannot do that at the rate of arrival gives no estimates or pending nonces in an outage.
+
 ## What no estimate can promise
 
 Suppose that n legs wait, each of which sets a bit in a contract, and that the payee does costly work only if the hash of those bits has a certain value. Harrowgate may hold any subset of the legs, and
