@@ -43,6 +43,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [metering-work](metering-work.md) | Count work in measured time, since gas does not measure it. | |
 | [deferring-heavy-work](deferring-heavy-work.md) | Heavy transactions wait for the start of the next block, so payments do not wait for them. | The budgets: [an-income-for-heavy-work](an-income-for-heavy-work.md) |
 | [an-income-for-heavy-work](an-income-for-heavy-work.md) | An eighth of a core is free for heavy work, and paid gas earns more. Long transactions run on another thread. | |
+| [named-forks](named-forks.md) | Version 1 runs apart, later changes are named flags, and seeded traffic pins old blocks. | |
+| [standard-contracts](standard-contracts.md) | The rules install the contracts that Ethereum's tools expect, from their published bytecode. | |
 
 ## Builders and provers
 
@@ -87,7 +89,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [failed-syncs-and-copies](failed-syncs-and-copies.md) | A start trusts nothing in the page cache, and serving a copy never stops its source. | |
 | [holes-in-the-tables](holes-in-the-tables.md) | Marks in the tables reveal writes that a damaged journal has lost. | |
 | [what-the-stores-assume](what-the-stores-assume.md) | What replication assumed of its libraries, and what they really do. | Half-written records: [failed-syncs-and-copies](failed-syncs-and-copies.md) |
-| [group-clock](group-clock.md) | A group's time runs on monotonic clocks, and slews towards a majority's wall clocks. | |
+| [group-clock](group-clock.md) | A group's time runs on monotonic clocks, and slews towards a majority's wall clocks. | The limit of 15 minutes: [a-second-opinion-on-the-time](a-second-opinion-on-the-time.md) |
 | [slow-leaders](slow-leaders.md) | Replicas compare each other, and a majority deserts a slow leader. | |
 | [a-late-replica](a-late-replica.md) | A replica that is later than its own best serves feeds only as a last resort. | It now compares itself with its peers: [slow-leaders](slow-leaders.md) |
 | [finding-the-leader](finding-the-leader.md) | A caller tries other replicas beside a silent leader, and knows whether its call was sent. | A budget for those calls: [health-and-hedges](health-and-hedges.md) |
@@ -97,6 +99,12 @@ The last column names the later entry that overturned a decision. Where only a p
 | [rows-with-random-keys](rows-with-random-keys.md) | Rows with random keys gather in a buffer before they are sorted into a table. | For the log: [log-without-an-index](log-without-an-index.md) |
 | [bytes-written](bytes-written.md) | Write fewer bytes, since Raft's syncs queue behind them. | For the log: [segment-files](segment-files.md). For the history: [history-in-files](history-in-files.md) |
 | [ledger-leaving-version-1](ledger-leaving-version-1.md) | The ledger applies old entries exactly as 0.1.0 did, until an upgrade entry. | |
+| [a-version-for-the-cluster](a-version-for-the-cluster.md) | The active version is replicated, and the operator activates it once every node has promised to support it. | |
+| [an-encoding-that-can-grow](an-encoding-that-can-grow.md) | Calls and new Raft commands use postbag's slim format. | |
+| [a-registry-of-banks](a-registry-of-banks.md) | Banks are numbered in order of admission, and never removed. | |
+| [formats-for-amendments-mandates-and-jobs](formats-for-amendments-mandates-and-jobs.md) | Specified, and not built. | |
+| [a-second-opinion-on-the-time](a-second-opinion-on-the-time.md) | After every machine has rebooted, the time steps only if a named HTTPS server or the operator agrees. | |
+| [calls-that-can-block](calls-that-can-block.md) | Blocking calls stay off a replica's main threads, and heartbeats replace a leader that is partly frozen. | |
 
 ## The log and its followers
 
@@ -106,7 +114,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [log-hash-index](log-hash-index.md) | The log takes each hash once, and only its leader reads the index. | [log-without-an-index](log-without-an-index.md), [tombstones](tombstones.md) |
 | [log-without-an-index](log-without-an-index.md) | The log takes any number of copies and cuts for ever; old entries keep their old rules. | |
 | [read-index](read-index.md) | A linearizable read asks a vouching majority for its ballots, and writes nothing. | |
-| [the-log-from-the-archive](the-log-from-the-archive.md) | The open segment goes to the archive every 2 s, and segments' names form a chain. | Its names: [a-late-upload-broke-the-tail](a-late-upload-broke-the-tail.md) |
+| [the-log-from-the-archive](the-log-from-the-archive.md) | The open segment goes to the archive every 2 s, and segments' names form a chain. | Its names: [a-late-upload-broke-the-tail](a-late-upload-broke-the-tail.md). Linking by listed names: [manifests](manifests.md) |
 | [segment-files](segment-files.md) | Records lie in compressed batches, in segment files that are written when entries apply. | The second write: [written-once](written-once.md) |
 | [written-once](written-once.md) | Segments point into the Raft log's files, and large appends travel on several connections. | |
 | [retention](retention.md) | A segment is dropped only when the archive is known to hold it. | |
@@ -128,7 +136,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [what-a-send-promises](what-a-send-promises.md) | Every error of a send but "in doubt" means "not accepted". | How a node knows: [first-outcomes](first-outcomes.md). Two answers: [repeated-sends](repeated-sends.md) |
 | [first-outcomes](first-outcomes.md) | An rpc node reports only a hash's first outcome, with no index in the log. | When it looks a hash up: [history-in-files](history-in-files.md) |
 | [refusals-that-a-rebuild-includes](refusals-that-a-rebuild-includes.md) | Sealing a block takes back the lost refusals of the transactions that it includes. | |
-| [repeated-sends](repeated-sends.md) | A quick repeat of a send gets `already known`, not its hash. | How a node knows: [repeats-named-by-the-log](repeats-named-by-the-log.md) |
+| [repeated-sends](repeated-sends.md) | A quick repeat of a send gets `already known`, not its hash. | How a node knows: [repeats-named-by-the-log](repeats-named-by-the-log.md). [equal-payments](equal-payments.md) |
 | [repeats-named-by-the-log](repeats-named-by-the-log.md) | The log remembers a few seconds of fingerprints, so a send waits for no feed. | |
 | [paying-once](paying-once.md) | A payment keeps its nonce until every copy is finally refused. | |
 | [reads-that-never-go-back](reads-that-never-go-back.md) | A read waits for a shared check of Harrowgate's head, or is marked stale. | At a node that knows it is behind: [old-answers-from-a-cut-off-node](old-answers-from-a-cut-off-node.md) |
@@ -145,6 +153,15 @@ The last column names the later entry that overturned a decision. Where only a p
 | [one-party-against-the-rest](one-party-against-the-rest.md) | What one wallet or bank could take from the others for free. | Holds: [hold-list](hold-list.md). Gas budgets: [metering-work](metering-work.md). Replies and floods: [one-admission-layer](one-admission-layer.md), [refusals-as-debts](refusals-as-debts.md) |
 | [one-admission-layer](one-admission-layer.md) | One layer shares every public port between its clients. | |
 | [refusals-as-debts](refusals-as-debts.md) | A sender owes for its refused bytes, and backs off before the log stores more. | |
+| [a-fence-without-a-clock](a-fence-without-a-clock.md) | A rejection commits a mark and then a barrier, which voids abandoned appends. | |
+| [equal-payments](equal-payments.md) | A repeat gets `already known` at any age, and only a client that keeps resending gets the hash. | |
+| [the-head-beside-a-send](the-head-beside-a-send.md) | A node that is behind holds a failing read of the head, and answers it beside a send. | |
+| [one-verdict-for-a-send](one-verdict-for-a-send.md) | A send has one verdict and one deadline, and no rejection is given unconfirmed. | |
+| [splitting-the-rpc-node](splitting-the-rpc-node.md) | The node is split by job, and the half that faces wallets asks the chain only through one batched backend. | |
+| [forecasting-for-estimates](forecasting-for-estimates.md) | In an outage, estimates and nonces run the waiting transactions under two scenarios, and guess nothing. | |
+| [overrides-and-simulations](overrides-and-simulations.md) | Calls, estimates and simulations share one overlay, and Harrowgate is asked after each simulated call that makes legs. | |
+| [errors-that-clients-recognise](errors-that-clients-recognise.md) | Keep the codes, and use the words that stock clients match. | |
+| [payout-ids-need-an-underscore](payout-ids-need-an-underscore.md) | A new payout ID needs an underscore, and nothing guesses what spreadsheets do. | |
 
 ## Operating
 
@@ -153,6 +170,15 @@ The last column names the later entry that overturned a decision. Where only a p
 | [devnet-processes](devnet-processes.md) | How a devnet runs a thousand processes on one machine, on ports that stay free. | |
 | [audit-and-page](audit-and-page.md) | The audit counts for itself and reconciles two records, and the page stays cheap. | |
 | [slow-commands](slow-commands.md) | Which commands are slowest, and why the audit keeps its own check of signatures. | |
+| [epochs](epochs.md) | The archive records each restore and forced recovery as an epoch, and a command stops only the epochs that it names. | |
+| [naming-what-an-epoch-replaces](naming-what-an-epoch-replaces.md) | `--replace` is optional, and a claim without it stops nobody. | |
+| [drills-and-old-copies](drills-and-old-copies.md) | A drill is a reserved generation, and `--not-before` allows no slack. | |
+| [manifests](manifests.md) | A restore reads the newest head of a tree of pages, and lists only what came after it. | |
+| [object-store-audit](object-store-audit.md) | An object is missing, damaged or unreadable, or the store is away; no failure is an empty folder. | |
+| [moving-the-archive](moving-the-archive.md) | Both places are marked, and each call looks for a new mark after it acts. | |
+| [a-second-store](a-second-store.md) | Decay is bounded by the age of the oldest check, and mended from a second store. | |
+| [archiving-is-judged-by-progress](archiving-is-judged-by-progress.md) | Ages are computed when the status is read, so work that hangs fails. | |
+| [rebuilding-a-lost-part](rebuilding-a-lost-part.md) | An rpc node makes the same bytes again, and leaves its catalog alone. | |
 
 ## Testing
 
@@ -167,6 +193,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [checking-from-outside](checking-from-outside.md) | Which of that check's assumptions stopped holding, and what replaced them. | |
 | [load-generator](load-generator.md) | The generator is cheap enough to share a machine with the cluster. | |
 | [checking-contract-legs](checking-contract-legs.md) | The bench plays and checks legs whose terms depend on execution. | |
+| [one-pool-of-tests](one-pool-of-tests.md) | CI runs every test and suite as one pool, each in its own namespaces. | |
+| [virtual-time](virtual-time.md) | The nodes' tests run on a clock that leaves out waits for a busy machine. | |
 
 ## Measurements
 
@@ -222,14 +250,15 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Any segment with the right end was taken at the boundary with 0.1.0](the-boundary-with-the-first-release.md)
 - [A repeated forced start put the ledger's numbers days ahead](a-repeated-forced-start-put-the-numbers-ahead.md)
 - [A move of the archive that missed one host went unseen](a-move-of-the-archive-missed-a-host.md)
-- [A move of the archive that misses every rpc node goes unseen (open)](a-move-of-the-archive-missed-the-rpc-nodes.md)
+- [A move of the archive that misses every rpc node goes unseen](a-move-of-the-archive-missed-the-rpc-nodes.md)
 - [`recover --force` forecast from one replica's log, and elected an older one](recover-forecast-from-a-log-that-could-not-win.md)
 - [`status` advised restoring the old folders' history](status-advised-the-wrong-history.md)
-- [One missing old segment costs a restore every later block (open)](a-missing-segment-cost-all-later-blocks.md)
-- [A segment that was cut short at a restore cannot be put back (open)](a-cut-segment-could-not-be-put-back.md)
-- [After a forced recovery of the log, a block is dated ahead (open)](a-forced-log-dated-a-block-ahead.md)
+- [One missing old segment costs a restore every later block](a-missing-segment-cost-all-later-blocks.md)
+- [A segment that was cut short at a restore cannot be put back](a-cut-segment-could-not-be-put-back.md)
+- [After a forced recovery of the log, a block was dated ahead](a-forced-log-dated-a-block-ahead.md)
 - [Old folders that merely ran again took the chain's place](old-folders-took-the-chains-place.md)
 - [A backup failed when its source died during the download](a-backup-died-with-its-source.md)
+- [An `init` just after `bootstrap` added a voter](an-init-after-bootstrap-added-a-voter.md)
 
 ### Replicas, disks and clocks
 
@@ -250,10 +279,12 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [One stuck disk kept the healthy replicas from trimming their logs](a-stuck-disk-kept-every-log.md)
 - [An empty replica on a slow disk said that it was waiting for a peer](an-empty-replica-seemed-to-wait-for-a-peer.md)
 - [The scrub missed the files that only a start reads](the-scrub-missed-the-small-files.md)
-- [A clock's leap is taken if every machine has rebooted (open)](a-leap-after-every-machine-rebooted.md)
+- [A clock's leap is taken if every machine has rebooted](a-leap-after-every-machine-rebooted.md)
 - [A hole in the file of votes kept a group down after a power cut](a-hole-in-the-file-of-votes.md)
 - [A disk that hung before its sync was not named](a-disk-that-hung-before-its-sync.md)
 - [A follower that was cut off from a loaded leader tried its links for ever](a-cut-off-follower-tried-links-for-ever.md)
+- [A leader whose output nobody read stopped archiving](output-that-nobody-reads.md)
+- [Marks were deleted at a logout, and nobody knew](marks-were-deleted-at-a-logout.md)
 
 ### Links and followers
 
@@ -312,6 +343,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A standby took its own timeouts for distance (open)](a-standby-took-its-timeouts-for-distance.md)
 - [Honest builders proved part of a backlog twice (open)](honest-builders-proved-a-backlog-twice.md)
 - [Long calls that paid timed out short ones](long-calls-that-paid-timed-out-short-ones.md)
+- [An outage of the log refused a call that had never had a turn](an-outage-timed-out-the-queue.md)
+- [Sends behind a refused leg were told that a nonce had not arrived](a-refusal-was-called-a-gap.md)
 
 ### Wallets
 
@@ -353,9 +386,12 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A call of a contract that a factory was about to make was estimated as a payment](an-estimate-for-a-factorys-contract.md)
 - [The payout program paid twice for an ID with a point or a weekday](payout-ids-with-a-point.md)
 - [The payout program paid twice for an ID with a currency's sign, or a swapped day and month](payout-ids-with-a-currency.md)
-- [A rejection can outlast its wallet's patience (open)](a-rejection-outlasted-its-wallet.md)
+- [A rejection outlasted its wallet's patience](a-rejection-outlasted-its-wallet.md)
 - [A payout worker stalled behind a node that had lost Harrowgate](payout-stalled-behind-a-send-in-doubt.md)
 - [The viem example failed for a withdrawal that settled](the-viem-example-gave-up-its-wait.md)
+- [Subscriptions at a cut-off node stayed open and silent](subscriptions-at-a-cut-off-node.md)
+- [web3.js got past logs twice](past-logs-came-twice.md)
+- [A story named a refused leg's amount and bank](a-story-named-a-refused-legs-terms.md)
 
 ### Banks
 
@@ -430,3 +466,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The generator blamed the nodes for its own deadline](the-generators-last-check-ran-out-of-time.md)
 - [A replacement on the same host could not be finished](a-replacement-on-the-same-host.md)
 - [`status` and `audit` named the wrong cause](two-misleading-messages.md)
+- [The page inferred what it could have asked](the-page-inferred-what-it-could-ask.md)
+- [`init` misread values, and said false things of a running chain](init-misread-and-misled.md)
+- [A change that was never sent "may or may not have applied"](a-change-that-was-never-sent.md)
+- [The load generator misjudged statements, and could not read many](the-generator-misread-statements.md)
