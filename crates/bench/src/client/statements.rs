@@ -1,5 +1,5 @@
 //! Plans the requests that read every bank's statement, so that no reply grows with the number of
-//! banks. Harrowgate refuses a batch whose replies pass a client's share of its memory.
+//! banks. Harrowgate refuses a batch whose replies pass 64 MiB.
 
 use std::collections::BTreeMap;
 
