@@ -197,6 +197,18 @@ def lies_about_time_and_sends(record: Record) -> Iterator[Lie]:
     )
 
 
+def nearest_false_nonce(record: Record, read: Json) -> int:
+    """The highest below the answer whose transaction was accepted, and not being refused."""
+    refusals = pending.provisional_refusals(record)[read["url"]]
+    return max(
+        int(tx["nonce"])
+        for _, tx in record.included
+        if tx["sender"] == read["params"][0] and tx["nonce"] < num(read["result"])
+        if record.accepted.get(tx["hash"], math.inf) < read["t0"]
+        if not any(refusal.meets(read) for refusal in refusals.get(tx["hash"], []))
+    )
+
+
 def lies_about_pending(record: Record) -> Iterator[Lie]:
     counts = record.nonces("pending")
     second = [call for call in counts if call["params"] == counts[0]["params"]][1]
@@ -208,7 +220,7 @@ def lies_about_pending(record: Record) -> Iterator[Lie]:
     # A refusal excuses a low nonce only if it is of that transaction, at that node, at that time.
     check = pending.pending_counts_what_is_accepted
     read, hash_ = next(low for low in pending.low_reads(record) if num(low[0]["result"]))
-    yield check, read, "result", hex(num(read["result"]) - 1)
+    yield check, read, "result", hex(nearest_false_nonce(record, read))
     yield check, read, "url", "another node"
     yield check, read, "t", record.opening["t"]
     # Nor does one that had no cause.
