@@ -98,8 +98,8 @@ fn an_append_learns_its_repeats_from_any_node_and_through_a_restart() {
         assert_eq!(repeats(2_200, ("rpc-1", 7), &[1, 2, 1], 0), (1, vec![2]));
         assert_eq!(repeats(6_900, ("rpc-1", 8), &[3, 2], 0), (1, vec![1]));
         // This node has read the first copy, at position 8, and the log does not look there.
-        assert_eq!(repeats(6_950, ("rpc-2", 8), &[4], 12), (12, vec![]));
-        assert_eq!(repeats(3_000 + REMEMBERED_MS, ("rpc-2", 9), &[1, 2], 0), (12, vec![1]));
+        assert_eq!(repeats(6_950, ("rpc-2", 8), &[4], 13), (13, vec![]));
+        assert_eq!(repeats(3_000 + REMEMBERED_MS, ("rpc-2", 9), &[1, 2], 0), (13, vec![1]));
     }
 }
 
