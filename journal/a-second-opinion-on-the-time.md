@@ -38,6 +38,11 @@ And clocks that are slow by just the length of the outage look like no outage, w
 `confirm-time` checked only the clock of the replica that heard it, and then let that replica take the *majority's* time. So with two right clocks and three that were ten minutes ahead, the command confirmed the leap. It also allowed a minute's difference.
 The operator's clock is now one more outside reading, which is compared with the time that is about to be taken.
 
+## A hole in the first version
+
+A group with no dated entry is new, and takes the wall clocks as they are. A start looked for that date only in the tables, whose first checkpoint comes up to 300 ms after the group begins. So a test that killed a fast build as soon as it was ready saw it go on unconfirmed.
+Replicas that were killed 0, 50 or 100 ms after they were ready went on, and those killed after 200 ms or more waited. A start now reads the date from the Raft log too.
+
 ## Costs
 
 A deployment with no source now needs an operator after any reboot of every machine, where it needed one after 15 minutes. `init` says so each time. A source is seldom needed, so it could be broken for months unnoticed; hence each replica checks it once a minute.

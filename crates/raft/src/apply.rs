@@ -124,9 +124,10 @@ impl<M: Machine> Applier<M> {
         let state = State::load(&config, disk);
         let applied = watch::Sender::new(Applied::from(&state.at));
         let writer = Mutex::new(Writer::new(state.at.clone(), None));
-        log.note_entries_after(state.at.applied);
+        // Before its first checkpoint, a group that went by its tables would take itself for new.
+        let last_ms = log.note_entries_after(state.at.applied).max(state.at.now_ms);
         quorum.applied(&state.at, &[]);
-        let clock = Clock::open(&folder.clock(), state.at.now_ms)?;
+        let clock = Clock::open(&folder.clock(), last_ms)?;
         Ok(Self { state: RwLock::new(state), applied, folder, clock, config, writer, log, quorum })
     }
 

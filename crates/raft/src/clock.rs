@@ -112,8 +112,8 @@ pub struct Clock {
 }
 
 impl Clock {
-    /// `tables_ms` is the time of the last entry in the tables.
-    pub fn open(path: &Path, tables_ms: u64) -> Result<Self, Fatal> {
+    /// `last_ms` is the time of the last entry on the disk, applied or not.
+    pub fn open(path: &Path, last_ms: u64) -> Result<Self, Fatal> {
         let open = || {
             let mut options = File::options();
             let file = options.read(true).write(true).create(true).truncate(false).open(path)?;
@@ -121,16 +121,16 @@ impl Clock {
             let offset_ms =
                 (&file).read_to_end(&mut saved).ok().and_then(|_| Saved::decode(&saved));
             let mut state = GroupClock::new(offset_ms, uptime_ms());
-            state.observe(tables_ms);
+            state.observe(last_ms);
             // A flipped bit in that cannot move the time ahead, since the wall clocks bound it too.
-            let is_plausible = |it: &i64| uptime_ms().saturating_add_signed(*it) >= tables_ms;
+            let is_plausible = |it: &i64| uptime_ms().saturating_add_signed(*it) >= last_ms;
             if let Some(offset_ms) = Saved::decode_format_1(&saved).filter(is_plausible) {
                 state.limit_step(offset_ms);
             }
             if file.metadata()?.len() == 0 {
                 // An operator has put these tables here, by a restore or an upgrade, or has deleted
                 // the file. No power cut may look like that.
-                if tables_ms > 0 {
+                if last_ms > 0 {
                     state.confirm();
                 }
                 file.write_all_at(FORMAT.to_string().as_bytes(), 0)?;

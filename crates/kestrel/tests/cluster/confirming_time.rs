@@ -34,7 +34,10 @@ async fn until_status_says(hosts: &Hosts, words: &str) {
 /// Starts a chain with no time source, and brings it back as after a reboot.
 async fn waiting_after_a_reboot(hosts: &Hosts) -> (Client, Vec<Child>) {
     let cluster = hosts.init(&[("all", &with_time(""))]).await;
-    Hosts::kill(&mut hosts.start(&cluster, "all").await).await;
+    let mut running = hosts.start(&cluster, "all").await;
+    // A group that has yet to date an entry is new, and takes the wall clocks as they are.
+    pay(&Client::new(cluster.clone()).unwrap(), DEV_KEYS[1], Address::ZERO).await;
+    Hosts::kill(&mut running).await;
     for replica in cluster.of_role(Role::Ledger).chain(cluster.of_role(Role::Log)) {
         fs::write(replica.data_dir.join("raft/clock"), "of another boot").unwrap();
     }

@@ -85,7 +85,7 @@ struct Answer {
 pub struct GroupClock {
     offset_ms: Option<i64>,
     answer: Option<Answer>,
-    /// The time of the latest entry that is known to be committed.
+    /// The time of the latest entry that is known. The group's time has reached it.
     floor_ms: u64,
     walls: BTreeMap<String, Wall>,
     adjusted_ms: u64,
@@ -169,7 +169,7 @@ impl GroupClock {
         Reading { wall_ms, group_ms, is_set, leads }
     }
 
-    /// Notes the time of a committed entry.
+    /// Notes the time of an entry.
     pub fn observe(&mut self, entry_ms: u64) {
         self.floor_ms = self.floor_ms.max(entry_ms);
     }

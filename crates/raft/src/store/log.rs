@@ -23,7 +23,7 @@ use std::{
 
 use kestrel_disk::Loan;
 use openraft::{
-    LogState, RaftLogReader,
+    EntryPayload, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::Mutex;
@@ -216,13 +216,21 @@ impl Log {
         file.and_then(State::parse).map(drop).map_err(|error| Fatal::io(&path, &error))
     }
 
-    /// Tells the quorum tracker of the entries that a start finds unapplied.
-    pub fn note_entries_after(&self, applied: Option<LogId>) {
+    /// Tells the quorum tracker of the entries that a start finds unapplied, and returns the latest
+    /// time in them, or 0.
+    pub fn note_entries_after(&self, applied: Option<LogId>) -> u64 {
+        let mut latest_ms = 0;
         let mut entries = self.read_some(applied.map_or(0, |last| last.index + 1)..u64::MAX);
         while let Some(last) = entries.last() {
-            entries.iter().for_each(|entry| self.quorum.appended(entry));
+            for entry in &entries {
+                self.quorum.appended(entry);
+                if let EntryPayload::Normal(batch) = &entry.payload {
+                    latest_ms = latest_ms.max(batch.clock_ms);
+                }
+            }
             entries = self.read_some(last.log_id.index + 1..u64::MAX);
         }
+        latest_ms
     }
 
     /// The first of the wanted entries that the log has, and more up to about [`APPEND_BYTES`].

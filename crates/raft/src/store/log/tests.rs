@@ -6,7 +6,6 @@ use std::{
 use bytes::Bytes;
 use kestrel_disk::SECTOR_BYTES;
 use kestrel_faults::{Fault, Injector, Syncs};
-use openraft::EntryPayload;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tempfile::tempdir;
 
@@ -54,6 +53,15 @@ async fn filled(folder: &Path, indexes: Range<u64>) -> Vec<PathBuf> {
     }
     append(&log, indexes.map(|index| entry(1, index))).await;
     files::list(folder).unwrap().into_iter().map(|number| files::path(folder, number)).collect()
+}
+
+#[tokio::test]
+async fn a_start_learns_the_time_of_entries_that_the_tables_lack() {
+    let folder = tempdir().unwrap();
+    filled(folder.path(), 0..10).await;
+    let log = open(folder.path()).unwrap();
+    assert_eq!(log.note_entries_after(None), 9);
+    assert_eq!(log.note_entries_after(Some(entry(1, 9).log_id)), 0);
 }
 
 #[tokio::test]
