@@ -39,3 +39,11 @@ and each would have to read them all to know that. One bad bit would then stop e
 The first of these would cover a segment that is damaged well after the upgrade. It was not tried, since it rewrites replicated rows of every old leg, and leaves the case above.
 
 The error is true, and what it shows is public: `kestrel_getWithdrawalStatus` tells anybody whether an ID has settled.
+
+## The rule that ended it
+
+The promise hid from banks a fact that the chain gives to everybody, and the argument above shows that it could not be kept. A second model that read the argument agreed that existence should be declared public.
+So the manual now says that, and the read of the archive before each bank's `null` is gone. This hides nothing more: a stranger now gets the error for a withdrawal of release 0.2.0 while the archive is away, too.
+What it gains is that an outage of the archive no longer stops the banks that poll for a withdrawal.
+
+`one_damaged_segment_of_release_0_2_shows_a_stranger_only_what_is_public` tests the bound that holds. Every bank gets the same error, and the public API says that the ID has settled.

@@ -69,15 +69,6 @@ impl Reader {
         })
     }
 
-    /// Reads the last row that has been dropped, if any has.
-    pub async fn try_archive(&self) -> Result<(), Error> {
-        let progress = self.replica.read(|ledger, _| ledger.retention());
-        let Some(end) = progress.map(|it| it.kept_from.0).filter(|end| *end > 0) else {
-            return Ok(());
-        };
-        self.read(None, move |tables| drop(tables.range(SEGMENTS, &end.to_be_bytes(), None))).await
-    }
-
     /// Reads the whole segment that holds `position`, if it has been dropped, and returns its end.
     pub async fn check_archived(&self, position: Position) -> Result<Option<Position>, Error> {
         let replica = self.replica.clone();

@@ -71,10 +71,9 @@ pub async fn start_on_archive(fixture: &str) -> Devnet {
     net
 }
 
-/// A known issue. Only its segment says whose a withdrawal of that release is.
+/// Only its segment says whose a withdrawal of that release is, so without it no bank can get `null`.
 #[tokio::test]
-#[should_panic(expected = "a stranger can tell the withdrawal from none")]
-async fn one_damaged_segment_of_release_0_2_shows_a_stranger_nothing() {
+async fn one_damaged_segment_of_release_0_2_shows_a_stranger_only_what_is_public() {
     let net = start_on_fixture(FIXTURE).await;
     let settled = b256!("0x5217c8e66a9d4d57e30a426cfe2594cf3887871c14a58fc3b498bfbb0631cdcb");
     let has_leg = |path: &PathBuf| {
@@ -87,13 +86,21 @@ async fn one_damaged_segment_of_release_0_2_shows_a_stranger_nothing() {
         let token = &net.client.cluster.banks[bank].token;
         net.client.ledger::<Value>(token, "harrowgate_getWithdrawal", json!({ "id": id })).await
     };
-    // The leader mends the segment until it has been dropped, and `null` needs the last dropped one.
+    // The leader mends the segment until it has been dropped.
     let only_that_is_lost = async || {
         damaged.iter().for_each(|path| fs::write(path, "damaged").unwrap());
         (call(0, settled).await.is_err() && call(2, B256::ZERO).await.is_ok()).then_some(())
     };
     eventually("one lost segment", only_that_is_lost).await;
-    assert!(call(2, settled).await.is_ok(), "a stranger can tell the withdrawal from none");
+    // The error shows that the withdrawal has settled, and not whose it is.
+    let error = async |bank| call(bank, settled).await.err().map(|it| it.to_string());
+    let errors = async || Some([error(0).await?, error(1).await?, error(2).await?]);
+    let [owners, payees, strangers] = eventually("every replica drop it", errors).await;
+    assert!(owners == strangers && payees == strangers, "{owners}; {payees}; {strangers}");
+    let public = async || {
+        net.client.rpc::<Value>("kestrel_getWithdrawalStatus", json!([settled])).await.ok()
+    };
+    assert_eq!(eventually("its public status", public).await["status"], "settled");
 }
 
 /// Appends `txs` at once. The one at `index` must be refused with `reason`.

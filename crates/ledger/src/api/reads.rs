@@ -104,18 +104,13 @@ impl Api {
         fields.finish()?;
         self.until_filed(|ledger| ledger.unfiled_block_of(id)).await?;
         let found = self.history(move |tables, _| match read_parties(id, tables) {
-            // A failure to read its row would show that it exists.
+            // A stranger's `null` needs no row, and so no archive.
             Some((owner, payee)) if !may_see(party, owner, payee) => None,
             _ => read_settlement(id, tables),
         });
         let found = found.await?;
         let found = found.filter(|found| may_see(party, found.owner, found.payee));
         let view = found.and_then(|found| views::withdrawal(id, &found, &self.registry()));
-        // Only the archive knows whose a withdrawal from before version 3 is. If `null` did not need
-        // it too, its failure would tell a bank that other banks' withdrawal exists.
-        if view.is_none() && party != Party::Operator {
-            self.archive_check.submit(()).await.or(Err(Error::Busy))??;
-        }
         Ok(render(&view))
     }
 

@@ -13,10 +13,7 @@ use kestrel_admission::{
     Budget, Caller, Client,
     jsonrpc::{Methods, Service, Tokens},
 };
-use kestrel_net::{
-    Net,
-    batcher::{Batcher, Shape},
-};
+use kestrel_net::Net;
 use kestrel_node::Node;
 use kestrel_raft::{ReadTables, Replica};
 use metrics::{Histogram, histogram};
@@ -61,8 +58,6 @@ pub struct Api {
     pub subscriptions: Budget,
     pub old_repeats: Budget,
     pub old_updates: Budget,
-    /// Tries the archive once for all who are waiting to know whether it can be read.
-    pub archive_check: Batcher<(), Result<(), kestrel_archive::Error>>,
     pub reader: Arc<Reader>,
     pub turns: Turns,
 }
@@ -88,21 +83,12 @@ pub fn router(
         subscriptions: Budget::new(SUBSCRIPTIONS),
         old_repeats: Budget::new(OLD_REPEATS),
         old_updates: Budget::new(OLD_UPDATES),
-        archive_check: archive_check(reader.clone()),
         reader,
         turns: Turns { disk: Budget::new(HISTORY_READERS), archive: Budget::new(ARCHIVE_READERS) },
     });
     let service =
         Service { methods: methods(&api), limits: TRANSPORT, tokens: Some(api), losable: COMMIT };
     service.router(settings, net)
-}
-
-fn archive_check(reader: Arc<Reader>) -> Batcher<(), Result<(), kestrel_archive::Error>> {
-    let shape = Shape { queue: CALLS.capacity, batch: CALLS.capacity, slots: 1 };
-    Batcher::spawn(shape, move |askers: Vec<()>| {
-        let reader = reader.clone();
-        async move { vec![reader.try_archive().await; askers.len()] }
-    })
 }
 
 fn methods(api: &Arc<Api>) -> Methods {

@@ -101,10 +101,11 @@ async fn old_history_is_served_from_the_archive_or_not_at_all_and_live_state_nev
     assert_eq!(ledger.call(&submission, TIMEOUT).await, Ok(Verdict::Committed));
 
     fs::rename(&folder, &away).unwrap();
-    for call in old.iter().chain(&absent) {
+    for call in &old {
         assert_unavailable(&group, call).await;
     }
     assert_eq!(ask(&local).await, local_answers);
+    assert_eq!(ask(&absent).await, vec![Ok(Value::Null); 6]);
 
     let whole =
         Vec::from_iter(objects(away.clone()).into_iter().map(|it| (fs::read(&it).unwrap(), it)));
@@ -143,8 +144,7 @@ async fn one_damaged_segment_shows_a_stranger_nothing() {
     group.write("alder", "createAllocation", offer()).await;
     let ask = async |bank, id| answers(&group, &(bank, "getWithdrawal", json!({ "id": id }))).await;
     let nulls = vec![Ok(Value::Null); group.nodes.len()];
-    // Any null needs the damaged segment until that write's own has been dropped, which each replica
-    // does at its own moment.
+    // Each replica drops the segment at its own moment.
     let only_that_is_lost = async {
         while ask("birch", settled.id).await.iter().any(Result::is_ok)
             || ask("cedar", B256::ZERO).await != nulls
