@@ -9,6 +9,9 @@ Two ways to make that test pass were rejected, since neither helps a real archiv
 A year at the reference load is up to 560,000 segments of 16 MiB, or 26 days at the usual 4 MiB a second. A fixed pace would therefore break the default of 30 days within the first year. So a pass hurries to take a third of the limit, which for that year is 10 MiB a second.
 Keeping the position in the group's state was rejected, since it needs a new command, and so a new protocol version, for a hint.
 
+**The first version broke that bound twice,** as a model that read it found. A pass counted as whole although it had found a segment lost, so the next leader showed a young age and no damage. Now only a pass with no finding counts, and none is saved past one.
+And with no record, as after an upgrade, `status` called a check that nobody had made 0 s old. It now says that the first check is running.
+
 ## The second store
 
 | Option, all argued | Verdict |

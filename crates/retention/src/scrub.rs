@@ -31,8 +31,8 @@ const DAMAGED: &str = "damaged";
 struct Scrub<'a, O: Owner> {
     of: &'a Retention<O>,
     findings: Mutex<Findings>,
-    /// Every segment has been read or uploaded since this time of the group's, once that is known.
-    checked_since_ms: Mutex<Option<u64>>,
+    /// What to report of the passes, once their record has been read.
+    pass: Mutex<Option<passes::Pass>>,
 }
 
 impl<O: Owner> Retention<O> {
@@ -44,8 +44,8 @@ impl<O: Owner> Retention<O> {
             }
         };
         loop {
-            let (findings, checked_since_ms) = Default::default();
-            let scrub = Scrub { of: self, findings, checked_since_ms };
+            let (findings, pass) = Default::default();
+            let scrub = Scrub { of: self, findings, pass };
             scrub.update(|_| {});
             scrub.report_age();
             until_leading_is(true).await;

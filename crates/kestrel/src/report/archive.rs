@@ -12,10 +12,13 @@ use kestrel_retention::RESTORE_LOSS;
 const SEGMENT_WAIT: Duration = Duration::from_secs(120);
 const REPORTED: &str = "archiveTailProblem";
 
-/// Whether a leader has neither stored anything yet, nor said why not. Leaders that keep changing
+/// Whether a leader has neither used the archive yet, nor said why not. Leaders that keep changing
 /// could each look well for their first seconds, so `status` waits for this to end.
 pub(super) fn is_unproved(node: &NodeReport) -> bool {
-    node.leads() && node.details.contains_key("archivePending") && node.detail(REPORTED).is_none()
+    let has = |key| node.details.contains_key(key);
+    let is_pending =
+        has("archivePending") || (has("archiveCheckLimitMs") && !has("archiveCheckAgeMs"));
+    node.leads() && is_pending && node.detail(REPORTED).is_none()
 }
 
 /// A sentence for each thing that is wrong with a leader's archiving.
@@ -46,7 +49,10 @@ fn leaders(nodes: &[NodeReport], role: Role) -> impl Iterator<Item = &NodeReport
 pub(super) fn checks(nodes: &[NodeReport]) -> impl Iterator<Item = String> {
     nodes.iter().filter(|node| node.leads()).filter_map(|node| {
         let (role, age) = (node.role, shown(span(node, "archiveCheckAgeMs")?));
-        Some(format!("The oldest check of the {role}'s old segments is {age} old"))
+        Some(match node.details.contains_key("archiveFirstPass") {
+            true => format!("The first check of the {role}'s old segments has run for {age}"),
+            false => format!("The oldest check of the {role}'s old segments is {age} old"),
+        })
     })
 }
 
@@ -56,7 +62,7 @@ fn delays(node: &NodeReport) -> impl Iterator<Item = String> {
     let behind = over("archiveLagMs", RESTORE_LOSS).filter(|_| node.detail(REPORTED).is_none());
     let delays = [
         behind.map(|age| format!("the archive is {age} behind the {role}")),
-        is_unproved(node).then(|| "has yet to store anything in the archive".into()),
+        is_unproved(node).then(|| "has yet to show that it can use the archive".into()),
         over("archiveWaitMs", SEGMENT_WAIT)
             .map(|age| format!("has archived none of the {role}'s sealed segments for {age}")),
         over("archiveCheckAgeMs", limit).map(|age| {
@@ -88,6 +94,7 @@ mod tests {
         health.set_ready(true);
         health.set("archivePending", is_pending.then_some(true));
         health.set("archiveCheckLimitMs", 3_600_000);
+        health.set_age("archiveCheckAgeMs", Some(Duration::ZERO));
         ages.iter().for_each(|(key, age)| health.set_age(key, Some(*age)));
         std::thread::sleep(Duration::from_millis(2));
         problems(&[NodeReport::new("log-1", Role::Log, None, Some(health.status()))])
@@ -103,6 +110,6 @@ mod tests {
             assert_eq!(judge(&[(key, Duration::ZERO)], false), [""; 0]);
             assert!(judge(&[(key, limit)], false)[0].contains(words));
         }
-        assert!(judge(&[("archiveLagMs", Duration::ZERO)], true)[0].contains("has yet to store"));
+        assert!(judge(&[("archiveLagMs", Duration::ZERO)], true)[0].contains("has yet to show"));
     }
 }

@@ -34,10 +34,6 @@ impl Findings {
         self.lost.contains_key(&segment.first) || self.unchecked.contains_key(&segment.first)
     }
 
-    pub fn has_unchecked(&self) -> bool {
-        !self.unchecked.is_empty()
-    }
-
     pub fn count(&self) -> usize {
         self.lost.len() + self.unchecked.len()
     }

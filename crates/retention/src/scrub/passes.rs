@@ -27,9 +27,11 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 /// Its times are the group's.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
-struct Pass {
-    /// When the last whole pass began, or with none, when the first did.
+pub(super) struct Pass {
+    /// When the last pass began that found every segment whole, or with none, when the first did.
     checked_since_ms: u64,
+    #[serde(default)]
+    is_first: bool,
     began_ms: u64,
     /// The segments before this have been read in this pass.
     next: Position,
@@ -56,11 +58,11 @@ impl<O: Owner> Scrub<'_, O> {
     pub(super) async fn keep_making_passes(&self) -> ! {
         let mut pass = self.load().await;
         loop {
-            *self.checked_since_ms.lock() = Some(pass.checked_since_ms);
+            *self.pass.lock() = Some(pass);
             let began = Instant::now();
-            if self.finish(pass).await && !self.findings.lock().has_unchecked() {
-                pass.checked_since_ms = pass.began_ms;
-                *self.checked_since_ms.lock() = Some(pass.began_ms);
+            if self.finish(pass).await && self.findings.lock().count() == 0 {
+                (pass.checked_since_ms, pass.is_first) = (pass.began_ms, false);
+                *self.pass.lock() = Some(pass);
             }
             sleep_until(began + self.rest()).await;
             (pass.began_ms, pass.next) = (self.of.replica.now_ms(), Position(0));
@@ -102,17 +104,22 @@ impl<O: Owner> Scrub<'_, O> {
                 Ok(pass) => return pass,
                 Err(error) if error.is_loss() => {
                     let now_ms = self.of.replica.now_ms();
-                    return Pass { checked_since_ms: now_ms, began_ms: now_ms, next: Position(0) };
+                    return Pass {
+                        checked_since_ms: now_ms,
+                        is_first: true,
+                        began_ms: now_ms,
+                        next: Position(0),
+                    };
                 }
                 Err(_) => sleep(LEAST_PAUSE).await,
             }
         }
     }
 
-    /// It is not saved past a segment that could not be checked, so that the next leader meets that too.
+    /// It is not saved past a segment that is lost or in doubt, so that the next leader meets that too.
     /// A save that fails only makes that leader read some segments again.
     async fn save(&self, pass: Pass) {
-        if !self.findings.lock().has_unchecked() {
+        if self.findings.lock().count() == 0 {
             self.of.archive.store(PROGRESS, checked::encode(&pass).into()).await.ok();
         }
     }
@@ -126,7 +133,9 @@ impl<O: Owner> Scrub<'_, O> {
 
     pub(super) fn report_age(&self) {
         let (health, now_ms) = (&self.of.node.health, self.of.replica.now_ms());
-        let age_ms = self.checked_since_ms.lock().map(|since_ms| now_ms.saturating_sub(since_ms));
+        let pass = *self.pass.lock();
+        health.set("archiveFirstPass", pass.filter(|it| it.is_first).map(|_| true));
+        let age_ms = pass.map(|it| now_ms.saturating_sub(it.checked_since_ms));
         let age = age_ms.map(Duration::from_millis);
         health.set_age("archiveCheckAgeMs", age);
         health.set("archiveCheckLimitMs", self.limit().as_millis() as u64);

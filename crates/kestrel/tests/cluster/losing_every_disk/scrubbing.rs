@@ -39,18 +39,26 @@ async fn scrubbed(net: &Devnet) -> Option<(u128, Option<String>)> {
 
 #[tokio::test]
 async fn status_fails_for_any_decay_that_is_older_than_the_oldest_check() {
-    let net = start_small(&["--logs", "1", "--retain", "30s"]).await;
+    let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
     let (_, segment) = first_segments(&net).await;
     until_status(&net, 0, "The oldest check of the ledger's").await;
     decay(&segment);
     let decayed = std::time::Instant::now();
-    let newer_check = async || {
-        let since_ms = decayed.elapsed().as_millis();
-        scrubbed(&net).await.filter(|(age_ms, _)| *age_ms < since_ms)
-    };
-    let (_, damage) = eventually("a whole pass", newer_check).await;
-    assert!(damage.is_some(), "status passed over a decayed segment");
-    until_status(&net, 1, "lost 1 of the ledger's segments").await;
+    for _ in 0..2 {
+        let report = async || {
+            let since_ms = decayed.elapsed().as_millis();
+            let (age_ms, damage) = scrubbed(&net).await?;
+            // The group's clock may differ a little from this one.
+            assert!(age_ms + 1_000 >= since_ms, "a check passed over a decayed segment");
+            // By then two passes have met it.
+            damage.filter(|_| since_ms > 16_000)
+        };
+        eventually("the report", report).await;
+        until_status(&net, 1, "lost 1 of the ledger's segments").await;
+        // A new leader knows nothing of the damage, so it must not claim a later check either.
+        net.kill("ledger-1").await;
+        net.restart("ledger-1");
+    }
 }
 
 #[tokio::test]
