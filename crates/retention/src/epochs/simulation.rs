@@ -8,11 +8,13 @@
 //! | `bucket` | the store, with its faults |
 //! | `world` | groups, their uploads, and the checks |
 //! | `commands` | restores, drills, forced recoveries and declarations |
+//! | `moves` | claims that race with moves of the archive |
 //!
 //! `KESTREL_EPOCH_SEEDS=FROM..TO` runs other seeds.
 
 mod bucket;
 mod commands;
+mod moves;
 mod world;
 
 use std::{
