@@ -34,11 +34,30 @@ Copying the claims once more between `moved` and `arrived` would close that gap,
 - Moving a folder to a link to itself would have marked one place as both ends. A token now shows that first.
 - A copy on which a second cluster had been started has a higher epoch, which would have stopped the live chain. Such a place is refused.
 
+A model that tested the command on real processes then found three more:
+
+- Moving back from a place with a decayed segment wrote that over the only good copy. The command cannot check a segment, so it now replaces only objects that are meant to change, and names any other difference.
+- With the chain stopped, it moved an empty folder that had the archive's path, and exited with 0. It now refuses a place with no log.
+- A move that was rehearsed on a drill moved the real archive. A running drill's nodes now refuse.
+
 ## Nodes that were moved by hand
 
 Leaders used to ask replicas for the object that they had stored last. That cannot work for rpc nodes, which may not read it. Having each rpc node name its own last object was rejected too: that is usually its catalog, which an old copy also has.
 Now every node stores a token, and the log's leader looks for it. The command uses the same call to check the new place before it marks anything.
 
 **Tests.** `tests/moves.rs` in `kestrel-archive`, and `losing_every_disk::moving`. The seeded search runs the real code with three places, three nodes and two operators, each killed at random calls, while calls fail, lose their replies or land late.
+400 seeds, in which 1,910 moves ended, found nothing. Seven bugs were then planted, one at a time:
+
+| Planted bug | First seed that fails |
+| --- | --- |
+| No look for a mark after a call | 0 |
+| No write to the new place during a move | 0 |
+| The new place is used while it is `incoming` | 0 |
+| The old place is used after `moved` | 0 |
+| A claim is copied by its writer, and not by its readers | 43 |
+| A random ID for each move | None of 400 |
+| No second look at the old place before the new one is marked | None of 400 |
+
+The last two need two commands within a few calls of each other, so those rules rest on argument.
 
 **Left.** While a move is under way, uploads need both places. A copy that is made and put to use by hand has no marks, so only `--not-before` guards the place that it left.

@@ -21,6 +21,8 @@ const WHOLE_BYTES: u64 = 3 * PART_BYTES as u64;
 const MOST_COPIES: usize = 8;
 /// The folder of the objects that say which history is the chain.
 const CLAIMS: &str = "epochs";
+/// The folders whose objects are replaced by newer ones. Any other name stands for one content.
+const REPLACEABLE: [&str; 3] = ["state", "catalogs", "scrub"];
 const PROBES: &str = "probe";
 const PROBE: &str = "probe/move";
 
@@ -81,15 +83,15 @@ impl Move {
     }
 
     /// Sees to it that the new place has the same bytes as the old one for every object, except in
-    /// the folders `left_out`. `note` is given the size of each. Returns those that cannot be read.
+    /// the folders `left_out`. `note` is given the size of each. Returns why any were left behind.
     pub async fn copy(
         &self,
         left_out: &[&str],
         mut note: impl FnMut(u64),
     ) -> Result<Vec<Error>, Error> {
-        let (mut folders, mut unreadable) = (vec![String::new()], Vec::new());
+        let (mut folders, mut left) = (vec![String::new()], Vec::new());
         while let Some(folder) = folders.pop() {
-            let mut objects = Vec::new();
+            let (mut objects, left_before) = (Vec::new(), left.len());
             for (name, size) in self.source.archive.list(&folder).await? {
                 let name = format!("{folder}{name}");
                 match size {
@@ -101,37 +103,54 @@ impl Move {
             }
             let copy = |(name, size): (String, _)| async move {
                 // Old objects may be removed at any time.
-                if_present(self.make_equal(&name, size).await.map(|()| size))
+                (if_present(self.make_equal(&name, size).await), name, size)
             };
             let mut copies = stream::iter(objects).map(copy).buffer_unordered(COPIES_AT_ONCE);
-            while let Some(copied) = copies.next().await {
+            while let Some((copied, name, size)) = copies.next().await {
                 match copied {
-                    Err(error) if error.is_loss() => unreadable.push(error),
-                    copied => copied?.into_iter().for_each(&mut note),
+                    Ok(None) => {}
+                    Ok(Some(true)) => note(size),
+                    Ok(Some(false)) => left.push(self.conflict(&name)),
+                    Err(error) if error.is_loss() => left.push(error),
+                    Err(error) => return Err(error),
                 }
             }
+            // An epoch that was left behind would seem never to have been claimed.
+            if folder.starts_with(CLAIMS) && left.len() > left_before {
+                return Err(left.swap_remove(left_before));
+            }
         }
-        Ok(unreadable)
+        Ok(left)
     }
 
+    fn conflict(&self, name: &str) -> Error {
+        let key = self.source.archive.key(name);
+        Error::Setup(format!("the two places differ in {key}: remove the copy that is damaged"))
+    }
+
+    /// Returns false if the new place has other bytes, which may be the only good ones. A loss is always
+    /// the old place's.
+    ///
     /// A node may replace the object in both places meanwhile. So a copy that replaces anything could
-    /// be stale, and is compared afterwards. A loss is always the old place's.
-    async fn make_equal(&self, name: &str, size: u64) -> Result<(), Error> {
+    /// be stale, and is compared afterwards.
+    async fn make_equal(&self, name: &str, size: u64) -> Result<bool, Error> {
         let (from, to) = (&self.source.archive, &self.target.archive);
         let of_target = |error: Error| Error::Setup(format!("{}: {error}", self.id.to));
+        let is_replaceable = name.split('/').any(|folder| REPLACEABLE.contains(&folder));
         if size <= WHOLE_BYTES {
             let bytes = from.fetch(name, None, Some).await?;
             match to.create(name, bytes).await {
-                Ok(Created::Ours) => return Ok(()),
+                Ok(Created::Ours) => return Ok(true),
                 Err(error) if !error.is_loss() => return Err(of_target(error)),
                 _ => {}
             }
         }
         for _ in 0..MOST_COPIES {
             let wanted = from.digest(name).await?;
-            match to.digest(name).await {
-                Ok(found) if found == wanted => return Ok(()),
+            match if_present(to.digest(name).await) {
+                Ok(Some(found)) if found == wanted => return Ok(true),
                 Err(error) if !error.is_loss() => return Err(of_target(error)),
+                found if found != Ok(None) && !is_replaceable => return Ok(false),
                 // Once the move has ended, the new place is right wherever the two differ.
                 _ if !self.source.is_unchanged().await? => return Err(overtaken()),
                 _ if size <= WHOLE_BYTES => {

@@ -53,7 +53,8 @@ impl History {
         sync_folder(&setup.folder)?;
         sync_folder(&setup.folder.join(".."))?;
 
-        let remote = setup.archive.clone().map(Remote::new).transpose()?;
+        let remote =
+            setup.archive.clone().map(|it| Remote::new(it, setup.may_upload)).transpose()?;
         let storage = Storage::new(setup.folder.clone(), remote);
         let Catalog { mut parts, archived_below, scrubbed_to, is_one_chain, unarchived } =
             read_catalog(&setup)?;

@@ -38,10 +38,12 @@ pub(crate) struct Remote {
     quick: Archive,
     /// While this holds, reads fail at once.
     is_away: Arc<AtomicBool>,
+    /// False in a drill, whose checks mend nothing.
+    may_upload: bool,
 }
 
 impl Remote {
-    pub fn new(bulk: Archive) -> std::io::Result<Self> {
+    pub fn new(bulk: Archive, may_upload: bool) -> std::io::Result<Self> {
         let (mut runtime, yield_to_others) = (threads::runtime(), threads::yielding());
         runtime.worker_threads(2).thread_name("archive").on_thread_start(move || {
             yield_to_others();
@@ -49,7 +51,7 @@ impl Remote {
         });
         let quick = bulk.with_limits(READS_AT_ONCE, READ_TIMEOUT);
         let runtime = Some(runtime.enable_all().build()?);
-        Ok(Self { runtime, bulk, quick, is_away: Arc::default() })
+        Ok(Self { runtime, bulk, quick, is_away: Arc::default(), may_upload })
     }
 
     pub fn runtime(&self) -> &Runtime {
@@ -109,6 +111,10 @@ impl Remote {
     pub async fn check(&self, name: &str, whole: Page) -> Result<()> {
         let (archive, name) = (self.bulk.clone(), name.to_owned());
         let is_good = move |bytes: &Bytes| hash(bytes) == whole.hash;
+        if !self.may_upload {
+            let (size, check) = (u64::from(whole.len), move |it| is_good(&it).then_some(()));
+            return self.run(async move { archive.fetch(&name, size, check).await }).await;
+        }
         self.run(async move { archive.scrub(&name, Some(whole.len.into()), is_good).await }).await
     }
 

@@ -42,7 +42,9 @@ impl Upkeep {
         upkeep.spawn("scrub", "check its old history", move |history, jobs| {
             let stepped = scrub.step(history);
             jobs.report("damage", scrub.damage(&history.setup.node));
-            *jobs.lost_parts.lock() = scrub.lost_parts(history);
+            if history.setup.may_upload {
+                *jobs.lost_parts.lock() = scrub.lost_parts(history);
+            }
             stepped
         })?;
         if upkeep.history.storage.remote.is_some() && upkeep.history.setup.may_upload {

@@ -52,6 +52,7 @@ pub fn serve_probes(node: &Node) {
     let own = node.clone();
     node.net.handle(move |caller: Caller, Probe { token, place }| {
         let archive = match place {
+            _ if own.is_drill() => Err(Error::Setup("a drill may not write to any archive".into())),
             None => own.open_archive(),
             Some(place) if caller.role == Role::Operator && own.archive.is_some() => {
                 Archive::open(&place, &folder_of(own.role, own.genesis.hash)).map(Some)

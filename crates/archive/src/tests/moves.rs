@@ -81,13 +81,20 @@ async fn a_move_to_a_place_that_has_failed_can_be_cancelled() {
 }
 
 #[tokio::test]
-async fn an_earlier_copy_is_corrected_unless_it_has_an_epoch_of_its_own() {
+async fn an_earlier_copy_is_refused_while_it_has_an_epoch_of_its_own_or_another_segment() {
     let (places, _) = with_one_object().await;
     let copy = ["chain/log/first", "chain/epochs/2"].map(|key| (key.into(), "histOry".into()));
     places.stores[1].objects().extend(copy);
     assert_refused(places.move_to(0, 1).await, "its own chain/epochs/2");
     places.stores[1].objects().remove("chain/epochs/2");
+    assert_refused(places.move_to(0, 1).await, "differ in chain/log/first");
+    assert_eq!(places.stores[1].objects().remove("chain/log/first").unwrap(), "histOry");
+
+    for (store, state) in places.stores.iter().zip(["newer", "older"]) {
+        store.objects().insert("chain/state/00".into(), state.into());
+    }
     places.move_to(0, 1).await.unwrap();
+    assert_eq!(places.stores[1].objects()["chain/state/00"], "newer");
     assert_eq!(read(&places.follow(1), "history").await, Ok(()));
 }
 
@@ -99,6 +106,10 @@ async fn an_object_that_cannot_be_read_is_named_and_the_rest_are_copied() {
     places.stores[0].set_faults(move |op, key| is_cold(op, key).then_some(Fault::Unreadable));
     assert_refused(places.move_to(0, 1).await, "chain/log/first in the archive cannot be read");
     assert!(places.stores[1].objects().contains_key("chain/log/next"));
+
+    places.stores[0].objects().insert("chain/epochs/log/first".into(), Bytes::new());
+    let moving = places.begin_move(0, 1).await.unwrap().unwrap();
+    assert_refused(moving.copy(&[], drop).await, "chain/epochs/");
 }
 
 #[tokio::test]

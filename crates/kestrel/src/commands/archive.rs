@@ -14,7 +14,7 @@ use super::cluster_arg::ClusterArg;
 use crate::{client::Client, deploy::archive_url};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
-/// The most unreadable objects that are named.
+/// The most objects that are named as left behind.
 const SHOWN: usize = 12;
 
 /// Move the archive to another folder or bucket
@@ -38,7 +38,7 @@ enum Action {
     Move {
         /// The new place: file:///PATH of a folder that exists, or s3://BUCKET/PATH
         url: Location,
-        /// Leave behind the objects that the old place lists but cannot read
+        /// Leave behind the objects that the old place cannot read, or of which the new one has another copy
         #[arg(long)]
         accept_loss: bool,
         #[command(flatten)]
@@ -57,6 +57,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         settings.second.map(Location::absolute).as_ref() != Some(&to),
         "{to} is the second store, and the two must stay apart"
     );
+    check_source(&from, &chain).await?;
     let (net, target) = (client.cluster.operator_net()?, Archive::open(&to, &chain)?.insisting());
     let nodes = Nodes { client: &client, net, target };
     nodes.target.probe().await.with_context(|| format!("cannot write to {to}"))?;
@@ -93,6 +94,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// With the chain stopped, no node shows that this machine has another folder under the same path.
+async fn check_source(from: &Location, chain: &str) -> anyhow::Result<()> {
+    let home = Archive::whereabouts(from, chain).await?;
+    let parts = Archive::open(&home, chain)?.insisting().list("").await?;
+    ensure!(
+        parts.iter().any(|(name, _)| *name == Role::Log.to_string()),
+        "{home} has no log of this chain: run this where the nodes' archive is mounted"
+    );
+    Ok(())
+}
+
 struct Nodes<'a> {
     client: &'a Client,
     net: Net,
@@ -122,7 +134,7 @@ impl Nodes<'_> {
 async fn copy(moves: &[Move], accept_loss: bool) -> anyhow::Result<()> {
     let (mut objects, mut bytes, mut shown_at) = (0u64, 0, Instant::now());
     let show = |objects, bytes: u64| println!("Copied {objects} objects, {} MiB.", bytes >> 20);
-    let mut unreadable = Vec::new();
+    let mut left = Vec::new();
     for moving in moves {
         let note = |size| {
             (objects, bytes) = (objects + 1, bytes + size);
@@ -131,12 +143,12 @@ async fn copy(moves: &[Move], accept_loss: bool) -> anyhow::Result<()> {
                 shown_at = Instant::now();
             }
         };
-        unreadable.extend(moving.copy(&[HISTORY], note).await?);
+        left.extend(moving.copy(&[HISTORY], note).await?);
     }
     show(objects, bytes);
-    unreadable.iter().take(SHOWN).for_each(|error| eprintln!("warning: {error}"));
-    if !unreadable.is_empty() && !accept_loss {
-        bail!("{} objects cannot be read: mend them, or give --accept-loss", unreadable.len());
+    left.iter().take(SHOWN).for_each(|error| eprintln!("warning: {error}"));
+    if !left.is_empty() && !accept_loss {
+        bail!("{} objects were not copied: mend them, or give --accept-loss", left.len());
     }
     Ok(())
 }

@@ -72,8 +72,12 @@ async fn a_stopped_chain_moves_with_the_segments_that_only_its_archive_has() {
     first_segments(&net).await;
     net.stop().await;
     fs::create_dir(net.home().join("new")).unwrap();
+    let [old, away] = [".kestrel/archive", "away"].map(|path| net.home().join(path));
+    fs::rename(&old, &away).and_then(|()| fs::create_dir(&old)).unwrap();
+    net.run(&["archive", "move", "new"]).await.failed_naming(&["has no log of this chain"]);
+    fs::rename(away, &old).unwrap();
     net.run(&["archive", "move", "new"]).await.succeeded();
-    fs::remove_dir_all(net.home().join(".kestrel/archive")).unwrap();
+    fs::remove_dir_all(old).unwrap();
     net.resume(&[]).await;
     until_status(&net, 0, "").await;
     net.run(&["audit", "--from-genesis"]).await.succeeded();

@@ -63,6 +63,8 @@ async fn a_drill_writes_nothing_and_a_real_restore_can_take_over_its_hosts() {
     assert!(is_final(&net, paid).await);
     until_status_says(&net, 0, "This is a DRILL").await;
     net.run(&["bootstrap", "--replace", "1"]).await.failed_naming(&["a drill replaces nothing"]);
+    fs::create_dir(net.home().join("scratch")).unwrap();
+    net.run(&["archive", "move", "scratch"]).await.failed_naming(&["a drill may not"]);
     net.run(&["backup", "rehearsal"]).await.succeeded();
     net.stop().await;
     let record = fs::read(net.home().join(".kestrel/bootstrap.json")).unwrap();
