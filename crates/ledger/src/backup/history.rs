@@ -135,3 +135,78 @@ async fn first_time(
     }
     Ok(None)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    };
+
+    use futures::TryStreamExt;
+    use kestrel_archive::testing::{Fault, Memory};
+
+    use super::*;
+
+    const LINEAGE: &str = "0-00000000000000000000000000000001-0";
+
+    fn snapshot(hour: u64) -> String {
+        format!("snapshots/{LINEAGE}_{:020}_{}", hour << 20, hour * 3_600_000)
+    }
+
+    /// Each hour has a snapshot and a folder of entries. Only their names are real.
+    fn add_hour(store: &Memory, hour: u64) {
+        let piece =
+            format!("entries/{LINEAGE}/{hour:014}/{:020}-{:020}", hour << 20, (hour << 20) + 9);
+        store
+            .objects()
+            .extend([snapshot(hour), piece].map(|it| (format!("ledger/{it}"), "x".into())));
+    }
+
+    async fn converted(hours: u64) -> (Memory, Archive) {
+        let store = Memory::default();
+        (1..=hours).for_each(|hour| add_hour(&store, hour));
+        let archive = store.archive("ledger");
+        update_manifests(&archive).await.unwrap();
+        (store, archive)
+    }
+
+    /// Counts the calls from now on, and fails the one with this number.
+    fn count_calls(store: &Memory, failing: usize) -> Arc<AtomicUsize> {
+        let calls = Arc::new(AtomicUsize::new(0));
+        let counted = calls.clone();
+        store.set_faults(move |_, _| {
+            (counted.fetch_add(1, Ordering::Relaxed) == failing).then_some(Fault::Away)
+        });
+        calls
+    }
+
+    #[tokio::test]
+    async fn a_year_takes_no_more_calls_than_a_day_and_none_that_fails_is_taken_for_nothing() {
+        let mut counts = Vec::new();
+        for hours in [24, 8_760] {
+            let (store, archive) = converted(hours).await;
+            let calls = count_calls(&store, usize::MAX);
+            let history = History::all(&archive).await.unwrap().remove(0);
+            assert_eq!((history.life.first_ms, history.last_index), (3_600_000, (hours << 20) + 9));
+            counts.push(calls.load(Ordering::Relaxed));
+            for failing in 0..calls.load(Ordering::Relaxed) {
+                count_calls(&store, failing);
+                assert!(matches!(History::all(&archive).await, Err(Error::Unavailable(_))));
+            }
+        }
+        assert_eq!(counts[0], counts[1]);
+    }
+
+    #[tokio::test]
+    async fn a_manifest_that_is_behind_or_lost_hides_no_snapshot() {
+        let (store, archive) = converted(2).await;
+        add_hour(&store, 3);
+        for lost in ["nothing", "/manifest/0-", "/manifest/", "/entries/"] {
+            store.objects().retain(|key, _| !key.contains(lost));
+            let history = History::all(&archive).await.unwrap().remove(0);
+            let names = history.every_snapshot(&archive).map_ok(|it| it.name);
+            assert_eq!(names.try_collect::<Vec<_>>().await.unwrap(), [3, 2, 1].map(snapshot));
+        }
+    }
+}
