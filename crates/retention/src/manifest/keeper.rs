@@ -45,15 +45,20 @@ impl<O: Owner> Keeper<'_, O> {
             let has_head = SetOnce::new();
             let convert_others = async {
                 has_head.wait().await;
-                loop {
-                    // The uploads report an archive that is away. A failure would start it over.
-                    let is_done = convert(&self.archive.insisting()).await.is_ok();
-                    sleep(if is_done { CONVERSION_INTERVAL } else { LEAST_RETRY_PAUSE }).await;
-                }
+                self.keep_converting().await
             };
             tokio::join!(self.keep_writing(witness, &has_head), convert_others);
         })
         .await
+    }
+
+    async fn keep_converting(&self) {
+        // A failure would start a long listing over. The uploads report an archive that is away.
+        let archive = self.archive.insisting();
+        loop {
+            let (began, is_done) = (Instant::now(), convert(&archive).await.is_ok());
+            sleep(if is_done { CONVERSION_INTERVAL } else { retry_pause(began) }).await;
+        }
     }
 
     async fn keep_writing(&self, witness: &Mutex<Witness>, has_head: &SetOnce<()>) {
@@ -103,7 +108,7 @@ impl<O: Owner> Keeper<'_, O> {
                 if is_done {
                     return;
                 }
-                sleep(LEAST_RETRY_PAUSE.max(began.elapsed() * RETRY_PAUSE_FACTOR)).await;
+                sleep(retry_pause(began)).await;
             }
         })
         .await
@@ -130,4 +135,8 @@ impl<O: Owner> Keeper<'_, O> {
         }
         result
     }
+}
+
+fn retry_pause(began: Instant) -> Duration {
+    LEAST_RETRY_PAUSE.max(began.elapsed() * RETRY_PAUSE_FACTOR)
 }

@@ -234,3 +234,18 @@ async fn names_that_follow_nothing_are_no_histories() {
     }
     assert_eq!(log.histories().await, [rows(4, &[]), rows(5, &[])]);
 }
+
+#[tokio::test]
+async fn a_manifest_that_has_gone_to_cold_storage_is_stored_again() {
+    let log = Log::of(15, true).await;
+    let mut cold = log.keys("manifest");
+    log.store.set_faults(move |op, key| {
+        cold.retain(|it| op != Op::Put || it != key);
+        cold.iter().any(|it| it == key).then_some(Fault::Unreadable)
+    });
+    convert(&log.archive).await.unwrap();
+    // Only the pages can tell two missing segments apart.
+    log.keys("0")[..2].iter().for_each(|key| _ = log.store.objects().remove(key));
+    let sealed = log.survey().await.histories.remove(0).sealed;
+    assert_eq!(find_damage(&log.archive, sealed).await.unwrap().len(), 2);
+}
