@@ -101,10 +101,10 @@ impl ChainArchive {
         read_past(&self.0.insisting()).await
     }
 
-    async fn survey(&self) -> Result<Archived, Error> {
+    async fn survey(&self, limit: Duration) -> Result<Archived, Error> {
         // The first error says more than a timeout would.
         let past = match read_past(&self.0).await {
-            Err(first) => timeout(BRIEFLY / 2, self.read()).await.unwrap_or(Err(first))?,
+            Err(first) => timeout(limit / 2, self.read()).await.unwrap_or(Err(first))?,
             Ok(past) => past,
         };
         if past.epochs.last_number() == 0 && past.extents.is_empty() {
@@ -140,7 +140,7 @@ impl Archived {
             Err(error) => return Self::Unread(error.to_string()),
         };
         let silent = |_| Error::Unavailable("it does not answer".into());
-        let surveyed = timeout(limit, archive.survey()).await.map_err(silent).flatten();
+        let surveyed = timeout(limit, archive.survey(limit)).await.map_err(silent).flatten();
         surveyed.unwrap_or_else(|error| Self::Unread(error.to_string()))
     }
 
