@@ -46,6 +46,7 @@ const EMITTERS_PER_MINUTE: u32 = 15;
 const ENDLESS_LOOP: [u8; 3] = hex!("5b5f56");
 /// No cluster funds the development wallets from this one on.
 const FIRST_UNFUNDED: u64 = 1 << 40;
+const UNANSWERED: &str = "a batch got no answer";
 
 #[derive(
     Clone,
@@ -126,11 +127,22 @@ impl Flood {
         self.abuses.iter().map(|abuse| abuse.wallets(self.per_s, self.heavy)).sum()
     }
 
-    /// Whether it may be dropped. Only an honest bank's payments have an end to wait for.
+    /// Whether it may be dropped. An honest bank's payments have an end to wait for, and a flood of
+    /// sends has shown nothing until a node has answered one.
     pub(crate) fn may_stop(&self, counts: &Counts) -> bool {
-        let mut honest =
-            self.abuses.iter().filter(|it| matches!(it, Abuse::Payouts | Abuse::Payroll));
-        honest.all(|it| counts.lock().contains_key(&format!("flood of {it}: ended")))
+        use Abuse::{BadLegs, MaxGas, NonceGaps, Payouts, Payroll, Unfunded};
+        let counts = counts.lock();
+        self.abuses.iter().all(|abuse| {
+            let prefix = format!("flood of {abuse}: ");
+            let mut answers = counts.keys().filter_map(|note| note.strip_prefix(&prefix));
+            match abuse {
+                Payouts | Payroll => answers.any(|answer| answer == "ended"),
+                BadLegs | MaxGas | NonceGaps | Unfunded if self.per_s > 0 => {
+                    answers.any(|answer| answer != UNANSWERED)
+                }
+                _ => true,
+            }
+        })
     }
 
     /// How many banks it needs after the population's.
@@ -325,7 +337,7 @@ impl Flooder<'_> {
         let body = Value::Array(batch).to_string().into();
         let Ok(replies) = self.api.rpc.post::<B256>(node, None, (body, calls), TIMEOUT).await
         else {
-            self.count("a batch got no answer");
+            self.count(UNANSWERED);
             return 0;
         };
         replies.iter().for_each(|reply| self.count_reply(reply));
