@@ -167,7 +167,7 @@ impl Past {
         numbers: &BTreeSet<u64>,
         own: &BTreeSet<Timeline>,
     ) -> Result<BTreeSet<Timeline>, Refusal> {
-        let last = numbers.last().copied().unwrap_or(UNRECORDED);
+        let Some(&last) = numbers.last() else { return Ok(BTreeSet::new()) };
         if last > self.epochs.last_number() {
             return Err(Refusal::NoSuchEpoch(last));
         }

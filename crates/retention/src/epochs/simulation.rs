@@ -126,6 +126,7 @@ fn every_seed_keeps_the_promises_of_epochs() {
         "drilled",
         "asked for --history",
         "refused an old copy",
+        "refused to undo a restore",
         "a leader objected",
         "went on without the archive",
         "stopped",

@@ -164,8 +164,8 @@ impl Operator {
     fn name(&self, reading: &Reading, own: &BTreeSet<Timeline>, naming: Naming) -> BTreeSet<u64> {
         let Reading { past, .. } = reading;
         let numbers = match naming {
-            // The refusal has printed the flag.
-            Naming::Nothing | Naming::All => past.numbers_to_replace(own),
+            Naming::Nothing => return BTreeSet::new(),
+            Naming::All => past.numbers_to_replace(own),
             Naming::Number(number) => [number].into(),
         };
         let mut named = &past.timelines() - own;
