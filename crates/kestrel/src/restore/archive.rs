@@ -1,4 +1,4 @@
-//! Picks a ledger and a log from the archive, and says what they would lose.
+//! Picks a ledger and a log from the archive.
 //!
 //! The epochs say which ledger is the chain's, and only that says what is final. The log is then the
 //! one that has the records of most of its blocks. Both groups' commands come to the same plan.
@@ -12,15 +12,15 @@ use kestrel_archive::{Archive, Error, Settings};
 use kestrel_ledger::backup::{History, Source};
 use kestrel_log::Log;
 use kestrel_node::archive::chain_folder;
-use kestrel_protocol::{Genesis, Position, Proposal, Role, log::LogReach};
+use kestrel_protocol::{Genesis, Position, Proposal, Role};
 use kestrel_raft::{BackupId, Identity, admin::Place, encode};
 use kestrel_retention::{
-    Archived, Life, Lineage, RESTORE_LOSS, Survey, Witness,
+    Archived, Life, Lineage, RESTORE_LOSS, Survey,
     epochs::{Chain, Past, Reach, Reaches, Timeline},
     group_archive,
 };
 
-use super::{date, pairing::LastBlocks, unused::is_unused};
+use super::{date, losses::Surveyed, pairing::LastBlocks, unused::is_unused};
 
 pub(super) const LOSS_MS: u64 = RESTORE_LOSS.as_millis() as u64;
 
@@ -115,33 +115,9 @@ impl Archives {
         let later = others.filter(|other| other.last_ms > life.first_ms);
         notes.extend(later.map(|other| format!("the history {} is left out", describe(other))));
 
-        let reach = held(life.lineage).and_then(|history| history.log_reach);
-        let passed_over = passed_over(&logs, &log, identity);
-        let reach = reach.filter(|_| passed_over.is_none()).zip(Some(life));
-        let mut losses =
-            Vec::from_iter(passed_over.into_iter().chain(log_loss(&logs, &log, identity, reach)));
-        let heard = heard_of(&logs, &log, life.lineage);
-        let own = heard.iter().filter(|it| it.lineage == life.lineage).map(|it| it.last_ms);
-        let last_ms = own.fold(life.last_ms, u64::max);
-        let is_unknown = |it: &&Life| {
-            histories.iter().all(|known| known.life.lineage != it.lineage)
-                && it.last_ms > life.last_ms
-                && named.is_empty()
-        };
-        let unknown = heard.iter().filter(is_unknown).max_by_key(|it| it.last_ms);
-        skipped.extend(unknown.map(|it| Life { first_ms: it.first_ms.max(stop.now_ms), ..*it }));
-        let lives_ms = skipped.iter().map(|it| it.last_ms.saturating_sub(it.first_ms));
-        let lost_ms = last_ms.saturating_sub(stop.now_ms) + lives_ms.sum::<u64>();
-        if lost_ms > LOSS_MS {
-            let last_ms = skipped.iter().map(|it| it.last_ms).fold(last_ms, u64::max);
-            losses.push(format!(
-                "the ledger can be restored as of {}, but the chain ran until {}: {} s of final \
-                 blocks and banks' edits would be lost",
-                date(stop.now_ms),
-                date(last_ms),
-                lost_ms / 1000
-            ));
-        }
+        let surveyed = Surveyed { ledgers: &histories, logs: &logs, identity };
+        let mut losses = Vec::from_iter(surveyed.log_loss(life, &log));
+        losses.extend(surveyed.ledger_loss((life, stop), &log, skipped, !named.is_empty()));
 
         // The next generation must be above every one that clients may have seen.
         let lineages = histories.iter().map(|history| history.life.lineage);
@@ -265,58 +241,4 @@ fn describe(Life { lineage, first_ms, last_ms }: Life) -> String {
 pub fn last_record_ms(log: &Archived) -> u64 {
     let (_, records) = Log::records_in((log.end(), log.last_row.clone()));
     records.last().map_or(0, |last| last.timestamp_ms)
-}
-
-/// When the ledger ran, as far as the logs of its chain heard. With no word of that, it may have
-/// run for as long as `log` did.
-fn heard_of(logs: &Survey, log: &Archived, lineage: Lineage) -> Vec<Life> {
-    let own = logs.witnesses.iter().filter(|(of, _)| of.identity.id == lineage.identity.id);
-    let mut heard = Vec::from_iter(own.clone().filter_map(|(_, witness)| match witness {
-        Witness::Heard(life) => Some(*life),
-        Witness::NotHeard | Witness::NotRecorded => None,
-    }));
-    if !own.clone().any(|(of, it)| Some(*of) == log.lineage && *it != Witness::NotRecorded) {
-        heard.push(Life { lineage, first_ms: 0, last_ms: last_record_ms(log) });
-    }
-    heard
-}
-
-/// A log of `identity` that comes before `log`, if the ledger's blocks have ruled one out.
-fn passed_over(logs: &Survey, log: &Archived, identity: Identity) -> Option<String> {
-    let before = logs.histories.iter().take_while(|other| other.digest() != log.digest());
-    let named = before.filter_map(|other| Some((last_record_ms(other), other.lineage?)));
-    let (last_ms, lineage) = named.filter(|(_, it)| it.identity == identity).max()?;
-    Some(format!(
-        "the log {lineage} ran until {}, but lacks records of final blocks, so it would be left \
-         out with the transactions that only it accepted",
-        date(last_ms)
-    ))
-}
-
-/// `heard` is how far a ledger heard the log get, and that ledger's life.
-fn log_loss(
-    logs: &Survey,
-    log: &Archived,
-    identity: Identity,
-    heard: Option<(LogReach, Life)>,
-) -> Option<String> {
-    let reached_ms = last_record_ms(log);
-    let stranded = logs.stranded.iter().filter(|(lineage, _)| lineage.identity == identity);
-    let stranded = stranded.map(|(_, last_ms)| (reached_ms, *last_ms));
-    let heard = heard.map(|(reach, life)| {
-        // Between two generations no log ran.
-        let is_next = log.lineage.is_some_and(|it| it.identity.generation < reach.generation);
-        (if is_next { reached_ms.max(life.first_ms) } else { reached_ms }, reach.last_ms)
-    });
-    let lost = stranded.chain(heard).map(|(from_ms, to_ms)| (to_ms.saturating_sub(from_ms), to_ms));
-    let (lost_ms, last_ms) = lost.max()?;
-    (lost_ms > LOSS_MS).then(|| {
-        format!(
-            "the log can be restored as of {}, but it ran until {}: an object is missing or \
-             damaged, and {} s of accepted transactions would be lost",
-            date(reached_ms),
-            date(last_ms),
-            lost_ms / 1000
-        )
-    })
 }

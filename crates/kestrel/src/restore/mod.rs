@@ -6,7 +6,8 @@
 //! | `damage` | reads the newest segments, and says what each lost one costs |
 //! | `backup` | checks a backup's two files |
 //! | `unused` | whether a restored chain took nothing from any client |
-//! | `archive` | picks a ledger and a log from the archive, and says what they would lose |
+//! | `archive` | picks a ledger and a log from the archive |
+//! | `losses` | says what that pair would lose |
 //! | `fence` | stops hosts that still write to the archive |
 //! | `provenance` | what `kestrel bootstrap` needs to know of a restore |
 
@@ -14,6 +15,7 @@ pub mod archive;
 pub mod backup;
 pub mod damage;
 pub mod fence;
+mod losses;
 mod pairing;
 pub mod provenance;
 mod unused;

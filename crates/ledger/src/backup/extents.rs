@@ -13,6 +13,9 @@ use kestrel_retention::{
 use super::{History, lineage_of};
 use crate::rules::Ledger;
 
+/// The ledger rounds the time of a jump up by as much as this.
+const ROUNDING_MS: u64 = 2000;
+
 /// Those of both groups, in a chain's folder.
 pub async fn extents(chain: Archive) -> Result<Extents, Error> {
     let ledger = group_archive(&chain, Role::Ledger);
@@ -27,7 +30,9 @@ pub async fn extents(chain: Archive) -> Result<Extents, Error> {
 
 /// The restores and recoveries of a ledger whose group was last forced at `forced_s`.
 pub(super) fn jumps(ledger: &Ledger, forced_s: u64) -> Vec<Jump> {
-    let mut all = Vec::from_iter(ledger.jumps().map(|(rank, from_ms)| Jump { rank, from_ms }));
+    let jump =
+        |(rank, from_ms): (_, u64)| Jump { rank, from_ms: from_ms.saturating_sub(ROUNDING_MS) };
+    let mut all = Vec::from_iter(ledger.jumps().map(jump));
     if let Some(unforced) = all.last_mut().filter(|_| ledger.recovery().forced_s > forced_s) {
         unforced.from_ms = 0;
     }

@@ -13,8 +13,8 @@ use super::{Cause, Epoch, Past, Reach, Timeline};
 pub struct Jump {
     /// The generation that it began or went on in, and the recovery's number, or 0 for a restore.
     pub rank: (u64, u64),
-    /// The time of the state that it went on from, rounded up by as much as two seconds. It is 0 if
-    /// the ledger had run on old disks, whose age is unknown.
+    /// The state that it went on from was no older than this. It is 0 if the ledger had run on old
+    /// disks, whose age is unknown.
     pub from_ms: u64,
 }
 

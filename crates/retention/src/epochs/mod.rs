@@ -35,6 +35,8 @@ mod register;
 mod simulation;
 mod store;
 mod tenure;
+#[cfg(test)]
+mod tests;
 
 pub use choice::{Chain, TooOld, Undecided, check_not_before};
 pub use convert::Jump;

@@ -1,0 +1,91 @@
+//! Cases that the seeded search cannot reach, since they need two sets of an operator's files.
+
+use std::collections::BTreeSet;
+
+use kestrel_archive::{Archive, testing::Memory};
+use kestrel_raft::Identity;
+
+use super::{
+    tenure::{Standing, Tenure},
+    *,
+};
+use crate::Lineage;
+
+/// The ledger's timeline, and then the log's.
+fn both(generation: u64, forced_s: u64) -> [Timeline; 2] {
+    Timeline::both(Lineage { identity: Identity { id: Default::default(), generation }, forced_s })
+}
+
+async fn draft(
+    store: &Archive,
+    source: Source,
+    begins: &[Timeline],
+    last_known: u64,
+) -> Result<Epoch, Refusal> {
+    let past = Past { epochs: read(store).await.unwrap(), extents: Extents::new() };
+    let (begins, nonce) = (begins.iter().copied().collect(), rand::random());
+    let (parents, replace) = (Reaches::new(), BTreeSet::new());
+    past.draft(Intent { source, begins, parents, replace, last_known, nonce })
+}
+
+async fn claim(store: &Archive, source: Source, begins: &[Timeline]) {
+    let epoch = draft(store, source, begins, 0).await.unwrap();
+    reserve(store, &epoch).await.unwrap();
+    confirm(store, &epoch).await.unwrap();
+}
+
+async fn started() -> Archive {
+    let store = Memory::default().archive("epochs");
+    claim(&store, Source::Genesis, &both(0, 0)).await;
+    store
+}
+
+#[tokio::test]
+async fn of_two_restores_that_pick_one_generation_and_two_numbers_only_one_is_used() {
+    // Each command reserves at its first turn, and confirms at its second.
+    for turns in
+        [[0, 0, 1, 1], [0, 1, 0, 1], [0, 1, 1, 0], [1, 0, 0, 1], [1, 0, 1, 0], [1, 1, 0, 0]]
+    {
+        let store = started().await;
+        let epochs = [
+            draft(&store, Source::Backup, &both(1, 50), 0).await.unwrap(),
+            draft(&store, Source::Backup, &both(1, 60), 5).await.unwrap(),
+        ];
+        let mut used = 0;
+        for (at, turn) in turns.into_iter().enumerate() {
+            match turns[..at].contains(&turn) {
+                true => used += u8::from(confirm(&store, &epochs[turn]).await.is_ok()),
+                false => reserve(&store, &epochs[turn]).await.unwrap(),
+            }
+        }
+        assert_eq!(used, 1, "{turns:?}");
+    }
+}
+
+#[tokio::test]
+async fn two_recoveries_cannot_reserve_one_recovery_number() {
+    let (store, ledger) = (started().await, &both(0, 50)[..1]);
+    let first = draft(&store, Source::Survivor, ledger, 0).await.unwrap();
+    let second = draft(&store, Source::Survivor, ledger, 5).await.unwrap();
+    reserve(&store, &first).await.unwrap();
+    assert_eq!(reserve(&store, &second).await, Err(ClaimError::Lost));
+}
+
+#[tokio::test]
+async fn an_archive_that_lacks_an_epoch_of_the_deployment_is_an_old_copy() {
+    let store = started().await;
+    for (may_be_old, number) in [(false, Err(Refusal::OldCopy(2))), (true, Ok(3))] {
+        let source = Source::Archive { seen: None, may_be_old };
+        assert_eq!(draft(&store, source, &both(2, 50), 2).await.map(|it| it.number), number);
+    }
+}
+
+#[tokio::test]
+async fn a_restore_without_the_archive_finds_that_its_generation_has_been_given_again() {
+    let (store, [timeline, _]) = (started().await, both(1, 50));
+    claim(&store, Source::Backup, &both(1, 60)).await;
+    let jumps = vec![Jump { rank: (1, 0), from_ms: 0 }];
+    let own = Own { timeline, ordered: timeline.lineage, jumps };
+    let standing = Tenure::default().look(&store, &own, async { Ok(Extents::new()) }, 0).await;
+    assert_eq!(standing, Ok(Standing::Conflicting(2)));
+}
