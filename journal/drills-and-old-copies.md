@@ -15,6 +15,9 @@ An rpc node's catalog and the snapshots of the state are even overwritten in pla
 Two things followed. A higher generation stops every replica of the chain that meets it, so a drill also takes another group ID. And followers refuse a lower generation than their own, so hosts that had run a drill would have refused the real
 restore for ever. A follower in a drill now leaves for any other generation.
 
+The first version could not rehearse from the archive of a running chain, as a model that tested it found: the two commands restored different points, and `bootstrap` refused the pair. A drill's pair now needs only the same histories,
+and a log that was restored no earlier than the ledger, as in a backup.
+
 The test compares every byte of the archive before and after a drill that takes payments for longer than a segment stays open. A drill cannot be promoted, since its numbers are those of every other drill. It also drops no history, so its disks grow.
 
 ## Old copies

@@ -54,10 +54,19 @@ It found these in the first version, which had passed every test on real process
 | | When the chain had no snapshot yet, a restore fell back to its ancestor, including all that old hosts had added to that since. | Fall back only to an ancestor that ended where it was left. |
 | | The check counted an event as archived when only a later history's snapshot held it. | The check was wrong, and now counts what each group uploaded itself. |
 
-`tests/planted-bugs/epochs` breaks 13 rules in turn. The default 1,500 seeds catch all of them, the last at seed 543. SEEDS_RESULT
+`tests/planted-bugs/epochs` breaks 13 rules in turn. The default 1,500 seeds catch all of them, the last at seed 543.
 
 The search leaves out the pairing of a ledger with a log, manifests, and a ledger that finds itself on old disks. It repeats the two lines with which the commands pick the next generation and recovery number. It assumes that either the
 operator's files are current, or the archive keeps some object of each epoch: if both forget a number, nothing can remember it.
+
+## What a model found on real processes
+
+| Finding | Fix |
+| --- | --- |
+| `restore --replace` stopped the live chain, and only then refused for a damaged segment. | It checks the segments of both groups first. |
+| Hosts that were cut off when they were fenced uploaded once more, and the next restore asked for `--history`. The search had missed it, since it takes a refusal for safe. | The restore's epoch replaces whatever the fence named. |
+| With both groups halted in different epochs, `recover` forced the ledger and then refused the log. | It checks both first, and prints one flag. |
+| Hosts of 0.3.0 ignore an epoch that replaces them, and `status` passed. | A leader reports another history that is still growing. |
 
 ## What was deleted, and what was not
 

@@ -242,7 +242,7 @@ impl Inquiry {
 
     /// Fails if a running leader objects to a reserved epoch that does not name it.
     pub async fn hear_objections(&self, epoch: &Epoch) -> anyhow::Result<()> {
-        if self.past().is_some_and(|past| past.rivals(&epoch.begins) != epoch.replaces) {
+        if self.past().is_some_and(|past| !past.rivals(&epoch.begins).is_subset(&epoch.replaces)) {
             sleep(OBJECTION_WAIT).await;
             self.take(Step::CheckForObjections, epoch).await?;
         }
@@ -256,7 +256,8 @@ impl Inquiry {
     /// Tells the operator the epoch's number, and how to stop any old hosts that it leaves free.
     pub fn announce(&self, epoch: &Epoch) {
         println!("The archive records this as epoch {}.", epoch.number);
-        if let Some(past) = self.past().filter(|past| past.rivals(&epoch.begins) != epoch.replaces)
+        if let Some(past) =
+            self.past().filter(|past| !past.rivals(&epoch.begins).is_subset(&epoch.replaces))
         {
             let flag = past.replace_flag(&epoch.begins);
             println!(

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use alloy_primitives::B128;
+use alloy_primitives::{B128, keccak256};
 use anstream::{eprintln, println};
 use anyhow::{Context, ensure};
 use chrono::{DateTime, FixedOffset};
@@ -15,8 +15,9 @@ use kestrel_net::{blocking, files};
 use kestrel_node::{Node, config::Config};
 use kestrel_protocol::{Genesis, Position, Role};
 use kestrel_raft::{
-    Machine,
+    BackupId, Machine,
     admin::{self, Origin},
+    encode,
 };
 use kestrel_retention::epochs::{Past, Reaches, Timeline, check_not_before};
 use tempfile::TempPath;
@@ -253,16 +254,23 @@ async fn from_archive(
     let archives = Archives { stop_at, ..Archives::open(settings, genesis).await? };
     let archive = &ChainArchive::open(settings, genesis.hash)?;
     let plan = async {
-        // A restore that would be refused stops nobody.
         let planned = args.plan(&archives, genesis, &archive.read().await?).await?;
         if args.replace.is_empty() {
             return Ok(planned);
         }
+        // A restore that either group's command would refuse stops nobody.
+        args.accept(damage_to_both(&archives, planned.0, config, genesis).await?)?;
         let past = stop_old_hosts(archive, args.replace.iter().copied().collect()).await?;
-        args.plan(&archives, genesis, &past).await
+        args.plan(&archives, genesis, &past).await.context("the old hosts have been stopped")
     };
     let (Plan { id, ledger, stop, log, .. }, provenance) =
         plan.await.with_context(|| settings.url.to_string())?;
+    // The chain goes on between a drill's two commands, so `kestrel bootstrap` compares their points.
+    let histories = keccak256(encode(&Vec::from_iter(provenance.parents.keys())));
+    let id = match args.drill {
+        true => BackupId { id: B128::from_slice(&histories[..B128::len_bytes()]), ..id },
+        false => id,
+    };
 
     if *role == Role::Log {
         args.accept(damage::of_log(&archives.log, &log).await?)?;
@@ -290,4 +298,20 @@ async fn from_archive(
     provenance.write(data_dir)?;
     blocking(move || replay.finish(id)).await?;
     Ok(format!("the archive: {}", Checked { id, head, at_ms: stop.now_ms }))
+}
+
+/// What the two groups' commands would find lost. The ledger is replayed beside the data folder.
+async fn damage_to_both(
+    archives: &Archives,
+    Plan { ledger, stop, log, .. }: Plan,
+    Config { name, data_dir, .. }: &Config,
+    genesis: &Genesis,
+) -> anyhow::Result<Vec<String>> {
+    let volume = data_dir.ancestors().find(|it| it.is_dir()).unwrap_or(".".as_ref());
+    let scratch = tempfile::tempdir_in(volume)?;
+    let replayed = ledger.replay((&archives.ledger, genesis), stop, (name, scratch.path()));
+    let (_, dropped) = replayed.await?;
+    let mut lost = damage::of_log(&archives.log, &log).await?;
+    lost.extend(damage::of_ledger(&archives.ledger, dropped).await?);
+    Ok(lost)
 }

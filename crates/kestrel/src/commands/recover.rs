@@ -56,7 +56,11 @@ pub async fn running_replicas(cluster: Cluster, force: Force) -> anyhow::Result<
         println!("{}", risk(group).join("\n"));
         if let Some(((name, _), survivor)) = group.newest().zip(group.survivor()) {
             let inquiry = Inquiry::through(&net, [name].into_iter(), BRIEFLY).await;
-            epoch::print_archive(&inquiry.context("run this again")?, *role, survivor);
+            epoch::print_archive(
+                &inquiry.context("run this again")?,
+                (*role, survivor),
+                halted.len() > 1,
+            );
         }
         if *role == Role::Ledger {
             println!("{REVIEW}");
@@ -76,13 +80,24 @@ pub async fn running_replicas(cluster: Cluster, force: Force) -> anyhow::Result<
         );
         return Ok(());
     };
+    let folder = client.cluster.folder();
+    let draft = async |role, group: &GroupSurvey| {
+        let inquiry = Inquiry::through(&net, group.present().map(|(name, _)| name), BRIEFLY).await;
+        let survivor = group.survivor().context("no replica has any of the group's data")?;
+        epoch::Recovery::draft(
+            inquiry.context("run this again")?,
+            (role, survivor),
+            replace.clone(),
+            folder,
+        )
+    };
+    // If the second group would be refused, the first is not forced.
+    if let Some((role, group)) = halted.get(1) {
+        draft(*role, group).await?;
+    }
     // The ledger comes first, so that it can stop the blocks in flight before the log loses their records.
     for (role, group) in halted {
-        let inquiry = Inquiry::through(&net, group.present().map(|(name, _)| name), BRIEFLY).await;
-        let (inquiry, folder) = (inquiry.context("run this again")?, client.cluster.folder());
-        let survivor = group.survivor().context("no replica has any of the group's data")?;
-        let recovery = epoch::Recovery::draft(inquiry, (role, survivor), replace.clone(), folder)?;
-        let number = recovery.reserve(folder).await?;
+        let number = draft(role, &group).await?.reserve(folder).await?;
         admin::number_recovery(folder, number)?;
         if role == Role::Log {
             let stopped = stop_blocks(&net, RESUME_LIMIT).await;
@@ -298,7 +313,7 @@ pub async fn stopped_replica(
     println!("{name} got to {}.", survivor.holding);
     let genesis = kestrel_net::files::read_genesis(&config.genesis)?.hash;
     let inquiry = Inquiry::briefly(config.archive.as_ref(), genesis).await;
-    epoch::print_archive(&inquiry, *role, survivor);
+    epoch::print_archive(&inquiry, (*role, survivor), false);
     if let Some(replace) = force {
         let recovery = epoch::Recovery::draft(inquiry, (*role, survivor), replace, data_dir)?;
         let number = recovery.reserve(data_dir).await?;

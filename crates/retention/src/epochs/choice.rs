@@ -183,7 +183,12 @@ impl Past {
     }
 
     /// Refuses a restore for this reason, and lists the histories that the operator can name.
-    pub fn undecided(&self, why: String) -> Undecided {
+    pub fn undecided(&self, mut why: String) -> Undecided {
+        for number in &self.epochs.damaged {
+            why += &format!(
+                ". An object of epoch {number} is damaged, so its histories may show as epoch 0"
+            );
+        }
         // A log needs a name of its own only where its generation has several.
         let logs = self.newest_first(Role::Log);
         let has_sibling = |it: &Timeline| {

@@ -41,7 +41,7 @@ pub struct Intent {
 pub enum Refusal {
     #[error("--replace: the archive has no epoch {0}")]
     NoSuchEpoch(u64),
-    #[error("--replace must name every epoch that may still be running. {0}")]
+    #[error("--replace must name every epoch that may still be running, so add these to it. {0}")]
     Unnamed(String),
     #[error(
         "this data is of generation {own}, but the chain has gone on as generation {other}. Going \
@@ -83,10 +83,16 @@ impl Past {
     pub fn draft(&self, intent: Intent) -> Result<Epoch, Refusal> {
         let cause = self.check(&intent)?;
         let Intent { source, begins, parents, replace, last_known, nonce } = intent;
-        let replaces = self.named_by(&replace, &begins)?;
-        let next = self.epochs.next(cause, [begins, replaces], nonce);
         // A backup or a survivor that names nothing may be an undeclared drill.
         let is_informed = matches!(source, Source::Archive { .. }) || !replace.is_empty();
+        let mut replaces = self.named_by(&replace, &begins)?;
+        // Hosts that were cut off when a fence named them may upload once more before they stop.
+        let is_fenced = |it: &Timeline| {
+            let is_of_group = begins.iter().any(|own| own.role == it.role);
+            is_of_group && self.epochs.replacing(*it).is_some_and(|by| by.cause == Cause::Fence)
+        };
+        replaces.extend(self.timelines().into_iter().filter(|it| is_informed && is_fenced(it)));
+        let next = self.epochs.next(cause, [begins, replaces], nonce);
         let mut gives_up = self.reaches();
         gives_up.retain(|it, _| is_informed && next.timeline(it.role).is_some());
         gives_up.retain(|it, _| !next.begins.contains(it));

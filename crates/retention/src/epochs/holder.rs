@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::sleep};
 
 use super::{
-    ClaimError, Extents, Own, Past, Timeline, epochs_archive,
+    ClaimError, Extents, Own, Past, Reach, Reaches, Timeline, epochs_archive,
     tenure::{Standing, Tenure},
 };
 
@@ -56,7 +56,7 @@ pub async fn hold_epoch<M: Machine, Reading: Future<Output = Result<Extents, Err
                 if tenure.has_just_read() || report.epoch != Some(number) {
                     let extents = extents().await.unwrap_or_default();
                     let past = Past { epochs: tenure.epochs.clone(), extents };
-                    report = Report::of(&past, &own, standing != Standing::Chain(number));
+                    report = report.next(&past, &own, standing != Standing::Chain(number));
                 }
             }
             Ok(Standing::Replaced(by)) => node.health.raise(replaced(own.timeline, by)),
@@ -92,10 +92,12 @@ struct Report {
     problem: Option<String>,
     /// Something to know before a restore, which is no fault.
     note: Option<String>,
+    /// What the archive held at the last reading.
+    reaches: Reaches,
 }
 
 impl Report {
-    fn of(past: &Past, Own { timeline, jumps, .. }: &Own, is_contested: bool) -> Self {
+    fn next(&self, past: &Past, Own { timeline, jumps, .. }: &Own, is_contested: bool) -> Self {
         let heads = past.heads(*timeline);
         let (flag, number) = (past.replace_flag(&heads), past.epochs.number_of(*timeline));
         let problem = is_contested.then(|| {
@@ -105,6 +107,16 @@ impl Report {
                  which stops the other"
             )
         });
+        // Hosts of releases up to 0.3.0 neither contest an epoch nor stop for one.
+        let reaches = past.reaches();
+        let is_writing = |(other, reach): &(&Timeline, &Reach)| {
+            let has_moved = self.reaches.get(other).is_some_and(|was| was.index < reach.index);
+            let is_recent = reaches.get(timeline).is_some_and(|own| reach.is_near(*own));
+            other.role == timeline.role && *other != timeline && has_moved && is_recent
+        };
+        let problem = problem.or(reaches.iter().find(is_writing).map(|(other, _)| {
+            format!("the history {other} is still writing to this archive: stop its hosts")
+        }));
         let would_ask = timeline.role == Role::Ledger
             && !past.dropped(&Vec::from_iter(heads), jumps).is_empty();
         let note = would_ask.then(|| {
@@ -114,7 +126,7 @@ impl Report {
                 timeline.lineage
             )
         });
-        Self { epoch: Some(number), problem, note }
+        Self { epoch: Some(number), problem, note, reaches }
     }
 
     fn publish(&self, node: &Node) {

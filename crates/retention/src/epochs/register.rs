@@ -73,7 +73,7 @@ impl Epochs {
     }
 
     pub(super) fn replacing(&self, timeline: Timeline) -> Option<&Epoch> {
-        self.used().find(|it| it.replaces.contains(&timeline))
+        self.used().rfind(|it| it.replaces.contains(&timeline))
     }
 }
 

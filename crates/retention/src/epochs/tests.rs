@@ -89,3 +89,24 @@ async fn a_restore_without_the_archive_finds_that_its_generation_has_been_given_
     let standing = Tenure::default().look(&store, &own, async { Ok(Extents::new()) }, 0).await;
     assert_eq!(standing, Ok(Standing::Conflicting(2)));
 }
+
+#[tokio::test]
+async fn what_fenced_hosts_upload_after_the_restore_has_been_given_up() {
+    let store = started().await;
+    let held = async |index| {
+        let extent = Extent { first_ms: 0, reach: Reach { index, time_ms: index * 1000 } };
+        Past {
+            epochs: read(&store).await.unwrap(),
+            extents: both(0, 0).map(|it| (it, extent)).into(),
+        }
+    };
+    let restore = Source::Archive { seen: None, may_be_old: true };
+    for (source, begins) in [(Source::Nothing, [].into()), (restore, both(1, 50).into())] {
+        let (parents, replace) = (Reaches::new(), [1].into());
+        let intent = Intent { source, begins, parents, replace, last_known: 0, nonce: 0 };
+        let epoch = held(1).await.draft(intent).unwrap();
+        reserve(&store, &epoch).await.unwrap();
+        confirm(&store, &epoch).await.unwrap();
+    }
+    assert_eq!(held(100).await.check_nothing_dropped(&both(1, 50), &[]), Ok(()));
+}

@@ -24,8 +24,9 @@ fn fork(role: Role, survivor: Survivor) -> Option<(Timeline, Reach)> {
     Some((Timeline { role, lineage: Lineage { identity, forced_s: survivor.forced_s() } }, reach))
 }
 
-/// Says so if the archive has a later history, or committed entries that the survivor lacks.
-pub fn print_archive(inquiry: &Inquiry, role: Role, survivor: Survivor) {
+/// Says so if the archive has a later history, or committed entries that the survivor lacks. The flag
+/// that it advises covers the other group too if the command `forces_both`.
+pub fn print_archive(inquiry: &Inquiry, (role, survivor): (Role, Survivor), forces_both: bool) {
     if let Archived::Unread(why) = &inquiry.archived {
         println!("The archive may reach further, but cannot be read: {why}");
     }
@@ -48,7 +49,7 @@ pub fn print_archive(inquiry: &Inquiry, role: Role, survivor: Survivor) {
             date(time_ms)
         );
     }
-    println!("{}", past.advice(&[own.successor()].into()));
+    println!("{}", past.advice(&BTreeSet::from_iter((!forces_both).then(|| own.successor()))));
 }
 
 /// A recovery that has passed the archive's checks, and has changed nothing yet.

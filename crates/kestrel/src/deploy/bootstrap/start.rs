@@ -1,10 +1,11 @@
 //! Claims the epoch of a new or restored chain, and then starts its groups.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use anstream::eprintln;
 use anyhow::{Context, anyhow, ensure};
 use kestrel_net::Net;
+use kestrel_protocol::Role;
 use kestrel_raft::{
     FolderState,
     admin::{self, Bootstrap, last_recovery, number_recovery},
@@ -85,17 +86,28 @@ impl Start<'_> {
 
     /// What `kestrel restore` has left with the restored replicas, if there are any.
     async fn provenance(&self) -> anyhow::Result<Provenance> {
-        let mut all = Vec::new();
-        for Replica { name, state, .. } in self.replicas {
+        let (mut all, mut log_ms) = (Vec::new(), BTreeMap::new());
+        for Replica { name, role, state } in self.replicas {
             if matches!(state, FolderState::Restored(_)) {
                 let asked = self.net.peer(name).call(&AskProvenance, CALL_LIMIT).await;
-                all.push(asked.with_context(|| format!("cannot ask {name} what it holds"))?);
+                let own: Provenance =
+                    asked.with_context(|| format!("cannot ask {name} what it holds"))?;
+                let log = own.parents.iter().find(|(it, _)| it.role == Role::Log);
+                log_ms.extend(log.map(|(_, reach)| (*role, reach.time_ms)));
+                all.push(own);
             }
         }
         ensure!(
             all.iter().all(|it| it.is_drill == all[0].is_drill),
             "only one group was restored with --drill. Move one data folder aside, and restore it \
              as the other was"
+        );
+        let is_behind =
+            log_ms.get(&Role::Log).is_some_and(|it| Some(it) < log_ms.get(&Role::Ledger));
+        ensure!(
+            !(is_behind && all[0].is_drill && all[0].seen.is_some()),
+            "the chain went on after this drill's log was restored, so that log lacks records of its \
+             ledger's blocks. Move the log's data folder aside, and restore it again"
         );
         Ok(all.pop().unwrap_or_default())
     }

@@ -15,7 +15,7 @@ use super::{
 use crate::harness::{Devnet, eventually, pay};
 
 const PAYEE: Address = Address::repeat_byte(1);
-const REPLICAS: [&str; 2] = ["log-1", "ledger-1"];
+const REPLICAS: [&str; 2] = ["ledger-1", "log-1"];
 
 fn contents(net: &Devnet) -> BTreeMap<PathBuf, Vec<u8>> {
     objects(net, "").into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
@@ -34,6 +34,9 @@ async fn restore_beside(old: &Devnet, arguments: &[&str]) -> Devnet {
             let config = format!(".kestrel/nodes/{name}/config.toml");
             let restore = [&["restore", "--config", &config], arguments].concat();
             crate::harness::kestrel(home, &restore).await.succeeded();
+            if arguments.contains(&"--drill") {
+                until_archived(old).await;
+            }
         }
     })
     .await
@@ -94,6 +97,27 @@ async fn a_restore_stops_the_hosts_that_it_names_and_keeps_what_they_archived() 
 
     bring_back(&mut old, &[]).await;
     assert!(is_final(&old, paid).await && is_final(&old, later).await);
+}
+
+#[tokio::test]
+async fn a_drill_runs_from_the_archive_of_a_chain_that_goes_on() {
+    let live = start_small(&["--logs", "1"]).await;
+    let paid = pay(&live.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&live).await;
+    let drill = restore_beside(&live, &["--from-archive", "--drill"]).await;
+    assert!(is_final(&drill, paid).await);
+    until_status_says(&live, 0, "Epoch 1 in the archive").await;
+}
+
+#[tokio::test]
+async fn a_restore_that_the_other_groups_command_would_refuse_stops_nobody() {
+    let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
+    let segment = eventually("a segment", async || objects(&net, "/log/0").pop()).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    fs::write(&segment, vec![7; segment.metadata().unwrap().len() as usize]).unwrap();
+    // This also checks that the archive has gained no epoch.
+    restore_with(&net, "ledger-1", &["--replace", "1"]).await.failed_naming(&["damaged"]);
 }
 
 /// Restores a backup while the old hosts are too silent to object, and then lets them go on.

@@ -298,6 +298,9 @@ impl Operator {
             world.given_up.extend(later.events().filter(|it| accepts_loss && !is_kept(it)));
             let lost = later.events().find(|it| !is_kept(it) && !world.may_lose(it, &pair));
             assert_eq!(lost, None, "a restore drops an event that nobody gave up");
+            // A fence has named these on this restore's behalf.
+            let fenced = epoch.iter().flat_map(|it| &it.replaces & &world.named);
+            world.abandoned.extend(Vec::from_iter(fenced));
             world.forks.extend(pair.clone());
         });
         self.claim(&epoch?).await?;
