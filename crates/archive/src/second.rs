@@ -4,12 +4,19 @@
 //! from the other.
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 
 use crate::{Archive, Error, error::unavailable};
 
 impl Archive {
     pub fn has_second(&self) -> bool {
         self.second.is_some()
+    }
+
+    /// Whether every store answers a question about `name`, which need not exist.
+    pub async fn answers(&self, name: &str) -> bool {
+        let second = OptionFuture::from(self.second.as_ref().map(|second| second.find(name)));
+        self.find(name).await.is_ok() && second.await.is_none_or(|found| found.is_ok())
     }
 
     pub(crate) fn first(&self) -> Self {

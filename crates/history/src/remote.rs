@@ -97,7 +97,8 @@ impl Remote {
 
     pub async fn answers(&self) -> bool {
         let archive = self.quick.clone();
-        let answers = self.run(async move { archive.find(PROBE).await }).await.is_ok();
+        let answers =
+            self.run(async move { Ok(archive.answers(PROBE).await) }).await.unwrap_or(false);
         self.is_away.fetch_and(!answers, Relaxed);
         answers
     }

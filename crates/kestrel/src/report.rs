@@ -173,7 +173,7 @@ async fn node_reports(client: &Client) -> Vec<NodeReport> {
         let nodes = Vec::from_iter(statuses.map(|(node, status)| {
             NodeReport::new(&node.name, node.role, node.participant.as_deref(), status)
         }));
-        if !nodes.iter().any(archive::is_unproved) || Instant::now() >= deadline {
+        if !archive::is_unsettled(&nodes) || Instant::now() >= deadline {
             return nodes;
         }
         tokio::time::sleep(LEADER_POLL).await;

@@ -14,7 +14,10 @@ use kestrel_archive::Error;
 use kestrel_net::blocking;
 use kestrel_protocol::Position;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::SetOnce,
+    time::{Instant, sleep},
+};
 
 use self::findings::Findings;
 use crate::{Owner, Retention, Segment, sealed, suspects::Stamps};
@@ -33,6 +36,7 @@ struct Scrub<'a, O: Owner> {
     findings: Mutex<Findings>,
     /// What to report of the passes, once their record has been read.
     pass: Mutex<Option<passes::Pass>>,
+    has_listed: SetOnce<()>,
 }
 
 impl<O: Owner> Retention<O> {
@@ -44,8 +48,8 @@ impl<O: Owner> Retention<O> {
             }
         };
         loop {
-            let (findings, pass) = Default::default();
-            let scrub = Scrub { of: self, findings, pass };
+            let (findings, pass, has_listed) = Default::default();
+            let scrub = Scrub { of: self, findings, pass, has_listed };
             scrub.update(|_| {});
             scrub.report_age();
             until_leading_is(true).await;
@@ -81,6 +85,7 @@ impl<O: Owner> Scrub<'_, O> {
         loop {
             // The uploads report an archive that is away.
             let took = self.check_listing(&mut stamps).await.unwrap_or_default();
+            self.has_listed.set(()).ok();
             self.check_findings().await.ok();
             sleep((took * LISTING_PAUSE_FACTOR).clamp(LEAST_LISTING_PAUSE, LONGEST_REST)).await;
         }

@@ -51,7 +51,9 @@ async fn a_bad_copy_replaces_nothing_and_a_mending_that_fails_is_still_a_loss() 
 #[tokio::test]
 async fn a_second_store_that_is_away_holds_up_no_upload_and_proves_no_loss() {
     let (places, archive) = with_two_copies().await;
+    assert!(archive.answers(NAME).await);
     places.stores[1].set_faults(|_, _| Some(Fault::Away));
+    assert!(!archive.answers(NAME).await);
     assert_eq!(archive.store("log/next", Bytes::new()).await, Ok(()));
     assert!(matches!(scrub(&archive).await, Err(Error::Unavailable(_))));
     places.stores[0].objects().remove(KEY);

@@ -12,9 +12,17 @@ use kestrel_retention::RESTORE_LOSS;
 const SEGMENT_WAIT: Duration = Duration::from_secs(120);
 const REPORTED: &str = "archiveTailProblem";
 
+/// Whether it is too soon to judge. Only a leader knows of damage, so an election must end first.
+pub(super) fn is_unsettled(nodes: &[NodeReport]) -> bool {
+    let has_leader = |role| nodes.iter().any(|node| node.role == role && node.leads());
+    let mut replicas =
+        nodes.iter().filter(|it| it.is_ready() && it.details.contains_key("hasArchive"));
+    replicas.any(|node| is_unproved(node) || !has_leader(node.role))
+}
+
 /// Whether a leader has neither used the archive yet, nor said why not. Leaders that keep changing
 /// could each look well for their first seconds, so `status` waits for this to end.
-pub(super) fn is_unproved(node: &NodeReport) -> bool {
+fn is_unproved(node: &NodeReport) -> bool {
     let has = |key| node.details.contains_key(key);
     let is_pending =
         has("archivePending") || (has("archiveCheckLimitMs") && !has("archiveCheckAgeMs"));

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kestrel_net::checked;
 use kestrel_protocol::Position;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{LEAST_PAUSE, LONGEST_REST, Scrub};
 use crate::{Owner, Segment};
@@ -21,6 +21,9 @@ const RECENT_PASS: Duration = Duration::from_secs(90);
 const REST_SHARE: u32 = 4;
 /// A pass hurries so as to take this share of the limit. The oldest check is at most two passes old.
 const PASS_SHARE: u32 = 3;
+/// `status` waits for a new leader's age. That is held back for up to this long, so that the first
+/// listing can find again what the last leader had found.
+const FIRST_LISTING_WAIT: Duration = Duration::from_secs(5);
 const PROGRESS: &str = "scrub/progress";
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -56,6 +59,7 @@ impl<O: Owner> Scrub<'_, O> {
     }
 
     pub(super) async fn keep_making_passes(&self) -> ! {
+        timeout(FIRST_LISTING_WAIT, self.has_listed.wait()).await.ok();
         let mut pass = self.load().await;
         loop {
             *self.pass.lock() = Some(pass);
