@@ -5,6 +5,8 @@
 //! the key away, so this is for keys that are public anyway, and it takes no other. The signatures
 //! are ordinary, and cost a node as much to check as any.
 
+use std::sync::OnceLock;
+
 use alloy_consensus::{SignableTransaction, TxEip1559, transaction::RlpEcdsaEncodableTx};
 use alloy_primitives::{Address, B256, Signature, U256, keccak256};
 use ark_ff::{BigInt, Field, PrimeField};
@@ -29,7 +31,7 @@ fn scalar(number: B256) -> Fr {
     Fr::from_bigint(limbs).unwrap_or_else(|| Fr::from_be_bytes_mod_order(number.as_slice()))
 }
 
-pub struct Signer(Vec<OneTimeKey>);
+pub struct Signer(&'static [OneTimeKey]);
 
 /// The point `scalar·G`, as x then y.
 fn point(scalar: B256) -> [u8; 64] {
@@ -48,7 +50,9 @@ pub fn dev_addresses(wallets: std::ops::Range<u32>) -> Vec<Address> {
 }
 
 impl Default for Signer {
+    /// The table is built once, during set-up, so a flood loses none of its time to that.
     fn default() -> Self {
+        static TABLE: OnceLock<Vec<OneTimeKey>> = OnceLock::new();
         let key = |index: u64| {
             let k = keccak256(index.to_be_bytes());
             let point = point(k);
@@ -61,7 +65,7 @@ impl Default for Signer {
                 odd: point[63] & 1 == 1,
             }
         };
-        Self((0..TABLE_SIZE).into_par_iter().map(key).collect())
+        Self(TABLE.get_or_init(|| (0..TABLE_SIZE).into_par_iter().map(key).collect()))
     }
 }
 
