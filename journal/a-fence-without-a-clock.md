@@ -30,6 +30,19 @@ The original attack, at 30 ms, fails even with no pause, because rounds start at
 **Why the pause follows the nodes.** A fixed pause must either be seconds long for everybody, or starve whoever is farther than it allows for. So each append reports its node's last round trip, and the leader waits twice the longest.
 A node that exaggerates can add at most 3 s to others' rejections.
 
+**A wrong first version** believed every report. One append that was held up for 0.7 s then slowed the next rejections, though nobody was starving. Now only an append that is void lengthens the pause, and a slow call that was taken at most doubles a node's report.
+We also tried waiting for a second void before a node reports in full. That put 1 of 6 sends in doubt at 500 ms, where the present rule puts none.
+
+These are medians in milliseconds, from one run each with three log replicas, on three cores of a loaded machine. The last column is a less optimised build, which shows in its first two rows.
+
+| | Release 0.3.0 | Believing every report | Now |
+| --- | --- | --- | --- |
+| Accepted, when calm | 7 | 11 | 21 |
+| Accepted, beside 12 rejections a second | 11 | 12 | 25 |
+| Rejected, when calm | 11 | 40 | 60 |
+| Rejected, at 12 a second | 69 | 150 | 173 |
+| The first rejection after that slow append | 15 | 2,145 | 59 |
+
 **Details that the model lacks.**
 
 - A forced recovery can lose marks, and a count could then be given twice. So a mark also has the recovery's number.

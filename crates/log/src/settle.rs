@@ -41,7 +41,7 @@ impl Settler {
         Self { log, tail, next: Mutex::new((None, now)), pause: Mutex::new(Pause { gone_at: now }) }
     }
 
-    /// Notes that a node whose appends take this long is sending.
+    /// Notes that a node whose appends take this long must send one again.
     pub fn allow_for(&self, round_trip: Duration) {
         self.pause.lock().allow_for(round_trip, Instant::now());
     }
@@ -79,7 +79,7 @@ impl Settler {
     }
 }
 
-/// Two round trips of the farthest node that has appended lately.
+/// Two round trips of the farthest node that has lately had an append voided.
 struct Pause {
     gone_at: Instant,
 }

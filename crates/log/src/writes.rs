@@ -108,7 +108,7 @@ impl Writer {
     }
 
     async fn append(&self, origin: &str, call: Append) -> Result<Option<Appended>, CallError> {
-        self.settler.allow_for(Duration::from_millis(call.round_trip_ms.into()));
+        let round_trip = Duration::from_millis(call.round_trip_ms.into());
         // A barrier never falls, so the leader can spare the group a write that would be void.
         let is_void = self.log.status().borrow().leading && call.heard < self.tail.fence().barrier;
         let answer = match is_void {
@@ -116,6 +116,7 @@ impl Writer {
             false => self.log.propose(Command::append(origin, call)?).await?,
         };
         if answer.is_none() {
+            self.settler.allow_for(round_trip);
             metrics::counter!("kestrel_log_void_appends_total").increment(1);
         }
         Ok(answer)

@@ -234,7 +234,10 @@ impl Link {
         // The search for a new leader says nothing about the distance.
         if is_void || leader == self.log.leader() {
             let round_trip = took.saturating_sub(Duration::from_millis(reply.served_ms.into()));
-            self.round_trip_ms.store(round_trip.as_millis() as u32, Relaxed);
+            // Every node's rejections may wait for what this one reports, so a slow call that was
+            // taken raises that only a little.
+            let most_ms = if is_void { u32::MAX } else { 2 * call.round_trip_ms + 10 };
+            self.round_trip_ms.store(most_ms.min(round_trip.as_millis() as u32), Relaxed);
         }
         // Replies overtake one another, and only a recovery of the log can take a mark back.
         let mut heard = self.heard.lock();

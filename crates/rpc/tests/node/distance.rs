@@ -103,3 +103,35 @@ async fn a_rejection_does_not_outlast_its_wallet_when_a_plain_read_of_the_log_is
     let answer = tokio::time::timeout(Duration::from_secs(10), rpc.try_send(&unfunded)).await;
     assert!(is_in_doubt(&answer.expect("the wallet gave up first")));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_slow_append_does_not_ask_the_log_to_hold_back_rejections() {
+    let (world, rpc) = World::start().await;
+    let (arrived, mut calls) = mpsc::unbounded_channel();
+    world.log.net.handle(move |_: Caller, call: Append| {
+        let (answer, answered) = oneshot::channel();
+        arrived.send((call, answer)).unwrap();
+        async move { Ok(answered.await.unwrap()) }
+    });
+    let mut longest_ms = 0;
+    let log = async {
+        let answers_from = tokio::time::Instant::now() + Duration::from_millis(900);
+        while let Some((call, answer)) = calls.recv().await {
+            longest_ms = call.round_trip_ms.max(longest_ms);
+            if world.stores().append_calls > 0 {
+                tokio::time::sleep_until(answers_from).await;
+            }
+            answer.send(world.stores().take((NodeTag::of("rpc-1"), call))).ok();
+        }
+    };
+    let sends = async {
+        for nonce in 0..3 {
+            rpc.send(&alice().pay(nonce, PAYEE, 1)).await;
+        }
+    };
+    tokio::select! {
+        () = log => unreachable!(),
+        () = sends => {}
+    }
+    assert!(longest_ms <= 30, "the node reported {longest_ms} ms");
+}
