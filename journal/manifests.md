@@ -39,6 +39,8 @@ Only the last was built. The figures of the others are computed, for a year of 5
 - The first draft let a log whose records were lost fit any ledger, since nothing contradicted it. A forced log could then have been paired with blocks that it never had. Now it fits only if its generation has no other log.
 - The first draft took every name that nothing follows for a history, with a listing for each. Stray names would have cost quadratic time. A name now counts only if it leads back to a known history.
 - Pages were first stored with a plain put, so a conversion could overwrite one. Creating them only if absent mended that, and broke two other things: a repair left damaged lower pages in place, and a page in cold storage failed every conversion.
+- A model that tested restores ran a copy of the log's disks beside the log. Both wrote heads to one manifest, and the copy's higher key hid the chain's, so a restore offered to lose 82 s that the archive held.
+  A leader had compared the heads with its own segments only when it took over. It now does so every 2 s, and moves to another branch if the newest is not its own.
 
 ## What a manifest does not mend
 

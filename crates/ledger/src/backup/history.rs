@@ -36,7 +36,7 @@ struct Head {
 
 impl Head {
     async fn read(archive: &Archive, of: Lineage) -> Result<Self, Error> {
-        Ok(Manifest::of(of).newest(archive).await?.map(|(_, head)| head).unwrap_or_default())
+        Ok(Manifest::of(of).newest(archive).await?.unwrap_or_default())
     }
 
     /// A head that says more has a higher key.

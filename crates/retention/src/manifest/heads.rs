@@ -58,25 +58,24 @@ impl Manifest {
         Self { lineage, branch: used.max().map_or(0, |last| last + 1) }
     }
 
-    /// Stores a head, and returns its name.
+    /// Stores a head.
     pub async fn add(
         self,
         archive: &Archive,
         key: u64,
         head: &impl Serialize,
-    ) -> Result<String, Error> {
+    ) -> Result<(), Error> {
         let (object, key) = (seal(head), format!("{key:020}"));
         let folders = [&key[..10], &key[10..13], &key[13..16]].join("/");
         let name = format!("{FOLDER}/{self}/{folders}/{key}-{}", digest(&object));
-        archive.store(&name, object).await?;
-        Ok(name)
+        archive.store(&name, object).await
     }
 
-    /// The newest head that is whole, with its name.
+    /// The newest head that is whole.
     pub async fn newest<T: DeserializeOwned + Send + 'static>(
         self,
         archive: &Archive,
-    ) -> Result<Option<(String, T)>, Error> {
+    ) -> Result<Option<T>, Error> {
         let (mut unvisited, mut lost) = (vec![(format!("{FOLDER}/{self}"), None)], 0);
         while let Some((name, size)) = unvisited.pop().filter(|_| lost < MOST_LOST_HEADS) {
             if size.is_none() {
@@ -84,19 +83,12 @@ impl Manifest {
                 unvisited.extend(listed.map(|(child, size)| (format!("{name}/{child}"), size)));
                 continue;
             }
-            match Self::read(archive, &name).await {
+            match archive.fetch(&name, None, |object| unseal(&object)).await {
                 Err(error) if error.is_loss() => lost += 1,
-                head => return Ok(Some((name, head?))),
+                head => return head.map(Some),
             }
         }
         Ok(None)
-    }
-
-    pub(super) async fn read<T: DeserializeOwned + Send + 'static>(
-        archive: &Archive,
-        name: &str,
-    ) -> Result<T, Error> {
-        archive.fetch(name, None, |object| unseal(&object)).await
     }
 }
 

@@ -8,7 +8,7 @@ use kestrel_protocol::Position;
 
 use super::{Manifest, names::Names, pages::Head};
 use crate::{
-    Lineage, Segment,
+    Lineage,
     segments::Point,
     tail::{self, Piece},
 };
@@ -52,10 +52,6 @@ impl Tip {
     fn gaps(&self) -> usize {
         self.head.entries.iter().filter(|(level, entry)| *level == 0 && entry.is_span()).count()
     }
-
-    fn passes(&self, point: Point) -> bool {
-        point.0 == Position(0) || self.head.entries().any(|it: Segment| it.point() == point)
-    }
 }
 
 pub(crate) async fn newest_heads(
@@ -64,7 +60,7 @@ pub(crate) async fn newest_heads(
 ) -> Result<Vec<(Manifest, Head)>, Error> {
     let heads = Vec::from_iter(manifests.iter().map(|manifest| manifest.newest(archive)));
     let found = manifests.iter().zip(try_join_all(heads).await?);
-    Ok(found.filter_map(|(manifest, head)| Some((*manifest, head?.1))).collect())
+    Ok(found.filter_map(|(manifest, head)| Some((*manifest, head?))).collect())
 }
 
 impl Tips {
@@ -127,15 +123,16 @@ impl Tips {
                 };
                 let Some(way) = branch.extended((archive, names), start).await? else { continue };
                 let new_gaps = way.gaps() - branch.gaps();
-                ways.push((new_gaps, way));
+                ways.push((new_gaps, (branch.open, way)));
                 if new_gaps == 0 {
                     break;
                 }
             }
             found.extend(ways.into_iter().min_by_key(|(gaps, _)| *gaps).map(|(_, way)| way));
         }
-        own.retain(|branch| found.iter().all(|it: &Tip| !it.passes(branch.open)));
-        self.all.extend(found.into_iter().chain(own));
+        // A branch that another passes may have parted from it within its open segment, so it stays.
+        own.retain(|branch| found.iter().all(|(from, _)| *from != branch.open));
+        self.all.extend(found.into_iter().map(|(_, way)| way).chain(own));
         Ok(())
     }
 

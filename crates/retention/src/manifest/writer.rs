@@ -20,8 +20,8 @@ pub(crate) struct Writer {
     archive: Archive,
     manifest: Manifest,
     head: Head,
-    /// The name under which that head is stored, once it is.
-    stored: Option<String>,
+    /// Whether the archive has that head.
+    stored: bool,
     /// The spans whose pages this pass of checks has yet to read.
     unchecked: Vec<Segment>,
 }
@@ -39,13 +39,10 @@ impl Writer {
         let manifests = Manifest::all(archive).await?;
         let (heads, tables) = (newest_heads(archive, &manifests).await?, tables.await?);
         let (own, head) = blocking(move || {
-            let is_own = |entry: Segment| {
-                let own = holding(&tables, Position(entry.end.0 - 1));
-                own.is_some_and(|own| own.point() == entry.point())
-            };
             let (mut own, mut best) = (None, Head::default());
             for (manifest, mut head) in heads {
-                let shared = head.entries().rposition(is_own).map_or(0, |last| last + 1);
+                let shared =
+                    head.entries().rposition(|it| is_own(&tables, it)).map_or(0, |last| last + 1);
                 if manifest.lineage == Some(lineage) && shared == head.entries.len() {
                     own = own.max(Some((head.end(), manifest)));
                 }
@@ -56,7 +53,7 @@ impl Writer {
         })
         .await;
         let manifest = own.map_or(Manifest::unused(Some(lineage), &manifests), |(_, own)| own);
-        Ok(Self { archive: archive.clone(), manifest, head, stored: None, unchecked: Vec::new() })
+        Ok(Self { archive: archive.clone(), manifest, head, stored: false, unchecked: Vec::new() })
     }
 
     pub fn lineage(&self) -> Option<Lineage> {
@@ -77,24 +74,31 @@ impl Writer {
         });
         for segment in new.await {
             self.head.push(&self.archive, segment).await?;
-            self.stored = None;
+            self.stored = false;
         }
-        if self.stored.is_none() {
+        if !self.stored {
             (self.head.witness, self.head.index) = (witness, index);
-            self.stored = Some(add(&self.archive, self.manifest, &self.head).await?);
+            add(&self.archive, self.manifest, &self.head).await?;
+            self.stored = true;
         }
         Ok(())
     }
 
     /// Reads the head and one page again. A lost page is replaced now, and a lost head by the next
     /// [`Writer::extend`].
+    ///
+    /// A copy of the group's disks may be running too, with the same lineage. If its heads hide this
+    /// log's, this one moves to a branch of its own.
     pub async fn check(&mut self, tables: impl ReadTables + Send + 'static) -> Result<(), Error> {
-        let Self { archive, head, stored, unchecked, .. } = self;
-        if let Some(name) = stored {
-            match Manifest::read::<Head>(archive, name).await {
-                Err(error) if error.is_loss() => *stored = None,
-                read => drop(read?),
-            }
+        let Self { archive, manifest, head, stored, unchecked } = self;
+        let newest = manifest.newest::<Head>(archive).await?;
+        *stored &= newest.as_ref().is_some_and(|newest| newest.end().0 >= head.end().0);
+        let last = newest.and_then(|newest| newest.entries().next_back());
+        let (is_hidden, tables) =
+            blocking(move || (last.is_some_and(|last| !is_own(&tables, last)), tables)).await;
+        if is_hidden {
+            let unused = Manifest::unused(manifest.lineage, &Manifest::all(archive).await?);
+            (*manifest, *stored) = (unused, false);
         }
         if unchecked.is_empty() {
             unchecked.extend(head.entries().filter(Segment::is_span));
@@ -119,7 +123,12 @@ impl Writer {
     }
 }
 
-async fn add(archive: &Archive, manifest: Manifest, head: &Head) -> Result<String, Error> {
+/// Whether one of this replica's segments ends where `entry` does, with the same hash.
+fn is_own(tables: &dyn ReadTables, entry: Segment) -> bool {
+    holding(tables, Position(entry.end.0 - 1)).is_some_and(|own| own.point() == entry.point())
+}
+
+async fn add(archive: &Archive, manifest: Manifest, head: &Head) -> Result<(), Error> {
     manifest.add(archive, head.end().0.0, head).await
 }
 

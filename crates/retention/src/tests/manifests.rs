@@ -249,3 +249,25 @@ async fn a_manifest_that_has_gone_to_cold_storage_is_stored_again() {
     let sealed = log.survey().await.histories.remove(0).sealed;
     assert_eq!(find_damage(&log.archive, sealed).await.unwrap().len(), 2);
 }
+
+#[tokio::test]
+async fn a_copy_that_runs_beside_the_log_and_gets_further_does_not_hide_it() {
+    for seals in [false, true] {
+        let mut log = Log::of(2, true).await;
+        let (mut copy, mut tail) = (log.clone(), log.tail());
+        let mut writer = log.writer().await.unwrap();
+        copy.append(12);
+        copy.lead(13..=17, true).await;
+        for byte in 3..=4 {
+            if seals {
+                log.seal_and_archive().await;
+            }
+            log.add(byte, &mut tail).await;
+            writer.check(log.tables.clone()).await.unwrap();
+            log.extend(&mut writer).await.unwrap();
+        }
+        let found = log.histories().await;
+        assert!(found.contains(&vec![1, 2, 3, 4]), "{found:?}");
+        assert!(found.contains(&vec![1, 2, 12, 13, 14, 15, 16, 17]), "{found:?}");
+    }
+}
