@@ -54,7 +54,7 @@ It found these in the first version, which had passed every test on real process
 | | When the chain had no snapshot yet, a restore fell back to its ancestor, including all that old hosts had added to that since. | Fall back only to an ancestor that ended where it was left. |
 | | The check counted an event as archived when only a later history's snapshot held it. | The check was wrong, and now counts what each group uploaded itself. |
 
-`tests/planted-bugs/epochs` breaks 13 rules in turn. The default 1,500 seeds catch all of them, the last at seed 543.
+`tests/planted-bugs/epochs` breaks 13 rules in turn. The default 1,500 seeds catch all of them, the last at seed 543. With no bug planted, seeds 0 to 7,999 pass.
 
 The search leaves out the pairing of a ledger with a log, manifests, and a ledger that finds itself on old disks. It repeats the two lines with which the commands pick the next generation and recovery number. It assumes that either the
 operator's files are current, or the archive keeps some object of each epoch: if both forget a number, nothing can remember it.
@@ -66,7 +66,10 @@ operator's files are current, or the archive keeps some object of each epoch: if
 | `restore --replace` stopped the live chain, and only then refused for a damaged segment. | It checks the segments of both groups first. |
 | Hosts that were cut off when they were fenced uploaded once more, and the next restore asked for `--history`. The search had missed it, since it takes a refusal for safe. | The restore's epoch replaces whatever the fence named. |
 | With both groups halted in different epochs, `recover` forced the ledger and then refused the log. | It checks both first, and prints one flag. |
-| Hosts of 0.3.0 ignore an epoch that replaces them, and `status` passed. | A leader reports another history that is still growing. |
+| Hosts of 0.3.0 ignore an epoch that replaces them, and `status` passed. | A leader reports another history that has grown between two of its readings, which are 30 looks apart. On overloaded cores that had not happened after 49 s. |
+
+Three of its findings are open. Copies of a log's folders that run beside the originals have the same history, so no epoch can stop one of the two. A log that is forced while the archive is away records no parent, so a restore asks for `--history` until `bootstrap --replace` is run.
+And in a new, empty archive the leaders number their epochs from 1 again, so `bootstrap` can take it for an old copy, and needs `--accept-loss`.
 
 ## What was deleted, and what was not
 
