@@ -62,6 +62,7 @@ pub fn genesis_of_version(
 ) -> (Genesis, Arc<Block>) {
     let balance = U256::from(BALANCE);
     let mut genesis = Genesis {
+        single_officer: false,
         version,
         hash: B256::ZERO,
         params,

@@ -35,6 +35,10 @@ pub struct Genesis {
     /// Opening accounts on Kestrel, besides the gateway and `wallets`.
     pub accounts: BTreeMap<Address, GenesisAccount>,
     pub wallets: Option<BulkWallets>,
+    /// Whether the operator may move cash in and out with no approver. It saves a devnet's users a
+    /// step, and is off elsewhere because one token could make money: `journal/a-second-officer.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub single_officer: bool,
 }
 
 impl Genesis {

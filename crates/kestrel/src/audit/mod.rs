@@ -4,6 +4,7 @@
 //! `point` keeps what the next audit needs in order to go on from this one.
 
 mod blocks;
+mod cash;
 mod finality;
 mod point;
 mod records;

@@ -42,15 +42,18 @@ pub struct Backing {
 
 #[derive(Deserialize)]
 pub struct Balance {
+    pub bank: String,
+    /// The number of its latest update.
+    pub last: U64,
     pub free: U256,
     pub allocated: U256,
 }
 
-/// Harrowgate's cash. The banks' balances are of one moment, between the two readings of the backing.
+/// Harrowgate's cash. The banks and the head are of one moment, and the backing is from just before.
 pub struct Books {
-    pub before: Backing,
+    pub backing: Backing,
     pub banks: Vec<Balance>,
-    pub after: Backing,
+    pub head: u64,
 }
 
 #[derive(Deserialize)]
@@ -89,7 +92,6 @@ pub struct Update {
 #[derive(Deserialize)]
 pub struct UpdatePage {
     pub updates: Vec<Update>,
-    last: U64,
     #[serde(default)]
     base: U64,
 }
@@ -127,12 +129,15 @@ impl Records {
 
     pub async fn books(&self) -> anyhow::Result<Books> {
         #[derive(Deserialize)]
+        #[serde(rename_all = "camelCase")]
         struct Listed {
             banks: Vec<Balance>,
+            block_number: U64,
         }
-        let before = self.ledger("harrowgate_getBacking", json!({})).await?;
-        let Listed { banks } = self.ledger("harrowgate_listBanks", json!({})).await?;
-        Ok(Books { before, banks, after: self.ledger("harrowgate_getBacking", json!({})).await? })
+        let backing = self.ledger("harrowgate_getBacking", json!({})).await?;
+        let Listed { banks, block_number } =
+            self.ledger("harrowgate_listBanks", json!({ "positions": true })).await?;
+        Ok(Books { backing, banks, head: block_number.to() })
     }
 
     /// What committed a block, and the participants that had to confirm it.
@@ -155,14 +160,14 @@ impl Records {
         self.ledger("harrowgate_getCommit", params).await
     }
 
-    /// The number of a bank's latest update, and its statement from past `from` to at least there.
+    /// A bank's statement from past `from` to at least `last`.
     pub async fn statement(
         &self,
         bank: &str,
         from: u64,
-    ) -> anyhow::Result<(u64, impl Stream<Item = anyhow::Result<UpdatePage>>)> {
-        let UpdatePage { last, base, .. } = self.updates(bank, u64::MAX).await?;
-        let (last, base) = (last.to::<u64>(), base.to::<u64>());
+        last: u64,
+    ) -> anyhow::Result<impl Stream<Item = anyhow::Result<UpdatePage>>> {
+        let base: u64 = self.updates(bank, u64::MAX).await?.base.to();
         // Where the numbers before a jump end is not known, so their pages come one by one.
         let earlier = stream::try_unfold(from, move |after| async move {
             if after >= base {
@@ -178,7 +183,7 @@ impl Records {
             let (this, bank) = (self.clone(), bank.to_owned());
             tokio::spawn(async move { this.updates(&bank, after).await }).await?
         });
-        Ok((last, earlier.chain(latest.buffered(PAGES_AHEAD))))
+        Ok(earlier.chain(latest.buffered(PAGES_AHEAD)))
     }
 
     /// The number past which updates have no gaps.
@@ -227,14 +232,19 @@ impl Records {
         }
     }
 
-    /// Whether a restore or a recovery has undone this update.
+    /// Whether a restore or a recovery has undone this update, or the bank's admission.
     pub async fn is_undone(&self, bank: &str, seq: U64) -> anyhow::Result<bool> {
         let params = json!({ "bank": bank, "after": seq, "limit": U64::ONE });
         let Err(error) = self.ledger::<Value>("harrowgate_getUpdates", params).await else {
             return Ok(false);
         };
         match error.downcast_ref() {
-            Some(ClientError::Refused(refusal)) if refusal.data["reason"] == "history_restored" => {
+            Some(ClientError::Refused(refusal))
+                if matches!(
+                    refusal.data["reason"].as_str(),
+                    Some("history_restored" | "unknown_bank")
+                ) =>
+            {
                 Ok(true)
             }
             _ => Err(error),

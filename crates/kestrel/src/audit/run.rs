@@ -16,9 +16,10 @@ use kestrel_protocol::{BlockHash, Genesis, Position, Submission};
 
 use super::{
     blocks::{Blocks, Carried},
+    cash::Movements,
     finality,
     point::{self, Point, Summary, shorten},
-    records::{Books, Records, TIMEOUT},
+    records::{Balance, Books, Records, TIMEOUT},
     report::{Check, Counts, Report},
     statements::{Settlements, Statement},
 };
@@ -50,7 +51,7 @@ pub async fn audit(
     let (saved, earlier) = saved.unzip();
     let saved = still_standing(saved, numbers_base, &records, &mut report).await?;
     let earlier = earlier.as_ref().filter(|_| saved.is_some());
-    let (Summary { counts, carried, statements, mut served, .. }, first) = match saved {
+    let (Summary { counts, carried, mut statements, mut served, .. }, first) = match saved {
         Some(saved) => saved,
         None => at_genesis(&genesis, cluster.genesis.parent().unwrap_or(Path::new("")))?,
     };
@@ -63,7 +64,7 @@ pub async fn audit(
     let reported = futures::future::join_all(asks).await;
     let books = records.books().await?;
 
-    let (mut blocks, head) = (Blocks::new(carried, first), books.after.block_number.to());
+    let (mut blocks, head) = (Blocks::new(carried, first), books.head);
     let heights = replay_to(head, &mut blocks, &records, &mut report, progress).await?;
     report.complete = report.blocks == head;
     if !report.complete {
@@ -79,8 +80,11 @@ pub async fn audit(
     if report.resumed_at == 0 {
         report.unreadable.extend(records.lost_segment().await?);
     }
-    check_cash(&genesis, &books, &heights, &mut report);
-    let statements = check_statements(statements, &blocks, &records, &mut report).await?;
+    let in_banks: U256 = statements.values().map(|statement| statement.cash).sum();
+    let opening = in_banks + heights[&report.resumed_at].1;
+    let movements =
+        check_statements(&mut statements, &books, &blocks, &records, &mut report).await?;
+    movements.finish(opening, &books, &heights, &mut report);
     let mut ids = Vec::from_iter(blocks.legs.keys().copied().map(shorten));
     ids.sort_unstable();
     let mut last = None;
@@ -211,55 +215,35 @@ async fn derive(
     })
 }
 
-fn check_cash(genesis: &Genesis, books: &Books, heights: &Heights, report: &mut Report) {
-    for backing in [books.before, books.after] {
-        let (balance, number) = (backing.balance, backing.block_number);
-        if heights.get(&number.to()).is_none_or(|(_, coin)| *coin != balance) {
-            let message = format!("the backing, {balance}, is not the coin at block {number}");
-            report.find(Check::Cash, message);
-        }
-    }
-    let opening: U256 = genesis.circulation() + genesis.banks.values().sum::<U256>();
-    let in_banks: U256 = books.banks.iter().map(|bank| bank.free + bank.allocated).sum();
-    let mut meanwhile = heights.range(books.before.block_number.to::<u64>()..);
-    if !meanwhile.any(|(_, (_, coin))| in_banks + coin == opening) {
-        let message = format!("the banks' {in_banks} and the backing do not add up to {opening}");
-        report.find(Check::Cash, message);
-    }
-}
-
-/// Returns each as it was before its first leg of a block past the head, which the next audit checks.
+/// Reads every statement up to the moment of `books`. The next audit goes on from there.
 async fn check_statements(
-    mut statements: BTreeMap<String, Statement>,
+    statements: &mut BTreeMap<String, Statement>,
+    books: &Books,
     blocks: &Blocks,
     records: &Records,
     report: &mut Report,
-) -> anyhow::Result<BTreeMap<String, Statement>> {
-    let head = report.blocks;
-    let mut settlements = Settlements::new(&blocks.legs, head);
-    for (bank, statement) in &mut statements {
-        let (last, pages) = records.statement(bank, statement.seq.to()).await?;
-        let (mut pages, mut at_head) = (pin!(pages), None);
+) -> anyhow::Result<Movements> {
+    let (mut settlements, mut movements) = (Settlements::new(&blocks.legs), Movements::default());
+    for Balance { bank, last, free, allocated } in &books.banks {
+        let admitted = || Statement::new(bank, U256::ZERO);
+        let statement = statements.entry(bank.clone()).or_insert_with(admitted);
+        let mut pages = pin!(records.statement(bank, statement.seq.to(), last.to()).await?);
         while let Some(page) = pages.try_next().await? {
-            for update in &page.updates {
-                if update
-                    .leg
-                    .and(update.block_number)
-                    .is_some_and(|number| number.to::<u64>() > head)
-                {
-                    at_head.get_or_insert_with(|| statement.clone());
-                }
+            for update in page.updates.iter().filter(|update| update.seq <= *last) {
                 statement.read(update, &mut settlements, report);
+                movements.record(bank, update, report);
             }
         }
-        if statement.seq.to::<u64>() < last {
+        if statement.seq < *last {
             report.find(Check::Cash, format!("{bank}'s updates stop before number {last}"));
+        } else if statement.cash != free.saturating_add(*allocated) {
+            report.find(Check::Cash, format!("{bank}'s balance is not what its updates leave it"));
         }
         report.updates += statement.rows;
-        if let Some(at_head) = at_head {
-            *statement = at_head;
-        }
+    }
+    if statements.len() != books.banks.len() {
+        report.find(Check::Cash, "Harrowgate does not list every bank once".into());
     }
     settlements.finish(report);
-    Ok(statements)
+    Ok(movements)
 }

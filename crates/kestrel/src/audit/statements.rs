@@ -14,13 +14,13 @@ use super::{
 };
 
 /// One bank's statement, as far as it has been read.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Statement {
     bank: String,
     pub seq: U64,
     pub rows: u64,
-    /// Free plus allocated. Only a leg changes it.
-    cash: U256,
+    /// Free plus allocated.
+    pub cash: U256,
     /// The allocations and deposits that were last reported as able to pay.
     payable: B256Set,
 }
@@ -39,7 +39,10 @@ impl Statement {
         let is_recipient = update.recipient.as_ref() == Some(&self.bank);
         let expected = match update.kind.as_str() {
             "settled" if is_recipient => self.cash.saturating_add(update.amount),
-            "deposit_claimed" => self.cash.saturating_sub(update.amount),
+            "paid_in" | "transfer_received" => self.cash.saturating_add(update.amount),
+            "deposit_claimed" | "paid_out" | "transfer_sent" => {
+                self.cash.saturating_sub(update.amount)
+            }
             _ => self.cash,
         };
         let cash = update.free.saturating_add(update.allocated);
@@ -66,7 +69,6 @@ impl Statement {
 /// How often the statements show each committed leg.
 pub struct Settlements<'a> {
     committed: &'a CommittedLegs,
-    head: u64,
     seen: B256Map<Seen>,
 }
 
@@ -77,17 +79,14 @@ struct Seen {
 }
 
 impl<'a> Settlements<'a> {
-    pub fn new(committed: &'a CommittedLegs, head: u64) -> Self {
-        Self { committed, head, seen: B256Map::default() }
+    pub fn new(committed: &'a CommittedLegs) -> Self {
+        Self { committed, seen: B256Map::default() }
     }
 
     /// Counts a settlement in `bank`'s statement. False if its block has no leg with those terms.
     fn record(&mut self, bank: &str, update: &Update) -> bool {
         let (Some(id), Some(number)) = (update.leg, update.block_number) else { return false };
         let number: u64 = number.to();
-        if number > self.head {
-            return true;
-        }
         let seen = self.seen.entry(id).or_default();
         seen.by_owner += u32::from(update.owner.as_deref() == Some(bank));
         seen.by_recipient += u32::from(update.recipient.as_deref() == Some(bank));

@@ -94,7 +94,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (unregistered, newcomers) =
         tokio::try_join!(participants::to_register(&folder), voters::newcomers(&folder, &before))?;
     let no_time = description.time.is_none().then(|| NO_TIME_SOURCE.to_owned());
-    for advice in unregistered.into_iter().chain(no_time) {
+    let approver = folder.path.join(Folder::APPROVER_TOKEN);
+    let hand_over = approver.exists().then(|| {
+        format!(
+            "Move {} to a second officer, who approves each pay-in and pay-out with it.",
+            approver.display()
+        )
+    });
+    for advice in unregistered.into_iter().chain(no_time).chain(hand_over) {
         println!("\n{advice}");
     }
     let warnings = [warnings, newcomers, edited_secrets::unused_keys(&folder)?].concat();

@@ -16,13 +16,12 @@ use kestrel_protocol::{
 use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use super::{Millis, MillisRange, contract::ContractSpec};
+use super::{Banks, Millis, MillisRange, banks::USUAL_CASH, contract::ContractSpec};
 use crate::wallet;
 
 const DEV_ACCOUNT_COINS: u128 = 10_000;
 const DEV_WALLET_COINS: u128 = 1_000_000;
 const MAX_WALLETS: u64 = 100_000_000;
-const MAX_BANKS: u32 = 10_000;
 const SHORTEST_BLOCK: Millis = Millis(10);
 
 /// The choices that go into genesis, and so can never change: the `[chain]` of a description.
@@ -34,8 +33,11 @@ pub struct ChainSpec {
     pub proof_latency: MillisRange,
     pub hold_time: Millis,
     pub leg_policy: LegPolicy,
-    pub banks: u32,
-    /// Each bank's opening cash on Harrowgate, in coins.
+    /// See [`Genesis::single_officer`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub single_officer: bool,
+    pub banks: Banks,
+    /// Each numbered bank's opening cash on Harrowgate, in coins.
     pub bank_cash: String,
     /// Opening balances on Kestrel, in coins.
     #[serde(deserialize_with = "distinct_accounts")]
@@ -56,8 +58,9 @@ impl Default for ChainSpec {
             proof_latency: MillisRange(Millis(15_000), Millis(15_000)),
             hold_time: Millis(60_000),
             leg_policy: LegPolicy::Hold,
-            banks: 40,
-            bank_cash: "1000000000".into(),
+            single_officer: false,
+            banks: Banks::Numbered(40),
+            bank_cash: USUAL_CASH.into(),
             accounts: BTreeMap::new(),
             contracts: BTreeMap::new(),
             dev_accounts: false,
@@ -88,6 +91,9 @@ pub struct ChainSecrets {
 pub struct OpeningTokens {
     pub operator: String,
     pub builder: String,
+    /// Empty on a devnet, and on a chain from before release 0.4.0.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub approver: String,
     /// By the bank's name.
     pub banks: BTreeMap<String, String>,
 }
@@ -96,7 +102,12 @@ impl OpeningTokens {
     /// All that a ledger replica is told of them.
     pub fn hashes(&self) -> BTreeMap<String, B256> {
         let banks = self.banks.iter().map(|(name, token)| (name.as_str(), token));
-        let tokens = banks.chain([("operator", &self.operator), ("builder", &self.builder)]);
+        let others = [
+            ("operator", &self.operator),
+            ("builder", &self.builder),
+            ("approver", &self.approver),
+        ];
+        let tokens = banks.chain(others);
         let issued = tokens.filter(|(_, token)| !token.is_empty());
         issued.map(|(name, token)| (name.to_owned(), token_hash(token))).collect()
     }
@@ -113,9 +124,8 @@ impl ChainSpec {
              would lapse under their proofs",
             self.hold_time
         );
-        ensure!((1..=MAX_BANKS).contains(&self.banks), "banks: must be from 1 to {MAX_BANKS}");
         ensure!(self.dev_wallets <= MAX_WALLETS, "dev_wallets: must be at most {MAX_WALLETS}");
-        coins(&self.bank_cash).context("bank_cash")?;
+        self.banks.opening(&self.bank_cash)?;
         for (address, amount) in &self.accounts {
             coins(amount).with_context(|| format!("accounts.{address}"))?;
         }
@@ -132,6 +142,7 @@ impl ChainSpec {
             "leg_policy: a deployment must use \"hold\". The other policies can stall the chain, \
              and exist only for comparison on a devnet"
         );
+        ensure!(!self.single_officer, "single_officer: only a devnet can do without an approver");
         for key in wallet::DEV_KEYS.into_iter().filter(|_| self.dev_accounts) {
             let address = wallet::address_of(key)?;
             ensure!(
@@ -162,6 +173,11 @@ impl ChainSpec {
             self.contracts == existing.contracts,
             "contracts differ from those in this chain's genesis, and cannot change"
         );
+        ensure!(
+            self.single_officer == existing.single_officer,
+            "single_officer is {} in this chain's genesis, and cannot change",
+            existing.single_officer
+        );
         let (asked, existing) = (toml::Table::try_from(self)?, toml::Table::try_from(existing)?);
         match existing.iter().find(|(key, value)| asked.get(*key) != Some(value)) {
             Some((key, value)) => {
@@ -189,7 +205,7 @@ fn distinct_accounts<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
 }
 
 /// At most 10^15 coins, so that the cash of every bank together fits an amount.
-fn coins(text: &str) -> anyhow::Result<U256> {
+pub(super) fn coins(text: &str) -> anyhow::Result<U256> {
     let exact = text.split_once('.').is_none_or(|(_, decimals)| decimals.len() <= 18);
     let digits = !text.is_empty() && text.chars().all(|c| c.is_ascii_digit() || c == '.');
     parse_ether(text)
@@ -209,7 +225,13 @@ impl ChainSecrets {
 
     pub fn generate(chain: ChainSpec, participants: &BTreeSet<String>) -> anyhow::Result<Self> {
         let token = || hex::encode(random_key());
-        let banks = (1..=chain.banks).map(|bank| (format!("bank-{bank:02}"), token())).collect();
+        let banks = chain
+            .banks
+            .opening(&chain.bank_cash)?
+            .into_keys()
+            .map(|name| (name, token()))
+            .collect();
+        let approver = if chain.single_officer { String::new() } else { token() };
         Ok(Self {
             version: Self::VERSION,
             chain,
@@ -221,7 +243,7 @@ impl ChainSecrets {
                 .iter()
                 .map(|name| (name.clone(), random_key().into()))
                 .collect(),
-            tokens: OpeningTokens { operator: token(), builder: token(), banks },
+            tokens: OpeningTokens { operator: token(), builder: token(), approver, banks },
         })
     }
 
@@ -238,7 +260,6 @@ impl ChainSecrets {
             leg_policy: chain.leg_policy,
             ..Params::new(operator, self.ledger_key.public(), self.prover_key.public())
         };
-        let bank_cash = coins(&chain.bank_cash)?;
         let balance = U256::from(DEV_WALLET_COINS * COIN);
         let count = chain.dev_wallets;
         let mut genesis = Genesis {
@@ -250,7 +271,8 @@ impl ChainSecrets {
                 .iter()
                 .map(|(name, key)| (name.clone(), key.public()))
                 .collect(),
-            banks: self.tokens.banks.keys().map(|bank| (bank.clone(), bank_cash)).collect(),
+            banks: chain.banks.opening(&chain.bank_cash)?,
+            single_officer: chain.single_officer,
             accounts: self.accounts()?,
             wallets: (count > 0).then_some(BulkWallets { count, balance, token_balance: balance }),
         };

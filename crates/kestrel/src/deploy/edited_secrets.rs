@@ -73,7 +73,8 @@ fn differs_from_genesis(secrets: &ChainSecrets, genesis: &Genesis) -> Option<Str
             (chain.proof_latency.0.0, chain.proof_latency.1.0) == params.proof_ms,
         ),
         ("chain.hold_time", chain.hold_time.0 == params.hold_ms),
-        ("chain.banks", chain.banks as usize == genesis.banks.len()),
+        ("chain.banks", chain.banks.count() == genesis.banks.len()),
+        ("chain.single_officer", chain.single_officer == genesis.single_officer),
     ];
     let field = fields.into_iter().find(|(_, is_same)| !is_same).map(|(field, _)| field.to_owned());
     field.or_else(|| {

@@ -3,6 +3,7 @@
 //! ```text
 //! secrets.json, operator.keys.json, cluster.json    the operator's
 //! bootstrap.json                                    the operator's: whether the chain has started
+//! approver.token                                    the second officer's
 //! genesis.json, wallets.bin, topology.json          every host's
 //! authority.pem                                     clients', for https endpoints
 //! nodes/NAME/{config.toml, keys.json, data/}        that node's host's
@@ -130,6 +131,8 @@ pub struct Folder {
 }
 
 impl Folder {
+    pub const APPROVER_TOKEN: &str = "approver.token";
+
     pub fn lock(path: &Path) -> anyhow::Result<Self> {
         let open = || {
             fs::create_dir_all(path).and_then(|()| Ok((path.canonicalize()?, File::open(path)?)))
@@ -298,6 +301,10 @@ impl Folder {
         if !wallets.is_empty() {
             let bytes: Vec<u8> = wallets.iter().flat_map(|address| address.0).collect();
             files::write(&file(BulkWallets::FILE), &bytes, Access::Everyone)?;
+        }
+        if !chain.single_officer {
+            let token = format!("{}\n", secrets.tokens.approver);
+            files::write(&file(Self::APPROVER_TOKEN), token.as_bytes(), Access::Owner)?;
         }
         Record::New.write(&self.path)?;
         files::write_json(&file(SECRETS), &secrets, Access::Owner)?;

@@ -1,6 +1,7 @@
 //! Writing a cluster's files.
 
 pub mod archive_url;
+mod banks;
 pub mod bootstrap;
 mod chain;
 mod contract;
@@ -14,6 +15,7 @@ pub mod participants;
 mod timing;
 pub mod voters;
 
+pub use banks::Banks;
 pub use chain::ChainSpec;
 pub use description::Description;
 pub use folder::{Folder, Placement, Site};

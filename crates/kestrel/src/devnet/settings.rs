@@ -7,7 +7,7 @@ use kestrel_net::files::{self, Access};
 use kestrel_protocol::genesis::LegPolicy;
 use serde::{Deserialize, Serialize};
 
-use crate::deploy::{ChainSpec, Folder, Millis, MillisRange};
+use crate::deploy::{Banks, ChainSpec, Folder, Millis, MillisRange};
 
 pub(super) const FILE: &str = "devnet.json";
 const VERSION: u32 = 1;
@@ -189,7 +189,12 @@ impl Settings {
     fn usual(replicas: u16) -> Self {
         Self {
             version: VERSION,
-            chain: ChainSpec { dev_accounts: true, dev_wallets: 1000, ..ChainSpec::default() },
+            chain: ChainSpec {
+                dev_accounts: true,
+                dev_wallets: 1000,
+                single_officer: true,
+                ..ChainSpec::default()
+            },
             base_port: 8545,
             ledgers: replicas,
             logs: replicas,
@@ -211,7 +216,7 @@ impl Settings {
         Self {
             version: VERSION,
             chain: ChainSpec {
-                banks: flags.banks.unwrap_or(self.chain.banks),
+                banks: flags.banks.map_or(self.chain.banks, Banks::Numbered),
                 dev_wallets: flags.wallets.unwrap_or(self.chain.dev_wallets),
                 block_time: flags.block_time.unwrap_or(self.chain.block_time),
                 proof_latency: flags.proof_latency.unwrap_or(self.chain.proof_latency),

@@ -69,7 +69,7 @@ async fn liar(
 }
 
 /// Audits through relays that falsify the results of `method`. Returns the checks that broke.
-async fn broken_by(
+pub async fn broken_by(
     net: &Devnet,
     method: &'static str,
     lie: impl Fn(&mut Value) + Clone + Send + Sync + 'static,
@@ -94,7 +94,7 @@ async fn broken_with(
     report["broken"].take()
 }
 
-fn updates(page: &mut Value) -> impl Iterator<Item = &mut Value> {
+pub fn updates(page: &mut Value) -> impl Iterator<Item = &mut Value> {
     page["updates"].as_array_mut().unwrap().iter_mut()
 }
 

@@ -10,16 +10,16 @@ use serde_json::Value;
 
 use crate::harness::{Devnet, KESTREL, Ran, coins, outcome, pay};
 
-async fn run(devnet: &Devnet, line: &str) -> Ran {
+pub async fn run(devnet: &Devnet, line: &str) -> Ran {
     devnet.run(&line.split(' ').collect::<Vec<_>>()).await
 }
 
-async fn json(devnet: &Devnet, line: &str) -> Value {
+pub async fn json(devnet: &Devnet, line: &str) -> Value {
     serde_json::from_str(&run(devnet, &format!("{line} --json")).await.succeeded()).unwrap()
 }
 
 /// The value on the line that starts with `key`.
-fn field<'a>(text: &'a str, key: &str) -> &'a str {
+pub fn field<'a>(text: &'a str, key: &str) -> &'a str {
     let line = text.lines().find_map(|line| line.strip_prefix(key));
     line.unwrap_or_else(|| panic!("no {key} in {text}")).trim()
 }

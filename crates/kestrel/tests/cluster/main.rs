@@ -30,6 +30,7 @@ mod load;
 mod losing_disks;
 mod losing_every_disk;
 mod losing_history;
+mod membership;
 mod mistakes;
 mod old_history;
 mod operating;

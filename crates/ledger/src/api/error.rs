@@ -74,13 +74,21 @@ impl From<Error> for ErrorObjectOwned {
             Error::Refused(refusal) => {
                 let (code, field) = match refusal {
                     CommandError::Unauthenticated => (-32001, None),
-                    CommandError::Forbidden => (-32003, None),
+                    CommandError::Forbidden | CommandError::NotApprover => (-32003, None),
                     CommandError::ClosedForReview => (-32005, None),
                     CommandError::CommandIdReused | CommandError::CommandExpired => {
                         (-32000, Some("commandId"))
                     }
                     CommandError::ExpiryInPast => (-32000, Some("expiresAt")),
-                    CommandError::InvalidName | CommandError::NameInUse => (-32000, Some("bank")),
+                    CommandError::InvalidName
+                    | CommandError::NameInUse
+                    | CommandError::BankHasCash
+                    | CommandError::BankInUse => (-32000, Some("bank")),
+                    CommandError::SameBank | CommandError::RecipientFrozen => {
+                        (-32000, Some("recipient"))
+                    }
+                    CommandError::TooMuchCash => (-32000, Some("amount")),
+                    CommandError::RequestMissing => (-32000, Some("id")),
                     _ => (-32000, None),
                 };
                 (code, refusal.into(), field)

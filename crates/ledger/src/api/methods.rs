@@ -21,6 +21,7 @@ pub enum Read {
     ListAllocations,
     ListBanks,
     ListBars,
+    ListRequests,
 }
 
 impl Read {
@@ -28,15 +29,16 @@ impl Read {
         match self {
             Self::GetHead | Self::GetParty => true,
             Self::GetConfirmers | Self::GetCommit | Self::GetBacking => {
-                !matches!(party, Party::Bank(_))
+                matches!(party, Party::Operator | Party::Builder)
             }
             Self::GetAllocation
             | Self::GetDeposit
             | Self::GetWithdrawal
             | Self::GetBalance
             | Self::GetUpdates
-            | Self::ListAllocations => party != Party::Builder,
+            | Self::ListAllocations => matches!(party, Party::Operator | Party::Bank(_)),
             Self::ListBanks | Self::ListBars => party == Party::Operator,
+            Self::ListRequests => party.is_officer(),
         }
     }
 }
@@ -59,6 +61,13 @@ pub enum Change {
     RotateToken,
     LiftBar,
     AddBank,
+    RetireBank,
+    Transfer,
+    PayIn,
+    PayOut,
+    Approve,
+    CancelRequest,
+    RotateOwnToken,
 }
 
 impl Change {
@@ -71,14 +80,21 @@ impl Change {
             | Self::ReduceAllocation
             | Self::RevokeAllocation
             | Self::CreateDeposit
-            | Self::CancelDeposit => matches!(party, Party::Bank(_)),
+            | Self::CancelDeposit
+            | Self::Transfer => matches!(party, Party::Bank(_)),
+            Self::RotateOwnToken => matches!(party, Party::Bank(_) | Party::Approver),
+            // The machine tells the operator why it cannot approve.
+            Self::Approve | Self::CancelRequest => party.is_officer(),
             Self::FreezeBank
             | Self::UnfreezeBank
             | Self::SetConfirmer
             | Self::RemoveConfirmer
             | Self::RotateToken
             | Self::LiftBar
-            | Self::AddBank => party == Party::Operator,
+            | Self::AddBank
+            | Self::RetireBank
+            | Self::PayIn
+            | Self::PayOut => party == Party::Operator,
         }
     }
 }

@@ -41,10 +41,8 @@ impl Api {
                 let number = Quantity::from(ledger.record().number);
                 json!({ "balance": Quantity(ledger.backing()), "blockNumber": number })
             }),
-            Read::ListBanks => self.summary(fields, |ledger| {
-                let banks = ledger.registry().banks().map(|bank| views::balance(bank, ledger));
-                json!({ "banks": banks.collect::<Vec<_>>() })
-            }),
+Read::ListBanks => self.list_banks(fields),
+Read::ListRequests => self.summary(fields, views::requests),
             Read::ListBars => self.summary(fields, |ledger| {
                 json!({ "bars": ledger.bars().iter().map(views::bar).collect::<Vec<_>>() })
             }),
@@ -71,13 +69,20 @@ impl Api {
     pub fn subject_bank(&self, caller: Party, fields: &mut Fields) -> Result<BankId, Error> {
         match self.subject(caller, fields)? {
             Party::Bank(bank) => Ok(bank),
-            Party::Operator | Party::Builder => Err(Error::invalid("bank", "is missing")),
+            Party::Operator | Party::Builder | Party::Approver => {
+                Err(Error::invalid("bank", "is missing"))
+            }
         }
     }
 
     fn summary(&self, fields: Fields, view: impl FnOnce(&Ledger) -> serde_json::Value) -> Answer {
         fields.finish()?;
         Ok(render(&self.replica.read(|ledger, _| view(ledger))))
+    }
+
+    fn list_banks(&self, mut fields: Fields) -> Answer {
+        let has_positions = fields.optional("positions", Fields::take)?.unwrap_or(false);
+        self.summary(fields, |ledger| views::banks(ledger, has_positions))
     }
 
     fn get_balance(&self, party: Party, mut fields: Fields) -> Answer {
@@ -182,7 +187,7 @@ impl Api {
 fn may_see(party: Party, owner: BankId, payee: Payee) -> bool {
     match party {
         Party::Operator => true,
-        Party::Builder => false,
+        Party::Builder | Party::Approver => false,
         Party::Bank(bank) => owner == bank || payee == Payee::Bank(bank),
     }
 }

@@ -1,6 +1,6 @@
 //! How the ledger's records look as JSON.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use alloy_primitives::{Address, B256};
 use kestrel_protocol::{Leg, PaymentDetails, PublicKey, Submission};
@@ -8,8 +8,8 @@ use serde::{Serialize, Serializer};
 use serde_json::{Value, json, value::RawValue};
 
 use crate::rules::{
-    About, Allocation, BankId, Bar, Closure, Kind, Ledger, Numbering, Party, Payee, Registry,
-    SettledLeg, Settlement, State, Update,
+    About, Allocation, BankId, Bar, Closure, Kind, Ledger, Movement, Numbering, Party, Payee,
+    Registry, SettledLeg, Settlement, Stage, State, Update,
 };
 
 pub fn render(view: &impl Serialize) -> Box<RawValue> {
@@ -34,12 +34,71 @@ impl Serialize for Quantity {
 
 pub fn balance(bank: BankId, ledger: &Ledger) -> Value {
     let account = ledger.account(bank);
-    json!({
+    let mut view = json!({
         "bank": ledger.registry().name(Party::Bank(bank)),
         "free": Quantity(account.free),
         "allocated": Quantity(account.allocated),
         "frozen": account.frozen,
-    })
+    });
+    if ledger.is_retired(bank) {
+        view["retired"] = true.into();
+    }
+    view
+}
+
+/// The positions say where the chain and each bank's updates stand at this same moment.
+pub fn banks(ledger: &Ledger, has_positions: bool) -> Value {
+    let row = |bank| {
+        let (mut row, party) = (balance(bank, ledger), Party::Bank(bank));
+        if has_positions {
+            let last = ledger.numbering(party).number(ledger.updates(party, u64::MAX).last);
+            row["last"] = json!(Quantity::from(last));
+        }
+        row
+    };
+    let mut view = json!({ "banks": Vec::from_iter(ledger.registry().banks().map(row)) });
+    if has_positions {
+        view["blockNumber"] = json!(Quantity::from(ledger.record().number));
+    }
+    view
+}
+
+#[serde_with::skip_serializing_none]
+#[derive(Serialize)]
+pub struct MovementView<'a> {
+    id: B256,
+    kind: &'static str,
+    owner: Option<&'a str>,
+    recipient: Option<&'a str>,
+    amount: Quantity,
+    reference: Option<&'a str>,
+    state: Stage,
+}
+
+pub fn movement<'a>(
+    movement: &'a Movement,
+    state: Stage,
+    registry: &'a Registry,
+) -> MovementView<'a> {
+    let [owner, recipient] = sides(movement, registry);
+    MovementView {
+        id: movement.id,
+        kind: movement.route.into(),
+        owner,
+        recipient,
+        amount: Quantity(movement.terms.amount),
+        reference: movement.terms.reference.as_deref(),
+        state,
+    }
+}
+
+fn sides<'a>(movement: &Movement, registry: &'a Registry) -> [Option<&'a str>; 2] {
+    [movement.payer(), movement.recipient()].map(|bank| Some(registry.name(Party::Bank(bank?))))
+}
+
+pub fn requests(ledger: &Ledger) -> Value {
+    let view = |request| movement(request, Stage::Pending, ledger.registry());
+    json!({ "requests": Vec::from_iter(ledger.requests().iter().map(view)) })
 }
 
 pub fn confirmers(epoch: u64, confirmers: &BTreeMap<String, PublicKey>) -> Value {
@@ -240,7 +299,9 @@ pub struct UpdateView<'a> {
     remaining: Option<Quantity>,
     leg: Option<B256>,
     block_number: Option<Quantity>,
-    details: Option<&'a PaymentDetails>,
+    details: Option<Cow<'a, PaymentDetails>>,
+    requested: Option<Quantity>,
+    by: Option<&'a str>,
     party: Option<&'a str>,
     participant: Option<&'a str>,
     builder: Option<&'a str>,
@@ -279,6 +340,8 @@ fn update<'a>(
         free: is_bank.then_some(Quantity(update.free)),
         allocated: is_bank.then_some(Quantity(update.allocated)),
         backing: (!is_bank).then_some(Quantity(update.free)),
+        // A bank that is admitted after a restore begins in that generation's range.
+        previous: (is_bank && update.kind == Kind::BankAdded && seq > 1).then_some(Quantity(0)),
         ..UpdateView::default()
     };
     match update.about {
@@ -291,6 +354,19 @@ fn update<'a>(
             remaining: Some(Quantity(remaining)),
             ..settled_leg(leg, view)
         },
+        About::Movement(ref movement, by) => {
+            let ([owner, recipient], terms) = (sides(movement, registry), &movement.terms);
+            let details = |reference| PaymentDetails { reference, beneficiary: String::new() };
+            UpdateView {
+                id: Some(movement.id),
+                owner,
+                recipient,
+                details: terms.reference.clone().map(details).map(Cow::Owned),
+                requested: (update.amount == 0).then_some(Quantity(terms.amount)),
+                by: Some(registry.name(by)),
+                ..view
+            }
+        }
         About::Party(party) => UpdateView { party: Some(registry.name(party)), ..view },
         About::Confirmer(ref name) => UpdateView { participant: Some(name), ..view },
         About::Builder(ref name) => UpdateView { builder: Some(name), ..view },
@@ -308,7 +384,9 @@ fn settled_leg<'a>(leg: &'a SettledLeg, view: UpdateView<'a>) -> UpdateView<'a> 
     let (id, number, details) = match leg {
         SettledLeg::None => return view,
         SettledLeg::Plain(id, number) => (*id, *number, None),
-        SettledLeg::Detailed(id, number, details) => (*id, *number, Some(&**details)),
+        SettledLeg::Detailed(id, number, details) => {
+            (*id, *number, Some(Cow::Borrowed(&**details)))
+        }
     };
     UpdateView { leg: Some(id), block_number: Some(number.into()), details, ..view }
 }

@@ -20,7 +20,10 @@ use super::{
 };
 use crate::{
     calls,
-    rules::{Action, Done, Drawer, Edit, Expiry, NewBank, Outcome, Party, Registry, Write},
+    rules::{
+        Action, Done, Drawer, Edit, Expiry, NewBank, NewToken, Outcome, Party, Payment, Registry,
+        Request, Retirement, Write,
+    },
 };
 
 impl Api {
@@ -48,6 +51,7 @@ impl Api {
             Err(error) => return self.still_admits(credential, party).and(Err(error)),
         };
 
+        self.check_version(&action).await?;
         let write = Write { party, token_hash: credential.0, command_id, action };
         let done = self.write(write).await?;
         // The leader's answer can name a bank whose admission this replica has yet to apply.
@@ -56,6 +60,16 @@ impl Api {
             registry = newer.filter(|it| it.has(bank)).ok_or(kestrel_raft::Error::InDoubt)?;
         }
         Ok(result(done, &registry))
+    }
+
+    /// Keeps out of the Raft log what the previous release could not read there.
+    async fn check_version(&self, action: &Action) -> Result<(), Error> {
+        let check = || self.replica.read(|ledger, _| ledger.check_version(action));
+        if action.needs_version().is_some() && check().is_err() {
+            self.replica.barrier().await?;
+            check()?;
+        }
+        Ok(())
     }
 
     async fn write(&self, write: Write) -> Result<Done, Error> {
@@ -131,7 +145,10 @@ fn result(done: Done, registry: &Registry) -> Box<RawValue> {
         Done::Confirmers(epoch) => render(&json!({ "epoch": Quantity::from(epoch) })),
         Done::BarLifted(builder) => render(&json!({ "builder": builder })),
         Done::TokenRotated(party) => render(&json!({ "party": registry.name(party) })),
-        Done::BankAdded(bank) => render(&json!({ "bank": registry.name(Party::Bank(bank)) })),
+        Done::Movement(movement, stage) => render(&views::movement(&movement, stage, registry)),
+        Done::BankAdded(bank) | Done::BankRetired(bank) => {
+            render(&json!({ "bank": registry.name(Party::Bank(bank)) }))
+        }
     }
 }
 
@@ -196,12 +213,31 @@ fn action(method: Change, fields: &mut Fields, registry: &Registry) -> Result<Ac
             name: fields.name("bank")?,
             token_hash: fields.hash("tokenHash")?,
         })),
+        Change::RetireBank => {
+            Action::RetireBank(Retirement { bank: fields.bank("bank", registry)? }.into())
+        }
+        Change::Transfer => Action::Transfer(payment("recipient", fields, registry)?.into()),
+        Change::PayIn => Action::PayIn(payment("bank", fields, registry)?.into()),
+        Change::PayOut => Action::PayOut(payment("bank", fields, registry)?.into()),
+        Change::Approve => Action::Approve(Request { id: fields.hash("id")? }.into()),
+        Change::CancelRequest => Action::CancelRequest(Request { id: fields.hash("id")? }.into()),
+        Change::RotateOwnToken => {
+            Action::RotateOwnToken(NewToken { hash: fields.hash("tokenHash")? }.into())
+        }
         Change::RotateToken => {
             let (field, name) = ("party", fields.name("party")?);
             let party =
                 registry.party(&name).ok_or(Error::Unknown { field, what: "party", name })?;
             Action::RotateToken(party, fields.hash("tokenHash")?)
         }
+    })
+}
+
+fn payment(bank: &'static str, fields: &mut Fields, registry: &Registry) -> Result<Payment, Error> {
+    Ok(Payment {
+        bank: fields.bank(bank, registry)?,
+        amount: fields.amount("amount")?,
+        reference: fields.optional("reference", Fields::name)?,
     })
 }
 

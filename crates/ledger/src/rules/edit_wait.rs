@@ -8,7 +8,7 @@ use kestrel_protocol::Position;
 use kestrel_raft::Tables;
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, Outcome, Party, Write};
+use super::{Action, Ledger, Outcome, Party, Write};
 
 /// The next command ends a wait that is this old, which keeps every wait under a second.
 pub const LONGEST_EDIT_WAIT_MS: u64 = 900;
@@ -86,6 +86,8 @@ impl Ledger {
         let must_wait = self.edit_wait.is_on()
             && !self.is_closed()
             && matches!(write.party, Party::Bank(_))
+            // The old token could not read the result afterwards.
+            && !matches!(write.action, Action::RotateOwnToken(_))
             && self.check_admission(&write).is_ok()
             && !self.has_applied(&write, screened, tables);
         if !must_wait {

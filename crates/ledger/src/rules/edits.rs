@@ -21,8 +21,14 @@ pub enum Edit {
 }
 
 impl Ledger {
-    /// The ID depends on `owners_secret`. Whoever could guess an ID could learn the allocation's
-    /// terms from Kestrel's estimates, and draw on it if its drawer is `any`.
+    /// An ID that nothing else has had, even in a history that was undone. Whoever could guess one
+    /// could learn an allocation's terms from Kestrel's estimates, and draw on it if its drawer is `any`.
+    pub(super) fn new_id(&mut self, owners_secret: B256) -> B256 {
+        self.allocations_made += 1;
+        let (chain, serial) = (self.genesis_config.genesis_hash, self.allocations_made);
+        keccak256(encode(&(chain, serial, self.now_ms, owners_secret)))
+    }
+
     pub(super) fn create(
         &mut self,
         allocation: Allocation,
@@ -39,14 +45,7 @@ impl Ledger {
             return Err(CommandError::TooManyOpen);
         }
         self.set_aside(allocation.owner, allocation.amount)?;
-        self.allocations_made += 1;
-        let serial = self.allocations_made;
-        let id = keccak256(encode(&(
-            self.genesis_config.genesis_hash,
-            serial,
-            self.now_ms,
-            owners_secret,
-        )));
+        let id = self.new_id(owners_secret);
         self.book.store(id, allocation);
         self.tell_parties(
             id,

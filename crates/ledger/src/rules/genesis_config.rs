@@ -24,7 +24,7 @@ pub enum GenesisConfigError {
     ReservedName(String),
     #[error("the cash in genesis adds up to more than 128 bits")]
     TooMuchCash,
-    #[error("there is a token for `{0}`, which is not a bank, `operator` or `builder`")]
+    #[error("there is a token for `{0}`, which is not a bank, `operator`, `approver` or `builder`")]
     UnknownParty(String),
     #[error("`{0}` has the same token as another party")]
     SharedToken(String),
@@ -43,10 +43,11 @@ pub struct GenesisConfig {
     pub(super) tokens: BTreeMap<B256, Party>,
     /// The protocol version of block 0.
     pub(super) version: u32,
+    pub(super) single_officer: bool,
 }
 
 impl GenesisConfig {
-    /// `token_hashes` maps a bank's name, `operator` or `builder` to its [`token_hash`].
+    /// `token_hashes` maps a bank's name, `operator`, `approver` or `builder` to its [`token_hash`].
     pub fn new(
         genesis: &Genesis,
         token_hashes: &BTreeMap<String, B256>,
@@ -61,7 +62,7 @@ impl GenesisConfig {
             }
             registry.push(name);
         }
-        // Cash is conserved, so once the total fits no balance can overflow.
+        // Only a pay-in adds cash, and it has a limit. So once the total fits no balance can overflow.
         let total =
             genesis.banks.values().copied().fold(genesis.circulation(), U256::saturating_add);
         Amount::try_from(total).map_err(|_| GenesisConfigError::TooMuchCash)?;
@@ -75,6 +76,7 @@ impl GenesisConfig {
             opening_cash: genesis.banks.values().map(|cash| cash.to()).collect(),
             tokens: BTreeMap::new(),
             version: genesis.version,
+            single_officer: genesis.single_officer,
         };
         let mut seen = BTreeSet::new();
         for (name, hash) in token_hashes {

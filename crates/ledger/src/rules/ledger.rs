@@ -1,6 +1,9 @@
 //! The machine: its state, and the passing of time.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use alloy_primitives::B256;
 use kestrel_protocol::{Amount, Params, Position, PublicKey, gateway::GENESIS_RUNNING_HASH};
@@ -8,8 +11,8 @@ use kestrel_raft::{Machine, ReadTables, Table, Tables};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    About, Allocation, BankId, Bar, ChainRecord, Entry, GenesisConfig, Kind, Migration, Party,
-    Registry, Reply, SettledLeg, Update,
+    About, Allocation, BankId, Bar, ChainRecord, Entry, GenesisConfig, Kind, Migration, Movement,
+    Party, Registry, Reply, SettledLeg, Update,
     amend::Versions,
     book::Book,
     edit_wait::EditWait,
@@ -53,6 +56,12 @@ pub(super) struct Cash {
     pub accounts: Vec<Account>,
 }
 
+impl Cash {
+    pub fn total(&self) -> Amount {
+        self.backing + self.accounts.iter().map(|it| it.free + it.allocated).sum::<Amount>()
+    }
+}
+
 /// The participants that must confirm each block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Confirmers {
@@ -72,6 +81,7 @@ pub struct Ledger {
 
     // The parties.
     pub(super) registry: Arc<Registry>,
+    pub(super) retired: BTreeSet<BankId>,
     pub(super) tokens: BTreeMap<B256, Party>,
     pub(super) confirmers: Confirmers,
     /// By the builder's name.
@@ -80,7 +90,9 @@ pub struct Ledger {
     // Their money.
     pub(super) cash: Cash,
     pub(super) book: Book,
+    /// It counts deposits and movements too.
     pub(super) allocations_made: u64,
+    pub(super) requests: Vec<Movement>,
 
     // The committed head, and the blocks in flight past it.
     pub(super) head: ChainRecord,
@@ -167,12 +179,14 @@ impl Ledger {
             now_ms: genesis_config.params.created_ms,
             versions: Versions::opening(genesis_config.version),
             registry: genesis_config.registry.clone(),
+            retired: BTreeSet::new(),
             tokens: genesis_config.tokens.clone(),
             confirmers: Confirmers { keys: genesis_config.confirmers.clone(), epoch: 0 },
             bars: BTreeMap::new(),
             cash: Cash { backing: genesis_config.backing, accounts },
             book: Book::empty(),
             allocations_made: 0,
+            requests: Vec::new(),
             head: ChainRecord {
                 number: 0,
                 hash: genesis_config.genesis_hash,
@@ -240,7 +254,7 @@ impl Ledger {
     ) {
         let (free, allocated) = match party {
             Party::Bank(bank) => (self.account(bank).free, self.account(bank).allocated),
-            Party::Operator | Party::Builder => (self.cash.backing, 0),
+            Party::Operator | Party::Builder | Party::Approver => (self.cash.backing, 0),
         };
         let update = Update { time_ms: self.now_ms, kind, amount, free, allocated, about };
         self.feeds[party.index()].push(update, &mut self.history, tables);

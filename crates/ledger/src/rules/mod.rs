@@ -3,8 +3,8 @@
 //! | Modules | Job |
 //! | --- | --- |
 //! | `ledger`, `stored`, `command` | the machine's state, its rows, its commands, and the passing of time |
-//! | `genesis_config`, `registry` | what the ledger opens with, and who the parties are |
-//! | `writes`, `edits`, `edit_wait` | what banks and the operator ask for, and when it applies |
+//! | `genesis_config`, `registry`, `tokens` | what the ledger opens with, and who the parties are |
+//! | `writes`, `edits`, `edit_wait`, `movements` | what banks and the operator ask for, and when it applies |
 //! | `hold_list`, `extend`, `cut_back`, `judging` | the hold list, and how it grows and shrinks |
 //! | `examine`, `commit`, `filing` | committing a block that the list starts with |
 //! | `follow`, `sources` | what followers and builders are sent |
@@ -35,6 +35,7 @@ mod hold_list;
 mod judging;
 mod ledger;
 mod log_recovery;
+mod movements;
 mod policies;
 mod queries;
 mod registry;
@@ -44,6 +45,7 @@ mod settled;
 mod sources;
 mod stored;
 mod tables;
+mod tokens;
 mod updates;
 mod v1;
 mod writes;
@@ -63,12 +65,14 @@ pub use follow::{MAX_ENTRIES_PER_UPDATE, add_commits};
 pub use genesis_config::{GenesisConfig, GenesisConfigError, token_hash};
 pub use history::DATED_GRACE_MS;
 pub use ledger::{Account, Ledger};
-pub use registry::{BankId, NewBank, Party, Registry};
+pub use movements::{Movement, Payment, Request, Route, Stage};
+pub use registry::{BankId, NewBank, Party, Registry, Retirement};
 pub use restores::{LAST_GENERATION, NUMBERS_PER_GENERATION, Numbering, Undone};
 pub use screening::{Screened, has_only_new_ids};
 pub use settled::{Settlement, read_parties, read_settlement};
 pub use sources::SourceFeed;
 pub use tables::ROOT;
+pub use tokens::NewToken;
 pub use updates::{About, Kind, Recent, SettledLeg, Update};
 pub use v1::{Migration, OldRows};
 pub use writes::{Action, CommandError, Done, Expiry, Outcome, Write};

@@ -1,4 +1,4 @@
-//! Who the parties are, and admitting a bank.
+//! Who the parties are, and admitting and retiring a bank.
 //!
 //! Stored keys, archived history and builders' copies name a bank by its [`BankId`]. So the registry
 //! only grows: no bank is ever removed or renamed, and neither its ID nor its name is given again.
@@ -14,6 +14,7 @@ use super::{Account, CommandError, Done, Kind, Ledger, Outcome, updates::Feed};
 
 const OPERATOR: &str = "operator";
 const BUILDER: &str = "builder";
+const APPROVER: &str = "approver";
 pub(super) const MAX_BANKS: usize = 10_000;
 
 /// A bank's place in the [`Registry`].
@@ -32,13 +33,19 @@ pub enum Party {
     Operator,
     Builder,
     Bank(BankId),
+    /// The second officer, who approves what the operator asks for and can ask for nothing.
+    Approver,
 }
 
 impl Party {
-    /// A dense number for each party.
+    pub fn is_officer(self) -> bool {
+        matches!(self, Self::Operator | Self::Approver)
+    }
+
+    /// A dense number for each feed of updates. The two officers have one between them.
     pub(super) fn index(self) -> usize {
         match self {
-            Self::Operator => 0,
+            Self::Operator | Self::Approver => 0,
             Self::Builder => 1,
             Self::Bank(bank) => 2 + bank.index(),
         }
@@ -46,7 +53,8 @@ impl Party {
 
     /// A table key that belongs to this party alone.
     pub(super) fn key(self, rest: &[u8]) -> Vec<u8> {
-        [&(self.index() as u16).to_be_bytes(), rest].concat()
+        let prefix = if self == Self::Approver { u16::MAX } else { self.index() as u16 };
+        [&prefix.to_be_bytes(), rest].concat()
     }
 }
 
@@ -67,6 +75,13 @@ impl Registry {
         id
     }
 
+    pub fn check_new_name(&self, name: &str) -> Result<(), CommandError> {
+        match self.party(name) {
+            Some(_) => Err(CommandError::NameInUse),
+            None => is_bank_name(name).then_some(()).ok_or(CommandError::InvalidName),
+        }
+    }
+
     pub fn bank(&self, name: &str) -> Option<BankId> {
         self.ids.get(name).copied()
     }
@@ -75,6 +90,7 @@ impl Registry {
         match name {
             OPERATOR => Some(Party::Operator),
             BUILDER => Some(Party::Builder),
+            APPROVER => Some(Party::Approver),
             _ => self.bank(name).map(Party::Bank),
         }
     }
@@ -88,7 +104,7 @@ impl Registry {
         (0..self.banks.len() as u16).map(BankId)
     }
 
-    /// The operator, the builder, and then the banks.
+    /// Those that have updates: the operator, the builder, and then the banks.
     pub fn parties(&self) -> impl Iterator<Item = Party> + use<> {
         [Party::Operator, Party::Builder].into_iter().chain(self.banks().map(Party::Bank))
     }
@@ -99,6 +115,7 @@ impl Registry {
         match party {
             Party::Operator => OPERATOR,
             Party::Builder => BUILDER,
+            Party::Approver => APPROVER,
             Party::Bank(bank) => &self.judged_bank(bank.0, false).name,
         }
     }
@@ -115,6 +132,11 @@ pub struct NewBank {
     pub token_hash: B256,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retirement {
+    pub bank: BankId,
+}
+
 /// A withdrawal names its recipient, so a bank's name must pass the gateway.
 fn is_bank_name(name: &str) -> bool {
     (1..=MAX_RECIPIENT_BYTES).contains(&name.len())
@@ -128,15 +150,7 @@ impl Ledger {
     }
 
     pub(super) fn add_bank(&mut self, new: &NewBank, tables: &mut dyn Tables) -> Outcome {
-        if !self.is_active(4) {
-            return Err(CommandError::NotActivated);
-        }
-        if !is_bank_name(&new.name) {
-            return Err(CommandError::InvalidName);
-        }
-        if self.registry.party(&new.name).is_some() {
-            return Err(CommandError::NameInUse);
-        }
+        self.registry.check_new_name(&new.name)?;
         if self.registry.banks().len() >= MAX_BANKS {
             return Err(CommandError::TooManyBanks);
         }
@@ -151,5 +165,31 @@ impl Ledger {
         self.book.changes.record(None);
         self.tell_with_operator(party, Kind::BankAdded, tables);
         Ok(Done::BankAdded(bank))
+    }
+
+    pub fn is_retired(&self, bank: BankId) -> bool {
+        self.retired.contains(&bank)
+    }
+
+    pub(super) fn check_member(&self, bank: BankId) -> Result<(), CommandError> {
+        if self.is_retired(bank) { Err(CommandError::BankRetired) } else { Ok(()) }
+    }
+
+    /// No open allocation names a retired bank, so the test of legs need not know of retirement.
+    pub(super) fn retire_bank(&mut self, bank: BankId, tables: &mut dyn Tables) -> Outcome {
+        let Account { free, allocated, .. } = self.account(bank);
+        if free + allocated > 0 {
+            return Err(CommandError::BankHasCash);
+        }
+        if self.requests.iter().any(|request| request.terms.bank == bank)
+            || self.open_allocations().any(|(_, open)| open.involves(bank))
+        {
+            return Err(CommandError::BankInUse);
+        }
+        if self.retired.insert(bank) {
+            self.store_retired(tables);
+            self.tell_with_operator(Party::Bank(bank), Kind::BankRetired, tables);
+        }
+        Ok(Done::BankRetired(bank))
     }
 }

@@ -4,7 +4,11 @@
 //! [`Extensible`], and each is absent until its version is active. So until then no stored byte
 //! changes.
 
-use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use alloy_primitives::B256;
 use kestrel_protocol::{
@@ -14,7 +18,7 @@ use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    Account, BankId, Bar, ChainRecord, Ledger, Party,
+    Account, BankId, Bar, ChainRecord, Ledger, Movement, Party,
     amend::Versions,
     book::Book,
     edit_wait::EditWait,
@@ -35,6 +39,9 @@ const SECOND_ROW: &[u8] = b"root-2";
 const THIRD_ROW: &[u8] = b"root-3";
 /// It exists once version 4 has begun.
 const VERSIONS_ROW: &[u8] = b"versions";
+/// These two are written when they change, and not at each checkpoint.
+const RETIRED_ROW: &[u8] = b"former-banks";
+const REQUESTS_ROW: &[u8] = b"requests";
 
 #[derive(Serialize, Deserialize)]
 struct FirstRow<'a> {
@@ -88,6 +95,16 @@ struct AdmittedRow {
     name: String,
 }
 
+#[derive(Serialize, Deserialize)]
+struct RetiredRow {
+    banks: BTreeSet<BankId>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RequestsRow {
+    waiting: Vec<Movement>,
+}
+
 fn admitted_key(index: usize) -> Vec<u8> {
     [b"bank-".as_slice(), &(index as u16).to_be_bytes()].concat()
 }
@@ -120,6 +137,12 @@ impl Ledger {
             self.versions.active = row.active.into();
             self.versions.head_recoveries = row.head_recoveries;
         }
+        if let Some(row) = read::<Extensible<RetiredRow>>(RETIRED_ROW, tables) {
+            self.retired.clone_from(&row.banks);
+        }
+        if let Some(row) = read::<Extensible<RequestsRow>>(REQUESTS_ROW, tables) {
+            self.requests.clone_from(&row.waiting);
+        }
     }
 
     pub(super) fn write_rows(&mut self, tables: &mut dyn Tables) {
@@ -145,6 +168,16 @@ impl Ledger {
     pub(super) fn store_admitted(&self, bank: BankId, tables: &mut dyn Tables) {
         let row = AdmittedRow { name: self.registry.name(Party::Bank(bank)).into() };
         tables.put(ROOT, &admitted_key(bank.index()), encode(&Extensible::from(row)));
+    }
+
+    pub(super) fn store_retired(&self, tables: &mut dyn Tables) {
+        let row = RetiredRow { banks: self.retired.clone() };
+        tables.put(ROOT, RETIRED_ROW, encode(&Extensible::from(row)));
+    }
+
+    pub(super) fn store_requests(&self, tables: &mut dyn Tables) {
+        let row = RequestsRow { waiting: self.requests.clone() };
+        tables.put(ROOT, REQUESTS_ROW, encode(&Extensible::from(row)));
     }
 
     fn first_row(&self) -> FirstRow<'_> {

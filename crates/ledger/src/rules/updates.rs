@@ -10,7 +10,7 @@ use kestrel_raft::{ReadTables, Table, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BankId, Party, Payee, State,
+    BankId, Movement, Party, Payee, State,
     history::{History, Key, Subject},
     tables::ROOT,
 };
@@ -44,6 +44,14 @@ pub enum Kind {
     Restored,
     Reopened,
     BankAdded,
+    BankRetired,
+    TransferSent,
+    TransferReceived,
+    PaidIn,
+    PaidOut,
+    PayInRequested,
+    PayOutRequested,
+    RequestCancelled,
 }
 
 /// The ID of the leg that an update reports as settled, and its block's number. The first two
@@ -86,6 +94,8 @@ pub enum About {
         /// The head in the backup.
         block: u64,
     },
+    /// With the party whose command caused the update.
+    Movement(Box<Movement>, Party),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,10 +8,12 @@ use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    About, Allocation, BankId, Drawer, Edit, Kind, Ledger, NewBank, Party, Payee, Written,
+    About, Allocation, BankId, Drawer, Edit, Kind, Ledger, Movement, NewBank, NewToken, Party,
+    Payee, Payment, Request, Retirement, Route, Stage, Written,
     history::{Key, Subject},
+    movements::MAX_REQUESTS,
     registry::MAX_BANKS,
-    tables::ROOT,
+    tokens::OWN_ROTATIONS_PER_DAY,
 };
 
 const MAX_CONFIRMERS: usize = 1024;
@@ -46,6 +48,13 @@ pub enum Action {
     /// Lets the builder of this name extend the hold list again.
     LiftBar(String),
     AddBank(Extensible<NewBank>),
+    RetireBank(Extensible<Retirement>),
+    Transfer(Extensible<Payment>),
+    PayIn(Extensible<Payment>),
+    PayOut(Extensible<Payment>),
+    Approve(Extensible<Request>),
+    CancelRequest(Extensible<Request>),
+    RotateOwnToken(Extensible<NewToken>),
 }
 
 impl Action {
@@ -55,12 +64,41 @@ impl Action {
             Self::CreateAllocation { recipient: bank, .. }
             | Self::SetFrozen(bank, _)
             | Self::RotateToken(Party::Bank(bank), _) => Some(bank),
-            Self::RotateToken(Party::Operator | Party::Builder, _)
+            Self::RetireBank(ref terms) => Some(terms.bank),
+            Self::Transfer(ref terms) | Self::PayIn(ref terms) | Self::PayOut(ref terms) => {
+                Some(terms.bank)
+            }
+            Self::RotateToken(Party::Operator | Party::Builder | Party::Approver, _)
             | Self::CreateDeposit { .. }
             | Self::Edit(..)
             | Self::SetConfirmer(..)
             | Self::LiftBar(_)
-            | Self::AddBank(_) => None,
+            | Self::AddBank(_)
+            | Self::Approve(_)
+            | Self::CancelRequest(_)
+            | Self::RotateOwnToken(_) => None,
+        }
+    }
+
+    /// The protocol version that has to be activated first, if any.
+    pub fn needs_version(&self) -> Option<u32> {
+        match self {
+            Self::AddBank(_)
+            | Self::RetireBank(_)
+            | Self::Transfer(_)
+            | Self::PayIn(_)
+            | Self::PayOut(_)
+            | Self::Approve(_)
+            | Self::CancelRequest(_)
+            | Self::RotateOwnToken(_)
+            | Self::RotateToken(Party::Approver, _) => Some(4),
+            Self::CreateAllocation { .. }
+            | Self::CreateDeposit { .. }
+            | Self::Edit(..)
+            | Self::SetFrozen(..)
+            | Self::SetConfirmer(..)
+            | Self::RotateToken(..)
+            | Self::LiftBar(_) => None,
         }
     }
 }
@@ -95,6 +133,8 @@ pub enum Done {
     TokenRotated(Party),
     BarLifted(String),
     BankAdded(BankId),
+    BankRetired(BankId),
+    Movement(Box<Movement>, Stage),
 }
 
 impl Done {
@@ -104,7 +144,9 @@ impl Done {
             Self::Allocation(_, allocation) => allocation.recipient().max(Some(allocation.owner)),
             Self::Frozen(bank, _)
             | Self::TokenRotated(Party::Bank(bank))
-            | Self::BankAdded(bank) => Some(*bank),
+            | Self::BankAdded(bank)
+            | Self::BankRetired(bank) => Some(*bank),
+            Self::Movement(movement, _) => movement.payer().max(movement.recipient()),
             Self::TokenRotated(_) | Self::Confirmers(_) | Self::BarLifted(_) => None,
         }
     }
@@ -188,6 +230,34 @@ pub enum CommandError {
     NameInUse,
     #[error("{MAX_BANKS} banks have been admitted already")]
     TooManyBanks,
+    #[error("the bank has been retired")]
+    BankRetired,
+    #[error("the bank still has cash; end its allocations and deposits, and pay it out first")]
+    BankHasCash,
+    #[error("an open allocation or a waiting request still names the bank; end that first")]
+    BankInUse,
+    #[error("a bank cannot transfer cash to itself")]
+    SameBank,
+    #[error("the operator has frozen the recipient")]
+    #[strum(serialize = "bank_frozen")]
+    RecipientFrozen,
+    #[error("all the cash on Harrowgate would be more than 2^126 base units")]
+    TooMuchCash,
+    #[error(
+        "only the second officer can approve, with the token that `init` wrote to approver.token"
+    )]
+    #[strum(serialize = "forbidden")]
+    NotApprover,
+    #[error("this chain was made before release 0.4.0, and has no second officer to approve this")]
+    NoApprover,
+    #[error(
+        "no request with this ID is waiting; the operator's updates show whether it was approved or cancelled"
+    )]
+    RequestMissing,
+    #[error("{MAX_REQUESTS} requests are waiting already; approve or cancel some first")]
+    TooManyRequests,
+    #[error("a party can replace its own token {OWN_ROTATIONS_PER_DAY} times in a UTC day")]
+    TooManyRotations,
 }
 
 pub type Outcome = Result<Done, CommandError>;
@@ -219,10 +289,16 @@ impl Ledger {
         if self.history.has_forgotten(&write.command_id) {
             return Err(CommandError::CommandExpired);
         }
+        self.check_version(&write.action)?;
         if write.action.bank().is_some_and(|bank| !self.registry.has(bank)) {
             return Err(CommandError::UnknownBank);
         }
         Ok(())
+    }
+
+    pub fn check_version(&self, action: &Action) -> Result<(), CommandError> {
+        let is_known = action.needs_version().is_none_or(|version| self.is_active(version));
+        is_known.then_some(()).ok_or(CommandError::NotActivated)
     }
 
     pub(super) fn has_applied(
@@ -242,7 +318,7 @@ impl Ledger {
         screened: Option<Position>,
         tables: &mut dyn Tables,
     ) -> Written {
-        if self.is_closed() && write.party != Party::Operator {
+        if self.is_closed() && !write.party.is_officer() {
             return Written::Applied(Err(CommandError::ClosedForReview));
         }
         // Before the token, because a forwarded write may arrive twice with a rotation between.
@@ -254,7 +330,8 @@ impl Ledger {
         }
         let outcome = match write.party {
             Party::Bank(bank) => self.act_for_bank(bank, write, tables),
-            Party::Operator => self.act_for_operator(&write.action, tables),
+            Party::Operator => self.act_for_operator(write, tables),
+            Party::Approver => self.act_for_approver(&write.action, tables),
             Party::Builder => Err(CommandError::Forbidden),
         };
         let record = encode(&(&write.action, &outcome));
@@ -268,9 +345,16 @@ impl Ledger {
             | Action::SetConfirmer(..)
             | Action::RotateToken(..)
             | Action::LiftBar(_)
-            | Action::AddBank(_) => Err(CommandError::Forbidden),
+            | Action::AddBank(_)
+            | Action::RetireBank(_)
+            | Action::PayIn(_)
+            | Action::PayOut(_)
+            | Action::Approve(_)
+            | Action::CancelRequest(_) => Err(CommandError::Forbidden),
+            _ if self.is_retired(bank) => Err(CommandError::BankRetired),
             _ if self.account(bank).frozen => Err(CommandError::BankFrozen),
             Action::CreateAllocation { recipient, amount, drawer, expiry } => {
+                self.check_member(recipient)?;
                 let (payee, expires_at_ms) = (Payee::Bank(recipient), expiry.time_ms(self.now_ms));
                 let allocation = Allocation::new(bank, payee, drawer, amount, expires_at_ms);
                 self.create(allocation, write.token_hash, tables)
@@ -281,19 +365,43 @@ impl Ledger {
                 self.create(deposit, write.token_hash, tables)
             }
             Action::Edit(id, edit) => self.edit(bank, id, edit, tables),
+            Action::Transfer(ref terms) => {
+                self.order(Route::Transfer { payer: bank }, terms, write.token_hash, tables)
+            }
+            Action::RotateOwnToken(ref new) => self.rotate_own_token(write.party, new.hash, tables),
         }
     }
 
-    fn act_for_operator(&mut self, action: &Action, tables: &mut dyn Tables) -> Outcome {
-        match action {
+    fn act_for_operator(&mut self, write: &Write, tables: &mut dyn Tables) -> Outcome {
+        match &write.action {
             Action::SetFrozen(bank, frozen) => Ok(self.set_frozen(*bank, *frozen, tables)),
             Action::SetConfirmer(name, key) => self.set_confirmer(name, key.as_deref(), tables),
+            // The operator could otherwise make itself the second officer.
+            Action::RotateToken(Party::Approver, _) => Err(CommandError::Forbidden),
             Action::RotateToken(party, hash) => self.rotate_token(*party, *hash, tables),
             Action::LiftBar(builder) => self.lift_bar(builder, tables),
             Action::AddBank(new) => self.add_bank(new, tables),
-            Action::CreateAllocation { .. } | Action::CreateDeposit { .. } | Action::Edit(..) => {
-                Err(CommandError::Forbidden)
+            Action::RetireBank(terms) => self.retire_bank(terms.bank, tables),
+            Action::PayIn(terms) => self.order(Route::PayIn, terms, write.token_hash, tables),
+            Action::PayOut(terms) => self.order(Route::PayOut, terms, write.token_hash, tables),
+            Action::CancelRequest(request) => self.cancel_request(request.id, write.party, tables),
+            Action::Approve(_) => Err(CommandError::NotApprover),
+            Action::CreateAllocation { .. }
+            | Action::CreateDeposit { .. }
+            | Action::Edit(..)
+            | Action::Transfer(_)
+            | Action::RotateOwnToken(_) => Err(CommandError::Forbidden),
+        }
+    }
+
+    fn act_for_approver(&mut self, action: &Action, tables: &mut dyn Tables) -> Outcome {
+        match action {
+            Action::Approve(request) => self.approve(request.id, tables),
+            Action::CancelRequest(request) => {
+                self.cancel_request(request.id, Party::Approver, tables)
             }
+            Action::RotateOwnToken(new) => self.rotate_own_token(Party::Approver, new.hash, tables),
+            _ => Err(CommandError::Forbidden),
         }
     }
 
@@ -333,39 +441,10 @@ impl Ledger {
         Ok(Done::Confirmers(self.confirmers.epoch))
     }
 
-    pub(super) fn check_new_token(
-        &self,
-        hash: B256,
-        tables: &dyn ReadTables,
-    ) -> Result<(), CommandError> {
-        if self.tokens.contains_key(&hash) || tables.get(ROOT, &retired_key(&hash)).is_some() {
-            return Err(CommandError::TokenInUse);
-        }
-        Ok(())
-    }
-
-    fn rotate_token(&mut self, party: Party, hash: B256, tables: &mut dyn Tables) -> Outcome {
-        self.check_new_token(hash, tables)?;
-        // Rotations from before version 3 must replay as they applied.
-        if self.is_active(3) {
-            for (old, _) in self.tokens.iter().filter(|(_, holder)| **holder == party) {
-                tables.put(ROOT, &retired_key(old), encode(&party));
-            }
-        }
-        self.tokens.retain(|_, holder| *holder != party);
-        self.tokens.insert(hash, party);
-        self.tell_with_operator(party, Kind::TokenRotated, tables);
-        Ok(Done::TokenRotated(party))
-    }
-
     pub(super) fn tell_with_operator(&mut self, party: Party, kind: Kind, tables: &mut dyn Tables) {
         self.tell(Party::Operator, kind, 0, About::Party(party), tables);
         if let Party::Bank(_) = party {
             self.tell(party, kind, 0, About::Party(party), tables);
         }
     }
-}
-
-fn retired_key(token_hash: &B256) -> Vec<u8> {
-    [b"retired-", token_hash.as_slice()].concat()
 }

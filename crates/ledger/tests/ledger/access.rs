@@ -19,6 +19,7 @@ const PARTIES: [&str; 5] = ["alder", "birch", "cedar", "operator", "builder"];
 
 const OK: &str = "ok";
 const NO: &str = "forbidden";
+const USED: &str = "token_in_use";
 const NULL: &str = "null";
 const HIDDEN: &str = "allocation_missing";
 const NO_DEPOSIT: &str = "deposit_missing";
@@ -58,6 +59,7 @@ async fn each_party_can_do_and_see_only_its_own_business() {
         ("getBacking", json!({}), [NO, NO, NO, OK, OK]),
         ("getConfirmers", json!({}), [NO, NO, NO, OK, OK]),
         ("listBars", json!({}), OPERATOR),
+        ("listRequests", json!({}), OPERATOR),
         ("listBanks", json!({}), OPERATOR),
         ("getAllocation", json!({ "id": id }), [OK, OK, HIDDEN, OK, NO]),
         ("getDeposit", deposit_id.clone(), [OK, NO_DEPOSIT, NO_DEPOSIT, OK, NO]),
@@ -73,6 +75,7 @@ async fn each_party_can_do_and_see_only_its_own_business() {
     assert_eq!(group.read("cedar", "listAllocations", json!({})).await["allocations"], json!([]));
 
     let east = json!({ "participant": "east", "key": B256::from(key("east").public()) });
+    let cash = json!({ "bank": "alder", "amount": "0x1" });
     let writes = [
         ("createAllocation", offer(), [OK, OK, OK, NO, NO]),
         ("createDeposit", deposit, [OK, OK, OK, NO, NO]),
@@ -82,6 +85,21 @@ async fn each_party_can_do_and_see_only_its_own_business() {
         ("reduceAllocation", json!({ "id": id, "amount": "0x1" }), OWNER),
         ("revokeAllocation", json!({ "id": id }), OWNER),
         ("cancelDeposit", deposit_id, [OK, NO_DEPOSIT, NO_DEPOSIT, NO, NO]),
+        (
+            "transfer",
+            json!({ "recipient": "cedar", "amount": "0x1" }),
+            [OK, OK, "same_bank", NO, NO],
+        ),
+        ("payIn", cash.clone(), [NO, NO, NO, "no_approver", NO]),
+        ("payOut", cash, [NO, NO, NO, "no_approver", NO]),
+        ("approve", json!({ "id": id }), [NO; 5]),
+        ("cancelRequest", json!({ "id": id }), [NO, NO, NO, "request_missing", NO]),
+        ("retireBank", alder.clone(), [NO, NO, NO, "bank_has_cash", NO]),
+        (
+            "rotateOwnToken",
+            json!({ "tokenHash": token_hash("builder") }),
+            [USED, USED, USED, NO, NO],
+        ),
         ("freezeBank", alder.clone(), OPERATOR),
         ("unfreezeBank", alder, OPERATOR),
         ("liftBar", json!({ "builder": "builder-1" }), [NO, NO, NO, "not_barred", NO]),

@@ -18,6 +18,7 @@ mod holds;
 mod known_issues;
 mod listing;
 mod migration;
+mod movements;
 mod nodes;
 mod properties;
 mod registry;

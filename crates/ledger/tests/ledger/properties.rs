@@ -1,6 +1,8 @@
 //! Random edits, questions, freezes, objections, time and commits, with the promises checked after
 //! every step. The builder guesses its predictions, so many are wrong.
 
+mod members;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
@@ -29,6 +31,11 @@ const STEPS: usize = 400;
 struct Run {
     world: World,
     rng: StdRng,
+    banks: Vec<&'static str>,
+    /// All the cash that there should be.
+    total: Amount,
+    /// How long before an edit's deadline this protocol version ends holds.
+    lapse_ahead_ms: u64,
     ids: Vec<B256>,
     /// Writes that wait for the builder, each with its wait's number and its own time.
     queued: Vec<(u64, Write, u64)>,
@@ -46,6 +53,9 @@ impl Run {
         Self {
             world: World::new(),
             rng: StdRng::seed_from_u64(seed),
+            banks: BANKS.into(),
+            total: 3 * OPENING_CASH + CIRCULATION,
+            lapse_ahead_ms: 0,
             ids: Vec::new(),
             queued: Vec::new(),
             settled: BTreeSet::new(),
@@ -88,7 +98,7 @@ impl Run {
     }
 
     fn bank(&mut self) -> &'static str {
-        BANKS.choose(&mut self.rng).unwrap()
+        self.banks.choose(&mut self.rng).unwrap()
     }
 
     fn name(&self, bank: BankId) -> String {
@@ -232,16 +242,18 @@ impl Run {
     fn pass(&mut self) -> Option<&'static str> {
         let most_ms = *[500, 30_000].choose(&mut self.rng).unwrap();
         self.world.pass(self.rng.random_range(0..most_ms));
-        let has_lapsed = |since_ms: &u64| self.world.now_ms >= since_ms + HOLD_MS;
+        let has_lapsed =
+            |since_ms: &u64| self.world.now_ms + self.lapse_ahead_ms >= since_ms + HOLD_MS;
         self.closing_since_ms.values().any(has_lapsed).then_some("lapses")
     }
 
     fn check_cash(&self) {
         let ledger = &self.world.ledger;
-        let accounts = BANKS.map(|name| self.world.account(name));
+        let accounts = Vec::from_iter(self.banks.iter().map(|name| self.world.account(name)));
         let cash: Amount = accounts.iter().map(|account| account.free + account.allocated).sum();
-        assert_eq!(cash + ledger.backing(), 3 * OPENING_CASH + CIRCULATION);
+        assert_eq!(cash + ledger.backing(), self.total);
         for (bank, account) in self.world.ledger.registry().banks().zip(accounts) {
+            assert!(!ledger.is_retired(bank) || account.free + account.allocated == 0);
             let owned = ledger.open_allocations().filter(|(_, open)| open.owner == bank);
             assert_eq!(owned.map(|(_, open)| open.amount).sum::<Amount>(), account.allocated);
         }
@@ -281,7 +293,8 @@ impl Run {
     /// Each bank's balances follow from its updates alone, at every update.
     fn check_statements(&self) {
         for bank in self.world.ledger.registry().banks() {
-            let (mut free, mut allocated) = (OPENING_CASH, 0);
+            let is_founder = BANKS.contains(&self.name(bank).as_str());
+            let (mut free, mut allocated) = (if is_founder { OPENING_CASH } else { 0 }, 0);
             let updates = self.world.updates(Party::Bank(bank), 0);
             for update in &updates {
                 if let About::Allocation { owner, payee, .. } = update.about {
@@ -293,6 +306,11 @@ impl Run {
                         Kind::Settled => (free + own + paid, allocated - own),
                         _ => (free + own, allocated - own),
                     };
+                }
+                match update.kind {
+                    Kind::PaidIn | Kind::TransferReceived => free += update.amount,
+                    Kind::PaidOut | Kind::TransferSent => free -= update.amount,
+                    _ => {}
                 }
                 assert_eq!((update.free, update.allocated), (free, allocated));
             }

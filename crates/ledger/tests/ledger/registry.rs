@@ -16,7 +16,7 @@ use crate::{
     world::{World, made},
 };
 
-fn admission(name: &str, token: &str) -> Action {
+pub fn admission(name: &str, token: &str) -> Action {
     Action::AddBank(Extensible::from(NewBank { name: name.into(), token_hash: token_hash(token) }))
 }
 
@@ -108,4 +108,18 @@ async fn every_replica_knows_a_bank_as_soon_as_one_has_admitted_it() {
         let first = group.read(&name, "getUpdates", json!({})).await["updates"][0].take();
         assert_eq!((&first["kind"], &first["party"]), (&json!("bank_added"), &json!(name)));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_updates_of_a_bank_admitted_after_a_recovery_show_no_gap() {
+    let group = Group::start().await;
+    group.force_recovery().await;
+    group
+        .write("operator", "addBank", json!({ "bank": "elm", "tokenHash": token_hash("elm") }))
+        .await;
+    let first =
+        group.read("operator", "getUpdates", json!({ "bank": "elm" })).await["updates"][0].take();
+    assert!(first["seq"] != "0x1" && first["previous"] == "0x0", "{first}");
+    let listed = group.read("operator", "listBanks", json!({ "positions": true })).await;
+    assert_eq!(listed["banks"][BANKS.len()]["last"], first["seq"]);
 }

@@ -48,7 +48,12 @@ impl World {
     }
 
     pub fn load(genesis: &Genesis, tables: MemoryTables) -> Self {
-        let names = BANKS.into_iter().chain(["operator", "builder"]);
+        Self::load_with(genesis, &[], tables)
+    }
+
+    /// The `others` get tokens too.
+    pub fn load_with(genesis: &Genesis, others: &[&'static str], tables: MemoryTables) -> Self {
+        let names = BANKS.into_iter().chain(["operator", "builder"]).chain(others.iter().copied());
         let tokens = names.map(|name| (name.to_owned(), token_hash(name))).collect();
         let genesis_config = Arc::new(GenesisConfig::new(genesis, &tokens).unwrap());
         let ledger = Ledger::load(&genesis_config, &tables);

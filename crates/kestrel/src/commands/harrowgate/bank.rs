@@ -1,6 +1,9 @@
 //! `kestrel bank`.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{
+    path::PathBuf,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 use alloy_primitives::{Address, B256, U64};
 use anstream::eprintln;
@@ -17,7 +20,8 @@ use crate::address;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PAGE: usize = 1_000;
 
-pub const BALANCE: &[&str] = &["bank", "free", "allocated", "frozen"];
+pub const BALANCE: &[&str] = &["bank", "free", "allocated", "frozen", "retired"];
+pub const MOVEMENT: &[&str] = &["id", "kind", "owner", "recipient", "amount", "reference", "state"];
 const LISTED: &[&str] = &["id", "owner", "recipient", "amount", "held", "state", "expiresAt"];
 const DEPOSIT: &[&str] = &["id", "bank", "wallet", "amount", "state", "closesBy"];
 const WITHDRAWAL: &[&str] = &[
@@ -45,7 +49,7 @@ const ALLOCATION: &[&str] = &[
     "closesBy",
 ];
 
-/// A bank's business on Harrowgate: allocations, deposits, balances and statements
+/// A bank's business on Harrowgate: allocations, deposits, transfers, balances and statements
 ///
 /// An allocation sets cash aside for withdrawals from Kestrel to pay one recipient, who must accept
 /// it first. A deposit sets cash aside for one wallet to claim on Kestrel. Amounts are in coins.
@@ -73,6 +77,15 @@ pub struct Args {
 enum Command {
     /// Show free and allocated cash
     Balance,
+    /// Pay another bank from free cash, at once and for good
+    Transfer {
+        amount: Coins,
+        #[arg(long, value_name = "BANK")]
+        to: String,
+        /// A text for both banks' statements
+        #[arg(long, value_name = "TEXT")]
+        reference: Option<String>,
+    },
     /// Offer an allocation to a recipient
     Allocate {
         amount: Coins,
@@ -128,6 +141,12 @@ enum Command {
     CancelDeposit(Target),
     /// Show a settled withdrawal
     Withdrawal { id: B256 },
+    /// Replace your own token. The old one stops working at once, also where cluster.json lists it
+    RotateToken {
+        /// Where the new token is kept. If the file is not there, a random token is written to it first
+        #[arg(long, value_name = "FILE")]
+        new_token_file: PathBuf,
+    },
     /// Print what has happened, in order and without gaps
     Updates(updates::Args),
     /// Write every update with running balances, as CSV
@@ -180,6 +199,13 @@ pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {
         Command::Statement { after } => return updates::statement(&session, after).await,
         Command::Allocations { state, role, limit } => {
             return list(&session, json!({ "state": state, "role": role }), limit as usize).await;
+        }
+        Command::RotateToken { new_token_file } => {
+            return session.write_token("rotateOwnToken", json!({}), &new_token_file).await;
+        }
+        Command::Transfer { amount, to, reference } => {
+            let terms = json!({ "recipient": to, "amount": amount, "reference": reference });
+            (session.write("transfer", terms).await?, MOVEMENT)
         }
         Command::Balance => (session.read("getBalance", json!({})).await?, BALANCE),
         Command::Allocation { id } => (session.read("getAllocation", by_id(id)).await?, ALLOCATION),

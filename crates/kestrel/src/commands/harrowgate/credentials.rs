@@ -2,9 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
+use alloy_primitives::{B256, hex};
 use anyhow::{Context, ensure};
+use kestrel_ledger::rules::token_hash;
+use kestrel_net::files::{self, Access};
 
 const TOKEN_VARIABLE: &str = "HARROWGATE_TOKEN";
+const SHORTEST_TOKEN: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Credentials {
@@ -29,7 +33,7 @@ impl Credentials {
     /// A PEM bundle of the `listed` authority and the given one.
     pub fn authorities(&self, listed: &str) -> anyhow::Result<String> {
         let Some(path) = &self.ca else { return Ok(listed.to_owned()) };
-        let given = kestrel_net::files::read_text(path)?;
+        let given = files::read_text(path)?;
         let found = reqwest::Certificate::from_pem_bundle(given.as_bytes()).unwrap_or_default();
         ensure!(!found.is_empty(), "--ca: {} holds no PEM certificate", path.display());
         Ok(format!("{listed}\n{given}"))
@@ -37,7 +41,23 @@ impl Credentials {
 }
 
 pub fn read_token(path: &Path) -> anyhow::Result<String> {
-    parse_token(&kestrel_net::files::read_text(path)?).with_context(|| path.display().to_string())
+    parse_token(&files::read_text(path)?).with_context(|| path.display().to_string())
+}
+
+/// The hash of the token in `file`, which gets a random one if it is not there. So the token is on
+/// disk before Harrowgate hears of it, and no failure can lose the only copy.
+pub fn new_token_hash(file: &Path) -> anyhow::Result<B256> {
+    if !file.try_exists()? {
+        let token = hex::encode(rand::random::<[u8; 32]>());
+        files::write(file, format!("{token}\n").as_bytes(), Access::Owner)?;
+    }
+    let token = read_token(file)?;
+    ensure!(
+        token.len() >= SHORTEST_TOKEN,
+        "{}: a token needs {SHORTEST_TOKEN} characters; name a new file to get a random one",
+        file.display()
+    );
+    Ok(token_hash(&token))
 }
 
 /// Drops what an editor puts around a token, and fails on what no HTTP header could carry.

@@ -3,10 +3,8 @@
 use std::{path::PathBuf, time::Duration};
 
 use alloy_primitives::{B256, U64};
-use anstream::println;
+use anstream::{eprintln, println};
 use anyhow::Context;
-use kestrel_ledger::rules::token_hash;
-use kestrel_net::files::{self, Access};
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{
     Role,
@@ -15,23 +13,24 @@ use kestrel_protocol::{
 use serde_json::{Value, json};
 
 use super::{
-    bank::BALANCE,
+    bank::{BALANCE, MOVEMENT},
+    coins::Coins,
     confirmer,
-    credentials::read_token,
-    session::{Options, Session, random_text},
+    session::{Options, Session},
     updates,
 };
 
 /// A review is timed from the ledger's first command, which may come this long after it is ready.
 const FIRST_TICK: Duration = Duration::from_secs(1);
 const REOPEN_LIMIT: Duration = Duration::from_secs(30);
-const SHORTEST_TOKEN: usize = 32;
 
-/// The operator's business on Harrowgate: freezes, confirming participants, bars and tokens
+/// The operator's business on Harrowgate: banks, cash, freezes, confirming participants, bars and tokens
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   kestrel operator banks
+  kestrel operator add-bank elm --token-hash 0xHASH
+  kestrel operator pay-in elm 5000
   kestrel operator freeze bank-07
   kestrel operator remove-confirmer participant-03
   kestrel operator rotate-token bank-07 --new-token-file bank-07.token")]
@@ -46,6 +45,28 @@ pub struct Args {
 enum Command {
     /// List every bank's cash
     Banks,
+    /// Admit a bank, with no cash
+    AddBank {
+        bank: String,
+        /// The Keccak-256 of the token that the bank has made for itself
+        #[arg(long, value_name = "HASH", required_unless_present = "new_token_file")]
+        token_hash: Option<B256>,
+        /// For a devnet: make the bank's token, and keep it in this file
+        #[arg(long, value_name = "FILE", conflicts_with = "token_hash")]
+        new_token_file: Option<PathBuf>,
+    },
+    /// Retire a bank that has no cash and nothing open. It cannot be undone
+    RetireBank { bank: String },
+    /// Add to a bank's free cash. Except on a devnet, it waits for `approve`
+    PayIn(Payment),
+    /// Take from a bank's free cash. Except on a devnet, it waits for `approve`
+    PayOut(Payment),
+    /// List the pay-ins and pay-outs that wait for approval
+    Requests,
+    /// As the second officer, with your own --token-file: carry out a request
+    Approve { id: B256 },
+    /// As either officer: drop a request
+    CancelRequest { id: B256 },
     /// Show the backing account, which equals the cash that circulates on Kestrel
     Backing,
     /// Stop a bank's edits and every leg that needs it. Blocks in flight with such legs are rebuilt
@@ -75,7 +96,7 @@ enum Command {
     LiftBar { builder: String },
     /// Replace a party's token. The old one stops working at once, also where cluster.json lists it
     RotateToken {
-        /// A bank's name, `operator` or `builder`
+        /// A bank's name, `operator` or `builder`; or `approver`, which only the approver can replace
         party: String,
         /// Where the new token is kept. If the file is not there, a random token is written to it first
         #[arg(long, value_name = "FILE")]
@@ -92,6 +113,15 @@ enum Command {
     },
     /// Print commits and the operator's own changes, in order and without gaps
     Updates(updates::Args),
+}
+
+#[derive(clap::Args)]
+struct Payment {
+    bank: String,
+    amount: Coins,
+    /// A text for the approver and for the bank's statement
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<String>,
 }
 
 pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
@@ -117,6 +147,25 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
             let reply = session.read("listBanks", json!({})).await?;
             output.table(reply["banks"].as_array().context("the reply has no banks")?, BALANCE)?;
         }
+        Command::AddBank { bank, new_token_file: Some(file), .. } => {
+            session.write_token("addBank", json!({ "bank": bank }), &file).await?;
+        }
+        Command::AddBank { bank, token_hash, .. } => {
+            let terms = json!({ "bank": bank, "tokenHash": token_hash });
+            output.record(&session.write("addBank", terms).await?, BALANCE)?;
+        }
+        Command::RetireBank { bank } => {
+            output.record(&session.write("retireBank", json!({ "bank": bank })).await?, BALANCE)?;
+        }
+        Command::PayIn(payment) => pay(&session, "payIn", payment).await?,
+        Command::PayOut(payment) => pay(&session, "payOut", payment).await?,
+        Command::Requests => list_requests(&session).await?,
+        Command::Approve { id } => {
+            output.record(&session.write("approve", json!({ "id": id })).await?, MOVEMENT)?;
+        }
+        Command::CancelRequest { id } => {
+            output.record(&session.write("cancelRequest", json!({ "id": id })).await?, MOVEMENT)?;
+        }
         Command::Backing => {
             output.record(
                 &session.read("getBacking", json!({})).await?,
@@ -141,8 +190,13 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
             session.write("removeConfirmer", json!({ "participant": participant })).await?;
             list_confirmers(&session, None).await?;
         }
+        Command::RotateToken { party, new_token_file } if party == "approver" => {
+            let holder = session.read("getParty", json!({})).await?["party"].take();
+            anyhow::ensure!(holder == party, "only the approver can replace its token (forbidden)");
+            session.write_token("rotateOwnToken", json!({}), &new_token_file).await?;
+        }
         Command::RotateToken { party, new_token_file } => {
-            rotate_token(&session, &party, new_token_file).await?;
+            session.write_token("rotateToken", json!({ "party": party }), &new_token_file).await?;
         }
     }
     Ok(())
@@ -195,19 +249,21 @@ async fn list_confirmers(session: &Session, block: Option<u64>) -> anyhow::Resul
     Ok(session.output.table(&rows, &["participant", "key"])?)
 }
 
-async fn rotate_token(session: &Session, party: &str, file: PathBuf) -> anyhow::Result<()> {
-    // On disk before Harrowgate hears of it, so that no failure can lose the only copy.
-    if !file.try_exists()? {
-        files::write(&file, format!("{}\n", random_text()).as_bytes(), Access::Owner)?;
+async fn pay(session: &Session, method: &str, payment: Payment) -> anyhow::Result<()> {
+    let Payment { bank, amount, reference } = payment;
+    let terms = json!({ "bank": bank, "amount": amount, "reference": reference });
+    let reply = session.write(method, terms).await?;
+    session.output.record(&reply, MOVEMENT)?;
+    if let Some(id) = reply["id"].as_str().filter(|_| reply["state"] == "pending") {
+        eprintln!(
+            "note: no cash moves until the second officer runs `kestrel operator approve {id}`"
+        );
     }
-    let token = read_token(&file)?;
-    anyhow::ensure!(
-        token.len() >= SHORTEST_TOKEN,
-        "{}: a token needs {SHORTEST_TOKEN} characters; name a new file to get a random one",
-        file.display()
-    );
-    let params = json!({ "party": party, "tokenHash": token_hash(&token) });
-    let mut reply = session.write("rotateToken", params).await?;
-    reply["tokenFile"] = file.display().to_string().into();
-    Ok(session.output.record(&reply, &["party", "tokenFile"])?)
+    Ok(())
+}
+
+async fn list_requests(session: &Session) -> anyhow::Result<()> {
+    let reply = session.read("listRequests", json!({})).await?;
+    let requests = reply["requests"].as_array().context("the reply has no requests")?;
+    Ok(session.output.table(requests, MOVEMENT)?)
 }

@@ -1,6 +1,6 @@
 //! Where Harrowgate is, and who is speaking to it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anstream::eprintln;
 use anyhow::{Context, anyhow, ensure};
@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::{
     coins::Coins,
-    credentials::{Credentials, parse_token},
+    credentials::{Credentials, new_token_hash, parse_token},
     output::Output,
 };
 use crate::client::{ClientError, JsonRpc, is_protected};
@@ -88,6 +88,19 @@ impl Session {
         self.call(method, params).await.map_err(explain)
     }
 
+    /// Makes a change whose `tokenHash` is that of the token in `file`.
+    pub async fn write_token(
+        &self,
+        method: &str,
+        mut params: Value,
+        file: &Path,
+    ) -> anyhow::Result<()> {
+        params["tokenHash"] = json!(new_token_hash(file)?);
+        let mut reply = self.write(method, params).await?;
+        reply["tokenFile"] = file.display().to_string().into();
+        Ok(self.output.record(&reply, &["party", "bank", "tokenFile"])?)
+    }
+
     pub async fn write(&self, method: &str, mut params: Value) -> anyhow::Result<Value> {
         params["commandId"] = self.command_id.as_str().into();
         // Before it is sent, since a command that is killed can say nothing.
@@ -121,11 +134,6 @@ pub fn explain(error: ClientError) -> anyhow::Error {
         (_, Ok(coins)) => anyhow!("the amount is more than the {coins} available ({reason})"),
         _ => anyhow!("{} ({reason})", error.message),
     }
-}
-
-/// 256 random bits as hex.
-pub fn random_text() -> String {
-    alloy_primitives::hex::encode(rand::random::<[u8; 32]>())
 }
 
 fn private_url(url: &reqwest::Url) -> anyhow::Result<String> {

@@ -35,6 +35,8 @@ const DETAILS: &[&str] = &[
     "participant",
     "builder",
     "generation",
+    "requested",
+    "by",
     "details",
 ];
 const STATEMENT: &[&str] = &[
@@ -132,7 +134,9 @@ fn is_passing(error: &ClientError) -> bool {
 
 fn line(update: &Value) -> String {
     let [seq, time, kind] = ["seq", "time", "kind"].map(|key| cell(update, key));
-    let details = DETAILS.iter().filter(|key| !update[**key].is_null());
+    // An allocation's banks can be looked up by its ID, and a movement's cannot.
+    let banks = ["owner", "recipient"].iter().filter(|_| update["state"].is_null());
+    let details = DETAILS.iter().chain(banks).filter(|key| !update[**key].is_null());
     let details: Vec<_> = details.map(|key| format!("{key}={}", cell(update, key))).collect();
     format!("{seq:>6}  {time}  {kind:<20}  {}", details.join(" "))
 }
