@@ -48,6 +48,13 @@ impl Default for Bounds {
     }
 }
 
+impl Bounds {
+    /// A command that insists on an archive means its parts too.
+    pub(crate) fn for_part(&self) -> Self {
+        Self { insist_for: self.insist_for, ..Self::default() }
+    }
+}
+
 impl Archive {
     /// Makes its calls on threads that do nothing else, so that a sync which hangs in the archive is
     /// not taken for one of the node's own disk.

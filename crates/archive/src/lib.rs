@@ -98,7 +98,7 @@ impl Archive {
         Self {
             store: self.store.clone(),
             prefix: format!("{}/{folder}", self.prefix),
-            bounds: Bounds::default(),
+            bounds: self.bounds.for_part(),
             second: self.second.as_ref().map(|second| second.part(folder).into()),
         }
     }

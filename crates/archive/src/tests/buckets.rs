@@ -96,6 +96,15 @@ async fn a_listing_that_outlasts_a_calls_limit_goes_on_from_the_page_that_failed
 }
 
 #[tokio::test]
+async fn a_part_of_an_insisting_archive_outlasts_throttling() {
+    let server = Server::start().await;
+    let part = server.archive(URL, "chain").insisting().part("log");
+    let mut faults = Vec::from_iter((0..8).map(|_| Fault::Refuse(503, "SlowDown")));
+    server.set_faults(move |_, _| faults.pop());
+    assert_eq!(part.list("").await, Ok(Vec::new()));
+}
+
+#[tokio::test]
 async fn a_path_with_an_accent_means_itself_unless_the_last_release_has_used_it() {
     let server = Server::start().await;
     for (key, part) in [("zürich west", "chain/moved"), ("z%25C3%25BCrich%2520west", "chain/old")]
