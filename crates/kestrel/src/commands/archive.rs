@@ -8,12 +8,14 @@ use kestrel_archive::{Archive, Location, Move};
 use kestrel_net::{Net, files};
 use kestrel_node::archive::{HISTORY, chain_folder, folder_of};
 use kestrel_protocol::Role;
-use kestrel_retention::{Probe, Unshared};
+use kestrel_retention::{Probe, Unshared, log_extents};
 
 use super::cluster_arg::ClusterArg;
 use crate::{client::Client, deploy::archive_url};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+/// A running log uploads at least this often.
+const WATCH_TIME: Duration = Duration::from_secs(10);
 /// The most objects that are named as left behind.
 const SHOWN: usize = 12;
 
@@ -57,11 +59,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         settings.second.map(Location::absolute).as_ref() != Some(&to),
         "{to} is the second store, and the two must stay apart"
     );
-    check_source(&from, &chain).await?;
+    let source = open_source(&from, &chain).await?;
     let (net, target) = (client.cluster.operator_net()?, Archive::open(&to, &chain)?.insisting());
     let nodes = Nodes { client: &client, net, target };
     nodes.target.probe().await.with_context(|| format!("cannot write to {to}"))?;
-    nodes.check(Some(&to)).await.with_context(|| format!("not every node can use {to}"))?;
+    let down =
+        nodes.check(Some(&to)).await.with_context(|| format!("not every node can use {to}"))?;
+    if client.cluster.of_role(Role::Log).all(|node| down.contains(&node.name)) {
+        check_that_nobody_writes(&source).await?;
+    }
 
     let mut moves = Vec::new();
     for folder in [chain, folder_of(Role::Rpc, genesis)] {
@@ -95,12 +101,27 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// With the chain stopped, no node shows that this machine has another folder under the same path.
-async fn check_source(from: &Location, chain: &str) -> anyhow::Result<()> {
+async fn open_source(from: &Location, chain: &str) -> anyhow::Result<Archive> {
     let home = Archive::whereabouts(from, chain).await?;
-    let parts = Archive::open(&home, chain)?.insisting().list("").await?;
+    let source = Archive::open(&home, chain)?.insisting();
+    let parts = source.list("").await?;
     ensure!(
         parts.iter().any(|(name, _)| *name == Role::Log.to_string()),
         "{home} has no log of this chain: run this where the nodes' archive is mounted"
+    );
+    Ok(source)
+}
+
+/// The folder of a stopped drill names the archive of a chain that runs elsewhere, and whose nodes
+/// would follow the move to a place that nobody has checked for them.
+async fn check_that_nobody_writes(source: &Archive) -> anyhow::Result<()> {
+    println!("No replica of the log runs here. Watching the archive for {WATCH_TIME:?}.");
+    let before = log_extents(source.clone()).await?;
+    tokio::time::sleep(WATCH_TIME).await;
+    ensure!(
+        log_extents(source.clone()).await? == before,
+        "a chain that runs elsewhere writes to this archive, so nothing was moved: run this from \
+         that chain's own folder"
     );
     Ok(())
 }

@@ -104,8 +104,11 @@ async fn a_drill_runs_from_the_archive_of_a_chain_that_goes_on() {
     let live = start_small(&["--logs", "1"]).await;
     let paid = pay(&live.client, DEV_KEYS[0], PAYEE).await;
     until_archived(&live).await;
-    let drill = restore_beside(&live, &["--from-archive", "--drill"]).await;
+    let mut drill = restore_beside(&live, &["--from-archive", "--drill"]).await;
     assert!(is_final(&drill, paid).await);
+    drill.stop().await;
+    fs::create_dir(drill.home().join("scratch")).unwrap();
+    drill.run(&["archive", "move", "scratch"]).await.failed_naming(&["runs elsewhere"]);
     until_status_says(&live, 0, "Epoch 1 in the archive").await;
 }
 
