@@ -46,9 +46,30 @@ Only the last was built. The figures of the others are computed, for a year of 5
 
 A lost piece of the open segment, or of the ledger's entries, still costs what follows it, since later commands cannot be applied without it. The running leader replaces such a piece, and a restore reports the loss.
 
+Only a running leader moves to another branch. So if the log dies, and a copy of its disks from within the same segment then runs and seals that segment, the dead log's last pieces are not read.
+
 ## Measured
 
 All runs shared a 32-core virtual machine whose load average was 150 to 400, on four to eight of its cores. Each figure is one run, so only large differences mean anything.
+
+### The number of objects
+
+`scripts/time_restore.sh` cut a real log into a segment for each row, and put it in SeaweedFS on loopback. A proxy answered 503 for 2 s in every 10 s, and to one in fifty of the other calls. The build was partly unoptimised.
+
+| Seconds until | 5,583 segments | 567,306 segments |
+| --- | --- | --- |
+| Both groups are restored | 2.5 | 7.6 |
+| A new payment is final | 8.7 | 20.0 |
+| The oldest record can be read | 8.8 | 124 |
+| Both groups are restored, with no manifests yet | 6.7 | 88.6 |
+| A new payment is final, with no manifests yet | 20.9 | 100 |
+| The conversion has then ended too | 27 | 703 |
+
+A hundred times the objects took 2.3 times as long from the manifests. These runs cannot say how much of that is noise: starting the restored small chain took from 3 to 17 s in five tries, and the large one 12 s in both.
+The evidence that the work does not grow is in the tests, which count the same calls to find a long history as a short one. Only the log's segments were a year's, and each held a single row.
+
+The run found a fault that no test had: `bootstrap` repeated its calls for only 5 s, and refused to start the restored chain. It now waits as a restore does.
+The conversion stores its 9,000 pages one at a time, which is why it is slow.
 
 ### The number of IDs
 
