@@ -170,6 +170,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [devnet-processes](devnet-processes.md) | How a devnet runs a thousand processes on one machine, on ports that stay free. | |
 | [audit-and-page](audit-and-page.md) | The audit counts for itself and reconciles two records, and the page stays cheap. | |
 | [slow-commands](slow-commands.md) | Which commands are slowest, and why the audit keeps its own check of signatures. | |
+| [a-second-officer](a-second-officer.md) | An approver from genesis agrees to each pay-in and pay-out, and the audit reads all statements up to one moment. | |
 | [epochs](epochs.md) | The archive records each restore and forced recovery as an epoch, and a command stops only the epochs that it names. | |
 | [naming-what-an-epoch-replaces](naming-what-an-epoch-replaces.md) | `--replace` is optional, and a claim without it stops nobody. | |
 | [drills-and-old-copies](drills-and-old-copies.md) | A drill is a reserved generation, and `--not-before` allows no slack. | |
