@@ -43,6 +43,13 @@ async fn call_each<T: DeserializeOwned>(
         for batch in Vec::from_iter(open.map(call)).chunks(BATCH_CALLS) {
             let reply = http.post(&net.client.cluster.rpc[0]).json(batch).send().await.unwrap();
             for mut reply in reply.json::<Vec<Value>>().await.unwrap() {
+                // This settles a send that was in doubt, even while nothing can become final.
+                if reply["error"]["message"]
+                    .as_str()
+                    .is_some_and(|it| it.starts_with("already known"))
+                {
+                    reply = json!({ "id": reply["id"], "result": reply["error"]["data"] });
+                }
                 // Only a call that is in doubt, or cannot be answered yet, is made again.
                 if !matches!(reply["error"]["code"].as_i64(), Some(-32010 | -32002)) {
                     assert!(reply["error"].is_null(), "{method}: {reply}");

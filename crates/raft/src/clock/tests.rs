@@ -462,6 +462,18 @@ fn after_a_reboot_the_time_is_at_most_ten_seconds_ahead_unless_most_sources_shar
 }
 
 #[test]
+fn each_reboot_adds_at_most_ten_seconds_to_the_lead_of_the_time() {
+    let mut world = World::new(3, 5).with_sources(&[0]);
+    for (wall_ms, lead_s) in [(9_500, Some(9)), (18_500, Some(18)), (29_000, None)] {
+        (0..5).for_each(|index| world.stop(index, true));
+        world.set_walls(&[wall_ms]);
+        (0..5).for_each(|index| world.start(index));
+        world.run(2 * STEADY_TO_SET_MS);
+        assert_eq!(world.error_ms().map(|ms| ms / 1000), lead_s);
+    }
+}
+
+#[test]
 fn slow_clocks_or_a_wrong_source_delay_the_start_and_never_set_the_time() {
     for (wall_ms, source_ms) in [(-30_000, 0), (-HOUR_MS, 0), (0, -30_000), (0, 30_000)] {
         let mut world = after_downtime(60_000, &[wall_ms; 5]).with_sources(&[source_ms]);

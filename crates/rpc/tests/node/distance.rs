@@ -60,7 +60,9 @@ async fn a_first_send_to_a_far_log_is_settled_by_resending_it() {
     let sends = [0, 1].map(|id| request(id, "eth_sendRawTransaction", json!([txs[id].raw])));
     let is_settled = async || {
         let answers = rpc.post(json!(sends).to_string()).await;
-        [0, 1].iter().all(|id| !answers[id].to_string().contains("in doubt"))
+        [&answers[0], &answers[1]]
+            .iter()
+            .all(|it| it["result"].is_string() || it.to_string().contains("already known"))
     };
     tokio::select! {
         () = log => unreachable!(),
