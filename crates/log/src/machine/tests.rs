@@ -9,7 +9,7 @@ use kestrel_protocol::{
         ControlRecord, FenceMark, MAX_FORGED, REMEMBERED_MS, Repeats, SignedTx,
     },
 };
-use proptest::prelude::*;
+use proptest::{prelude::*, test_runner::RngSeed};
 
 use super::*;
 use crate::fixtures::{InMemory, RPC, no_repeats_from, order, params, tx};
@@ -263,11 +263,18 @@ fn tx_bytes(records: &[Record]) -> u64 {
     records.iter().map(size).sum()
 }
 
+/// The seed is fixed, unless `PROPTEST_RNG_SEED` gives one.
+fn config() -> ProptestConfig {
+    match ProptestConfig::default() {
+        config @ ProptestConfig { rng_seed: RngSeed::Random, .. } => {
+            ProptestConfig { rng_seed: RngSeed::Fixed(1), ..config }
+        }
+        config => config,
+    }
+}
+
 proptest! {
-    #![proptest_config(ProptestConfig {
-        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
-        ..ProptestConfig::default()
-    })]
+    #![proptest_config(config())]
 
     #[test]
     fn any_history_keeps_the_invariants(steps in steps(), from in 0..100u64) {
