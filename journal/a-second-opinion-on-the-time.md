@@ -54,3 +54,5 @@ Under the fault injector, a node's boot and wall clock are simulated, so the hos
 
 `a_leap_does_not_move_the_time_even_if_every_machine_has_rebooted` was expected to fail, and passes unchanged. `after_a_reboot_the_time_is_at_most_ten_seconds_ahead_unless_most_sources_share_the_error` checks the bound in 224 cases, and that each group which waits goes on once its clocks are corrected.
 Five tests of going on after an outage now have a true source, and assert what they did before.
+
+**Second reading.** [A model that wrote none of the changes](second-reading-of-changed-tests.md#the-arguments) confirmed the argument, and the bound for each reboot. It refuted a bound of 10 s in all: two quick reboots gave 18 s, although a true source answered.

@@ -25,3 +25,5 @@ It is off by default, because only the operator has a store that fails apart fro
 **Cost.** The segments' space twice, and twice the scrub's reads. A chain cannot be restored from the second store alone.
 
 **Tests.** `tests/second.rs` in `kestrel-archive`, and `losing_every_disk::scrubbing`.
+
+**Second reading.** [A model that wrote none of the changes](second-reading-of-changed-tests.md#the-arguments) refuted the first version's bound in the two ways above, and confirmed the mended one. It holds once the first check has ended.

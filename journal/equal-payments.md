@@ -26,3 +26,5 @@ If it gives up sooner, it is left in doubt, which is safe. A program that reads 
 
 **Tests.** `of_two_equal_payments_only_one_succeeds_however_late_the_second_arrives`, `a_program_that_takes_already_known_for_a_doubt_gets_the_hash_once_its_payment_is_final`,
 `each_hash_takes_five_spaced_errors_to_the_same_client` for the bound, and `tests/clients/nonces.test.ts` with viem.
+
+**Second reading.** [A model that wrote none of the changes](second-reading-of-changed-tests.md#the-arguments) confirmed the argument, and that the break could not be avoided. The bound counts sends, so the first payment's own resends can use up the five errors. A loop over 65,536 or more transactions at one node never gets a hash, since the counts are dropped.

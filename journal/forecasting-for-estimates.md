@@ -43,3 +43,5 @@ The bound that holds is this: an estimate suffices if what the transaction does 
 
 **Tests.** `each_scenario_comes_true_if_harrowgate_answers_as_it_assumed` compares both scenarios with what a chain then does, on seeded traffic. `estimating` in the rpc node's tests has the two that were expected to fail,
 a payee that exists only if a leg is denied, and a deferred call that only a waiting cut would run, which the old code did not even mark as stale. Four tests that expected -32002 now expect the very gas that is estimated after the outage.
+
+**Second reading.** [A model that wrote none of the changes](second-reading-of-changed-tests.md#the-arguments) confirmed that no node can give estimates that always suffice, and the bound, provided that no transaction is accepted meanwhile.

@@ -18,3 +18,5 @@ That had already needed [an exception for go-ethereum's client](gos-subscription
 **Tests.** `eth_subscribe_pushes_no_past_log_whatever_its_range`. The test of the replay, and the independent check's subscriber that starts in the past, now use `kestrel_subscribe`.
 
 **Cost.** A program that relied on the replay of release 0.3.0 gets no past logs and no error, until it changes the method's name. As on Ethereum, web3.js can still see a log twice if its block becomes final between the client's two calls.
+
+**Second reading.** [A model that wrote none of the changes](second-reading-of-changed-tests.md#the-arguments) found that only a guess from timing could have avoided the break, and agrees with the choice.

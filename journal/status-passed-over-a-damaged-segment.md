@@ -16,3 +16,5 @@ A segment that was found damaged is marked in the archive, and a new leader read
 
 **Why no fix is possible.** Take any run in which `status` rightly exits with 0, and any byte of the archive that nothing reads between the start of that command and its end. Flip that byte just before the start, and keep the object's size and time.
 Every read gives what it gave before, so `status` exits with 0 again. To be right it must therefore read every byte each time, and a byte can still decay once it has been read. Only the delay can be chosen, and it is the archive's size divided by the scrub's rate.
+
+**Second reading.** [A model that wrote none of the changes](second-reading-of-changed-tests.md#the-arguments) confirmed the proof, and so the deletion of that test.

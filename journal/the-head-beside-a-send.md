@@ -23,3 +23,5 @@ In one run, a program with `provider.on(hash)` outlasted 14 s of the cut while i
 **What no node can mend.** A balancer can give the read to a node that reaches nobody, and the send to a healthy one. The healthy node sees what it would see from viem, so it must take the send.
 The other sees what it would see from any poller, and does not know the head, so it must fail or lie. If it is dead, it cannot even choose. A lost reply has the same effect.
 So the promise is this: being behind does not make a node fail the head for a client whose send reaches it within 1 s of that read. A node that has missed a recovery fails the read, and appends nothing.
+
+**Second reading.** [A model that wrote none of the changes](second-reading-of-changed-tests.md#the-arguments) confirmed the argument and the bound. The head that is given can be older than one that the client has read elsewhere, and a WebSocket shows no stale mark.

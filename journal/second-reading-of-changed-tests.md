@@ -1,0 +1,66 @@
+# A second reading of the changed tests, and of the arguments that a promise cannot be kept
+
+**By** a model that wrote none of the changes.
+
+It read the diff of every test, harness and mock from release 0.3.0 to commit `0031df07`. It also compared the tests' names, and the bodies of those that had moved. Of about 1,490 names, 22 are gone.
+Sixteen were renamed, split or merged, five went with the code that they tested, and one tested a promise that nobody can keep. It found no change that hides a fault of the product.
+
+## Weaker than they needed to be
+
+| Test | What had changed | What was done |
+| --- | --- | --- |
+| The independent check's `batches_answer_as_single_calls` | It took a hash and `already known` for equal. A recorded run still passed with every repeat in a batch doctored to get its hash, or to get another error code. | It compares whole errors again, and allows one hash for five of them. Both doctored records now fail, and the true one passes. |
+| `a_first_send_to_a_far_log_is_settled_by_resending_it` | Any answer but a doubt settled the send, even a rejection of bytes that the log had. | It demands the hash or `already known`. |
+| The log's `any_history_keeps_the_invariants` | Its seed was fixed, in a way that also overrode `PROPTEST_RNG_SEED`. | That variable works again. |
+| The helper in `crowd.rs` | It rightly repeats only the calls that are in doubt. But it took `already known` for a doubt, and that answer now lasts until finality, which some tests pause. So it could fail by chance. | It takes that answer for acceptance. |
+
+## Looser, with reason
+
+| Test | Why it stands |
+| --- | --- |
+| The independent check's `refusals_have_a_cause` | It allows `earlier_transaction_refused` while a refused nonce is unused, as version 4 does. It still allows `nonce_gap` there too, so only the chain's tests would see the old reason return. |
+| `contract_legs`: an allocation expires in 30 s, and not 10 s | That time is only for the set-up. The test still waits for the expiry, and stays within the hold time of 60 s. |
+| `a_drill_that_begins_after_the_chain_has_stopped_does_not_take_its_place` | It no longer expects a second refusal, since the epoch records the operator's choice. It still finds the payment. |
+| Five tests of the group's clock, and clusters under the fault injector | They have a true time source, without which a group now waits. `confirming_time` covers the default. |
+| The log's test of the rate of rejections' writes | It demands 2.8 s for 30 entries, and not 2.9 s, since they now come in pairs. |
+| Chain tests that let time pass in one silence | Version 4 excuses an outage, so they cut in every interval. `old_versions` keeps the silences for earlier versions. |
+
+The five deleted unit tests chose among histories, some with wrong clocks. The search over epochs replaces them, and has wrong clocks too.
+`pushing.rs` is stricter, with one attempt in place of three. So is the fault injector, which no longer lets a message through while one cut replaces another. The other changes are as strict as before, or stricter.
+
+## Virtual time and the pool
+
+**Virtual time cannot hide an injected fault.** The injector's slow and stuck syncs sleep, its links wait on timers, and a paused process is stopped. None of those holds the clock, and a fault's length is measured on the same clock as the timeouts that it should trip.
+Only test binaries link the crate.
+
+**It can hide a stall that the product causes itself.** The clock stands while the only busy thread waits for a real disk, and slows once there are over two busy threads for each core. So these tests no longer show a timeout that comes from a real sync on the wrong thread, or from a node that starves itself of CPU.
+Clusters of real processes stay on real time, and can still show the second.
+
+**The pool** runs every test and suite that the old script ran, with the same arguments and no retry. But each test sees four cores, and all but the disk crate's keep their files in memory. So CI meets slow syncs only where a test injects them, and never runs a node with a large machine's number of threads.
+
+## The arguments
+
+Except where a test is named, the counter-examples come from reading the code.
+
+| Entry | That no system can keep the promise | The stated bound |
+| --- | --- | --- |
+| [Equal payments](equal-payments.md) | Confirmed. A wallet that ignores errors sends what a retry loop sends. | It holds and is tested for *sends* from one address. If the first payment is resent five times after it is final, the second payment gets the hash. |
+| [The head beside a send](the-head-beside-a-send.md) | Confirmed. The read can go to a dead node, and the send to a live one. | It holds and is tested. It promises an answer, and not the true head: the node's own test gets block 0 while a peer has block 1. |
+| [Estimates](forecasting-for-estimates.md) | Confirmed, by the transaction that arrives after the estimate. The search of 2^n cases shows only that a node cannot be exact, since it could refuse every estimate in an outage. | It holds if nothing is accepted meanwhile, as the manual says. Both scenarios are tested. |
+| [Decay](status-passed-over-a-damaged-segment.md), and [its bound](a-second-store.md) | Confirmed. A byte that nothing reads changes no answer. | It was refuted, and has been mended. A new leader forgot a lost segment but kept the young age of the pass that had found it. With no record of a pass, unread segments were "0 s old". It now holds from the end of the first pass. |
+| [The time after a reboot](a-second-opinion-on-the-time.md) | Confirmed, if there is no outside clock. | It holds for each reboot, but the manual's "never over 10 s ahead" was refuted. A short step asks no source, so two quick reboots give 18 s. `each_reboot_adds_at_most_ten_seconds_to_the_lead_of_the_time` shows that, and the manual is corrected. |
+
+## Could the two breaks have been avoided?
+
+**The answer to a resend: no.** Release 0.3.0 promised the hash to a first resend after 500 ms, and that is the very request that a second equal payment makes. Loops that follow its manual still end, with one exception.
+A node keeps between 32,768 and 65,536 counts, so a program that resends more transactions than that in turn, and takes `already known` for a doubt, never gets a hash. It stays in doubt, which is safe.
+
+**The replay of past logs: only by a guess.** The entry compares single requests, but web3.js follows its subscription with `eth_getLogs` for the same filter. A node could hold the replay for a second, and drop it if that call comes, much as it holds the head beside a send.
+That would serve both kinds of program, until a late call brought the duplicates back, or a program's own search cost it the replay. Ethereum's meaning is the better choice. The break is silent, so its upgrade step matters.
+
+## The planted bugs
+
+At commit `5af2b862`, `tests/planted-bugs/run` caught all 23, including the seven whose patches had changed. The quick seeds found 19, and scenarios found the other four. Only one seed found `keep-refusing-what-a-block-includes`.
+With no bug planted, the simulation's 90 tests passed. The script does not check that, and would count any failure as a catch.
+
+`tests/planted-bugs/syncs` was not run. The text that each of its 25 removals looks for is still in the code.
