@@ -61,3 +61,8 @@ Now every node stores a token, and the log's leader looks for it. The command us
 The last two need two commands within a few calls of each other, so those rules rest on argument.
 
 **Left.** While a move is under way, uploads need both places. A copy that is made and put to use by hand has no marks, so only `--not-before` guards the place that it left.
+
+## A stopped drill
+
+A running drill refuses a move, but a stopped one has no node to ask, and its folder looks like the chain's own on purpose. So when no replica of the log answers, the command watches the archive for 10 s, and refuses if it grows.
+That does not cover a drill and a chain that are both stopped.

@@ -38,3 +38,8 @@ So only the scrub judges them: a read that fails twice, each time followed by an
 **Left.** A server that ignores `If-None-Match` leaves a race between two claims, since `create` can then only look first.
 
 **Tests.** `tests/buckets.rs` and `tests/folders.rs` in `kestrel-archive`, and `a_segment_that_cannot_be_read_is_named_and_the_scrub_goes_on`.
+
+## Insisting was lost in a part
+
+After epochs were added, a restore gave up 0.3 s into two seconds of throttling, in two of eight tries. It insisted on the chain's archive, but `Archive::part` began with default bounds, so its reading of
+the epochs did not. A part now inherits that setting. The test is `a_part_of_an_insisting_archive_outlasts_throttling`.
