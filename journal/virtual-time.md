@@ -53,4 +53,4 @@ In the runs of the whole pool so far, at load averages of up to 630, no test on 
 - Clusters of `kestrel` processes stay on real time. Preloading the same code into them is possible, but the watcher would have to read
   some hundreds of threads' states at each tick.
 - An average can hide one starved thread among others that run.
-- A thread that waits for the disk for ever stops the clock, and with it the test's own timeout. CI's limit of eight minutes is on real time.
+- A thread that waits for the disk for ever stops the clock, and with it the test's own timeout. CI's limit for each test is on real time.
