@@ -16,9 +16,14 @@ Unless a row says otherwise, other work kept the machine's 32 cores busy, so the
 | Four cores and a network namespace for each test | Release 0.3.0's 1,363 Rust tests took about 330 s, on 16 cores. |
 | A process table, a session and a temporary folder in memory too | 1,391 tests took 360 s at 20 at once, and all passed. |
 | The suites as parts of the same pool, longest first | 1,439 tests took 414 s, all of which was one part of the independent check. |
+| The same, with nothing else running | 1,601 tests took 369 s. |
+| Beside 16 spinning processes and two other clusters | Four parts of the suites had not ended after 490 s, and met the pool's limit on a hang. All other tests passed. |
+| Beside 16 spinning processes, with six times the scheduler's weight for the suites | 1,601 tests took 516 s, and all passed. |
 
 Each test gets a session of its own because the kernel shares a core fairly between sessions. Without one, a test with 300 threads
-starves a neighbour with three. The process table ends whatever a failed test leaves running. The network namespace ends the races for ports,
+starves a neighbour with three. But an equal share starves the suites, which play a fixed rate at a larger cluster: the payout drive takes 41 s, and did not end in 490 s.
+So their sessions weigh more. The limit on a hang went from 8 to 16 minutes in the same change, since the longest part takes six on an idle machine.
+The process table ends whatever a failed test leaves running. The network namespace ends the races for ports,
 such as that of a devnet which lets go of its ports before it resumes.
 
 The temporary folder is in memory because the fault injector simulates power cuts anyway. The disk crate's tests stay on a real disk.
@@ -45,6 +50,7 @@ since its doctored records need every scenario in one run. That part is now the 
 | A send of the harness was rejected as `refused`. | After one doubt it sent every batch again. | It repeats only the calls in doubt. |
 | A lead builder on a slow link was not replaced, once, at a load average of 600. | Not established. A standby compares the lead with its own round trips, which the load made long too. | None |
 | `nothing_is_dropped_until_most_replicas_share_the_archive` failed once on release 0.3.0's code. | Not established. | None; the code that it tests has since changed. |
+| Under `cargo test` on two busy cores, a node in `a_wiped_node_puts_back_the_index_and_blocks_that_its_archive_has_lost_since` never became ready, in the one such run. | Not established. I guessed that the damage was mended before the test saw it, which the backtrace ruled out. The node may have needed the log's start, which the test hides. | None |
 
 ## The build
 

@@ -47,6 +47,7 @@ The old runs also had up to 32 groups syncing to one disk, which these lacked, a
 The last row shows the cost. With many busy threads on few cores the clock crawls, and the thread that watches them is starved too.
 
 In the runs of the whole pool so far, at load averages of up to 630, no test on virtual time has failed by chance. Several on real time have.
+One on virtual time [has failed](one-pool-of-tests.md#failures-by-chance-that-load-brought-out) under `cargo test` on two busy cores.
 
 ## Limits
 
