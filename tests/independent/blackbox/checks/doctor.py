@@ -197,16 +197,21 @@ def lies_about_time_and_sends(record: Record) -> Iterator[Lie]:
     )
 
 
-def nearest_false_nonce(record: Record, read: Json) -> int:
-    """The highest below the answer whose transaction was accepted, and not being refused."""
-    refusals = pending.provisional_refusals(record)[read["url"]]
-    return max(
-        int(tx["nonce"])
-        for _, tx in record.included
-        if tx["sender"] == read["params"][0] and tx["nonce"] < num(read["result"])
-        if record.accepted.get(tx["hash"], math.inf) < read["t0"]
-        if not any(refusal.meets(read) for refusal in refusals.get(tx["hash"], []))
-    )
+def false_nonces(record: Record) -> Iterator[tuple[Json, int]]:
+    """Pending reads, each with a lower nonce whose transaction was accepted and not being refused.
+
+    Reads that a refusal made low come first, and their nearest nonces first, as the hardest to see.
+    """
+    refusals = pending.provisional_refusals(record)
+    for read in [read for read, _ in pending.low_reads(record)] + record.nonces("pending"):
+        for _, tx in reversed(record.included):
+            if (
+                tx["sender"] == read["params"][0]
+                and tx["nonce"] < num(read["result"])
+                and record.accepted.get(tx["hash"], math.inf) < read["t0"]
+                and not any(r.meets(read) for r in refusals[read["url"]].get(tx["hash"], []))
+            ):
+                yield read, tx["nonce"]
 
 
 def lies_about_pending(record: Record) -> Iterator[Lie]:
@@ -219,8 +224,9 @@ def lies_about_pending(record: Record) -> Iterator[Lie]:
         yield pending.pending_state_has_what_is_accepted, read, "result", count
     # A refusal excuses a low nonce only if it is of that transaction, at that node, at that time.
     check = pending.pending_counts_what_is_accepted
-    read, hash_ = next(low for low in pending.low_reads(record) if num(low[0]["result"]))
-    yield check, read, "result", hex(nearest_false_nonce(record, read))
+    read, nonce = next(false_nonces(record))
+    yield check, read, "result", hex(nonce)
+    read, hash_ = pending.low_reads(record)[0]
     yield check, read, "url", "another node"
     yield check, read, "t", record.opening["t"]
     # Nor does one that had no cause.
