@@ -63,6 +63,8 @@ pub fn genesis_of_version(
     let balance = U256::from(BALANCE);
     let mut genesis = Genesis {
         single_officer: false,
+        currency: None,
+        decimals: None,
         version,
         hash: B256::ZERO,
         params,

@@ -16,7 +16,7 @@ use kestrel_protocol::{
     Call, Params, Role,
     judge::FollowSources,
     ledger::FollowLedger,
-    log::{FollowLog, SignedBatch},
+    log::{FollowLog, NodeSignature, SignedBatch},
 };
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
@@ -237,6 +237,16 @@ impl Net {
     pub fn sign_batch(&self, encoded: Bytes, sent_ms: u64) -> SignedBatch {
         let signature = self.link.signatures.sign(&SignedBatch::message(sent_ms, &encoded));
         SignedBatch { encoded: encoded.into(), sent_ms, signature }
+    }
+
+    /// `message` must start with a label, so that it can stand for nothing else that the key signs.
+    pub fn sign(&self, message: &[u8]) -> NodeSignature {
+        self.link.signatures.sign(message)
+    }
+
+    /// The name and role for which this deployment's authority issued the key that signed `message`.
+    pub fn signer(&self, message: &[u8], signed: &NodeSignature) -> Option<(String, Role)> {
+        self.link.signatures.signer(message, signed)
     }
 
     /// Follows the log from where `start` says, until the feed is dropped.

@@ -121,6 +121,8 @@ pub fn empty_genesis() -> (Genesis, Secrets) {
     let key = SecretKey::from(B256::repeat_byte(1));
     let genesis = Genesis {
         single_officer: false,
+        currency: None,
+        decimals: None,
         version: kestrel_protocol::VERSION,
         hash: B256::repeat_byte(2),
         params: Params::new(Address::ZERO, key.public(), key.public()),

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, BlockHash, PublicKey};
+use crate::{
+    Amount, BlockHash, PublicKey,
+    money::{Currency, Decimals},
+};
 
 /// One coin, in base units.
 pub const COIN: Amount = 1_000_000_000_000_000_000;
@@ -39,6 +42,14 @@ pub struct Genesis {
     /// step, and is off elsewhere because one token could make money: `journal/a-second-officer.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub single_officer: bool,
+    /// What statements call a coin. Without one here, the operator can name it later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub currency: Option<Currency>,
+    /// Harrowgate refuses finer amounts, so that every statement fits ISO 20022. It is off by default
+    /// because programs for earlier releases pay any number of wei. Set it on a chain whose banks book
+    /// camt statements: `journal/amounts-that-iso-cannot-write.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decimals: Option<Decimals>,
 }
 
 impl Genesis {

@@ -5,7 +5,7 @@
 use alloy_primitives::{Address, B256};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Denial, Leg, LegKind, Reason, Role, call};
+use crate::{Amount, Denial, Leg, LegKind, Reason, Role, call, money::Decimals};
 
 /// An allocation or a deposit, as far as it decides whether a leg may draw on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub trait Book {
     fn is_used(&self, id: B256) -> bool;
     /// A bank that one of the sources names.
     fn bank(&self, index: u16) -> &Bank;
+    /// The chain's limit on decimal places, if it has one.
+    fn decimals(&self) -> Option<Decimals>;
 }
 
 /// Whether all of one transaction's `legs` can settle, in order. `timestamp_ms` is the
@@ -88,6 +90,9 @@ fn match_allocation(book: &impl Book, leg: &Leg, found: Option<Source>) -> Resul
     if source.drawer.is_some_and(|drawer| drawer != leg.sender) {
         return Err(Reason::WrongDrawer);
     }
+    if book.decimals().is_some_and(|decimals| !decimals.allow(leg.amount)) {
+        return Err(Reason::AmountTooPrecise);
+    }
     Ok(source)
 }
 
@@ -128,6 +133,8 @@ pub struct SourceBatch {
     pub version: Option<u64>,
     /// The head at that version. Amounts are less the legs of every block up to it.
     pub head: u64,
+    #[serde(default)]
+    pub decimals: Option<Decimals>,
 }
 
 /// The first bytes of a leg's ID. Two IDs that share them cost a builder one wrong prediction.

@@ -30,6 +30,7 @@ pub mod ledger;
 mod leg;
 pub mod log;
 mod manifest;
+pub mod money;
 pub mod payout;
 pub mod proving;
 mod reason;

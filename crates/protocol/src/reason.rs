@@ -49,6 +49,9 @@ pub enum Reason {
     GasBudgetSpent,
     PriceFloor,
     DeferredTooLong,
+
+    /// Harrowgate gives this one too.
+    AmountTooPrecise,
 }
 
 impl Reason {
@@ -71,6 +74,7 @@ impl Reason {
             Self::AlreadySettled => "A leg with this ID has already settled.",
             Self::DepositMissing => "Harrowgate has no open deposit with this ID.",
             Self::DepositMismatch => "The deposit is for a different wallet or amount.",
+            Self::AmountTooPrecise => "The amount has more decimal places than Harrowgate takes.",
             Self::LegBudget => "Too many unprotected legs are in flight.",
             Self::EarlierTransactionRefused => {
                 "An earlier transaction from this sender was refused; fill its nonce, and sign \

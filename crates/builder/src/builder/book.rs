@@ -10,6 +10,7 @@ mod sources;
 use alloy_primitives::B256;
 use kestrel_chain::Block;
 use kestrel_protocol::judge::{self, Bank, SettledIds, Source, SourceBatch, fingerprint};
+use kestrel_protocol::money::Decimals;
 use kestrel_protocol::{Amount, Answer, Leg};
 
 pub use settled::Fingerprints;
@@ -102,5 +103,9 @@ impl judge::Book for Book {
 
     fn bank(&self, index: u16) -> &Bank {
         self.sources.bank(index)
+    }
+
+    fn decimals(&self) -> Option<Decimals> {
+        self.sources.decimals
     }
 }

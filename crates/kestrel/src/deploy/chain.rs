@@ -12,6 +12,7 @@ use kestrel_net::tls::Authority;
 use kestrel_protocol::{
     Genesis, Params, SecretKey,
     genesis::{BulkWallets, COIN, GenesisAccount, LegPolicy},
+    money::{Currency, Decimals},
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, de};
@@ -36,6 +37,11 @@ pub struct ChainSpec {
     /// See [`Genesis::single_officer`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub single_officer: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub currency: Option<Currency>,
+    /// See [`Genesis::decimals`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub decimals: Option<Decimals>,
     pub banks: Banks,
     /// Each numbered bank's opening cash on Harrowgate, in coins.
     pub bank_cash: String,
@@ -59,6 +65,8 @@ impl Default for ChainSpec {
             hold_time: Millis(60_000),
             leg_policy: LegPolicy::Hold,
             single_officer: false,
+            currency: None,
+            decimals: None,
             banks: Banks::Numbered(40),
             bank_cash: USUAL_CASH.into(),
             accounts: BTreeMap::new(),
@@ -125,14 +133,24 @@ impl ChainSpec {
             self.hold_time
         );
         ensure!(self.dev_wallets <= MAX_WALLETS, "dev_wallets: must be at most {MAX_WALLETS}");
-        self.banks.opening(&self.bank_cash)?;
+        for (name, cash) in self.banks.opening(&self.bank_cash)? {
+            self.check_places(cash).with_context(|| format!("the opening cash of {name}"))?;
+        }
         for (address, amount) in &self.accounts {
-            coins(amount).with_context(|| format!("accounts.{address}"))?;
+            let checked = coins(amount).and_then(|amount| self.check_places(amount));
+            checked.with_context(|| format!("accounts.{address}"))?;
         }
         for (address, contract) in &self.contracts {
             contract.account(*address).with_context(|| format!("contracts.{address}"))?;
         }
         Ok(())
+    }
+
+    fn check_places(&self, amount: U256) -> anyhow::Result<()> {
+        match self.decimals.filter(|decimals| !decimals.allow(amount.to())) {
+            Some(decimals) => bail!("it has more decimal places than decimals = {decimals} allows"),
+            None => Ok(()),
+        }
     }
 
     /// What `kestrel init` also asks of a chain that it has yet to make.
@@ -183,7 +201,10 @@ impl ChainSpec {
             Some((key, value)) => {
                 bail!("{key} is {value} in this chain's genesis, and cannot change")
             }
-            None => Ok(()),
+            None => match asked.keys().find(|key| !existing.contains_key(*key)) {
+                Some(key) => bail!("{key} is not in this chain's genesis, and cannot be added"),
+                None => Ok(()),
+            },
         }
     }
 }
@@ -273,6 +294,8 @@ impl ChainSecrets {
                 .collect(),
             banks: chain.banks.opening(&chain.bank_cash)?,
             single_officer: chain.single_officer,
+            currency: chain.currency,
+            decimals: chain.decimals,
             accounts: self.accounts()?,
             wallets: (count > 0).then_some(BulkWallets { count, balance, token_balance: balance }),
         };

@@ -75,6 +75,8 @@ fn differs_from_genesis(secrets: &ChainSecrets, genesis: &Genesis) -> Option<Str
         ("chain.hold_time", chain.hold_time.0 == params.hold_ms),
         ("chain.banks", chain.banks.count() == genesis.banks.len()),
         ("chain.single_officer", chain.single_officer == genesis.single_officer),
+        ("chain.currency", chain.currency == genesis.currency),
+        ("chain.decimals", chain.decimals == genesis.decimals),
     ];
     let field = fields.into_iter().find(|(_, is_same)| !is_same).map(|(field, _)| field.to_owned());
     field.or_else(|| {

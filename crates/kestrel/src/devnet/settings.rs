@@ -4,7 +4,10 @@ use anyhow::{Context, ensure};
 use clap::value_parser;
 use kestrel_archive::{Archive, Location, Retention};
 use kestrel_net::files::{self, Access};
-use kestrel_protocol::genesis::LegPolicy;
+use kestrel_protocol::{
+    genesis::LegPolicy,
+    money::{Currency, Decimals},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::deploy::{Banks, ChainSpec, Folder, Millis, MillisRange};
@@ -78,6 +81,12 @@ pub struct Flags {
     /// hold reserves legs before proving; rebuild and budget are for comparison [default: hold]
     #[arg(long, value_name = "hold|rebuild|budget", help_heading = GENESIS)]
     leg_policy: Option<LegPolicy>,
+    /// What statements call a coin, such as EUR [default: none]
+    #[arg(long, value_name = "CODE", help_heading = GENESIS)]
+    currency: Option<Currency>,
+    /// Harrowgate refuses amounts with more decimal places; camt.053 can show five [default: 18]
+    #[arg(long, value_name = "N", help_heading = GENESIS)]
+    decimals: Option<Decimals>,
 }
 
 const GENESIS: &str = "Genesis (fixed once the folder has a chain)";
@@ -222,6 +231,8 @@ impl Settings {
                 proof_latency: flags.proof_latency.unwrap_or(self.chain.proof_latency),
                 hold_time: flags.hold_time.unwrap_or(self.chain.hold_time),
                 leg_policy: flags.leg_policy.unwrap_or(self.chain.leg_policy),
+                currency: flags.currency.or(self.chain.currency),
+                decimals: flags.decimals.or(self.chain.decimals),
                 ..self.chain
             },
             base_port: flags.base_port.unwrap_or(self.base_port),

@@ -6,7 +6,10 @@ use std::{
 };
 
 use alloy_primitives::{B256, U256, keccak256};
-use kestrel_protocol::{Amount, BlockHash, Genesis, Params, PublicKey};
+use kestrel_protocol::{
+    Amount, BlockHash, Genesis, Params, PublicKey,
+    money::{Currency, Decimals},
+};
 
 use super::{Party, Registry, registry::MAX_BANKS};
 
@@ -44,6 +47,8 @@ pub struct GenesisConfig {
     /// The protocol version of block 0.
     pub(super) version: u32,
     pub(super) single_officer: bool,
+    pub(super) currency: Option<Currency>,
+    pub(super) decimals: Option<Decimals>,
 }
 
 impl GenesisConfig {
@@ -77,6 +82,8 @@ impl GenesisConfig {
             tokens: BTreeMap::new(),
             version: genesis.version,
             single_officer: genesis.single_officer,
+            currency: genesis.currency,
+            decimals: genesis.decimals,
         };
         let mut seen = BTreeSet::new();
         for (name, hash) in token_hashes {

@@ -7,6 +7,7 @@ use alloy_primitives::B256;
 use kestrel_protocol::{
     Amount, Denial, Leg, Position, Reason,
     judge::{Bank, Book, Source, judge},
+    money::Decimals,
 };
 use kestrel_raft::{ReadTables, Tables};
 
@@ -46,6 +47,10 @@ impl Book for Exact<'_> {
         let is_frozen = self.ledger.cash.accounts[usize::from(index)].frozen;
         self.ledger.registry.judged_bank(index, is_frozen)
     }
+
+    fn decimals(&self) -> Option<Decimals> {
+        self.ledger.genesis_config.decimals
+    }
 }
 
 /// What anybody may learn from an estimate: no bank is frozen and every allocation has enough,
@@ -81,6 +86,10 @@ impl Book for Public<'_> {
 
     fn bank(&self, index: u16) -> &Bank {
         self.0.ledger.registry.judged_bank(index, false)
+    }
+
+    fn decimals(&self) -> Option<Decimals> {
+        self.0.decimals()
     }
 }
 

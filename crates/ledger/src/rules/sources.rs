@@ -74,7 +74,8 @@ impl SourceFeed {
     /// The next batch, which is empty if nothing has changed. If it has no version, more follows.
     pub fn next(&mut self, ledger: &Ledger) -> SourceBatch {
         let (book, head) = (&ledger.book, ledger.head.number);
-        let mut batch = SourceBatch { head, ..SourceBatch::default() };
+        let decimals = ledger.genesis_config.decimals;
+        let mut batch = SourceBatch { head, decimals, ..SourceBatch::default() };
         let resumable = self.version.filter(|version| book.changes.since(*version).is_some());
         if resumable.is_none() {
             (batch.is_reset, self.shards, self.frozen) = (true, 0, None);

@@ -3,6 +3,7 @@
 use alloy_primitives::B256;
 use alloy_primitives::map::B256Map;
 use kestrel_protocol::judge::{Bank, Source, SourceBatch};
+use kestrel_protocol::money::Decimals;
 
 struct Table {
     banks: Vec<Bank>,
@@ -29,10 +30,12 @@ pub struct Sources {
     arriving: Option<Table>,
     version: Option<u64>,
     head: u64,
+    pub decimals: Option<Decimals>,
 }
 
 impl Sources {
     pub fn apply(&mut self, batch: SourceBatch) {
+        self.decimals = batch.decimals;
         if batch.is_reset {
             self.arriving = Some(Table::default());
         }

@@ -3,10 +3,13 @@
 use std::{fmt, str::FromStr};
 
 use alloy_primitives::U128;
-use kestrel_protocol::{Amount, genesis::COIN};
+use kestrel_protocol::{
+    Amount,
+    money::{COIN_DECIMALS, InCoins},
+};
 use serde::{Deserialize, Serialize};
 
-const DECIMALS: usize = 18;
+const DECIMALS: usize = COIN_DECIMALS as usize;
 
 /// A hex quantity of base units in JSON, and decimal coins everywhere else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,14 +51,14 @@ impl FromStr for Coins {
 
 impl fmt::Display for Coins {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let units: Amount = self.0.to();
-        let exact = format!("{}.{:0DECIMALS$}", units / COIN, units % COIN);
-        f.pad(exact.trim_end_matches('0').trim_end_matches('.'))
+        InCoins(self.0.to()).fmt(f)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use kestrel_protocol::genesis::COIN;
+
     use super::*;
 
     #[test]
