@@ -160,7 +160,10 @@ fn built_in(genesis: &Genesis) -> Result<Vec<(Address, GenesisAccount)>, Genesis
     let reserve = U256::from(TOTAL_SUPPLY).checked_sub(genesis.circulation());
     let gateway = GenesisAccount {
         balance: reserve.ok_or(GenesisError::OverSupply)?,
-        code: if genesis.version == v1::VERSION { v1::gateway_code() } else { gateway_code() },
+        code: match genesis.version {
+            v1::VERSION => v1::gateway_code(),
+            version => gateway_code(version),
+        },
         storage: BTreeMap::from([(
             B256::from(gateway::RUNNING_HASH_SLOT),
             gateway::GENESIS_RUNNING_HASH,

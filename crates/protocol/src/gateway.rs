@@ -15,7 +15,7 @@ pub const GENESIS_RUNNING_HASH: B256 = B256::with_last_byte(1);
 /// The longest recipient name. The gateway also insists on printable ASCII.
 pub const MAX_RECIPIENT_BYTES: usize = 64;
 
-/// The longest payment reference or beneficiary, which must be printable ASCII too.
+/// The longest payment reference or beneficiary, which must be UTF-8 with no control character.
 pub const MAX_DETAIL_BYTES: usize = 140;
 
 sol! {

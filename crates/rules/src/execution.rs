@@ -13,7 +13,7 @@ use kestrel_protocol::genesis::Limits;
 use kestrel_protocol::{Amendment, Answer, BlockHash, Manifest, Position, Question, VERSION};
 
 use crate::budgets::{Budgets, block_work};
-use crate::contracts::standard_contracts;
+use crate::contracts::{replace_gateway, standard_contracts};
 use crate::cross_block::Edit;
 use crate::meter::Work;
 use crate::{
@@ -238,7 +238,12 @@ impl<E: Executor> Execution<E> {
         self.progress.end_ms = Some(end_ms);
         self.env.timestamp = block_timestamp(&self.env.params, self.start.timestamp, end_ms);
         self.executor.enter(&self.env);
-        if self.env.has(Fork::StandardContracts) && !self.start_env.has(Fork::StandardContracts) {
+        let begins = |fork| self.env.has(fork) && !self.start_env.has(fork);
+        if begins(Fork::TextsInUtf8) {
+            let old = self.executor.account(kestrel_protocol::gateway::ADDRESS);
+            self.executor.install(replace_gateway(self.env.version, old));
+        }
+        if begins(Fork::StandardContracts) {
             let account = |address| self.executor.account(address);
             self.executor.install(standard_contracts(self.env.params.chain_id, account));
         }

@@ -38,7 +38,7 @@ pub trait Executor {
     /// Raises a balance, as an EIP-4895 withdrawal does.
     fn credit(&mut self, address: Address, amount: U256);
 
-    /// Writes accounts that had no storage, outside any transaction. It deletes none.
+    /// Writes accounts outside any transaction. It deletes none, and clears no storage.
     fn install(&mut self, changes: Changes);
 
     /// Names this moment for [`Executor::rollback`].

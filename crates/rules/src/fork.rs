@@ -40,6 +40,9 @@ pub enum Fork {
     /// The chain has the [standard contracts](crate::contracts::standard_contracts). Its first block
     /// with this fork installs them, before any transaction.
     StandardContracts,
+    /// The gateway takes a payment's texts in UTF-8, and not only in ASCII. The first block with this
+    /// fork replaces its code, before any transaction.
+    TextsInUtf8,
 }
 
 impl Fork {
@@ -56,7 +59,10 @@ impl Fork {
             | Self::RefusalPlaces
             | Self::DeferredLines
             | Self::GreediestLosesTombstone => 3,
-            Self::OutagesAreExcused | Self::RefusalIsNoGap | Self::StandardContracts => 4,
+            Self::OutagesAreExcused
+            | Self::RefusalIsNoGap
+            | Self::StandardContracts
+            | Self::TextsInUtf8 => 4,
         }
     }
 }

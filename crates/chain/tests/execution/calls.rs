@@ -85,7 +85,7 @@ fn the_gateway_reverts_with_a_reason() {
         (1, to(&"b".repeat(gateway::MAX_RECIPIENT_BYTES + 1)), "recipient must be"),
         (1, withdraw_for_input("", "", ""), "recipient must be"),
         (1, withdraw_for_input("b", &"r".repeat(gateway::MAX_DETAIL_BYTES + 1), ""), "at most 140"),
-        (1, withdraw_for_input("b", "", "Müller"), "at most 140"),
+        (1, withdraw_for_input("b", "", "Müller\u{85}"), "at most 140"),
         (1, Vec::new(), "no plain transfers"),
     ];
     for (value, data, reason) in cases {

@@ -18,6 +18,7 @@ mod properties;
 mod sample;
 mod speculating;
 mod standard_contracts;
+mod texts;
 mod time;
 mod tombstones;
 mod traffic;

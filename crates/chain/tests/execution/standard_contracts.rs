@@ -43,7 +43,7 @@ fn assert_installed(block: &Block) {
 }
 
 /// The next block, with an amendment to version 4.
-fn amended(chain: &Harness, mut pending: PendingBlock) -> PendingBlock {
+pub fn amended(chain: &Harness, mut pending: PendingBlock) -> PendingBlock {
     let amendment = Some(Amendment::new(4, chain.params.clone()));
     chain.run(&mut pending, usize::MAX, |_, question| match chain.answer(question) {
         Answer::End { end_ms, .. } => Some(Answer::End { end_ms, amendment: amendment.clone() }),

@@ -9,7 +9,7 @@ use crate::{CrossBlockState, StateView, Tx};
 /// What the first block of version 2 does to `last`, the state that version 1 left, before its
 /// transactions: it installs the new gateway, and clears all its storage but the running hash.
 pub fn upgrade_changes(last: &dyn StateView) -> Changes {
-    let (code, old) = (gateway_code(), last.account(gateway::ADDRESS));
+    let (code, old) = (gateway_code(2), last.account(gateway::ADDRESS));
     let running_hash = last.storage(gateway::ADDRESS, gateway::RUNNING_HASH_SLOT);
     let new = AccountChange {
         nonce: old.nonce,
