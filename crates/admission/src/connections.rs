@@ -23,10 +23,17 @@ pub(crate) const HTTP2_WEIGHT: usize = 8;
 const NEW: Duration = Duration::from_millis(250);
 /// A full port closes this fraction at once, so that it seldom has to rank them all.
 const SHED_SHARE: usize = 32;
+/// A closing port dismisses this many connections at a time, so that their clients do not all arrive
+/// at another node at once. With more than the steps allow for, it dismisses more at a time.
+const DISMISSED_AT_ONCE: usize = 20;
+const DISMISSAL_STEP: Duration = Duration::from_millis(20);
+const MOST_DISMISSAL_STEPS: usize = 500;
 
 pub(crate) struct Connection {
     pub id: u64,
     pub closing: CancellationToken,
+    /// Its port is closing, and it is this connection's turn to go.
+    pub dismissed: CancellationToken,
     opened_at: Instant,
     is_http2: AtomicBool,
     state: Mutex<State>,
@@ -80,6 +87,7 @@ impl Connection {
         Self {
             id: NEXT_ID.fetch_add(1, Relaxed),
             closing: CancellationToken::new(),
+            dismissed: CancellationToken::new(),
             opened_at: now,
             is_http2: false.into(),
             state: Mutex::new(state),
@@ -149,8 +157,12 @@ impl Connection {
         }
     }
 
+    pub fn is_http2(&self) -> bool {
+        self.is_http2.load(Relaxed)
+    }
+
     fn weight(&self) -> usize {
-        if self.is_http2.load(Relaxed) { HTTP2_WEIGHT } else { 1 }
+        if self.is_http2() { HTTP2_WEIGHT } else { 1 }
     }
 }
 
@@ -209,6 +221,18 @@ impl Connections {
     pub async fn make_room(&self, limit: usize) {
         while self.weight.load(Relaxed) > limit {
             self.shed(limit);
+            self.closed.notified().await;
+        }
+    }
+
+    /// Gives each connection its turn to go, and returns once none is open.
+    pub async fn dismiss_all(&self) {
+        let open = Vec::from_iter(self.open.lock().values().cloned());
+        for some in open.chunks(DISMISSED_AT_ONCE.max(open.len().div_ceil(MOST_DISMISSAL_STEPS))) {
+            some.iter().for_each(|connection| connection.dismissed.cancel());
+            tokio::time::sleep(DISMISSAL_STEP).await;
+        }
+        while self.weight.load(Relaxed) > 0 {
             self.closed.notified().await;
         }
     }

@@ -1,9 +1,9 @@
 //! The HTTP listener behind a public JSON-RPC endpoint or the ops endpoints.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
-use http::{Request, Version};
+use http::{HeaderValue, Request, Response, StatusCode, Version, header::CONNECTION};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto,
@@ -14,7 +14,7 @@ use kestrel_net::listen;
 use rlimit::Resource;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
-use tokio_util::{either::Either, io::InspectWriter};
+use tokio_util::{either::Either, io::InspectWriter, sync::CancellationToken};
 use tower::ServiceExt;
 
 use crate::{
@@ -30,6 +30,9 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// stopped, since no write returns until it has read a third of them.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 32 << 10;
+/// A closing port keeps an idle HTTP/1 connection for this long, since closing one can fail a request
+/// that is on its way. Node.js lets go of its own after 4 s.
+const LINGER: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 struct Port {
@@ -39,21 +42,27 @@ struct Port {
     settings: Settings,
     descriptor_share: u64,
     connections: Arc<Connections>,
+    closing: CancellationToken,
 }
 
 /// Serves HTTP/1.1, HTTP/2 and upgrades to WebSocket, until it is dropped. The port takes at most one in
 /// `descriptor_share` of the process's file descriptors.
+///
+/// Once `closing` is cancelled it refuses connections, and ends each open one between two requests.
+/// It returns when the last has gone.
 pub async fn serve(
     (listener, tls): (TcpListener, Option<TlsAcceptor>),
     router: Router,
     (settings, descriptor_share): (Settings, u64),
     injector: Option<Injector>,
+    closing: CancellationToken,
 ) {
     let (router, connections) = (count_pages(router), Arc::default());
-    let port = Arc::new(Port { tls, router, injector, settings, descriptor_share, connections });
+    let port = Port { tls, router, injector, settings, descriptor_share, connections, closing };
+    let port = Arc::new(port);
     let _close_all = CloseAll(port.connections.clone());
-    loop {
-        match listener.accept().await {
+    while let Some(accepted) = port.closing.run_until_cancelled(listener.accept()).await {
+        match accepted {
             Ok((stream, peer)) => {
                 tokio::spawn(port.clone().open(stream, peer.ip()));
                 port.connections.make_room(port.limit()).await;
@@ -64,6 +73,8 @@ pub async fn serve(
             }
         }
     }
+    drop(listener);
+    port.connections.dismiss_all().await;
 }
 
 impl Port {
@@ -108,7 +119,14 @@ impl Port {
             None => Either::Right(stream),
         };
         let stream = kestrel_faults::wrap(self.injector.as_ref(), Remote::Client, stream);
-        let (port, connection) = (self.clone(), connection.clone());
+        let dismissed = async {
+            self.closing.cancelled().await;
+            // HTTP/2 tells its client which requests it has not taken, so it need not linger.
+            if !connection.is_http2() {
+                connection.idled(LINGER, LINGER).await;
+            }
+        };
+        let (port, connection, closing) = (self.clone(), connection.clone(), self.closing.clone());
         let service = self.router.clone().map_request(move |mut request: Request<_>| {
             connection.heard();
             if request.version() == Version::HTTP_2 {
@@ -118,6 +136,12 @@ impl Port {
             request.extensions_mut().insert(Caller { client, connection: connection.clone() });
             request
         });
+        let service = service.map_response(move |mut response: Response<_>| {
+            if closing.is_cancelled() && response.status() != StatusCode::SWITCHING_PROTOCOLS {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        });
         let mut http = auto::Builder::new(TokioExecutor::new());
         // Without `writev`, hyper would copy a reply out of the bytes that its permit is tied to.
         http.http1().max_buf_size(BUFFER_BYTES).writev(true);
@@ -125,6 +149,11 @@ impl Port {
         http.http2().initial_connection_window_size(window).initial_stream_window_size(window / 4);
         http.http2().max_header_list_size(BUFFER_BYTES as u32);
         let service = TowerToHyperService::new(service);
-        http.serve_connection_with_upgrades(TokioIo::new(stream), service).await
+        let mut serving = pin!(http.serve_connection_with_upgrades(TokioIo::new(stream), service));
+        tokio::select! {
+            ended = &mut serving => return ended,
+            () = dismissed => serving.as_mut().graceful_shutdown(),
+        }
+        serving.await
     }
 }

@@ -148,6 +148,7 @@ impl Builder {
             Reply::Pinged { builder, is_answered } => {
                 self.turn.on_ping(now_ms, &builder, is_answered)
             }
+            Reply::Draining { builder } => self.turn.on_draining(now_ms, &builder),
             Reply::Cancelled | Reply::ProvingLate => {}
             Reply::Job { prover, answer } => self.provers.on_job(now_ms, &prover, answer),
             Reply::Confirmers { epoch, confirmers } => {
@@ -180,6 +181,16 @@ impl Builder {
     /// How many builders get to take a step before this one does. A barred builder has no rank.
     pub fn rank(&self) -> Option<u64> {
         self.turn.rank()
+    }
+
+    /// From now on it lets every other builder go first.
+    pub fn drain(&mut self) {
+        self.turn.drain();
+    }
+
+    /// Whether it wrote the end of the hold list, so that the others count their turns from it.
+    pub fn holds_lead(&self) -> bool {
+        self.turn.holds_lead()
     }
 
     /// How long to wait for a prover. It answers from memory, so silence means that it is gone.

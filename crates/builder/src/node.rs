@@ -2,6 +2,7 @@
 
 mod builder;
 mod calls;
+mod drain;
 mod fingerprints;
 mod prover;
 pub mod rival;

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use kestrel_chain::MAX_DEPTH;
 use kestrel_protocol::log::ControlRecord;
-use kestrel_protocol::proving::{Proofs, Prove, Proving};
+use kestrel_protocol::proving::{Proofs, Prove, Proving, Work};
 use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof, SecretKey};
 
 /// How many finished jobs a prover keeps for builders that ask late.
 const MAX_DONE: usize = 64;
+/// A copy that started this much later is as good as the prover's own.
+const LATER_COPY_MS: u64 = 100;
 /// How long a turn is kept for a builder that has stopped asking. A distant one needs seconds to ask.
 pub(crate) const CLAIM_MS: u64 = 5_000;
 
@@ -56,15 +58,17 @@ impl ProofSystem for StandIn {
 /// No builder is trusted, so none can stop work that another wants, or keep the prover to itself.
 #[derive(Default)]
 pub struct Prover {
-    job: Option<Job>,
+    job: Option<Box<Job>>,
     /// The builders that wait for a turn, once each and in order, with when they last asked.
     claims: VecDeque<(String, u64)>,
     done: VecDeque<Done>,
+    is_draining: bool,
 }
 
 struct Job {
     block: BlockHash,
     earlier: BTreeSet<BlockHash>,
+    started_ms: u64,
     started_by: String,
     wanted_by: BTreeSet<String>,
 }
@@ -92,10 +96,14 @@ impl Prover {
         self.claims.retain(|(_, asked_ms)| now_ms < asked_ms + CLAIM_MS);
         let place = self.claims.iter().position(|(name, _)| name == builder);
         match &mut self.job {
+            job if self.is_draining && job.as_ref().is_none_or(|job| job.block != block) => {
+                (Proving::Draining, false)
+            }
             None if self.claims.is_empty() || place == Some(0) => {
                 self.claims.pop_front();
                 let (started_by, wanted_by) = (builder.into(), [builder.into()].into());
-                self.job = Some(Job { block, earlier, started_by, wanted_by });
+                let job = Job { block, earlier, started_ms: now_ms, started_by, wanted_by };
+                self.job = Some(job.into());
                 (Proving::Started, true)
             }
             Some(job) if job.block == block && job.earlier.is_superset(&earlier) => {
@@ -123,7 +131,7 @@ impl Prover {
         if let Some(done) = self.done.iter_mut().find(|done| done.block == block) {
             done.rejected_by.insert(builder.into());
         }
-        let is_unwanted = |job: &mut Job| {
+        let is_unwanted = |job: &mut Box<Job>| {
             job.block == block && job.wanted_by.remove(builder) && job.wanted_by.is_empty()
         };
         self.job.take_if(is_unwanted).is_some()
@@ -149,5 +157,68 @@ impl Prover {
 
     pub fn job(&self) -> Option<BlockHash> {
         self.job.as_ref().map(|job| job.block)
+    }
+
+    pub fn work(&self, now_ms: u64) -> Work {
+        let blocks = self.job.iter().flat_map(|job| job.earlier.iter().chain([&job.block]));
+        Work {
+            blocks: blocks.copied().collect(),
+            worked_ms: self.job.as_ref().map_or(0, |job| now_ms - job.started_ms),
+            is_draining: self.is_draining,
+        }
+    }
+
+    /// From now on it starts no job.
+    pub fn drain(&mut self) {
+        self.is_draining = true;
+    }
+
+    /// Whether another prover, asked at `asked_ms`, will prove all of this one's blocks as soon. One
+    /// that drains does not count, or two could each leave a job to the other.
+    pub fn is_covered_by(&self, asked_ms: u64, other: &Work) -> bool {
+        let own = self.work(asked_ms);
+        !other.is_draining
+            && other.worked_ms + LATER_COPY_MS >= own.worked_ms
+            && own.blocks.iter().all(|block| other.blocks.contains(block))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_consensus::Header;
+
+    use super::*;
+
+    fn job(numbers: &[u64]) -> Prove {
+        let header = |&number: &u64| Header { number, ..Header::default() }.into();
+        Prove::of(numbers.iter().map(header)).unwrap()
+    }
+
+    fn working(started_ms: u64, numbers: &[u64]) -> Prover {
+        let mut prover = Prover::default();
+        assert_eq!(prover.order(started_ms, "builder", &job(numbers)), (Proving::Started, true));
+        prover
+    }
+
+    #[test]
+    fn a_draining_prover_keeps_its_job_and_starts_no_other() {
+        let mut prover = working(0, &[1]);
+        prover.drain();
+        assert_eq!(prover.order(1, "builder", &job(&[1])), (Proving::Started, false));
+        assert_eq!(prover.order(2, "builder", &job(&[2])), (Proving::Draining, false));
+        prover.finish(job(&[1]).header.hash(), Vec::new());
+        assert_eq!(prover.order(3, "builder", &job(&[1])), (Proving::Done(Vec::new()), false));
+        assert_eq!(prover.order(4, "builder", &job(&[2])), (Proving::Draining, false));
+    }
+
+    #[test]
+    fn a_job_is_left_only_to_a_prover_that_stays_has_all_of_it_and_is_as_far() {
+        let own = working(1_000, &[1, 2]);
+        let covers = |other: &Prover| own.is_covered_by(5_000, &other.work(5_000));
+        let mut other = working(1_050, &[1, 2]);
+        assert!(covers(&other));
+        other.drain();
+        assert!(!covers(&other));
+        assert!(!covers(&working(3_000, &[1, 2])) && !covers(&working(1_000, &[2])));
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_chain::{Block, meter::Work};
 use kestrel_net::blocking;
+use kestrel_node::drain::Hold;
 use tokio::sync::{broadcast, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -67,13 +68,14 @@ impl Offered {
 }
 
 impl Checkpoints {
-    /// `head` is what `store` leads to, if anything.
-    pub(super) fn spawn(store: Store, head: Offer, block_interval: Duration) -> Self {
+    /// `head` is what `store` leads to, if anything. One is written when `last` is due, so that a node
+    /// that has drained replays as little as it can.
+    pub(super) fn spawn(store: Store, head: Offer, block_interval: Duration, last: Hold) -> Self {
         let checkpoints = Self::unsaved(head.block.clone());
         checkpoints.to_save.send_replace(head);
         let (to_save, saved) = (checkpoints.to_save.subscribe(), checkpoints.saved.clone());
         saved.send_replace(store.saved());
-        tokio::spawn(keep_saving(store, to_save, saved, block_interval));
+        tokio::spawn(keep_saving(store, to_save, saved, block_interval, last));
         checkpoints
     }
 
@@ -128,21 +130,30 @@ async fn keep_saving(
     mut newest: watch::Receiver<Offer>,
     saved: watch::Sender<Option<Saved>>,
     block_interval: Duration,
+    last: Hold,
 ) {
     // Each wait is drawn afresh, so that nodes drift apart.
     let about = |intervals: f64| block_interval.mul_f64(intervals * rand::random_range(0.5..1.5));
     let mut saved_end = newest.borrow().block.end();
     let mut saved_work = newest.borrow().block.heavy_work();
-    loop {
-        if store.saved().is_some() {
+    let (mut rest, mut is_last) = (Duration::ZERO, false);
+    while !is_last {
+        let has_base = store.saved().is_some();
+        let due = async {
+            sleep(rest).await;
+            if !has_base {
+                return;
+            }
             let is_due = |Offer { block, .. }: &Offer| {
                 block.end().0 >= saved_end.0 + DUE_RECORDS
                     || block.heavy_work().wrapping_sub(saved_work) >= DUE_WORK
             };
             let _ = timeout(about(DUE_INTERVALS), newest.wait_for(is_due)).await;
             let _ = newest.wait_for(|offer| offer.block.end() > saved_end).await;
-        }
-        if newest.has_changed().is_err() {
+        };
+        is_last = tokio::select! { biased; () = last.due() => true, () = due => false };
+        let is_saved = has_base && newest.borrow().block.end() <= saved_end;
+        if newest.has_changed().is_err() || (is_last && is_saved) {
             return;
         }
         let (offer, began) = (newest.borrow().clone(), Instant::now());
@@ -163,6 +174,6 @@ async fn keep_saving(
                 metrics::counter!("kestrel_checkpoint_failures_total").increment(1);
             }
         }
-        sleep(about(REST_INTERVALS)).await;
+        rest = about(REST_INTERVALS);
     }
 }

@@ -101,7 +101,8 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
     let note = provisional.map(|it| it.note).unwrap_or_default();
     let block_interval = Duration::from_millis(node.genesis.params.block_interval_ms);
     let offer = Offer { block: head.clone(), committed, note: note.clone() };
-    let checkpoints = Checkpoints::spawn(store, offer, block_interval);
+    let last = node.health.drain().hold_last("its last checkpoint");
+    let checkpoints = Checkpoints::spawn(store, offer, block_interval, last);
     let inputs = Inputs::spawn(node, &head, fate, options.mode, watchdog);
     serve_once_committed(node, inputs.fate_of_start(), checkpoints.offered());
     Ok(Follower { head, note, inputs, checkpoints })

@@ -7,7 +7,7 @@ use clap::{Parser, Subcommand};
 use crate::commands::{
     archive, audit, backup, bench, bootstrap, devnet,
     harrowgate::{bank, operator},
-    init, node, replica, status,
+    init, node, ok_to_stop, replica, status,
 };
 
 /// Kestrel: an EVM chain whose blocks are final only when the Harrowgate ledger commits them.
@@ -31,6 +31,7 @@ pub struct Cli {
 enum Command {
     Devnet(devnet::Args),
     Status(status::Args),
+    OkToStop(ok_to_stop::Args),
     Bank(bank::Args),
     Operator(operator::Args),
     Audit(audit::Args),
@@ -54,6 +55,7 @@ impl Cli {
         match self.command {
             Command::Devnet(args) => block_on(devnet::run(args)).map(succeeded),
             Command::Status(args) => block_on(status::run(args)),
+            Command::OkToStop(args) => block_on(ok_to_stop::run(args)),
             Command::Bank(args) => block_on(bank::run(args)).map(succeeded),
             Command::Operator(args) => block_on(operator::run(args)).map(succeeded),
             Command::Audit(args) => Ok(audit::run(args)),

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use kestrel_node::{
     Status,
     cluster::{Cluster, ClusterNode},
-    survey,
+    survey::{self, NodeReport},
 };
 use kestrel_protocol::gateway;
 use serde::{Deserialize, de::DeserializeOwned};
@@ -90,6 +90,14 @@ impl Client {
     pub async fn node_statuses(&self, nodes: &[ClusterNode]) -> Vec<Option<Status>> {
         let asks: Vec<_> = nodes.iter().map(|node| self.node_status(node)).collect();
         stream::iter(asks).buffered(survey::FAN_OUT).collect().await
+    }
+
+    /// How each of the cluster's nodes is, in order.
+    pub async fn node_reports(&self) -> Vec<NodeReport> {
+        let statuses = self.node_statuses(&self.cluster.nodes).await;
+        Vec::from_iter(self.cluster.nodes.iter().zip(statuses).map(|(node, status)| {
+            NodeReport::new(&node.name, node.role, node.participant.as_deref(), status)
+        }))
     }
 
     /// Signs with the next nonce, sends, and returns the hash once the transaction is accepted.

@@ -11,7 +11,8 @@ use std::{
 
 use alloy_primitives::{B256, U64};
 use kestrel_node::survey::{
-    NodeReport, State, confirmers, is_barred, missing, protocol_version, refusals, strays, voters,
+    NodeReport, State, confirmers, is_barred, missing, protocol_version, refusals,
+    shown_confirmers, strays, voters,
 };
 use kestrel_protocol::Role;
 use kestrel_retention::RESTORE_LOSS;
@@ -116,7 +117,8 @@ impl Report {
             Ok(net) => tokio::join!(confirmers(&net, &nodes), protocol_version(&net, &nodes)),
             Err(_) => (None, None),
         };
-        let mut missing = missing(&nodes, &current.unwrap_or_else(|| shown_confirmers(&nodes)));
+        let current = current.or_else(|| shown_confirmers(&nodes)).unwrap_or_default();
+        let mut missing = missing(&nodes, &current);
         if pipeline.is_none() {
             missing.push("an rpc node (none answers)".into());
         }
@@ -158,21 +160,11 @@ fn has_confirmations(nodes: &[NodeReport]) -> bool {
     current.any(|node| node.details.get("waitingFor").is_some_and(|it| it == COMMIT))
 }
 
-/// The participants in the status of Harrowgate's leader, for a caller with no operator's keys.
-fn shown_confirmers(nodes: &[NodeReport]) -> Vec<String> {
-    let mut leaders = nodes.iter().filter(|node| node.role == Role::Ledger && node.leads());
-    let shown = leaders.find_map(|node| Vec::deserialize(node.details.get("confirmers")?).ok());
-    shown.unwrap_or_default()
-}
-
 /// Every node's status, once each new leader has had the time to show that it archives.
 async fn node_reports(client: &Client) -> Vec<NodeReport> {
-    let (listed, deadline) = (&client.cluster.nodes, Instant::now() + RESTORE_LOSS);
+    let deadline = Instant::now() + RESTORE_LOSS;
     loop {
-        let statuses = listed.iter().zip(client.node_statuses(listed).await);
-        let nodes = Vec::from_iter(statuses.map(|(node, status)| {
-            NodeReport::new(&node.name, node.role, node.participant.as_deref(), status)
-        }));
+        let nodes = client.node_reports().await;
         if !archive::is_unsettled(&nodes) || Instant::now() >= deadline {
             return nodes;
         }
@@ -192,6 +184,10 @@ impl fmt::Display for Report {
         self.refusals.iter().take(SHOWN).try_for_each(|refusal| writeln!(f, "{refusal}"))?;
         let slow = self.nodes.iter().filter_map(|node| Some((&node.name, node.slow?.describe())));
         slow.take(SHOWN).try_for_each(|(name, how)| writeln!(f, "{name} {how}"))?;
+        let draining = self.nodes.iter().filter_map(|node| Some((&node.name, node.draining()?)));
+        for (name, waits) in draining.take(SHOWN) {
+            writeln!(f, "{name} is draining, and waits for {}", waits.join(" and "))?;
+        }
         let protocol = self.protocol_version.map_or("unknown".into(), |known| known.to_string());
         writeln!(f, "Kestrel {}, protocol version {protocol}", self.version)?;
         self.upgrade.iter().try_for_each(|upgrade| writeln!(f, "{upgrade}"))?;

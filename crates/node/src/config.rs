@@ -15,6 +15,8 @@ use kestrel_net::{
 use kestrel_protocol::{Role, SecretKey};
 use serde::{Deserialize, Serialize};
 
+use crate::drain;
+
 /// The contents of `config.toml`. Relative paths start at the file's folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,6 +43,8 @@ pub struct Config {
     pub public: Option<PublicConfig>,
     /// With none, it keeps everything.
     pub archive: Option<kestrel_archive::Settings>,
+    #[serde(default, skip_serializing_if = "drain::Settings::is_default")]
+    pub drain: drain::Settings,
 }
 
 /// The JSON-RPC endpoint of an rpc or ledger node.
@@ -82,6 +86,7 @@ impl Config {
             return Err("archive: only log, ledger and rpc nodes have this section");
         }
         self.archive.iter().try_for_each(|archive| archive.check())?;
+        self.drain.check()?;
         if self.reference.is_some() && self.role != Role::Verifier {
             return Err("reference: only verifiers have this key");
         }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{Alarm, behind::Awaited, heartbeat::Heartbeats};
+use crate::{Alarm, behind::Awaited, drain::Drain, heartbeat::Heartbeats};
 
 /// A disk is stuck while any sync has taken this long.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
@@ -71,6 +71,7 @@ pub struct Health {
     awaited: Arc<Mutex<Awaited>>,
     noticed: Arc<Mutex<Noticed>>,
     heartbeats: Arc<Heartbeats>,
+    drain: Drain,
     /// Set once the alarm is stored, or storing it has failed.
     raised: watch::Sender<Option<Alarm>>,
     /// Where an alarm is stored. Without it, one lasts only as long as the process.
@@ -95,6 +96,7 @@ impl Health {
             awaited: Arc::default(),
             noticed: Arc::default(),
             heartbeats: Arc::default(),
+            drain: Drain::default(),
             raised,
             data_dir: None,
         };
@@ -220,6 +222,7 @@ impl Health {
     /// | `wrongKey` | verifier | why Harrowgate would not take its confirmations |
     /// | `inFlight` | builder | the number of uncommitted blocks on its preferred chain |
     /// | `oldestOpenMs` | builder | the log's timestamp on the oldest transaction past the head |
+    /// | `draining` | any | what its drain waits for, as a list of phrases |
     /// | `waitingFor` | any | a short phrase, such as "a free prover" |
     pub fn set(&self, key: &str, value: impl Serialize) {
         let value = serde_json::to_value(value).unwrap_or_default();
@@ -247,19 +250,30 @@ impl Health {
         };
     }
 
+    pub fn drain(&self) -> &Drain {
+        &self.drain
+    }
+
+    /// Whether it should be sent new work, which is what `/ready` says.
+    pub fn is_in_service(&self) -> bool {
+        self.is_ready() && !self.drain.has_begun()
+    }
+
+    /// Whether it can do its job, as a node that drains still can.
     pub fn is_ready(&self) -> bool {
         let is_cut_off = self.noticed.lock().is_cut_off;
         self.status.lock().ready && !is_cut_off && !self.is_stuck()
     }
 
     pub fn status(&self) -> Status {
-        let ready = self.is_ready();
+        let ready = self.is_in_service();
         let Noticed { pulse, is_cut_off } = *self.noticed.lock();
         let mut status = self.status.lock().clone();
         for (key, (age, set_at)) in self.ages.lock().iter() {
             let age_ms = (*age + set_at.elapsed()).as_millis() as u64;
             status.details.insert((*key).to_owned(), age_ms.into());
         }
+        status.details.extend(self.drain.waiting_for().map(|it| ("draining".into(), it.into())));
         let slow = (self.is_disk_stuck().then_some(Slowness::StuckDisk))
             .or(self.heartbeats.any_frozen().then_some(Slowness::Frozen))
             .or(status.slow)

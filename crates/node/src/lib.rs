@@ -35,6 +35,7 @@ mod behind;
 pub mod cluster;
 pub mod config;
 pub mod data_dir;
+pub mod drain;
 pub mod excess;
 mod health;
 pub mod heard;
@@ -46,6 +47,7 @@ pub mod output;
 pub mod parent_pipe;
 pub mod ports;
 mod pulse;
+pub mod stopping;
 pub mod survey;
 pub mod testing;
 
@@ -53,7 +55,7 @@ pub use alarm::Alarm;
 pub use config::{Participant, Secrets};
 pub use health::{Health, Slowness, Status};
 pub use node::Node;
-pub use pulse::Ping;
+pub use pulse::{Ping, Pong};
 
 /// This release, as `kestrel --version` gives it.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");

@@ -18,12 +18,13 @@ use kestrel_protocol::{Genesis, Role};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle};
 use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     Health, Secrets,
     config::{Config, Keys, genesis_digest},
     data_dir::{self, DataIdentity},
-    minimum_version, ops, pulse,
+    drain, minimum_version, ops, pulse,
 };
 
 /// On every response of a public port, so that any client can tell that the chain was restored.
@@ -65,6 +66,7 @@ pub struct Node {
     /// The limits of the public port.
     pub limits: Settings,
     public: Arc<Mutex<Option<PublicListener>>>,
+    drain: drain::Settings,
     pub(crate) opened_archive: Arc<OnceLock<Result<Archive, kestrel_archive::Error>>>,
 }
 
@@ -122,7 +124,8 @@ impl Node {
         let public = Arc::new(Mutex::new(public.transpose()?));
 
         let limits = (Settings::default(), OPS_DESCRIPTOR_SHARE);
-        let ops = kestrel_admission::serve((ops, None), ops::router(&health), limits, None);
+        let (router, never) = (ops::router(&health), CancellationToken::new());
+        let ops = kestrel_admission::serve((ops, None), router, limits, None, never);
         let net = Net::new(&keys.identity, topology, injector)?;
         let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
@@ -159,6 +162,7 @@ impl Node {
             group_thread,
             limits: config.public.as_ref().map(|public| public.limits.clone()).unwrap_or_default(),
             public,
+            drain: config.drain,
         })
     }
 
@@ -191,12 +195,9 @@ impl Node {
         let router = router.merge(ops::probes(&self.health)).layer(name_generation);
         let injector = self.net.injector().cloned();
         let limits = (self.limits.clone(), PUBLIC_DESCRIPTOR_SHARE);
-        self.net.spawn(kestrel_admission::serve(
-            (public.listener, public.tls),
-            router,
-            limits,
-            injector,
-        ));
+        let (listener, closing) = ((public.listener, public.tls), CancellationToken::new());
+        let port = kestrel_admission::serve(listener, router, limits, injector, closing.clone());
+        self.net.spawn(self.health.drain().close_port(port, closing, self.drain));
         Ok(())
     }
 }

@@ -66,14 +66,17 @@ pub(crate) async fn report_peers(net: Net, health: Health) {
 }
 
 async fn ready(State(health): State<Health>) -> (StatusCode, &'static str) {
-    match health.is_ready() {
+    health.drain().note_probe();
+    match health.is_in_service() {
         true => (StatusCode::OK, "ready\n"),
+        false if health.drain().has_begun() => (StatusCode::SERVICE_UNAVAILABLE, "draining\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
     }
 }
 
 async fn render(State(health): State<Health>) -> String {
-    metrics::gauge!("kestrel_ready").set(u8::from(health.is_ready()));
+    metrics::gauge!("kestrel_ready").set(u8::from(health.is_in_service()));
+    metrics::gauge!("kestrel_draining").set(u8::from(health.drain().has_begun()));
     metrics::gauge!("kestrel_build_info", "version" => RELEASE).set(1);
     metrics::gauge!("kestrel_protocol_version").set(kestrel_protocol::VERSION);
     metrics::gauge!("kestrel_slow").set(u8::from(health.status().slow.is_some()));

@@ -30,12 +30,19 @@ const SLOW_LINK_MS: u64 = 100;
 const LATE_MS: u64 = 25;
 const WAKINGS: usize = 7;
 
-/// Asks whether a node is there. The reply is its own round trip to the log, in milliseconds.
+/// Asks whether a node is there.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Ping;
-call!(Ping => u64, "/node/Ping", &[
+pub struct Ping {}
+call!(Ping => Pong, "/node/Ping", &[
     Role::Ledger, Role::Log, Role::Builder, Role::Prover, Role::Verifier, Role::Rpc
 ]);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pong {
+    /// Its own round trip to the log.
+    pub round_trip_ms: u64,
+    pub is_draining: bool,
+}
 
 #[derive(Default)]
 struct Samples {
@@ -76,8 +83,10 @@ impl Samples {
 
 pub(crate) async fn run(net: Net, health: Health) {
     let figure_ms = Arc::new(AtomicU64::new(0));
-    let shared_ms = figure_ms.clone();
-    net.handle(move |_, Ping| ready(Ok(shared_ms.load(Relaxed))));
+    let (shared_ms, drain) = (figure_ms.clone(), health.drain().clone());
+    net.handle(move |_, Ping {}| {
+        ready(Ok(Pong { round_trip_ms: shared_ms.load(Relaxed), is_draining: drain.has_begun() }))
+    });
     let (mut samples, mut turn) = (Samples::default(), usize::from(rand::random::<u16>()));
     loop {
         let (pause, started) = (PERIOD.mul_f64(rand::random_range(0.75..1.25)), Instant::now());
@@ -105,7 +114,7 @@ pub(crate) async fn run(net: Net, health: Health) {
 async fn time_ping(net: &Net, replica: &str) -> Option<(u64, u64)> {
     let once = async || {
         let asked = Instant::now();
-        let theirs_ms = net.peer(replica).call(&Ping, PING_LIMIT).await.ok()?;
+        let theirs_ms = net.peer(replica).call(&Ping {}, PING_LIMIT).await.ok()?.round_trip_ms;
         Some((asked.elapsed().as_millis() as u64, theirs_ms))
     };
     let first = once().await?;

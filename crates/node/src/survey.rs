@@ -7,7 +7,7 @@ use kestrel_protocol::{
     Role,
     ledger::{GetConfirmers, GetHead},
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::{Alarm, Slowness, Status};
@@ -62,9 +62,14 @@ impl NodeReport {
         self.state == State::Ready
     }
 
-    /// A builder, prover or verifier needs no disk to do its work.
+    /// What its drain waits for, if it is draining.
+    pub fn draining(&self) -> Option<Vec<String>> {
+        Vec::deserialize(self.details.get("draining")?).ok()
+    }
+
+    /// A builder, prover or verifier needs no disk to do its work, and does it while it drains.
     fn works(&self) -> bool {
-        self.is_ready() || self.slow == Some(Slowness::StuckDisk)
+        self.is_ready() || self.slow == Some(Slowness::StuckDisk) || self.draining().is_some()
     }
 
     pub fn detail(&self, key: &str) -> Option<&str> {
@@ -93,6 +98,12 @@ pub async fn confirmers(net: &Net, nodes: &[NodeReport]) -> Option<Vec<String>> 
     nodes.iter().find(|node| node.role == Role::Ledger && node.leads())?;
     let confirmers = net.group(Role::Ledger).call(&GetConfirmers, TIMEOUT).await.ok()?;
     Some(confirmers.into_keys().collect())
+}
+
+/// The participants in the status of Harrowgate's leader, for a caller with no operator's keys.
+pub fn shown_confirmers(nodes: &[NodeReport]) -> Option<Vec<String>> {
+    let mut leaders = nodes.iter().filter(|node| node.role == Role::Ledger && node.leads());
+    leaders.find_map(|node| Vec::deserialize(node.details.get("confirmers")?).ok())
 }
 
 /// The active protocol version, if Harrowgate can say.

@@ -60,6 +60,7 @@ impl TestCluster {
                     limits: Default::default(),
                 }),
                 archive: None,
+                drain: Default::default(),
             };
             topology.nodes.push(NodeInfo {
                 name: name.into(),

@@ -41,6 +41,8 @@ pub enum Proving {
     /// Working on others, or keeping a turn for another builder.
     Busy,
     Done(Proofs),
+    /// It starts no job, because it is about to exit.
+    Draining,
 }
 
 /// Takes back the caller's own orders for the job that this block names, and its use of any proof
@@ -51,10 +53,19 @@ pub struct Cancel {
 }
 call!(Cancel => (), "/prover/Cancel", &[Role::Builder]);
 
-/// Asks a prover which block it is working on, if any.
+/// Asks a prover what it is working on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetJob;
-call!(GetJob => Option<BlockHash>, "/prover/GetJob", &[Role::Builder]);
+pub struct GetJob {}
+call!(GetJob => Work, "/prover/GetJob", &[Role::Builder, Role::Prover]);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Work {
+    /// The blocks of its job, if it has one. The last names the job.
+    pub blocks: Vec<BlockHash>,
+    /// How long ago the job started.
+    pub worked_ms: u64,
+    pub is_draining: bool,
+}
 
 /// Asks a verifier to confirm a block that it has derived.
 #[derive(Clone, Debug, Serialize, Deserialize)]

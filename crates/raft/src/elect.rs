@@ -6,10 +6,12 @@
 //! relied on to make. Once a majority of the voters oppose their leader, they ignore its messages,
 //! and hold an ordinary election. To Raft and to the bad-disk rule that is only a cut link, so
 //! nothing here can affect safety. Voters that the leader does not reach count toward that majority.
+//! A leader that drains [asks for the same treatment](resign).
 
 mod backlog;
 mod peers;
 mod policy;
+mod resign;
 #[cfg(test)]
 mod simulation;
 pub mod standing;
@@ -92,6 +94,10 @@ impl Elections {
         self.holder.lock().filter(|(_, since)| since.elapsed() < HOLD).map(|(holder, _)| holder)
     }
 
+    pub fn takes_writes(&self) -> bool {
+        self.holder().is_none() && self.policy.lock().takes_writes()
+    }
+
     pub fn with<T>(&self, act: impl FnOnce(&mut Policy, u64) -> T) -> T {
         let mut policy = self.policy.lock();
         act(&mut policy, self.started.elapsed().as_millis() as u64)
@@ -150,6 +156,7 @@ pub async fn release<M: Machine>(raft: &Raft<M>, vote: Vote) -> Result<(), Fatal
 pub async fn run<M: Machine>(replica: Replica<M>, net: Net, health: Health) -> Result<(), Fatal> {
     width::serve(&net);
     tokio::select! {
+        never = resign::when_draining(&replica, health.drain().hold("another leader")) => never,
         stopped = stand_when_due(&replica) => stopped,
         never = measure(&replica, &net, &health) => never,
         never = name_leader(&replica, &net) => never,
@@ -210,6 +217,7 @@ async fn stand_when_due<M: Machine>(replica: &Replica<M>) -> Result<(), Fatal> {
 async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health) -> ! {
     let (elections, mut meter) = (&replica.0.elections, Meter::default());
     let (mut steps, mut probes, mut probed_ms) = (interval(STEP), FuturesUnordered::new(), 0);
+    let mut told = (None, None);
     steps.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
@@ -220,16 +228,16 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health) -
         let sends_parcels =
             replica.0.carriers.have_moved_within(Duration::from_millis(TURN_ON_LINK_MS));
         let is_due = elections.with(|policy, now_ms| {
-            let opposed = policy.peers.own.opposes;
             meter.read(replica, policy, now_ms);
             let own = &mut policy.peers.own;
             (own.is_stuck, own.sends_parcels) = (is_stuck, sends_parcels);
             own.inflow = meter.inflow.observe(net.slow_bytes(), now_ms);
-            if policy.step(now_ms) {
+            if policy.step(now_ms) && !policy.has_leader_resigned() {
                 tracing::warn!("a majority finds the leader slow, so this replica now ignores it");
                 metrics::counter!("kestrel_raft_leaders_deserted_total").increment(1);
             }
-            let is_news = policy.peers.own.opposes != opposed;
+            let stance = (policy.peers.own.opposes, policy.peers.own.resigns);
+            let is_news = std::mem::replace(&mut told, stance) != stance;
             (is_news || now_ms / PROBE_INTERVAL_MS > probed_ms / PROBE_INTERVAL_MS).then(|| {
                 probed_ms = now_ms;
                 let commit_ms = policy.peers.commit_ms(policy.peers.me);

@@ -52,7 +52,7 @@ impl<M: Machine> Proposer<M> {
     ) -> Self {
         let leading = status.clone();
         let to_raft = Queue::start(ENTRY_SPACING, move |commands, priority| {
-            let is_held = elections.holder().is_some();
+            let is_held = !elections.takes_writes();
             let (clock_ms, (rejoining, incarnations)) =
                 (applier.clock.now_ms(), quorum.take_rejoining());
             let batch = Batch { clock_ms, priority, rejoining, commands, incarnations };

@@ -45,7 +45,7 @@ impl Effort {
             Checkpointed { number, bytes, busy: sealed.map_or(Duration::ZERO, |(_, busy)| *busy) }
         });
         let (answered, Self { busy, cpu, .. }) = (chain.next_index(), self);
-        Progress { is_ready, answered, busy: *busy, cpu: *cpu, checkpoint }
+        Progress { is_ready, answered, busy: *busy, cpu: *cpu, checkpoint, is_draining: false }
     }
 }
 

@@ -15,6 +15,7 @@
 //! It keeps nothing that cannot be recomputed. Its checkpoints are of blocks in flight, with their
 //! verdicts, unless proofs are short. It goes back to a committed one if such a block is lost.
 
+mod drain;
 mod effort;
 mod keys;
 mod node;

@@ -98,6 +98,9 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     shared.is_standing_by.store(false, Relaxed);
 
     twin::serve(&node, &shared);
+    let (own, verifying) = (node.clone(), shared.clone());
+    let replaced = async move { crate::drain::until_replaced(&own, &verifying).await };
+    node.net.spawn(node.health.drain().hand_over("its twin to catch up", replaced));
     let (health, started) = (node.health.clone(), shared.clone());
     let proof = Duration::from_millis(params.proof_ms.0);
     node.net.spawn(async move {

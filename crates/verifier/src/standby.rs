@@ -43,6 +43,8 @@ pub struct Progress {
     /// All the CPU time that it has used.
     pub cpu: Duration,
     pub checkpoint: Option<Checkpointed>,
+    /// It will exit once its standby has caught up.
+    pub is_draining: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +65,8 @@ pub enum Need {
     SlowStart,
     #[error("its twin is silent or not ready")]
     TwinDown,
+    #[error("its twin is draining")]
+    TwinDraining,
     #[error("its twin is behind")]
     TwinBehind,
     #[error("its twin does not confirm a block that the chain waits for")]
@@ -189,6 +193,9 @@ impl Standby {
         // With time to spare it waits longer, so that a short stall wakes no standby.
         let patience = (self.proof.saturating_sub(self.start_time()) / 2).saturating_sub(self.lag);
         let patience = patience.max(LEAST_PATIENCE);
+        if self.is_twin_draining() {
+            return Some(Need::TwinDraining);
+        }
         if self.ready_at.is_none() {
             // Both may be starting, and while the twin gets further this one would be no sooner.
             let since = self.ledger_since?;
@@ -207,7 +214,11 @@ impl Standby {
 
     /// Whether a verifier that has started could stand by again.
     pub fn could_rest(&self, now: Duration) -> bool {
-        self.trouble(now, LEAST_PATIENCE, SHARE_TO_REST).is_none()
+        !self.is_twin_draining() && self.trouble(now, LEAST_PATIENCE, SHARE_TO_REST).is_none()
+    }
+
+    fn is_twin_draining(&self) -> bool {
+        self.twin.is_some_and(|twin| twin.is_draining)
     }
 
     fn trouble(&self, now: Duration, patience: Duration, share: f64) -> Option<Need> {

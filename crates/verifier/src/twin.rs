@@ -21,20 +21,20 @@ use crate::verifier::Verdict;
 
 const TICK: Duration = Duration::from_millis(250);
 /// A stream that brings nothing for this long is opened again.
-const SILENCE: Duration = Duration::from_secs(3);
+pub const SILENCE: Duration = Duration::from_secs(3);
 /// About how long a standby watches its machine for room, before it verifies beside a twin that is well.
 const ROOM_WINDOW: Duration = Duration::from_secs(20);
 /// A verifier stands by again once its twin has been well for this many proofs.
 const PROOFS_TO_REST: u32 = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct FollowTwin;
+pub struct FollowTwin;
 call!(FollowTwin => Update, "/verifier/FollowTwin", &[Role::Verifier]);
 
 #[derive(Serialize, Deserialize)]
-struct Update {
+pub struct Update {
     generation: u64,
-    progress: Progress,
+    pub progress: Progress,
     verdicts: Vec<Verdict>,
 }
 
@@ -70,6 +70,7 @@ pub fn serve(node: &Node, shared: &Arc<Shared>) {
     let update = move || {
         let mut progress = *shared.progress.lock();
         progress.is_ready &= own.health.is_ready();
+        progress.is_draining = own.health.drain().has_begun();
         let verdicts = shared.verifier.read().verdicts().to_vec();
         Update { generation: own.data.generation(), progress, verdicts }
     };

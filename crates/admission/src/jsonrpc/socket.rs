@@ -34,11 +34,15 @@ pub const PIECE_BYTES: usize = 128 << 10;
 const NOTIFICATION_BYTES: usize = 256 << 10;
 /// Well inside the 60 s after which common balancers close a silent connection.
 const PING_INTERVAL: Duration = Duration::from_secs(20);
+/// How often a dismissed socket looks for a moment with no request in progress, and for how long.
+const QUIET_POLL: Duration = Duration::from_millis(10);
+const QUIET_WAIT: Duration = Duration::from_secs(15);
 const LAST_WORDS_TIME: Duration = Duration::from_secs(1);
 /// RFC 6455's codes for a close frame, and the most that it may hold.
 const NORMAL: u16 = 1000;
 const PROTOCOL_ERROR: u16 = 1002;
 const TOO_BIG: u16 = 1009;
+const SERVICE_RESTART: u16 = 1012;
 const TRY_AGAIN_LATER: u16 = 1013;
 const CLOSE_BYTES: usize = 125;
 
@@ -122,7 +126,12 @@ impl Socket {
                 let most = self.server.most_bytes(refusal.is_some());
                 caller.clone().scope(reader.next(&self.server, most)).await
             };
-            match incoming.await {
+            let incoming = tokio::select! {
+                biased;
+                incoming = incoming => incoming,
+                () = self.dismissed() => break (SERVICE_RESTART, "this node is stopping".into()),
+            };
+            match incoming {
                 Ok(Incoming::Message(body)) => {
                     Self::spawn(caller, self.clone().answer(body, refusal, place))
                 }
@@ -140,6 +149,15 @@ impl Socket {
         drop(reader);
         self.close(code, &reason);
         sleep(LAST_WORDS_TIME).await;
+    }
+
+    /// Returns once the socket should go, and every request but the one being read has its answer.
+    async fn dismissed(&self) {
+        self.caller.connection.dismissed.cancelled().await;
+        let (places, began) = (self.server.service.limits.socket_requests, Instant::now());
+        while self.requests.available_permits() + 1 < places && began.elapsed() < QUIET_WAIT {
+            sleep(QUIET_POLL).await;
+        }
     }
 
     async fn answer(

@@ -98,6 +98,10 @@ pub enum Reply {
         builder: String,
         is_answered: bool,
     },
+    /// The answer to a ping from a builder that is about to exit.
+    Draining {
+        builder: String,
+    },
 }
 
 impl Request {

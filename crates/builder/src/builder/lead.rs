@@ -28,6 +28,8 @@ struct Watched {
     /// The last two, of which the shorter counts. One long one is as likely this builder's own stall.
     round_trips_ms: [u64; 2],
     is_slow: bool,
+    /// It said so in its last answer.
+    is_draining: bool,
 }
 
 impl LeadWatch {
@@ -53,7 +55,7 @@ impl LeadWatch {
             self.tolerance.grow();
         }
         watched.is_slow = is_exceeded || (watched.is_slow && excess_ms > 0);
-        watched.is_slow
+        watched.is_slow || watched.is_draining
     }
 
     /// `ahead` is how many builders go before this one.
@@ -73,8 +75,16 @@ impl LeadWatch {
         watched.replied_ms = now_ms;
         if let Some(asked_ms) = watched.asked_ms.take().filter(|_| is_answered) {
             watched.round_trips_ms = [now_ms - asked_ms, watched.round_trips_ms[0]];
-            watched.unanswered_ms = None;
+            (watched.unanswered_ms, watched.is_draining) = (None, false);
         }
+    }
+
+    pub fn on_draining(&mut self, now_ms: u64, builder: &str) {
+        self.on_reply(now_ms, builder, true);
+        self.watched
+            .iter_mut()
+            .filter(|it| it.name == builder)
+            .for_each(|it| it.is_draining = true);
     }
 }
 
@@ -105,6 +115,18 @@ mod tests {
         assert_eq!(verdicts_ms(0, 1_000_000)[0], 200);
         assert!((300..=600).contains(&verdicts_ms(0, 80)[0]));
         assert!(verdicts_ms(0, 40).is_empty());
+    }
+
+    #[test]
+    fn a_lead_is_passed_over_at_once_for_as_long_as_it_drains() {
+        let mut watch = LeadWatch::new();
+        assert!(!watch.is_slow(1_000, Some("lead"), 0));
+        watch.ping(1_000, 1, &mut Vec::new());
+        watch.on_draining(1_001, "lead");
+        assert!(watch.is_slow(1_001, Some("lead"), 0));
+        watch.ping(1_050, 1, &mut Vec::new());
+        watch.on_reply(1_051, "lead", true);
+        assert!(!watch.is_slow(1_051, Some("lead"), 0));
     }
 
     #[test]

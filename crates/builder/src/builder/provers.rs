@@ -322,7 +322,7 @@ impl Provers {
         );
         match answer? {
             Proving::Done(proofs) => Some(proofs),
-            Proving::Started | Proving::Busy => None,
+            Proving::Started | Proving::Busy | Proving::Draining => None,
         }
     }
 

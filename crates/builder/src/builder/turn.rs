@@ -44,6 +44,8 @@ pub struct Turn {
     /// `None` while this builder is barred.
     rank: Option<u64>,
     lead: LeadWatch,
+    holds_lead: bool,
+    is_draining: bool,
     stagger_ms: u64,
     /// What the stagger of a commit has on top.
     commit_ms: u64,
@@ -61,6 +63,8 @@ impl Turn {
             place: 0,
             rank: None,
             lead: LeadWatch::new(),
+            holds_lead: false,
+            is_draining: false,
             stagger_ms: STAGGER_MS,
             commit_ms: 0,
             now_ms: 0,
@@ -104,7 +108,21 @@ impl Turn {
         let watched = (lead != self.place && !holds.is_barred()).then_some(&*self.ring[lead].1);
         let is_lead_slow = self.lead.is_slow(now_ms, watched, round_trip_ms);
         self.lead.ping(now_ms, ahead as u64, out);
-        self.rank = (!holds.is_barred()).then_some(ahead as u64 - u64::from(is_lead_slow));
+        let rank = ahead as u64 - u64::from(is_lead_slow);
+        self.rank = (!holds.is_barred()).then_some(rank + u64::from(self.is_draining));
+        self.holds_lead = lead == self.place;
+    }
+
+    pub fn drain(&mut self) {
+        self.is_draining = true;
+    }
+
+    pub fn holds_lead(&self) -> bool {
+        self.holds_lead
+    }
+
+    pub fn on_draining(&mut self, now_ms: u64, builder: &str) {
+        self.lead.on_draining(now_ms, builder);
     }
 
     pub fn on_ping(&mut self, now_ms: u64, builder: &str, is_answered: bool) {

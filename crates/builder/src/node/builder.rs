@@ -8,11 +8,11 @@ use kestrel_net::{Feed, NodeInfo, Topology};
 use kestrel_node::Node;
 use kestrel_protocol::Role;
 use kestrel_protocol::judge::FollowSources;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
-use super::calls;
 use super::fingerprints::DiskFingerprints;
+use super::{calls, drain};
 use crate::{Builder, Peers, Place, Reply, Settings, WaitingFor};
 
 /// How often the machine is stepped with no input, for its staggers and retries.
@@ -41,7 +41,11 @@ pub(super) async fn run(
         Settings { name: node.name.clone(), provers_per_block: node.provers_per_block.into() };
     let mut chain = Chain::with(head, ChainOptions { keeps_receipts: false, ..Default::default() });
     inputs.watch_seals(&mut chain);
+    let holds_lead = watch::Sender::new(false);
+    let replaced = drain::until_builder_is_replaced(node.net.clone(), holds_lead.subscribe());
+    node.net.spawn(node.health.drain().hand_over("another builder to lead", replaced));
     let driver = Driver {
+        holds_lead,
         builder: Builder::new(chain, Box::new(settled), settings, &Peers::default()),
         sources: node.net.sources_feed(),
         started: (Instant::now(), kestrel_net::unix_ms()),
@@ -62,6 +66,7 @@ struct Driver {
     /// The machine's clock starts at the time of day, so that earlier events fit on it.
     started: (Instant, u64),
     was_barred: bool,
+    holds_lead: watch::Sender<bool>,
 }
 
 impl Driver {
@@ -92,6 +97,9 @@ impl Driver {
             }
             if let Some(peers) = new_peers() {
                 self.builder.set_peers(&peers);
+            }
+            if self.node.health.drain().has_begun() {
+                self.builder.drain();
             }
 
             let (requests, events) = self.builder.step(self.now_ms())?;
@@ -162,6 +170,7 @@ impl Driver {
         health.set("waitingFor", waiting_for.to_string());
         health.set("barred", is_barred.then_some(true));
         health.set("rank", self.builder.rank());
+        self.holds_lead.send_replace(self.builder.holds_lead());
         let keeps_up = self.inputs.has_caught_up(chain)
             && !health.note_heads(chain.head().header.number, chain.ledger().number);
         health.set_ready(keeps_up && self.builder.can_lead());

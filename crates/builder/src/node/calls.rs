@@ -56,8 +56,8 @@ async fn call(net: &Net, request: Request, peer_limit: Duration) -> Result<Reply
             Reply::Cancelled
         }
         Request::Job { prover } => {
-            let answer = Some(net.peer(&prover).call(&GetJob, peer_limit).await?);
-            Reply::Job { prover, answer }
+            let work = net.peer(&prover).call(&GetJob {}, peer_limit).await?;
+            Reply::Job { prover, answer: Some(work.blocks.last().copied()) }
         }
         Request::Confirmers { epoch } => {
             let confirmers = Some(ledger.call(&GetConfirmers, GROUP_LIMIT).await?);
@@ -68,8 +68,10 @@ async fn call(net: &Net, request: Request, peer_limit: Duration) -> Result<Reply
             Reply::Confirmed { verifier, block: call.block, answer: Some(answer) }
         }
         Request::Ping { builder } => {
-            net.peer(&builder).call(&Ping, GROUP_LIMIT).await?;
-            Reply::Pinged { builder, is_answered: true }
+            match net.peer(&builder).call(&Ping {}, GROUP_LIMIT).await?.is_draining {
+                true => Reply::Draining { builder },
+                false => Reply::Pinged { builder, is_answered: true },
+            }
         }
         Request::ProvingLate => {
             ledger.call(&ProvingLate, GROUP_LIMIT).await?;

@@ -10,6 +10,7 @@ pub mod devnet;
 pub mod harrowgate;
 pub mod init;
 pub mod node;
+pub mod ok_to_stop;
 mod recover;
 pub mod replica;
 pub mod status;

@@ -7,21 +7,29 @@ use std::{
     os::unix::process::CommandExt,
     path::PathBuf,
     process::Command,
+    sync::OnceLock,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
-use kestrel_node::{Alarm, Node, config::Config, output};
+use kestrel_node::{Alarm, Node, config::Config, drain::Drain, output};
 use kestrel_protocol::Role;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use crate::devnet::faults;
 
+/// Set once the node is open. Until then it has nothing to hand over.
+static DRAIN: OnceLock<Drain> = OnceLock::new();
+
 /// Run one node of any role
 ///
 /// The config comes from `kestrel init` or `kestrel devnet`. The node logs JSON lines to standard
 /// error, or plain lines to a terminal; KESTREL_LOG=debug shows more. It is safe to kill at any
 /// moment, and to start on an empty data folder.
+///
+/// On SIGTERM or Ctrl-C it drains: it fails /ready, hands its work to other nodes, and exits within
+/// a minute. A second signal stops it at once.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example, to bring back a devnet node that was killed:
@@ -53,7 +61,7 @@ fn run_to_end(args: Args) -> anyhow::Result<()> {
     crate::allocator::keep_freed_memory(Some(config.role));
     start_logging()?;
     exit_on_panic();
-    exit_on_signals()?;
+    drain_on_signals(config.drain.limit())?;
     if args.supervised {
         kestrel_node::parent_pipe::when_parent_ends(|| output::exit(0));
     }
@@ -68,6 +76,7 @@ fn run_to_end(args: Args) -> anyhow::Result<()> {
     let runtime = runtime.worker_threads(io_threads).enable_all().build()?;
     let ended = runtime.block_on(async {
         let node = Node::open(&config, injector)?;
+        DRAIN.get_or_init(|| node.health.drain().clone());
         #[cfg(target_os = "linux")]
         crate::huge_pages::use_when_large(&node);
         let (role, chain) = (node.role, node.genesis.hash);
@@ -111,6 +120,10 @@ async fn until_alarm(
 /// Ends every task, thread and connection of the role at once, by running this program again in
 /// place. The process keeps its ID, so it goes on whether or not anything would restart it.
 fn start_over() -> io::Error {
+    // The new program would know nothing of the signal.
+    if DRAIN.get().is_some_and(Drain::has_begun) {
+        output::exit(0);
+    }
     // The program's file may have been replaced, and on Linux this link still leads to what runs.
     let program = if cfg!(target_os = "linux") {
         Ok("/proc/self/exe".into())
@@ -200,17 +213,35 @@ fn exit_on_panic() {
 }
 
 /// Waits for SIGTERM and SIGINT on a thread of its own, since the node's other threads may be stuck.
-fn exit_on_signals() -> io::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+fn drain_on_signals(limit: Duration) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (mut terminate, mut interrupt) = {
         let _inside = runtime.enter();
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
     };
     std::thread::Builder::new().name("signals".into()).spawn(move || {
-        runtime.block_on(async {
+        let mut signalled = async || {
             tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        };
+        runtime.block_on(async {
+            signalled().await;
+            let (drain, began) = (DRAIN.get().cloned().unwrap_or_default(), Instant::now());
+            tracing::info!("draining; a second signal stops this node at once");
+            tokio::select! {
+                () = drain.run() => {}
+                () = signalled() => {}
+                () = tokio::time::sleep(limit) => {}
+            }
+            let seconds = began.elapsed().as_secs_f32();
+            match drain.waiting_for().filter(|left| !left.is_empty()) {
+                Some(left) => tracing::warn!(
+                    seconds,
+                    "stopping, and no longer waiting for {}",
+                    left.join(" or ")
+                ),
+                None => tracing::info!(seconds, "stopping"),
+            }
         });
-        tracing::info!("stopping");
         output::exit(0)
     })?;
     Ok(())

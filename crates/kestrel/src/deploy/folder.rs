@@ -111,6 +111,7 @@ impl Placement {
             keys: "keys.json".into(),
             listen: listen(self.port),
             ops_listen: listen(self.ops_port),
+            drain: Default::default(),
             threads: self.threads,
             provers_per_block: self.provers_per_block,
             reference: self.reference,

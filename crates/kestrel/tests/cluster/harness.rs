@@ -247,6 +247,12 @@ impl Devnet {
         self.restarted.insert(name.to_owned(), child);
     }
 
+    /// Waits for a node that was restarted to end.
+    pub async fn exit_code(&mut self, name: &str) -> Option<i32> {
+        let mut child = self.restarted.remove(name).unwrap();
+        eventually("the node exit", async || child.try_wait().unwrap()).await.code()
+    }
+
     pub async fn until_ready(&self, name: &str) {
         until_ready(&self.client, self.node(name)).await;
     }

@@ -11,6 +11,7 @@ mod confirming_time;
 mod contract_legs;
 mod crowd;
 mod deploying;
+mod draining;
 mod failing;
 mod flooding;
 mod following;

@@ -47,6 +47,10 @@ pub struct Report {
     pub inflow: u64,
     /// Its parcels are moving.
     pub sends_parcels: bool,
+    /// It is about to exit, so it should not lead.
+    pub is_draining: bool,
+    /// The ballot in which it leads, and wants to be replaced now.
+    pub resigns: Option<LeaderId>,
 }
 
 #[derive(Default)]
@@ -225,10 +229,20 @@ impl Peers {
         self.recent_reports().map(|(id, _)| id).filter(move |id| ![leader, self.me].contains(id))
     }
 
-    /// Each voter but `except` whose vote counts in full, with its [`Peers::commit_ms`].
+    /// Each voter but `except` whose vote counts in full and that will stay, with its [`Peers::commit_ms`].
     pub fn rivals(&self, except: MemberId) -> impl Iterator<Item = (MemberId, u64)> {
         let rivals = self.reports().filter(move |(id, report)| *id != except && report.vouches);
-        rivals.map(|(id, _)| (id, self.commit_ms(id)))
+        let staying = rivals.filter(|(_, report)| !report.is_draining);
+        staying.map(|(id, _)| (id, self.commit_ms(id)))
+    }
+
+    pub fn has_resigned(&self, leader: LeaderId) -> bool {
+        self.report(leader.node_id).resigns == Some(leader)
+    }
+
+    /// Whether the voters that are not draining could elect a leader by themselves.
+    pub fn others_can_go_on(&self) -> bool {
+        self.is_majority(|report| !report.is_draining)
     }
 
     /// Whether those that oppose `leader` could elect another by themselves.

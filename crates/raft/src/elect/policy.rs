@@ -36,6 +36,16 @@ struct Ballot {
     deserted_ms: Option<u64>,
 }
 
+/// How far a replica that drains has got with giving up the lead.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Resignation {
+    /// It works as usual, but lets others stand first.
+    Intended,
+    /// It takes no write, so that the others' logs become as long as its own.
+    Settling,
+    Announced,
+}
+
 pub struct Policy {
     pub peers: Peers,
     pub trials: Trials,
@@ -49,6 +59,7 @@ pub struct Policy {
     chance: f64,
     tolerance: Tolerance,
     stepped_ms: u64,
+    resignation: Option<Resignation>,
 }
 
 /// What the leader and other candidates say.
@@ -65,6 +76,7 @@ impl Policy {
             chance,
             tolerance: Tolerance::new(TOLERANCE_MS2),
             stepped_ms: 0,
+            resignation: None,
         }
     }
 
@@ -159,6 +171,7 @@ impl Policy {
         let (me, own_ms) = (self.peers.me, self.peers.commit_ms(self.peers.me));
         let rivals = self.peers.rivals(me).filter(|(id, _)| Some(*id) != self.leader());
         let turns = rivals.map(|(id, rival_ms)| match excess_ms(own_ms, rival_ms) {
+            _ if self.resignation.is_some() => TURNS_FOR_QUICKER,
             0 => u64::from(id < me && excess_ms(rival_ms, own_ms) == 0),
             _ => TURNS_FOR_QUICKER,
         });
@@ -167,6 +180,23 @@ impl Policy {
 
     pub fn stood(&mut self, chance: f64, now_ms: u64) {
         (self.ballot.stood_ms, self.has_stood, self.chance) = (Some(now_ms), true, chance);
+    }
+}
+
+/// Giving up the lead.
+impl Policy {
+    pub fn set_resignation(&mut self, stage: Resignation) {
+        self.resignation = Some(stage);
+        self.peers.own.is_draining = true;
+        self.peers.own.resigns = self.ballot.id.filter(|_| stage == Resignation::Announced);
+    }
+
+    pub fn takes_writes(&self) -> bool {
+        self.resignation < Some(Resignation::Settling)
+    }
+
+    pub fn has_leader_resigned(&self) -> bool {
+        self.ballot.id.is_some_and(|leader| self.peers.has_resigned(leader))
     }
 }
 
@@ -186,6 +216,10 @@ impl Policy {
                 self.tolerance.clear();
             }
             return false;
+        }
+        if self.has_leader_resigned() && leader.node_id != self.peers.me {
+            self.ballot.deserted_ms = Some(now_ms);
+            return true;
         }
         self.judge(leader, step_ms, now_ms);
         // Those that the leader cannot reach have nothing to judge it by, and wait for this replica.

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::{
     peers::{PROBE_INTERVAL_MS, Peers, Report},
-    policy::Policy,
+    policy::{Policy, Resignation},
 };
 use crate::types::LeaderId;
 
@@ -290,6 +290,29 @@ fn a_slow_or_dead_leader_is_replaced_once() {
         let is_replaced = matches!(wins[..], [(at_ms, next)] if at_ms <= within_ms && next != slow);
         assert!(is_replaced, "seed {seed}, case {case}: {wins:?}");
     }
+}
+
+#[test]
+fn a_leader_that_resigns_is_replaced_before_any_timeout_by_a_replica_that_stays() {
+    let mut times_ms = Vec::from_iter((0..2 * SEEDS).map(|seed| {
+        let mut world = World::new(seed, healthy());
+        let (leader, size) = (world.leader(), world.replicas.len());
+        // Of five, the one that would stand first is draining too.
+        let leaving = [leader, if size == 5 { usize::from(leader == 0) } else { leader }];
+        for id in leaving {
+            world.replicas[id].policy.set_resignation(Resignation::Intended);
+        }
+        assert_eq!(world.run(1_000), [], "seed {seed}");
+        assert!(world.replicas[leader].policy.peers.others_can_go_on());
+        world.replicas[leader].policy.set_resignation(Resignation::Announced);
+        match world.run(15_000)[..] {
+            [(at_ms, next)] if !leaving.contains(&next) => at_ms,
+            ref wins => panic!("seed {seed}: {wins:?}"),
+        }
+    }));
+    times_ms.sort_unstable();
+    // A dead leader is not missed for 350 ms. Here the announcement waits for a probe, too.
+    assert!(times_ms[times_ms.len() / 2] <= 200, "{times_ms:?}");
 }
 
 #[test]

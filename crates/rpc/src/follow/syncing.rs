@@ -54,7 +54,7 @@ pub fn lacks_blocks(blocks: &Blocks, sync: &SyncState) -> bool {
 
 /// The answer to `eth_syncing`.
 pub fn report(blocks: &Blocks, sync: &SyncState) -> Value {
-    if sync.readiness.get().is_none_or(Health::is_ready) {
+    if sync.readiness.get().is_none_or(Health::is_in_service) {
         return false.into();
     }
     let head = blocks.head_number();

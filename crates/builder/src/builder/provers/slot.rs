@@ -232,6 +232,10 @@ impl Slot {
                 self.busy_since_ms = Some(busy_since_ms);
                 self.rest(now_ms + pause_ms(now_ms, busy_since_ms, BUSY_REST_MS));
             }
+            Some(Proving::Draining) => {
+                self.rest(now_ms + RETURN_REST_MS);
+                self.suspect_until_ms = now_ms + longest_ms;
+            }
             Some(Proving::Done(_)) | None => {}
         }
     }

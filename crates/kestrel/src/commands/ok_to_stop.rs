@@ -1,0 +1,105 @@
+//! `kestrel ok-to-stop`.
+
+use std::{
+    collections::BTreeSet,
+    path::PathBuf,
+    process::ExitCode,
+    time::{Duration, Instant},
+};
+
+use anstream::{eprintln, println};
+use anyhow::ensure;
+use kestrel_node::{
+    cluster::{self, Cluster},
+    stopping::Obstacles,
+};
+use serde_json::json;
+
+use crate::client::Client;
+
+const POLL: Duration = Duration::from_millis(250);
+/// The most obstacles on one line. `--json` has them all.
+const SHOWN: usize = 6;
+
+/// Wait until a host can be stopped without stopping the chain
+///
+/// It waits until every node elsewhere is ready, and says what it waits for. It stops nothing and
+/// reserves nothing, so work on one host at a time. Exits 1 if the time runs out, or at once if the
+/// chain could not go on without that host.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  kestrel ok-to-stop east-1 --cluster deployment && ssh east-1 systemctl restart 'kestrel@*'
+  kestrel ok-to-stop log-2 --timeout 0s --json")]
+pub struct Args {
+    /// Hosts or single nodes, which are to be stopped together
+    #[arg(required = true, value_name = "HOST")]
+    names: Vec<String>,
+    /// A host or node that is out of service, and is not to be waited for
+    #[arg(long, value_name = "NAME")]
+    gone: Vec<String>,
+    /// How long to wait; with 0s it looks once
+    #[arg(long, default_value = "10min", value_parser = kestrel_net::duration::parse)]
+    timeout: Duration,
+    /// The cluster.json that `devnet` or `init` wrote, or its folder; or monitor.json, which has no token
+    #[arg(long, visible_alias = "dir", value_name = "FILE", env = "KESTREL_CLUSTER", default_value = cluster::DEFAULT_PATH)]
+    cluster: PathBuf,
+    /// Print the last finding as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let client = Client::new(Cluster::read(&args.cluster)?)?;
+    let stopping = nodes_named(&client.cluster, &args.names, "HOST")?;
+    let gone = nodes_named(&client.cluster, &args.gone, "--gone")?;
+    let (began, mut said) = (Instant::now(), Vec::new());
+    let obstacles = loop {
+        let found = Obstacles::find(&client.node_reports().await, &stopping, &gone);
+        if found.is_empty() || !found.would_lack.is_empty() || began.elapsed() >= args.timeout {
+            break found;
+        }
+        if said != found.waiting_for {
+            said = found.waiting_for;
+            eprintln!("Waiting for {}", list(&said));
+        }
+        tokio::time::sleep(POLL).await;
+    };
+    let (names, Obstacles { would_lack, waiting_for }) = (args.names.join(", "), &obstacles);
+    if args.json {
+        let (ok, nodes) = (obstacles.is_empty(), &stopping);
+        let found =
+            json!({ "ok": ok, "nodes": nodes, "wouldLack": would_lack, "waitingFor": waiting_for });
+        println!("{found:#}");
+    } else if !would_lack.is_empty() {
+        println!("Do not stop {names}: the chain would lack {}", list(would_lack));
+    } else if !waiting_for.is_empty() {
+        println!("Do not stop {names} yet: still waiting for {}", list(waiting_for));
+        println!("To go on without a node that will not return, add `--gone NAME`");
+    } else {
+        println!("OK to stop {names}: {}", Vec::from_iter(stopping).join(" "));
+    }
+    Ok(if obstacles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn nodes_named(
+    cluster: &Cluster,
+    names: &[String],
+    argument: &str,
+) -> anyhow::Result<BTreeSet<String>> {
+    let mut nodes = BTreeSet::new();
+    for name in names {
+        let named = cluster.nodes.iter().filter(|node| [&node.host, &node.name].contains(&name));
+        let named = Vec::from_iter(named.map(|node| node.name.clone()));
+        ensure!(!named.is_empty(), "{argument}: the cluster has no host or node named {name:?}");
+        nodes.extend(named);
+    }
+    Ok(nodes)
+}
+
+fn list(items: &[String]) -> String {
+    match items.len().saturating_sub(SHOWN) {
+        0 => items.join("; "),
+        more => format!("{}; and {more} more", items[..SHOWN].join("; ")),
+    }
+}

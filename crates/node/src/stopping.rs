@@ -1,0 +1,157 @@
+//! Whether some nodes can be stopped now, without stopping the chain or using up its slack.
+
+use std::collections::BTreeSet;
+
+use kestrel_protocol::Role;
+use serde::Serialize;
+
+use crate::survey::{NodeReport, State, shown_confirmers, voters};
+
+/// Why some nodes should not be stopped. With neither kind, they can be.
+#[derive(Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Obstacles {
+    /// What the chain would lack however long the operator waited.
+    pub would_lack: Vec<String>,
+    /// What other nodes have yet to do.
+    pub waiting_for: Vec<String>,
+}
+
+impl Obstacles {
+    /// Every node that stays must be ready, unless it is named as `gone`. Those that are ready must
+    /// be enough for the chain.
+    pub fn find(
+        nodes: &[NodeReport],
+        stopping: &BTreeSet<String>,
+        gone: &BTreeSet<String>,
+    ) -> Self {
+        let is_stopping = |node: &NodeReport| stopping.contains(&node.name);
+        let stays = |node: &NodeReport| {
+            !is_stopping(node) && (!gone.contains(&node.name) || unfitness(node).is_none())
+        };
+        let mut obstacles = Self::default();
+        if nodes.iter().all(|node| !is_stopping(node) || node.state == State::Down) {
+            return obstacles;
+        }
+        let mut counted = Vec::new();
+        for Need { what, among, least } in needs(nodes) {
+            let left = among.iter().filter(|node| stays(node)).count();
+            if left < least && among.iter().any(|node| is_stopping(node)) {
+                obstacles.would_lack.push(format!("{what} ({left} of {} left)", among.len()));
+            }
+            counted.extend(among);
+        }
+        let awaited = counted.into_iter().filter(|node| stays(node));
+        let sentence = |node: &NodeReport| Some(format!("{} {}", node.name, unfitness(node)?));
+        obstacles.waiting_for.extend(awaited.filter_map(sentence));
+        obstacles
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.would_lack.is_empty() && self.waiting_for.is_empty()
+    }
+}
+
+/// The chain needs at least `least` of these nodes.
+struct Need<'a> {
+    what: String,
+    among: Vec<&'a NodeReport>,
+    least: usize,
+}
+
+fn needs(nodes: &[NodeReport]) -> Vec<Need<'_>> {
+    let of = |role| nodes.iter().filter(move |node| node.role == role);
+    let groups = [(Role::Ledger, "Harrowgate"), (Role::Log, "the log")].map(|(role, group)| {
+        let among = voters(of(role).collect());
+        Need { what: format!("a quorum of {group}"), least: among.len() / 2 + 1, among }
+    });
+    let roles =
+        [(Role::Builder, "a builder"), (Role::Prover, "a prover"), (Role::Rpc, "an rpc node")];
+    let roles =
+        roles.map(|(role, what)| Need { what: what.into(), among: of(role).collect(), least: 1 });
+    // Until Harrowgate's leader says who confirms, any participant may.
+    let listed = || of(Role::Verifier).filter_map(|node| node.participant.clone()).collect();
+    let confirmers: BTreeSet<_> = shown_confirmers(nodes).map_or_else(listed, BTreeSet::from_iter);
+    let participants = confirmers.into_iter().map(|name| {
+        let own = of(Role::Verifier).filter(|node| node.participant.as_ref() == Some(&name));
+        Need { among: own.collect(), what: format!("a verifier of {name}"), least: 1 }
+    });
+    groups.into_iter().chain(roles).chain(participants).collect()
+}
+
+/// What a node must do before it can be counted on, in words that follow its name.
+fn unfitness(node: &NodeReport) -> Option<String> {
+    match node.state {
+        State::Down => Some("to start".into()),
+        State::NotReady if node.draining().is_some() => {
+            Some("to finish draining, and start again".into())
+        }
+        State::NotReady => Some(match (&node.alarm, node.detail("waitingFor")) {
+            (Some(alarm), _) => format!("to be rid of the alarm {}", alarm.name),
+            (None, Some(what)) => format!("to be ready (it waits for {what})"),
+            (None, None) => "to be ready".into(),
+        }),
+        State::Ready if node.details.get("vouches") == Some(&false.into()) => {
+            Some("to vouch for its disk".into())
+        }
+        State::Ready => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Health;
+
+    /// Three of each group, and two of every other role. A name's last digit is its host.
+    fn obstacles(
+        stopping: &str,
+        gone: &[&str],
+        change: impl Fn(&str, &Health) -> bool,
+    ) -> Obstacles {
+        let groups = [Role::Ledger, Role::Log].map(|role| (role, 3));
+        let others = [Role::Builder, Role::Prover, Role::Verifier, Role::Rpc].map(|role| (role, 2));
+        let mut nodes = Vec::new();
+        for (role, count) in groups.into_iter().chain(others) {
+            for name in (1..=count).map(|host| format!("{role}-{host}")) {
+                let health = Health::new(&name, role);
+                health.set_ready(true);
+                let status = change(&name, &health).then(|| health.status());
+                let participant = (role == Role::Verifier).then_some("alder");
+                nodes.push(NodeReport::new(&name, role, participant, status));
+            }
+        }
+        let names = nodes.iter().map(|node| node.name.clone());
+        let stopping =
+            names.filter(|name| name.ends_with(|host| stopping.contains(host))).collect();
+        Obstacles::find(&nodes, &stopping, &gone.iter().map(|name| name.to_string()).collect())
+    }
+
+    #[test]
+    fn a_host_waits_until_every_other_node_is_back_and_vouches() {
+        assert!(obstacles("1", &[], |_, _| true).is_empty());
+        let found = obstacles("1", &[], |name, health| {
+            health.set("vouches", name != "log-2");
+            health.set_ready(!["rpc-1", "rpc-2"].contains(&name));
+            name != "ledger-3"
+        });
+        let expected = ["ledger-3 to start", "log-2 to vouch for its disk", "rpc-2 to be ready"];
+        assert_eq!(found.waiting_for, expected);
+        assert!(found.would_lack.is_empty());
+    }
+
+    #[test]
+    fn a_node_that_is_gone_is_neither_waited_for_nor_counted() {
+        let without = |host, gone| obstacles(host, &[gone], |name, _| name != gone);
+        assert!(without("3", "verifier-2").is_empty());
+        assert_eq!(without("1", "verifier-2").would_lack, ["a verifier of alder (0 of 2 left)"]);
+        assert_eq!(without("1", "log-3").would_lack, ["a quorum of the log (1 of 3 left)"]);
+        assert!(obstacles("1", &["log-3"], |_, _| true).is_empty(), "it has come back");
+    }
+
+    #[test]
+    fn two_hosts_would_take_every_role_with_them_unless_they_are_down_already() {
+        assert_eq!(obstacles("12", &[], |_, _| true).would_lack.len(), 6);
+        assert!(obstacles("12", &[], |name, _| name.ends_with('3')).is_empty());
+    }
+}
