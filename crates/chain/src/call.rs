@@ -51,6 +51,8 @@ pub enum CallError {
          sender has too little left for what the call does"
     )]
     FeeLeavesTooLittle { gas: u64 },
+    #[error("a payment takes an overridden balance past 2^256 - 1; override it with less")]
+    BalanceOverflow,
     #[error("invalid transaction: {0}")]
     Invalid(String),
     #[error(transparent)]

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use alloy_primitives::Address;
-use alloy_primitives::map::AddressSet;
+use alloy_primitives::map::{AddressSet, HashSet};
 use kestrel_protocol::holds::HoldEntry;
 use kestrel_protocol::{Answer, Denial, HoldPoint, Position, Question, Reason};
 use kestrel_rules::meter::Work;
@@ -81,8 +81,9 @@ impl Forecast {
             answer,
             pending: PendingBlock::on(executor, tip.clone()),
             sealed_work: 0,
+            waiting_from: origin.executed_to,
             raised: Arc::default(),
-            noted_raises: 0,
+            noted: (0, 0),
         };
         let scenarios = [Answer::Held, DENIED].map(scenario);
         Self { origin, listed: (tip.holds().len, listed), scenarios }
@@ -108,9 +109,19 @@ struct Scenario {
     answer: Answer,
     pending: PendingBlock,
     sealed_work: Work,
-    /// See [`PendingBlock::raised_nonces`], of which this many are in the set.
-    raised: Arc<AddressSet>,
-    noted_raises: usize,
+    /// The first record that waited for Harrowgate.
+    waiting_from: Position,
+    raised: Arc<Raised>,
+    /// How many of the pending block's raised nonces, and of its refusals, `raised` has taken in.
+    noted: (usize, usize),
+}
+
+#[derive(Clone, Default)]
+struct Raised {
+    /// See [`PendingBlock::raised_nonces`].
+    accounts: AddressSet,
+    /// The nonces of their waiting transactions that were denied, or fell with one that was.
+    denied: HashSet<(Address, u64)>,
 }
 
 impl Scenario {
@@ -130,17 +141,28 @@ impl Scenario {
         loop {
             let rest = &steps[(self.pending.end().0 - first.0) as usize..];
             let stop = self.pending.run(rest, rest.len(), &mut answers);
-            for &(_, address) in &self.pending.raised_nonces()[self.noted_raises..] {
-                Arc::make_mut(&mut self.raised).insert(address);
-                self.noted_raises += 1;
-            }
+            self.note_raises();
             if stop != Stop::Ended {
                 return;
             }
             self.sealed_work += self.pending.work();
             self.pending.seal_and_become_child();
-            self.noted_raises = 0;
+            self.noted = (0, 0);
         }
+    }
+
+    fn note_raises(&mut self) {
+        let (raises, refusals) = (self.pending.raised_nonces(), self.pending.refusals());
+        for &(_, address) in &raises[self.noted.0..] {
+            Arc::make_mut(&mut self.raised).accounts.insert(address);
+        }
+        for it in refusals[self.noted.1..].iter().filter(|it| it.position >= self.waiting_from) {
+            let is_denied = it.denied.is_some() || it.reason == Reason::EarlierTransactionRefused;
+            if is_denied && self.raised.accounts.contains(&it.tx.sender) {
+                Arc::make_mut(&mut self.raised).denied.insert((it.tx.sender, it.tx.nonce));
+            }
+        }
+        self.noted = (raises.len(), refusals.len());
     }
 }
 
@@ -148,7 +170,7 @@ impl Scenario {
 pub struct Outlook {
     pub state: PendingState,
     deferred: AddressSet,
-    raised: Arc<AddressSet>,
+    raised: Arc<Raised>,
 }
 
 impl Outlook {
@@ -157,8 +179,11 @@ impl Outlook {
         self.deferred.contains(&sender)
     }
 
-    /// The account's nonce, if counting its transactions would fall short of it.
+    /// The account's nonce, if counting its transactions would fall short of it. One that waits
+    /// counts, although this scenario may deny it.
     pub fn raised_nonce(&self, address: Address) -> Option<u64> {
-        self.raised.contains(&address).then(|| self.state.account(address).nonce)
+        let Raised { accounts, denied } = &*self.raised;
+        let spent = accounts.contains(&address).then(|| self.state.account(address).nonce)?;
+        (spent..).find(|nonce| !denied.contains(&(address, *nonce)))
     }
 }

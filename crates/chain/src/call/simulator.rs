@@ -13,7 +13,8 @@ use revm::state::EvmState;
 use super::{
     CallError, CallOutput, CallRequest, Overrides,
     overlay::Overlay,
-    trial::{Payer, Trial, stand_in_hash, step_s},
+    payer,
+    trial::{Trial, stand_in_hash, step_s},
 };
 use crate::{Block, block::empty_header};
 
@@ -89,7 +90,10 @@ impl<'a> Simulator<'a> {
         if request.gas.is_some() && trial.is_short_of_funds {
             return Err(trial.out_of_gas());
         }
-        let run = trial.run(trial.most_gas, Payer::Sender).started()?;
+        let mut run = trial.run(trial.most_gas, payer(request)).started()?;
+        let sender = &mut run.state.get_mut(&request.from).expect("a run loads its sender").info;
+        let too_little = CallError::FeeLeavesTooLittle { gas: run.gas_used };
+        sender.balance = sender.balance.checked_sub(run.loan).ok_or(too_little)?;
         Ok(Attempt {
             result: run.result,
             gas_used: run.gas_used,

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use alloy_primitives::{Address, B256, Log, U256, keccak256};
-use kestrel_protocol::Params;
+use kestrel_protocol::{Params, Reason};
 use kestrel_rules::{AccountView, Executed, StateView, evm, legs, validate::ValidationError};
 use revm::context::result::{EVMError, ExecutionResult, HaltReason, InvalidTransaction};
 use revm::context::{Evm, Transaction, TxEnv};
@@ -47,7 +47,9 @@ pub struct Run {
     pub effects: Effects,
     pub logs: Vec<Log>,
     pub transfers: Transfers,
+    /// The sender's balance there includes `loan`.
     pub state: EvmState,
+    pub loan: U256,
 }
 
 impl Run {
@@ -184,7 +186,8 @@ impl<'a> Trial<'a> {
         // Fees that are invalid stay as they are, for revm to report.
         if payer == Payer::Lender && tx.gas_priority_fee <= Some(tx.gas_price) {
             tx.gas_price = tx.effective_gas_price(self.view.base_fee().into());
-            loan = U256::from(gas) * U256::from(tx.gas_price);
+            let room = U256::MAX - self.view.account(tx.caller).balance;
+            loan = room.min(U256::from(gas) * U256::from(tx.gas_price));
         }
         self.evm.ctx.journaled_state.database.loan = loan;
         let done = self.evm.inspect_tx(tx);
@@ -200,7 +203,7 @@ impl<'a> Trial<'a> {
             }
             self.judge(done.result, &state)
         });
-        Run { result, gas_used, gas_before_refunds, effects, logs, transfers, state }
+        Run { result, gas_used, gas_before_refunds, effects, logs, transfers, state, loan }
     }
 
     /// Why a run could not start.
@@ -250,7 +253,14 @@ impl<'a> Trial<'a> {
         }
         let legs = legs::from_logs(&executed.logs);
         let base_fee = if self.tx.gas_price == 0 { 0 } else { self.view.base_fee() };
-        executed.check(self.params, base_fee, &legs).map_err(CallError::Refused)?;
+        let mut balances = state.keys().map(|address| before.account(*address).balance);
+        executed.check(self.params, base_fee, &legs).map_err(|reason| {
+            let may_overflow = balances.try_fold(U256::ZERO, U256::checked_add).is_none();
+            match reason {
+                Reason::CashBurnt if may_overflow => CallError::BalanceOverflow,
+                _ => CallError::Refused(reason),
+            }
+        })?;
         Ok(CallOutput { output, gas: executed.gas_used, legs })
     }
 }

@@ -7,6 +7,7 @@
 //! While execution waits for Harrowgate, they wait in the same way for those that the forecast defers.
 
 use std::{
+    collections::BTreeSet,
     fmt::Display,
     time::{Duration, Instant},
 };
@@ -28,14 +29,15 @@ const EXECUTION_TIME: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(50);
 
 /// What a read depends on.
-#[derive(Clone, Copy)]
 pub struct Subjects {
-    /// The sender of the transaction that it tries. All its accepted ones must have run.
-    sender: Option<Address>,
-    /// Only its code and its nonce must be right.
-    code: Option<Address>,
+    /// The senders of the transactions that it tries. All their accepted ones must have run.
+    senders: Vec<Address>,
+    /// Only their code and their nonces must be right.
+    code: Vec<Address>,
     /// Whether no sender's deferred transaction may be left out.
     is_whole: bool,
+    /// Whether the answer goes into a transaction, which runs after all that wait for Harrowgate.
+    pub is_for_a_transaction: bool,
 }
 
 /// An accepted transaction that a read waits for while it is deferred.
@@ -59,24 +61,29 @@ impl Awaited {
 impl Subjects {
     /// An account's balance, storage or code.
     pub fn state(address: Address) -> Self {
-        Self { is_whole: true, ..Self::nonce(address) }
+        Self { is_whole: true, is_for_a_transaction: false, ..Self::nonce(address) }
     }
 
     pub fn nonce(address: Address) -> Self {
-        Self { sender: None, code: Some(address), is_whole: false }
+        Self { senders: vec![], code: vec![address], is_whole: false, is_for_a_transaction: true }
     }
 
     pub fn call(request: &CallRequest) -> Self {
-        Self { is_whole: true, ..Self::estimate(request) }
+        Self::calls([request], false)
     }
 
     pub fn estimate(request: &CallRequest) -> Self {
-        Self { sender: Some(request.from), code: request.to, is_whole: false }
+        Self { is_whole: false, ..Self::calls([request], true) }
     }
 
-    /// Whether the answer goes into a transaction, which runs after all that wait for Harrowgate.
-    pub fn is_for_a_transaction(&self) -> bool {
-        !self.is_whole
+    pub fn calls<'a>(
+        requests: impl IntoIterator<Item = &'a CallRequest>,
+        is_for_a_transaction: bool,
+    ) -> Self {
+        let parties = requests.into_iter().map(|request| (request.from, request.to));
+        let (senders, code): (BTreeSet<_>, BTreeSet<_>) = parties.unzip();
+        let (senders, code) = (Vec::from_iter(senders), code.into_iter().flatten().collect());
+        Self { senders, code, is_whole: true, is_for_a_transaction }
     }
 }
 
@@ -87,7 +94,7 @@ impl Api {
     }
 
     /// Waits until the pending block has run or refused what `subjects` depend on before `end`.
-    pub(super) async fn await_deferred(&self, subjects: Subjects, end: Position) -> Result<()> {
+    pub(super) async fn await_deferred(&self, subjects: &Subjects, end: Position) -> Result<()> {
         let deadline = self.deadline_for_deferred();
         self.catch_up(end).await?;
         while subjects.is_whole && self.pending_reads.has_deferred(end).await? {
@@ -109,7 +116,7 @@ impl Api {
 
     /// The forecast past `end`, which this node has reached, once both its scenarios have run or
     /// refused what `subjects` depend on.
-    pub(super) async fn forecast(&self, subjects: Subjects, end: Position) -> Result<Outlooks> {
+    pub(super) async fn forecast(&self, subjects: &Subjects, end: Position) -> Result<Outlooks> {
         let (deadline, awaited) =
             (self.deadline_for_deferred(), self.awaited(subjects, end).await?);
         loop {
@@ -122,23 +129,24 @@ impl Api {
     }
 
     /// The transactions before `end` that `subjects` depend on by name.
-    async fn awaited(&self, subjects: Subjects, end: Position) -> Result<Vec<Awaited>> {
+    async fn awaited(&self, subjects: &Subjects, end: Position) -> Result<Vec<Awaited>> {
         let (Self { blocks, txs, sync, .. }, mut awaited) = (self, Vec::new());
-        for address in subjects.sender.into_iter().chain(subjects.code) {
+        for &address in subjects.senders.iter().chain(&subjects.code) {
             let sealed_nonce = || blocks.view().tip().block.account(address).nonce;
             let changes = txs.open.code_changes.of(address, sealed_nonce).into_iter();
             for tx in changes.filter(|tx| tx.position < end) {
                 // With no forecast, the account would seem to have no code.
-                if subjects.is_whole && tx.position >= sync.progress.executed() {
+                if !subjects.is_for_a_transaction && tx.position >= sync.progress.executed() {
                     return Err(unrun(tx.sender, "waits for Harrowgate"));
                 }
                 awaited.push(Awaited { sender: tx.sender, nonce: tx.nonce, needs_code: false });
             }
         }
-        let own = subjects.sender.or(subjects.code);
-        if let Some(sender) = own.filter(|it| txs.open.sender(*it).is_some()) {
+        let needs_code = subjects.senders.is_empty();
+        let own = if needs_code { &subjects.code } else { &subjects.senders };
+        for &sender in own.iter().filter(|it| txs.open.sender(**it).is_some()) {
             let next_nonce = self.pending_reads.account(sender, end).await?.account.nonce;
-            let (last, needs_code) = (next_nonce.checked_sub(1), subjects.sender.is_none());
+            let last = next_nonce.checked_sub(1);
             awaited.extend(last.map(|nonce| Awaited { sender, nonce, needs_code }));
         }
         Ok(awaited)

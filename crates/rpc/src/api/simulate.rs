@@ -14,7 +14,7 @@ use self::{
     plan::Plan,
     run::{Simulated, Simulation},
 };
-use super::{Api, Args, Json, Methods, Params, deferred::Subjects, state::block_with_state};
+use super::{Api, Args, Json, Methods, Params, state::block_with_state};
 use crate::{
     error::{Error, Result},
     read::head_check::mark_stale,
@@ -51,11 +51,11 @@ async fn simulate(api: Arc<Api>, params: Params) -> Result<Json> {
     let id: BlockId = args.optional("block")?.unwrap_or_default();
     let leg_check = api.leg_check(id);
     let simulated = if id.is_pending() {
+        let subjects = plan.subjects();
         let simulate = move |state: &dyn kestrel_chain::StateView| {
             let simulator = Simulator::after_pending(state, plan.validates);
             Simulation::new(simulator, &plan, &leg_check).run()
         };
-        let subjects = Subjects::state(Default::default());
         api.try_on_states(id, subjects, may_lack_a_transaction, simulate).await?.first
     } else {
         let block = block_with_state(&api.blocks, id).await?;

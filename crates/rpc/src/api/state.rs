@@ -92,7 +92,7 @@ impl Api {
         }
         let (read, end) = (Arc::new(read), self.barrier.log_end().await?);
         let attempt = async || {
-            let (tried, is_partial) = self.try_on_pending(subjects, end, read.clone()).await?;
+            let (tried, is_partial) = self.try_on_pending(&subjects, end, read.clone()).await?;
             // Stock clients ignore the stale mark, and would take a failure for the transaction's own.
             let is_doubtful =
                 is_partial && tried.second.iter().chain([&tried.first]).any(has_failed);
@@ -113,16 +113,17 @@ impl Api {
     /// Also says whether a transaction before `end` waits for Harrowgate.
     async fn try_on_pending<T: Send + 'static>(
         &self,
-        subjects: Subjects,
+        subjects: &Subjects,
         end: Position,
         read: Arc<impl Fn(&dyn StateView) -> Result<T> + Send + Sync + 'static>,
     ) -> Result<(Tried<Result<T>>, bool)> {
         self.await_deferred(subjects, end).await?;
         let (pending, on_judged) = (self.pending.clone(), read.clone());
         let (asked_at, now_ms) = (Instant::now(), self.sync.progress.unix_ms());
+        let is_for_a_transaction = subjects.is_for_a_transaction;
         let judged = self.blocks.workers.run(move || {
             let PendingCopy { state, is_partial } = pending.snapshot(asked_at, now_ms, end)?;
-            let needs_forecast = is_partial && subjects.is_for_a_transaction();
+            let needs_forecast = is_partial && is_for_a_transaction;
             Ok((!needs_forecast).then(|| (Tried::once(on_judged(&*state)), is_partial)))
         });
         if let Some(answer) = judged.await? {
@@ -151,7 +152,7 @@ impl Api {
     async fn pending_account(
         &self,
         address: Address,
-        subjects: Subjects,
+        subjects: &Subjects,
     ) -> Result<(PendingAccount, Position)> {
         let end = self.barrier.log_end().await?;
         self.await_deferred(subjects, end).await?;
@@ -162,7 +163,7 @@ impl Api {
     /// Harrowgate counts as one. Only running those, and everybody else's, shows whether an
     /// authorization or a creation spends more.
     pub(super) async fn pending_nonce(&self, address: Address) -> Result<u64> {
-        let subjects = Subjects::nonce(address);
+        let subjects = &Subjects::nonce(address);
         let (PendingAccount { account, is_partial, .. }, end) =
             self.pending_account(address, subjects).await?;
         if !is_partial {
@@ -210,7 +211,7 @@ async fn balance(api: Arc<Api>, params: Params) -> Result<U256> {
     if !id.is_pending() {
         return Ok(block_with_state(&api.blocks, id).await?.account(address).balance);
     }
-    let (pending, _) = api.pending_account(address, Subjects::state(address)).await?;
+    let (pending, _) = api.pending_account(address, &Subjects::state(address)).await?;
     if pending.is_partial {
         mark_stale();
     }

@@ -295,3 +295,14 @@ async fn the_pending_nonce_counts_a_waiting_authorization_unless_a_leg_decides_w
     assert_eq!(error["code"], -32002);
     assert_eq!(rpc.pending_nonce(bob()).await, hex(2));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wallet_that_delegates_itself_and_then_withdraws_gets_its_nonce_in_an_outage() {
+    let (world, rpc) = World::start().await;
+    begin_outage(&world, &rpc, 0).await;
+    let delegating = crate::deferring::delegation(alice(), 0, alice(), 1, PAYEE);
+    for tx in [delegating, withdrawal(alice(), 2), alice().pay(3, PAYEE, 1)] {
+        world.stores().append(tx);
+    }
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(4));
+}

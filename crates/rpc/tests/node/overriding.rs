@@ -135,3 +135,13 @@ async fn a_bad_override_is_named() {
         assert!(error["message"].as_str().unwrap().contains(words), "{error}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_payment_that_overflows_an_overridden_balance_is_not_called_a_refusal() {
+    let (_world, rpc) = World::start().await;
+    let mut state = at(PAYEE, json!({ "balance": "0x5", "code": returning("5f5f5f5f47335af1") }));
+    state[alice().address.to_string()] = json!({ "balance": U256::MAX });
+    let call = json!({ "from": alice().address, "to": PAYEE });
+    let error = rpc.error("eth_call", json!([call, "latest", state])).await;
+    assert!(error["message"].as_str().unwrap().contains("override it with less"), "{error}");
+}

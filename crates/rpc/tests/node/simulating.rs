@@ -1,12 +1,13 @@
 //! `eth_simulateV1`.
 
-use alloy_primitives::{Address, B256, TxKind, hex as bytes};
+use alloy_primitives::{Address, B256, TxKind, U64, hex as bytes};
 use kestrel_chain::testing::unsigned;
 use kestrel_protocol::Reason;
 use serde_json::{Value, json};
 
 use crate::{
     deferring::delegation,
+    estimating::begin_outage,
     overriding::{at, returning, withdraw, word},
     world::{PAYEE, Rpc, World, alice, bob, hex, withdrawal},
 };
@@ -192,4 +193,46 @@ async fn each_bound_can_be_reached_and_not_passed() {
         assert_eq!(error["code"], -38026, "{error}");
         assert!(error["message"].as_str().unwrap().starts_with(words), "{error}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_simulation_knows_the_code_and_the_nonces_of_transactions_that_wait_for_harrowgate() {
+    let (world, rpc) = World::start().await;
+    begin_outage(&world, &rpc, 0).await;
+    // It deploys code that reverts.
+    let reverter = bytes!("625f5ffd5f526003601df3").to_vec();
+    rpc.send(&alice().sign(unsigned(0, TxKind::Create, 0, reverter))).await;
+    let run = async |call: Value, validation: bool| {
+        let payload = json!({ "blockStateCalls": [{ "calls": [call] }], "validation": validation });
+        let reply = rpc.try_call("eth_simulateV1", json!([payload, "pending"])).await;
+        reply.map(|it| it[0]["calls"][0]["status"].clone()).map_err(|it| it["code"].clone())
+    };
+    let payment = json!({ "from": bob().address, "to": alice().address.create(0), "value": "0x1" });
+    assert_eq!(run(payment, false).await, Err(json!(-32002)));
+    let at_nonce = |nonce| json!({ "from": alice().address, "to": PAYEE, "nonce": hex(nonce), "gasPrice": hex(1 << 40) });
+    assert_eq!(run(at_nonce(0), true).await, Err(json!(-38010)));
+    assert_eq!(run(at_nonce(1), true).await, Ok(hex(1)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_call_that_names_a_price_and_no_gas_is_charged_only_for_what_it_uses() {
+    let (_world, rpc) = World::start().await;
+    let (wallet, price, coin) = (alice().address, 10u64.pow(10), 10u64.pow(18));
+    let run = async |paid: u64| {
+        let code = returning(&format!("5f5f5f5f67{paid:016x}73{PAYEE:x}5af1"));
+        let mut state = at(wallet, json!({ "balance": hex(coin), "code": code }));
+        state[Address::repeat_byte(0x55).to_string()] =
+            json!({ "code": returning(&format!("73{wallet:x}31")) });
+        let paying = json!({ "from": wallet, "to": wallet, "gasPrice": hex(price) });
+        let calls = json!([paying, { "to": Address::repeat_byte(0x55) }]);
+        let payload = json!({ "blockStateCalls": [{ "stateOverrides": state, "calls": calls }] });
+        rpc.try_call("eth_simulateV1", json!([payload])).await
+    };
+    let calls = &run(coin / 10 * 9).await.unwrap()[0]["calls"];
+    let gas: U64 = serde_json::from_value(calls[0]["gasUsed"].clone()).unwrap();
+    assert_eq!(
+        each(calls, "returnData"),
+        json!([word(1), word(coin / 10 - price * gas.to::<u64>())])
+    );
+    assert_eq!(run(coin - 1).await.unwrap_err()["code"], -38014);
 }

@@ -11,7 +11,10 @@ use serde_json::Value;
 
 use super::Flaw;
 use crate::{
-    api::call_request::{self, Unsigned},
+    api::{
+        call_request::{self, Unsigned},
+        deferred::Subjects,
+    },
     error::{Error, Result},
     limits::{SIMULATED_BLOCKS, SIMULATED_CALLS},
 };
@@ -52,6 +55,13 @@ impl Plan {
             has_full_transactions: payload.return_full_transactions,
         })
     }
+
+    /// As for `eth_call`, calls that name their nonces are about to be sent. So are validated ones.
+    pub fn subjects(&self) -> Subjects {
+        let calls = || self.blocks.iter().flat_map(|block| &block.calls);
+        let are_for_sending = self.validates || calls().any(|call| call.nonce.is_some());
+        Subjects::calls(calls().map(|call| &call.request), are_for_sending)
+    }
 }
 
 impl PlannedBlock {
@@ -75,6 +85,9 @@ pub fn too_many_blocks() -> Error {
 pub fn transaction(call: &Unsigned, chain_id: u64, nonce: u64, gas: u64) -> Result<TxEnvelope> {
     let CallRequest { to, value, data, max_fee, tip, access_list, authorizations, .. } =
         call.request.clone();
+    if to.is_none() && !authorizations.is_empty() {
+        return Err(Error::param("to", "an EIP-7702 transaction cannot create a contract"));
+    }
     let is_legacy = call.has_gas_price && authorizations.is_empty();
     let request = TransactionRequest {
         to: Some(to.into()),

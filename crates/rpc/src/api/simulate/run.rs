@@ -233,7 +233,9 @@ fn check_nonce(nonce: u64, next: u64) -> Result<()> {
 
 fn cannot_start(error: CallError) -> Error {
     match error {
-        CallError::InsufficientFunds { .. } => Flaw::InsufficientFunds.because(error),
+        CallError::InsufficientFunds { .. } | CallError::FeeLeavesTooLittle { .. } => {
+            Flaw::InsufficientFunds.because(error)
+        }
         CallError::OutOfGas { gas } => {
             Flaw::IntrinsicGas.because(format!("intrinsic gas too low: a call has {gas}"))
         }
