@@ -9,6 +9,7 @@ mod io;
 mod lead;
 mod pace;
 mod predictor;
+mod presence;
 mod provers;
 mod retry;
 mod turn;
@@ -19,7 +20,7 @@ use kestrel_protocol::proving::Cancel;
 use kestrel_protocol::{BlockHash, Position, Proof, Question};
 
 pub use book::Fingerprints;
-pub use io::{Peers, Place, Reply, Request, Settings, WaitingFor};
+pub use io::{Confirmers, Peers, Place, Reply, Request, Settings, WaitingFor};
 
 use backlog::Backlog;
 use book::Book;
@@ -360,7 +361,7 @@ impl Builder {
         }
     }
 
-    /// Gathers confirmations for proved blocks, and submits the first when it has them all.
+    /// Gathers confirmations for proved blocks, and submits the first when it has enough.
     fn commit_blocks(&mut self, now_ms: u64) {
         self.committer.refresh(now_ms, &self.chain, &mut self.requests);
         for (depth, sealed) in self.chain.branch().iter().enumerate() {
@@ -368,7 +369,11 @@ impl Builder {
             let (hash, is_next) = (sealed.hash(), depth == 0);
             if (is_next || self.turn.is_lead()) && self.turn.is_due(Task::Commit(hash)) {
                 self.committer.gather(now_ms, hash, proof, &mut self.requests);
-                if is_next && let Some(submission) = self.committer.submit(now_ms, &sealed.block) {
+                let round_trip_ms = self.provers.distance.round_trip_ms();
+                if is_next
+                    && let Some(submission) =
+                        self.committer.submit(now_ms, &sealed.block, round_trip_ms)
+                {
                     self.pace.on_submit(now_ms);
                     self.requests.push(submission);
                 }

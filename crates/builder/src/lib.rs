@@ -22,6 +22,8 @@ mod builder;
 mod node;
 mod prover;
 
-pub use builder::{Builder, Fingerprints, Peers, Place, Reply, Request, Settings, WaitingFor};
+pub use builder::{
+    Builder, Confirmers, Fingerprints, Peers, Place, Reply, Request, Settings, WaitingFor,
+};
 pub use node::{rival, run_builder, run_prover};
 pub use prover::{ProofSystem, Prover, StandIn};

@@ -33,13 +33,12 @@ pub fn longest_gather(params: &Params) -> Duration {
     proof.mul_f64(GATHER_SHARE).min(Duration::from_millis(GATHER_MS))
 }
 
-/// No block that is still to be confirmed reaches before `committed`, so a verifier that replays
-/// checks no signature there.
+/// A verifier's participant has confirmed every block before `checks_from`, so it checks no signature there.
 pub(super) async fn decode_log(
     feed: WitnessedLog,
     mode: Mode,
     gather_time: Duration,
-    committed: Position,
+    checks_from: Position,
     out: mpsc::Sender<LogInput>,
 ) {
     let batches = stream::unfold((feed, None), move |(mut feed, rest)| async move {
@@ -49,8 +48,8 @@ pub(super) async fn decode_log(
         Some((batch, (feed, rest)))
     });
     let decode = move |LogBatch { first, records, end, .. }| async move {
-        let is_committed = first.0 + records.len() as u64 <= committed.0;
-        let mode = if is_committed { Mode::Speculate } else { mode };
+        let is_confirmed = first.0 + records.len() as u64 <= checks_from.0;
+        let mode = if is_confirmed { Mode::Speculate } else { mode };
         let (count, work) = (records.len(), move || Decoded::batch(first, records, mode));
         // Not on rayon's threads: one that took a long batch while waiting would hold up a seal.
         let few = if mode == Mode::Verify { FEW_SIGNATURES } else { FEW_RECORDS };

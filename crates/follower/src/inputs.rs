@@ -73,15 +73,14 @@ impl Inputs {
         node: &Node,
         head: &Block,
         fate: Fate,
-        mode: Mode,
+        (mode, checks_from): (Mode, Position),
         watchdog: Watchdog,
     ) -> Self {
         let (net, params, witness) = (&node.net, &node.genesis.params, &watchdog.witness);
 
         let (decoded, log) = mpsc::channel(QUEUE);
         let feed = witness.follow_log(head.manifest.end());
-        let (gather_time, committed) = (longest_gather(params), watchdog.committed_end());
-        tokio::spawn(decode_log(feed, mode, gather_time, committed, decoded));
+        tokio::spawn(decode_log(feed, mode, longest_gather(params), checks_from, decoded));
 
         let (updates, ledger) = mpsc::channel(QUEUE);
         let guard = (fate == Fate::InFlight).then(|| Guard::new(&head.proposal()));

@@ -17,7 +17,7 @@ use super::checkpoints::Offered;
 use super::snapshot::{self, GetSnapshot, Wanted};
 use super::store::{self, Offer, Store};
 use super::watchdog::{Watchdog, ask};
-use super::{Checkpoints, Fate, Inputs};
+use super::{Checkpoints, Fate, Inputs, missed};
 
 /// A node that is further behind than this many records looks for a snapshot.
 const LONGEST_REPLAY: u64 = 300_000;
@@ -85,11 +85,13 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
     let mut watchdog = Watchdog::spawn(node, known.as_ref());
     if let Some(wanted) = wanted_snapshot(node, &mut watchdog, &head, &store, latest).await {
         node.health.set("waitingFor", "a snapshot");
-        if let Some(block) = snapshot::fetch(&node.net, &node.genesis.params, &wanted).await {
+        if let Some(block) = missed::fetch_snapshot(node, options.mode, wanted).await {
             watchdog.witness.start_from(&block);
             (head, store, provisional) = (block, store.without_base(), None);
         }
     }
+    let checks_from =
+        missed::first_to_check(node, options.mode, &head, watchdog.committed_end()).await;
     node.health.set("waitingFor", ());
     tracing::info!(number = head.header.number, position = %head.manifest.end(), "following");
 
@@ -103,7 +105,7 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
     let offer = Offer { block: head.clone(), committed, note: note.clone() };
     let last = node.health.drain().hold_last("its last checkpoint");
     let checkpoints = Checkpoints::spawn(store, offer, block_interval, last);
-    let inputs = Inputs::spawn(node, &head, fate, options.mode, watchdog);
+    let inputs = Inputs::spawn(node, &head, fate, (options.mode, checks_from), watchdog);
     serve_once_committed(node, inputs.fate_of_start(), checkpoints.offered());
     Ok(Follower { head, note, inputs, checkpoints })
 }

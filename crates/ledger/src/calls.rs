@@ -18,6 +18,7 @@ use metrics::counter;
 use tokio::sync::Mutex;
 
 use crate::{
+    participants::participant_of,
     reader::Reader,
     rules::{
         Command, GenesisConfig, Ledger, extension_size, has_only_new_ids, read_context,
@@ -40,10 +41,9 @@ pub fn serve(
     let server = Server { replica, genesis_config, extending: Arc::default() };
     let this = server.clone();
     net.handle(move |caller: Caller, call: ExtendHolds| this.clone().extend(caller, call));
-    let (this, topology) = (server.clone(), net.watch_topology());
+    let (this, asked) = (server.clone(), net.clone());
     net.handle(move |caller: Caller, call: Object| {
-        let verifier = topology.borrow().node(&caller.name).cloned();
-        this.clone().object(verifier.and_then(|verifier| verifier.participant), call)
+        this.clone().object(participant_of(&asked, &caller), call)
     });
     let this = server.clone();
     net.handle(move |_: Caller, _: ProvingLate| this.clone().submit(Command::ProvingLate));
@@ -246,7 +246,7 @@ pub async fn commit(
             let examined = context.examine(genesis_config.params(), &submission)?;
             replica.read(|ledger, tables| {
                 let is_new = !ledger.has_committed(&submission.header, tables);
-                is_new.then(|| ledger.admit(examined, &submission.legs)).transpose()
+                is_new.then(|| ledger.admit(examined, &submission.legs, tables)).transpose()
             })
         };
         Ok(blocking(examine).await)

@@ -27,6 +27,7 @@ pub mod backup;
 mod calls;
 mod feed;
 mod node;
+mod participants;
 mod reader;
 mod retention;
 pub mod rules;

@@ -12,7 +12,7 @@ use metrics::gauge;
 use tokio::time::sleep;
 
 use crate::{
-    api, backup, calls, feed,
+    api, backup, calls, feed, participants,
     reader::Reader,
     retention::{LedgerOwner, migrate},
     rules::{Command, GenesisConfig, Ledger},
@@ -39,6 +39,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let reader = Arc::new(Reader::new(replica.clone(), reads.map(|(archive, _)| archive)));
 
     calls::serve(&node.net, &replica, &genesis_config, &reader);
+    participants::serve(&node.net, &replica);
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
         let banks = threads::pool("banks", BANK_THREADS)?;
@@ -91,7 +92,7 @@ async fn keep_time(replica: &Replica<Ledger>) -> ! {
 
 async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
     let watched = replica.status();
-    let mut barred = BTreeSet::new();
+    let (mut barred, mut mandates) = (BTreeSet::new(), participants::Reporter::default());
     loop {
         let in_touch = watched.borrow().in_touch;
         let (head, open, held) = replica
@@ -112,6 +113,7 @@ async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
         let confirmers =
             replica.read(|ledger, _| Vec::from_iter(ledger.confirmers().keys().cloned()));
         health.set("confirmers", confirmers);
+        mandates.report(replica, health);
         let heartbeat = replica.read(|ledger, _| ledger.heartbeat());
         health.set("versionInForce", heartbeat.protocol_version);
         health.set("activeVersion", heartbeat.active_version);

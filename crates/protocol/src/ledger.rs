@@ -64,6 +64,10 @@ pub enum Rejection {
     LegFailed { index: u32, reason: Reason },
     #[error("the hold list does not start with this block")]
     NotHeld,
+    #[error("over two thirds of the participants must confirm for themselves")]
+    TooFewOwnConfirmations,
+    #[error("{participant} has sealed another block at this height, so its mandate does not apply")]
+    Dissent { participant: String },
 }
 
 /// Reads the head, linearizably.
@@ -78,6 +82,7 @@ call!(GetConfirmers => BTreeMap<String, PublicKey>, "/ledger/GetConfirmers", Rol
 
 /// Names one restore or forced recovery of the ledger, as its [`Heartbeat`] does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Recovery {
     pub generation: u64,
     pub forced_s: u64,
@@ -204,7 +209,7 @@ pub struct Heartbeat {
     pub holds: HoldPoint,
     /// The builder that last extended the hold list, unless it has been barred.
     pub lead: Option<NodeTag>,
-    /// Rises whenever the confirming participants change.
+    /// Rises whenever the confirming participants, their keys or their mandates change.
     pub confirmers_epoch: u64,
     /// Rises only when the ledger is deliberately restored.
     pub generation: u64,
@@ -220,6 +225,9 @@ pub struct Heartbeat {
     pub first_v2_block: Option<u64>,
     /// The version that has been activated. Blocks follow it from the next that opens.
     pub active_version: u32,
+    /// Whether any participant has ever signed a mandate or a key. Until then nobody asks about them.
+    #[serde(default)]
+    pub may_have_mandates: bool,
 }
 
 /// Differs whenever the confirming participants may. The epoch alone can repeat after a recovery.

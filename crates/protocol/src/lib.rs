@@ -29,6 +29,7 @@ mod keys;
 pub mod ledger;
 mod leg;
 pub mod log;
+pub mod mandates;
 mod manifest;
 pub mod money;
 pub mod payout;

@@ -16,8 +16,7 @@ pub struct BlockResult {
     pub payout: Option<Payout>,
     /// The included transactions in order, and then the refusals in order.
     pub outcomes: Vec<Outcome>,
-    /// The block's changes to the state, in the state's own format. A node that keeps no past state
-    /// leaves them out.
+    /// Always `None`. Release 0.3.0 cannot read a result without the field.
     pub state_diff: Option<Bytes>,
 }
 

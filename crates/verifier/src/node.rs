@@ -14,6 +14,7 @@ use kestrel_node::Node;
 use kestrel_protocol::holds::Object;
 use kestrel_protocol::ledger::{ConfirmersVersion, Heartbeat};
 use kestrel_protocol::log::CheckLog;
+use kestrel_protocol::mandates::RecordSeals;
 use kestrel_protocol::proving::Confirm;
 use kestrel_protocol::{NodeTag, Params, Position, Role};
 use parking_lot::{Mutex, RwLock};
@@ -24,7 +25,7 @@ use crate::effort::Effort;
 use crate::provisional;
 use crate::standby::{Progress, Standby};
 use crate::twin::{self, Watcher};
-use crate::{Report, Reporter, Verifier};
+use crate::{Report, Reporter, SealRecorder, Verifier, false_block};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_TURN: Duration = Duration::from_secs(1);
@@ -153,9 +154,14 @@ async fn derive(
     let (mut turns, mut reporter, started) = (turns(&node), Reporter::default(), Instant::now());
     on_own_thread(async move {
         let (mut has_turn, mut is_ready, mut effort) = (false, false, Effort::new());
+        let recorder = Arc::new(Mutex::new(SealRecorder::default()));
         loop {
-            for report in reporter.reports(started.elapsed().as_millis() as u64, &chain) {
+            let now_ms = started.elapsed().as_millis() as u64;
+            for report in reporter.reports(now_ms, &chain) {
                 tokio::spawn(send(node.net.clone(), report, chain.ledger().log_forced_s));
+            }
+            if let Some(call) = recorder.lock().due(now_ms, &chain) {
+                tokio::spawn(record(node.net.clone(), call, recorder.clone(), started));
             }
             // A commit is applied at once, since the log waits behind it.
             has_turn |= !chain.has_capacity() || !inputs.has_caught_up(&chain);
@@ -171,7 +177,12 @@ async fn derive(
                     }
                 }
             }
-            for event in chain.advance()? {
+            let events = chain.advance().inspect_err(|diverged| {
+                false_block(diverged, chain.ledger())
+                    .into_iter()
+                    .for_each(|it| node.health.raise(it));
+            });
+            for event in events? {
                 match event {
                     Event::Proposed(block) => effort.on_sealed(block.header.number),
                     Event::Finalized(block) => {
@@ -216,6 +227,12 @@ async fn send(net: Net, report: Report, log_forced_s: Option<u64>) {
     if let Err(error) = sent {
         tracing::warn!(%error, "a report did not arrive, and will be made again");
     }
+}
+
+async fn record(net: Net, call: RecordSeals, recorder: Arc<Mutex<SealRecorder>>, started: Instant) {
+    let reply = net.group(Role::Ledger).call(&call, REPORT_TIMEOUT).await;
+    let reply = reply.inspect_err(|error| tracing::warn!(%error, "cannot record a seal yet"));
+    recorder.lock().on_reply(started.elapsed().as_millis() as u64, reply.ok());
 }
 
 /// An entry for records that the log has since lost is no lie. Harrowgate drops it as soon as it hears

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 
 use kestrel_chain::{Block, Chain};
 use kestrel_protocol::ledger::{ConfirmersVersion, Rejection, Verdict};
+use kestrel_protocol::mandates::Tally;
 use kestrel_protocol::proving::{Confirm, Unconfirmed};
-use kestrel_protocol::{BlockHash, Confirmation, Proof, PublicKey, Submission};
+use kestrel_protocol::{BlockHash, Confirmation, Proof, Submission};
 
+use super::presence::Presence;
 use super::retry::Retry;
-use super::{Request, WaitingFor};
+use super::{Confirmers, Request, WaitingFor};
 
 const RETRY_MS: u64 = 100;
 /// How long to wait for the feed to show a commit, or why there was none, before submitting again.
@@ -20,14 +22,25 @@ struct Gathering {
     confirmations: BTreeMap<String, Confirmation>,
     /// By verifier.
     asks: BTreeMap<String, Retry>,
+    /// Since when the mandates have covered all the rest.
+    covered_since_ms: Option<u64>,
+    /// Harrowgate last rejected the block for this participant's dissent.
+    dissenter: Option<String>,
     submit: Retry,
+}
+
+impl Gathering {
+    fn tally<'a>(&self, Confirmers { keys, covers }: &'a Confirmers) -> Tally<'a> {
+        Tally::new(keys.keys(), covers, |name| self.confirmations.contains_key(name))
+    }
 }
 
 pub struct Committer {
     chain_id: u64,
     /// Each verifier's participant.
     verifiers: BTreeMap<String, String>,
-    confirmers: BTreeMap<String, PublicKey>,
+    presence: Presence,
+    confirmers: Confirmers,
     /// The epoch that `confirmers` is at least as new as; `None` until they are read.
     confirmers_epoch: Option<ConfirmersVersion>,
     read_confirmers: Retry,
@@ -40,7 +53,8 @@ impl Committer {
         Self {
             chain_id,
             verifiers: BTreeMap::new(),
-            confirmers: BTreeMap::new(),
+            presence: Presence::default(),
+            confirmers: Confirmers::default(),
             confirmers_epoch: None,
             read_confirmers: Retry::default(),
             blocks: BTreeMap::new(),
@@ -49,6 +63,7 @@ impl Committer {
 
     pub fn set_verifiers(&mut self, verifiers: &BTreeMap<String, String>) {
         self.verifiers.clone_from(verifiers);
+        self.presence.keep_only(verifiers);
     }
 
     /// Forgets blocks that are committed or dead, and keeps the list of confirmers current.
@@ -56,7 +71,8 @@ impl Committer {
         self.blocks.retain(|hash, _| chain.uncommitted_block(*hash).is_some());
         let epoch = chain.ledger().confirmers_version();
         if self.confirmers_epoch != Some(epoch) && self.read_confirmers.start(now_ms) {
-            out.push(Request::Confirmers { epoch });
+            let with_mandates = chain.ledger().may_have_mandates;
+            out.push(Request::Confirmers { epoch, with_mandates });
         }
     }
 
@@ -66,10 +82,12 @@ impl Committer {
             proof,
             confirmations: BTreeMap::new(),
             asks: BTreeMap::new(),
+            covered_since_ms: None,
+            dissenter: None,
             submit: Retry::default(),
         });
         for (verifier, participant) in &self.verifiers {
-            let is_needed = self.confirmers.contains_key(participant)
+            let is_needed = self.confirmers.keys.contains_key(participant)
                 && !gathering.confirmations.contains_key(participant);
             if is_needed && gathering.asks.entry(verifier.clone()).or_default().start(now_ms) {
                 let call = Confirm { block, proof: gathering.proof };
@@ -78,12 +96,18 @@ impl Committer {
         }
     }
 
-    /// Submits the head's child once every participant has confirmed it.
-    pub fn submit(&mut self, now_ms: u64, block: &Block) -> Option<Request> {
+    /// Submits the head's child once every participant has confirmed it, or has a mandate that is met
+    /// and is not worth waiting for.
+    pub fn submit(&mut self, now_ms: u64, block: &Block, round_trip_ms: u64) -> Option<Request> {
         let gathering = self.blocks.get_mut(&block.header.hash())?;
-        let is_confirmed = self.confirmers_epoch.is_some()
-            && gathering.confirmations.len() == self.confirmers.len();
-        (is_confirmed && gathering.submit.start(now_ms)).then(|| {
+        let tally = gathering.tally(&self.confirmers);
+        if self.confirmers_epoch.is_none() || tally.check().is_err() {
+            return None;
+        }
+        let waited_ms = now_ms - *gathering.covered_since_ms.get_or_insert(now_ms);
+        let lacking = self.verifiers.iter().filter(|(_, of)| tally.absent.contains(of));
+        let waits = self.presence.waits(lacking.map(|(name, _)| name), waited_ms, round_trip_ms);
+        (!waits && gathering.submit.start(now_ms)).then(|| {
             Request::Submit(Box::new(Submission {
                 header: block.header.clone(),
                 manifest: block.manifest.clone(),
@@ -97,23 +121,30 @@ impl Committer {
 
     pub fn waiting_for(&self, block: BlockHash) -> WaitingFor {
         let Some(gathering) = self.blocks.get(&block) else { return WaitingFor::Commit };
-        let missing = self.confirmers.keys().filter(|p| !gathering.confirmations.contains_key(*p));
-        let missing: Vec<_> = missing.cloned().collect();
-        if missing.is_empty() { WaitingFor::Commit } else { WaitingFor::Confirmations(missing) }
+        let tally = gathering.tally(&self.confirmers);
+        match (gathering.dissenter.as_ref().filter(|it| tally.absent.contains(it)), tally.awaited())
+        {
+            (Some(dissenter), _) => WaitingFor::Dissenter(dissenter.clone()),
+            (None, []) => WaitingFor::Commit,
+            (None, awaited) => {
+                WaitingFor::Confirmations(awaited.iter().copied().cloned().collect())
+            }
+        }
     }
 
     pub fn on_confirmers(
         &mut self,
         now_ms: u64,
         epoch: ConfirmersVersion,
-        confirmers: Option<BTreeMap<String, PublicKey>>,
+        confirmers: Option<Confirmers>,
     ) {
         let Some(confirmers) = confirmers else {
             return self.read_confirmers.fail(now_ms, RETRY_MS);
         };
         self.read_confirmers.succeed();
         for gathering in self.blocks.values_mut() {
-            let has_same_key = |name: &String| confirmers.get(name) == self.confirmers.get(name);
+            let has_same_key =
+                |name: &String| confirmers.keys.get(name) == self.confirmers.keys.get(name);
             gathering.confirmations.retain(|name, _| has_same_key(name));
         }
         self.confirmers = confirmers;
@@ -127,26 +158,38 @@ impl Committer {
         block: BlockHash,
         answer: Option<Result<Confirmation, Unconfirmed>>,
     ) {
-        let Some(gathering) = self.blocks.get_mut(&block) else { return };
-        gathering.asks.entry(verifier.to_owned()).or_default().fail(now_ms, RETRY_MS);
-        let Some(Ok(confirmation)) = answer else { return };
+        let mut gathering = self.blocks.get_mut(&block);
+        if let Some(gathering) = &mut gathering {
+            gathering.asks.entry(verifier.to_owned()).or_default().fail(now_ms, RETRY_MS);
+        }
+        let Some(answer) = answer else { return self.presence.on_silence(verifier) };
+        let Ok(confirmation) = answer else { return };
         let participant = &confirmation.participant;
+        let lacking = gathering.filter(|it| !it.confirmations.contains_key(participant));
         let is_good = |key| confirmation.confirms(self.chain_id, block, key);
-        if !gathering.confirmations.contains_key(participant)
-            && self.confirmers.get(participant).is_some_and(is_good)
+        if (lacking.is_some() || self.presence.is_absent(verifier))
+            && self.confirmers.keys.get(participant).is_some_and(is_good)
         {
-            gathering.confirmations.insert(participant.clone(), confirmation);
+            self.presence.on_confirmation(verifier);
+            if let Some(gathering) = lacking {
+                gathering.confirmations.insert(participant.clone(), confirmation);
+            }
         }
     }
 
     pub fn on_verdict(&mut self, now_ms: u64, block: BlockHash, verdict: Option<&Verdict>) {
         if let Some(Verdict::Rejected(
-            Rejection::MissingConfirmation { .. } | Rejection::ForeignConfirmation { .. },
+            Rejection::MissingConfirmation { .. }
+            | Rejection::ForeignConfirmation { .. }
+            | Rejection::TooFewOwnConfirmations,
         )) = verdict
         {
             self.confirmers_epoch = None;
         }
         if let Some(gathering) = self.blocks.get_mut(&block) {
+            if let Some(Verdict::Rejected(Rejection::Dissent { participant })) = verdict {
+                gathering.dissenter = Some(participant.clone());
+            }
             let delay_ms = if verdict.is_some() { RESUBMIT_MS } else { RETRY_MS };
             gathering.submit.fail(now_ms, delay_ms);
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use kestrel_protocol::holds::{ExtendHolds, Extended};
 use kestrel_protocol::judge::{GetSettledIds, SettledIds};
 use kestrel_protocol::ledger::{ConfirmersVersion, Verdict};
+use kestrel_protocol::mandates::Covers;
 use kestrel_protocol::proving::{Cancel, Confirm, Prove, Proving, Unconfirmed};
 use kestrel_protocol::{BlockHash, Confirmation, PublicKey, Submission};
 
@@ -23,6 +24,13 @@ pub struct Peers {
     pub provers: BTreeMap<String, Place>,
     /// Each verifier's participant.
     pub verifiers: BTreeMap<String, String>,
+}
+
+/// Who must confirm a block, and who may stand in for them.
+#[derive(Clone, Debug, Default)]
+pub struct Confirmers {
+    pub keys: BTreeMap<String, PublicKey>,
+    pub covers: Covers,
 }
 
 /// Where a prover runs.
@@ -51,6 +59,7 @@ pub enum Request {
     /// Reads the confirming participants, as of this epoch or later.
     Confirmers {
         epoch: ConfirmersVersion,
+        with_mandates: bool,
     },
     Confirm {
         verifier: String,
@@ -81,7 +90,7 @@ pub enum Reply {
     },
     Confirmers {
         epoch: ConfirmersVersion,
-        confirmers: Option<BTreeMap<String, PublicKey>>,
+        confirmers: Option<Confirmers>,
     },
     Confirmed {
         verifier: String,
@@ -119,7 +128,7 @@ impl Request {
                 Reply::Pinged { builder: builder.clone(), is_answered: false }
             }
             Self::Job { prover } => Reply::Job { prover: prover.clone(), answer: None },
-            Self::Confirmers { epoch } => Reply::Confirmers { epoch: *epoch, confirmers: None },
+            Self::Confirmers { epoch, .. } => Reply::Confirmers { epoch: *epoch, confirmers: None },
             Self::Confirm { verifier, call } => {
                 Reply::Confirmed { verifier: verifier.clone(), block: call.block, answer: None }
             }
@@ -143,6 +152,8 @@ pub enum WaitingFor {
     FreeProver,
     Proof,
     Confirmations(Vec<String>),
+    /// This participant has sealed another block, so its mandate does not cover this one.
+    Dissenter(String),
     Commit,
     LiftedBar,
 }
@@ -160,6 +171,9 @@ impl std::fmt::Display for WaitingFor {
             Self::FreeProver => f.write_str("a free prover"),
             Self::Proof => f.write_str("a proof"),
             Self::Confirmations(from) => write!(f, "confirmation by {}", from.join(", ")),
+            Self::Dissenter(name) => {
+                write!(f, "confirmation by {name}, which has derived another block")
+            }
             Self::Commit => f.write_str("Harrowgate to commit"),
             Self::LiftedBar => f.write_str(
                 "the operator to lift its bar, which it got for a false entry of the hold list",

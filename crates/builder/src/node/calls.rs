@@ -7,9 +7,10 @@ use kestrel_node::Ping;
 use kestrel_protocol::Role;
 use kestrel_protocol::holds::{ProvingLate, Stopped};
 use kestrel_protocol::ledger::{GetConfirmers, Verdict};
+use kestrel_protocol::mandates::{Covers, GetMandates};
 use kestrel_protocol::proving::GetJob;
 
-use crate::{Reply, Request};
+use crate::{Confirmers, Reply, Request};
 
 /// Long enough for the ledger to elect a leader. The builder asks again after it.
 const GROUP_LIMIT: Duration = Duration::from_secs(3);
@@ -59,9 +60,13 @@ async fn call(net: &Net, request: Request, peer_limit: Duration) -> Result<Reply
             let work = net.peer(&prover).call(&GetJob {}, peer_limit).await?;
             Reply::Job { prover, answer: Some(work.blocks.last().copied()) }
         }
-        Request::Confirmers { epoch } => {
-            let confirmers = Some(ledger.call(&GetConfirmers, GROUP_LIMIT).await?);
-            Reply::Confirmers { epoch, confirmers }
+        Request::Confirmers { epoch, with_mandates } => {
+            let keys = ledger.call(&GetConfirmers, GROUP_LIMIT).await?;
+            let covers = match with_mandates {
+                true => ledger.call(&GetMandates {}, GROUP_LIMIT).await?.covers,
+                false => Covers::new(),
+            };
+            Reply::Confirmers { epoch, confirmers: Some(Confirmers { keys, covers }) }
         }
         Request::Confirm { verifier, call } => {
             let answer = net.peer(&verifier).call(&call, CONFIRM_LIMIT).await?;

@@ -1,6 +1,7 @@
 //! What goes wrong, and when.
 
 use kestrel_ledger::rules::{Action, BankId, Party};
+use kestrel_protocol::mandates::FEWEST_PARTICIPANTS;
 use rand::Rng;
 use rand::rngs::StdRng;
 
@@ -47,6 +48,9 @@ impl World {
         }
         if self.shape.has_forger && self.rng.random_ratio(TICK_MS as u32, 5_000) {
             self.play_forger();
+        }
+        if self.shape.participants >= FEWEST_PARTICIPANTS {
+            self.play_participants();
         }
         if !self.rng.random_ratio(TICK_MS as u32, MEAN_GAP_MS as u32) {
             return;

@@ -7,6 +7,7 @@
 //! `KESTREL_SEEDS=0..10000 cargo test -p kestrel-builder --test simulation seeds` runs a range.
 
 mod clients;
+mod coalition;
 mod faults;
 mod lies;
 mod nodes;
@@ -27,9 +28,13 @@ use world::{Shape, World};
 
 const QUICK_SEEDS: &str = "0..60";
 
-/// Runs load under random faults, heals everything, and waits for every outcome.
 fn run(seed: u64) -> World {
-    let mut world = World::new(seed, Shape::drawn(seed));
+    run_shape(seed, Shape::drawn(seed))
+}
+
+/// Runs load under random faults, heals everything, and waits for every outcome.
+fn run_shape(seed: u64, shape: Shape) -> World {
+    let mut world = World::new(seed, shape);
     world.is_chaotic = true;
     world.run_with_load(30_000);
     world.heal();
@@ -37,8 +42,8 @@ fn run(seed: u64) -> World {
     world
 }
 
-#[test]
-fn seeds_keep_every_promise_and_finish_once_faults_stop() {
+/// The result of each seed, and whether the caller chose them.
+fn run_seeds<T: Send + 'static>(run: fn(u64) -> T) -> (Vec<T>, bool) {
     let chosen = std::env::var("KESTREL_SEEDS");
     let (is_chosen, seeds) = (chosen.is_ok(), chosen.unwrap_or(QUICK_SEEDS.into()));
     let (first, end) = seeds.split_once("..").expect("KESTREL_SEEDS is FIRST..END");
@@ -48,17 +53,34 @@ fn seeds_keep_every_promise_and_finish_once_faults_stop() {
     let runs: Vec<_> = pool.install(|| {
         let run_alone = |seed| {
             let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-            thread.spawn(move || run(seed).promises.counts()).unwrap().join()
+            thread.spawn(move || run(seed)).unwrap().join()
         };
         seeds.into_par_iter().map(|seed| run_alone(seed).map_err(|_| seed)).collect()
     });
     let failed: Vec<_> = runs.iter().filter_map(|run| run.as_ref().err()).collect();
     assert!(failed.is_empty(), "failing seeds: {failed:?}");
+    (runs.into_iter().flatten().collect(), is_chosen)
+}
 
-    let total: promises::Counts = runs.into_iter().flatten().sum();
+#[test]
+fn seeds_keep_every_promise_and_finish_once_faults_stop() {
+    let (runs, is_chosen) = run_seeds(|seed| run(seed).promises.counts());
+    let total: promises::Counts = runs.into_iter().sum();
     println!("{total:?}");
     let is_covered = total.0.values().filter(|count| **count > 0).count() == Count::COUNT;
     assert!(is_covered || is_chosen, "some kind of event never happened");
+}
+
+/// These have more verifiers to run, so only every fourth seed is played.
+#[test]
+fn seeds_keep_every_promise_while_participants_with_mandates_come_and_go() {
+    let (runs, is_chosen) = run_seeds(|seed| {
+        let shape = Shape { participants: 4 + seed as usize / 4 % 4, ..Shape::drawn(seed) };
+        seed.is_multiple_of(4).then(|| run_shape(seed, shape).promises.stood_in)
+    });
+    let stood_in: usize = runs.into_iter().flatten().sum();
+    println!("{stood_in} blocks committed without some participant");
+    assert!(stood_in > 0 || is_chosen, "no mandate was ever used");
 }
 
 /// Each of these once failed. A seed tells another story whenever a node sends one message more.

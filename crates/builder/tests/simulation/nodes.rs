@@ -10,11 +10,11 @@ use kestrel_protocol::judge::FollowSources;
 use kestrel_protocol::ledger::{FollowLedger, LedgerUpdate};
 use kestrel_protocol::log::LogBatch;
 use kestrel_protocol::proving::Prove;
-use kestrel_verifier::{Reporter, Verifier};
+use kestrel_verifier::{Reporter, SealRecorder, Verifier};
 
 pub enum Process {
     Builder(Box<Builder>),
-    Verifier(Box<Chain>, Box<Verifier>, Reporter),
+    Verifier(Box<Chain>, Box<Verifier>, Reporter, SealRecorder),
     /// Follows the chain as an rpc node does.
     Observer(Box<Chain>),
     /// With the job that it works on, and when that is done.

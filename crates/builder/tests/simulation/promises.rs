@@ -36,6 +36,8 @@ pub struct Promises {
     pub observer: Observer,
     /// How many provers started on each block.
     pub proofs: BTreeMap<BlockHash, usize>,
+    /// How many blocks committed without some participant.
+    pub stood_in: usize,
     counts: Counts,
     /// A follower that checks every signature, and hears of everything at once.
     truth: (Chain, FollowLedger),
@@ -79,6 +81,7 @@ impl Promises {
             list: HoldList::default(),
             observer: Observer::default(),
             proofs: BTreeMap::new(),
+            stood_in: 0,
             counts: Counts::default(),
             accepted: BTreeSet::new(),
             decided: BTreeSet::new(),

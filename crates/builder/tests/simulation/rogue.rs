@@ -31,7 +31,7 @@ impl World {
         let call = Confirm { block: header.hash(), proof: self.stand_in.sign(&header) };
         let mut confirmations: Vec<_> = (self.nodes.iter())
             .filter_map(|node| match &node.process {
-                Some(Process::Verifier(_, verifier, _)) => verifier.confirm(&call).ok(),
+                Some(Process::Verifier(_, verifier, ..)) => verifier.confirm(&call).ok(),
                 _ => None,
             })
             .collect();

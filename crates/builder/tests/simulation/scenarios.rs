@@ -4,6 +4,7 @@ mod ends;
 mod hostile_orders;
 mod legs;
 mod lies;
+mod mandates;
 mod provers;
 mod slowness;
 mod stragglers;
@@ -34,6 +35,7 @@ fn shape(builders: usize, provers: usize) -> Shape {
     Shape {
         builders,
         provers,
+        participants: 2,
         proof_ms: (PROOF_MS, PROOF_MS),
         interval_ms: 1_000,
         hold_ms: 15_000,

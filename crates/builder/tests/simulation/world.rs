@@ -2,6 +2,7 @@
 
 mod feeds;
 mod harrowgate;
+mod mandates;
 mod network;
 mod processes;
 
@@ -30,13 +31,15 @@ pub use network::Message;
 pub const START_MS: u64 = testing::CREATED_MS + 2_000;
 pub const TICK_MS: u64 = 20;
 pub const BANKS: [&str; 3] = ["alder", "birch", "cedar"];
-const PARTICIPANTS: [&str; 2] = ["alder", "birch"];
+const PARTICIPANTS: [&str; 7] = ["alder", "birch", "cedar", "elm", "fir", "hazel", "larch"];
 /// Longer than a prover that returned garbage is left alone, and then a few proofs.
 const DRAIN_MS: u64 = 120_000;
 
 pub struct Shape {
     pub builders: usize,
     pub provers: usize,
+    /// With four or more, faults include whole participants, which give and end mandates.
+    pub participants: usize,
     pub proof_ms: (u64, u64),
     pub interval_ms: u64,
     pub hold_ms: u64,
@@ -57,6 +60,7 @@ impl Shape {
         Self {
             builders: rng.random_range(1..=4),
             provers: rng.random_range(1..=12),
+            participants: 2,
             proof_ms: (rng.random_range(500..=3_000), rng.random_range(3_000..=5_000)),
             interval_ms: *[500, 1_000, 1_000, 2_000].choose(&mut rng).unwrap(),
             has_small_blocks: rng.random_bool(0.3),
@@ -66,6 +70,10 @@ impl Shape {
             hold_ms: rng.random_range(7_000..=15_000),
             wallets: crate::clients::WALLETS,
         }
+    }
+
+    pub fn participants(&self) -> impl Iterator<Item = &'static str> + use<> {
+        PARTICIPANTS.into_iter().take(self.participants)
     }
 
     fn params(&self) -> Params {
@@ -83,7 +91,7 @@ impl Shape {
 
     fn peers(&self) -> Peers {
         let place = |n: usize| Place { machine: (n % 3).to_string(), ..Place::default() };
-        let verifiers = PARTICIPANTS.iter().flat_map(|p| [1, 2].map(|copy| (p, copy)));
+        let verifiers = self.participants().flat_map(|p| [1, 2].map(|copy| (p, copy)));
         Peers {
             builders: (0..self.builders).map(|n| format!("builder-{n}")).collect(),
             provers: (0..self.provers).map(|n| (format!("prover-{n}"), place(n))).collect(),
@@ -120,7 +128,7 @@ pub struct World {
     sent: u64,
 }
 
-fn participant_key(name: &str) -> SecretKey {
+pub fn participant_key(name: &str) -> SecretKey {
     keccak256(name).into()
 }
 
@@ -131,7 +139,7 @@ impl World {
         let (mut genesis, block) = testing::genesis_of_version(2, shape.params(), &wallets);
         genesis.banks = BANKS.map(|name| (name.to_owned(), U256::from(1000 * COIN))).into();
         genesis.confirmers =
-            PARTICIPANTS.map(|p| (p.to_owned(), participant_key(p).public())).into();
+            shape.participants().map(|p| (p.to_owned(), participant_key(p).public())).collect();
         let peers = shape.peers();
         let names = peers.builders.iter().chain(peers.provers.keys()).chain(peers.verifiers.keys());
         let names = names.cloned().chain(["observer".to_owned()]);

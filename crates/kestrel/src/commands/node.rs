@@ -103,6 +103,7 @@ async fn until_alarm(
         kestrel_follower::show_signed_head(&node);
     }
     if node.health.alarm().is_some() {
+        node.net.spawn(kestrel_verifier::keep_mandate_suspended(node.clone()));
         if is_follower {
             kestrel_follower::until_restored(&node).await;
         }
@@ -113,6 +114,7 @@ async fn until_alarm(
         _ = node.health.alarmed() => {}
     }
     let alarm = node.health.alarmed().await;
+    kestrel_verifier::suspend_mandate(&node).await;
     ensure!(Alarm::stored(&node.data_dir)?.is_some(), "{alarm}");
     Err(start_over()).context(alarm)
 }

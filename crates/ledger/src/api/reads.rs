@@ -14,7 +14,7 @@ use super::{
 };
 use crate::rules::{
     BankId, CommandError, Ledger, Party, Payee, read_context, read_parties, read_settlement,
-    read_submission,
+    read_stand_ins, read_submission,
 };
 
 impl Api {
@@ -133,12 +133,20 @@ Read::ListRequests => self.summary(fields, views::requests),
     async fn get_confirmers(&self, mut fields: Fields<'_>) -> Answer {
         let Some(number) = fields.optional("blockNumber", Fields::number)? else {
             return self.summary(fields, |ledger| {
-                views::confirmers(ledger.heartbeat().confirmers_epoch, ledger.confirmers())
+                let mandates = ledger.heartbeat().may_have_mandates.then(|| ledger.mandates());
+                let view =
+                    views::confirmers(ledger.heartbeat().confirmers_epoch, ledger.confirmers());
+                views::with_mandates(view, mandates)
             });
         };
         fields.finish()?;
-        let context = self.history(move |view, _| read_context(number, view)).await?;
-        Ok(render(&context.map(|then| views::confirmers(then.confirmers_epoch, &then.confirmers))))
+        let faced = self.history(move |view, _| {
+            let stand_ins = read_stand_ins(number, view);
+            let then = read_context(number, view)?;
+            let faced = views::confirmers(then.confirmers_epoch, &then.confirmers);
+            Some(views::with_stand_ins(faced, stand_ins))
+        });
+        Ok(render(&faced.await?))
     }
 
     async fn get_commit(&self, mut fields: Fields<'_>) -> Answer {

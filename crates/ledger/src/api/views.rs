@@ -3,7 +3,10 @@
 use std::{borrow::Cow, collections::BTreeMap};
 
 use alloy_primitives::{Address, B256};
-use kestrel_protocol::{Leg, PaymentDetails, PublicKey, Submission};
+use kestrel_protocol::{
+    Leg, PaymentDetails, PublicKey, Submission,
+    mandates::{Mandates, StandIns},
+};
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json, value::RawValue};
 
@@ -103,6 +106,26 @@ pub fn requests(ledger: &Ledger) -> Value {
 
 pub fn confirmers(epoch: u64, confirmers: &BTreeMap<String, PublicKey>) -> Value {
     json!({ "epoch": Quantity::from(epoch), "confirmers": confirmers })
+}
+
+/// A chain on which nobody has signed a mandate shows none of these fields.
+pub fn with_mandates(mut confirmers: Value, mandates: Option<Mandates>) -> Value {
+    if let Some(Mandates { covers, suspended, absences, .. }) = mandates {
+        let since = absences.into_iter().map(|(name, it)| (name, Quantity::from(it.number)));
+        confirmers["mandates"] = json!(covers);
+        confirmers["suspended"] = json!(suspended);
+        confirmers["stoodInSince"] = json!(BTreeMap::from_iter(since));
+    }
+    confirmers
+}
+
+pub fn with_stand_ins(mut confirmers: Value, stand_ins: Option<StandIns>) -> Value {
+    if let Some(stand_ins) = stand_ins {
+        let names = stand_ins.mandates.iter().map(|it| &it.signed.statement.participant);
+        confirmers["stoodInFor"] = json!(Vec::from_iter(names));
+        confirmers["signed"] = json!(stand_ins);
+    }
+    confirmers
 }
 
 pub fn bar((builder, bar): (&String, &Bar)) -> Value {

@@ -12,6 +12,7 @@ use super::{
     Command, Entry, Ledger, ValidationContext,
     filing::read_legs,
     history::{Key, Subject},
+    stand_ins::read_excuses,
     tables::{FINGERPRINTS, PROPOSALS, SUBMISSIONS},
 };
 
@@ -90,7 +91,8 @@ pub fn read_submission(number: u64, tables: &dyn ReadTables) -> Option<Submissio
 
 /// The parent and the confirming participants that a committed block faced.
 pub fn read_context(number: u64, tables: &dyn ReadTables) -> Option<ValidationContext> {
-    Key(Subject::Context, &number.to_be_bytes()).read(tables).map(|row| decode(&row))
+    let context = decode(&Key(Subject::Context, &number.to_be_bytes()).read(tables)?);
+    Some(ValidationContext { covers: read_excuses(number, tables).into(), ..context })
 }
 
 fn read_fingerprints(number: u64, tables: &dyn ReadTables) -> Option<Bytes> {

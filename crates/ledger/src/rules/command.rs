@@ -6,6 +6,7 @@ use kestrel_protocol::{
     encoding::Extensible,
     holds::{ExtendHolds, Extended, Object},
     ledger::{LogRecovery, Recovery, Verdict},
+    mandates::{Mandate, NewKey, Refusal, Seal, Signed},
 };
 use kestrel_raft::Tables;
 use kestrel_retention::Step;
@@ -68,6 +69,22 @@ pub enum Command {
     HeadLost(Recovery),
     /// Begins this protocol version, which every node has promised to support.
     Activate(Extensible<Activate>),
+    SetMandate(Box<Extensible<Signed<Mandate>>>),
+    ReplaceKey(Box<Extensible<Signed<NewKey>>>),
+    Sealed(Extensible<Sealed>),
+    Suspend(Extensible<Suspension>),
+}
+
+/// Here and in [`Suspension`], `participant` is the one that the topology lists for the calling verifier.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sealed {
+    pub participant: String,
+    pub seals: Vec<Seal>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Suspension {
+    pub participant: String,
 }
 
 impl Command {
@@ -90,6 +107,8 @@ pub enum Reply {
     Writes(Vec<Written>),
     Extend(Extended),
     Commit(Verdict),
+    /// To `SetMandate` and `ReplaceKey`.
+    Statement(Result<(), Refusal>),
 }
 
 impl Ledger {
@@ -162,6 +181,16 @@ impl Ledger {
                 self.admit_lost_head(signed_after, tables);
                 Reply::Nothing
             }
+            Command::SetMandate(signed) => Reply::Statement(self.set_mandate(&signed, tables)),
+            Command::ReplaceKey(signed) => Reply::Statement(self.replace_key(&signed, tables)),
+            Command::Sealed(sealed) => {
+                self.record_seals(&sealed.participant, &sealed.seals, tables);
+                Reply::Nothing
+            }
+            Command::Suspend(suspension) => {
+                self.suspend(&suspension.participant, tables);
+                Reply::Nothing
+            }
         }
     }
 
@@ -199,7 +228,7 @@ impl Ledger {
         if examined.is_ok() && self.has_committed(&submission.header, tables) {
             return Verdict::Committed;
         }
-        match examined.and_then(|examined| self.admit(examined, &submission.legs)) {
+        match examined.and_then(|examined| self.admit(examined, &submission.legs, tables)) {
             Ok(admitted) => {
                 self.execute(now_ms, Command::Commit(admitted.into()), tables).verdict()
             }
@@ -223,6 +252,11 @@ impl Reply {
     pub fn verdict(self) -> Verdict {
         let Self::Commit(verdict) = self else { self.mismatched() };
         verdict
+    }
+
+    pub fn stated(self) -> Result<(), Refusal> {
+        let Self::Statement(outcome) = self else { self.mismatched() };
+        outcome
     }
 
     fn mismatched(&self) -> ! {

@@ -42,6 +42,7 @@ impl Ledger {
             confirmers: self.confirmers.keys.clone(),
             confirmers_epoch: self.confirmers.epoch,
             version: Some(self.versions.head),
+            covers: self.covers().clone(),
         }
     }
 
@@ -51,8 +52,13 @@ impl Ledger {
     }
 
     /// Compares the `legs` that were examined with the list. A replica that lags may reject wrongly.
-    pub fn admit(&self, examined: Examined, legs: &[Leg]) -> Result<Admitted, Rejection> {
-        self.check(&examined)?;
+    pub fn admit(
+        &self,
+        examined: Examined,
+        legs: &[Leg],
+        tables: &dyn ReadTables,
+    ) -> Result<Admitted, Rejection> {
+        self.check(&examined, tables)?;
         self.check_backing(legs)?;
         self.check_listed(&examined.submission, legs)?;
         Ok(Admitted(examined))
@@ -69,7 +75,7 @@ impl Ledger {
         }
         let is_held =
             || self.list.reaches(manifest.holds()).then_some(()).ok_or(Rejection::NotHeld);
-        if let Err(rejection) = self.check(&examined).and_then(|()| is_held()) {
+        if let Err(rejection) = self.check(&examined, tables).and_then(|()| is_held()) {
             return Verdict::Rejected(rejection);
         }
         // Nothing can fail from here on.
@@ -92,14 +98,18 @@ impl Ledger {
     }
 
     /// Checks that what a submission was examined against still stands.
-    pub(super) fn check(&self, examined: &Examined) -> Result<(), Rejection> {
+    pub(super) fn check(
+        &self,
+        examined: &Examined,
+        tables: &dyn ReadTables,
+    ) -> Result<(), Rejection> {
         let (context, submission) = (self.context(), &examined.submission);
         // The parent's hash fixes the end and the running hash that it was examined against.
         context.check_link(submission)?;
         if examined.confirmers_epoch != context.confirmers_epoch {
             context.check_confirmations(self.params().chain_id, submission)?;
         }
-        Ok(())
+        self.check_stand_ins(submission, tables)
     }
 
     /// Checks that the list starts with this one block: its end, its denials and its legs.
@@ -175,6 +185,7 @@ impl Ledger {
         backing_before: Amount,
         tables: &mut dyn Tables,
     ) {
+        self.record_stand_ins(submission, tables);
         let (context, number) = (self.context(), submission.header.number);
         let (hash, end) = (submission.header.hash(), submission.manifest.end());
         self.head = ChainRecord { number, hash, end, running_hash: *running_hash };

@@ -4,13 +4,17 @@
 //! machine rather than in it. The machine then only has to see that their [`ValidationContext`]
 //! still stands.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use alloy_trie::{Nibbles, TrieAccount, nodes::TrieNode, proof::verify_proof};
 use kestrel_protocol::{
     BlockHash, GatewayProof, Leg, Params, Position, PublicKey, Submission, gateway,
     ledger::Rejection,
+    mandates::{Covers, Tally},
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +38,9 @@ pub struct ValidationContext {
     /// The protocol version that a new block inherits. A committed block's header vouches for its own.
     #[serde(skip)]
     pub version: Option<u32>,
+    /// The mandates in force. A committed block has a record of its own for those that it used.
+    #[serde(skip)]
+    pub covers: Arc<Covers>,
 }
 
 /// A submission that passed [`ValidationContext::examine`], without its legs.
@@ -102,11 +109,18 @@ impl ValidationContext {
                 return Err(Rejection::MissingConfirmation { participant });
             }
         }
-        match self.confirmers.keys().find(|participant| !confirmed.contains(participant)) {
-            Some(absent) => Err(Rejection::MissingConfirmation { participant: absent.clone() }),
-            None => Ok(()),
-        }
+        tally(&self.confirmers, &self.covers, submission).check()
     }
+}
+
+/// It takes the submission's confirmations to be good.
+pub(super) fn tally<'a>(
+    confirmers: &'a BTreeMap<String, PublicKey>,
+    covers: &Covers,
+    submission: &Submission,
+) -> Tally<'a> {
+    let confirmed = BTreeSet::from_iter(submission.confirmations.iter().map(|it| &it.participant));
+    Tally::new(confirmers.keys(), covers, |name| confirmed.contains(name))
 }
 
 fn proven_running_hash(state_root: B256, proof: &GatewayProof) -> Option<B256> {

@@ -31,6 +31,7 @@ impl Ledger {
             log_forced_s: self.log_forced_s(),
             protocol_version: self.child_version(),
             active_version: self.versions.active,
+            may_have_mandates: !self.standings.by_name.is_empty(),
             first_v2_block: self.is_active(2).then_some(self.versions.first_v2_block),
         }
     }

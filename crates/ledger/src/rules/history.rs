@@ -42,6 +42,10 @@ pub(super) enum Subject {
     Command,
     /// Block number and piece number → some of the legs that it settled.
     Legs,
+    /// The confirmers' epoch that it began → a participant's mandate or new key, as it was signed.
+    Statement,
+    /// Block number → who did not confirm it, and which statements allowed that.
+    StoodIn,
 }
 
 impl Subject {
@@ -53,7 +57,7 @@ impl Subject {
             Self::Context => Some(tables::BASES),
             Self::Settlement => Some(tables::SETTLED),
             Self::Command => Some(tables::COMMANDS),
-            Self::Legs => None,
+            Self::Legs | Self::Statement | Self::StoodIn => None,
         }
     }
 }

@@ -20,6 +20,7 @@ use super::{
     history::{History, Key},
     hold_list::HoldList,
     log_recovery::Fencing,
+    mandates::Standings,
     restores::Restores,
     tables,
     updates::Feed,
@@ -84,6 +85,7 @@ pub struct Ledger {
     pub(super) retired: BTreeSet<BankId>,
     pub(super) tokens: BTreeMap<B256, Party>,
     pub(super) confirmers: Confirmers,
+    pub(super) standings: Standings,
     /// By the builder's name.
     pub(super) bars: BTreeMap<String, Bar>,
 
@@ -182,6 +184,7 @@ impl Ledger {
             retired: BTreeSet::new(),
             tokens: genesis_config.tokens.clone(),
             confirmers: Confirmers { keys: genesis_config.confirmers.clone(), epoch: 0 },
+            standings: Standings::default(),
             bars: BTreeMap::new(),
             cash: Cash { backing: genesis_config.backing, accounts },
             book: Book::empty(),

@@ -7,6 +7,7 @@
 //! | `writes`, `edits`, `edit_wait`, `movements` | what banks and the operator ask for, and when it applies |
 //! | `hold_list`, `extend`, `cut_back`, `judging` | the hold list, and how it grows and shrinks |
 //! | `examine`, `commit`, `filing` | committing a block that the list starts with |
+//! | `mandates`, `stand_ins` | what participants sign for themselves, and committing without some of them |
 //! | `follow`, `sources` | what followers and builders are sent |
 //! | `allocation`, `book`, `closed` | allocations, while they are open and afterwards |
 //! | `history`, `settled`, `updates`, `blocks`, `command_id`, `screening` | what has happened, and how it is stored and looked up |
@@ -35,6 +36,7 @@ mod hold_list;
 mod judging;
 mod ledger;
 mod log_recovery;
+mod mandates;
 mod movements;
 mod policies;
 mod queries;
@@ -43,6 +45,7 @@ mod restores;
 mod screening;
 mod settled;
 mod sources;
+mod stand_ins;
 mod stored;
 mod tables;
 mod tokens;
@@ -53,7 +56,7 @@ mod writes;
 pub use allocation::{Allocation, Closure, Drawer, Payee, State};
 pub use blocks::{read_context, read_proposal, read_settled_ids, read_submission};
 pub use book::{Listed, SHARDS};
-pub use command::{Command, Entry, Reply};
+pub use command::{Command, Entry, Reply, Sealed, Suspension};
 pub use command_id::dated_command_id;
 pub use commit::Admitted;
 pub use cut_back::Bar;
@@ -65,12 +68,14 @@ pub use follow::{MAX_ENTRIES_PER_UPDATE, add_commits};
 pub use genesis_config::{GenesisConfig, GenesisConfigError, token_hash};
 pub use history::DATED_GRACE_MS;
 pub use ledger::{Account, Ledger};
+pub use mandates::Novelty;
 pub use movements::{Movement, Payment, Request, Route, Stage};
 pub use registry::{BankId, NewBank, Party, Registry, Retirement};
 pub use restores::{LAST_GENERATION, NUMBERS_PER_GENERATION, Numbering, Undone};
 pub use screening::{Screened, has_only_new_ids};
 pub use settled::{Settlement, read_parties, read_settlement};
 pub use sources::SourceFeed;
+pub use stand_ins::read_stand_ins;
 pub use tables::ROOT;
 pub use tokens::NewToken;
 pub use updates::{About, Kind, Recent, SettledLeg, Update};

@@ -225,6 +225,7 @@ impl Ledger {
         self.leave_v1(tables);
         // A hold may be for a bank that was frozen later. The blocks in flight are made afresh.
         self.abandon_blocks(0, tables);
+        self.end_every_mandate(tables);
         if self.is_active(3) {
             // What was lost may include a recovery of the log, or the log may be about to have one.
             (self.fencing.log_forced_s, self.restores.review_began_ms) = (None, None);

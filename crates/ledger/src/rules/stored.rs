@@ -143,6 +143,7 @@ impl Ledger {
         if let Some(row) = read::<Extensible<RequestsRow>>(REQUESTS_ROW, tables) {
             self.requests.clone_from(&row.waiting);
         }
+        self.read_standings(tables);
     }
 
     pub(super) fn write_rows(&mut self, tables: &mut dyn Tables) {

@@ -9,7 +9,7 @@ use super::{CommandError, Done, Kind, Ledger, Outcome, Party, tables::ROOT};
 
 /// Each old token is a row for ever, and each new one gets a fresh share of a replica.
 pub(super) const OWN_ROTATIONS_PER_DAY: u32 = 24;
-const DAY_MS: u64 = 86_400_000;
+pub(super) const DAY_MS: u64 = 86_400_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewToken {

@@ -52,6 +52,9 @@ pub enum Kind {
     PayInRequested,
     PayOutRequested,
     RequestCancelled,
+    MandateGiven,
+    MandateEnded,
+    MandateSuspended,
 }
 
 /// The ID of the leg that an update reports as settled, and its block's number. The first two

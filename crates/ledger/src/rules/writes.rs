@@ -434,9 +434,7 @@ impl Ledger {
             (Some(key), _) => confirmers.insert(name.to_owned(), *key),
         };
         if old.as_ref() != key {
-            self.confirmers.epoch += 1;
-            let about = About::Confirmer(name.to_owned());
-            self.tell(Party::Operator, Kind::ConfirmersChanged, 0, about, tables);
+            self.on_confirmer_set(name, tables);
         }
         Ok(Done::Confirmers(self.confirmers.epoch))
     }

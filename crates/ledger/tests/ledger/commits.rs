@@ -233,7 +233,7 @@ fn what_changes_between_examining_and_applying_is_noticed() {
         let submission = world.builder.first_block();
         let context = world.ledger.context_for(&submission.header, &world.tables);
         let examined = context.examine(world.genesis_config.params(), &submission).unwrap();
-        let admitted = world.ledger.admit(examined, &submission.legs).unwrap();
+        let admitted = world.ledger.admit(examined, &submission.legs, &world.tables).unwrap();
         change(&mut world);
         world.execute(Command::Commit(admitted.into()))
     };

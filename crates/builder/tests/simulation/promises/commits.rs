@@ -45,6 +45,7 @@ impl Promises {
         self.check_settlements(submission, before, ledger);
         self.check_outcomes(&block);
         self.check_time(&parent, &block, &steps);
+        self.stood_in += usize::from(submission.confirmations.len() < before.0.confirmers().len());
         self.counts.add(Count::Blocks, 1);
         self.counts.add(Count::Proofs, self.proofs.get(&block.hash()).copied().unwrap_or(0));
         self.committed.push(Arc::new(block));

@@ -1,7 +1,7 @@
 //! The messages between nodes, and what each does when it arrives.
 
 use alloy_primitives::keccak256;
-use kestrel_builder::{Prover, Reply, Request};
+use kestrel_builder::{Confirmers, Prover, Reply, Request};
 use kestrel_ledger::rules::read_settled_ids;
 use kestrel_log::Command;
 use kestrel_protocol::Role;
@@ -10,6 +10,7 @@ use kestrel_protocol::holds::Object;
 use kestrel_protocol::judge::SourceBatch;
 use kestrel_protocol::ledger::LedgerUpdate;
 use kestrel_protocol::log::{Append, Appended, ControlRecord, LogBatch, SignedTx};
+use kestrel_protocol::mandates::Seal;
 use rand::Rng;
 
 use super::World;
@@ -60,6 +61,16 @@ pub enum Message {
     Object {
         from: usize,
         call: Object,
+    },
+    Seals {
+        from: usize,
+        life: u32,
+        seals: Vec<Seal>,
+    },
+    SealsRecorded {
+        to: usize,
+        life: u32,
+        has_mandate: Option<bool>,
     },
 }
 
@@ -116,19 +127,25 @@ impl World {
         let end = match message {
             Message::Request { from, .. }
             | Message::Publish { from, .. }
+            | Message::Seals { from, .. }
             | Message::Object { from, .. } => from,
             Message::Reply { to, .. }
             | Message::Log { to, .. }
             | Message::Ledger { to, .. }
+            | Message::SealsRecorded { to, .. }
             | Message::Sources { to, .. } => to,
             Message::Transaction { .. } => return 0,
         };
-        let pinged = |node: &&Node| match message {
+        let called = |node: &&Node| match message {
             Message::Request { request: Request::Ping { builder }, .. }
             | Message::Reply { reply: Reply::Pinged { builder, .. }, .. } => *builder == node.name,
+            Message::Request { request: Request::Confirm { verifier, .. }, .. }
+            | Message::Reply { reply: Reply::Confirmed { verifier, .. }, .. } => {
+                *verifier == node.name
+            }
             _ => false,
         };
-        self.nodes[*end].link_ms + self.nodes.iter().find(pinged).map_or(0, |node| node.link_ms)
+        self.nodes[*end].link_ms + self.nodes.iter().find(called).map_or(0, |node| node.link_ms)
     }
 
     pub(super) fn deliver(&mut self, message: Message) {
@@ -136,6 +153,7 @@ impl World {
         if let Message::Reply { to, life, .. }
         | Message::Log { to, life, .. }
         | Message::Ledger { to, life, .. }
+        | Message::SealsRecorded { to, life, .. }
         | Message::Sources { to, life, .. } = message
         {
             let node = &self.nodes[to];
@@ -183,6 +201,10 @@ impl World {
                 self.object(&participant, call);
             }
             Message::Object { .. } => {}
+            Message::Seals { from, life, seals } => self.take_seals(from, life, seals),
+            Message::SealsRecorded { to, has_mandate, .. } => {
+                self.take_seals_reply(to, has_mandate)
+            }
         }
     }
 
@@ -231,12 +253,12 @@ impl World {
                 ledger_is_up?;
                 Reply::SettledIds(Some(read_settled_ids(call, &self.ledger.tables)))
             }
-            Request::Confirmers { epoch } => {
+            Request::Confirmers { epoch, with_mandates } => {
                 ledger_is_up?;
-                Reply::Confirmers {
-                    epoch,
-                    confirmers: Some(self.ledger.machine.confirmers().clone()),
-                }
+                let keys = self.ledger.machine.confirmers().clone();
+                let covers = with_mandates.then(|| self.ledger.machine.mandates().covers);
+                let confirmers = Confirmers { keys, covers: covers.unwrap_or_default() };
+                Reply::Confirmers { epoch, confirmers: Some(confirmers) }
             }
             Request::Submit(submission) => {
                 ledger_is_up?;
@@ -244,7 +266,7 @@ impl World {
                 Reply::Submitted { block, verdict: Some(self.submit(*submission)) }
             }
             Request::Confirm { verifier, call } => {
-                let Process::Verifier(_, signer, _) = self.reach(&verifier)? else { return None };
+                let Process::Verifier(_, signer, ..) = self.reach(&verifier)? else { return None };
                 Reply::Confirmed {
                     answer: Some(signer.confirm(&call)),
                     verifier,

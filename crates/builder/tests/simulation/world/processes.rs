@@ -31,7 +31,12 @@ impl World {
             Process::Builder(Builder::new(chain, settled, settings, &self.peers).into())
         } else if let Some(participant) = self.peers.verifiers.get(&node.name) {
             let verifier = Verifier::new(participant.clone(), participant_key(participant));
-            Process::Verifier(chain.into(), verifier.into(), Reporter::default())
+            Process::Verifier(
+                chain.into(),
+                verifier.into(),
+                Reporter::default(),
+                Default::default(),
+            )
         } else if self.peers.provers.contains_key(&node.name) {
             Process::Prover(Prover::default(), None)
         } else {
@@ -43,6 +48,7 @@ impl World {
     pub(super) fn step(&mut self, index: usize) {
         let (node, now_ms) = (&mut self.nodes[index], self.now_ms);
         let (mut requests, mut events, mut messages) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut seals, life) = (None, node.life);
         // A real node takes inputs between any two steps of its work.
         let most_steps = if self.is_chaotic && self.rng.random_bool(0.5) { 1 } else { usize::MAX };
         let publish = |role, records| Message::Publish { from: index, role, records };
@@ -66,11 +72,13 @@ impl World {
                     }
                 }
             }
-            Some(Process::Verifier(chain, verifier, reporter)) => {
+            Some(Process::Verifier(chain, verifier, reporter, recorder)) => {
                 if chain.has_work() {
                     events = advance(chain, most_steps);
                     verifier.learn(chain);
                 }
+                // It must get one reply, so it is neither lost nor copied here.
+                seals = recorder.due(now_ms, chain).map(|call| call.seals);
                 messages.extend(reporter.reports(now_ms, chain).into_iter().map(|report| {
                     match report {
                         Report::Forged(call) => publish(Role::Verifier, call.0),
@@ -109,6 +117,10 @@ impl World {
             } else if !self.is_chaotic || self.rng.random_bool(0.5) {
                 self.send_after(cut_off_ms.min(PUBLISH_LIMIT_MS), message);
             }
+        }
+        if let Some(seals) = seals {
+            let delay_ms = cut_off_ms + self.weather.delay_ms(now_ms, &mut self.rng);
+            self.send_after(delay_ms, Message::Seals { from: index, life, seals });
         }
         requests.into_iter().for_each(|request| self.request(index, request));
     }

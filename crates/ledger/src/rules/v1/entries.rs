@@ -223,8 +223,9 @@ impl Ledger {
             (submission.legs.clone(), submission.header.number, submission.manifest.end);
         let submission = submission.into();
         let examined = crate::rules::Examined { submission, running_hash, confirmers_epoch };
-        let checked =
-            self.check(&examined).and_then(|()| self.check_backing(&examined.submission.legs));
+        let checked = self
+            .check(&examined, tables)
+            .and_then(|()| self.check_backing(&examined.submission.legs));
         if checked.is_err() || self.test_v1(&legs, tables).is_err() {
             return;
         }
