@@ -172,6 +172,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [slow-commands](slow-commands.md) | Which commands are slowest, and why the audit keeps its own check of signatures. | |
 | [a-second-officer](a-second-officer.md) | An approver from genesis agrees to each pay-in and pay-out, and the audit reads all statements up to one moment. | |
 | [epochs](epochs.md) | The archive records each restore and forced recovery as an epoch, and a command stops only the epochs that it names. | |
+| [copies-and-late-epochs](copies-and-late-epochs.md) | A nonce in the log tells it from copies of its disks, and a forced log records where it left its parent. | |
 | [naming-what-an-epoch-replaces](naming-what-an-epoch-replaces.md) | `--replace` is optional, and a claim without it stops nobody. | |
 | [drills-and-old-copies](drills-and-old-copies.md) | A drill is a reserved generation, and `--not-before` allows no slack. | |
 | [manifests](manifests.md) | A restore reads the newest head of a tree of pages, and lists only what came after it. | |

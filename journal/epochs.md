@@ -68,8 +68,7 @@ operator's files are current, or the archive keeps some object of each epoch: if
 | With both groups halted in different epochs, `recover` forced the ledger and then refused the log. | It checks both first, and prints one flag. |
 | Hosts of 0.3.0 ignore an epoch that replaces them, and `status` passed. | A leader reports another history that has grown between two of its readings, which are 30 looks apart. On overloaded cores that had not happened after 49 s. |
 
-Three of its findings are open. Copies of a log's folders that run beside the originals have the same history, so no epoch can stop one of the two. A log that is forced while the archive is away records no parent, so a restore asks for `--history` until `bootstrap --replace` is run.
-And in a new, empty archive the leaders number their epochs from 1 again, so `bootstrap` can take it for an old copy, and needs `--accept-loss`.
+Its other findings have [an entry of their own](copies-and-late-epochs.md).
 
 ## What was deleted, and what was not
 

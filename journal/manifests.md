@@ -46,8 +46,6 @@ Only the last was built. The figures of the others are computed, for a year of 5
 
 A lost piece of the open segment, or of the ledger's entries, still costs what follows it, since later commands cannot be applied without it. The running leader replaces such a piece, and a restore reports the loss.
 
-Only a running leader moves to another branch. So if the log dies, and a copy of its disks from within the same segment then runs and seals that segment, the dead log's last pieces are not read.
-
 ## Measured
 
 All runs shared a 32-core virtual machine whose load average was 150 to 400, on four to eight of its cores. Each figure is one run, so only large differences mean anything.

@@ -129,7 +129,7 @@ impl ChainArchive {
 async fn read_past(chain: &Archive) -> Result<Past, Error> {
     // The epochs come second, so that they include that of any history which is found.
     let extents = kestrel_ledger::backup::extents(chain.clone()).await?;
-    Ok(Past { epochs: epochs::read(&epochs::epochs_archive(chain)).await?, extents })
+    Ok(Past::new(epochs::read(&epochs::epochs_archive(chain)).await?, extents))
 }
 
 impl Archived {

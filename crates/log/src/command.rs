@@ -9,7 +9,7 @@ use kestrel_protocol::{
     log::{Append, ControlRecord, FenceMark, MAX_FORGED},
     v1::ControlRecord as V1ControlRecord,
 };
-use kestrel_retention::{Segment, Step};
+use kestrel_retention::{Segment, Step, epochs::Declare};
 use serde::{Deserialize, Serialize};
 
 use crate::v1;
@@ -49,6 +49,8 @@ pub enum Request {
     Expand(Vec<Segment>),
     /// Begins this protocol version, which every node has promised to support.
     Activate(Extensible<Activate>),
+    /// Tells this log from copies of its disks.
+    Declare(Extensible<Declare>),
 }
 
 /// An append that is void once the log's clock has passed `by_ms`.

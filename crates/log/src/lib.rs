@@ -30,6 +30,7 @@
 use kestrel_virtual_time as _;
 
 mod allowance;
+mod ancestry;
 mod command;
 mod feed;
 mod fence;

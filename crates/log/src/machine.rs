@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Command, Fence, Request,
+    ancestry::Ancestry,
     history::{self, Frame, StoredBatch},
     recent::{Recent, Taken},
     segments::Segments,
@@ -138,6 +139,14 @@ impl Machine for Log {
         answer
     }
 
+    fn go_on_by_force(&mut self, generation: Option<u64>, unix_s: u64, tables: &mut dyn Tables) {
+        // Only release 0.1.0 forced a group by an entry, and that must replay as it did then.
+        if generation.is_some() {
+            let last_cut_ms = self.next_cut_ms().saturating_sub(self.params.block_interval_ms);
+            Ancestry::note_forced(unix_s, last_cut_ms, tables);
+        }
+    }
+
     fn checkpoint(&mut self, tables: &mut dyn Tables) {
         tables.put(STATE, MARKS_KEY, encode(&(self.marks, self.v1_cuts)));
         if let Some(next_cut_ms) = self.next_cut_ms {
@@ -224,6 +233,7 @@ impl Log {
             | Request::Tick => {}
             Request::Retain(step) => drop(segments.progress.apply(step, tables)),
             Request::Activate(call) => self.activate(call.version, tables),
+            Request::Declare(call) => Ancestry::declare(call.nonce, tables),
             Request::Migrate => segments.migrate(tables),
             Request::Expand(entries) => expand(&entries, tables),
         }

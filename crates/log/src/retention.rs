@@ -10,13 +10,13 @@ use kestrel_protocol::{Role, ledger::GetHead};
 use kestrel_raft::{Identity, Replica};
 use kestrel_retention::{
     Keeper, Life, Lineage, Owner, PIECE_INTERVAL, Progress, Step, Tail, Watch, Witness,
-    epochs::{self, Own, Timeline},
+    epochs::{self, Declare, Own, Timeline},
     holding, log_extents,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::{Command, Log, Request, reader::Reader, segments::Segments};
+use crate::{Command, Log, Request, ancestry::Ancestry, reader::Reader, segments::Segments};
 
 const MIGRATION_PAUSE: Duration = Duration::from_millis(50);
 const CALL_LIMIT: Duration = Duration::from_secs(10);
@@ -36,8 +36,18 @@ pub(crate) async fn migrate(replica: &Replica<Log>) {
 pub(crate) async fn hold_epoch(node: Node, replica: &Replica<Log>) {
     let own = || {
         let lineage = Lineage::of(replica);
-        Own { timeline: Timeline { role: Role::Log, lineage }, ordered: lineage, jumps: Vec::new() }
+        let timeline =
+            |forced_s| Timeline { role: Role::Log, lineage: Lineage { forced_s, ..lineage } };
+        let Ancestry { declarations, forced } = replica.read(|_, tables| Ancestry::read(tables));
+        let from_ms = forced.filter(|(unix_s, _)| *unix_s == lineage.forced_s).map(|(_, ms)| ms);
+        let fork = replica.forced_before_s().map(timeline).zip(from_ms);
+        Own { fork, declarations: Some(declarations), ..Own::new(timeline(lineage.forced_s)) }
     };
+    let log = replica.clone();
+    node.net.handle(move |_, call: Declare| {
+        let (log, command) = (log.clone(), Command::V2(Request::Declare(call.into())));
+        async move { Ok(log.submit(command).await.map(drop)?) }
+    });
     epochs::hold_epoch((&node, replica), own, log_extents).await;
 }
 

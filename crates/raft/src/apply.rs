@@ -263,6 +263,11 @@ impl<M: Machine> Applier<M> {
         machine.go_on_by_force(Some(generation), forced::unix_s(term), tables);
     }
 
+    /// The entry from which the last [`Applier::jump`] went on.
+    pub fn last_left(&self) -> Option<LogId> {
+        self.read().at.recoveries.last_left()
+    }
+
     /// Gives the present state another place in the log and other members, durably.
     pub fn jump(
         &self,

@@ -77,6 +77,11 @@ impl Recoveries {
         self.given_up = given_up;
     }
 
+    /// The last entry of the history that the latest one went on from.
+    pub fn last_left(&self) -> Option<LogId> {
+        self.gaps.last()?.0
+    }
+
     /// Whether `member`'s disk, which ends at `last`, is one that the operator has given up.
     fn gave_up(&self, member: MemberId, disk: DiskState, last: Option<LogId>) -> bool {
         self.gaps.last().is_some_and(|(_, to)| last < Some(*to))

@@ -173,6 +173,11 @@ impl<M: Machine> Replica<M> {
         self.0.quorum.last_applied().map_or(0, |last| forced::unix_s(last.leader_id.term))
     }
 
+    /// What [`Replica::forced_s`] was before that restore or recovery, if there has been one.
+    pub fn forced_before_s(&self) -> Option<u64> {
+        self.0.applier.last_left().map(|last| forced::unix_s(last.leader_id.term))
+    }
+
     /// Changes after each entry.
     pub fn applied(&self) -> watch::Receiver<Applied> {
         self.0.applier.applied.subscribe()

@@ -1,15 +1,14 @@
 //! Joins each history's manifest with the [pieces](crate::tail) of its open segment.
 
-use futures::{StreamExt, stream};
 use kestrel_archive::{Archive, Error};
 use kestrel_protocol::Position;
 
 use crate::{
     Archived, Lineage, Segment, Witness,
-    archived::{OBJECTS_AT_ONCE, Rows},
+    archived::Rows,
     manifest::{self, Tip, Tips},
     segments::Point,
-    tail::{Piece, named_time_ms, segment_folder},
+    tail::{Piece, read_pieces},
 };
 
 /// What the archive holds of the log.
@@ -57,7 +56,12 @@ impl Survey {
             let is_here = |it: &&Piece| Some(it.lineage) == lineage && it.open.start() == start;
             let mut pieces = Vec::from_iter(old.iter().filter(is_here).cloned());
             if let Some(lineage) = lineage {
-                pieces.extend(self.read_pieces(archive, lineage, start).await?);
+                let (whole, lost) = read_pieces(archive, lineage, start).await?;
+                pieces.extend(whole);
+                for (time_ms, error) in lost {
+                    self.stranded.extend(Some(lineage).zip(time_ms));
+                    self.lost.push(error);
+                }
             }
             self.witnesses.extend(pieces.iter().map(|piece| (piece.lineage, piece.witness)));
             let (ends, known) = (self.join(pieces).into_iter(), self.histories.len());
@@ -87,33 +91,6 @@ impl Survey {
                 read => read?,
             }
         }
-    }
-
-    /// The whole pieces of the segment that goes on from `start`.
-    async fn read_pieces(
-        &mut self,
-        archive: &Archive,
-        lineage: Lineage,
-        start: Point,
-    ) -> Result<Vec<Piece>, Error> {
-        let folder = segment_folder(lineage, start);
-        let listed = archive.list(&folder).await?.into_iter();
-        let objects = listed.filter_map(|(name, size)| Some((format!("{folder}/{name}"), size?)));
-        let fetch = async |(name, size): (String, u64)| {
-            (Piece::fetch(archive, &name, size).await, named_time_ms(&name))
-        };
-        let (mut fetched, mut pieces) =
-            (stream::iter(objects).map(fetch).buffered(OBJECTS_AT_ONCE), Vec::new());
-        while let Some((piece, time_ms)) = fetched.next().await {
-            match piece {
-                Err(error) if error.is_loss() => {
-                    self.stranded.extend(Some(lineage).zip(time_ms));
-                    self.lost.push(error);
-                }
-                piece => pieces.push(piece?),
-            }
-        }
-        Ok(pieces)
     }
 
     /// Links one segment's pieces by their hashes, and returns each end that no piece takes further.

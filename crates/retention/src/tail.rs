@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use kestrel_archive::{Archive, Error};
 use kestrel_net::blocking;
 use kestrel_protocol::Position;
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Life, Lineage, Progress, Segment,
+    archived::OBJECTS_AT_ONCE,
     checksum::digest,
     holding,
     manifest::{Manifest, newest_heads},
@@ -105,6 +106,29 @@ pub(crate) async fn old_pieces(archive: &Archive) -> Result<Vec<Piece>, Error> {
     Ok(pieces)
 }
 
+/// The whole pieces of the segment that goes on from `start`, and the time and fault of each lost one.
+pub(crate) async fn read_pieces(
+    archive: &Archive,
+    lineage: Lineage,
+    start: Point,
+) -> Result<(Vec<Piece>, Vec<(Option<u64>, Error)>), Error> {
+    let folder = segment_folder(lineage, start);
+    let listed = archive.list(&folder).await?.into_iter();
+    let objects = listed.filter_map(|(name, size)| Some((format!("{folder}/{name}"), size?)));
+    let fetch = |(name, size): (String, u64)| async move {
+        (Piece::fetch(archive, &name, size).await, named_time_ms(&name))
+    };
+    let mut fetched = stream::iter(Vec::from_iter(objects)).map(fetch).buffered(OBJECTS_AT_ONCE);
+    let (mut whole, mut lost) = (Vec::new(), Vec::new());
+    while let Some((piece, time_ms)) = fetched.next().await {
+        match piece {
+            Err(error) if error.is_loss() => lost.push((time_ms, error)),
+            piece => whole.push(piece?),
+        }
+    }
+    Ok((whole, lost))
+}
+
 /// Where the segments start of which a lineage has stored pieces, in order, from a position on.
 pub(crate) async fn starts(
     archive: &Archive,
@@ -141,7 +165,7 @@ pub async fn last_stored(archive: &Archive) -> Result<BTreeMap<Lineage, (u64, u6
     Ok(all)
 }
 
-pub(crate) fn segment_folder(lineage: Lineage, (first, before): Point) -> String {
+fn segment_folder(lineage: Lineage, (first, before): Point) -> String {
     format!("{FOLDER}/{lineage}/{:020}-{}", first.0, blake3::Hash::from(before))
 }
 

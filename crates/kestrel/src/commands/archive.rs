@@ -32,7 +32,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Copy the archive to URL and have every node use that, while the chain runs or is stopped
+    /// Copy the archive to URL and have every node use that, while the chain runs
     ///
     /// Run it on a machine that reaches both places. No node is restarted. Both places are marked,
     /// so a restore refuses the one that was left. The command can be interrupted and run again. To
@@ -43,13 +43,16 @@ enum Action {
         /// Leave behind the objects that the old place cannot read, or of which the new one has another copy
         #[arg(long)]
         accept_loss: bool,
+        /// Move it although no replica of the log runs, so that none can show that this folder is the chain's and not a drill's
+        #[arg(long)]
+        while_stopped: bool,
         #[command(flatten)]
         cluster: ClusterArg,
     },
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let Action::Move { url, accept_loss, cluster } = args.action;
+    let Action::Move { url, accept_loss, while_stopped, cluster } = args.action;
     let (client, to) = (Client::new(cluster.read()?)?, url.absolute());
     let genesis = files::read_genesis(&client.cluster.genesis)?.hash;
     let (settings, chain) = (archive_url::read(&client.cluster)?, chain_folder(genesis));
@@ -66,6 +69,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let down =
         nodes.check(Some(&to)).await.with_context(|| format!("not every node can use {to}"))?;
     if client.cluster.of_role(Role::Log).all(|node| down.contains(&node.name)) {
+        ensure!(
+            while_stopped,
+            "no replica of the log runs here, so nothing was moved. A drill's folder names the real \
+             chain's archive too, and every node of that chain would follow the move. To move \
+             {from} for them all, give --while-stopped"
+        );
         check_that_nobody_writes(&source).await?;
     }
 

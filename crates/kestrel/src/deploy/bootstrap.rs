@@ -21,7 +21,7 @@ use kestrel_net::Net;
 use kestrel_node::{Node, Status};
 use kestrel_protocol::Role;
 use kestrel_raft::{Identity, admin::Identify};
-use kestrel_retention::epochs::{AskTimeline, Intent, Reaches, Source};
+use kestrel_retention::epochs::{AskTimeline, Declare, Intent, Reaches, Source};
 use plan::{Plan, Replica, Seen};
 pub use record::{Record, last_epoch, note_epoch};
 use start::Start;
@@ -105,8 +105,10 @@ async fn declare(
     let intent = Intent { source: Source::Running, begins, parents, replace, last_known, nonce };
     let epoch = inquiry.draft(intent)?.filter(|it| !it.begins.is_empty());
     let epoch = epoch.context("--replace: the archive has no epochs")?;
+    let stored = net.group(Role::Log).call(&Declare { nonce }, LEADER_LIMIT).await;
+    stored.context("the log group must be running")?;
     inquiry.reserve(&epoch).await?;
-    note_epoch(folder, epoch.number)?;
+    note_epoch(folder, &epoch)?;
     inquiry.confirm(&epoch).await?;
     Ok(epoch.number)
 }

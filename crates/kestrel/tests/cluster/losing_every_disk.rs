@@ -3,6 +3,7 @@
 mod choosing;
 pub mod converting;
 mod drawing;
+mod late_epochs;
 mod long_archive;
 mod lost_objects;
 mod mending;

@@ -43,7 +43,8 @@ pub(crate) async fn hold_epoch(node: &Node, replica: &Replica<Ledger>) {
     let own = || {
         let ordered = Lineage::of(replica);
         let timeline = Timeline { role: Role::Ledger, lineage: lineage_of(replica) };
-        Own { timeline, ordered, jumps: replica.read(|it, _| jumps(it, ordered.forced_s)) }
+        let jumps = replica.read(|it, _| jumps(it, ordered.forced_s));
+        Own { ordered, jumps, ..Own::new(timeline) }
     };
     epochs::hold_epoch((node, replica), own, extents).await;
 }

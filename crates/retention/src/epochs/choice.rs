@@ -115,7 +115,7 @@ impl Past {
     pub(super) fn dropped(&self, kept: &[Timeline], jumps: &[Jump]) -> BTreeSet<Timeline> {
         let ancestors = self.ancestors(kept.iter().copied());
         let unrecorded = ancestors.iter().filter(|it| self.records_of(**it).next().is_none());
-        let converted = Vec::from_iter(unrecorded.map(|it| self.convert(*it, jumps, 0)));
+        let converted = Vec::from_iter(unrecorded.map(|it| self.convert(*it, (jumps, None), 0)));
         let recorded = ancestors.iter().flat_map(|it| self.records_of(*it));
         let epochs = Vec::from_iter(recorded.chain(&converted));
         let mut dropped = self.reaches();

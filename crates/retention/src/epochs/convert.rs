@@ -1,7 +1,7 @@
 //! The epoch of a history that began without one: under a release up to 0.3.0, while the archive
 //! was away, or when a ledger found itself on old disks.
 //!
-//! No operator is at hand, so such an epoch replaces nothing. Its parents come from the ledger's
+//! No operator is at hand, so such an epoch replaces nothing. Its parents come from the group's
 //! own record of its restores and recoveries.
 
 use kestrel_protocol::Role;
@@ -26,7 +26,13 @@ impl Jump {
 
 impl Past {
     /// `jumps` are a ledger's, the oldest first. Any that came after `own` began are ignored.
-    pub(super) fn convert(&self, own: Timeline, jumps: &[Jump], nonce: u64) -> Epoch {
+    /// `fork` is a log's own record of where it was forced.
+    pub(super) fn convert(
+        &self,
+        own: Timeline,
+        (jumps, fork): (&[Jump], Option<(Timeline, u64)>),
+        nonce: u64,
+    ) -> Epoch {
         let mut epoch = self.epochs.next(Cause::Found, [[own].into(), [].into()], nonce);
         let left = match own.role {
             Role::Ledger => {
@@ -36,7 +42,10 @@ impl Past {
                 }
                 self.left_by_ledger(own, jumps)
             }
-            _ => self.left_by_log(own),
+            _ => match fork.filter(|(parent, _)| self.extents.contains_key(parent)) {
+                Some(fork) => vec![fork],
+                None => self.left_by_log(own),
+            },
         };
         for (timeline, time_ms) in left {
             let (kept, archived) = (Reach { index: 0, time_ms }, self.extents[&timeline].reach);
@@ -63,13 +72,17 @@ impl Past {
             let was_restored = generation > 0 && forced_s == 0;
             let parent =
                 of(Role::Ledger).find(|it| was_restored || it.lineage.forced_s == forced_s);
-            let logs = of(Role::Log).filter(|_| jump.is_restore());
+            // The ledger does not know which of several logs was restored beside it.
+            let mut begun = self.epochs.all().flat_map(|it| &it.begins);
+            let is_recorded = begun.any(|it| it.lineage.identity.generation == generation);
+            let is_clear = !is_recorded || of(Role::Log).count() == 1;
+            let logs = of(Role::Log).filter(|_| jump.is_restore() && is_clear);
             left.extend(parent.into_iter().chain(logs).map(|it| (*it, jump.from_ms)));
         }
         left
     }
 
-    /// A log records nothing of its past, but a claim that was overtaken still says where it came from.
+    /// With no record in the log itself, a claim that was overtaken still says where it came from.
     /// With none, it goes on from the logs that earlier releases ran before it was forced, as it did
     /// for those releases. Such logs cannot be told from others once an epoch has been lost.
     fn left_by_log(&self, own: Timeline) -> Vec<(Timeline, u64)> {

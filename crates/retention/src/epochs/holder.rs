@@ -23,11 +23,19 @@ const LEADER_POLL: Duration = Duration::from_millis(50);
 pub struct AskTimeline;
 call!(AskTimeline => Timeline, "/retention/AskTimeline", &[Role::Operator]);
 
+/// Has the log store the nonce of an epoch that is about to declare it the chain. A copy of its disks
+/// has the same history's name, and only the lack of this nonce can tell it to stop.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Declare {
+    pub nonce: u64,
+}
+call!(Declare => (), "/retention/Declare", &[Role::Operator]);
+
 /// Runs beside a replica's uploads. `extents` reads how much of each history the chain's folder
 /// holds, for the replica's own group at least.
 pub async fn hold_epoch<M: Machine, Reading: Future<Output = Result<Extents, Error>>>(
     (node, replica): (&Node, &Replica<M>),
-    own: impl Fn() -> Own,
+    read_own: impl Fn() -> Own,
     extents: impl Fn(Archive) -> Reading,
 ) {
     // The role has opened the same archive, and does not start if it cannot.
@@ -49,13 +57,13 @@ pub async fn hold_epoch<M: Machine, Reading: Future<Output = Result<Extents, Err
             sleep(LEADER_POLL).await;
             continue;
         }
-        let own = own();
+        let own = read_own();
         led.send_replace(Some(own.timeline));
         match tenure.look(&store, &own, extents(), rand::random()).await {
             Ok(standing @ (Standing::Chain(number) | Standing::Contested(number))) => {
                 if tenure.has_just_read() || report.epoch != Some(number) {
                     let extents = extents().await.unwrap_or_default();
-                    let past = Past { epochs: tenure.epochs.clone(), extents };
+                    let past = Past::new(tenure.epochs.clone(), extents);
                     report = report.next(&past, &own, standing != Standing::Chain(number));
                 }
             }
@@ -67,6 +75,14 @@ pub async fn hold_epoch<M: Machine, Reading: Future<Output = Result<Extents, Err
                 report = Report { problem: Some(problem), ..Report::default() };
             }
         }
+        // The nonce is committed before the epoch is claimed, so a barrier now shows it if it exists.
+        let copied = |own: Own| tenure.epochs.declared_without(own.timeline, &own.declarations?);
+        if copied(own).is_some()
+            && replica.barrier().await.is_ok()
+            && let Some(by) = copied(read_own())
+        {
+            node.health.raise(is_a_copy(by));
+        }
         report.publish(node);
         sleep(LOOK_INTERVAL).await;
     }
@@ -74,6 +90,14 @@ pub async fn hold_epoch<M: Machine, Reading: Future<Output = Result<Extents, Err
 
 fn replaced(own: Timeline, by: u64) -> Alarm {
     let detail = format!("Epoch {by} in the archive has replaced this replica's history, {own}.");
+    Alarm::new("superseded", detail)
+}
+
+fn is_a_copy(by: u64) -> Alarm {
+    let detail = format!(
+        "Epoch {by} in the archive has declared another log to be the chain's. This replica runs \
+         on a copy of that log's disks, from before then."
+    );
     Alarm::new("superseded", detail)
 }
 

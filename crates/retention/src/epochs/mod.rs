@@ -41,7 +41,7 @@ mod tests;
 pub use choice::{Chain, TooOld, Undecided, check_not_before};
 pub use convert::Jump;
 pub use draft::{Intent, Refusal, Source};
-pub use holder::{AskTimeline, hold_epoch};
+pub use holder::{AskTimeline, Declare, hold_epoch};
 pub use record::{Cause, Epoch, Extent, Reach, Reaches, Timeline, date};
 pub use register::{Epochs, Extents, Past};
 pub use store::{

@@ -28,6 +28,9 @@ pub struct Epochs {
     pub(super) contested: BTreeSet<u64>,
     /// The numbers that have an object which cannot be read.
     pub(super) damaged: BTreeSet<u64>,
+    /// Those of them whose mark it is. They count as void, since nobody can decide them any more.
+    #[serde(default)]
+    pub(super) lost_marks: BTreeSet<u64>,
 }
 
 impl Epochs {
@@ -72,8 +75,16 @@ impl Epochs {
         self.used().rfind(|it| it.begins.contains(&timeline)).map_or(UNRECORDED, |it| it.number)
     }
 
+    /// The last declaration that `timeline` is the chain, unless a log that `holds` its nonce made it.
+    pub(super) fn declared_without(&self, timeline: Timeline, holds: &[u64]) -> Option<u64> {
+        let last = self.used().rfind(|it| it.begins.contains(&timeline))?;
+        (last.cause == Cause::Declared && !holds.contains(&last.nonce)).then_some(last.number)
+    }
+
+    /// No leader stops for an epoch whose mark is lost, so what it named has to be named again.
     pub(super) fn replacing(&self, timeline: Timeline) -> Option<&Epoch> {
-        self.used().rfind(|it| it.replaces.contains(&timeline))
+        let mut binding = self.used().filter(|it| !self.lost_marks.contains(&it.number));
+        binding.rfind(|it| it.replaces.contains(&timeline))
     }
 }
 
@@ -85,6 +96,24 @@ pub struct Past {
 }
 
 impl Past {
+    /// An epoch whose mark is lost counts as used if a history has run that no other epoch begins.
+    pub fn new(mut epochs: Epochs, extents: Extents) -> Self {
+        let has_run = |epoch: &&Epoch| {
+            let is_own = |it| epochs.all().all(|by| by == *epoch || !by.begins.contains(it));
+            epoch.begins.iter().all(is_own)
+                && epoch.begins.iter().any(|it| extents.contains_key(it))
+        };
+        let unmarked = epochs.lost_marks.iter().filter_map(|number| epochs.records.get(number));
+        let used = Vec::from_iter(unmarked.filter(has_run).map(|it| (it.number, Mark::Used)));
+        epochs.marks.extend(used);
+        Self { epochs, extents }
+    }
+
+    /// Whether each of these has served clients, as far as this archive knows.
+    pub fn has_all(&self, timelines: &BTreeSet<Timeline>) -> bool {
+        timelines.is_subset(&self.timelines())
+    }
+
     pub fn reaches(&self) -> Reaches {
         self.extents.iter().map(|(timeline, extent)| (*timeline, extent.reach)).collect()
     }

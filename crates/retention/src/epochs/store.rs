@@ -131,8 +131,10 @@ pub(super) async fn read_listed(
             }
             Err(error) if error.is_loss() => {
                 epochs.damaged.insert(number);
-                // Nobody can decide it any more. If it was used, its histories show as unrecorded.
-                epochs.marks.extend(name.ends_with(MARK).then_some((number, Mark::Void)));
+                if name.ends_with(MARK) {
+                    epochs.lost_marks.insert(number);
+                    epochs.marks.insert(number, Mark::Void);
+                }
             }
             Err(error) => return Err(error),
         }

@@ -26,6 +26,18 @@ pub struct Own {
     pub ordered: Lineage,
     /// A ledger's restores and recoveries, the oldest first.
     pub jumps: Vec<Jump>,
+    /// The history from which a log was forced, and its time there.
+    pub fork: Option<(Timeline, u64)>,
+    /// The nonces that a log has stored for [declarations](super::Declare). A copy of a ledger needs
+    /// none, since it begins another history as soon as it finds entries that it lacks.
+    pub declarations: Option<Vec<u64>>,
+}
+
+impl Own {
+    pub fn new(timeline: Timeline) -> Self {
+        let ordered = timeline.lineage;
+        Self { timeline, ordered, jumps: Vec::new(), fork: None, declarations: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -107,7 +119,7 @@ impl Tenure {
 async fn claim_late(
     store: &impl Store,
     epochs: &Epochs,
-    Own { timeline, ordered, jumps }: &Own,
+    Own { timeline, ordered, jumps, fork, .. }: &Own,
     extents: impl Future<Output = Result<Extents, Error>>,
     nonce: u64,
 ) -> Result<Standing, ClaimError> {
@@ -123,7 +135,7 @@ async fn claim_late(
         Some(reserved) => reserved,
         None => {
             let past = Past { epochs: epochs.clone(), extents: extents.await? };
-            let epoch = past.convert(*timeline, jumps, nonce);
+            let epoch = past.convert(*timeline, (jumps, *fork), nonce);
             if let Some(other) = past.conflict(&epoch) {
                 return Ok(Standing::Conflicting(other.number));
             }

@@ -85,7 +85,7 @@ async fn a_restore_without_the_archive_finds_that_its_generation_has_been_given_
     let (store, [timeline, _]) = (started().await, both(1, 50));
     claim(&store, Source::Backup, &both(1, 60)).await;
     let jumps = vec![Jump { rank: (1, 0), from_ms: 0 }];
-    let own = Own { timeline, ordered: timeline.lineage, jumps };
+    let own = Own { jumps, ..Own::new(timeline) };
     let standing = Tenure::default().look(&store, &own, async { Ok(Extents::new()) }, 0).await;
     assert_eq!(standing, Ok(Standing::Conflicting(2)));
 }
@@ -109,4 +109,25 @@ async fn what_fenced_hosts_upload_after_the_restore_has_been_given_up() {
         confirm(&store, &epoch).await.unwrap();
     }
     assert_eq!(held(100).await.check_nothing_dropped(&both(1, 50), &[]), Ok(()));
+}
+
+#[tokio::test]
+async fn an_epoch_whose_mark_is_damaged_counts_if_its_history_has_run() {
+    let store = started().await;
+    let extent = Extent { first_ms: 0, reach: Reach { index: 1, time_ms: 1000 } };
+    let old = Extents::from(both(0, 0).map(|it| (it, extent)));
+    let (begins, parents, replace) = (both(1, 50).into(), Reaches::new(), [1].into());
+    let intent =
+        Intent { source: Source::Backup, begins, parents, replace, last_known: 0, nonce: 0 };
+    let epoch = Past::new(read(&store).await.unwrap(), old.clone()).draft(intent).unwrap();
+    reserve(&store, &epoch).await.unwrap();
+    confirm(&store, &epoch).await.unwrap();
+    store.store("2.mark", "{".into()).await.unwrap();
+
+    let new = old.clone().into_iter().chain(both(1, 50).map(|it| (it, extent))).collect();
+    for (extents, chain) in [(old, both(0, 0)), (new, both(1, 50))] {
+        let past = Past::new(read(&store).await.unwrap(), extents);
+        assert_eq!(past.chain(&[]).unwrap().ledgers[0], chain[0].lineage);
+        assert_eq!(past.check_nothing_dropped(&chain, &[]), Ok(()));
+    }
 }

@@ -1,5 +1,7 @@
 //! Extends the log's manifest from a replica's own list of segments, and mends it from that too.
 
+use std::collections::BTreeSet;
+
 use kestrel_archive::{Archive, Error};
 use kestrel_net::blocking;
 use kestrel_protocol::Position;
@@ -10,7 +12,11 @@ use super::{
     pages::{self, Head},
     tips::{Tips, newest_heads},
 };
-use crate::{Lineage, Segment, Witness, holding, sealed};
+use crate::{
+    Lineage, Segment, Witness, holding, sealed,
+    segments::{Point, chained, row_hash},
+    tail::{Piece, read_pieces},
+};
 
 /// A long history gets a head after this many segments, from which the next leader can go on.
 const SEGMENTS_PER_HEAD: usize = 1 << 14;
@@ -30,20 +36,32 @@ impl Writer {
     /// Goes on from the head, of any history, that has most in common with this replica's segments.
     ///
     /// `tables` is awaited after the heads are read, and must then give all that was committed. So a
-    /// head of this lineage with other segments shows that the group has lost them, and it keeps its branch.
+    /// head of this lineage with other segments, or with other rows in the pieces that follow it, shows
+    /// that the group has lost them, and it keeps its branch.
     pub async fn resume<T: ReadTables + Send + 'static>(
         archive: &Archive,
         lineage: Lineage,
         tables: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<Self> {
         let manifests = Manifest::all(archive).await?;
-        let (heads, tables) = (newest_heads(archive, &manifests).await?, tables.await?);
+        let mut heads = Vec::new();
+        for (manifest, head) in newest_heads(archive, &manifests).await? {
+            let pieces = match manifest.lineage == Some(lineage) {
+                true => read_pieces(archive, lineage, head.end()).await?.0,
+                false => Vec::new(),
+            };
+            heads.push((manifest, head, pieces));
+        }
+        let tables = tables.await?;
         let (own, head) = blocking(move || {
             let (mut own, mut best) = (None, Head::default());
-            for (manifest, mut head) in heads {
+            for (manifest, mut head, pieces) in heads {
                 let shared =
                     head.entries().rposition(|it| is_own(&tables, it)).map_or(0, |last| last + 1);
-                if manifest.lineage == Some(lineage) && shared == head.entries.len() {
+                if manifest.lineage == Some(lineage)
+                    && shared == head.entries.len()
+                    && holds_all(&tables, head.end(), &pieces)
+                {
                     own = own.max(Some((head.end(), manifest)));
                 }
                 head.entries.truncate(shared);
@@ -126,6 +144,17 @@ impl Writer {
 /// Whether one of this replica's segments ends where `entry` does, with the same hash.
 fn is_own(tables: &dyn ReadTables, entry: Segment) -> bool {
     holding(tables, Position(entry.end.0 - 1)).is_some_and(|own| own.point() == entry.point())
+}
+
+/// Whether this replica has the rows of all these pieces, which go on from `start`.
+fn holds_all(tables: &dyn ReadTables, start: Point, pieces: &[Piece]) -> bool {
+    let rows = holding(tables, start.0).into_iter().flat_map(|own| own.rows(tables, start.0));
+    let points = rows.scan(start.1, |hash, (end, row)| {
+        *hash = chained(*hash, end, &row_hash(&row));
+        Some((end, *hash))
+    });
+    let points = BTreeSet::from_iter(points.chain([start]));
+    pieces.iter().all(|piece| points.contains(&piece.open.point()))
 }
 
 async fn add(archive: &Archive, manifest: Manifest, head: &Head) -> Result<(), Error> {

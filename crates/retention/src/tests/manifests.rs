@@ -271,3 +271,21 @@ async fn a_copy_that_runs_beside_the_log_and_gets_further_does_not_hide_it() {
         assert!(found.contains(&vec![1, 2, 12, 13, 14, 15, 16, 17]), "{found:?}");
     }
 }
+
+#[tokio::test]
+async fn a_copy_that_seals_the_dead_logs_open_segment_does_not_hide_its_pieces() {
+    for has_more in [false, true] {
+        let mut log = Log::of(2, true).await;
+        let (mut copy, mut tail) = (log.clone(), log.tail());
+        for byte in 3..=4 {
+            log.add(byte, &mut tail).await;
+        }
+        // The copy may have grown past the log before its leader first reads the archive.
+        (10..13).filter(|_| has_more).for_each(|byte| copy.append(byte));
+        copy.lead(13..=15, true).await;
+        copy.lead(16..=17, true).await;
+        let found = log.histories().await;
+        assert!(found.contains(&vec![1, 2, 3, 4]), "{found:?}");
+        assert_eq!(found.iter().filter(|it| it.ends_with(&[13, 14, 15, 16, 17])).count(), 1);
+    }
+}

@@ -92,7 +92,7 @@ impl Recovery {
     pub async fn reserve(self, folder: &Path) -> anyhow::Result<u64> {
         if let Some(epoch) = &self.epoch {
             self.inquiry.reserve(epoch).await?;
-            note_epoch(folder, epoch.number)?;
+            note_epoch(folder, epoch)?;
             self.inquiry.hear_objections(epoch).await?;
             self.inquiry.announce(epoch);
         }

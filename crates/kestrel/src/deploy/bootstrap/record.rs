@@ -1,9 +1,10 @@
 //! The deployment's `bootstrap.json`.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 use kestrel_net::files::{self, Access};
 use kestrel_raft::{BackupId, Identity};
+use kestrel_retention::epochs::{Epoch, Timeline};
 use serde::{Deserialize, Serialize};
 
 pub const FILE: &str = "bootstrap.json";
@@ -30,6 +31,9 @@ struct RecordFile {
     /// The last epoch that was claimed from this folder.
     #[serde(default)]
     epoch: u64,
+    /// The histories that it began.
+    #[serde(default)]
+    histories: BTreeSet<Timeline>,
 }
 
 fn read_file(folder: &Path) -> anyhow::Result<Option<RecordFile>> {
@@ -37,9 +41,8 @@ fn read_file(folder: &Path) -> anyhow::Result<Option<RecordFile>> {
     Ok(path.exists().then(|| files::read_versioned(&path, VERSION)).transpose()?)
 }
 
-fn write_file(folder: &Path, chain: Record, epoch: u64) -> anyhow::Result<()> {
-    let file = RecordFile { version: VERSION, chain, epoch };
-    Ok(files::write_json(&folder.join(FILE), &file, Access::Everyone)?)
+fn write_file(folder: &Path, file: &RecordFile) -> anyhow::Result<()> {
+    Ok(files::write_json(&folder.join(FILE), file, Access::Everyone)?)
 }
 
 impl Record {
@@ -49,7 +52,8 @@ impl Record {
     }
 
     pub fn write(self, folder: &Path) -> anyhow::Result<()> {
-        write_file(folder, self, last_epoch(folder)?)
+        let (epoch, histories) = (last_epoch(folder)?, last_begun(folder)?);
+        write_file(folder, &RecordFile { version: VERSION, chain: self, epoch, histories })
     }
 
     /// The highest generation that it has given out.
@@ -65,7 +69,12 @@ pub fn last_epoch(folder: &Path) -> anyhow::Result<u64> {
     Ok(read_file(folder)?.map_or(0, |file| file.epoch))
 }
 
+pub fn last_begun(folder: &Path) -> anyhow::Result<BTreeSet<Timeline>> {
+    Ok(read_file(folder)?.map(|file| file.histories).unwrap_or_default())
+}
+
 /// Keeps `epoch` from being given again, even if the archive goes back to an old copy.
-pub fn note_epoch(folder: &Path, epoch: u64) -> anyhow::Result<()> {
-    Record::read(folder)?.map_or(Ok(()), |chain| write_file(folder, chain, epoch))
+pub fn note_epoch(folder: &Path, epoch: &Epoch) -> anyhow::Result<()> {
+    let Some(file) = read_file(folder)? else { return Ok(()) };
+    write_file(folder, &RecordFile { epoch: epoch.number, histories: epoch.begins.clone(), ..file })
 }

@@ -18,7 +18,7 @@ use kestrel_retention::{
 use super::{
     Options, Outcome, Record, last_epoch, note_epoch,
     plan::{self, InArchive, Plan, Replica, Seen},
-    record::FILE,
+    record::{FILE, last_begun},
 };
 use crate::{
     past::{Archived, BRIEFLY, Inquiry, NumberRecovery, PATIENTLY},
@@ -119,12 +119,15 @@ impl Start<'_> {
         forced_s: u64,
         Provenance { parents, seen, must_be_current, .. }: Provenance,
     ) -> anyhow::Result<()> {
+        // The leaders number their epochs anew in a new archive, so only the histories can tell.
+        let begun = last_begun(self.folder)?;
+        let is_current = !begun.is_empty() && inquiry.past().is_some_and(|it| it.has_all(&begun));
         let source = match (from, seen) {
             (None, _) => Source::Genesis,
             (_, None) => Source::Backup,
             (_, Some(seen)) => Source::Archive {
                 seen: Some(seen).filter(|_| !self.options.accept_loss),
-                may_be_old: !must_be_current || self.options.accept_loss,
+                may_be_old: is_current || !must_be_current || self.options.accept_loss,
             },
         };
         let epoch = inquiry.draft(Intent {
@@ -141,7 +144,7 @@ impl Start<'_> {
         Record::Starting { identity, from }.write(self.folder)?;
         if let Some(epoch) = &epoch {
             inquiry.reserve(epoch).await?;
-            note_epoch(self.folder, epoch.number)?;
+            note_epoch(self.folder, epoch)?;
             inquiry.hear_objections(epoch).await?;
             inquiry.confirm(epoch).await?;
             if from.is_some() {

@@ -10,7 +10,7 @@ use kestrel_node::config::Config;
 use super::{
     bring_back, destroy, is_final,
     mending::{first_segments, until_status},
-    restore_with, start_small,
+    objects, restore_with, start_small,
 };
 use crate::{
     archiving::files_under,
@@ -76,7 +76,9 @@ async fn a_stopped_chain_moves_with_the_segments_that_only_its_archive_has() {
     fs::rename(&old, &away).and_then(|()| fs::create_dir(&old)).unwrap();
     net.run(&["archive", "move", "new"]).await.failed_naming(&["has no log of this chain"]);
     fs::rename(away, &old).unwrap();
-    net.run(&["archive", "move", "new"]).await.succeeded();
+    net.run(&["archive", "move", "new"]).await.failed_naming(&["drill", "--while-stopped"]);
+    assert!(objects(&net, "/moves/").is_empty());
+    net.run(&["archive", "move", "new", "--while-stopped"]).await.succeeded();
     fs::remove_dir_all(old).unwrap();
     net.resume(&[]).await;
     until_status(&net, 0, "").await;

@@ -108,7 +108,10 @@ async fn a_drill_runs_from_the_archive_of_a_chain_that_goes_on() {
     assert!(is_final(&drill, paid).await);
     drill.stop().await;
     fs::create_dir(drill.home().join("scratch")).unwrap();
-    drill.run(&["archive", "move", "scratch"]).await.failed_naming(&["runs elsewhere"]);
+    drill
+        .run(&["archive", "move", "scratch", "--while-stopped"])
+        .await
+        .failed_naming(&["runs elsewhere"]);
     until_status_says(&live, 0, "Epoch 1 in the archive").await;
 }
 

@@ -46,7 +46,7 @@ pub async fn genesis(world: Shared) {
     let mut world = operator.0.borrow_mut();
     let (first_ms, reach) = (world.now_ms, Reach { index: 1, time_ms: world.now_ms });
     for timeline in both {
-        let data = Data { timeline, events: vec![], reach, first_ms, jumps: vec![] };
+        let data = Data { timeline, events: vec![], reach, first_ms, jumps: vec![], fork: None };
         world.archive.stored.insert(timeline, data.clone());
         world.start(data, true);
     }
@@ -103,7 +103,8 @@ struct Reading {
 
 impl Reading {
     async fn of(place: Place) -> Option<Self> {
-        let past = Past { extents: place.extents(), epochs: read(&place.bucket).await.ok()? };
+        let extents = place.extents();
+        let past = Past::new(read(&place.bucket).await.ok()?, extents);
         Some(Self { past, stored: place.stored.into_values().collect() })
     }
 
@@ -437,9 +438,10 @@ impl Operator {
                 let rank =
                     (lineage.identity.generation, if is_restore { 0 } else { lineage.forced_s });
                 jumps.push(Jump { rank, from_ms: reach.time_ms });
+                let fork = (!is_restore).then_some((timeline, reach.time_ms));
                 let (timeline, first_ms) = (Timeline { lineage, ..timeline }, world.now_ms);
                 let reach = Reach { index: reach.index + 1, time_ms: first_ms };
-                world.start(Data { timeline, events, reach, first_ms, jumps }, is_restore);
+                world.start(Data { timeline, events, reach, first_ms, jumps, fork }, is_restore);
             }
         });
     }

@@ -28,6 +28,7 @@ pub struct Data {
     pub reach: Reach,
     pub first_ms: u64,
     pub jumps: Vec<Jump>,
+    pub fork: Option<(Timeline, u64)>,
 }
 
 pub struct Group {
@@ -200,8 +201,8 @@ impl World {
 
 pub async fn look(world: Shared, group: usize) {
     let begin = |world: &World| {
-        let Group { data: Data { timeline, jumps, .. }, tenure, .. } = world.writer(group)?;
-        let own = Own { timeline: *timeline, ordered: timeline.lineage, jumps: jumps.clone() };
+        let Group { data: Data { timeline, jumps, fork, .. }, tenure, .. } = world.writer(group)?;
+        let own = Own { jumps: jumps.clone(), fork: *fork, ..Own::new(*timeline) };
         Some((own, tenure.clone(), world.archive.bucket.clone()))
     };
     let Some((own, mut tenure, bucket)) = begin(&world.borrow()) else { return };

@@ -1,0 +1,99 @@
+//! Histories that get their epochs late: copied folders, a new archive, and one that was away.
+
+use std::{fs, process::Command};
+
+use alloy_primitives::Address;
+use kestrel::wallet::DEV_KEYS;
+use kestrel_retention::epochs::date;
+
+use super::{
+    bring_back, destroy, is_final, objects, restore_with, start_small, until_archived,
+    until_status_says,
+};
+use crate::harness::{Devnet, eventually, pay};
+
+const PAYEE: Address = Address::repeat_byte(1);
+
+async fn until_epochs_are_used(net: &Devnet, count: usize) {
+    eventually("epochs", async || (objects(net, ".mark").len() >= count).then_some(())).await;
+}
+
+#[tokio::test]
+async fn declaring_the_chain_stops_a_log_that_runs_on_a_copy_of_its_folder() {
+    let mut old = start_small(&["--logs", "1"]).await;
+    until_archived(&old).await;
+    old.stop().await;
+    let copy = "tar -C \"$0\" -c --exclude=archive --exclude='*.log' --exclude=cluster.json \
+        .kestrel | tar -x && ln -s \"$0\"/.kestrel/archive .kestrel";
+    let new = old
+        .start_beside(async |home| {
+            let mut shell = Command::new("sh");
+            let copied = shell.args(["-c", copy]).arg(old.home()).current_dir(home).status();
+            assert!(copied.unwrap().success());
+        })
+        .await;
+    let paid = pay(&new.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&new).await;
+    old.restart("log-1");
+    old.until_ready("log-1").await;
+
+    new.run(&["bootstrap", "--replace", "1"]).await.succeeded();
+    let alarm = async || old.client.node_status(old.node("log-1")).await?.alarm;
+    let alarm = eventually("the old log to stop", alarm).await.to_string();
+    assert!(alarm.contains("superseded") && alarm.contains("a copy"), "{alarm}");
+    assert!(is_final(&new, paid).await);
+    until_status_says(&new, 0, "Epoch 2 in the archive").await;
+}
+
+#[tokio::test]
+async fn a_log_that_was_forced_while_the_archive_was_away_is_restored_with_no_flag() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    until_archived(&net).await;
+    let [archive, away] = ["archive", "away"].map(|name| net.home().join(".kestrel").join(name));
+    net.kill("log-1").await;
+    fs::rename(&archive, &away).unwrap();
+    let config = net.node("log-1").config.to_str().unwrap();
+    let forced = net.run(&["replica", "recover", "--config", config, "--force"]).await;
+    assert!(forced.stderr.contains("once it is back"), "{forced:?}");
+    fs::rename(&away, &archive).unwrap();
+    net.restart("log-1");
+    until_epochs_are_used(&net, 2).await;
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+
+    bring_back(&mut net, &[]).await;
+    assert!(is_final(&net, paid).await);
+}
+
+#[tokio::test]
+async fn a_new_archive_with_fewer_epochs_is_not_taken_for_an_old_copy() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    until_archived(&net).await;
+    for _ in 0..2 {
+        net.run(&["bootstrap", "--replace", "1"]).await.succeeded();
+    }
+    net.stop().await;
+    let archive = net.home().join(".kestrel/archive");
+    fs::remove_dir_all(&archive).and_then(|()| fs::create_dir(&archive)).unwrap();
+    net.resume(&[]).await;
+    until_epochs_are_used(&net, 2).await;
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    eventually("a snapshot", async || objects(&net, "/ledger/snapshots/").pop()).await;
+    let ran = date(kestrel_net::unix_ms()).to_string();
+    until_archived(&net).await;
+    destroy(&mut net).await;
+
+    for name in ["log-1", "ledger-1"] {
+        restore_with(&net, name, &["--not-before", &ran]).await.succeeded();
+        net.restart(name);
+    }
+    net.run(&["bootstrap"]).await.succeeded();
+    for name in ["log-1", "ledger-1"] {
+        net.until_ready(name).await;
+        net.kill(name).await;
+    }
+    net.resume(&[]).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+    assert!(is_final(&net, paid).await);
+}
