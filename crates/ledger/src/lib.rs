@@ -1,7 +1,8 @@
 //! Harrowgate, the settlement ledger.
 //!
 //! [`rules`] is the deterministic state machine. [`run`] replicates it, and serves it to Kestrel's
-//! nodes (`calls`, `feed`) and as JSON-RPC to banks and the operator (`api`).
+//! nodes (`calls`, `feed`) and as JSON-RPC to banks and the operator (`api`). [`statement`] writes a
+//! closed day in the forms that banks book.
 //!
 //! # Invariants
 //!
@@ -31,5 +32,6 @@ mod participants;
 mod reader;
 mod retention;
 pub mod rules;
+pub mod statement;
 
 pub use node::run;

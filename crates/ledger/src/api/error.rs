@@ -8,6 +8,7 @@ use super::views::Quantity;
 use crate::{
     calls::NoVerdict,
     rules::{CommandError, Undone},
+    statement::Unwritable,
 };
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -24,6 +25,13 @@ pub enum Error {
         undone.resume_after
     )]
     Undone { field: &'static str, undone: Undone },
+    #[error(
+        "cursor: Harrowgate has been restored or recovered, which undid the close of that day. \
+         Discard its pages, and ask again without a cursor"
+    )]
+    CloseUndone { generation: u64 },
+    #[error(transparent)]
+    Unwritable(#[from] Unwritable),
     #[error("this replica has too much waiting; this attempt changed nothing, so try again")]
     Busy,
     #[error(
@@ -71,6 +79,8 @@ impl From<Error> for ErrorObjectOwned {
             Error::InvalidParams { field, .. } => (-32602, "invalid_params", Some(field.as_str())),
             Error::Unknown { field, .. } => (-32000, "unknown_bank", Some(*field)),
             Error::Undone { field, .. } => (-32000, "history_restored", Some(*field)),
+            Error::CloseUndone { .. } => (-32000, "history_restored", Some("cursor")),
+            Error::Unwritable(amount) => (-32000, amount.into(), Some("format")),
             Error::Refused(refusal) => {
                 let (code, field) = match refusal {
                     CommandError::Unauthenticated => (-32001, None),
@@ -87,7 +97,13 @@ impl From<Error> for ErrorObjectOwned {
                     CommandError::SameBank | CommandError::RecipientFrozen => {
                         (-32000, Some("recipient"))
                     }
-                    CommandError::TooMuchCash => (-32000, Some("amount")),
+                    CommandError::TooMuchCash | CommandError::AmountTooPrecise(_) => {
+                        (-32000, Some("amount"))
+                    }
+                    CommandError::DayClosed { .. }
+                    | CommandError::DayTooFarAhead { .. }
+                    | CommandError::DayNotClosed => (-32000, Some("day")),
+                    CommandError::CurrencyFixed(_) => (-32000, Some("currency")),
                     CommandError::RequestMissing => (-32000, Some("id")),
                     _ => (-32000, None),
                 };
@@ -117,6 +133,9 @@ impl From<Error> for ErrorObjectOwned {
         if let Error::Undone { undone, .. } = error {
             data["resumeAfter"] = json!(Quantity::from(undone.resume_after));
             data["generation"] = json!(Quantity::from(undone.generation));
+        }
+        if let Error::CloseUndone { generation } = error {
+            data["generation"] = json!(Quantity::from(generation));
         }
         Self::owned(code, error.to_string(), Some(data))
     }

@@ -1,6 +1,6 @@
 //! A call's one parameter object, read field by field so that each error names its field.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use alloy_primitives::{Address, B256};
 use jsonrpsee::types::Params;
@@ -114,6 +114,17 @@ impl<'a> Fields<'a> {
             return Err(Error::invalid(name, format!("must have 1 to {NAME_BYTES} bytes")));
         }
         Ok(text)
+    }
+
+    /// A text for people, in any language.
+    pub fn text(&mut self, name: &'static str) -> Result<String, Error> {
+        Some(self.name(name)?).filter(|text| !text.contains(char::is_control)).ok_or_else(|| {
+            Error::invalid(name, "must have no control character, such as a line end")
+        })
+    }
+
+    pub fn parsed<T: FromStr<Err: ToString>>(&mut self, name: &'static str) -> Result<T, Error> {
+        self.take::<String>(name)?.parse().map_err(|problem| Error::invalid(name, problem))
     }
 
     pub fn number(&mut self, name: &'static str) -> Result<u64, Error> {

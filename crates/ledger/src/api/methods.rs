@@ -22,6 +22,8 @@ pub enum Read {
     ListBanks,
     ListBars,
     ListRequests,
+    GetStatement,
+    ListDays,
 }
 
 impl Read {
@@ -36,6 +38,8 @@ impl Read {
             | Self::GetWithdrawal
             | Self::GetBalance
             | Self::GetUpdates
+            | Self::GetStatement
+            | Self::ListDays
             | Self::ListAllocations => matches!(party, Party::Operator | Party::Bank(_)),
             Self::ListBanks | Self::ListBars => party == Party::Operator,
             Self::ListRequests => party.is_officer(),
@@ -68,6 +72,8 @@ pub enum Change {
     Approve,
     CancelRequest,
     RotateOwnToken,
+    CloseDay,
+    SetCurrency,
 }
 
 impl Change {
@@ -93,6 +99,8 @@ impl Change {
             | Self::LiftBar
             | Self::AddBank
             | Self::RetireBank
+            | Self::CloseDay
+            | Self::SetCurrency
             | Self::PayIn
             | Self::PayOut => party == Party::Operator,
         }

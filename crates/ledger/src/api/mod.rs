@@ -8,6 +8,7 @@ mod listing;
 mod methods;
 mod reads;
 mod server;
+mod statements;
 mod subscription;
 mod views;
 mod writer;

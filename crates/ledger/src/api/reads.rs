@@ -41,8 +41,8 @@ impl Api {
                 let number = Quantity::from(ledger.record().number);
                 json!({ "balance": Quantity(ledger.backing()), "blockNumber": number })
             }),
-Read::ListBanks => self.list_banks(fields),
-Read::ListRequests => self.summary(fields, views::requests),
+            Read::ListBanks => self.list_banks(fields),
+            Read::ListRequests => self.summary(fields, views::requests),
             Read::ListBars => self.summary(fields, |ledger| {
                 json!({ "bars": ledger.bars().iter().map(views::bar).collect::<Vec<_>>() })
             }),
@@ -52,6 +52,8 @@ Read::ListRequests => self.summary(fields, views::requests),
             Read::GetWithdrawal => self.get_withdrawal(party, fields).await,
             Read::GetCommit => self.get_commit(fields).await,
             Read::GetUpdates => self.get_updates(party, fields).await,
+            Read::GetStatement => self.get_statement(party, fields).await,
+            Read::ListDays => self.list_days(party, fields).await,
             Read::ListAllocations => self.list_allocations(party, fields).await,
         }
     }

@@ -11,8 +11,8 @@ use serde::{Serialize, Serializer};
 use serde_json::{Value, json, value::RawValue};
 
 use crate::rules::{
-    About, Allocation, BankId, Bar, Closure, Kind, Ledger, Movement, Numbering, Party, Payee,
-    Registry, SettledLeg, Settlement, Stage, State, Update,
+    About, Allocation, BankId, Bar, Closure, Kind, Ledger, LegFacts, Movement, Numbering, Party,
+    Payee, Registry, SettledLeg, Settlement, Stage, State, Update,
 };
 
 pub fn render(view: &impl Serialize) -> Box<RawValue> {
@@ -321,6 +321,8 @@ pub struct UpdateView<'a> {
     state: Option<&'static str>,
     remaining: Option<Quantity>,
     leg: Option<B256>,
+    wallet: Option<Address>,
+    transaction: Option<B256>,
     block_number: Option<Quantity>,
     details: Option<Cow<'a, PaymentDetails>>,
     requested: Option<Quantity>,
@@ -330,6 +332,7 @@ pub struct UpdateView<'a> {
     builder: Option<&'a str>,
     generation: Option<Quantity>,
     previous: Option<Quantity>,
+    day: Option<String>,
 }
 
 /// `updates` are `party`'s, starting just past the place `after`.
@@ -399,17 +402,15 @@ fn update<'a>(
             block_number: Some(block.into()),
             ..view
         },
+        About::Day { date, block } => {
+            UpdateView { day: Some(date.to_string()), block_number: Some(block.into()), ..view }
+        }
         About::Block(number) => UpdateView { block_number: Some(number.into()), ..view },
     }
 }
 
 fn settled_leg<'a>(leg: &'a SettledLeg, view: UpdateView<'a>) -> UpdateView<'a> {
-    let (id, number, details) = match leg {
-        SettledLeg::None => return view,
-        SettledLeg::Plain(id, number) => (*id, *number, None),
-        SettledLeg::Detailed(id, number, details) => {
-            (*id, *number, Some(Cow::Borrowed(&**details)))
-        }
-    };
-    UpdateView { leg: Some(id), block_number: Some(number.into()), details, ..view }
+    let Some(LegFacts { id, block_number, wallet, tx, details }) = leg.facts() else { return view };
+    let (block_number, details) = (Some(block_number.into()), details.map(Cow::Borrowed));
+    UpdateView { leg: Some(id), wallet, transaction: tx, block_number, details, ..view }
 }

@@ -21,8 +21,8 @@ use super::{
 use crate::{
     calls,
     rules::{
-        Action, Done, Drawer, Edit, Expiry, NewBank, NewToken, Outcome, Party, Payment, Registry,
-        Request, Retirement, Write,
+        Action, DayToClose, Done, Drawer, Edit, Expiry, NewBank, NewCurrency, NewToken, Outcome,
+        Party, Payment, Registry, Request, Retirement, Write,
     },
 };
 
@@ -146,6 +146,12 @@ fn result(done: Done, registry: &Registry) -> Box<RawValue> {
         Done::BarLifted(builder) => render(&json!({ "builder": builder })),
         Done::TokenRotated(party) => render(&json!({ "party": registry.name(party) })),
         Done::Movement(movement, stage) => render(&views::movement(&movement, stage, registry)),
+        Done::DayClosed { date, block, time_ms } => {
+            let (day, block, time) =
+                (date.to_string(), Quantity::from(block), Quantity::from(time_ms));
+            render(&json!({ "day": day, "blockNumber": block, "closedAt": time }))
+        }
+        Done::Currency(currency) => render(&json!({ "currency": currency })),
         Done::BankAdded(bank) | Done::BankRetired(bank) => {
             render(&json!({ "bank": registry.name(Party::Bank(bank)) }))
         }
@@ -221,6 +227,10 @@ fn action(method: Change, fields: &mut Fields, registry: &Registry) -> Result<Ac
         Change::PayOut => Action::PayOut(payment("bank", fields, registry)?.into()),
         Change::Approve => Action::Approve(Request { id: fields.hash("id")? }.into()),
         Change::CancelRequest => Action::CancelRequest(Request { id: fields.hash("id")? }.into()),
+        Change::CloseDay => Action::CloseDay(DayToClose { date: fields.parsed("day")? }.into()),
+        Change::SetCurrency => {
+            Action::SetCurrency(NewCurrency { currency: fields.parsed("currency")? }.into())
+        }
         Change::RotateOwnToken => {
             Action::RotateOwnToken(NewToken { hash: fields.hash("tokenHash")? }.into())
         }
@@ -237,7 +247,7 @@ fn payment(bank: &'static str, fields: &mut Fields, registry: &Registry) -> Resu
     Ok(Payment {
         bank: fields.bank(bank, registry)?,
         amount: fields.amount("amount")?,
-        reference: fields.optional("reference", Fields::name)?,
+        reference: fields.optional("reference", Fields::text)?,
     })
 }
 

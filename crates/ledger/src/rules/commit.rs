@@ -6,7 +6,7 @@
 use std::hint::black_box;
 
 use kestrel_protocol::{
-    Amount, Answer, BlockHeader, Leg, LegKind, Reason, Submission,
+    Amount, Answer, BlockHeader, Leg, LegKind, Reason, Submission, TxHash,
     ledger::{Rejection, Verdict},
 };
 use kestrel_raft::{ReadTables, Tables};
@@ -14,7 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     About, ChainRecord, Examined, Kind, Ledger, Party, Payee, SettledLeg, State, ValidationContext,
-    blocks::pack_fingerprints, filing::Unfiled, hold_list::Held, read_context, read_proposal,
+    blocks::pack_fingerprints,
+    filing::Unfiled,
+    hold_list::{Held, Listed},
+    read_context, read_proposal,
     tables::FINGERPRINTS,
 };
 
@@ -82,12 +85,12 @@ impl Ledger {
         self.file(u64::MAX, tables);
         self.list.commit(manifest.holds());
         let (backing_before, list) = (self.cash.backing, std::mem::take(&mut self.list));
-        let legs: Vec<_> = list.unfiled().flat_map(|listed| &listed.legs).collect();
+        let legs: Vec<_> = list.unfiled().flat_map(Listed::traced_legs).collect();
         let mut fingerprints = Vec::with_capacity(legs.len() * size_of::<u64>());
         for legs in legs.chunks(LEGS_READ_AHEAD) {
             self.read_ahead(legs);
-            fingerprints.extend(pack_fingerprints(legs.iter().map(|held| &held.leg)));
-            legs.iter().for_each(|leg| self.settle(leg, header.number, tables));
+            fingerprints.extend(pack_fingerprints(legs.iter().map(|(held, _)| &held.leg)));
+            legs.iter().for_each(|(leg, tx)| self.settle(leg, *tx, header.number, tables));
         }
         tables.put(FINGERPRINTS, &header.number.to_be_bytes(), fingerprints.into());
         self.list = list;
@@ -146,12 +149,18 @@ impl Ledger {
     }
 
     /// Settling a leg mostly waits for memory. In a loop this tight, the waits overlap.
-    fn read_ahead(&self, legs: &[&Held]) {
-        black_box(legs.iter().fold(0, |sum, held| sum ^ self.book.touch(held.slot)));
+    fn read_ahead(&self, legs: &[(&Held, Option<&TxHash>)]) {
+        black_box(legs.iter().fold(0, |sum, (held, _)| sum ^ self.book.touch(held.slot)));
     }
 
     /// Pays a held leg.
-    pub(super) fn settle(&mut self, held: &Held, block_number: u64, tables: &mut dyn Tables) {
+    pub(super) fn settle(
+        &mut self,
+        held: &Held,
+        tx: Option<&TxHash>,
+        block_number: u64,
+        tables: &mut dyn Tables,
+    ) {
         let (leg, mut allocation) = (&held.leg, *self.book.at(held.slot));
         allocation.amount -= leg.amount;
         allocation.held -= leg.amount;
@@ -169,7 +178,7 @@ impl Ledger {
                 allocation.closure = None;
             }
         }
-        let settled = SettledLeg::new(leg, block_number);
+        let settled = SettledLeg::new(leg, tx, block_number);
         self.tell_parties(leg.source(), &allocation, (Kind::Settled, leg.amount), settled, tables);
         match allocation.state() {
             // No edit waits, so there is nothing to resolve.

@@ -101,6 +101,7 @@ impl Ledger {
                 );
             }
             Edit::Reduce(amount) => {
+                self.check_places(amount)?;
                 let reducible = allocation.amount - allocation.reducing;
                 if amount > reducible {
                     return Err(CommandError::AllocationInsufficient { reducible });
@@ -152,6 +153,7 @@ impl Ledger {
     }
 
     fn set_aside(&mut self, bank: BankId, amount: Amount) -> Result<(), CommandError> {
+        self.check_places(amount)?;
         let account = self.account_mut(bank);
         let free = account.free;
         account.free = free.checked_sub(amount).ok_or(CommandError::InsufficientFunds { free })?;

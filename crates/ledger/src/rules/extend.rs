@@ -10,7 +10,10 @@ use kestrel_protocol::{
 };
 use kestrel_raft::{ReadTables, Tables};
 
-use super::{Ledger, hold_list::Listed};
+use super::{
+    Ledger,
+    hold_list::{Listed, Note},
+};
 
 /// The list may be as large as this many blocks that are full of legs.
 const FULL_BLOCKS_IN_LIST: usize = 32;
@@ -188,12 +191,18 @@ impl Ledger {
     }
 
     fn append(&mut self, question: Question, answer: Answer, builder: Arc<str>) {
+        let note = match (&question, &answer) {
+            (Question::Legs { legs, .. }, Answer::Held) if self.is_active(4) => {
+                Note::HeldFor(legs.tx)
+            }
+            _ => Note::None,
+        };
         let entry = HoldEntry::new(&question, answer);
         let legs = match question {
             Question::Legs { legs, .. } if entry.answer == Answer::Held => legs.legs,
             _ => Vec::new(),
         };
         let legs = legs.into_iter().map(|leg| self.hold(leg)).collect();
-        self.list.push(entry, legs, builder);
+        self.list.push(entry, legs, builder, note);
     }
 }

@@ -11,8 +11,8 @@ use std::{
 };
 
 use alloy_primitives::{B256, map::B256Set};
-use kestrel_protocol::{Amount, Answer, HoldPoint, Leg, holds::HoldEntry};
-use kestrel_raft::{ReadTables, Tables, decode, encode};
+use kestrel_protocol::{Amount, Answer, HoldPoint, Leg, TxHash, holds::HoldEntry};
+use kestrel_raft::{Bytes, ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -49,9 +49,26 @@ pub(super) struct Listed {
     /// The legs that it holds. It has none unless its answer is [`Answer::Held`].
     pub legs: Vec<Held>,
     pub builder: Arc<str>,
+    /// A page has these after its entries, whose format is frozen.
+    #[serde(skip)]
+    pub note: Note,
+}
+
+/// What banks will be told of an entry if it commits. Entries have one from protocol version 4 on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum Note {
+    #[default]
+    None,
+    HeldFor(TxHash),
 }
 
 impl Listed {
+    /// The legs that it holds, each with its transaction if that was noted.
+    pub fn traced_legs(&self) -> impl Iterator<Item = (&Held, Option<&TxHash>)> {
+        let tx = if let Note::HeldFor(tx) = &self.note { Some(tx) } else { None };
+        self.legs.iter().map(move |held| (held, tx))
+    }
+
     pub fn end_ms(&self) -> Option<u64> {
         match self.entry.answer {
             Answer::End { end_ms, .. } => Some(end_ms),
@@ -115,7 +132,7 @@ impl HoldList {
     pub fn load(root: ListRoot, tables: &dyn ReadTables) -> Self {
         let mut list = Self { root, ..Self::default() };
         for (_, page) in tables.range(HOLDS, FIRST_KEY, None) {
-            decode::<Vec<Listed>>(&page).into_iter().for_each(|listed| list.keep(listed));
+            decode_page(&page).into_iter().for_each(|listed| list.keep(listed));
         }
         list.past_head = Counts::default().plus(1, list.range(0..u64::MAX));
         list
@@ -139,7 +156,7 @@ impl HoldList {
             let page: Vec<_> = self.kept(number * PAGE..(number + 1) * PAGE).collect();
             match page.is_empty() {
                 true => tables.delete(HOLDS, &number.to_be_bytes()),
-                false => tables.put(HOLDS, &number.to_be_bytes(), encode(&page)),
+                false => tables.put(HOLDS, &number.to_be_bytes(), encode_page(&page)),
             }
         }
     }
@@ -204,10 +221,10 @@ impl HoldList {
         self.held_legs() + self.past_head.without_legs as usize
     }
 
-    pub fn push(&mut self, entry: HoldEntry, legs: Vec<Held>, builder: Arc<str>) {
+    pub fn push(&mut self, entry: HoldEntry, legs: Vec<Held>, builder: Arc<str>, note: Note) {
         self.unsaved_pages.insert(self.len() / PAGE);
         let hash = self.tip().then(&entry).hash;
-        let listed = Listed { entry, hash, legs, builder };
+        let listed = Listed { entry, hash, legs, builder, note };
         self.past_head = self.past_head.plus(1, [&listed]);
         self.keep(listed);
     }
@@ -252,4 +269,20 @@ impl HoldList {
             .for_each(|held| _ = self.ids.remove(&held.leg.id));
         removed
     }
+}
+
+/// A page with no notes has the bytes that earlier releases wrote.
+fn encode_page(page: &[&Listed]) -> Bytes {
+    match page.iter().all(|listed| listed.note == Note::None) {
+        true => encode(page),
+        false => encode(&(page, Vec::from_iter(page.iter().map(|listed| &listed.note)))),
+    }
+}
+
+fn decode_page(row: &[u8]) -> Vec<Listed> {
+    let (mut page, rest): (Vec<Listed>, _) =
+        postcard::take_from_bytes(row).expect("a page was stored");
+    let notes: Vec<Note> = if rest.is_empty() { Vec::new() } else { decode(rest) };
+    page.iter_mut().zip(notes).for_each(|(listed, note)| listed.note = note);
+    page
 }

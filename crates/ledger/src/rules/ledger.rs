@@ -246,6 +246,14 @@ impl Ledger {
         &mut self.cash.accounts[bank.index()]
     }
 
+    /// A bank's free and allocated cash. For the others, the backing account and nothing.
+    pub(super) fn balances(&self, party: Party) -> (Amount, Amount) {
+        match party {
+            Party::Bank(bank) => (self.account(bank).free, self.account(bank).allocated),
+            Party::Operator | Party::Builder | Party::Approver => (self.cash.backing, 0),
+        }
+    }
+
     /// Adds an update to one party's feed, with its balances as they now stand.
     pub(super) fn tell(
         &mut self,
@@ -255,10 +263,7 @@ impl Ledger {
         about: About,
         tables: &mut dyn Tables,
     ) {
-        let (free, allocated) = match party {
-            Party::Bank(bank) => (self.account(bank).free, self.account(bank).allocated),
-            Party::Operator | Party::Builder | Party::Approver => (self.cash.backing, 0),
-        };
+        let (free, allocated) = self.balances(party);
         let update = Update { time_ms: self.now_ms, kind, amount, free, allocated, about };
         self.feeds[party.index()].push(update, &mut self.history, tables);
     }

@@ -11,6 +11,7 @@
 //! | `follow`, `sources` | what followers and builders are sent |
 //! | `allocation`, `book`, `closed` | allocations, while they are open and afterwards |
 //! | `history`, `settled`, `updates`, `blocks`, `command_id`, `screening` | what has happened, and how it is stored and looked up |
+//! | `days` | business days, and the currency |
 //! | `restores`, `log_recovery` | going on after either group has lost history |
 //! | `amend` | the active protocol version, and amendments |
 //! | `v1`, `policies` | the last entries and the tables of protocol version 1, and the policies kept for comparison |
@@ -24,6 +25,7 @@ mod command;
 mod command_id;
 mod commit;
 mod cut_back;
+mod days;
 mod edit_wait;
 mod edits;
 mod examine;
@@ -60,6 +62,7 @@ pub use command::{Command, Entry, Reply, Sealed, Suspension};
 pub use command_id::dated_command_id;
 pub use commit::Admitted;
 pub use cut_back::Bar;
+pub use days::{Boundary, Date, Day, DayToClose, NewCurrency, read_day, read_days};
 pub use edit_wait::{LONGEST_EDIT_WAIT_MS, WRONG_PREDICTIONS_BEFORE_WAIT, Written};
 pub use edits::Edit;
 pub use examine::{ChainRecord, Examined, ValidationContext};
@@ -78,6 +81,6 @@ pub use sources::SourceFeed;
 pub use stand_ins::read_stand_ins;
 pub use tables::ROOT;
 pub use tokens::NewToken;
-pub use updates::{About, Kind, Recent, SettledLeg, Update};
+pub use updates::{About, Kind, LegFacts, Recent, SettledLeg, TracedLeg, Update};
 pub use v1::{Migration, OldRows};
 pub use writes::{Action, CommandError, Done, Expiry, Outcome, Write};

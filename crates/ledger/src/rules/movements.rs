@@ -144,6 +144,7 @@ impl Ledger {
             _ => Ok(()),
         };
         self.check_member(bank)?;
+        self.check_places(amount)?;
         match route {
             _ if amount == 0 => Err(CommandError::ZeroAmount),
             // So no balance can overflow, and the gateway can pay any deposit.

@@ -4,13 +4,13 @@
 //! are stored in chunks of a fixed size. Only the last, unfinished
 //! chunk is in memory, so an edit costs no row of its own and a subscriber that keeps up reads no disk.
 
-use alloy_primitives::B256;
-use kestrel_protocol::{Amount, Leg, PaymentDetails};
+use alloy_primitives::{Address, B256};
+use kestrel_protocol::{Amount, Leg, PaymentDetails, TxHash};
 use kestrel_raft::{ReadTables, Table, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BankId, Movement, Party, Payee, State,
+    BankId, Date, Movement, Party, Payee, State,
     history::{History, Key, Subject},
     tables::ROOT,
 };
@@ -55,6 +55,7 @@ pub enum Kind {
     MandateGiven,
     MandateEnded,
     MandateSuspended,
+    DayClosed,
 }
 
 /// The ID of the leg that an update reports as settled, and its block's number. The first two
@@ -64,14 +65,55 @@ pub enum SettledLeg {
     None,
     Plain(B256, u64),
     Detailed(B256, u64, Box<PaymentDetails>),
+    /// A leg that was held under protocol version 4.
+    Traced(TracedLeg),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TracedLeg {
+    id: B256,
+    block_number: u64,
+    wallet: Address,
+    tx: TxHash,
+    details: Option<Box<PaymentDetails>>,
+}
+
+/// What any form of [`SettledLeg`] says.
+#[derive(Clone, Copy)]
+pub struct LegFacts<'a> {
+    pub id: B256,
+    pub block_number: u64,
+    pub wallet: Option<Address>,
+    pub tx: Option<TxHash>,
+    pub details: Option<&'a PaymentDetails>,
 }
 
 impl SettledLeg {
-    pub(super) fn new(leg: &Leg, block_number: u64) -> Self {
-        match &leg.details {
-            None => Self::Plain(leg.id, block_number),
-            Some(details) => Self::Detailed(leg.id, block_number, details.clone()),
+    pub(super) fn new(leg: &Leg, tx: Option<&TxHash>, block_number: u64) -> Self {
+        let (id, wallet) = (leg.id, leg.sender);
+        match (tx, leg.details.clone()) {
+            (Some(&tx), details) => {
+                Self::Traced(TracedLeg { id, block_number, wallet, tx, details })
+            }
+            (None, None) => Self::Plain(id, block_number),
+            (None, Some(details)) => Self::Detailed(id, block_number, details),
         }
+    }
+
+    pub fn facts(&self) -> Option<LegFacts<'_>> {
+        let plain =
+            |id, block_number| LegFacts { id, block_number, wallet: None, tx: None, details: None };
+        Some(match *self {
+            Self::None => return None,
+            Self::Plain(id, number) => plain(id, number),
+            Self::Detailed(id, number, ref details) => {
+                LegFacts { details: Some(details), ..plain(id, number) }
+            }
+            Self::Traced(TracedLeg { id, block_number, wallet, tx, ref details }) => {
+                let (wallet, tx, details) = (Some(wallet), Some(tx), details.as_deref());
+                LegFacts { id, block_number, wallet, tx, details }
+            }
+        })
     }
 }
 
@@ -99,6 +141,11 @@ pub enum About {
     },
     /// With the party whose command caused the update.
     Movement(Box<Movement>, Party),
+    Day {
+        date: Date,
+        /// The last block of that day.
+        block: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,14 +2,17 @@
 
 use alloy_primitives::{Address, B256};
 use kestrel_protocol::{
-    Amount, Position, PublicKey, encoding::Extensible, gateway::MAX_RECIPIENT_BYTES,
+    Amount, Position, PublicKey,
+    encoding::Extensible,
+    gateway::MAX_RECIPIENT_BYTES,
+    money::{Currency, Decimals},
 };
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    About, Allocation, BankId, Drawer, Edit, Kind, Ledger, Movement, NewBank, NewToken, Party,
-    Payee, Payment, Request, Retirement, Route, Stage, Written,
+    About, Allocation, BankId, Date, DayToClose, Drawer, Edit, Kind, Ledger, Movement, NewBank,
+    NewCurrency, NewToken, Party, Payee, Payment, Request, Retirement, Route, Stage, Written,
     history::{Key, Subject},
     movements::MAX_REQUESTS,
     registry::MAX_BANKS,
@@ -55,6 +58,8 @@ pub enum Action {
     Approve(Extensible<Request>),
     CancelRequest(Extensible<Request>),
     RotateOwnToken(Extensible<NewToken>),
+    CloseDay(Extensible<DayToClose>),
+    SetCurrency(Extensible<NewCurrency>),
 }
 
 impl Action {
@@ -76,6 +81,8 @@ impl Action {
             | Self::AddBank(_)
             | Self::Approve(_)
             | Self::CancelRequest(_)
+            | Self::CloseDay(_)
+            | Self::SetCurrency(_)
             | Self::RotateOwnToken(_) => None,
         }
     }
@@ -91,6 +98,8 @@ impl Action {
             | Self::Approve(_)
             | Self::CancelRequest(_)
             | Self::RotateOwnToken(_)
+            | Self::CloseDay(_)
+            | Self::SetCurrency(_)
             | Self::RotateToken(Party::Approver, _) => Some(4),
             Self::CreateAllocation { .. }
             | Self::CreateDeposit { .. }
@@ -135,6 +144,12 @@ pub enum Done {
     BankAdded(BankId),
     BankRetired(BankId),
     Movement(Box<Movement>, Stage),
+    DayClosed {
+        date: Date,
+        block: u64,
+        time_ms: u64,
+    },
+    Currency(Currency),
 }
 
 impl Done {
@@ -147,7 +162,11 @@ impl Done {
             | Self::BankAdded(bank)
             | Self::BankRetired(bank) => Some(*bank),
             Self::Movement(movement, _) => movement.payer().max(movement.recipient()),
-            Self::TokenRotated(_) | Self::Confirmers(_) | Self::BarLifted(_) => None,
+            Self::TokenRotated(_)
+            | Self::DayClosed { .. }
+            | Self::Currency(_)
+            | Self::Confirmers(_)
+            | Self::BarLifted(_) => None,
         }
     }
 }
@@ -258,6 +277,16 @@ pub enum CommandError {
     TooManyRequests,
     #[error("a party can replace its own token {OWN_ROTATIONS_PER_DAY} times in a UTC day")]
     TooManyRotations,
+    #[error("{last} has been closed, and days close in order")]
+    DayClosed { last: Date },
+    #[error("the latest day that can be closed now is {latest}; check the year and the month")]
+    DayTooFarAhead { latest: Date },
+    #[error("this party has no closed day with that date")]
+    DayNotClosed,
+    #[error("the chain's currency is {0}, and cannot change")]
+    CurrencyFixed(Currency),
+    #[error("an amount on this chain has at most {0} decimal places")]
+    AmountTooPrecise(Decimals),
 }
 
 pub type Outcome = Result<Done, CommandError>;
@@ -350,6 +379,8 @@ impl Ledger {
             | Action::PayIn(_)
             | Action::PayOut(_)
             | Action::Approve(_)
+            | Action::CloseDay(_)
+            | Action::SetCurrency(_)
             | Action::CancelRequest(_) => Err(CommandError::Forbidden),
             _ if self.is_retired(bank) => Err(CommandError::BankRetired),
             _ if self.account(bank).frozen => Err(CommandError::BankFrozen),
@@ -385,6 +416,8 @@ impl Ledger {
             Action::PayIn(terms) => self.order(Route::PayIn, terms, write.token_hash, tables),
             Action::PayOut(terms) => self.order(Route::PayOut, terms, write.token_hash, tables),
             Action::CancelRequest(request) => self.cancel_request(request.id, write.party, tables),
+            Action::CloseDay(day) => self.close_day(day.date, tables),
+            Action::SetCurrency(new) => self.set_currency(new.currency, tables),
             Action::Approve(_) => Err(CommandError::NotApprover),
             Action::CreateAllocation { .. }
             | Action::CreateDeposit { .. }

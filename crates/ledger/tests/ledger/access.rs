@@ -51,6 +51,7 @@ async fn each_party_can_do_and_see_only_its_own_business() {
     let (alder, settled) = (json!({ "bank": "alder" }), leg(0, id, 1));
 
     let block = group.list(std::slice::from_ref(&settled)).await.first_block();
+    group.write("operator", "closeDay", json!({ "day": "2020-01-01" })).await;
     let reads = [
         ("commit", json!(block), [NO, NO, NO, NO, OK]),
         ("getHead", json!({}), [OK; 5]),
@@ -67,11 +68,14 @@ async fn each_party_can_do_and_see_only_its_own_business() {
         ("getBalance", alder.clone(), [OK, NO, NO, OK, NO]),
         ("getUpdates", alder.clone(), [OK, NO, NO, OK, NO]),
         ("listAllocations", alder.clone(), [OK, NO, NO, OK, NO]),
+        ("listDays", alder.clone(), [OK, NO, NO, OK, NO]),
+        ("getStatement", json!({ "bank": "alder", "day": "2020-01-01" }), [OK, NO, NO, OK, NO]),
     ];
     for (method, params, expected) in reads {
         check(&group, method, params, false, expected).await;
     }
-    assert_eq!(group.read("cedar", "getUpdates", json!({})).await["updates"], json!([]));
+    let past_the_close = json!({ "after": "0x1" });
+    assert_eq!(group.read("cedar", "getUpdates", past_the_close).await["updates"], json!([]));
     assert_eq!(group.read("cedar", "listAllocations", json!({})).await["allocations"], json!([]));
 
     let east = json!({ "participant": "east", "key": B256::from(key("east").public()) });
@@ -100,6 +104,8 @@ async fn each_party_can_do_and_see_only_its_own_business() {
             json!({ "tokenHash": token_hash("builder") }),
             [USED, USED, USED, NO, NO],
         ),
+        ("closeDay", json!({ "day": "2020-01-02" }), OPERATOR),
+        ("setCurrency", json!({ "currency": "EUR" }), OPERATOR),
         ("freezeBank", alder.clone(), OPERATOR),
         ("unfreezeBank", alder, OPERATOR),
         ("liftBar", json!({ "builder": "builder-1" }), [NO, NO, NO, "not_barred", NO]),

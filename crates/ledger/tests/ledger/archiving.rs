@@ -44,7 +44,7 @@ fn objects(folder: PathBuf) -> Vec<PathBuf> {
 }
 
 /// Whether every replica has deleted its segment files.
-fn has_dropped_all(group: &Group) -> bool {
+pub fn has_dropped_all(group: &Group) -> bool {
     let files = group.nodes.iter().flat_map(|node| objects(node.data_dir.clone()));
     !files.into_iter().any(|file| file.parent().unwrap().ends_with("segments"))
 }

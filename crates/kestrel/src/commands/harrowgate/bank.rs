@@ -6,19 +6,19 @@ use std::{
 };
 
 use alloy_primitives::{Address, B256, U64};
-use anstream::eprintln;
 use anyhow::{Context, bail, ensure};
+use kestrel_ledger::rules::Date;
 use serde_json::{Value, json};
 
 use super::{
     coins::Coins,
+    days,
     session::{Options, Session},
     updates,
 };
 use crate::address;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-const PAGE: usize = 1_000;
 
 pub const BALANCE: &[&str] = &["bank", "free", "allocated", "frozen", "retired"];
 pub const MOVEMENT: &[&str] = &["id", "kind", "owner", "recipient", "amount", "reference", "state"];
@@ -59,7 +59,7 @@ Examples, on a devnet:
   kestrel bank --as bank-01 allocate 250.50 --to bank-02 --drawer any --expires 1h
   kestrel bank --as bank-02 accept 0xID
   kestrel bank --as bank-01 revoke 0xID --wait
-  kestrel bank --as bank-01 statement > statement.csv
+  kestrel bank --as bank-01 statement --day 2030-01-31 --format camt.053 > statement.xml
 
 With your own token:
   kestrel bank --url https://ledger-1:8645 --ca ca.pem --token-file token balance")]
@@ -149,10 +149,17 @@ enum Command {
     },
     /// Print what has happened, in order and without gaps
     Updates(updates::Args),
-    /// Write every update with running balances, as CSV
+    /// List the business days that have been closed, with your booked balances
+    Days,
+    /// Write a closed day's statement, or without --day every update with running balances as CSV
     Statement {
+        /// A business day that the operator has closed
+        #[arg(long, value_name = "YYYY-MM-DD")]
+        day: Option<Date>,
+        #[command(flatten)]
+        form: days::Form,
         /// Start after the update with this number
-        #[arg(long, value_name = "SEQ", default_value_t = 0)]
+        #[arg(long, value_name = "SEQ", default_value_t = 0, conflicts_with = "day")]
         after: u64,
     },
 }
@@ -196,9 +203,15 @@ pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {
     let by_id = |id: B256| json!({ "id": id });
     let (reply, keys) = match command {
         Command::Updates(args) => return updates::print(&session, args).await,
-        Command::Statement { after } => return updates::statement(&session, after).await,
+        Command::Days => return days::list(&session, None).await,
+        Command::Statement { day: Some(day), form, .. } => {
+            return days::statement(&session, None, day, form).await;
+        }
+        Command::Statement { after, .. } => return updates::statement(&session, after).await,
         Command::Allocations { state, role, limit } => {
-            return list(&session, json!({ "state": state, "role": role }), limit as usize).await;
+            let filter = json!({ "state": state, "role": role });
+            let rows = session.list("listAllocations", "allocations", filter, Some(limit)).await?;
+            return Ok(session.output.table(&rows, LISTED)?);
         }
         Command::RotateToken { new_token_file } => {
             return session.write_token("rotateOwnToken", json!({}), &new_token_file).await;
@@ -276,24 +289,6 @@ impl Expiry {
         let ms = duration.and_then(|duration| U64::try_from(duration.as_millis()).ok());
         Ok((field, ms.context("--expires: that is too far away")?))
     }
-}
-
-async fn list(session: &Session, mut filter: Value, limit: usize) -> anyhow::Result<()> {
-    let mut rows = Vec::new();
-    loop {
-        filter["limit"] = json!(U64::from((limit - rows.len()).min(PAGE)));
-        let mut page = session.read("listAllocations", filter.clone()).await?;
-        rows.append(page["allocations"].as_array_mut().context("the reply has no allocations")?);
-        filter["cursor"] = page["cursor"].take();
-        if filter["cursor"].is_null() || rows.len() >= limit {
-            break;
-        }
-    }
-    session.output.table(&rows, LISTED)?;
-    if !filter["cursor"].is_null() {
-        eprintln!("stopped at {limit}; raise --limit to see any more");
-    }
-    Ok(())
 }
 
 fn drawer(text: &str) -> anyhow::Result<String> {

@@ -4,6 +4,7 @@ pub mod bank;
 mod coins;
 mod confirmer;
 pub mod credentials;
+mod days;
 pub mod operator;
 mod output;
 mod session;

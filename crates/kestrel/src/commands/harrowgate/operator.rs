@@ -5,17 +5,19 @@ use std::{path::PathBuf, time::Duration};
 use alloy_primitives::{B256, U64};
 use anstream::{eprintln, println};
 use anyhow::Context;
+use kestrel_ledger::rules::Date;
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{
     Role,
     ledger::{GetReview, Reopen},
+    money::Currency,
 };
 use serde_json::{Value, json};
 
 use super::{
     bank::{BALANCE, MOVEMENT},
     coins::Coins,
-    confirmer,
+    confirmer, days,
     session::{Options, Session},
     updates,
 };
@@ -24,13 +26,14 @@ use super::{
 const FIRST_TICK: Duration = Duration::from_secs(1);
 const REOPEN_LIMIT: Duration = Duration::from_secs(30);
 
-/// The operator's business on Harrowgate: banks, cash, freezes, confirming participants, bars and tokens
+/// The operator's business on Harrowgate: banks, cash, days, freezes, confirming participants, bars and tokens
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   kestrel operator banks
   kestrel operator add-bank elm --token-hash 0xHASH
   kestrel operator pay-in elm 5000
+  kestrel operator close-day 2030-01-31
   kestrel operator freeze bank-07
   kestrel operator remove-confirmer participant-03
   kestrel operator rotate-token bank-07 --new-token-file bank-07.token")]
@@ -67,6 +70,29 @@ enum Command {
     Approve { id: B256 },
     /// As either officer: drop a request
     CancelRequest { id: B256 },
+    /// End a business day for every party at once, between two blocks. It cannot be undone
+    CloseDay {
+        #[arg(value_name = "YYYY-MM-DD")]
+        day: Date,
+    },
+    /// List the business days that have been closed, with the backing account's balances
+    Days {
+        /// Show this bank's balances instead
+        #[arg(long)]
+        bank: Option<String>,
+    },
+    /// Write the backing account's statement for a closed day
+    Statement {
+        #[arg(long, value_name = "YYYY-MM-DD")]
+        day: Date,
+        /// Write this bank's instead
+        #[arg(long)]
+        bank: Option<String>,
+        #[command(flatten)]
+        form: days::Form,
+    },
+    /// Name the currency of the days that close from now on, such as EUR, if genesis names none. It cannot change
+    SetCurrency { currency: Currency },
     /// Show the backing account, which equals the cash that circulates on Kestrel
     Backing,
     /// Stop a bank's edits and every leg that needs it. Blocks in flight with such legs are rebuilt
@@ -165,6 +191,18 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
         }
         Command::CancelRequest { id } => {
             output.record(&session.write("cancelRequest", json!({ "id": id })).await?, MOVEMENT)?;
+        }
+        Command::CloseDay { day } => {
+            let closed = session.write("closeDay", json!({ "day": day.to_string() })).await?;
+            output.record(&closed, &["day", "blockNumber", "closedAt"])?;
+        }
+        Command::Days { bank } => days::list(&session, bank).await?,
+        Command::Statement { day, bank, form } => {
+            days::statement(&session, bank, day, form).await?
+        }
+        Command::SetCurrency { currency } => {
+            let reply = session.write("setCurrency", json!({ "currency": currency })).await?;
+            output.record(&reply, &["currency"])?;
         }
         Command::Backing => {
             output.record(

@@ -1,7 +1,11 @@
 //! Where Harrowgate is, and who is speaking to it.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
+use alloy_primitives::U64;
 use anstream::eprintln;
 use anyhow::{Context, anyhow, ensure};
 use kestrel_node::cluster::{self, Cluster};
@@ -13,6 +17,12 @@ use super::{
     output::Output,
 };
 use crate::client::{ClientError, JsonRpc, is_protected};
+
+/// The most rows that every listing gives in a page.
+const PAGE: usize = 1_000;
+/// A long read outlasts an election or a busy spell, by this many more attempts for each page.
+const PAGE_RETRIES: usize = 5;
+pub const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection and output")]
@@ -88,6 +98,43 @@ impl Session {
         self.call(method, params).await.map_err(explain)
     }
 
+    /// For one page of many, whose failure would waste all those before it.
+    pub async fn read_patiently(&self, method: &str, params: &Value) -> anyhow::Result<Value> {
+        for _ in 0..PAGE_RETRIES {
+            match self.call(method, params.clone()).await {
+                Err(error) if is_passing(&error) => tokio::time::sleep(RETRY_INTERVAL).await,
+                reply => return reply.map_err(explain),
+            }
+        }
+        self.read(method, params.clone()).await
+    }
+
+    /// The rows under `key` in each page of a listing, up to `limit` of them.
+    pub async fn list(
+        &self,
+        method: &str,
+        key: &str,
+        mut params: Value,
+        limit: Option<u32>,
+    ) -> anyhow::Result<Vec<Value>> {
+        let (mut rows, limit) = (Vec::new(), limit.map_or(usize::MAX, |limit| limit as usize));
+        loop {
+            params["limit"] = json!(U64::from((limit - rows.len()).min(PAGE)));
+            let mut page = self.read(method, params.clone()).await?;
+            rows.append(
+                page[key].as_array_mut().with_context(|| format!("the reply has no {key}"))?,
+            );
+            params["cursor"] = page["cursor"].take();
+            if params["cursor"].is_null() {
+                return Ok(rows);
+            }
+            if rows.len() >= limit {
+                eprintln!("stopped at {limit}; raise --limit to see any more");
+                return Ok(rows);
+            }
+        }
+    }
+
     /// Makes a change whose `tokenHash` is that of the token in `file`.
     pub async fn write_token(
         &self,
@@ -118,6 +165,16 @@ impl Session {
                 self.command_id
             ),
         })
+    }
+}
+
+/// Whether the same read may succeed later.
+pub fn is_passing(error: &ClientError) -> bool {
+    match error {
+        ClientError::Refused(error) => {
+            matches!(error.data["reason"].as_str(), Some("busy" | "closed_for_review"))
+        }
+        other => matches!(other, ClientError::Unreachable { .. } | ClientError::InDoubt { .. }),
     }
 }
 

@@ -8,17 +8,17 @@ use std::{
 use alloy_primitives::U64;
 use anstream::eprintln;
 use anyhow::{Context, ensure};
+use kestrel_ledger::statement::as_text;
 use rayon::prelude::*;
 use serde_json::{Value, json};
 
 use super::{
     output::{cell, number},
-    session::{Session, explain},
+    session::{RETRY_INTERVAL, Session, explain, is_passing},
 };
 use crate::client::ClientError;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const PAGE: u64 = 10_000;
 
 /// What a line shows after its number, time and kind.
@@ -30,6 +30,9 @@ const DETAILS: &[&str] = &[
     "state",
     "id",
     "leg",
+    "wallet",
+    "transaction",
+    "day",
     "blockNumber",
     "party",
     "participant",
@@ -123,15 +126,6 @@ pub async fn print(session: &Session, args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn is_passing(error: &ClientError) -> bool {
-    match error {
-        ClientError::Refused(error) => {
-            matches!(error.data["reason"].as_str(), Some("busy" | "closed_for_review"))
-        }
-        other => matches!(other, ClientError::Unreachable { .. } | ClientError::InDoubt { .. }),
-    }
-}
-
 fn line(update: &Value) -> String {
     let [seq, time, kind] = ["seq", "time", "kind"].map(|key| cell(update, key));
     // An allocation's banks can be looked up by its ID, and a movement's cannot.
@@ -162,15 +156,6 @@ pub async fn statement(session: &Session, after: u64) -> anyhow::Result<()> {
 fn row(update: &Value) -> Vec<String> {
     let payment = PAYMENT.iter().map(|key| cell(&update["details"], key));
     STATEMENT.iter().map(|key| cell(update, key)).chain(payment).map(as_text).collect()
-}
-
-/// Keeps a spreadsheet from taking a text for a formula. Dropping one leading apostrophe undoes it.
-fn as_text(cell: String) -> String {
-    if cell.trim_start().starts_with(['=', '+', '-', '@', '\'']) {
-        format!("'{cell}")
-    } else {
-        cell
-    }
 }
 
 #[cfg(test)]

@@ -244,7 +244,7 @@ impl Ledger {
             let held = self.as_held(leg);
             let row = encode(&Settlement::new(&held, number, self.now_ms));
             self.record_history(Key(Subject::Settlement, held.leg.id.as_slice()), &row, tables);
-            self.settle(&held, number, tables);
+            self.settle(&held, None, number, tables);
         }
         self.release_where(|_, hold| hold.position < end, tables);
         delete_rows(DENIALS, |row| decode::<(Reason, Position)>(row).1 < end, tables);
