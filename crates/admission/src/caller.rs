@@ -28,6 +28,8 @@ pub enum Client {
 pub struct Caller {
     pub client: Client,
     pub(crate) connection: Arc<Connection>,
+    /// Whether it came by the URL that asks for [patience](crate::jsonrpc::Patience).
+    pub(crate) is_patient: bool,
 }
 
 tokio::task_local! {

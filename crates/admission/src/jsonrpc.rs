@@ -8,6 +8,7 @@ mod frames;
 mod http;
 mod methods;
 mod pages;
+mod patience;
 mod socket;
 mod wire;
 
@@ -22,6 +23,7 @@ pub(crate) use self::pages::count_pages;
 pub use self::{
     dispatch::when_answered,
     methods::{Answer, Json, Methods, Params, Push, SubscriptionNames, push},
+    patience::{Patience, is_patient},
     socket::{PIECE_BYTES, Sink},
 };
 use crate::{

@@ -133,7 +133,8 @@ impl Port {
                 port.connections.count_as_http2(&connection, port.limit().max(HTTP2_WEIGHT));
             }
             let client = Client::behind(peer, request.headers(), &port.settings);
-            request.extensions_mut().insert(Caller { client, connection: connection.clone() });
+            let caller = Caller { client, connection: connection.clone(), is_patient: false };
+            request.extensions_mut().insert(caller);
             request
         });
         let service = service.map_response(move |mut response: Response<_>| {

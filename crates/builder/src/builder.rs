@@ -294,6 +294,7 @@ impl Builder {
                 self.lost_ends = self.lost_ends.split_off(&block.end());
             }
             Event::Refusing(_) | Event::Reopened(_) | Event::Voided { .. } => {}
+            Event::Ran(_) | Event::Undone(_) => {}
         }
     }
 

@@ -6,7 +6,7 @@ use alloy_primitives::Address;
 use kestrel_protocol::{Answer, Denial, Params, Position, Question, TxLegs};
 use kestrel_rules::meter::Work;
 use kestrel_rules::{
-    AccountView, Answers, BlockEnv, Boundary, Chunked, Execution, Executor, Outcome, Parent,
+    AccountView, Answers, BlockEnv, Body, Boundary, Chunked, Execution, Executor, Outcome, Parent,
     PriceFloor, Refusal, Step, Stop, Tx,
 };
 use kestrel_state::free_later;
@@ -168,6 +168,12 @@ impl PendingBlock {
 
     pub fn txs(&self) -> &Chunked<Arc<Tx>> {
         &self.execution.body().txs
+    }
+
+    /// Where each of its transactions from this index on was accepted, and whether it succeeded.
+    pub(crate) fn results_from(&self, first: usize) -> impl Iterator<Item = (Position, bool)> {
+        let Body { txs, receipts, .. } = self.execution.body();
+        (first..).map_while(|at| Some((txs.get(at)?.position, receipts.get(at)?.success)))
     }
 
     pub fn legs(&self) -> &[TxLegs] {

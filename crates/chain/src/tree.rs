@@ -18,6 +18,7 @@ mod forecasting;
 mod hold_list;
 mod pending;
 mod refusals;
+mod results;
 mod sealing;
 mod window;
 
@@ -37,6 +38,7 @@ pub use window::{Decoded, Mode};
 use crate::{Block, ExecutorKind, PendingBlock, Step};
 use hold_list::HoldList;
 use refusals::Refusals;
+use results::Results;
 use sealing::Sealing;
 use window::Window;
 
@@ -99,6 +101,7 @@ pub struct Chain {
     last_void_block: Option<u64>,
     ledger: Heartbeat,
     refusals: Refusals,
+    results: Results,
     events: Vec<Event>,
 }
 
@@ -125,11 +128,17 @@ impl Chain {
             last_void_block: None,
             ledger: Heartbeat::default(),
             refusals: Refusals::default(),
+            results: Results::default(),
             events: Vec::new(),
             head,
         };
         chain.note_voids_of_head();
         chain
+    }
+
+    /// Has it report [`Event::Ran`] and [`Event::Undone`], which only a node with clients needs.
+    pub fn report_results(&mut self) {
+        self.results.turn_on();
     }
 
     /// Takes records that start at `first`. Those that it already has are skipped.

@@ -6,6 +6,7 @@ mod calls;
 mod capacity;
 mod deferred;
 mod fees;
+mod fill;
 mod filters;
 mod freshness;
 mod kestrel;
@@ -35,8 +36,8 @@ use kestrel_protocol::Role;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use self::{filters::Filters, memo::HeadMemo, params::Args};
-pub use self::{freshness::mark_staleness, simulate::Flaw};
+use self::{filters::Filters, memo::HeadMemo};
+pub use self::{freshness::mark_staleness, params::Args, simulate::Flaw};
 use crate::{
     backend::{Answers, Backend, ReadMethod},
     error::{Error, Result},
@@ -179,6 +180,7 @@ impl Methods {
         calls::register(&mut methods);
         simulate::register(&mut methods);
         fees::register(&mut methods);
+        fill::register(&mut methods);
         freshness::register(&mut methods);
         logs::register(&mut methods);
         filters::register(&mut methods);

@@ -12,12 +12,13 @@ use std::{
 use futures::future::BoxFuture;
 use jsonrpsee::types::Params;
 use kestrel_admission::jsonrpc::Answer;
-use kestrel_protocol::Position;
+use kestrel_protocol::{Position, TxHash};
 
 use crate::{
     error::Result,
+    limits::FIND_TIME,
     parts::Parts,
-    read::{barrier::LogBarrier, head_check::HeadCheck},
+    read::{barrier::LogBarrier, head_check::HeadCheck, open::OpenTx},
     send::judge::Judge,
     sync::Freshness,
 };
@@ -31,6 +32,16 @@ pub struct ReadMethod {
     /// Whether its answers are small, so that all of a request's calls may be asked at once.
     /// Otherwise they are asked only while the reply has room.
     pub is_brief: bool,
+}
+
+/// An accepted transaction that has no final outcome.
+#[derive(Clone, Copy)]
+pub struct Unfinished {
+    /// No block that ends before this can end it.
+    pub position: Position,
+    pub age: Duration,
+    /// The head when it was looked up.
+    pub head_number: u64,
 }
 
 pub struct Backend {
@@ -65,6 +76,36 @@ impl Backend {
     pub async fn checked_head(&self) -> Result<u64> {
         self.head_check.before_read().await?;
         Ok(self.parts.blocks.head_number())
+    }
+
+    /// The head's number and its end in the log, once it is past `number`.
+    pub async fn head_after(&self, number: u64) -> (u64, Position) {
+        let mut views = self.parts.blocks.views.subscribe();
+        let view = views.wait_for(|view| view.head_number() > number).await;
+        let view = view.expect("`self` holds the sender");
+        (view.head_number(), view.head().block.manifest.end())
+    }
+
+    /// It is only a hint for how long to wait, so what cannot be told soon is `None`.
+    pub async fn find_unfinished(&self, hashes: &[TxHash]) -> Vec<Option<Unfinished>> {
+        let Parts { blocks, txs, sync, .. } = &self.parts;
+        // A wallet asks as soon as its send is answered, which can be before this node has read it.
+        if hashes.iter().any(|hash| txs.open.read(*hash, |_| ()).is_none()) {
+            Box::pin(tokio::time::timeout(FIND_TIME, self.barrier.read_log())).await.ok();
+        }
+        txs.vet_hashes(hashes);
+        let (head_number, now_ms) = (blocks.head_number(), sync.progress.unix_ms());
+        let unfinished = |open: &OpenTx| {
+            let age = Duration::from_millis(now_ms.saturating_sub(open.tx.timestamp_ms));
+            let position = open.tx.position;
+            open.may_be_unfinished(head_number).then_some(Unfinished { position, age, head_number })
+        };
+        hashes.iter().map(|hash| txs.open.read(*hash, unfinished)?).collect()
+    }
+
+    /// Returns while this node has been behind for so long that clients should go elsewhere.
+    pub async fn until_stranded(&self) {
+        self.parts.sync.until_stranded().await;
     }
 
     /// For when [`Self::checked_head`] fails.

@@ -62,6 +62,12 @@ pub enum Error {
     AlreadyRefusing { hash: TxHash, cause: Cause },
     #[error("in doubt: this node cannot tell whether {0} is accepted; send the same bytes again")]
     InDoubt(TxHash),
+    /// EIP-7966's timeout.
+    #[error(
+        "{0} is accepted, but its receipt could not be given in time; do not pay again, but wait \
+         for that"
+    )]
+    NotFinal(TxHash),
     #[error("busy: {0}; try again shortly")]
     Busy(&'static str),
     #[error("limit exceeded: {0}")]
@@ -124,6 +130,7 @@ impl Error {
     pub fn code(&self) -> i32 {
         match self {
             Self::Call(CallError::Reverted(_)) => 3,
+            Self::NotFinal(_) => 4,
             Self::Simulation(flaw, _) => *flaw as i32,
             Self::Call(_) | Self::LegDenied(_) | Self::NoFilter => -32000,
             Self::NotFound(_) | Self::NoBlock | Self::LostFilter | Self::UndoneFilter => -32001,
@@ -150,6 +157,7 @@ impl Error {
             Self::InDoubt(hash) | Self::Repeat(hash) | Self::AlreadyRefusing { hash, .. } => {
                 json!(hash)
             }
+            Self::NotFinal(hash) => json!(hash),
             Self::Busy(_) => json!({ "reason": "busy" }),
             Self::History(error) if error.is_damage() => json!({ "reason": "damaged" }),
             Self::Call(CallError::Reverted(output)) => json!(output),

@@ -18,6 +18,7 @@ use crate::{
     api::{answer, answer_hex_calls, mark_staleness},
     backend::Backend,
     error::Result,
+    hold::{Holds, RECEIPT, WALLET_URL, add_sync_send},
     limits, page,
     send::Admission,
 };
@@ -32,7 +33,7 @@ pub fn router(methods: Methods, node: &Node) -> Router {
 }
 
 /// Every method but the subscriptions.
-pub fn methods(backend: Arc<Backend>, log: Group) -> Methods {
+pub fn methods(backend: Arc<Backend>, holds: &Arc<Holds>, log: Group) -> Methods {
     let admission = Arc::new(Admission::spawn(backend.clone(), log));
     let (mut table, sends) = (Methods::default(), admission.clone());
     // A send has budgets of its own, since it must be looked for before it is turned away.
@@ -40,8 +41,15 @@ pub fn methods(backend: Arc<Backend>, log: Group) -> Methods {
         let sends = sends.clone();
         answer_hex_calls(calls, "transaction", |raws| async move { sends.send_all(raws).await })
     });
+    add_sync_send(&mut table, admission.clone(), holds.clone());
     table.budget(Budget::new(limits::CALLS));
     add_reads(&mut table, &backend);
+    let holds = holds.clone();
+    table.add(RECEIPT, move |call| {
+        let holds = holds.clone();
+        async move { holds.receipt(call).await }
+    });
+    table.patience = Some(WALLET_URL);
     table.add("eth_blockNumber", move |_| {
         block_number(backend.clone(), admission.clone()).map(answer)
     });
@@ -49,7 +57,7 @@ pub fn methods(backend: Arc<Backend>, log: Group) -> Methods {
 }
 
 fn add_reads(table: &mut Methods, backend: &Arc<Backend>) {
-    for (name, is_brief) in backend.read_methods() {
+    for (name, is_brief) in backend.read_methods().filter(|(name, _)| *name != RECEIPT) {
         let backend = backend.clone();
         match is_brief {
             true => table.add_grouped(name, move |calls| backend.read(name, calls.to_vec())),

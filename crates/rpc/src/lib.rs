@@ -33,6 +33,7 @@ mod follow;
 mod front;
 mod health;
 mod history;
+mod hold;
 mod limits;
 mod load;
 mod node;

@@ -72,6 +72,23 @@ pub const CROWDED_QUEUE_TIME: Duration = Duration::from_millis(100);
 /// Every send is answered this long after its arrival, with "in doubt" if need be. viem gives up on
 /// a call after 10 s, and a send with no answer promises nothing.
 pub const SEND_TIME: Duration = Duration::from_secs(8);
+/// Calls that wait for a transaction to be final. One that finds no room is answered at once.
+pub const HELD_CALLS: Shape = Shape {
+    name: "held_calls",
+    capacity: 262_144,
+    client_share: 196_608,
+    reserve: Reserve::for_each(1),
+    longest_wait: Duration::ZERO,
+};
+/// A receipt's call is held until its transaction is this old. web3.py gives up on a call after 30 s.
+pub const LONGEST_HOLD: Duration = Duration::from_secs(25);
+/// It is held this long even for an older one, and so is a synchronous send that names no time. That
+/// ends before viem gives up.
+pub const SHORTEST_HOLD: Duration = Duration::from_secs(8);
+/// How long such a call waits for this node to read a transaction that it does not know.
+pub const FIND_TIME: Duration = Duration::from_secs(2);
+/// Common balancers close a connection that has been silent for 60 s.
+pub const LONGEST_SYNC_SEND: Duration = Duration::from_secs(55);
 /// How long a `pending` read waits for the hold list, before it answers from the last judged position.
 pub const HOLD_LIST_TIME: Duration = Duration::from_secs(1);
 /// How long a status waits to learn which nonce a transaction lacks, before it goes without.

@@ -12,7 +12,7 @@
 //!                                               +--> ARCHIVE: what is older than the window
 //! ```
 
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 use futures::{FutureExt, executor::block_on};
@@ -35,6 +35,7 @@ use crate::{
     },
     front,
     history::{self, backfill, committed, writer},
+    hold::Holds,
     parts::Parts,
     read::pending,
     send::backoff::SavedDebts,
@@ -78,10 +79,13 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
         // If the driver stops first, its own error is the one to report.
         if ready.await.is_ok() {
             let (backend, feeds) = api::spawn(&parts, &node);
-            let mut methods = front::methods(backend.into(), node.net.group(Role::Log));
+            let backend = Arc::new(backend);
+            let holds = Arc::new(Holds::new(backend.clone(), node.health.drain().clone()));
+            let mut methods = front::methods(backend, &holds, node.net.group(Role::Log));
             feeds.attach(&mut methods);
             node.serve_public(front::router(methods, &node))?;
             tokio::select! {
+                never = holds.run() => never,
                 never = feeds.keep_filters() => never,
                 never = syncing::watch(blocks, sync, load, &node.health) => never,
                 never = peer_heads::watch(blocks, sync, &node.net) => never,

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
     Accepted,
+    /// Clients see `accepted` with a `result`. Those who only list new transactions are spared it.
+    #[serde(rename(serialize = "accepted"), skip_deserializing)]
+    Ran,
     Proposed,
     Refusing,
     Unknown,
@@ -22,6 +25,20 @@ pub enum Stage {
 impl Stage {
     pub fn is_final(self) -> bool {
         matches!(self, Self::Finalized | Self::Refused)
+    }
+}
+
+/// How an included transaction ran.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TxResult {
+    Success,
+    Reverted,
+}
+
+impl TxResult {
+    pub fn new(has_succeeded: bool) -> Self {
+        if has_succeeded { Self::Success } else { Self::Reverted }
     }
 }
 
@@ -69,6 +86,12 @@ pub struct BlockRef {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Included {
+    pub block: BlockRef,
+    pub result: TxResult,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
     Accepted,
     /// Accepted, and unable to run until its sender uses `next_nonce`.
@@ -77,22 +100,27 @@ pub enum Status {
     },
     /// Accepted, and heavy or behind a heavy one of its sender's, so it runs after a later cut.
     Deferred,
-    Proposed(BlockRef),
+    /// Accepted, and in the pending block. Harrowgate holds its legs, or it would not be there.
+    Ran(TxResult),
+    Proposed(Included),
     Refusing(Cause),
     Unknown,
-    Finalized(BlockRef),
+    Finalized(Included),
     Refused(BlockRef, Cause),
 }
 
 impl Status {
     /// The status that `ending` gives once `block` is final.
     pub fn ended(block: BlockRef, ending: &Ending) -> Self {
-        Cause::of(ending).map_or(Self::Finalized(block), |cause| Self::Refused(block, cause))
+        let result = TxResult::new(ending.executed().is_some_and(|it| it.success));
+        let included = Self::Finalized(Included { block, result });
+        Cause::of(ending).map_or(included, |cause| Self::Refused(block, cause))
     }
 
     pub fn stage(&self) -> Stage {
         match self {
             Self::Accepted | Self::Queued { .. } | Self::Deferred => Stage::Accepted,
+            Self::Ran(_) => Stage::Ran,
             Self::Proposed(_) => Stage::Proposed,
             Self::Refusing(_) => Stage::Refusing,
             Self::Unknown => Stage::Unknown,
@@ -109,11 +137,14 @@ impl Status {
 
     /// The JSON form. Subscriptions name the hash; a reply to a query does not.
     pub fn reply(&self, hash: Option<TxHash>) -> StatusReply {
-        let (block, cause) = match *self {
-            Self::Accepted | Self::Queued { .. } | Self::Deferred | Self::Unknown => (None, None),
-            Self::Proposed(block) | Self::Finalized(block) => (Some(block), None),
-            Self::Refusing(cause) => (None, Some(cause)),
-            Self::Refused(block, cause) => (Some(block), Some(cause)),
+        let (block, result, cause) = match *self {
+            Self::Accepted | Self::Queued { .. } | Self::Deferred | Self::Unknown => {
+                (None, None, None)
+            }
+            Self::Ran(result) => (None, Some(result), None),
+            Self::Proposed(it) | Self::Finalized(it) => (Some(it.block), Some(it.result), None),
+            Self::Refusing(cause) => (None, None, Some(cause)),
+            Self::Refused(block, cause) => (Some(block), None, Some(cause)),
         };
         let (waiting_for, missing) = match *self {
             Self::Queued { next_nonce } => (Some("nonce"), Some(U64::from(next_nonce))),
@@ -123,6 +154,7 @@ impl Status {
         StatusReply {
             hash,
             status: self.stage(),
+            result,
             block_number: block.map(|block| U64::from(block.number)),
             block_hash: block.map(|block| block.hash),
             reason: cause.map(|cause| cause.reason),
@@ -140,6 +172,8 @@ pub struct StatusReply {
     #[serde(skip_serializing_if = "Option::is_none")]
     hash: Option<TxHash>,
     status: Stage,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    result: Option<TxResult>,
     #[serde(skip_serializing_if = "Option::is_none")]
     block_number: Option<U64>,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -39,6 +39,8 @@ pub enum Occasion {
     /// The log has just brought the transaction.
     Arrival,
     Execution,
+    /// The pending block no longer has it.
+    Rewind,
     /// A refusal is final, and only a search of old blocks can tell whether it is of a later copy.
     DoubtedRefusal,
     /// Harrowgate has fallen silent, or is back.

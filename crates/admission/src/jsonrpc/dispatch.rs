@@ -17,6 +17,7 @@ use serde_json::value::RawValue;
 use super::{
     Answer, Server,
     methods::{Kind, Method},
+    patience,
     socket::{Accepted, Socket},
     wire::{self, Call, Request, Text},
 };
@@ -92,7 +93,9 @@ impl Server {
             Some(refusal) => (vec![Err(refusal); calls.len()], Vec::new()),
             None => {
                 let run = async { (running.run(&calls).await, WHEN_ANSWERED.with(RefCell::take)) };
-                WHEN_ANSWERED.scope(RefCell::default(), run).await
+                let is_patient = self.service.methods.patience.is_some_and(|it| it.covers(&calls))
+                    && socket.is_none_or(Socket::has_room_to_wait);
+                WHEN_ANSWERED.scope(RefCell::default(), patience::scope(is_patient, run)).await
             }
         };
         if has_write && self.net.drops_reply(losable) {
@@ -242,7 +245,7 @@ impl Running<'_> {
         };
         match (&method.amends, &call.method) {
             // A call of such a method must not be dropped halfway.
-            (Some(amends), _) => amends(&call.params().into_owned()),
+            (Some(amends), _) => return Err(amends(&call.params().into_owned()).unwrap_or(error)),
             (None, name) => {
                 made.withheld.extend(name.as_deref().map(|it| (it.into(), error.clone())))
             }

@@ -31,6 +31,8 @@ pub async fn serve(
 ) -> Response {
     let tokens = server.service.tokens.as_ref();
     let token = tokens.and_then(|tokens| Some(tokens.hash(bearer_token(request.headers())?)));
+    let patience = server.service.methods.patience;
+    caller.is_patient = patience.is_some_and(|it| it.is_asked_by(request.uri().path()));
     if is_upgrade_request(&request) {
         return socket::upgrade(server, caller, token, request);
     }

@@ -6,8 +6,8 @@ use futures::{FutureExt, future::BoxFuture};
 use jsonrpsee::types::ErrorObjectOwned;
 use serde_json::value::RawValue;
 
-use super::Sink;
 use super::wire::{Call, LIMIT_EXCEEDED};
+use super::{Patience, Sink};
 use crate::Budget;
 
 pub type Json = Box<RawValue>;
@@ -20,7 +20,7 @@ pub type Push = Box<dyn FnOnce(Sink) -> BoxFuture<'static, Result<(), String>> +
 type Handler<T> = Box<dyn Fn(Params) -> BoxFuture<'static, T> + Send + Sync>;
 type GroupHandler =
     Box<dyn Fn(&[jsonrpsee::types::Params]) -> BoxFuture<'static, Vec<Answer>> + Send + Sync>;
-type Amends = Box<dyn Fn(&Params) + Send + Sync>;
+type Amends = Box<dyn Fn(&Params) -> Option<ErrorObjectOwned> + Send + Sync>;
 
 #[derive(Clone, Copy)]
 pub struct SubscriptionNames {
@@ -44,6 +44,7 @@ pub struct Methods {
     pub(super) by_name: HashMap<&'static str, Method>,
     pub(super) budgets: Vec<Budget>,
     budget: Option<usize>,
+    pub patience: Option<Patience>,
 }
 
 pub(super) struct Method {
@@ -101,6 +102,19 @@ impl Methods {
 
     /// For a method whose reply cannot be had again: what to do if a limit withholds one.
     pub fn if_withheld(&mut self, name: &str, amends: impl Fn(&Params) + Send + Sync + 'static) {
+        self.answer_if_withheld(name, move |params| {
+            amends(params);
+            None
+        });
+    }
+
+    /// The same, for a method whose clients would take the limit's error to mean that nothing
+    /// happened. `amends` may give another.
+    pub fn answer_if_withheld(
+        &mut self,
+        name: &str,
+        amends: impl Fn(&Params) -> Option<ErrorObjectOwned> + Send + Sync + 'static,
+    ) {
         self.by_name.get_mut(name).expect("it was added").amends = Some(Box::new(amends));
     }
 

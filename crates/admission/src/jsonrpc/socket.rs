@@ -231,6 +231,11 @@ impl Socket {
         Ok(Accepted { id, names, push, ended })
     }
 
+    /// Requests that are kept waiting leave half of its places to others.
+    pub fn has_room_to_wait(&self) -> bool {
+        2 * self.requests.available_permits() >= self.server.service.limits.socket_requests
+    }
+
     pub fn unsubscribe(&self, id: &str) -> bool {
         self.subscriptions.lock().remove(id).map(|ended| ended.cancel()).is_some()
     }

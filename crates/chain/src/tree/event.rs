@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockHash, NodeTag};
+use kestrel_protocol::{BlockHash, NodeTag, Position};
 
 use crate::{Block, DeriveError, Refusal, Tx};
 
@@ -15,6 +15,10 @@ pub enum Event {
     Refusing(Refusal),
     /// A rebuild no longer refuses this transaction.
     Reopened(Arc<Tx>),
+    /// The pending block includes these records. Each comes with whether it succeeded.
+    Ran(Vec<(Position, bool)>),
+    /// The pending block no longer includes these. Those of a sealed block go with `Superseded`.
+    Undone(Vec<Position>),
     /// A block was sealed, and is now the tip.
     Proposed(Arc<Block>),
     /// The tip was lost. A rebuild may seal the same block again.

@@ -144,6 +144,7 @@ impl Chain {
         self.answered = self.answered.max(self.next_index().min(self.list.end().len));
         let can_go_on = matches!(stop, Stop::OutOfSteps | Stop::Paused | Stop::Running);
         self.is_waiting = !can_go_on || self.pending.end() == self.log_end();
+        self.results.raise(&self.pending, &mut self.events);
         self.refusals.raise_pending(self.pending.refusals(), &mut self.events);
         self.refusals.settle_before(self.pending.end(), &mut self.events);
         Ok(())
@@ -197,6 +198,7 @@ impl Chain {
         rewind(&mut self.pending);
         let records = before.0 - self.pending.end().0;
         metrics::counter!("kestrel_records_rewound_total").increment(records);
+        self.results.rewind(self.pending.txs().len(), &mut self.events);
         self.refusals.rewind_pending(self.pending.refusals().len());
         self.answered = self.answered.min(self.next_index());
         (self.question, self.is_waiting) = (None, false);
@@ -213,6 +215,7 @@ impl Chain {
     }
 
     pub(super) fn restart_pending(&mut self) {
+        self.results.rewind(0, &mut self.events);
         self.refusals.rewind_pending(0);
         let new = PendingBlock::on(self.options.executor, self.tip().clone());
         free_later(std::mem::replace(&mut self.pending, new));

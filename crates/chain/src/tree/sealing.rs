@@ -56,6 +56,7 @@ impl Chain {
         });
         let thread = thread.expect("the system has room for one more thread");
         self.sealing = Some(Sealing { thread, hash, legs });
+        self.results.seal();
         self.refusals.seal_pending();
         (self.question, self.is_waiting) = (None, false);
     }

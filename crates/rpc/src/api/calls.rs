@@ -38,16 +38,7 @@ async fn call(api: Arc<Api>, params: Params) -> Result<Json> {
 
 async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
     let Parsed { request, id, .. } = parse(&api, &params, BlockId::pending())?;
-    let (from, tip) = (request.from, request.tip);
-    let sender = async { if id.is_pending() { api.check_sender(from, tip).await } else { Ok(()) } };
-    let subjects = Subjects::estimate(&request);
-    let estimate = api.try_on_states(id, subjects, may_lack_a_transaction, move |state| {
-        Ok(kestrel_chain::estimate_gas(&state.env().params, state, &request)?)
-    });
-    let (estimate, sender) = tokio::join!(estimate, sender);
-    let estimate =
-        estimate.and_then(|estimate| sender.map(|()| estimate.costliest(|it| it.gas)))?;
-    api.check_legs(id, estimate.legs).await.map(|()| U64::from(estimate.gas))
+    api.estimate(request, id).await.map(U64::from)
 }
 
 async fn access_list(api: Arc<Api>, params: Params) -> Result<Json> {
@@ -67,6 +58,20 @@ async fn access_list(api: Arc<Api>, params: Params) -> Result<Json> {
 }
 
 impl Api {
+    pub(super) async fn estimate(&self, request: CallRequest, id: BlockId) -> Result<u64> {
+        let (from, tip) = (request.from, request.tip);
+        let sender =
+            async { if id.is_pending() { self.check_sender(from, tip).await } else { Ok(()) } };
+        let subjects = Subjects::estimate(&request);
+        let estimate = self.try_on_states(id, subjects, may_lack_a_transaction, move |state| {
+            Ok(kestrel_chain::estimate_gas(&state.env().params, state, &request)?)
+        });
+        let (estimate, sender) = tokio::join!(estimate, sender);
+        let estimate =
+            estimate.and_then(|estimate| sender.map(|()| estimate.costliest(|it| it.gas)))?;
+        self.check_legs(id, estimate.legs).await.map(|()| estimate.gas)
+    }
+
     /// Fails if the chain would refuse this sender's next transaction without running it.
     async fn check_sender(&self, from: Address, tip: u128) -> Result<()> {
         let end = self.barrier.log_end().await?;

@@ -33,11 +33,11 @@ fn minimum(blocks: &Blocks) -> u128 {
     blocks.view().tip().block.params.min_gas_price.into()
 }
 
-fn suggested_tip(blocks: &Blocks) -> u128 {
+pub fn suggested_tip(blocks: &Blocks) -> u128 {
     minimum(blocks) + u128::from(kestrel_net::unix_ms() % PRICE_STEPS)
 }
 
-fn suggested_price(blocks: &Blocks) -> u128 {
+pub fn suggested_price(blocks: &Blocks) -> u128 {
     suggested_tip(blocks) + u128::from(PRICE_STEPS + BASE_FEE)
 }
 

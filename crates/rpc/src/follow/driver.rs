@@ -34,6 +34,7 @@ impl Driver {
     pub fn run(mut self, is_wanted: &dyn Fn() -> bool) -> anyhow::Result<()> {
         let timer = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         let (mut waiting, mut turns) = (None, Turns::default());
+        self.chain.report_results();
         self.inputs.watch_seals(&mut self.chain);
         while is_wanted() {
             self.feed(waiting.take());

@@ -2,14 +2,14 @@
 //! the view, then the subscribers, so whoever hears of a change can already read it.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use kestrel_chain::{Block, Event, Refusal, Tx};
 use kestrel_history::Times;
-use kestrel_protocol::BlockHash;
+use kestrel_protocol::{BlockHash, Position};
 
 use crate::{
     follow::{
@@ -50,6 +50,8 @@ pub struct Tracker {
     early_orders: VecDeque<BlockHash>,
     /// Open transactions whose refusal was not announced, since they may be later copies.
     withheld: Vec<Arc<Tx>>,
+    /// The records that the pending block has lost, and whose results still show.
+    undone: BTreeSet<Position>,
     reviewed_at: Instant,
     /// What subscribers were last told.
     harrowgate_reachable: bool,
@@ -67,6 +69,7 @@ impl Tracker {
             view: View::clone(&blocks.view()),
             early_orders: VecDeque::new(),
             withheld: Vec::new(),
+            undone: BTreeSet::new(),
             reviewed_at: Instant::now(),
             harrowgate_reachable: true,
             moved_at: Instant::now(),
@@ -95,6 +98,11 @@ impl Tracker {
                 Event::Voided { tx, .. } => drop(self.txs.open.remove(tx)),
                 Event::Refusing(refusal) => self.set_refusing(&refusal.tx, Some(refusal)),
                 Event::Reopened(tx) => self.set_refusing(tx, None),
+                Event::Ran(ran) => {
+                    ran.iter().for_each(|(position, _)| _ = self.undone.remove(position));
+                    self.note_results(ran);
+                }
+                Event::Undone(positions) => self.undone.extend(positions),
                 Event::Proposed(block) => self.propose(block, turn.proposals[&block.hash()]),
                 Event::Superseded(block) => self.supersede(block),
                 Event::Ordered { block, .. } => self.order(*block),
@@ -102,16 +110,46 @@ impl Tracker {
                 Event::Finalized(block) => finalized.push(self.finalize(block)),
             }
         }
+        self.take_back(turn);
         turn.queued.iter().rev().for_each(|(tx, status)| self.queue(tx, *status));
         finalized
     }
 
     fn set_refusing(&mut self, tx: &Arc<Tx>, refusal: Option<&Refusal>) {
-        if self.txs.open.edit(tx, |open| open.refusing = refusal.cloned().map(Arc::new)) {
+        let mut has_run = false;
+        let edit = |open: &mut OpenTx| {
+            open.refusing = refusal.cloned().map(Arc::new);
+            open.result.take_if(|_| refusal.is_some());
+            has_run = open.result.is_some();
+        };
+        if !self.txs.open.edit(tx, edit) {
+            self.withheld.extend(refusal.map(|_| tx.clone()));
+        } else if !has_run {
             let status = refusal.map_or(Status::Accepted, |it| Status::Refusing(it.into()));
-            self.announce(status, [tx].into_iter());
-        } else if refusal.is_some() {
-            self.withheld.push(tx.clone());
+            self.announce_one(Change::new(tx, status));
+        }
+    }
+
+    fn note_results(&self, ran: &[(Position, bool)]) {
+        let mut changes = Vec::with_capacity(ran.len());
+        self.txs.open.set_results(ran, |tx, it| changes.push(Change::new(tx, Status::Ran(it))));
+        self.announce(Stage::Ran, changes.into_iter());
+    }
+
+    /// A node that lags also starts its pending block again, and no block is lost then. So a result
+    /// stands until execution has failed to bring it back.
+    fn take_back(&mut self, turn: &Turn) {
+        let is_due = |position: &Position| turn.is_at_rest || *position < turn.executed_to;
+        let undone = std::iter::from_fn(|| {
+            self.undone.first().is_some_and(is_due).then(|| self.undone.pop_first())?
+        });
+        let (head, mut changes) = (self.view.head_number(), Vec::new());
+        let note = |open: &OpenTx| {
+            changes.push(Change::new(&open.tx, open.status(head)).on(Occasion::Rewind))
+        };
+        self.txs.open.clear_results(undone, note);
+        for alike in changes.chunk_by(|a, b| a.status.stage() == b.status.stage()) {
+            self.announce(alike[0].status.stage(), alike.iter().copied());
         }
     }
 
@@ -124,7 +162,7 @@ impl Tracker {
                 && let Some(status @ Status::Refusing(_)) =
                     self.txs.open.read(tx.hash, |open| open.status(head))
             {
-                self.announce(status, [tx].into_iter());
+                self.announce_one(Change::new(tx, status));
             }
             novelty == Novelty::Doubted
         });
@@ -135,7 +173,7 @@ impl Tracker {
         let mut was_queued = false;
         let mark = |open: &mut OpenTx| was_queued = std::mem::replace(&mut open.was_queued, true);
         if self.txs.open.edit(tx, mark) && !was_queued {
-            self.announce(status, [tx].into_iter());
+            self.announce_one(Change::new(tx, status));
         }
     }
 
@@ -156,7 +194,8 @@ impl Tracker {
         self.txs.open.place_in(&live);
         self.view.in_flight.push_back(live.clone());
         self.publish_view();
-        self.announce(Status::Proposed(live.id()), live.first_included());
+        let proposed = live.first_included().map(|(tx, it)| Change::new(tx, Status::Proposed(it)));
+        self.announce(Stage::Proposed, proposed);
     }
 
     fn supersede(&mut self, block: &Block) {
@@ -165,7 +204,8 @@ impl Tracker {
         self.txs.open.take_out_of(&live);
         self.load.pipeline.lock().supersede(live.id());
         self.publish_view();
-        self.announce(Status::Accepted, live.first_included());
+        let given_back = live.first_included().map(|(tx, _)| Change::new(tx, Status::Accepted));
+        self.announce(Stage::Accepted, given_back);
         metrics::counter!("kestrel_rpc_blocks_discarded_total").increment(1);
     }
 
@@ -195,7 +235,8 @@ impl Tracker {
         assert_eq!(id.hash, block.header.hash(), "the view follows the preferred branch");
         live.times.lock().finalized_ms = self.now_ms();
         self.publish_view();
-        self.push(Status::Finalized(id), block.txs.iter());
+        let included = live.included().map(|(tx, it)| Change::new(tx, Status::Finalized(it)));
+        self.watchers.publish(Stage::Finalized, included);
         let refused = live.refusals().map(|(refusal, standing)| {
             let change = Change::new(&refusal.tx, Status::Refused(id, refusal.into()));
             if standing == Standing::Doubted { change.on(Occasion::DoubtedRefusal) } else { change }
@@ -251,7 +292,7 @@ impl Tracker {
     fn announce_all_open(&self) {
         let (head, reachable) = (self.view.head_number(), self.harrowgate_reachable);
         let stages: &[Stage] = match reachable {
-            true => &[Stage::Accepted, Stage::Proposed, Stage::Refusing],
+            true => &[Stage::Accepted, Stage::Ran, Stage::Proposed, Stage::Refusing],
             false => &[Stage::Unknown],
         };
         for stage in stages {
@@ -268,15 +309,15 @@ impl Tracker {
         }
     }
 
-    /// Pushes a status that is not final, unless subscribers have been told `unknown`.
-    fn announce<'a>(&self, status: Status, txs: impl Iterator<Item = &'a Arc<Tx>>) {
+    /// Pushes changes to a stage that is not final, unless subscribers have been told `unknown`.
+    fn announce(&self, stage: Stage, changes: impl Iterator<Item = Change>) {
         if self.harrowgate_reachable {
-            self.push(status, txs);
+            self.watchers.publish(stage, changes);
         }
     }
 
-    fn push<'a>(&self, status: Status, txs: impl Iterator<Item = &'a Arc<Tx>>) {
-        self.watchers.publish(status.stage(), txs.map(|tx| Change::new(tx, status)));
+    fn announce_one(&self, change: Change) {
+        self.announce(change.status.stage(), [change].into_iter());
     }
 
     fn now_ms(&self) -> Option<u64> {

@@ -17,6 +17,8 @@ pub struct Turn {
     /// Every record before this has had its events, or waits for the hold list.
     pub applied: Position,
     pub executed_to: Position,
+    /// Whether execution waits, and not just for the blocks that Harrowgate is known to have committed.
+    pub is_at_rest: bool,
     /// The part that concerns the log and the pending block.
     pub reading: Reading,
     /// Whether the chain has reached the two stores' ends as they were after this node started.
@@ -45,7 +47,10 @@ impl Turns {
                     proposals.insert(block.hash(), proposed(block, chain));
                 }
                 // What was executed again may be queued this time.
-                Event::Superseded(_) | Event::Reopened(_) | Event::Voided { .. } => {
+                Event::Superseded(_)
+                | Event::Undone(_)
+                | Event::Reopened(_)
+                | Event::Voided { .. } => {
                     self.queued_to = Position(0);
                 }
                 Event::Refusing(refusal) => self.queued_to = self.queued_to.min(refusal.position),
@@ -61,6 +66,7 @@ impl Turns {
             queued: waits(pending, queued),
             applied: if chain.is_busy() { chain.executed_to() } else { chain.log_end() },
             executed_to: chain.executed_to(),
+            is_at_rest: !chain.is_busy() && !chain.is_behind_ledger(),
             reading: read_pending_block(chain),
             has_caught_up,
         }

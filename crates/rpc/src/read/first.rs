@@ -131,9 +131,6 @@ impl TxIndex {
             First::Stored(place) => place,
         };
         let block = self.blocks.finalized(&self.blocks.view(), place.number)?;
-        Ok(match place.index < block.summary.included {
-            true => Status::Finalized(block.id()),
-            false => Status::ended(block.id(), &block.outcome(place.index)?.ending),
-        })
+        Ok(Status::ended(block.id(), &block.outcome(place.index)?.ending))
     }
 }

@@ -12,7 +12,7 @@ use kestrel_history::{Summary, Times, rlp_length};
 use kestrel_protocol::result::{Ending, Executed, Outcome, Payout};
 use parking_lot::{Mutex, RwLock};
 
-use crate::status::BlockRef;
+use crate::status::{BlockRef, Included, TxResult};
 
 /// What a transaction and a log take beside their own bytes.
 const TX_BYTES: usize = 768;
@@ -105,10 +105,20 @@ impl LiveBlock {
         standings.iter().filter(|(_, it)| **it == Standing::Doubted).map(|(at, _)| *at).collect()
     }
 
-    /// The included transactions. Until the block is final, one may be a forged copy, and is left out.
-    pub fn first_included(&self) -> impl Iterator<Item = &Arc<Tx>> {
-        let indexed = self.block.txs.iter().enumerate();
-        indexed.filter(|(at, _)| self.standing(*at) == Standing::First).map(|(_, tx)| tx)
+    /// The included transactions, each with how it ran.
+    pub fn included(&self) -> impl Iterator<Item = (&Arc<Tx>, Included)> {
+        self.block.txs.iter().zip((0..).map(|index| self.inclusion(index)))
+    }
+
+    pub fn inclusion(&self, index: u32) -> Included {
+        let result = TxResult::new(self.block.receipts[index as usize].success);
+        Included { block: self.id(), result }
+    }
+
+    /// Until the block is final, an included transaction may be a forged copy. This leaves those out.
+    pub fn first_included(&self) -> impl Iterator<Item = (&Arc<Tx>, Included)> {
+        let indexed = self.included().enumerate();
+        indexed.filter(|(at, _)| self.standing(*at) == Standing::First).map(|(_, it)| it)
     }
 
     /// The refusals that are not known to be of later copies.

@@ -58,6 +58,15 @@ impl TxIndex {
         }
     }
 
+    /// Finds which of these hashes' records may be later copies, as far as memory can tell.
+    pub fn vet_hashes(&self, hashes: &[TxHash]) {
+        let unchecked =
+            |open: &OpenTx| (open.novelty == Novelty::Unchecked).then(|| open.tx.clone());
+        self.check_at_head(
+            hashes.iter().filter_map(|it| self.open.read(*it, unchecked)?).collect(),
+        );
+    }
+
     /// For readers. It makes certain all that memory can among these hashes, and returns those whose
     /// records are forged.
     pub fn authenticate(&self, hashes: impl Iterator<Item = TxHash>) -> Vec<TxHash> {

@@ -32,7 +32,7 @@ use crate::{
         novelty::Novelty,
         slots::Slots,
     },
-    status::Status,
+    status::{Status, TxResult},
 };
 
 /// Enough that growing one shard never holds up the other threads for long.
@@ -59,6 +59,8 @@ pub struct OpenTx {
     /// Whether execution has ever queued it.
     pub was_queued: bool,
     pub refusing: Option<Arc<Refusal>>,
+    /// How it ran in the pending block. It overrides `refusing`, which a rebuild clears later.
+    pub result: Option<TxResult>,
     /// The block that ends it, and its index among that block's outcomes.
     pub place: Option<(Arc<LiveBlock>, u32)>,
 }
@@ -88,6 +90,11 @@ impl OpenTx {
         self.place.as_ref().filter(|(live, _)| live.block.header.number <= head_number)
     }
 
+    /// False too if it may be a later copy, whose hash has had its receipt for long.
+    pub fn may_be_unfinished(&self, head_number: u64) -> bool {
+        self.novelty != Novelty::Doubted && self.final_place(head_number).is_none()
+    }
+
     /// Its novelty, once it is known that its stated sender has not sent it before.
     fn as_new(&self) -> Novelty {
         if self.is_own { Novelty::Certain } else { Novelty::Presumed }
@@ -105,15 +112,13 @@ impl OpenTx {
 
     pub fn status(&self, head_number: u64) -> Status {
         let Some((live, index)) = &self.place else {
-            return self
-                .refusing
-                .as_deref()
-                .map_or(Status::Accepted, |it| Status::Refusing(it.into()));
+            let refusing = || self.refusing.as_deref().map(|it| Status::Refusing(it.into()));
+            return self.result.map(Status::Ran).or_else(refusing).unwrap_or(Status::Accepted);
         };
         match (self.final_place(head_number), live.refusal(*index)) {
-            (None, None) => Status::Proposed(live.id()),
+            (None, None) => Status::Proposed(live.inclusion(*index)),
             (None, Some(refusal)) => Status::Refusing(refusal.into()),
-            (Some(_), None) => Status::Finalized(live.id()),
+            (Some(_), None) => Status::Finalized(live.inclusion(*index)),
             (Some(_), Some(refusal)) => Status::Refused(live.id(), refusal.into()),
         }
     }
@@ -221,8 +226,8 @@ impl OpenTxs {
             self.extra_weight.fetch_add(extra.into(), Relaxed);
         }
         let (tx, novelty) = (tx.clone(), Novelty::Unchecked);
-        let (was_queued, refusing, place) = Default::default();
-        OpenTx { tx, is_own, novelty, calls_gateway, was_queued, refusing, place }
+        let (was_queued, refusing, result, place) = Default::default();
+        OpenTx { tx, is_own, novelty, calls_gateway, was_queued, refusing, result, place }
     }
 
     fn with_slot<T>(
@@ -264,6 +269,36 @@ impl OpenTxs {
         });
     }
 
+    /// Notes how the pending block ran these records, and calls `on_news` where that is new. Being
+    /// included shows that a record repeats nothing.
+    pub fn set_results(&self, ran: &[(Position, bool)], mut on_news: impl FnMut(&Tx, TxResult)) {
+        self.entries.edit_all(ran.iter().copied(), |slot, has_succeeded| {
+            let (Some(entry), result) = (slot, TxResult::new(has_succeeded)) else { return };
+            if !entry.novelty.may_be_pushed() {
+                entry.novelty = entry.as_new();
+            }
+            if entry.result.replace(result) != Some(result) {
+                on_news(&entry.tx, result);
+            }
+        });
+    }
+
+    /// Forgets how these records ran, and calls `on_news` for each that is in no block now.
+    pub fn clear_results(
+        &self,
+        undone: impl Iterator<Item = Position>,
+        mut on_news: impl FnMut(&OpenTx),
+    ) {
+        self.entries.edit_all(undone.map(|position| (position, ())), |slot, ()| {
+            if let Some(entry) = slot
+                && entry.result.take().is_some()
+                && entry.place.is_none()
+            {
+                on_news(entry);
+            }
+        });
+    }
+
     /// Also tells `live` which of its outcomes are those of later copies.
     pub fn place_in(&self, live: &Arc<LiveBlock>) {
         let indexed = live.txs().map(|tx| tx.position).zip(0..);
@@ -281,7 +316,7 @@ impl OpenTxs {
 
     pub fn take_out_of(&self, live: &LiveBlock) {
         self.entries.edit_all(live.txs().map(|tx| (tx.position, ())), |slot, ()| {
-            slot.iter_mut().for_each(|entry| entry.place = None);
+            slot.iter_mut().for_each(|entry| (entry.place, entry.result) = (None, None));
         });
     }
 

@@ -86,6 +86,8 @@ async fn a_long_batch_of_statuses_agrees_with_single_queries_and_needs_the_log_f
     world.finalize(&rpc).await;
     rpc.wait_until_none_is_open().await;
     txs[70..100].iter().for_each(|tx| _ = world.stores().append(tx.clone()));
+    // They have all run by then, so no status changes between the two ways of asking.
+    assert_eq!(rpc.pending_nonce(alice()).await, crate::world::hex(100));
     let ask =
         |(id, tx): (_, &SignedTx)| request(id, "kestrel_getTransactionStatus", json!([tx.hash]));
     let batch = Value::from_iter(txs.iter().enumerate().map(ask)).to_string();

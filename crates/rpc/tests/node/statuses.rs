@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::world::{PAYEE, Pushes, Rpc, World, alice, bob, hex, request, withdrawal};
 
 pub async fn expect(pushes: &mut Pushes, tx: &SignedTx, status: &str) -> Value {
-    let push = pushes.next().await;
+    let push = pushes.next_status().await;
     assert_eq!((&push["hash"], &push["status"]), (&json!(tx.hash), &json!(status)), "{push}");
     push
 }
@@ -181,7 +181,7 @@ async fn a_transaction_past_a_gap_names_the_missing_nonce_at_once() {
     rpc.send(&txs[1]).await;
     assert_eq!(rpc.pending_nonce(alice()).await, hex(3));
     for tx in &txs {
-        assert_eq!(rpc.status(tx).await, json!({ "status": "accepted" }));
+        assert_eq!(rpc.status(tx).await, json!({ "status": "accepted", "result": "success" }));
     }
 }
 

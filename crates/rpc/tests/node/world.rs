@@ -1,6 +1,6 @@
 //! Starts the scripted stores and real rpc nodes, and talks to those as a wallet would.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::HashSet, path::PathBuf, sync::Arc, time::Duration};
 
 use alloy_primitives::{Address, B256};
 use jsonrpsee::{
@@ -236,12 +236,14 @@ impl Rpc {
         let mut array = ArrayParams::new();
         params.as_array().unwrap().iter().for_each(|param| array.insert(param).unwrap());
         let (start, end) = (format!("{prefix}_subscribe"), format!("{prefix}_unsubscribe"));
-        Pushes { pushes: socket.subscribe(&start, array, &end).await.unwrap(), _socket: socket }
+        let pushes = socket.subscribe(&start, array, &end).await.unwrap();
+        Pushes { pushes, heard_of: HashSet::new(), _socket: socket }
     }
 }
 
 pub struct Pushes {
     pushes: Subscription<Value>,
+    heard_of: HashSet<Value>,
     _socket: WsClient,
 }
 
@@ -249,6 +251,18 @@ impl Pushes {
     /// Waits until the node ends the subscription.
     pub async fn end(&mut self) {
         while self.pushes.next().await.is_some() {}
+    }
+
+    /// The next status that does more than add a `result`. Those have tests of their own, since where
+    /// they fall among other transactions' statuses depends on timing.
+    pub async fn next_status(&mut self) -> Value {
+        loop {
+            let push = self.next().await;
+            let is_first = self.heard_of.insert(push["hash"].clone());
+            if is_first || push["status"] != "accepted" || push.get("result").is_none() {
+                return push;
+            }
+        }
     }
 
     pub async fn next(&mut self) -> Value {

@@ -12,7 +12,7 @@ SERVED: Json = {"code": None}
 PAST_LIMIT: Json = {"code": -32005}
 BAD_PARAMETER: Json = {"code": -32602}
 NOT_SERVED = ["eth_sendTransaction", "eth_sign", "eth_signTransaction", "txpool_status"]
-NOT_SERVED += ["eth_fillTransaction", "eth_getStorageValues", "eth_getBlockAccessList"]
+NOT_SERVED += ["eth_getStorageValues", "eth_getBlockAccessList"]
 NOT_SERVED += ["eth_config", "eth_capabilities"]
 UNKNOWN = "0x" + "ab" * 32
 

@@ -59,8 +59,10 @@ impl TryFrom<Request> for Interest {
             let limit = format!("a subscription may list {SUBSCRIPTION_TERMS} hashes and senders");
             return Err(Error::Limit(limit));
         }
-        let wanted =
-            |stage: &Stage| request.statuses.as_ref().is_none_or(|list| list.contains(stage));
+        let wanted = |stage: &Stage| {
+            let named = if *stage == Stage::Ran { Stage::Accepted } else { *stage };
+            request.statuses.as_ref().is_none_or(|list| list.contains(&named))
+        };
         Ok(Self {
             hashes,
             senders,

@@ -1,0 +1,164 @@
+//! `eth_fillTransaction`: the nonce, prices and gas of a transaction, in one call.
+//!
+//! Each is what its own method gives. Without it a wallet makes four calls, and one of those reads a
+//! whole block's hashes just for the base fee.
+
+use std::sync::Arc;
+
+use alloy_consensus::{
+    SignableTransaction, TxEip1559, TxEip2930, TxEip7702, TxEnvelope, TxLegacy, TxType,
+    TypedTransaction,
+};
+use alloy_eips::{BlockId, Encodable2718};
+use alloy_primitives::{Address, Bytes, Signature, U8, U128, U256};
+use kestrel_chain::CallRequest;
+use kestrel_protocol::genesis::BASE_FEE;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::{
+    Api, Args, Methods, Params,
+    call_request::{self, Unsigned},
+    fees::{suggested_price, suggested_tip},
+};
+use crate::{
+    error::{Error, Result},
+    read::blocks::Blocks,
+};
+
+pub fn register(methods: &mut Methods) {
+    methods.add("eth_fillTransaction", fill);
+}
+
+/// As geth gives it: both have a signature of zeros.
+#[derive(Serialize)]
+struct Filled {
+    raw: Bytes,
+    tx: TxEnvelope,
+}
+
+/// The fields for which it matters whether the caller named them.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Named {
+    from: Option<Address>,
+    r#type: Option<U8>,
+    gas_price: Option<U128>,
+    max_fee_per_gas: Option<U128>,
+    max_priority_fee_per_gas: Option<U128>,
+}
+
+async fn fill(api: Arc<Api>, params: Params) -> Result<Filled> {
+    let (kind, Unsigned { request, nonce, .. }) = parse(&api.blocks, &params)?;
+    let nonce = async {
+        match nonce {
+            Some(nonce) => Ok(nonce),
+            None => api.pending_nonce(request.from).await,
+        }
+    };
+    let gas = async {
+        match request.gas {
+            Some(gas) => Ok(gas),
+            None => api.estimate(request.clone(), BlockId::pending()).await,
+        }
+    };
+    let (gas, nonce) = tokio::try_join!(gas, nonce)?;
+    let tx = assemble(kind, request, api.blocks.params.chain_id, nonce, gas)?;
+    let tx = TxEnvelope::from(tx.into_signed(Signature::new(U256::ZERO, U256::ZERO, false)));
+    Ok(Filled { raw: tx.encoded_2718().into(), tx })
+}
+
+/// The transaction's type, and the request with its prices filled in.
+fn parse(blocks: &Blocks, params: &Params) -> Result<(TxType, Unsigned)> {
+    let fields: Value = Args::new(params).required("transaction")?;
+    let named = Named::deserialize(&fields).map_err(|error| Error::param("transaction", error))?;
+    named.from.ok_or_else(|| Error::param("from", "it is required"))?;
+    let mut unsigned = call_request::parse(&blocks.view().tip().block.params, fields)?;
+    let kind = named.kind(&unsigned.request)?;
+    (unsigned.request.max_fee, unsigned.request.tip) = named.prices(kind, blocks);
+    Ok((kind, unsigned))
+}
+
+impl Named {
+    /// The type that was named, or else the plainest that has all the request's fields.
+    fn kind(&self, request: &CallRequest) -> Result<TxType> {
+        let has_cap = self.max_fee_per_gas.or(self.max_priority_fee_per_gas).is_some();
+        let (has_price, has_list) = (self.gas_price.is_some(), !request.access_list.is_empty());
+        let delegates = !request.authorizations.is_empty();
+        if has_price && (has_cap || delegates) {
+            let problem = "it cannot go with a fee cap, a tip or an authorizationList";
+            return Err(Error::param("gasPrice", problem));
+        }
+        let fits = |kind: &TxType| match kind {
+            TxType::Legacy => !has_cap && !has_list && !delegates,
+            TxType::Eip2930 => !has_cap && !delegates,
+            TxType::Eip1559 => !has_price && !delegates,
+            TxType::Eip7702 => delegates,
+            TxType::Eip4844 => false,
+        };
+        let kinds = [TxType::Eip1559, TxType::Legacy, TxType::Eip2930, TxType::Eip7702];
+        let is_named = |kind: &TxType| self.r#type.is_none_or(|it| it.to::<u8>() == *kind as u8);
+        let problem = "Kestrel takes types 0, 1, 2 and 4, each with only its own fields";
+        kinds.into_iter().filter(fits).find(is_named).ok_or_else(|| Error::param("type", problem))
+    }
+
+    /// The fee cap and the tip, which are both the gas price in a type that has one.
+    fn prices(&self, kind: TxType, blocks: &Blocks) -> (u128, u128) {
+        let [price, cap, tip] =
+            [self.gas_price, self.max_fee_per_gas, self.max_priority_fee_per_gas]
+                .map(|it| it.map(|it| it.to::<u128>()));
+        if matches!(kind, TxType::Legacy | TxType::Eip2930) {
+            let price = price.unwrap_or_else(|| suggested_price(blocks));
+            return (price, price);
+        }
+        let tip = tip.unwrap_or_else(|| suggested_tip(blocks).min(cap.unwrap_or(u128::MAX)));
+        (cap.unwrap_or(tip.saturating_add(BASE_FEE.into())), tip)
+    }
+}
+
+fn assemble(
+    kind: TxType,
+    request: CallRequest,
+    chain_id: u64,
+    nonce: u64,
+    gas_limit: u64,
+) -> Result<TypedTransaction> {
+    let CallRequest { value, data: input, access_list, authorizations, .. } = request;
+    let (to, gas_price) = (request.to.into(), request.max_fee);
+    let (max_fee_per_gas, max_priority_fee_per_gas) = (request.max_fee, request.tip);
+    Ok(match kind {
+        TxType::Legacy => {
+            TxLegacy { chain_id: Some(chain_id), nonce, gas_price, gas_limit, to, value, input }
+                .into()
+        }
+        TxType::Eip2930 => {
+            TxEip2930 { chain_id, nonce, gas_price, gas_limit, to, value, access_list, input }
+                .into()
+        }
+        TxType::Eip7702 => TxEip7702 {
+            to: request.to.ok_or_else(|| Error::param("to", "an authorizationList needs it"))?,
+            authorization_list: authorizations,
+            chain_id,
+            nonce,
+            gas_limit,
+            max_fee_per_gas,
+            max_priority_fee_per_gas,
+            value,
+            access_list,
+            input,
+        }
+        .into(),
+        TxType::Eip1559 | TxType::Eip4844 => TxEip1559 {
+            chain_id,
+            nonce,
+            gas_limit,
+            max_fee_per_gas,
+            max_priority_fee_per_gas,
+            to,
+            value,
+            access_list,
+            input,
+        }
+        .into(),
+    })
+}

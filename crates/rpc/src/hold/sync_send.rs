@@ -1,0 +1,79 @@
+//! `eth_sendRawTransactionSync` (EIP-7966): a send that is answered with its final receipt.
+//!
+//! It fails as a send does until the transaction is accepted. After that its only error is
+//! [`Error::NotFinal`], since any other could be taken to mean that nothing was paid.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use alloy_primitives::{Bytes, U64, keccak256};
+use futures::future::join_all;
+use jsonrpsee::types::Params;
+use kestrel_admission::jsonrpc::{Answer, Json, Methods};
+use kestrel_protocol::TxHash;
+use tokio::time::{Instant, timeout_at};
+
+use super::{Holds, RECEIPT};
+use crate::{
+    api::Args,
+    error::{Error, Result},
+    limits::{LONGEST_SYNC_SEND, SERVER, SHORTEST_HOLD},
+    send::Admission,
+};
+
+const SYNC_SEND: &str = "eth_sendRawTransactionSync";
+
+pub fn add_sync_send(table: &mut Methods, admission: Arc<Admission>, holds: Arc<Holds>) {
+    table.add_grouped(SYNC_SEND, move |calls| {
+        answer_all(admission.clone(), holds.clone(), calls.iter().map(parse).collect())
+    });
+    table.answer_if_withheld(SYNC_SEND, |call| {
+        parse(call).ok().map(|(raw, _)| Error::NotFinal(keccak256(raw)).into())
+    });
+}
+
+/// The transaction, and when its time is up.
+fn parse(call: &Params) -> Result<(Bytes, Instant)> {
+    let mut args = Args::new(call);
+    let raw = args.required("transaction")?;
+    let asked_ms = args.optional::<U64>("timeout")?.map(|it| it.to()).filter(|it| *it > 0);
+    let patience = asked_ms.map_or(SHORTEST_HOLD, Duration::from_millis).min(LONGEST_SYNC_SEND);
+    Ok((raw, Instant::now() + patience))
+}
+
+async fn answer_all(
+    admission: Arc<Admission>,
+    holds: Arc<Holds>,
+    calls: Vec<Result<(Bytes, Instant)>>,
+) -> Vec<Answer> {
+    let raws = calls.iter().flatten().map(|(raw, _)| raw.clone()).collect();
+    // Boxed, so that its memory is free while the calls wait.
+    let mut sent = Box::pin(admission.send_all(raws)).await.into_iter();
+    let (holds, reply_bytes) = (&holds, &AtomicUsize::new(0));
+    let answers = calls.into_iter().map(|call| {
+        let accepted = call
+            .and_then(|(_, deadline)| Ok((sent.next().expect("each send is answered")?, deadline)));
+        async move {
+            let (hash, deadline) = accepted?;
+            let receipt = timeout_at(deadline, final_receipt(holds, hash)).await.ok().flatten();
+            let fits =
+                |it: &Json| reply_bytes.fetch_add(it.get().len(), Relaxed) <= SERVER.response_bytes;
+            Ok(receipt.filter(fits).ok_or(Error::NotFinal(hash))?)
+        }
+    });
+    join_all(Vec::from_iter(answers)).await
+}
+
+async fn final_receipt(holds: &Holds, hash: TxHash) -> Option<Json> {
+    if let Some(unfinished) = holds.find(hash).await {
+        holds.hold(hash, unfinished).await;
+    }
+    let call = Params::new(Some(&format!(r#"["{hash}"]"#))).into_owned();
+    let receipt = holds.backend.read(RECEIPT, vec![call]).await.remove(0);
+    receipt.ok().filter(|receipt| receipt.get() != "null")
+}

@@ -1,0 +1,79 @@
+// What one payment by each stock client costs a node, in calls and bytes.
+
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { createServer, request } from "node:http";
+import type { AddressInfo } from "node:net";
+import { buffer } from "node:stream/consumers";
+import { promisify } from "node:util";
+import { JsonRpcProvider, Wallet } from "ethers";
+import { type Hex, createWalletClient, defineChain, http, publicActions } from "viem";
+import { privateKeyToAccount } from "viem/accounts";
+import { kestrel } from "../../examples/typescript/kestrel.ts";
+import { PAYEE } from "./fixtures.ts";
+
+export interface Call {
+  method: string;
+  params: unknown[];
+  isAnswered?: boolean;
+}
+
+/** A proxy in front of `target`. It notes each call, and counts replies as they are on the wire. */
+export async function meter(target: string) {
+  const cost = { calls: [] as Call[], bytes: 0 };
+  const proxy = createServer(async (incoming, outgoing) => {
+    const body = await buffer(incoming);
+    const calls: Call[] = [JSON.parse(String(body))].flat();
+    cost.calls.push(...calls);
+    const onward = request(target, { method: "POST", headers: incoming.headers }, (reply) => {
+      calls.forEach((call) => (call.isAnswered = true));
+      reply.on("data", (chunk: Buffer) => (cost.bytes += chunk.length));
+      reply.pipe(outgoing.writeHead(reply.statusCode!, reply.headers));
+    });
+    onward.on("error", () => outgoing.destroy()).end(body);
+    outgoing.on("close", () => outgoing.writableEnded || onward.destroy());
+  });
+  await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
+  return { cost, url: `http://127.0.0.1:${(proxy.address() as AddressInfo).port}` };
+}
+
+/** It knows nothing about Kestrel but the chain's ID. */
+function viem(url: string, key: Hex, timeout?: number) {
+  const { id, name, nativeCurrency } = kestrel;
+  const chain = defineChain({ id, name, nativeCurrency, rpcUrls: { default: { http: [url] } } });
+  const account = privateKeyToAccount(key);
+  return createWalletClient({ account, chain, transport: http(url, { timeout }) }).extend(
+    publicActions,
+  );
+}
+
+const WEB3 = `
+from kestrel import connect
+w3 = connect()
+sent = w3.eth.send_transaction({"to": "${PAYEE}", "value": 1})
+print(w3.eth.wait_for_transaction_receipt(sent)["status"])`;
+
+/** Each makes one payment on its client's defaults, and says whether its receipt shows success. */
+export const payers: Record<string, (url: string, key: Hex) => Promise<boolean>> = {
+  async viem(url, key) {
+    const wallet = viem(url, key);
+    const hash = await wallet.sendTransaction({ to: PAYEE, value: 1n });
+    return (await wallet.waitForTransactionReceipt({ hash })).status === "success";
+  },
+  async "viem, synchronous"(url, key) {
+    // On its defaults it would give up after 5 s, which is less than a proof takes.
+    const wallet = viem(url, key, 60_000);
+    const receipt = await wallet.sendTransactionSync({ to: PAYEE, value: 1n, timeout: 55_000 });
+    return receipt.status === "success";
+  },
+  async ethers(url, key) {
+    const provider = new JsonRpcProvider(url);
+    const sent = await new Wallet(key, provider).sendTransaction({ to: PAYEE, value: 1n });
+    return (await sent.wait().finally(() => provider.destroy()))?.status === 1;
+  },
+  async "web3.py"(url, key) {
+    const settings = { ETH_RPC_URL: url, PRIVATE_KEY: key, PYTHONPATH: "examples/python" };
+    const env = { ...process.env, ...settings };
+    return (await promisify(execFile)("python", ["-c", WEB3], { env })).stdout.trim() === "1";
+  },
+};
