@@ -1,16 +1,15 @@
-//! The protocol's [`encoding`] as a gRPC codec.
+//! [Messages](message) as a gRPC codec.
 
 use std::marker::PhantomData;
 
 use bytes::{Buf, BufMut, Bytes};
-use kestrel_protocol::encoding;
 use serde::{Serialize, de::DeserializeOwned};
 use tonic::{
     Status,
     codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
 };
 
-use crate::CallError;
+use crate::{CallError, message};
 
 /// The largest request, reply or stream item.
 pub const MAX_MESSAGE_BYTES: usize = 128 << 20;
@@ -18,14 +17,17 @@ pub const MAX_MESSAGE_BYTES: usize = 128 << 20;
 /// A reply encoded once, to be streamed to many callers. Clones share the bytes.
 pub struct Encoded<T>(pub(crate) Bytes, PhantomData<fn() -> T>);
 
-impl<T: Serialize> Encoded<T> {
-    pub fn new(reply: &T) -> Result<Self, CallError> {
+impl<T> Encoded<T> {
+    pub fn new(reply: &T) -> Result<Self, CallError>
+    where
+        T: Serialize + DeserializeOwned,
+    {
         // The handler has run, so a reply that cannot be sent leaves the caller in doubt.
         let bytes = encode(reply).map_err(|error| CallError::InDoubt(format!("reply: {error}")))?;
         Ok(Self::from_bytes(bytes))
     }
 
-    /// Takes bytes that are already an encoded `T`.
+    /// Takes bytes that are already an encoded `T`, which is a struct with named fields.
     pub fn from_bytes(bytes: Bytes) -> Self {
         Self(bytes, PhantomData)
     }
@@ -37,8 +39,8 @@ impl<T> Clone for Encoded<T> {
     }
 }
 
-pub(crate) fn encode(message: &impl Serialize) -> Result<Bytes, CallError> {
-    let bytes = encoding::encode(message).map_err(|e| CallError::Invalid(e.to_string()))?;
+pub(crate) fn encode(value: &(impl Serialize + DeserializeOwned)) -> Result<Bytes, CallError> {
+    let bytes = message::encode(value).map_err(|e| CallError::Invalid(e.to_string()))?;
     if bytes.len() > MAX_MESSAGE_BYTES {
         let size = bytes.len();
         return Err(CallError::Invalid(format!("{size} bytes; the limit is {MAX_MESSAGE_BYTES}")));
@@ -88,7 +90,7 @@ impl<T: DeserializeOwned> Decoder for Messages<T> {
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<T>, Status> {
         let bytes = buffer.copy_to_bytes(buffer.remaining());
         metrics::counter!("kestrel_net_received_bytes_total").increment(bytes.len() as u64);
-        encoding::decode(&bytes)
+        message::decode(&bytes)
             .map(Some)
             .map_err(|error| Status::internal(format!("undecodable message: {error}")))
     }

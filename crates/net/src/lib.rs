@@ -35,6 +35,7 @@ pub mod files;
 mod group;
 pub mod listen;
 pub mod memory;
+mod message;
 mod net;
 mod peer;
 mod progress;

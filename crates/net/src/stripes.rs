@@ -26,8 +26,9 @@ const FAST_BYTES: usize = 16 << 20;
 const LEAST_STRIPED_BYTES: usize = 32 << 10;
 const OPEN_LIMIT: Duration = Duration::from_secs(5);
 
-/// What a feed's first stream carries.
+/// What a feed's first stream carries. `T` is a struct with named fields.
 #[derive(Serialize, Deserialize)]
+#[serde(rename = "Framing")]
 enum Item<T> {
     Here(T),
     OnStripe(u8),

@@ -92,3 +92,35 @@ async fn an_older_server_fails_a_new_variant_or_call_and_goes_on_serving() {
     assert!(matches!(peer.call(&NewCall, LIMIT).await, Err(CallError::Unavailable(_))));
     assert_eq!(peer.call(&old_order(), LIMIT).await, Ok(old_order()));
 }
+
+#[derive(Clone, Serialize, Deserialize)]
+struct OldAsk;
+call!(OldAsk => Option<(u64, bool)>, "/test/Ask", &[Role::Rpc]);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct NewAsk {
+    #[serde(default)]
+    site: String,
+}
+call!(NewAsk => NewAnswer, "/test/Ask", &[Role::Rpc]);
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct NewAnswer {
+    found: Option<(u64, bool)>,
+    #[serde(default)]
+    site: String,
+}
+
+#[tokio::test]
+async fn a_request_with_no_fields_and_a_bare_reply_gain_fields_too() {
+    let ((server, peer, _dir), found) = (start().await, Some((7, true)));
+    server.net.handle(move |_, OldAsk| async move { Ok(found) });
+    let answer = peer.call(&NewAsk { site: "east".into() }, LIMIT).await;
+    assert_eq!(answer, Ok(NewAnswer { found, site: String::new() }));
+
+    server.net.handle(move |_, NewAsk { site }| async move {
+        assert_eq!(site, "");
+        Ok(NewAnswer { found, site: "west".into() })
+    });
+    assert_eq!(peer.call(&OldAsk, LIMIT).await, Ok(found));
+}

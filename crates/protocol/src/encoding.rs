@@ -7,7 +7,7 @@
 //!   An older reader skips it, and a newer one takes the default from an older writer.
 //! - Add a variant last. An older reader fails on it, so send it only once its version is active.
 //!   The same goes for a field that a reader must not ignore, as any in a Raft command.
-//! - Tuples, unit structs and bare numbers cannot grow. Replace their call with a new one.
+//! - A tuple cannot grow. But a whole request or reply travels as a struct, whatever its type.
 //!
 //! Whatever is hashed, or stored without that wrapper, is plain postcard and frozen, even if a call
 //! carries it too. `journal/an-encoding-that-can-grow.md` compares the alternatives.
