@@ -63,6 +63,7 @@ pub fn run(
 fn transfers_only(workload: &Workload) -> anyhow::Result<Workload> {
     let mut workload = workload.clone();
     ensure!(workload.faults.is_empty(), "--ethereum takes no [[fault]]");
+    ensure!(workload.maintenance.is_empty(), "--ethereum takes no [[maintenance]]");
     for load in workload.phases.iter_mut().map(|phase| &mut phase.load) {
         for (key, value) in [
             ("leg_share", load.leg_share),

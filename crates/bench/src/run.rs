@@ -59,6 +59,8 @@ pub struct Options {
     pub workload: Workload,
     pub target: Target,
     pub kestrel_exe: PathBuf,
+    /// The binary for the workload's upgrades.
+    pub upgrade_to: Option<PathBuf>,
     /// The seed of random faults, played besides the workload's own.
     pub random_faults: Option<u64>,
     pub flood: Flood,
@@ -189,6 +191,8 @@ async fn prepare_faults(
         cluster_file: cluster_file.to_owned(),
         faults: workload.faults.clone(),
         random: options.random_faults.map(|seed| RandomFaults { seed, duration, confirmers }),
+        maintenance: workload.maintenance.clone(),
+        upgrade_to: options.upgrade_to.clone(),
         seed: workload.seed,
         kestrel_exe: options.kestrel_exe.clone(),
         owned: matches!(options.target, Target::Devnet { .. }),
@@ -270,6 +274,7 @@ fn play(
     let deadline = zero + workload.duration() + workload.drain;
     player.wait(deadline, |_| options.flood.may_stop(&counts))?;
     flood.abort();
+    let outlasts_load = runner.is_maintaining();
     player.history.notes.append(&mut counts.lock());
     player.drain(deadline)?;
     if options.random_faults.is_some() || !workload.faults.is_empty() {
@@ -278,6 +283,7 @@ fn play(
         player.wait(deadline.min(calm + SETTLING_TIME), |_| false)?;
     }
     let sample = player.resolve_doubts(deadline)?;
+    player.wait(Time::MAX, |_| !runner.is_maintaining())?;
     let (usage, drained) = (meter.end(runtime)?, api.clock.now());
 
     anstream::eprintln!("Reconciling");
@@ -290,6 +296,9 @@ fn play(
     let mut conditions = Conditions { drained, usage, faults, invalid, ..Conditions::at(zero) };
     if workload.faults.iter().any(|fault| zero + fault.at > deadline) {
         conditions.invalid.push("a fault is due after the end of the drain".into());
+    }
+    if outlasts_load {
+        conditions.caveats.push("The last of the maintenance came after the load.".into());
     }
     Ok(conditions)
 }

@@ -24,6 +24,10 @@ pub enum FaultError {
     TooFew { at_s: f64, role: Role, wanted: usize, found: usize },
     #[error("the fault at {at_s} s found no {role} leader under no other fault")]
     NoLeader { at_s: f64, role: Role },
+    #[error("the workload has an upgrade, so name the new binary with --upgrade-to")]
+    NoUpgrade,
+    #[error("the maintenance cannot go on: {0}")]
+    Maintenance(String),
     #[error("cannot {doing} {node}: {cause}")]
     Io { doing: &'static str, node: String, cause: io::Error },
 }

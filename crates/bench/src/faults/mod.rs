@@ -3,6 +3,7 @@
 //! | Action | How |
 //! | --- | --- |
 //! | `kill`, `pause`, `slow_cpu` | `SIGKILL`, `SIGSTOP`, and `SIGSTOP` for part of every 100 ms |
+//! | `stop`, and maintenance | `SIGTERM` |
 //! | `restart_empty`, `restart_old` | `SIGKILL`, then the data folder is emptied or swapped for a copy |
 //! | all others | the node's fault injector, which it has on a devnet started with `--faults` |
 //!
@@ -10,6 +11,7 @@
 
 mod disk;
 mod error;
+mod operator;
 mod pick;
 mod process;
 mod random;

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     fs::File,
     io,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::Stdio,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -30,6 +30,8 @@ const STATUS_LIMIT: Duration = Duration::from_secs(2);
 const INJECTOR_LIMIT: Duration = Duration::from_millis(200);
 /// How long a killed process may take to let go of its data folder.
 const EXIT_LIMIT: Duration = Duration::from_secs(30);
+/// Twice a node's default limit for its drain.
+const DRAIN_LIMIT: Duration = Duration::from_secs(120);
 /// Covers the time that a signal takes to reach every thread.
 const MOMENT: Duration = Duration::from_millis(5);
 /// Covers the coarseness of file times.
@@ -43,11 +45,12 @@ pub struct Launcher {
 }
 
 impl Launcher {
-    fn spawn(&self, node: &ClusterNode) -> io::Result<Child> {
+    fn spawn(&self, node: &ClusterNode, installed: Option<&Path>) -> io::Result<Child> {
+        let exe = installed.unwrap_or(&self.kestrel_exe);
         if let Some(parent_pipe) = &self.parent_pipe {
-            return parent_pipe.spawn(&self.kestrel_exe, "node", node);
+            return parent_pipe.spawn(exe, "node", node);
         }
-        Command::new(&self.kestrel_exe)
+        Command::new(exe)
             .args(["node", "--config"])
             .arg(&node.config)
             .stdout(Stdio::null())
@@ -84,6 +87,8 @@ struct State {
     excuses: u32,
     /// The names of the faults that its injector has.
     injected: BTreeSet<String>,
+    /// The binary that an upgrade has put in place of the launcher's.
+    installed: Option<PathBuf>,
 }
 
 enum Running {
@@ -139,6 +144,22 @@ impl Process {
         let mut state = self.state.lock().await;
         state.kills += 1;
         self.end(&mut state).await
+    }
+
+    /// A [`Process::kill`] that first has the node drain, and kills it only if that never ends.
+    pub async fn drain(&self) -> Result<(), FaultError> {
+        {
+            let mut state = self.state.lock().await;
+            self.signal(&mut state, Signal::SIGTERM)?;
+            state.excuses += 1;
+        }
+        timeout(DRAIN_LIMIT, self.until_folder_is_free()).await.ok();
+        self.kill_excused().await
+    }
+
+    /// Sets the binary for its next starts.
+    pub async fn install(&self, exe: &Path) {
+        self.state.lock().await.installed = Some(exe.to_owned());
     }
 
     /// Undoes one [`Process::kill`].
@@ -224,7 +245,8 @@ impl Process {
     }
 
     fn start(&self, state: &mut State) -> Result<(), FaultError> {
-        let child = self.launcher.spawn(&self.node).map_err(self.failed("restart"))?;
+        let child = self.launcher.spawn(&self.node, state.installed.as_deref());
+        let child = child.map_err(self.failed("restart"))?;
         state.running = Some(Running::Restarted(child));
         if state.pauses > 0 { self.signal(state, Signal::SIGSTOP) } else { Ok(()) }
     }
@@ -236,12 +258,16 @@ impl Process {
             if let Some(Running::Restarted(mut child)) = running {
                 child.wait().await?;
             }
-            while disk::in_use(&self.node.data_dir) {
-                sleep(MOMENT).await;
-            }
+            self.until_folder_is_free().await;
             Ok(())
         };
         timeout(EXIT_LIMIT, ended).await.map_err(Into::into).flatten().map_err(self.failed("kill"))
+    }
+
+    async fn until_folder_is_free(&self) {
+        while disk::in_use(&self.node.data_dir) {
+            sleep(MOMENT).await;
+        }
     }
 
     /// Does nothing if a fault has it dead.

@@ -1,6 +1,13 @@
 //! Plays a schedule of faults.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{
     StreamExt, TryStreamExt,
@@ -18,11 +25,12 @@ use tokio::{
 
 use super::{
     Event, FaultError, RandomFaults, needs_injector,
+    operator::Operator,
     pick::{self, Roster, needs_leader, pick_time},
     process::{Launcher, Process},
     strike::Strike,
 };
-use crate::workload::{Fault, Pick};
+use crate::workload::{Fault, Maintenance, Pick};
 
 /// How long a fault waits for an election to produce the leader that it is to hit.
 const ELECTION_LIMIT: Duration = Duration::from_secs(5);
@@ -32,8 +40,11 @@ pub struct Setup {
     pub faults: Vec<Fault>,
     /// Played besides `faults`. It needs the fault injector.
     pub random: Option<RandomFaults>,
+    pub maintenance: Vec<Maintenance>,
     pub seed: u64,
     pub kestrel_exe: PathBuf,
+    /// The binary for the maintenance's upgrades.
+    pub upgrade_to: Option<PathBuf>,
     /// Whether the bench started the cluster, so that restarted nodes must end with it.
     pub owned: bool,
 }
@@ -43,12 +54,15 @@ pub struct Runner {
     /// In the order in which they pick.
     faults: Vec<Fault>,
     seed: u64,
+    operator: Operator,
+    is_maintaining: AtomicBool,
 }
 
 impl Runner {
     /// Finds the cluster's processes, and checks that it has enough for every fault.
     pub async fn new(setup: Setup) -> Result<Self, FaultError> {
-        let wanted = !setup.faults.is_empty() || setup.random.is_some();
+        let wanted =
+            !setup.faults.is_empty() || setup.random.is_some() || !setup.maintenance.is_empty();
         let processes = if wanted { find_processes(&setup).await? } else { Vec::new() };
         let roles: Vec<_> = processes.iter().map(|process| process.node.role).collect();
         let mut faults = setup.faults;
@@ -62,7 +76,21 @@ impl Runner {
         for fault in &faults {
             rehearsal.pick(fault, rehearsal.free(fault).first().copied())?;
         }
-        Ok(Self { processes, faults, seed: setup.seed })
+        let is_maintaining = AtomicBool::new(!setup.maintenance.is_empty());
+        let operator = Operator {
+            steps: setup.maintenance,
+            processes: processes.clone(),
+            cluster_file: setup.cluster_file,
+            old_exe: setup.kestrel_exe,
+            new_exe: setup.upgrade_to,
+        };
+        operator.check().await?;
+        Ok(Self { processes, faults, seed: setup.seed, operator, is_maintaining })
+    }
+
+    /// Whether the maintenance has yet to end or fail.
+    pub fn is_maintaining(&self) -> bool {
+        self.is_maintaining.load(Relaxed)
     }
 
     /// Plays every fault, and returns when the last is undone. Dropping it stops them where they are.
@@ -84,7 +112,11 @@ impl Runner {
                 }
             }
         };
-        tokio::try_join!(self.schedule(start, strikes, events), play).map(drop)
+        let steps = self.operator.run(start, events.clone());
+        let maintain = async { steps.await.map(|()| self.is_maintaining.store(false, Relaxed)) };
+        let played = tokio::try_join!(self.schedule(start, strikes, events), maintain, play);
+        self.is_maintaining.store(false, Relaxed);
+        played.map(drop)
     }
 
     /// Ends the nodes that were restarted, or in someone else's cluster leaves every node running.

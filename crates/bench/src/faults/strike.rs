@@ -24,10 +24,10 @@ const CPU_PERIOD: Duration = Duration::from_millis(100);
 
 /// Whether the nodes must be started with a fault injector.
 pub fn needs_injector(faults: &[Fault]) -> bool {
-    use Action::{Kill, Pause, RestartEmpty, RestartOld, SlowCpu};
-    faults
-        .iter()
-        .any(|fault| ![Kill, Pause, RestartEmpty, RestartOld, SlowCpu].contains(&fault.action))
+    use Action::{Kill, Pause, RestartEmpty, RestartOld, SlowCpu, Stop};
+    faults.iter().any(|fault| {
+        ![Kill, Pause, RestartEmpty, RestartOld, SlowCpu, Stop].contains(&fault.action)
+    })
 }
 
 /// A fault struck, or was undone.
@@ -46,7 +46,10 @@ impl fmt::Display for Event {
         let Self { at_s, action, nodes, undone } = self;
         let (shown, more) = nodes.split_at(nodes.len().min(6));
         let verb = if *undone { "ends" } else { "strikes" };
-        write!(f, "{at_s:.1} s: {action} {verb}: {}", shown.join(", "))?;
+        write!(f, "{at_s:.1} s: {action} {verb}")?;
+        if !shown.is_empty() {
+            write!(f, ": {}", shown.join(", "))?;
+        }
         if more.is_empty() { Ok(()) } else { write!(f, " and {} more", more.len()) }
     }
 }
@@ -73,6 +76,11 @@ impl Strike {
             Action::Kill | Action::Reboot | Action::RestartEmpty | Action::RestartOld => {
                 self.each(Process::kill).await?;
                 self.last().await;
+                self.restart(disks).await
+            }
+            Action::Stop => {
+                let (drained, ()) = tokio::join!(self.each(Process::drain), self.last());
+                drained?;
                 self.restart(disks).await
             }
             Action::FailSync => {

@@ -10,7 +10,7 @@ use super::section::{ANY_TIME, Integer, Kind, Name, Number, Parsed, SHARE, Secti
 const ROLES: Name<Role> =
     Name(&[Role::Ledger, Role::Log, Role::Builder, Role::Prover, Role::Verifier, Role::Rpc]);
 /// In place of a role: the same fault once for each, as on a machine that runs them all.
-const EVERY_ROLE: &str = "every";
+pub(super) const EVERY_ROLE: &str = "every";
 
 /// The keys that only some actions take.
 const OWN_KEYS: [(&str, &[Action]); 8] = [
@@ -47,6 +47,7 @@ pub enum Action {
     StuckSync,
     ClockLeap,
     Reboot,
+    Stop,
 }
 
 /// Which processes of the role a fault hits.
@@ -99,7 +100,7 @@ impl Kind for Text {
     }
 }
 
-struct Roles;
+pub(super) struct Roles;
 
 impl Kind for Roles {
     type Value = Vec<Role>;

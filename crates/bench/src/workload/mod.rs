@@ -2,6 +2,7 @@
 
 mod fault;
 mod load;
+mod maintenance;
 mod plan;
 mod section;
 #[cfg(test)]
@@ -9,4 +10,5 @@ mod tests;
 
 pub use fault::{Action, Fault, Pick};
 pub use load::{BadLeg, BurstKind, CallKind, EditKind, Load, SHUFFLE_SPREAD, Weights};
+pub use maintenance::{Maintenance, Task, Turns};
 pub use plan::{HeavyFlood, Phase, Population, System, Workload, WorkloadError};

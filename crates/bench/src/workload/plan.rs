@@ -9,7 +9,7 @@ use std::{
 use toml::Value;
 
 use super::{
-    BurstKind, Fault, Load,
+    BurstKind, Fault, Load, Maintenance,
     section::{
         ANY_TIME, Flag, Integer, KeyError, Kind, List, Name, Parsed, Range, SOME_TIME, Section,
         ZIPF,
@@ -40,6 +40,7 @@ pub struct Workload {
     /// At least one.
     pub phases: Vec<Phase>,
     pub faults: Vec<Fault>,
+    pub maintenance: Vec<Maintenance>,
     /// Ill-behaved clients beside the load.
     pub floods: Vec<Abuse>,
     pub heavy_flood: HeavyFlood,
@@ -177,6 +178,8 @@ impl Workload {
                 .map(Fault::read)
                 .collect::<Parsed<Vec<_>>>()?
                 .concat(),
+            maintenance: (keys.tables("maintenance")?.into_iter().map(Maintenance::read))
+                .collect::<Parsed<_>>()?,
             floods: keys.get("floods", List(Name::ANY), Vec::new())?,
             heavy_flood: HeavyFlood::read(keys.table("heavy_flood")?)?,
             population,

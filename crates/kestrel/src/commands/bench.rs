@@ -51,6 +51,9 @@ pub struct Args {
     /// Play native transfers at any Ethereum development node instead, for comparison
     #[arg(long, value_name = "URL", conflicts_with_all = ["random_faults", "flood"])]
     ethereum: Option<String>,
+    /// The binary that the workload's upgrades install
+    #[arg(long, value_name = "FILE", conflicts_with = "ethereum")]
+    upgrade_to: Option<PathBuf>,
     /// Also play random, overlapping faults, drawn from this seed
     #[arg(long, value_name = "SEED")]
     random_faults: Option<u64>,
@@ -181,6 +184,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         workload,
         target,
         kestrel_exe: std::env::current_exe()?,
+        upgrade_to: args.upgrade_to.map(std::path::absolute).transpose()?,
         random_faults: args.random_faults,
         flood: Flood { abuses, per_s: args.flood_per_s, heavy },
         share: args.share.zip(args.start_at),

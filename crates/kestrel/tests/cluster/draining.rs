@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use crate::{
-    harness::{Devnet, eventually, is_running},
+    harness::{Devnet, KESTREL, eventually, is_running, kestrel, permit},
     load::Load,
 };
 
@@ -171,10 +171,35 @@ async fn ok_to_stop_waits_for_the_last_host_to_return_and_refuses_what_would_sto
     net.run(&["ok-to-stop", "rpc-1", "--gone", "log-3"]).await.succeeded();
 
     let home = net.home().to_owned();
-    let (waited, ()) =
-        tokio::join!(crate::harness::kestrel(&home, &["ok-to-stop", "host-1"]), async {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            net.restart("log-3");
-        });
+    let (waited, ()) = tokio::join!(kestrel(&home, &["ok-to-stop", "host-1"]), async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        net.restart("log-3");
+    });
     waited.succeeded();
+}
+
+#[tokio::test]
+async fn the_bench_takes_every_host_through_an_upgrade_unless_the_chain_would_stop() {
+    let (_permit, home) = (permit().await, tempfile::tempdir().unwrap());
+    let workload = "
+        system = { block_interval_s = 0.5, proof_s = [1, 1], confirmers = 1 }
+        population = { wallets = 20, banks = 2, allocations = 50 }
+        phase = [{ duration_s = 5, tx_per_s = 20, edits_per_s = 10, leg_share = 0 }]
+        fault = [{ action = 'stop', role = 'prover', for_s = 1 }]
+        maintenance = [{ at_s = 2, action = 'upgrade' }, { action = 'activate', kill_leaders = true }]";
+    std::fs::write(home.path().join("w.toml"), workload).unwrap();
+    let bench = async |flags: &[&str]| {
+        let usual =
+            "bench w.toml --base-port 0 --ledgers 3 --logs 3 --provers 3 --json report.json";
+        kestrel(home.path(), &[&Vec::from_iter(usual.split(' ')), flags].concat()).await
+    };
+    bench(&[]).await.failed_naming(&["--upgrade-to"]);
+    let lone = bench(&["--upgrade-to", KESTREL, "--builders", "1"]).await;
+    lone.failed_naming(&["builder-1", "would lack a builder"]);
+
+    bench(&["--upgrade-to", KESTREL]).await.succeeded();
+    let report: Value = files::read_json(&home.path().join("report.json")).unwrap();
+    let ended = report["faults"].as_array().unwrap().iter().filter(|event| event["undone"] == true);
+    let ended = Vec::from_iter(ended.map(|event| event["action"].as_str().unwrap()));
+    assert_eq!(ended, ["stop", "upgrade", "upgrade", "upgrade", "activate"]);
 }
