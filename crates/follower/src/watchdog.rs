@@ -245,6 +245,7 @@ impl Witness {
 
     /// Whether the update continues what this node has read. If not, it has raised an alarm.
     pub fn accepts(&self, update: &LedgerUpdate) -> bool {
+        kestrel_node::minimum_version::exit_if_too_old(update.heartbeat.active_version);
         self.node.data.note_forced(Role::Ledger, update.heartbeat.forced_s);
         let mut read = self.read.lock();
         let followed = update.commits.iter().try_for_each(|commit| {

@@ -40,6 +40,7 @@ pub struct Report {
     version: &'static str,
     /// The active version. Absent when Harrowgate does not answer.
     protocol_version: Option<u32>,
+    releases: Vec<upgrade::Release>,
     upgrade: Option<upgrade::Upgrade>,
     /// Nodes that cannot work together, or that have sent false data.
     refusals: Vec<String>,
@@ -141,6 +142,7 @@ impl Report {
             epochs: nodes.iter().filter_map(|node| node.details.get("epoch")?.as_u64()).collect(),
             version: kestrel_node::RELEASE,
             protocol_version,
+            releases: upgrade::Release::all(&nodes),
             upgrade: protocol_version.and_then(|active| upgrade::Upgrade::pending(active, &nodes)),
             refusals: [refusals(&nodes), unarchived].concat(),
             strays: strays(&nodes),
@@ -190,6 +192,9 @@ impl fmt::Display for Report {
         }
         let protocol = self.protocol_version.map_or("unknown".into(), |known| known.to_string());
         writeln!(f, "Kestrel {}, protocol version {protocol}", self.version)?;
+        if !self.releases.iter().all(upgrade::Release::is_own) {
+            self.releases.iter().try_for_each(|release| writeln!(f, "{release}"))?;
+        }
         self.upgrade.iter().try_for_each(|upgrade| writeln!(f, "{upgrade}"))?;
         match self.generation {
             Some(kestrel_node::Node::DRILL_GENERATION) => {
@@ -255,11 +260,14 @@ fn write_names(
     wanted: impl Fn(&NodeReport) -> bool,
 ) -> fmt::Result {
     let names: Vec<_> =
-        nodes.iter().filter(|node| wanted(node)).map(|node| node.name.as_str()).collect();
-    match names.len() {
-        0 => Ok(()),
-        count if count <= SHOWN => write!(f, "; {label}: {}", names.join(" ")),
-        count => write!(f, "; {label}: {} and {} more", names[..SHOWN].join(" "), count - SHOWN),
+        nodes.iter().filter(|node| wanted(node)).map(|node| node.name.clone()).collect();
+    if names.is_empty() { Ok(()) } else { write!(f, "; {label}: {}", some_of(&names)) }
+}
+
+fn some_of(names: &[String]) -> String {
+    match names.len().saturating_sub(SHOWN) {
+        0 => names.join(" "),
+        more => format!("{} and {more} more", names[..SHOWN].join(" ")),
     }
 }
 

@@ -250,6 +250,12 @@ impl Health {
         };
     }
 
+    /// The protocol version that this replica's group has activated, or 0.
+    pub(crate) fn active_version(&self) -> u32 {
+        let status = self.status.lock();
+        status.details.get("activeVersion").and_then(|it| u32::deserialize(it).ok()).unwrap_or(0)
+    }
+
     pub fn drain(&self) -> &Drain {
         &self.drain
     }

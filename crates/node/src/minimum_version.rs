@@ -1,4 +1,5 @@
-//! A node's promise, made at an [activation](crate::activation), not to go back to an older release.
+//! A node's promise, made at an [activation](crate::activation), not to go back to an older release,
+//! and the end of a node that missed the activation and is too old for the chain.
 
 use std::{path::Path, sync::Arc};
 
@@ -12,6 +13,8 @@ use kestrel_protocol::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use crate::output;
 
 pub const FILE: &str = "minimum-version.json";
 
@@ -28,6 +31,15 @@ pub(crate) fn read(data_dir: &Path) -> Result<u32, SetupError> {
         return Ok(0);
     }
     Ok(files::read_json::<Stored>(&path)?.protocol_version.into())
+}
+
+/// Ends the process if the chain has a version that this release lacks. By its own rules it would
+/// execute other blocks than the rest, and might answer a wallet or accuse a builder from those.
+pub fn exit_if_too_old(active: u32) {
+    if let Err(error) = KnownVersion::try_from(active) {
+        tracing::error!("this node is too old for its chain: {error}");
+        output::exit(1);
+    }
 }
 
 pub(crate) fn serve(net: &Net, data_dir: &Path) {

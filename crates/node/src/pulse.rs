@@ -2,6 +2,7 @@
 //!
 //! About once a second it times its own waking, and a round trip to a replica of the log. The
 //! replica's reply gives its round trip to the others, which is what this node is compared with.
+//! It also gives the active protocol version, by which a node of any role finds that it is too old.
 
 use std::{
     collections::VecDeque,
@@ -18,7 +19,7 @@ use kestrel_protocol::{Role, call};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::{Health, Slowness};
+use crate::{Health, Slowness, minimum_version::exit_if_too_old};
 
 const PERIOD: Duration = Duration::from_secs(1);
 const PING_LIMIT: Duration = Duration::from_secs(5);
@@ -42,6 +43,8 @@ pub struct Pong {
     /// Its own round trip to the log.
     pub round_trip_ms: u64,
     pub is_draining: bool,
+    /// From a replica, the protocol version that its group has activated. Otherwise 0.
+    pub active_version: u32,
 }
 
 #[derive(Default)]
@@ -83,9 +86,13 @@ impl Samples {
 
 pub(crate) async fn run(net: Net, health: Health) {
     let figure_ms = Arc::new(AtomicU64::new(0));
-    let (shared_ms, drain) = (figure_ms.clone(), health.drain().clone());
+    let (shared_ms, own) = (figure_ms.clone(), health.clone());
     net.handle(move |_, Ping {}| {
-        ready(Ok(Pong { round_trip_ms: shared_ms.load(Relaxed), is_draining: drain.has_begun() }))
+        ready(Ok(Pong {
+            round_trip_ms: shared_ms.load(Relaxed),
+            is_draining: own.drain().has_begun(),
+            active_version: own.active_version(),
+        }))
     });
     let (mut samples, mut turn) = (Samples::default(), usize::from(rand::random::<u16>()));
     loop {
@@ -114,8 +121,9 @@ pub(crate) async fn run(net: Net, health: Health) {
 async fn time_ping(net: &Net, replica: &str) -> Option<(u64, u64)> {
     let once = async || {
         let asked = Instant::now();
-        let theirs_ms = net.peer(replica).call(&Ping {}, PING_LIMIT).await.ok()?.round_trip_ms;
-        Some((asked.elapsed().as_millis() as u64, theirs_ms))
+        let pong = net.peer(replica).call(&Ping {}, PING_LIMIT).await.ok()?;
+        exit_if_too_old(pong.active_version);
+        Some((asked.elapsed().as_millis() as u64, pong.round_trip_ms))
     };
     let first = once().await?;
     if first.0 > SLOW_LINK_MS { once().await } else { Some(first) }

@@ -57,7 +57,7 @@ pub enum Fatal {
     Damaged { path: PathBuf, cause: String },
     #[error("{path} has {what} format {found}, but this version reads only format {known}")]
     Format { path: PathBuf, what: &'static str, found: u32, known: u32 },
-    #[error("entry {index} is of a version that this release does not know: install a later one")]
+    #[error("entry {index} is of a version that needs a later release: install one")]
     UnknownCommand { index: u64 },
     #[error("stopped with the alarm {0}")]
     Alarm(Alarm),

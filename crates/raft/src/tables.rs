@@ -49,7 +49,8 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 /// Decodes what [`encode`] wrote. Checksums and [`crate::Machine::FORMAT`] have vouched for the
 /// bytes, so a failure is a bug and panics.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
-    postcard::from_bytes(bytes).expect("a stored value decodes as the type that wrote it")
+    postcard::from_bytes(bytes)
+        .expect("a stored value that passes its checksum and does not decode needs a later release")
 }
 
 /// Tables in memory, for tests and simulation.

@@ -1,11 +1,59 @@
-//! What the activation of a later protocol version waits for.
+//! Which release each node runs, and what the activation of a later protocol version waits for.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use kestrel_node::survey::NodeReport;
 use serde::Serialize;
 
-use super::SHOWN;
+use super::{SHOWN, some_of};
+
+/// The running nodes that have one release.
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Release {
+    version: String,
+    /// The newest that it supports.
+    protocol_version: u64,
+    nodes: Vec<String>,
+}
+
+impl Release {
+    /// Those with the oldest protocol version first.
+    pub fn all(nodes: &[NodeReport]) -> Vec<Self> {
+        let mut releases = BTreeMap::<_, Vec<_>>::new();
+        for node in nodes {
+            if let Some(release) = newest(node).zip(node.detail("version")) {
+                releases.entry(release).or_default().push(node.name.clone());
+            }
+        }
+        Vec::from_iter(releases.into_iter().map(|((protocol_version, version), nodes)| Self {
+            version: version.into(),
+            protocol_version,
+            nodes,
+        }))
+    }
+
+    /// Whether it is the release of the program that asks.
+    pub fn is_own(&self) -> bool {
+        self.version == kestrel_node::RELEASE
+            && self.protocol_version == u64::from(kestrel_protocol::VERSION)
+    }
+}
+
+impl fmt::Display for Release {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { version, protocol_version, nodes } = self;
+        write!(
+            f,
+            "Release {version}, up to protocol version {protocol_version}: {}",
+            some_of(nodes)
+        )
+    }
+}
+
+fn newest(node: &NodeReport) -> Option<u64> {
+    node.details.get("protocolVersion")?.as_u64()
+}
 
 #[derive(Debug, PartialEq, Serialize)]
 #[serde(rename_all = "camelCase")]
@@ -19,7 +67,6 @@ pub struct Upgrade {
 impl Upgrade {
     /// `None` unless some node supports a version past the `active` one.
     pub fn pending(active: u32, nodes: &[NodeReport]) -> Option<Self> {
-        let newest = |node: &NodeReport| node.details.get("protocolVersion")?.as_u64();
         let best = nodes.iter().filter_map(newest).max().filter(|best| *best > active.into())?;
         let behind = nodes.iter().filter(|node| newest(node) < Some(best));
         let waiting_for = behind.map(|node| node.name.clone()).collect();
@@ -56,5 +103,9 @@ mod tests {
         assert_eq!(said(&nodes), "Protocol version 5 waits for old, down to run it");
         assert_eq!(said(&nodes[..1]), "Protocol version 5 waits for `kestrel operator activate`");
         assert_eq!(Upgrade::pending(5, &nodes), None);
+        let releases = Vec::from_iter(Release::all(&nodes).iter().map(Release::to_string));
+        let line =
+            |rest| format!("Release {}, up to protocol version {rest}", kestrel_node::RELEASE);
+        assert_eq!(releases, [line("4: old"), line("5: new")]);
     }
 }
