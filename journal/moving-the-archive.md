@@ -66,3 +66,11 @@ The last two need two commands within a few calls of each other, so those rules 
 
 A running drill refuses a move, but a stopped one has no node to ask, and its folder looks like the chain's own on purpose. So when no replica of the log answers, the command watches the archive for 10 s, and refuses if it grows.
 That does not cover a drill and a chain that are both stopped.
+
+## What a later tester found
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| The ledger's replicas were restarted with another folder while the log's leader stayed. `status` passed, and a restore lost 32 s of edits. Release 0.3.0 had caught this. | To spare writes, the token stayed the same while all was well. The leader kept finding the one that a node had stored before it moved. | Every round has a new token. The rounds are 10 s apart and not 5, which is about one write a second for twelve nodes. |
+| The same with `url` and `second` swapped, or with a follower's folder missing. | The search for a token fell back to the second store, and a node that failed to store one was not named. | It reads only the first store, and names such a node. |
+| After a move and the deletion of the old place, one flipped bit in `moves/2` made every restore refuse, while `status` passed. | A lost mark was thought harmless because the other place says the same. Running nodes look only for the next mark. | That mark is stored twice, and the log's leader finds the way anew in each round, as a restore would. |

@@ -73,7 +73,7 @@ impl Place {
         Self::unread(location, self.open.clone())?.read().await
     }
 
-    /// A mark that is lost is left out, since the other place of its move has one that says the same.
+    /// A mark that is lost is left out, since another here or at the other place says the same.
     pub async fn read(&self) -> Result<Self, Error> {
         let names = self.archive.list(FOLDER).await?;
         let mut numbers = Vec::from_iter(names.iter().filter_map(|(it, _)| it.parse::<u32>().ok()));
@@ -124,6 +124,20 @@ impl Place {
         if self.last() == Some(&mark) {
             return Ok(());
         }
+        self.add(mark).await
+    }
+
+    /// Says twice that the archive has arrived. Once the old place is deleted nothing else does, and
+    /// the loss of one small object must not make this place look half filled.
+    pub async fn arrive(&mut self, id: &MoveId) -> Result<(), Error> {
+        self.mark(Step::Arrived, id).await?;
+        match self.add(Mark { step: Step::Arrived, id: id.clone() }).await {
+            Err(error) if error == overtaken() => Ok(()),
+            added => added,
+        }
+    }
+
+    async fn add(&mut self, mark: Mark) -> Result<(), Error> {
         match self.archive.create(&name(self.next), checked::encode(&mark).into()).await? {
             Created::Ours => self.marks.push(mark),
             Created::Taken(_) => return Err(overtaken()),

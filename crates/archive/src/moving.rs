@@ -51,7 +51,7 @@ impl Move {
     ) -> Result<Option<Self>, Error> {
         let mut source = Route::find(&Place::unread(start, open)?).await?.home;
         match source.last().cloned() {
-            Some(Mark { step: Step::Incoming, id }) => source.mark(Step::Arrived, &id).await?,
+            Some(Mark { step: Step::Incoming, id }) => source.arrive(&id).await?,
             Some(Mark { step: Step::Leaving, id }) if id.to != *to && source.location != *to => {
                 return Err(Error::Setup(format!(
                     "a move to {} is under way: name that place to finish it, or {} to cancel it",
@@ -175,7 +175,7 @@ impl Move {
             _ => return Err(overtaken()),
         }
         self.source.mark(Step::Moved, &self.id).await?;
-        self.target.mark(Step::Arrived, &self.id).await
+        self.target.arrive(&self.id).await
     }
 }
 

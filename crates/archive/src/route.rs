@@ -75,8 +75,11 @@ async fn successor(place: &Place) -> Result<Option<Place>, Error> {
             // A move back to this place may have stopped before its second mark.
             (Err(_), Some(earlier)) => other_end(place, earlier, &earlier.to).await.map(Some),
             (Err(error), None) => Err(unavailable(format!(
-                "its move from {} to {} has not ended: {error}",
-                id.from, place.location
+                "its move from {} to {} has not ended: {error}. If it did end and the old place is gone, \
+                 remove {}",
+                id.from,
+                place.location,
+                place.describe_marks()
             ))),
         },
     }

@@ -19,7 +19,8 @@ impl Archive {
         self.find(name).await.is_ok() && second.await.is_none_or(|found| found.is_ok())
     }
 
-    pub(crate) fn first(&self) -> Self {
+    /// The same without its second store.
+    pub fn first(&self) -> Self {
         Self { second: None, ..self.clone() }
     }
 

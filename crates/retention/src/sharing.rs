@@ -17,10 +17,11 @@ use kestrel_protocol::{Role, call};
 use serde::{Deserialize, Serialize};
 
 const CALL_LIMIT: Duration = Duration::from_secs(10);
+const PROBES: &str = "probe";
 const NODES_AT_ONCE: usize = 32;
 const ROLES: [Role; 3] = [Role::Log, Role::Ledger, Role::Rpc];
 
-/// Has a node put a token in its probe, unless that has it already.
+/// Has a node put a token in its probe.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Probe {
     token: u64,
@@ -62,9 +63,7 @@ pub fn serve_probes(node: &Node) {
         let name = probe_name(&own.name, &caller.name);
         let store = async move {
             let Some(archive) = archive?.map(Archive::apart) else { return Ok(Stored::NoArchive) };
-            if !has_token(&archive, &name, token).await? {
-                archive.store(&name, token.to_string().into()).await?;
-            }
+            archive.store(&name, token.to_string().into()).await?;
             Ok(Stored::Done)
         };
         async { Ok(store.await.unwrap_or_else(|error: Error| Stored::Failed(error.to_string()))) }
@@ -72,12 +71,13 @@ pub fn serve_probes(node: &Node) {
 }
 
 fn probe_name(node: &str, asker: &str) -> String {
-    format!("probe/{node}-for-{asker}")
+    format!("{PROBES}/{node}-for-{asker}")
 }
 
 async fn has_token(archive: &Archive, name: &str, token: u64) -> Result<bool, Error> {
     let is_token = move |found: Bytes| (found == token.to_string()).then_some(true);
-    let found = archive.fetch(name, None, is_token).await;
+    // A node that has the two stores the other way round leaves its token in the second.
+    let found = archive.first().fetch(name, None, is_token).await;
     found.or_else(|error| if error.is_loss() { Ok(false) } else { Err(error) })
 }
 
@@ -111,25 +111,44 @@ impl Probe {
             Err(error) => Err(Unshared::Failed(error.to_string())),
         }
     }
+}
 
-    /// A sentence that names the nodes whose archive is not this leader's. Silence counts for nothing.
-    ///
-    /// While all is well the token stays, and nobody writes. After a miss it changes, so that copying
-    /// one place to the other does not end the report, and all are asked again to rule out a race.
-    pub(crate) async fn problem(&mut self, node: &Node) -> Option<String> {
-        let (chain, mut names) = (node.open_archive().ok()??.apart(), Vec::new());
-        for _ in 0..2 {
-            let answers = self.ask_all(&node.net, &chain).await.into_iter();
-            names = answers.filter(|it| it.1 == Unshared::Elsewhere).map(|it| it.0).collect();
-            if names.is_empty() {
-                return None;
-            }
-            *self = Self::new(None);
+/// A sentence that names the nodes whose archive is not this leader's. Silence counts for nothing.
+///
+/// Each round has a new token, since an earlier one stays behind when a node moves, and is in any copy
+/// of the archive. After a miss all are asked again, to rule out a race.
+pub(crate) async fn problem(node: &Node) -> Option<String> {
+    let (chain, mut faults) = (node.open_archive().ok()??.apart(), Vec::new());
+    for _ in 0..2 {
+        faults = Probe::new(None).ask_all(&node.net, &chain).await;
+        faults.retain(|(_, why)| !matches!(why, Unshared::Silent(_)));
+        if faults.is_empty() {
+            return None;
         }
-        Some(format!(
-            "{} leads, and its archive is not that of {}; give every node the same one",
-            node.name,
-            names.join(", ")
-        ))
     }
+    // The uploads report an archive that is away for all, and they are sooner to see it return.
+    chain.probe().await.ok()?;
+    let describe = |(name, why)| match why {
+        Unshared::Elsewhere => name,
+        why => format!("{name} ({why})"),
+    };
+    Some(format!(
+        "{} leads, and its archive is not that of {}; give every node the same one",
+        node.name,
+        Vec::from_iter(faults.into_iter().map(describe)).join(", ")
+    ))
+}
+
+/// What would keep a restore from finding the archive. A running node has long passed the marks of
+/// earlier moves, and would never notice their loss.
+pub(crate) async fn lost_way(node: &Node) -> Option<String> {
+    for role in [Role::Log, Role::Rpc] {
+        let anew = Archive::follow(node.archive.as_ref()?, &folder_of(role, node.genesis.hash));
+        if let Err(error) = anew.ok()?.list(PROBES).await
+            && node.open_archive().ok()??.probe().await.is_ok()
+        {
+            return Some(error.to_string());
+        }
+    }
+    None
 }

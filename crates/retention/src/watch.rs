@@ -10,14 +10,14 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::Probe;
+use crate::sharing;
 
 /// How often a leader stores what its group has gained.
 pub const PIECE_INTERVAL: Duration = Duration::from_secs(2);
 /// The most that a restore from the archive loses without being told to.
 pub const RESTORE_LOSS: Duration = Duration::from_secs(10);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
-const SHARING_INTERVAL: Duration = Duration::from_secs(5);
+const SHARING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What a leader's uploads and checks have found.
 #[derive(Default)]
@@ -77,11 +77,10 @@ impl Watch {
     }
 
     async fn check_sharing<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
-        let mut probe = Probe::new(None);
         loop {
             sleep(SHARING_INTERVAL).await;
             if replica.status().borrow().leading {
-                let problem = probe.problem(node).await;
+                let problem = sharing::lost_way(node).await.or(sharing::problem(node).await);
                 self.0.send_modify(|found| found.sharing = problem);
             }
         }

@@ -50,6 +50,19 @@ async fn no_one_lost_or_damaged_mark_makes_the_old_place_the_archive_again() {
 }
 
 #[tokio::test]
+async fn no_one_lost_or_damaged_mark_hides_the_archive_once_the_old_place_is_gone() {
+    for (number, is_lost) in (1..=3).flat_map(|number| [(number, false), (number, true)]) {
+        let (places, _) = with_one_object().await;
+        places.move_to(0, 1).await.unwrap();
+        places.stores[0].objects().clear();
+        let key = format!("chain/moves/{number}");
+        places.stores[1].objects().remove(&key);
+        places.stores[1].objects().extend((!is_lost).then(|| (key, "{}".into())));
+        assert_eq!(read(&places.follow(1), "history").await, Ok(()));
+    }
+}
+
+#[tokio::test]
 async fn a_place_that_was_left_or_is_half_filled_is_refused_when_the_other_is_gone() {
     for (is_finished, gone, words) in [(false, 0, "has not ended"), (true, 1, "has moved")] {
         let (places, _) = with_one_object().await;

@@ -124,3 +124,31 @@ async fn status_fails_while_a_move_of_the_archive_has_missed_the_rpc_nodes() {
     move_by_hand(&mut net, "rpc-1").await;
     until_status(&net, 0, "").await;
 }
+
+#[tokio::test]
+async fn status_fails_when_a_node_leaves_the_archive_under_a_leader_that_stays() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    eventually("a token", async || objects(&net, "/probe/ledger-1").pop()).await;
+    until_status(&net, 0, "").await;
+    fs::create_dir(net.home().join("moved")).unwrap();
+    move_by_hand(&mut net, "ledger-1").await;
+    until_status(&net, 1, "its archive is not that of ledger-1").await;
+}
+
+#[tokio::test]
+async fn status_fails_when_the_marks_of_a_move_are_lost() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    until_status(&net, 0, "").await;
+    fs::create_dir(net.home().join("moved")).unwrap();
+    net.run(&["archive", "move", "moved"]).await.succeeded();
+    net.stop().await;
+    fs::remove_dir_all(net.home().join(".kestrel/archive")).unwrap();
+    net.resume(&[]).await;
+    until_status(&net, 0, "").await;
+    let marks = files_under(&net.home().join("moved")).into_iter();
+    let marks = Vec::from_iter(marks.filter(|it| it.parent().unwrap().ends_with("moves")));
+    marks.iter().filter(|it| !it.ends_with("1")).for_each(|it| fs::write(it, "{}").unwrap());
+    until_status(&net, 1, "remove the marks in").await;
+    marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
+    until_status(&net, 0, "").await;
+}
