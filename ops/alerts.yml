@@ -60,7 +60,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: An rpc node is answering `busy`.
+          summary: An rpc node is shedding sends.
 
       - alert: BuilderBarred
         expr: max by (builder) (kestrel_ledger_builder_barred) == 1

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 use tokio_util::sync::CancellationToken;
 
-use crate::Client;
+use crate::{Client, gate::Visitor};
 
 /// A reader that takes less than this is not moving.
 pub(crate) const PROGRESS_BYTES: usize = 16 << 10;
@@ -34,6 +34,7 @@ pub(crate) struct Connection {
     pub closing: CancellationToken,
     /// Its port is closing, and it is this connection's turn to go.
     pub dismissed: CancellationToken,
+    pub at_gate: Mutex<Visitor>,
     opened_at: Instant,
     is_http2: AtomicBool,
     state: Mutex<State>,
@@ -88,6 +89,7 @@ impl Connection {
             id: NEXT_ID.fetch_add(1, Relaxed),
             closing: CancellationToken::new(),
             dismissed: CancellationToken::new(),
+            at_gate: Mutex::default(),
             opened_at: now,
             is_http2: false.into(),
             state: Mutex::new(state),

@@ -3,11 +3,13 @@
 //! A connection is let in by the [listener](serve), which keeps their number below the descriptor
 //! limit. Each request gets a [`Caller`]: a client, and one of its connections. Whatever the request
 //! then needs of the node, be it memory for its body and its reply or a turn on a thread, it takes
-//! from a [`Budget`] before it uses it, and budgets share themselves out between callers.
+//! from a [`Budget`] before it uses it, and budgets share themselves out between callers. Work whose cost
+//! lies further on, as a send's does, passes a [`Gate`] instead.
 
 mod budget;
 mod caller;
 mod connections;
+mod gate;
 pub mod jsonrpc;
 mod listener;
 mod settings;
@@ -15,6 +17,7 @@ mod turns;
 
 pub use budget::{Budget, Busy, Permit, Reserve, Shape};
 pub use caller::{Caller, Client};
+pub use gate::{Fill, Gate, GateShape, SHEDDING_LASTS, Ticket, Visit, Window};
 pub use listener::serve;
 pub use settings::Settings;
 pub use turns::leave_turn;

@@ -4,6 +4,7 @@
 
 mod allocations;
 mod bulk;
+mod bystander;
 mod heavy;
 mod ports;
 mod reads;
@@ -97,6 +98,8 @@ pub enum Abuse {
     Payouts,
     /// One honest bank's 20,000 transfers, in nonce order
     Payroll,
+    /// Two honest clients with a connection each, one at the load's address and one at its own
+    Bystanders,
 }
 
 impl Abuse {
@@ -105,6 +108,7 @@ impl Abuse {
         match self {
             Self::RefusedCrowd => 10 * per_s,
             Self::HeavyUnpaid | Self::HeavyPaid => heavy.wallets,
+            Self::Bystanders => 2,
             _ => 1,
         }
     }
@@ -220,7 +224,7 @@ impl Flooder<'_> {
     }
 
     fn count_reply<T>(&self, reply: &Reply<T>) {
-        self.count(reply.error.as_ref().map_or("accepted", |e| e.reason().unwrap_or("an error")));
+        self.count(reply.error.as_ref().map_or("accepted", |error| error.brief()));
     }
 
     async fn play(self) {
@@ -234,6 +238,7 @@ impl Flooder<'_> {
             Abuse::LargeBatches => self.post_large_batches().await,
             Abuse::HeavyCalls => self.post_heavy_calls().await,
             Abuse::CancelledReplies => self.cancel_replies().await,
+            Abuse::Bystanders => self.stand_by().await,
             Abuse::ManyAllocations => self.create_allocations().await,
             Abuse::HeavyUnpaid => self.send_heavy(false).await,
             Abuse::HeavyPaid => self.send_heavy(true).await,

@@ -118,9 +118,14 @@ impl Backend {
         self.parts.sync.freshness() == Freshness::MissedRecovery
     }
 
-    /// Why a send with this `shed_draw`, from 0 to 1, should be turned away, if it should.
-    pub fn overload(&self, shed_draw: f64) -> Option<&'static str> {
-        self.parts.load.overload(Instant::now(), shed_draw)
+    /// How many more transactions the chain can take without delay, or why it takes none at all.
+    pub fn room(&self) -> Result<usize, &'static str> {
+        self.parts.load.room(Instant::now())
+    }
+
+    /// Tells it that sends are being turned away.
+    pub fn note_shed(&self) {
+        self.parts.load.note_shed(Instant::now());
     }
 
     /// Where Harrowgate's head ends in the log, as last heard.

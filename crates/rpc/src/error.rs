@@ -68,6 +68,11 @@ pub enum Error {
          for that"
     )]
     NotFinal(TxHash),
+    /// This call added nothing to the log. Nobody has looked for a copy from another call.
+    #[error(
+        "in doubt: overloaded, since {1}; this call added nothing, so send the same bytes again"
+    )]
+    Overloaded(TxHash, &'static str),
     #[error("busy: {0}; try again shortly")]
     Busy(&'static str),
     #[error("limit exceeded: {0}")]
@@ -138,7 +143,10 @@ impl Error {
             Self::Unavailable(_) | Self::History(_) => -32002,
             Self::Rejected(_) | Self::AlreadyRefused(_) => -32003,
             Self::Busy(_) | Self::Limit(_) => -32005,
-            Self::InDoubt(_) | Self::Repeat(_) | Self::AlreadyRefusing { .. } => -32010,
+            Self::InDoubt(_)
+            | Self::Overloaded(..)
+            | Self::Repeat(_)
+            | Self::AlreadyRefusing { .. } => -32010,
             Self::Param { .. } => -32602,
         }
     }
@@ -154,7 +162,10 @@ impl Error {
                 }
                 data
             }
-            Self::InDoubt(hash) | Self::Repeat(hash) | Self::AlreadyRefusing { hash, .. } => {
+            Self::InDoubt(hash)
+            | Self::Overloaded(hash, _)
+            | Self::Repeat(hash)
+            | Self::AlreadyRefusing { hash, .. } => {
                 json!(hash)
             }
             Self::NotFinal(hash) => json!(hash),

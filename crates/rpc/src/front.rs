@@ -36,7 +36,7 @@ pub fn router(methods: Methods, node: &Node) -> Router {
 pub fn methods(backend: Arc<Backend>, holds: &Arc<Holds>, log: Group) -> Methods {
     let admission = Arc::new(Admission::spawn(backend.clone(), log));
     let (mut table, sends) = (Methods::default(), admission.clone());
-    // A send has budgets of its own, since it must be looked for before it is turned away.
+    // A send passes a gate of its own, since `busy` would promise that the log has no copy.
     table.add_grouped(SEND, move |calls| {
         let sends = sends.clone();
         answer_hex_calls(calls, "transaction", |raws| async move { sends.send_all(raws).await })

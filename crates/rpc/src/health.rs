@@ -2,18 +2,19 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use kestrel_admission::Fill;
 use kestrel_protocol::{Params, Position};
 use serde::Serialize;
 
 use crate::{read::live_block::BlockStage, status::BlockRef};
 
-/// Admission closes when this many transactions are overdue. Below it a late builder or verifier
+/// Sends are held back when this many transactions are overdue. Below it a late builder or verifier
 /// costs time only: a 90 s outage at 1,500 transactions a second leaves 135,000.
-const OVERDUE_TRANSACTIONS: u64 = 200_000;
+const OVERDUE_TRANSACTIONS: usize = 200_000;
 /// However short the block interval, a node that lags by less than this is not overloaded.
 const LEAST_LAG: Duration = Duration::from_secs(2);
-/// How many block intervals a [light](crate::follow::progress::Progress::is_lag_light) lag may last. On a
-/// node that is short of CPU, the denials after a 90 s outage take half of that to execute.
+/// For how many block intervals execution may lag before admission closes altogether. On a node that
+/// is short of CPU, the denials after a 90 s outage take half of that to execute.
 const PATIENT_BLOCKS: u32 = 15;
 /// How much longer than the floor the head may stand still before the chain counts as stalled.
 const STALL_MARGIN: Duration = Duration::from_secs(5);
@@ -119,35 +120,27 @@ impl Reading {
         !self.harrowgate_reachable || !self.log_reachable || self.stalled_for > timeout
     }
 
-    /// Why admission should answer `busy`, given how far this node lags behind the log.
-    ///
-    /// Each limit is stretched by `shed_draw`, from 0 to 1, so admission closes by degrees between
-    /// a limit and twice it. One that shut at once would stay shut after the builders had run out
-    /// of work.
-    pub fn overload(
-        &self,
-        params: &Params,
-        lag: Duration,
-        is_light: bool,
-        shed_draw: f64,
-    ) -> Option<&'static str> {
-        let block = Duration::from_millis(params.block_interval_ms).max(LEAST_LAG);
+    /// The transactions that wait on late builders or verifiers.
+    pub fn overdue(&self, params: &Params) -> Fill {
         let unsealed = if self.unsealed_cuts > 1 { self.unsealed_records } else { 0 };
-        let unconfirmed = if self.proved_for > block { self.proved_txs } else { 0 };
+        let unconfirmed = if self.proved_for > long_block(params) { self.proved_txs } else { 0 };
         let overdue = (unsealed + unconfirmed).saturating_sub(self.outage_records);
-        let longest_lag =
-            if is_light { block * PATIENT_BLOCKS } else { block.mul_f64(1.0 + shed_draw) };
-        if lag > longest_lag {
-            Some("this node is behind the log")
-        } else if !self.harrowgate_reachable {
-            // Nothing is overloaded, and the log's own backlog limit bounds the wait.
-            None
-        } else if overdue as f64 > OVERDUE_TRANSACTIONS as f64 * (1.0 + shed_draw) {
-            Some("blocks are being finished more slowly than transactions arrive")
-        } else {
-            None
-        }
+        // Without Harrowgate nothing is overloaded, and the log's own backlog limit bounds the wait.
+        let waiting = if self.harrowgate_reachable { overdue as usize } else { 0 };
+        Fill { waiting, limit: OVERDUE_TRANSACTIONS }
     }
+
+    /// Why admission should take nothing at all, given how far this node lags behind the log.
+    pub fn closure(&self, params: &Params, lag: Duration, has_read: bool) -> Option<&'static str> {
+        if lag > long_block(params) * if has_read { PATIENT_BLOCKS } else { 2 } {
+            return Some("this node is behind the log");
+        }
+        (self.overdue(params).share() > 2.0).then_some("blocks are being finished too slowly")
+    }
+}
+
+fn long_block(params: &Params) -> Duration {
+    Duration::from_millis(params.block_interval_ms).max(LEAST_LAG)
 }
 
 #[cfg(test)]
@@ -160,7 +153,8 @@ mod tests {
 
     fn is_busy(reading: Reading, lag_s: u64) -> bool {
         let params = kestrel_node::testing::empty_genesis().0.params;
-        reading.overload(&params, Duration::from_secs(lag_s), false, 0.0).is_some()
+        reading.overdue(&params).room() == 0
+            || reading.closure(&params, Duration::from_secs(lag_s), false).is_some()
     }
 
     #[test]
@@ -177,23 +171,21 @@ mod tests {
     }
 
     #[test]
-    fn a_lag_under_light_traffic_closes_admission_only_when_it_lasts() {
+    fn a_lag_of_execution_alone_closes_admission_only_when_it_lasts() {
         let params = kestrel_node::testing::empty_genesis().0.params;
         let is_busy =
-            |lag_s| healthy().overload(&params, Duration::from_secs(lag_s), true, 0.0).is_some();
+            |lag_s| healthy().closure(&params, Duration::from_secs(lag_s), true).is_some();
         assert!(!is_busy(29) && is_busy(31));
     }
 
     #[test]
-    fn admission_closes_by_degrees() {
+    fn admission_closes_altogether_at_twice_the_overdue_limit() {
         let params = kestrel_node::testing::empty_genesis().0.params;
-        let turned_away = |lag_s| {
-            let is_busy = |shed_draw: &f64| {
-                healthy().overload(&params, Duration::from_secs(lag_s), false, *shed_draw).is_some()
-            };
-            [0.0, 0.25, 0.75, 1.0].into_iter().filter(is_busy).count()
+        let is_closed = |unsealed_records| {
+            let reading = Reading { unsealed_records, unsealed_cuts: 2, ..healthy() };
+            reading.closure(&params, Duration::ZERO, true).is_some()
         };
-        assert_eq!([2, 3, 5].map(turned_away), [0, 2, 4]);
+        assert_eq!([399_000, 401_000].map(is_closed), [false, true]);
     }
 
     #[test]
@@ -201,7 +193,7 @@ mod tests {
         let away = Reading { harrowgate_reachable: false, ..healthy() };
         let away = Reading { unsealed_records: 900_000, unsealed_cuts: 9, ..away };
         assert!(!is_busy(away, 1));
-        assert!(is_busy(away, 3));
+        assert!(is_busy(away, 5));
         assert_eq!(away.waiting_for(), WaitingFor::Harrowgate);
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_admission::{Reserve, Shape, jsonrpc};
+use kestrel_admission::{GateShape, Reserve, Shape, jsonrpc};
 
 pub const SERVER: jsonrpc::Limits = jsonrpc::Limits {
     request_bytes: 16 << 20,
@@ -25,14 +25,16 @@ pub const CALLS: Shape = Shape {
     reserve: Reserve::for_each(16),
     longest_wait: READ_QUEUE_TIME,
 };
-/// Sends from their arrival to their answer. No read takes any of it.
-pub const SENDS: Shape = Shape {
-    name: "sends",
-    capacity: 49_152,
-    client_share: 32_768,
-    reserve: Reserve { capacity: 8_192, per_connection: 64, longest_use: None },
-    longest_wait: CHECK_QUEUE_TIME,
+/// Sends from their arrival until they are in the log. No read takes any of it.
+pub const SENDS: GateShape = GateShape {
+    delay: Duration::from_millis(200),
+    // With that delay, it outlasts an election in the log.
+    patience: Duration::from_millis(700),
+    light_per_s: 4_000.0,
+    capacity: 32_768,
 };
+/// How long a record may wait in the log to be executed, before sends are held back.
+pub const EXECUTION_DELAY: Duration = Duration::from_millis(800);
 /// A request's rejected sends past the first few are answered at this rate, which the whole node
 /// shares. No answer waits past [`SEND_TIME`] for that.
 pub const FREE_REJECTIONS: usize = 64;
@@ -64,11 +66,8 @@ pub const UNFUNDED_UNITS: f64 = 256.0;
 pub const BACKLOG_SHARE: u64 = 2;
 /// What an open transaction of one unit costs, with its place in a block in flight or in the queue.
 pub const OPEN_TX_BYTES: u64 = 2_048;
-/// How long a send may wait for its signature check. Past this admission is `busy`.
+/// A send whose signature check has not started this long after its arrival is shed.
 pub const CHECK_QUEUE_TIME: Duration = Duration::from_secs(1);
-/// The same for a client that has lately found no room. Its wallets would send their bytes again
-/// before they heard `busy`, and so feed the overload.
-pub const CROWDED_QUEUE_TIME: Duration = Duration::from_millis(100);
 /// Every send is answered this long after its arrival, with "in doubt" if need be. viem gives up on
 /// a call after 10 s, and a send with no answer promises nothing.
 pub const SEND_TIME: Duration = Duration::from_secs(8);

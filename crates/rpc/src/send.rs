@@ -1,12 +1,13 @@
 //! `eth_sendRawTransaction`: from a wallet's bytes to a synced entry in the log.
 //!
-//! Sends that arrive together go in groups, and [`Admission::decide`] takes a group through every
+//! Sends that arrive together go in groups. A [`Gate`] lets in as many as the chain has room for, and
+//! the rest are shed for the cost of their hashes. [`Admission::decide`] takes a group through every
 //! step. Each send is a `case`, whose verdict the steps refine. The `checker` recovers senders, the
 //! `judge` answers whatever depends on the chain's state, and `append` and `search` call the log.
 //!
-//! A rejection or `busy` promises that the transaction is not accepted. The bytes may be a resend of
-//! what another node took, or is still appending. So before this node gives either, it has the log
-//! void all earlier appends that it has yet to take, and looks for a copy among those that it has.
+//! A rejection promises that the transaction is not accepted. The bytes may be a resend of what
+//! another node took, or is still appending. So before this node gives one, it has the log void all
+//! earlier appends that it has yet to take, and looks for a copy among those that it has.
 
 mod append;
 pub mod backoff;
@@ -14,7 +15,6 @@ mod call_size;
 mod case;
 mod check;
 mod checker;
-mod clients;
 pub mod judge;
 mod pace;
 mod recent;
@@ -28,9 +28,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use alloy_primitives::{Bytes, keccak256};
+use alloy_primitives::Bytes;
 use futures::{StreamExt, future::join_all, stream};
-use kestrel_admission::{Budget, Caller, Permit};
+use kestrel_admission::{Caller, Gate, Permit, Ticket, Visit};
+use kestrel_crypto::keccak_each;
 use kestrel_net::Group;
 use kestrel_protocol::TxHash;
 use tokio::time::timeout_at;
@@ -39,7 +40,6 @@ use self::{
     append::Appender,
     case::{Case, Verdict, among},
     checker::Checker,
-    clients::RecentClients,
     pace::Pace,
     retries::Retries,
     search::LogSearch,
@@ -47,32 +47,23 @@ use self::{
 };
 use crate::{
     backend::Backend,
-    error::{Error, Rejection, Result},
-    limits::{
-        CATCH_UP_TIME, CHECK_QUEUE_TIME, CROWDED_QUEUE_TIME, SEND_TIME, SEND_UNIT_BYTES, SENDS,
-    },
+    error::{Error, Result},
+    limits::{CATCH_UP_TIME, CHECK_QUEUE_TIME, SEND_TIME, SEND_UNIT_BYTES, SENDS},
     status::Status,
 };
 
 /// The most sends in a group.
 const GROUP: usize = 64;
-/// A group that finds no room takes those behind it along, up to this many sends. A request is
-/// answered only whole, so if its groups took turns with other requests', all would be answered late.
-const CLOSED_GROUP: usize = 16 * GROUP;
-/// Each group holds a unit of [`SENDS`] or more, so the queues of groups never fill.
-const QUEUED_GROUPS: usize = SENDS.capacity + SENDS.reserve.capacity;
+/// Each group holds a unit of [`SENDS`] or more. One that found these queues full would be in doubt.
+const QUEUED_GROUPS: usize = 2 * SENDS.capacity;
 /// A node that keeps up has read the settled log within this, and needs no search of it.
 const SHORTEST_READING: Duration = Duration::from_millis(300);
-/// How long a client counts as one that has found no room.
-const CROWDED_FOR: Duration = Duration::from_secs(5);
-const CROWDED: &str = "too many sends are waiting at this node";
+const CROWDED: &str = "too many sends are waiting";
+const UNJUDGED: &str = "it may have to be rejected, which takes long";
 
 pub struct Admission {
     backend: Arc<Backend>,
-    sends: Budget,
-    /// The clients whose good sends have found no room. Their later nonces can only wait for the
-    /// missing ones, so they are turned away early. Their flood changes nothing for other clients.
-    crowded: RecentClients,
+    gate: Gate,
     pub senders_head: SendersHead,
     retries: Retries,
     pace: Pace,
@@ -81,15 +72,11 @@ pub struct Admission {
     search: Arc<LogSearch>,
 }
 
-/// Permits for a group's whole way and for its check, or why it gets neither.
-type Room = Result<(Permit, Permit), &'static str>;
-
 impl Admission {
     pub fn spawn(backend: Arc<Backend>, log: Group) -> Self {
         let search = Arc::new(LogSearch::spawn(log.clone()));
         Self {
-            sends: Budget::new(SENDS),
-            crowded: RecentClients::default(),
+            gate: Gate::new(SENDS),
             senders_head: SendersHead::new(backend.clone()),
             retries: Retries::default(),
             pace: Pace::new(),
@@ -119,82 +106,72 @@ impl Admission {
         answers
     }
 
+    /// The first send that finds no room is shed with all that follow it, so a batch leaves no gap.
     async fn send_in_groups(&self, raws: &[Bytes], arrived: Instant) -> Vec<Result<TxHash>> {
-        let shed_draw = rand::random();
-        // The groups ask for their turns one at a time, which keeps them in order.
-        let in_turn = stream::unfold(raws, |rest| async move {
-            let first = rest.chunks(GROUP).next()?;
-            let room = self.wait_for_room(first, arrived, shed_draw).await;
-            let count = if room.is_ok() { first.len() } else { rest.len().min(CLOSED_GROUP) };
-            Some(((&rest[..count], room), &rest[count..]))
+        let units = Vec::from_iter(raws.chunks(GROUP).map(units_of));
+        let visit = &self.gate.arrive(units.iter().sum());
+        let tickets = stream::unfold(&units[..], |rest| async move {
+            self.backend.room().ok().filter(|_| !rest.is_empty())?;
+            let tickets = visit.enter(rest, || self.backend.room().unwrap_or(0)).await;
+            let rest = &rest[tickets.len()..];
+            (!tickets.is_empty()).then(|| (stream::iter(tickets), rest))
         });
-        let groups = in_turn.map(|(raws, room)| self.send_group(raws, room, arrived));
-        let mut answers = Vec::with_capacity(raws.len());
-        let mut groups = groups.buffered(QUEUED_GROUPS).boxed();
-        while let Some(group) = groups.next().await {
-            answers.extend(group);
+        let groups = stream::iter(raws.chunks(GROUP)).zip(tickets.flatten()).boxed();
+        // The groups ask for their turns one at a time, which keeps them in order.
+        let in_turn = stream::unfold(groups, |mut groups| async move {
+            let (raws, ticket) = groups.next().await?;
+            let turn = self.checker.wait_for_turn(units_of(raws), arrived + CHECK_QUEUE_TIME);
+            Some((self.send_group(raws, visit, (ticket, turn.await?), arrived), groups))
+        });
+        let mut answers = in_turn.buffered(QUEUED_GROUPS).boxed().concat().await;
+        if let shed @ [_, ..] = &raws[answers.len()..] {
+            visit.note_shed();
+            self.backend.note_shed();
+            let why = self.backend.room().err().unwrap_or(CROWDED);
+            answers.extend(keccak_each(shed).into_iter().map(|it| Err(Error::Overloaded(it, why))));
         }
         answers
-    }
-
-    async fn wait_for_room(&self, raws: &[Bytes], arrived: Instant, shed_draw: f64) -> Room {
-        self.backend.overload(shed_draw).map_or(Ok(()), Err)?;
-        let wait = if self.crowded.has_caller(CROWDED_FOR, arrived) {
-            CROWDED_QUEUE_TIME
-        } else {
-            CHECK_QUEUE_TIME
-        };
-        let (units, until) = (units_of(raws), arrived + wait);
-        let sending = self.sends.take_until(units, until).await.or(Err(CROWDED))?;
-        Ok((sending, self.checker.wait_for_turn(units, until).await.or(Err(CROWDED))?))
     }
 
     /// Whatever is undecided at the deadline is in doubt.
     async fn send_group(
         &self,
         raws: &[Bytes],
-        room: Room,
+        visit: &Visit<'_>,
+        (ticket, turn): (Ticket, Permit),
         arrived: Instant,
     ) -> Vec<Result<TxHash>> {
         let mut checked = None;
         let deciding = async {
-            let (sending, checks) = match room {
-                Ok((sending, turn)) => (Ok(sending), self.checker.check(raws, turn).await),
-                Err(why) => (Err(why), self.checker.identify(raws, arrived + SEND_TIME).await),
-            };
-            checked = checks;
+            checked = self.checker.check(raws, turn).await;
             let mut cases = Vec::from_iter(checked.iter_mut().flatten().flatten());
-            self.decide(&mut cases, sending.map(Arc::new), arrived).await;
+            self.decide(&mut cases, ticket, visit.is_crowded(), arrived).await;
         };
         timeout_at((arrived + SEND_TIME).into(), deciding).await.ok();
-        let answer = |case: Result<Case, Rejection>| case?.answer();
-        checked.map_or_else(|| all_in_doubt(raws), |cases| cases.into_iter().map(answer).collect())
+        let Some(cases) = checked else { return all_in_doubt(raws) };
+        cases.into_iter().map(|case| case?.answer()).collect()
     }
 
     /// Each step leaves alone the cases that do not need it. Nearly all end at the first append.
     async fn decide(
         &self,
         cases: &mut [&mut Case],
-        sending: Result<Arc<Permit>, &'static str>,
+        ticket: Ticket,
+        is_crowded: bool,
         arrived: Instant,
     ) {
-        match sending {
-            Ok(permit) => {
-                let counted = self
-                    .backend
-                    .judge
-                    .admit(cases, self.crowded.has_caller(CROWDED_FOR, arrived))
-                    .await;
-                self.appender.append(cases, counted, &permit, arrived + SEND_TIME).await;
-                if cases.iter().all(|case| case.verdict == Verdict::Accepted) {
-                    return;
-                }
-                let counted = Box::pin(self.backend.judge.admit_afresh(cases)).await;
-                self.appender.append(cases, counted, &permit, arrived + SEND_TIME).await;
-            }
-            Err(why) => self.shed(cases, why),
+        let counted = self.backend.judge.admit(cases, is_crowded).await;
+        self.appender.append(cases, counted, Some(ticket), arrived + SEND_TIME).await;
+        if cases.iter().all(|case| case.verdict == Verdict::Accepted) {
+            return;
         }
-        Box::pin(self.confirm_denials(cases, arrived)).await;
+        // A batch is answered whole. If one slow answer held it up, its wallets would all send again.
+        for case in among(cases, |it| it.may_be_rejected()).into_iter().filter(|_| is_crowded) {
+            case.verdict = Verdict::Shed(UNJUDGED);
+        }
+        let counted = Box::pin(self.backend.judge.admit_afresh(cases)).await;
+        self.appender.append(cases, counted, None, arrived + SEND_TIME).await;
+        Box::pin(self.confirm_rejections(cases, arrived)).await;
         Box::pin(self.backend.judge.confirm_known(cases)).await;
         for case in among(cases, |it| matches!(it, Verdict::Known(Status::Finalized(_)))) {
             if self.retries.count(Caller::current().client, case.tx.record.hash, arrived) {
@@ -203,20 +180,10 @@ impl Admission {
         }
     }
 
-    fn shed(&self, cases: &mut [&mut Case], why: &'static str) {
-        let is_good = |it: &&mut Case| matches!(it.verdict, Verdict::Passes | Verdict::Doubtful);
-        if why == CROWDED && cases.iter().any(is_good) {
-            self.crowded.note_caller();
-        }
-        for case in among(cases, |it| !matches!(it, Verdict::Known(_) | Verdict::Rejected(_))) {
-            case.verdict = Verdict::Busy(why);
-        }
-    }
-
-    /// Confirms each rejection and `busy` if the log has no copy and will take none. A copy may be
-    /// the very thing that took its nonce, and may have passed limits that have changed since.
-    async fn confirm_denials(&self, cases: &mut [&mut Case], arrived: Instant) {
-        let mut denied = among(cases, Verdict::is_denial);
+    /// Confirms each rejection if the log has no copy and will take none. A copy may be the very
+    /// thing that took its nonce, and may have passed limits that have changed since.
+    async fn confirm_rejections(&self, cases: &mut [&mut Case], arrived: Instant) {
+        let mut denied = among(cases, Verdict::is_rejection);
         if denied.is_empty() {
             return;
         }
@@ -229,13 +196,13 @@ impl Admission {
         let found = join_all(Vec::from_iter(searches)).await;
         self.backend.judge.find_copies(&mut denied).await;
         for (case, found) in denied.into_iter().zip(found) {
-            case.is_confirmed = case.verdict.is_denial() && found == Some(false);
+            case.is_confirmed = case.verdict.is_rejection() && found == Some(false);
         }
     }
 }
 
 fn all_in_doubt(raws: &[Bytes]) -> Vec<Result<TxHash>> {
-    raws.iter().map(|raw| Err(Error::InDoubt(keccak256(raw)))).collect()
+    keccak_each(raws).into_iter().map(|hash| Err(Error::InDoubt(hash))).collect()
 }
 
 fn units_of(raws: &[Bytes]) -> usize {
@@ -248,8 +215,8 @@ fn count_failures(answers: &[Result<TxHash>]) {
             Error::Rejected(rejection) => rejection.reason,
             Error::AlreadyRefused(_) => "refused",
             Error::Repeat(_) | Error::AlreadyRefusing { .. } => "already_known",
-            Error::InDoubt(_) => "in_doubt",
-            _ => "busy",
+            Error::Overloaded(..) => "overloaded",
+            _ => "in_doubt",
         });
     for run in reasons.collect::<Vec<_>>().chunk_by(|a, b| a == b) {
         metrics::counter!("kestrel_rpc_sends_failed_total", "reason" => run[0])

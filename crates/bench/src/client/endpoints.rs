@@ -47,6 +47,16 @@ impl RpcError {
         self.code == Self::IN_DOUBT && self.message.starts_with("already known")
     }
 
+    /// Whether an overloaded node turned this send away. It added nothing, and looked for no other copy.
+    pub fn is_shed(&self) -> bool {
+        self.code == Self::IN_DOUBT && self.message.starts_with("in doubt: overloaded")
+    }
+
+    /// A few words by which to count it.
+    pub fn brief(&self) -> &str {
+        self.reason().unwrap_or(if self.is_shed() { "overloaded" } else { "an error" })
+    }
+
     /// Whether the node judged the call itself, so that any other node would say the same.
     pub fn is_verdict(&self) -> bool {
         matches!(self.code, -32000 | -32001 | -32003 | -32602..=-32600)

@@ -114,6 +114,9 @@ pub enum Answer {
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum AdmissionRefusal {
+    /// It was shed, which speaks only for that copy.
+    Overloaded,
+    /// What releases up to 0.3.0 say instead.
     Busy,
     /// Another transaction has the nonce, finally or not.
     NonceTooLow,

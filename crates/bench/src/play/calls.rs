@@ -67,6 +67,7 @@ pub fn read_answer(
     };
     Answer::NotAccepted(match error.reason() {
         _ if error.is_already_known() => return Answer::Accepted,
+        _ if error.is_shed() => AdmissionRefusal::Overloaded,
         Some("refused") => return Answer::Accepted,
         // What other Ethereum nodes say to a resend.
         None if error.message.contains("already") => return Answer::Accepted,

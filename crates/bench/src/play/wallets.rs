@@ -117,7 +117,7 @@ impl Wallets {
             is_definite,
         };
         let refuses: fn(&RpcError) -> bool =
-            |e| e.is_verdict() || e.code == RpcError::BUSY || e.is_already_known();
+            |e| e.is_verdict() || e.is_shed() || e.code == RpcError::BUSY || e.is_already_known();
         let sending = CallPolicy { hedges: true, ..policy(256, true, refuses) };
         Self {
             counts: Counts::default(),
@@ -241,7 +241,9 @@ impl Wallets {
             }
         }
         self.resends.receive(|heard| {
-            if let Heard::Answer { call: tx, result, .. } = heard {
+            if let Heard::Answer { call: tx, result, .. } = heard
+                && !result.as_ref().is_err_and(|error| error.is_shed())
+            {
                 let answer = read_answer(history, tx, result);
                 history.resends.push(Resend { tx, answer });
             }

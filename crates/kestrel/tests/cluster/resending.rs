@@ -1,4 +1,4 @@
-//! A send that is in doubt because the log is slow, and its resend to a node that is full.
+//! A send that is in doubt because the log is slow, and its resend to a node that would reject it.
 
 use std::time::Duration;
 
@@ -7,20 +7,30 @@ use alloy_primitives::{Address, B256, Bytes, U128};
 use futures::future::join_all;
 use kestrel::wallet::{self, DEV_KEYS};
 use kestrel_faults::{Fault, Syncs};
-use kestrel_protocol::{Role, log::Publish};
+use kestrel_net::Group;
+use kestrel_protocol::{
+    Position, Role,
+    batch::PackedTxs,
+    log::{Append, FenceMark, Publish},
+};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::{
     harness::{Devnet, eventually},
     limping::set_fault,
 };
 
+/// As long as an rpc node waits for the log.
+const CALL_TIME: Duration = Duration::from_secs(5);
 const IN_DOUBT: i64 = -32010;
-const BUSY: i64 = -32005;
+const REJECTED: i64 = -32003;
+
+/// A price that every node rejects, once it has looked for a copy.
+const TOO_LOW: u128 = 10;
 
 /// Payments from nonce 0 on, each with so much data that does not compress.
-async fn payments(devnet: &Devnet, key: B256, count: u64, bytes: usize) -> Vec<Bytes> {
-    let price = devnet.client.rpc::<U128>("eth_gasPrice", json!([])).await.unwrap().to();
+fn payments(devnet: &Devnet, key: B256, price: u128, count: u64, bytes: usize) -> Vec<Bytes> {
     let payment = |nonce| TxEip1559 {
         chain_id: devnet.client.cluster.chain_id,
         nonce,
@@ -54,20 +64,24 @@ async fn send_until_settled(devnet: &Devnet, node: &str, raws: &[Bytes]) -> Vec<
     eventually("answers that are not in doubt", settled).await
 }
 
-/// No block commits, so rpc-2 stays full and turns away every send that the log lacks.
-async fn with_a_full_node() -> Devnet {
-    let mut devnet =
-        Devnet::start(&["--faults", "--proof-latency", "600s", "--hold-time", "1800s"]).await;
-    devnet.kill("rpc-2").await;
-    let config = &devnet.node("rpc-2").config;
-    let text = std::fs::read_to_string(config).unwrap();
-    std::fs::write(config, text + "\n[public.limits]\nbacklog_mib = 1\n").unwrap();
-    devnet.restart("rpc-2");
-    devnet.until_ready("rpc-2").await;
-    let filling = payments(&devnet, DEV_KEYS[0], 12, 100_000).await;
-    assert_eq!(send_until_settled(&devnet, "rpc-1", &filling).await, [None; 12]);
-    assert_eq!(send_until_settled(&devnet, "rpc-2", &filling).await, [None; 12]);
-    devnet
+/// No block commits, so the resend of whatever the log has is `already known`.
+async fn with_no_commits() -> Devnet {
+    Devnet::start(&["--faults", "--proof-latency", "600s", "--hold-time", "1800s"]).await
+}
+
+/// An append with no checks, as by a node that has yet to see the minimum price raised.
+async fn append_of(log: &Group, raws: &[Bytes]) -> Append {
+    let txs = kestrel_chain::identify_all(raws.to_vec()).into_iter().map(|it| it.unwrap().tx);
+    let void = Append {
+        heard: FenceMark { recovery: u64::MAX, count: 0 },
+        round_trip_ms: 0,
+        settled: Position(0),
+        id: rand::random(),
+        unread_from: Position(0),
+        txs: PackedTxs::pack(&Vec::from_iter(txs)),
+    };
+    let heard = log.call(&void, Duration::from_secs(120)).await.unwrap().mark;
+    Append { heard, ..void }
 }
 
 /// The fault is on every log replica but perhaps the leader.
@@ -75,11 +89,13 @@ async fn nothing_that_is_turned_away_is_accepted(
     (fault, spares_leader): (Fault, bool),
     (count, bytes): (u64, usize),
 ) {
-    let devnet = with_a_full_node().await;
+    let devnet = with_no_commits().await;
     let log = devnet.acting_as("prover-1").group(Role::Log);
+    let appender = devnet.acting_as("rpc-1").group(Role::Log);
     // On a busy machine an election may drop the first copy, which shows nothing.
     for key in &DEV_KEYS[1..] {
-        let raws = payments(&devnet, *key, count, bytes).await;
+        let raws = payments(&devnet, *key, TOO_LOW, count, bytes);
+        let append = append_of(&appender, &raws).await;
         let leader = devnet.leader(Role::Log).await;
         let logs = devnet.client.cluster.of_role(Role::Log).map(|node| &node.name);
         let slow = Vec::from_iter(logs.filter(|name| !spares_leader || **name != leader));
@@ -88,19 +104,20 @@ async fn nothing_that_is_turned_away_is_accepted(
         for _ in 0..2 {
             log.call(&Publish(Vec::new()), Duration::from_secs(30)).await.ok();
         }
-        let first = send(&devnet, "rpc-1", &raws).await;
+        let first = timeout(CALL_TIME, appender.call(&append, CALL_TIME)).await;
+        let is_in_doubt = !matches!(first, Ok(Ok(_)));
         let second = send(&devnet, "rpc-2", &raws).await;
         join_all(slow.iter().map(|name| set_fault(&devnet, name, None))).await;
 
         log.call(&Publish(Vec::new()), Duration::from_secs(120)).await.unwrap();
         let last = send_until_settled(&devnet, "rpc-2", &raws).await;
         let mut has_landed_in_doubt = false;
-        for ((first, second), last) in first.into_iter().zip(second).zip(last) {
-            assert!(matches!(last, None | Some(BUSY)), "{last:?}");
+        for (second, last) in second.into_iter().zip(last) {
+            assert!(matches!(last, None | Some(REJECTED)), "{last:?}");
             if second.is_some_and(|code| code != IN_DOUBT) {
-                assert_eq!(last, Some(BUSY), "a send was accepted after it was turned away");
+                assert_eq!(last, Some(REJECTED), "a send was accepted after it was turned away");
             }
-            has_landed_in_doubt |= first == Some(IN_DOUBT) && last.is_none();
+            has_landed_in_doubt |= is_in_doubt && last.is_none();
         }
         if has_landed_in_doubt {
             return;
@@ -121,23 +138,23 @@ async fn a_resend_is_not_turned_away_while_its_first_copy_crosses_narrow_links()
     nothing_that_is_turned_away_is_accepted((narrow, true), (29, 120_000)).await;
 }
 
-/// Each `busy` raises the log's fence against the very bytes that the distant node is appending.
+/// Each rejection raises the log's fence against whatever the distant node is appending.
 #[tokio::test]
 async fn a_stream_of_rejections_does_not_starve_a_distant_node() {
-    let devnet = with_a_full_node().await;
-    let unsent = payments(&devnet, DEV_KEYS[1], 1, 0).await;
+    let devnet = with_no_commits().await;
+    let unsent = payments(&devnet, DEV_KEYS[1], TOO_LOW, 1, 0);
+    let price = devnet.client.rpc::<U128>("eth_gasPrice", json!([])).await.unwrap().to();
     for (key, (delay_ms, count)) in DEV_KEYS[2..].iter().zip([(30, 40), (150, 12), (500, 6)]) {
-        let raws = payments(&devnet, *key, count, 0).await;
+        let raws = payments(&devnet, *key, price, count, 0);
         set_fault(&devnet, "rpc-1", Some(Fault::SlowLink { delay_ms, except: [].into() })).await;
-        let all = [&unsent[..], &raws].concat();
         let keep_resending = async |lane| {
             tokio::time::sleep(Duration::from_millis(130) * lane).await;
             loop {
-                assert_ne!(send(&devnet, "rpc-2", &all).await[0], None);
+                assert_ne!(send(&devnet, "rpc-2", &unsent).await[0], None);
             }
         };
         let send_each_once = async {
-            assert_eq!(send_until_settled(&devnet, "rpc-2", &unsent).await, [Some(BUSY)]);
+            assert_eq!(send_until_settled(&devnet, "rpc-2", &unsent).await, [Some(REJECTED)]);
             let mut errors = Vec::new();
             for raw in raws.chunks(1) {
                 errors.extend(send(&devnet, "rpc-1", raw).await[0]);

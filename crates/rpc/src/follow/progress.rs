@@ -21,11 +21,6 @@ pub const SILENCE: Duration = Duration::from_secs(3);
 /// catch up on than others have already carried, so its lag starts again.
 const ABSENCE: Duration = Duration::from_secs(1);
 
-/// Under real overload, this many arrive in well under a block interval.
-const FEW_RECORDS: u64 = 20_000;
-/// How far back arrivals are counted. A lag that only lasts long does not become heavy.
-const RECENTLY: Duration = Duration::from_secs(5);
-
 /// Ends heard closer together than this share a mark.
 const MARK_SPACING: Duration = Duration::from_millis(50);
 /// Past this many marks the lag is over any threshold, and more add nothing.
@@ -52,6 +47,7 @@ pub struct Progress {
 #[derive(Default)]
 struct Heard {
     marks: VecDeque<(Position, Instant)>,
+    log_end: Position,
     log_at: Option<Instant>,
     /// When it last heard from the log after an absence.
     returned_at: Option<Instant>,
@@ -128,7 +124,7 @@ impl Progress {
         if heard.was_absent(now) {
             heard.returned_at = Some(now);
         }
-        heard.log_at = Some(now);
+        (heard.log_end, heard.log_at) = (end.max(heard.log_end), Some(now));
         let spaced = heard.marks.back().is_none_or(|&(last, at)| {
             end > last && now.saturating_duration_since(at) >= MARK_SPACING
         });
@@ -166,15 +162,14 @@ impl Progress {
         since.map_or(Duration::ZERO, |at| now.saturating_duration_since(at))
     }
 
-    /// Whether this node has read the log as far as where its lag began, and few records have come
-    /// lately. Then it is executing a rewind, or is short of CPU for a moment, and turning sends away
-    /// would not help it.
-    pub fn is_lag_light(&self, read_end: Position) -> bool {
-        let marks = &self.heard.lock().marks;
-        marks.front().zip(marks.back()).is_none_or(|((oldest, _), (newest, newest_at))| {
-            let (recent, _) = marks[marks.partition_point(|(_, at)| *at + RECENTLY < *newest_at)];
-            *oldest <= read_end && newest.0 - recent.0 < FEW_RECORDS
-        })
+    /// Whether this node has read the log as far as where its lag began, so that only execution lags.
+    pub fn has_read_past_lag(&self) -> bool {
+        self.heard.lock().marks.front().is_none_or(|(oldest, _)| *oldest <= self.read())
+    }
+
+    /// The furthest that the log has been heard to reach.
+    pub fn log_end(&self) -> Position {
+        self.heard.lock().log_end
     }
 
     pub fn log_reachable(&self, now: Instant) -> bool {
@@ -235,24 +230,13 @@ mod tests {
     }
 
     #[test]
-    fn a_lag_is_light_only_if_the_log_is_read_and_little_arrives() {
+    fn a_lag_is_executions_alone_once_its_start_is_read() {
         let (progress, start) = (Progress::new(Position(0)), Instant::now());
-        progress.heard_log(Position(500_000), start);
-        progress.heard_log(Position(501_500), start + SECOND);
-        assert!(progress.is_lag_light(Position(501_500)));
-        assert!(!progress.is_lag_light(Position(400_000)));
-        progress.heard_log(Position(550_000), start + 2 * SECOND);
-        assert!(!progress.is_lag_light(Position(550_000)));
-    }
-
-    #[test]
-    fn executing_an_outages_backlog_again_stays_light_at_an_ordinary_rate() {
-        let (progress, start) = (Progress::new(Position(0)), Instant::now());
-        // A long turn of the driver looks like an absence.
-        for seconds in (0..=25).filter(|seconds| *seconds != 20) {
-            let end = Position(160_000 + 1_700 * u64::from(seconds));
-            progress.heard_log(end, start + seconds * SECOND);
-            assert!(progress.is_lag_light(end), "after {seconds} s");
+        progress.heard_log(Position(500), start);
+        progress.heard_log(Position(900), start + SECOND);
+        for (read, expected) in [(499, false), (500, true)] {
+            progress.set_read(Position(read));
+            assert_eq!(progress.has_read_past_lag(), expected);
         }
     }
 

@@ -19,7 +19,7 @@ use crate::{
 /// Turns that may wait for this thread. Past this the driver waits, lags, and admission closes.
 pub const QUEUED_TURNS: usize = 256;
 /// A node that has caught up may still lag by what arrived meanwhile. Wallets go elsewhere while its
-/// port is shut, but may give up when told `busy`, so it waits this long for admission to open.
+/// port is shut, but may give up when its send is shed, so it waits this long for admission to open.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct Publisher {

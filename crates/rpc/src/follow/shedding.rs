@@ -6,7 +6,7 @@
 
 use std::{
     future::ready,
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -20,43 +20,36 @@ use kestrel_protocol::{Call, Role, call};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::{follow::driver::TICK, load::Load, sync::SyncState};
+use crate::{
+    follow::driver::TICK,
+    load::{Load, Peers},
+    sync::SyncState,
+};
 
 const PEERS_ASKED: usize = 3;
 /// It covers a link of a second each way.
 const ANSWER_LIMIT: Duration = Duration::from_millis(2_500);
-/// An overload comes in waves. It is remembered for this many times as long as it lasted, up to a limit.
-const REMEMBERED_TIMES: u32 = 4;
-const LONGEST_MEMORY: Duration = Duration::from_secs(30);
 
 /// Asks whether a node follows both groups, and finds no overload.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct KeepsUp;
 call!(KeepsUp => bool, "/rpc/KeepsUp", &[Role::Rpc]);
 
-/// Keeps [`Load::is_overload_shared`] current, and answers the peers that ask.
+/// Keeps [`Load::peers`] current, and answers the peers that ask.
 pub async fn watch(load: &Arc<Load>, sync: &Arc<SyncState>, net: &Net, health: &Health) -> ! {
     let (own, sync, health) = (load.clone(), sync.clone(), health.clone());
     net.handle(move |_, KeepsUp| {
         let follows = health.is_ready() && sync.harrowgate_reachable();
-        ready(Ok(follows && !own.is_strained(Instant::now())))
+        ready(Ok(follows && own.keeps_up(Instant::now())))
     });
-    let (mut memory, mut looked_at) = (Duration::ZERO, Instant::now());
     loop {
-        let is_shared = load.is_strained(Instant::now()) && !some_peer_keeps_up(net).await;
-        let passed = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
-        memory = match is_shared {
-            true => (memory + passed * REMEMBERED_TIMES).min(LONGEST_MEMORY),
-            false => memory.saturating_sub(passed),
-        };
-        load.was_overloaded.store(!memory.is_zero(), Ordering::Relaxed);
-        load.is_overload_shared.store(is_shared, Ordering::Relaxed);
+        load.set_peers(match load.is_strained(Instant::now()) {
+            false => Peers::Unasked,
+            true if ask_peers(net, Role::Rpc, KeepsUp).any(ready).await => Peers::KeepUp,
+            true => Peers::Strained,
+        });
         tokio::time::sleep(TICK).await;
     }
-}
-
-async fn some_peer_keeps_up(net: &Net) -> bool {
-    ask_peers(net, Role::Rpc, KeepsUp).any(ready).await
 }
 
 /// The answers of a few other nodes of a role, as they come.

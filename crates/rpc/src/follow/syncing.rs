@@ -11,7 +11,7 @@ use crate::{
         driver::TICK,
         stranding::{Sample, Stranding},
     },
-    load::Load,
+    load::{Load, Peers},
     read::blocks::Blocks,
     sync::{PeersHead, SyncState},
 };
@@ -28,7 +28,7 @@ pub async fn watch(blocks: &Blocks, sync: &SyncState, load: &Load, health: &Heal
         health.set_ready(!is_behind);
         sync.readiness.get_or_init(|| health.clone());
         load.is_disk_stuck.store(health.is_disk_stuck(), Ordering::Relaxed);
-        let is_overload_shared = load.was_overloaded.load(Ordering::Relaxed);
+        let is_overload_shared = load.peers() == Peers::Strained;
         let sample = Sample { freshness: sync.freshness(), head, is_overload_shared };
         sync.set_stranded(stranding.is_stranded(sample, TICK));
         tokio::time::sleep(TICK).await;

@@ -13,7 +13,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use kestrel_admission::Permit;
+use kestrel_admission::Ticket;
 use kestrel_net::{
     CallError, Group,
     batcher::{Batcher, Shape},
@@ -21,7 +21,7 @@ use kestrel_net::{
 use kestrel_protocol::{
     Position,
     batch::PackedTxs,
-    log::{Append, AppendReply, Appended, FenceMark, SignedTx},
+    log::{Append, Appended, FenceMark, SignedTx},
 };
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -61,6 +61,16 @@ struct Request {
 /// What the log said, and from where it looked for repeats.
 type Reply = (Verdict, Position);
 
+/// The last attempt at one call.
+#[derive(Default)]
+struct Attempt {
+    /// Which of the requests were in it.
+    sent: Vec<usize>,
+    answer: Option<Appended>,
+    /// The log may have these very sends under another number, and name them as their own repeats.
+    may_find_itself: bool,
+}
+
 /// The calls to the log's leader.
 struct Link {
     log: Group,
@@ -89,7 +99,7 @@ impl Appender {
         &self,
         cases: &mut [&mut Case],
         counted: Vec<LetIn>,
-        permit: &Arc<Permit>,
+        ticket: Option<Ticket>,
         deadline: Instant,
     ) {
         let passing = among(cases, |it| *it == Verdict::Passes);
@@ -105,7 +115,9 @@ impl Appender {
             unanswered: Arc::downgrade(&unanswered),
         };
         let requests = passing.iter().map(request).collect();
-        let replies = self.groups.submit_holding(requests, permit.clone()).await;
+        let (ticket, started) = (ticket.map(Arc::new), Instant::now());
+        let replies = self.groups.submit_holding(requests, ticket.clone()).await;
+        ticket.into_iter().for_each(|ticket| ticket.note_service(started.elapsed()));
         let mut searches = Vec::new();
         for (case, (verdict, searched_from)) in passing.into_iter().zip(replies.unwrap_or_default())
         {
@@ -147,7 +159,7 @@ impl Link {
 
     async fn append(&self, requests: &[Request]) -> Vec<Reply> {
         let started = Instant::now();
-        let (sent, answer) = self.call_until_taken(requests).await;
+        let Attempt { sent, answer, may_find_itself } = self.call_until_taken(requests).await;
         metrics::histogram!("kestrel_rpc_append_seconds").record(started.elapsed());
         let mut replies = Vec::from_iter(requests.iter().map(|_| (Verdict::InDoubt, Position(0))));
         match answer {
@@ -158,11 +170,14 @@ impl Link {
                 sent.iter()
                     .for_each(|at| replies[*at] = (Verdict::Accepted, repeats.searched_from));
                 for index in repeats.found {
-                    replies[sent[usize::from(index)]].0 = Verdict::Known(Status::Accepted);
+                    replies[sent[usize::from(index)]].0 = match may_find_itself {
+                        true => Verdict::InDoubt,
+                        false => Verdict::Known(Status::Accepted),
+                    };
                 }
             }
             Some(Appended::Busy) => {
-                sent.iter().for_each(|at| replies[*at].0 = Verdict::Busy(LOG_IS_FULL));
+                sent.iter().for_each(|at| replies[*at].0 = Verdict::Shed(LOG_IS_FULL));
             }
             None => {}
         }
@@ -180,9 +195,10 @@ impl Link {
         }
     }
 
-    /// Tries again while a barrier voids the call. Also says which requests were in the last attempt.
-    async fn call_until_taken(&self, requests: &[Request]) -> (Vec<usize>, Option<Appended>) {
-        let (mut id, mut count) = (0, 0);
+    /// Tries again while a barrier voids the call.
+    async fn call_until_taken(&self, requests: &[Request]) -> Attempt {
+        let (mut id, mut count, started) = (0, 0, Instant::now());
+        let (mut may_have_landed, mut may_find_itself) = (false, false);
         loop {
             // The mark must be read first.
             let heard = *self.heard.lock();
@@ -192,11 +208,14 @@ impl Link {
                 .filter(|(_, it)| it.unanswered.strong_count() > 0)
                 .unzip();
             let Some(deadline) = waiting.iter().map(|it| it.deadline).max() else {
-                return (sent, None);
+                return Attempt::default();
             };
+            // The log must still remember a copy of this call when the next arrives.
+            let deadline =
+                if may_have_landed { deadline.min(started + CALL_TIME) } else { deadline };
             // The log knows an earlier attempt's copies by the call's number and their places in it.
             if std::mem::replace(&mut count, sent.len()) != sent.len() {
-                id = self.next_id.fetch_add(1, Relaxed);
+                (id, may_find_itself) = (self.next_id.fetch_add(1, Relaxed), may_have_landed);
             }
             let call = Append {
                 heard,
@@ -206,20 +225,27 @@ impl Link {
                 unread_from: waiting.iter().map(|it| it.unread_from).min().unwrap_or_default(),
                 txs: PackedTxs::pack(&Vec::from_iter(waiting.iter().map(|it| it.tx.clone()))),
             };
-            match self.call(&call, deadline).await {
-                Some(AppendReply { answer: None, .. }) => {}
-                reply => return (sent, reply.and_then(|reply| reply.answer)),
+            let Some((answer, was_repeated)) = self.call(&call, deadline).await else {
+                return Attempt::default();
+            };
+            may_have_landed |= was_repeated;
+            match answer {
+                None => {}
+                Some(Appended::Busy) if may_have_landed => return Attempt::default(),
+                answer => return Attempt { sent, answer, may_find_itself },
             }
         }
     }
 
-    async fn call(&self, call: &Append, deadline: Instant) -> Option<AppendReply> {
+    /// The answer, unless the call was void, and whether another copy of it may have been taken.
+    async fn call(&self, call: &Append, deadline: Instant) -> Option<(Option<Appended>, bool)> {
         let (started, leader, bytes) =
             (Instant::now(), self.log.leader(), call.txs.raw_bytes as usize);
         let limit = deadline.saturating_duration_since(started).min(CALL_TIME);
         // A call whose bytes keep moving would outlast its own limit.
         let late = |_| Err(CallError::InDoubt("the log has not answered in time".into()));
-        let reply = match timeout(limit, self.log.call(call, limit)).await.unwrap_or_else(late) {
+        let calling = timeout(limit, self.log.call_noting_repeats(call, limit));
+        let (reply, was_repeated) = match calling.await.unwrap_or_else(late) {
             Ok(reply) => reply,
             Err(error) => {
                 tracing::warn!(count = call.txs.count, %error, "sends are in doubt");
@@ -244,6 +270,6 @@ impl Link {
         if reply.mark > *heard || (is_void && call.heard == *heard) {
             *heard = reply.mark;
         }
-        Some(reply)
+        Some((reply.answer, was_repeated))
     }
 }

@@ -25,7 +25,7 @@ pub struct Case {
     pub verdict: Verdict,
     /// The judge has looked for a copy before this position.
     pub unread_from: Position,
-    /// Whether a denial has been checked against the settled log, or an open copy's status against
+    /// Whether a rejection has been checked against the settled log, or an open copy's status against
     /// Harrowgate's head.
     pub is_confirmed: bool,
 }
@@ -38,8 +38,6 @@ pub enum Verdict {
     Suspect,
     /// It passes at the tip, but its sender's later transactions may have taken its nonce or funds.
     Doubtful,
-    /// It came during an overload, behind a nonce that this node has not read.
-    Early,
     /// It is to be appended.
     Passes,
     /// This send put the first copy in the log, or ends a long run of retries.
@@ -47,14 +45,19 @@ pub enum Verdict {
     /// The log has a copy from another send.
     Known(Status),
     Rejected(Rejection),
-    Busy(&'static str),
+    /// It is not appended, for this reason. That says nothing about other copies.
+    Shed(&'static str),
     InDoubt,
 }
 
 impl Verdict {
-    /// Whether it tells the wallet that the transaction is not accepted.
-    pub fn is_denial(&self) -> bool {
-        matches!(self, Self::Rejected(_) | Self::Busy(_))
+    pub fn is_rejection(&self) -> bool {
+        matches!(self, Self::Rejected(_))
+    }
+
+    /// Whether its answer has to wait for the end of the log.
+    pub fn may_be_rejected(&self) -> bool {
+        matches!(self, Self::Old | Self::Suspect | Self::Rejected(_))
     }
 }
 
@@ -107,7 +110,7 @@ impl Case {
                 Error::Repeat(hash)
             }
             (Verdict::Rejected(rejection), true) => rejection.into(),
-            (Verdict::Busy(why), true) => Error::Busy(why),
+            (Verdict::Shed(why), _) => Error::Overloaded(hash, why),
             _ => Error::InDoubt(hash),
         })
     }

@@ -4,22 +4,24 @@
 //! writes nothing to the log.
 
 use std::{
-    collections::HashSet,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
+use alloy_primitives::Address;
 use futures::future::join_all;
 use kestrel_chain::Tx;
 use kestrel_history::Reach;
 use kestrel_net::batcher::{Batcher, Shape};
 use kestrel_protocol::{Params, Position};
+use parking_lot::Mutex;
 
 use super::{
     GROUP,
     backoff::LetIn,
     case::{Candidate, Case, Verdict, among},
     check::NONCE_PENDING,
+    recent::Recent,
     unfunded::Unfunded,
 };
 use crate::{
@@ -43,7 +45,7 @@ const PENDING_TIMEOUT: Duration = Duration::from_millis(5);
 /// Looks at the history for sends whose nonce is spent. One worker's turn for each would cost more
 /// than the looks, and keep whole batches waiting. Those that do not fit here do take such turns.
 const SEARCHES: Shape = Shape { queue: 1_024, batch: 1_024, slots: 1 };
-const EARLY: &str = "the chain is overloaded, and this sender's earlier nonces must come first";
+const EARLY: &str = "this sender's earlier nonces must come first";
 
 pub struct Judge {
     parts: Parts,
@@ -51,6 +53,8 @@ pub struct Judge {
     pending_reads: Arc<PendingReads>,
     head_check: Arc<HeadCheck>,
     unfunded: Unfunded,
+    /// Each sender's last nonce that was in order, which this node may have yet to read from the log.
+    in_order: Mutex<Recent<Address, u64>>,
     searches: Batcher<Tx, Result<Option<Status>>>,
 }
 
@@ -65,8 +69,8 @@ impl Judge {
         let searches = Batcher::spawn_blocking(SEARCHES, move |txs: Vec<Tx>| {
             reach::with(Reach::Disk, || txs.iter().map(|tx| status_of_copy(&index, tx)).collect())
         });
-        let unfunded = Unfunded::new(Instant::now());
-        Self { parts, barrier, pending_reads, head_check, unfunded, searches }
+        let (unfunded, in_order) = (Unfunded::new(Instant::now()), Mutex::default());
+        Self { parts, barrier, pending_reads, head_check, unfunded, in_order, searches }
     }
 
     /// The parameters that a new transaction must meet.
@@ -95,7 +99,7 @@ impl Judge {
                 || may_have_ended(tip, record, account.nonce);
             case.verdict = match if may_be_known { status_of_copy(txs, record) } else { Ok(None) } {
                 Ok(Some(status)) => Verdict::Known(status),
-                _ if case.verdict.is_denial() => continue,
+                _ if case.verdict.is_rejection() => continue,
                 Ok(None) => case.tx.at_tip(&self.parts, tip, account),
                 Err(_) => Verdict::Old,
             };
@@ -104,10 +108,10 @@ impl Judge {
     }
 
     /// Passes the screened cases that need no wait. What it returns counts them against their
-    /// senders' allowances. `is_crowded` if their client has lately found no room.
+    /// senders' allowances. `is_crowded` if their connection has lately had sends shed.
     pub async fn admit(&self, cases: &mut [&mut Case], is_crowded: bool) -> Vec<LetIn> {
         self.ask_pending_block(cases).await;
-        if is_crowded || self.parts.load.was_overloaded.load(Relaxed) {
+        if is_crowded {
             self.hold_back_early(cases);
         }
         let count = |case: &mut Case| {
@@ -137,34 +141,27 @@ impl Judge {
     /// Under overload, a missing nonce has mostly been turned away. What is taken behind it would
     /// only be refused, at the cost of the room that payments need.
     fn hold_back_early(&self, cases: &mut [&mut Case]) {
-        let mut in_order = HashSet::new();
+        let mut in_order = self.in_order.lock();
         for case in among(cases, |it| matches!(it, Verdict::Passes | Verdict::Suspect)) {
             let Tx { sender, nonce, .. } = case.tx.record;
-            let follows = in_order.contains(&(sender, nonce.wrapping_sub(1)));
+            let follows = in_order.get(&sender).is_some_and(|last| last + 1 == nonce);
             if follows || !case.tx.leaves_a_gap(&self.parts) {
-                in_order.insert((sender, nonce));
+                in_order.insert(sender, nonce);
             } else {
-                case.verdict = Verdict::Early;
+                case.verdict = Verdict::Shed(EARLY);
             }
         }
     }
 
     /// As [`Self::admit`] for the cases that it left, against everything that any node has accepted.
     pub async fn admit_afresh(&self, cases: &mut [&mut Case]) -> Vec<LetIn> {
-        let is_left = |it: &Verdict| matches!(it, Verdict::Old | Verdict::Suspect | Verdict::Early);
+        let is_left = |it: &Verdict| matches!(it, Verdict::Old | Verdict::Suspect);
         // A node that cannot read the log still knows the outcomes in its history.
         self.find_copies(&mut among(cases, |it| *it == Verdict::Old)).await;
         if among(cases, is_left).is_empty() {
             return Vec::new();
         }
-        let end = self.barrier.read_log().await;
-        for case in among(cases, |it| *it == Verdict::Early) {
-            // The missing nonce may have been accepted a moment ago.
-            if end.is_err() || case.tx.leaves_a_gap(&self.parts) {
-                case.verdict = Verdict::Busy(EARLY);
-            }
-        }
-        let Ok(end) = end else { return Vec::new() };
+        let Ok(end) = self.barrier.read_log().await else { return Vec::new() };
         self.find_copies(&mut among(cases, is_left)).await;
         let judged = among(cases, is_left).into_iter().map(|case| self.admit_at(case, end));
         let counted = join_all(Vec::from_iter(judged)).await;

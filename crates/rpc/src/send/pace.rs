@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use kestrel_admission::{Budget, Reserve, Shape};
 
+use super::UNJUDGED;
 use crate::{
     error::{Error, Result},
     limits::{FREE_REJECTIONS, REJECTIONS_PER_S, SEND_TIME, SEND_UNIT_BYTES},
@@ -28,12 +29,13 @@ impl Pace {
 
     /// Returns when a request may have its answers. Each comes with its send's length.
     pub async fn wait_after<T>(&self, answers: &[Result<T>], bytes: impl Iterator<Item = usize>) {
-        let rejected = bytes.zip(answers).filter(|(_, it)| matches!(it, Err(Error::Rejected(_))));
+        let rejected = bytes.zip(answers).filter(|(_, it)| {
+            matches!(it, Err(Error::Rejected(_) | Error::Overloaded(_, UNJUDGED)))
+        });
         let units = rejected.map(|(bytes, _)| bytes.div_ceil(SEND_UNIT_BYTES).max(1));
         let count = units.sum::<usize>().saturating_sub(FREE_REJECTIONS) as u32;
-        if count > 0
-            && let Ok(_turn) = self.0.take(1).await
-        {
+        if count > 0 {
+            let _turn = self.0.take_patiently(1).await;
             tokio::time::sleep(Duration::from_secs(1) * count / REJECTIONS_PER_S).await;
         }
     }

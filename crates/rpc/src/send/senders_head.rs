@@ -10,9 +10,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kestrel_admission::{Caller, Client};
+use parking_lot::Mutex;
 use tokio::time::sleep_until;
 
-use super::clients::RecentClients;
+use super::recent::Recent;
 use crate::backend::Backend;
 
 /// It covers the 250 ms for which ethers reuses a call, and the setting up of a second connection.
@@ -20,21 +22,24 @@ const TOGETHER: Duration = Duration::from_secs(1);
 
 pub struct SendersHead {
     backend: Arc<Backend>,
-    senders: RecentClients,
+    /// When each client last sent.
+    senders: Mutex<Recent<Client, Instant>>,
 }
 
 impl SendersHead {
     pub(super) fn new(backend: Arc<Backend>) -> Self {
-        Self { backend, senders: RecentClients::default() }
+        Self { backend, senders: Mutex::default() }
     }
 
     pub(super) fn note_send(&self) {
-        self.senders.note_caller();
+        self.senders.lock().insert(Caller::current().client, Instant::now());
     }
 
     /// The head's number for a read that would otherwise fail, if it came beside a send.
     pub async fn for_read(&self, arrived: Instant) -> Option<u64> {
-        let has_sent = || self.senders.has_caller(TOGETHER, arrived);
+        let client = Caller::current().client;
+        let has_sent =
+            || self.senders.lock().get(&client).is_some_and(|at| at + TOGETHER > arrived);
         if !has_sent() {
             sleep_until((arrived + TOGETHER).into()).await;
         }

@@ -58,7 +58,7 @@ async fn with_the_archive_away_whatever_is_fresh_is_answered_and_a_doubt_is_sett
     assert_eq!(reason(alice().pay(2, PAYEE, 2)).await, "nonce_pending");
     assert_eq!(reason(bob().pay(0, PAYEE, testing::BALANCE)).await, "insufficient_funds");
     world.stores().backlog_is_full = true;
-    assert_eq!(reason(shed).await, "busy");
+    assert!(crate::world::is_shed(&rpc.try_send(&shed).await, &shed));
     assert_eq!(rpc.try_send(&paid).await.unwrap_err()["code"], -32010);
 
     // Only the archive can tell a copy from another transaction at its nonce.

@@ -1,89 +1,108 @@
 //! Sends under overload.
 
-use std::time::Duration;
-
-use futures::{StreamExt, future::join_all, stream};
+use futures::future::join_all;
 use kestrel_chain::{Tx, testing};
+use kestrel_protocol::log::SignedTx;
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
 
-use crate::world::{PAYEE, TIMEOUT, World, alice, bob, hex, request, withdrawal};
+use crate::world::{
+    PAYEE, Rpc, World, alice, bob, hex, is_in_doubt, is_shed, request, until, withdrawal,
+};
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn after_an_overload_a_send_behind_a_missing_nonce_is_turned_away_and_one_in_order_is_not() {
-    let (world, rpc) = World::start().await;
+async fn send_batch(rpc: &Rpc, txs: &[&SignedTx]) -> Vec<Result<Value, Value>> {
+    let call = |(id, tx): (_, &&SignedTx)| request(id, "eth_sendRawTransaction", json!([tx.raw]));
+    let replies = rpc.post(Value::from_iter(txs.iter().enumerate().map(call)).to_string()).await;
+    let answer = |reply: &Value| reply.get("result").cloned().ok_or_else(|| reply["error"].clone());
+    replies.as_array().unwrap().iter().map(answer).collect()
+}
+
+/// Stops the log's feed, until the node finds itself so far behind that it takes nothing.
+async fn fall_behind(world: &World, rpc: &Rpc, unread: &SignedTx) {
     let end = world.stores().end();
     world.stores().feed_stops_at = Some(end);
-    let first = alice().pay(0, PAYEE, 1);
-    world.stores().append(first.clone());
+    world.stores().append(unread.clone());
     // This tells it where the log ends.
-    rpc.error("kestrel_getTransactionStatus", json!([first.hash])).await;
+    rpc.error("kestrel_getTransactionStatus", json!([unread.hash])).await;
     rpc.wait_for("kestrel_getPipeline", json!([]), |pipeline| pipeline["busy"] == true).await;
-    sleep(Duration::from_secs(8)).await;
-    world.stores().feed_stops_at = None;
-    rpc.wait_for("kestrel_getPipeline", json!([]), |pipeline| pipeline["busy"] == false).await;
+}
 
-    let early = alice().pay(2, PAYEE, 1);
-    assert_eq!(rpc.resend(&early).await.unwrap_err()["data"]["reason"], "busy");
-    assert!(!world.stores().has(early.hash));
-    let second = alice().pay(1, PAYEE, 1);
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_shed_send_needs_no_signature_and_no_log_and_denies_no_copy() {
+    let (world, rpc) = World::start().await;
+    let (unread, new) = (alice().pay(0, PAYEE, 1), bob().pay(0, PAYEE, 1));
+    fall_behind(&world, &rpc, &unread).await;
+    world.stores().is_unsettled = true;
+    let raw = new.raw.slice(..50);
+    let garbled = SignedTx { hash: alloy_primitives::keccak256(&raw), raw, ..new.clone() };
+    let txs = [&unread, &new, &garbled];
+    for (answer, tx) in send_batch(&rpc, &txs).await.iter().zip(txs) {
+        assert!(is_shed(answer, tx), "{answer:?}");
+    }
+    assert_eq!(world.stores().append_calls, 0);
+
+    world.stores().feed_stops_at = None;
+    assert_eq!(rpc.resend(&new).await, Ok(json!(new.hash)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_connection_that_was_shed_waits_for_no_rejection_and_is_taken_only_in_order() {
+    let (world, rpc) = World::start().await;
+    let first = alice().pay(0, PAYEE, 1);
+    fall_behind(&world, &rpc, &first).await;
+    world.stores().is_unsettled = true;
+    let (second, early) = (alice().pay(1, PAYEE, 1), alice().pay(5, PAYEE, 1));
+    let unfunded = testing::Wallet::new(99).pay(0, PAYEE, 1);
+    assert!(is_shed(&rpc.try_send(&second).await, &second));
+    world.stores().feed_stops_at = None;
+    assert_eq!(rpc.resend(&second).await, Ok(json!(second.hash)));
+
     // The node has yet to read the nonce that it has just accepted when the next one comes.
     let end = world.stores().end();
     world.stores().feed_stops_at = Some(end);
-    rpc.send(&second).await;
-    let resuming = async {
-        sleep(Duration::from_millis(100)).await;
-        world.stores().feed_stops_at = None;
-    };
-    assert_eq!(tokio::join!(rpc.resend(&early), resuming).0, Ok(json!(early.hash)));
+    let (third, fourth) = (alice().pay(2, PAYEE, 1), alice().pay(3, PAYEE, 1));
+    rpc.send(&third).await;
+    let answers = send_batch(&rpc, &[&early, &unfunded, &fourth]).await;
+    assert!(is_shed(&answers[0], &early) && is_shed(&answers[1], &unfunded), "{answers:?}");
+    assert_eq!(answers[2], Ok(json!(fourth.hash)));
+    assert!(!world.stores().has(early.hash));
+
+    world.stores().feed_stops_at = None;
+    let rpc = rpc.used_by(1);
+    assert_eq!(rpc.resend(&early).await, Ok(json!(early.hash)), "another connection may be early");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_client_whose_sends_find_no_room_is_not_taken_behind_a_missing_nonce() {
+async fn sends_that_wait_for_the_log_are_bounded_and_the_rest_of_a_batch_is_shed() {
     let (world, rpc) = World::start().await;
     // The log answers nothing, so each send keeps its room.
     world.stores().delayed = Some(Vec::new());
-    let send = json!([alice().pay(0, PAYEE, 1).raw]);
-    let batch = (0..10_000).map(|id| request(id, "eth_sendRawTransaction", send.clone()));
-    let batch = Value::from_iter(batch).to_string();
-    let flood = async {
-        loop {
-            join_all([(); 4].map(|()| rpc.post(batch.clone()))).await;
-        }
-    };
-    let early = bob().pay(5, PAYEE, 1);
-    // One that comes before the node is crowded waits for the log, so the next does not wait for it.
-    let tries = stream::repeat(()).then(|()| sleep(Duration::from_millis(200)));
-    let answers = tries.map(|()| rpc.try_send(&early)).buffer_unordered(64);
-    let is_told = answers.any(async |answer| {
-        answer.is_err_and(|error| error.to_string().contains("earlier nonces"))
-    });
-    tokio::select! {
-        never = flood => never,
-        is_told = timeout(TIMEOUT, is_told) => assert_eq!(is_told, Ok(true)),
+    let payment = alice().pay(0, PAYEE, 1);
+    let batch = [&payment; 10_000];
+    let mut taken = 0;
+    for answers in join_all([(); 6].map(|()| send_batch(&rpc, &batch))).await {
+        assert!(answers.iter().all(is_in_doubt));
+        assert!(answers.is_sorted_by_key(|answer| is_shed(answer, &payment)));
+        taken += answers.iter().filter(|answer| !is_shed(answer, &payment)).count();
     }
-}
-
-/// An overload leaves every rpc node behind a log that is itself well.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn some_node_settles_a_send_in_doubt_under_overload() {
-    let (world, first) = World::start().await;
-    let nodes = [first, world.launch("rpc-2").await.ready().await];
-    let end = world.stores().end();
-    world.stores().feed_stops_at = Some(end);
-    let (payment, unread) = (alice().pay(0, PAYEE, 1), bob().pay(0, PAYEE, 1));
-    world.stores().append(unread.clone());
-    world.stores().delayed = Some(Vec::new());
-    assert_eq!(nodes[0].try_send(&payment).await.unwrap_err()["code"], -32010);
+    assert!((1..50_000).contains(&taken), "{taken}");
 
     world.stores().delayed = None;
-    world.stores().backlog_is_full = true;
-    join_all(nodes.iter().map(async |rpc| {
-        let (lacking, taken) = tokio::join!(rpc.resend(&payment), rpc.try_send(&unread));
-        assert_eq!(lacking.unwrap_err()["data"]["reason"], "busy");
-        assert_eq!(taken.unwrap_err()["code"], -32010, "the log has what was turned away");
-    }))
-    .await;
+    until(async || rpc.call("kestrel_getPipeline", json!([])).await["busy"] == false).await;
+    rpc.send(&bob().pay(0, PAYEE, 1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_send_is_not_called_shed_if_an_earlier_attempt_may_have_added_it() {
+    let (world, rpc) = World::start().await;
+    let payment = alice().pay(0, PAYEE, 1);
+    world.stores().loses_replies = true;
+    let filling = async {
+        until(async || world.stores().has(payment.hash)).await;
+        let stores = &mut *world.stores();
+        (stores.loses_replies, stores.backlog_is_full) = (false, true);
+    };
+    let answer = tokio::join!(rpc.try_send(&payment), filling).0;
+    assert!(is_in_doubt(&answer) && !is_shed(&answer, &payment), "{answer:?}");
 }
 
 /// It gives a node a small part of the default, and scales what that takes up to the whole.
@@ -100,10 +119,10 @@ async fn a_full_backlog_fits_in_the_memory_that_the_manual_gives_an_rpc_node() {
     let payment = |nonce| alice().pay(nonce, PAYEE, 1);
     let fitting = NODE_BYTES / DEFAULT_MIB / (payment(0).raw.len() + size_of::<Tx>()) as u64;
     let mut taken = 0;
-    let refusal = loop {
+    loop {
         assert!(taken < fitting, "the backlog that is admitted does not fit in an rpc node");
-        if let Err(refusal) = rpc.resend(&payment(taken)).await {
-            break refusal;
+        if is_shed(&rpc.try_send(&payment(taken)).await, &payment(taken)) {
+            break;
         }
         (1..100).for_each(|later| _ = world.stores().append(payment(taken + later)));
         taken += 100;
@@ -111,13 +130,8 @@ async fn a_full_backlog_fits_in_the_memory_that_the_manual_gives_an_rpc_node() {
             it["openTransactions"] == hex(taken + 1)
         })
         .await;
-    };
-    assert_eq!(refusal["data"]["reason"], "busy");
+    }
     assert!(taken > 0 && !world.stores().has(payment(taken).hash));
-    crate::repeating::assert_already_known(
-        &rpc.resend(&payment(0)).await.unwrap_err(),
-        &payment(0),
-    );
 
     world.stores().resume_builder();
     world.finalize(&rpc).await;

@@ -21,9 +21,7 @@ async fn no_send_is_turned_away_while_the_log_may_yet_commit_a_copy_and_reads_go
         (alice().pay(0, PAYEE, 2), "nonce_pending"),
         (alice().pay(1, PAYEE, 1), "sender_quota"),
         (Wallet::new(99).pay(0, PAYEE, 1), "insufficient_funds"),
-        (bob().pay(0, PAYEE, 1), "busy"),
     ];
-    world.stores().backlog_is_full = true;
     world.stores().is_unsettled = true;
     let sends = join_all(cases.iter().map(async |(tx, reason)| {
         let error = rpc.try_send(tx).await.unwrap_err();
@@ -51,9 +49,11 @@ async fn a_copy_that_was_in_doubt_cannot_land_late_even_if_the_logs_clock_is_slo
     assert_eq!(rpc.try_send(&payment).await.unwrap_err()["code"], -32010);
 
     let copies = world.stores().delayed.take().unwrap();
-    world.stores().backlog_is_full = true;
-    assert_eq!(rejection(&rpc, &payment).await, "busy");
-    world.stores().backlog_is_full = false;
+    let rival = alice().pay(0, PAYEE, 2);
+    world.stores().append(rival.clone());
+    rpc.wait_for_status(&rival, "accepted").await;
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(1));
+    assert_eq!(rejection(&rpc, &payment).await, "nonce_pending");
     assert!(!copies.is_empty());
     copies.into_iter().for_each(|copy| _ = world.stores().take(copy));
     assert!(!world.stores().has(payment.hash));

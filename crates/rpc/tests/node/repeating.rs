@@ -97,6 +97,32 @@ async fn a_retried_call_does_not_take_an_equal_sends_copy_for_its_own() {
     assert!(retried.is_ok() != other.is_ok(), "{retried:?} and {other:?}");
 }
 
+/// The node's call to the log is sent again without the sends of those who have gone.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sole_send_is_no_repeat_although_others_in_its_call_to_the_log_hang_up() {
+    let (world, rpc) = World::start().await;
+    let [staying, leaving] =
+        [alice(), bob()].map(|it| Vec::from_iter((0..30).map(|nonce| it.pay(nonce, PAYEE, 1))));
+    world.stores().loses_replies = true;
+    let hanging_up = async {
+        let has_both =
+            |(a, b): (&SignedTx, &SignedTx)| [a, b].iter().all(|tx| world.stores().has(tx.hash));
+        tokio::select! {
+            _ = join_all(leaving.iter().map(|tx| rpc.try_send(tx))) => {}
+            () = until(async || staying.iter().zip(&leaving).all(has_both)) => {}
+        }
+        // If the node is slower than this to notice, the test shows nothing.
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let stores = &mut *world.stores();
+        stores.raise_fence();
+        stores.loses_replies = false;
+    };
+    let sends = join_all(staying.iter().map(|tx| rpc.try_send(tx)));
+    for answer in tokio::join!(sends, hanging_up).0 {
+        assert!(answer.is_ok() || is_in_doubt(&answer), "{answer:?}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn of_two_equal_payments_only_one_succeeds_however_late_the_second_arrives() {
     let (world, first) = World::start().await;

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::{
     repeating::assert_already_known,
-    world::{PAYEE, Rpc, World, alice, bob, hex, request, until, withdrawal},
+    world::{PAYEE, Rpc, World, alice, bob, hex, is_shed, request, until, withdrawal},
 };
 
 pub async fn rejection(rpc: &Rpc, tx: &SignedTx) -> Value {
@@ -207,13 +207,8 @@ async fn a_full_backlog_and_a_spent_quota_turn_sends_away() {
     assert_eq!(rejection(&rpc, &alice().pay(2, PAYEE, 1)).await, "sender_quota");
 
     world.stores().backlog_is_full = true;
-    assert_eq!(rejection(&rpc, &bob().pay(0, PAYEE, 1)).await, "busy");
-    let elsewhere = bob().pay(0, PAYEE, 2);
-    let end = world.stores().end();
-    world.stores().feed_stops_at = Some(end);
-    world.stores().feed_resumes_on_append = true;
-    world.stores().append(elsewhere.clone());
-    assert_already_known(&rpc.try_send(&elsewhere).await.unwrap_err(), &elsewhere);
+    let payment = bob().pay(0, PAYEE, 1);
+    assert!(is_shed(&rpc.try_send(&payment).await, &payment));
     world.stores().backlog_is_full = false;
     world.finalize(&rpc).await;
     rpc.wait_until_none_is_open().await;

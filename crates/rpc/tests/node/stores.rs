@@ -347,7 +347,7 @@ impl Stores {
         Ok(self.end())
     }
 
-    fn raise_fence(&mut self) {
+    pub fn raise_fence(&mut self) {
         self.fence.add_mark(0);
         self.fence.raise_barrier(self.fence.mark);
     }

@@ -280,6 +280,14 @@ pub fn is_in_doubt(answer: &Result<Value, Value>) -> bool {
     })
 }
 
+/// Whether `tx` was turned away for an overload, in the words of the manual.
+pub fn is_shed(answer: &Result<Value, Value>, tx: &SignedTx) -> bool {
+    answer.as_ref().is_err_and(|error| {
+        (&error["code"], &error["data"]) == (&json!(-32010), &json!(tx.hash))
+            && error["message"].as_str().unwrap().starts_with("in doubt: overloaded")
+    })
+}
+
 pub fn hex(number: u64) -> Value {
     json!(format!("{number:#x}"))
 }

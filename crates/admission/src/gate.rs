@@ -1,0 +1,203 @@
+//! Decides whether to take work before anything is spent on it.
+//!
+//! Work is let in while the queues ahead of it are short in time: the gate's own, which ends when a
+//! [`Ticket`] is dropped, and one further on that the caller measures. Each has a [`Window`].
+//!
+//! While they are full, callers that ask for little still get in through a [`Lane`]. The others
+//! first wait a moment, since a queue also fills in an election or a burst. Once such a wait has
+//! been in vain, the gate is shedding, and turns them away at once.
+
+mod lane;
+mod rate;
+mod window;
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+
+pub use self::window::{Fill, Window};
+use self::{lane::Lane, rate::Rate};
+use crate::Caller;
+
+/// How long the gate, and each connection that it turned away, count as overloaded after that.
+pub const SHEDDING_LASTS: Duration = Duration::from_secs(2);
+/// How often the first in line looks for room.
+const POLL: Duration = Duration::from_millis(5);
+/// The quickest service is taken from between one and two spans of this length.
+const SERVICE_SPAN: Duration = Duration::from_millis(2_500);
+/// A service that takes longer than this is itself taken for a queue.
+const LONGEST_SERVICE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug)]
+pub struct GateShape {
+    /// How long work may queue between the gate and the end of its ticket.
+    pub delay: Duration,
+    /// How long a request may wait for room, while the gate is not shedding.
+    pub patience: Duration,
+    /// Up to this rate, a delay is a fault and no overload, so turning work away would not help.
+    pub light_per_s: f64,
+    /// The units that may hold tickets, whatever the delays. The lane may add to them.
+    pub capacity: usize,
+}
+
+pub struct Gate {
+    state: Arc<Mutex<State>>,
+    line: tokio::sync::Mutex<()>,
+}
+
+struct State {
+    shape: GateShape,
+    entered: u64,
+    left: u64,
+    window: Window,
+    /// The quickest service in this span and in the one before, and when this one began.
+    quickest: ([Option<Duration>; 2], Instant),
+    offered: Rate,
+    admitted: Rate,
+    lane: Lane,
+    shed_at: Option<Instant>,
+}
+
+/// One request at the gate.
+pub struct Visit<'a> {
+    gate: &'a Gate,
+    caller: Caller,
+    rank: f64,
+    until: Instant,
+}
+
+/// Work that was let in. Dropping it says that the work has left the gate's queue.
+pub struct Ticket {
+    state: Arc<Mutex<State>>,
+    units: usize,
+}
+
+impl Gate {
+    pub fn new(shape: GateShape) -> Self {
+        let now = Instant::now();
+        let state = State {
+            shape,
+            entered: 0,
+            left: 0,
+            window: Window::default(),
+            quickest: ([None; 2], now),
+            offered: Rate::default(),
+            admitted: Rate::default(),
+            lane: Lane::new(now),
+            shed_at: None,
+        };
+        Self { state: Arc::new(state.into()), line: Default::default() }
+    }
+
+    /// Notes that the current caller asks for so many units.
+    pub fn arrive(&self, units: usize) -> Visit<'_> {
+        let (caller, mut state, now) = (Caller::current(), self.state.lock(), Instant::now());
+        state.offered.add(units, now);
+        let rank = state.lane.rank(&caller, units, now);
+        let until = if is_recent(state.shed_at, now) { now } else { now + state.shape.patience };
+        Visit { gate: self, caller, rank, until }
+    }
+}
+
+impl Visit<'_> {
+    /// Gives a ticket to as many of `groups` as have room, in order. None means that they are shed.
+    /// `room_ahead` says how many more units the queue further on can take.
+    pub async fn enter(&self, groups: &[usize], room_ahead: impl Fn() -> usize) -> Vec<Ticket> {
+        let try_now = || {
+            let (room_ahead, state) = (room_ahead(), &self.gate.state);
+            let count = state.lock().let_in(groups, room_ahead, self.rank, Instant::now());
+            let ticket = |&units: &usize| Ticket { state: state.clone(), units };
+            Vec::from_iter(groups[..count].iter().map(ticket))
+        };
+        let mut tickets = try_now();
+        if tickets.is_empty() && !groups.is_empty() && Instant::now() < self.until {
+            let in_line = async {
+                let _first = self.gate.line.lock().await;
+                tickets = try_now();
+                while tickets.is_empty() {
+                    sleep(POLL).await;
+                    tickets = try_now();
+                }
+            };
+            timeout_at(self.until, in_line).await.ok();
+        }
+        tickets
+    }
+
+    /// Notes that some of this request was turned away.
+    pub fn note_shed(&self) {
+        let now = Some(Instant::now());
+        self.gate.state.lock().shed_at = now;
+        self.caller.connection.at_gate.lock().shed_at = now;
+    }
+
+    /// Whether this request's connection has lately been turned away.
+    pub fn is_crowded(&self) -> bool {
+        is_recent(self.caller.connection.at_gate.lock().shed_at, Instant::now())
+    }
+}
+
+/// What the gate knows of a connection.
+#[derive(Default)]
+pub(crate) struct Visitor {
+    offered: Rate,
+    shed_at: Option<Instant>,
+}
+
+impl State {
+    fn let_in(&mut self, groups: &[usize], room_ahead: usize, rank: f64, now: Instant) -> usize {
+        let (mut room, admitted_per_s) = (self.room(room_ahead, now), self.admitted.per_s(now));
+        let fits = |units: &&usize| {
+            let had_room = room > 0;
+            room = room.saturating_sub(**units);
+            had_room || self.lane.take(**units, rank, admitted_per_s, now)
+        };
+        let count = groups.iter().take_while(fits).count();
+        let units: usize = groups[..count].iter().sum();
+        self.entered += units as u64;
+        self.admitted.add(units, now);
+        self.window.note(self.entered, self.left, now);
+        count
+    }
+
+    fn room(&mut self, room_ahead: usize, now: Instant) -> usize {
+        let inside = (self.entered - self.left) as usize;
+        let free = self.shape.capacity.saturating_sub(inside);
+        if self.offered.per_s(now) <= self.shape.light_per_s {
+            return free;
+        }
+        let service = self.quickest.0.into_iter().flatten().min().unwrap_or_default();
+        let own = self.window.fill(self.shape.delay + service, is_recent(self.shed_at, now), now);
+        // What is inside will join the queue ahead, apart from what the distance always keeps on its way.
+        let on_its_way = (self.admitted.per_s(now) * service.as_secs_f64()) as usize;
+        free.min(own.room()).min(room_ahead.saturating_sub(inside.saturating_sub(on_its_way)))
+    }
+}
+
+impl Ticket {
+    /// Reports how long the last step took, which includes no wait at this node. The quickest such
+    /// time is distance and not queueing, so the gate allows for it.
+    pub fn note_service(&self, took: Duration) {
+        let (([newer, older], since), now) = (&mut self.state.lock().quickest, Instant::now());
+        if now - *since > SERVICE_SPAN {
+            (*older, *since) = (newer.take(), now);
+        }
+        *newer = Some(newer.unwrap_or(LONGEST_SERVICE).min(took));
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        let state = &mut *self.state.lock();
+        state.left += self.units as u64;
+        state.window.note(state.entered, state.left, Instant::now());
+    }
+}
+
+fn is_recent(shed_at: Option<Instant>, now: Instant) -> bool {
+    shed_at.is_some_and(|at| now - at < SHEDDING_LASTS)
+}
+
+#[cfg(test)]
+mod tests;

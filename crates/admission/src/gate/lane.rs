@@ -1,0 +1,62 @@
+//! The way past a full gate, for those who ask for least.
+//!
+//! It is one token bucket. The less a caller has lately asked for, the deeper it may reach into it.
+//! So the level settles where the heavier callers find nothing, and what lies below is always there
+//! for the lighter ones. That orders any number of callers with no queue, and at a constant cost.
+
+use std::{collections::HashMap, time::Duration};
+
+use tokio::time::Instant;
+
+use super::rate::Rate;
+use crate::{Caller, Client};
+
+/// The lane carries this share of all that the gate lets in. It is below 1, so a gate that stays
+/// full lets in less and less.
+const SHARE: f64 = 0.5;
+const LEAST_PER_S: f64 = 500.0;
+/// A full bucket holds the lane's rate for this long.
+const DEPTH: Duration = Duration::from_secs(2);
+/// Rates are told apart up to two to the power of this.
+const DOUBLINGS: f64 = 20.0;
+/// How much more a client's rate counts than its connection's, so that opening more gains little.
+const CLIENT_WEIGHT: f64 = 3.0;
+/// The rates of at least this many clients are kept, and at most of twice as many. A client that
+/// is forgotten has asked for less than one in so many requests.
+const CLIENTS_KEPT: usize = 32_768;
+
+pub struct Lane {
+    /// From 0 to 1, as it stood at that time.
+    level: (f64, Instant),
+    clients: HashMap<Client, Rate>,
+    earlier_clients: HashMap<Client, Rate>,
+}
+
+impl Lane {
+    pub fn new(now: Instant) -> Self {
+        Self { level: (1.0, now), clients: HashMap::new(), earlier_clients: HashMap::new() }
+    }
+
+    /// Notes what a caller asks for, and returns the level below which it may not take, from 0 to 1.
+    pub fn rank(&mut self, caller: &Caller, units: usize, now: Instant) -> f64 {
+        if self.clients.len() == CLIENTS_KEPT {
+            self.earlier_clients = std::mem::take(&mut self.clients);
+        }
+        let earlier = || self.earlier_clients.remove(&caller.client).unwrap_or_default();
+        let client = self.clients.entry(caller.client).or_insert_with(earlier).add(units, now);
+        let connection = caller.connection.at_gate.lock().offered.add(units, now);
+        let scaled = |per_s: f64| ((1.0 + per_s).log2() / DOUBLINGS).min(1.0);
+        (CLIENT_WEIGHT * scaled(client) + scaled(connection)) / (CLIENT_WEIGHT + 1.0)
+    }
+
+    pub fn take(&mut self, units: usize, rank: f64, admitted_per_s: f64, now: Instant) -> bool {
+        let (level, at) = self.level;
+        let level = (level + (now - at).div_duration_f64(DEPTH)).min(1.0);
+        let depth = (SHARE * admitted_per_s).max(LEAST_PER_S) * DEPTH.as_secs_f64();
+        let rest = level - units as f64 / depth;
+        if rest >= rank {
+            self.level = (rest, now);
+        }
+        rest >= rank
+    }
+}

@@ -1,0 +1,181 @@
+//! Callers in front of a gate, a quick first stage and a slow second one, in simulated time.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::VecDeque,
+};
+
+use futures::{StreamExt, future::join_all, stream};
+
+use super::*;
+use crate::Client;
+
+const SHAPE: GateShape = GateShape {
+    delay: Duration::from_millis(200),
+    patience: Duration::from_millis(700),
+    light_per_s: 4_000.0,
+    capacity: 32_768,
+};
+const DELAY_AHEAD: Duration = Duration::from_millis(800);
+const STEP: Duration = Duration::from_millis(10);
+const STEPS_PER_S: usize = 100;
+
+/// The rate of a stage or a caller, at each time in seconds.
+type Plan<'a> = &'a dyn Fn(f64) -> usize;
+
+struct Node {
+    gate: Gate,
+    start: Instant,
+    first: RefCell<VecDeque<(Ticket, Instant)>>,
+    second: RefCell<VecDeque<(usize, Instant)>>,
+    totals: Cell<(u64, u64)>,
+    ahead: RefCell<Window>,
+    /// When each group was served, its units, and how long it took.
+    served: RefCell<Vec<(f64, usize, f64)>>,
+}
+
+struct Outcome {
+    served: Vec<(f64, usize, f64)>,
+    /// For each client, the times at which it was turned away.
+    shed: Vec<Vec<f64>>,
+}
+
+impl Outcome {
+    fn served_per_s(&self, from_s: f64, to_s: f64) -> f64 {
+        let within = self.served.iter().filter(|(at, ..)| (from_s..to_s).contains(at));
+        within.map(|(_, units, _)| *units as f64).sum::<f64>() / (to_s - from_s)
+    }
+
+    fn longest_s(&self) -> f64 {
+        self.served.iter().map(|(.., took)| *took).fold(0.0, f64::max)
+    }
+}
+
+impl Node {
+    fn seconds(&self) -> f64 {
+        self.start.elapsed().as_secs_f64()
+    }
+
+    fn room_ahead(&self) -> usize {
+        let is_shedding = is_recent(self.gate.state.lock().shed_at, Instant::now());
+        self.ahead.borrow().fill(DELAY_AHEAD, is_shedding, Instant::now()).room()
+    }
+
+    /// The first stage takes at least `distance`.
+    async fn serve(&self, [first, second]: [Plan<'_>; 2], distance: Duration) {
+        let mut credit = [0; 2];
+        loop {
+            sleep(STEP).await;
+            for (credit, per_s) in credit.iter_mut().zip([first, second]) {
+                *credit = (*credit).min(64) + per_s(self.seconds()) / STEPS_PER_S;
+            }
+            let (mut arrived, mut served) = self.totals.get();
+            while let Some((ticket, at)) = (self.first.borrow_mut())
+                .pop_front_if(|(ticket, at)| ticket.units <= credit[0] && at.elapsed() >= distance)
+            {
+                (credit[0], arrived) = (credit[0] - ticket.units, arrived + ticket.units as u64);
+                ticket.note_service(distance);
+                self.second.borrow_mut().push_back((ticket.units, at));
+            }
+            while let Some((units, at)) =
+                self.second.borrow_mut().pop_front_if(|(units, _)| *units <= credit[1])
+            {
+                (credit[1], served) = (credit[1] - units, served + units as u64);
+                self.served.borrow_mut().push((self.seconds(), units, at.elapsed().as_secs_f64()));
+            }
+            self.totals.set((arrived, served));
+            self.ahead.borrow_mut().note(arrived, served, Instant::now());
+        }
+    }
+
+    /// Returns whether all of it got in.
+    async fn request(&self, units: usize) -> bool {
+        let visit = self.gate.arrive(units);
+        let mut groups = Vec::from_iter((0..units).step_by(64).map(|at| 64.min(units - at)));
+        while !groups.is_empty() {
+            let tickets = visit.enter(&groups, || self.room_ahead()).await;
+            if tickets.is_empty() {
+                visit.note_shed();
+                return false;
+            }
+            groups.drain(..tickets.len());
+            self.first.borrow_mut().extend(tickets.into_iter().map(|it| (it, Instant::now())));
+        }
+        true
+    }
+
+    async fn offer(&self, seconds: usize, &(client, connections, per_s): &Sender<'_>) -> Vec<f64> {
+        let caller = |_| Caller { client: Client::Token([client; 32]), ..Caller::default() };
+        let callers = Vec::from_iter((0..connections).map(caller));
+        let beats = stream::iter(callers.iter().cycle()).take(seconds * STEPS_PER_S);
+        let requests = beats.then(|caller| async move { (sleep(STEP).await, caller).1 });
+        let shed = requests.map(async |caller: &Caller| {
+            let units = per_s(self.seconds()) / STEPS_PER_S;
+            (!caller.clone().scope(self.request(units)).await).then(|| self.seconds())
+        });
+        shed.buffer_unordered(1_000).filter_map(std::future::ready).collect().await
+    }
+}
+
+/// A client, how many connections it takes turns with, and its rate.
+type Sender<'a> = (u8, usize, Plan<'a>);
+
+async fn play(seconds: usize, stages: [Plan<'_>; 2], far_ms: u64, all: &[Sender<'_>]) -> Outcome {
+    let (first, second, totals, ahead, served) = Default::default();
+    let (gate, start) = (Gate::new(SHAPE), Instant::now());
+    let node = Node { gate, start, first, second, totals, ahead, served };
+    let shed = tokio::select! {
+        () = node.serve(stages, Duration::from_millis(far_ms)) => unreachable!(),
+        shed = join_all(all.iter().map(|sender| node.offer(seconds, sender))) => shed,
+    };
+    Outcome { served: node.served.take(), shed }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overload_of_either_stage_keeps_its_rate_and_a_short_delay_and_ends_at_once() {
+    // The second stage pauses for each block.
+    let pausing = |at: f64| if at % 2.0 < 0.4 { 0 } else { 12_500 };
+    let stages: [[Plan; 2]; 2] = [[&|_| 50_000, &pausing], [&|_| 10_000, &|_| 50_000]];
+    for stages in stages {
+        for offered in [12_000, 30_000, 100_000] {
+            let load = |at| if (5.0..35.0).contains(&at) { offered } else { 6_000 };
+            let outcome = play(45, stages, 0, &[(0, 8, &load)]).await;
+            let (per_s, longest_s) = (outcome.served_per_s(10.0, 34.0), outcome.longest_s());
+            assert!(per_s > 9_500.0 && longest_s < 1.8, "{offered}: {per_s}/s, {longest_s} s");
+            assert!((34.0..36.0).contains(outcome.shed[0].last().unwrap()));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn modest_callers_are_never_shed_beside_a_flood_even_at_its_address_and_in_a_stall() {
+    let stalling = |at| if (10.0..13.0).contains(&at) { 0 } else { 10_000 };
+    for connections in [1, 30, 3_000] {
+        let all: [Sender; 3] = [(0, connections, &|_| 100_000), (0, 1, &|_| 100), (1, 1, &|_| 500)];
+        let shed = play(30, [&|_| 50_000, &stalling], 0, &all).await.shed;
+        assert_eq!(shed.iter().map(Vec::is_empty).collect::<Vec<_>>(), [false, true, true]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_shed_for_a_sudden_load_an_election_a_distance_or_a_fault_at_a_light_load() {
+    let stalls =
+        |length_s: f64| move |at| if (5.0..5.0 + length_s).contains(&at) { 0 } else { 45_000 };
+    let (election, takeover, outage) = (stalls(0.6), stalls(1.2), stalls(15.0));
+    let cases: [([Plan; 2], _, _); 4] = [
+        ([&election, &|_| 45_000], 0, 25_000),
+        ([&|_| 45_000, &takeover], 0, 25_000),
+        ([&|_| 45_000, &|_| 45_000], 400, 25_000),
+        ([&|_| 45_000, &outage], 0, 3_000),
+    ];
+    for (case, (stages, far_ms, per_s)) in cases.into_iter().enumerate() {
+        let shed = play(30, stages, far_ms, &[(0, 8, &|_| per_s)]).await.shed;
+        assert_eq!(shed, [[0.0; 0]], "case {case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_stage_that_has_stopped_holds_a_bounded_amount_even_at_a_light_load() {
+    let outcome = play(30, [&|_| 0, &|_| 0], 0, &[(0, 8, &|_| 3_000)]).await;
+    assert!((10.0..15.0).contains(&outcome.shed[0][0]));
+}
