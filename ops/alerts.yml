@@ -40,6 +40,7 @@ groups:
         expr: >
           max by (role, participant) (up{job="kestrel"})
           unless max by (role, participant) (kestrel_ready) == 1
+          unless on (participant) max by (participant) (kestrel_ledger_stood_in_for) == 1
         for: 30s
         labels: { severity: page }
         annotations:
@@ -67,6 +68,19 @@ groups:
         labels: { severity: page }
         annotations:
           summary: A verifier found that {{ $labels.builder }} wrote a false entry. See `kestrel operator bars`.
+
+      - alert: ParticipantStoodInFor
+        expr: max by (participant) (kestrel_ledger_stood_in_for) == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: Blocks commit without {{ $labels.participant }}, on its deputies' confirmations.
+
+      - alert: MandateSuspended
+        expr: max by (participant) (kestrel_ledger_mandate_suspended) == 1
+        labels: { severity: page }
+        annotations:
+          summary: A verifier of {{ $labels.participant }} had an alarm, and suspended its mandate. See `kestrel status`.
 
       - alert: NodeDown
         expr: up{job="kestrel"} == 0 or kestrel_ready == 0

@@ -169,3 +169,26 @@ tests:
           - exp_labels: { severity: ticket, node: log-1 }
             exp_annotations:
               summary: log-1 has not read every archived segment within `check_within`.
+
+  - name: a participant that is stood in for is a ticket, and pages only once its mandate is suspended
+    interval: 1m
+    input_series:
+      - { series: 'up{job="kestrel",role="verifier",participant="alder",node="v1"}', values: 0x10 }
+      - { series: 'kestrel_ledger_stood_in_for{participant="alder",node="l1"}', values: 1x10 }
+      - { series: 'kestrel_ledger_stood_in_for{node="l1"}', values: 0x10 }
+      - { series: 'kestrel_ledger_mandate_suspended{participant="alder",node="l1"}', values: 0x5 1x5 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: ServiceDown, exp_alerts: [] }
+      - { eval_time: 4m, alertname: MandateSuspended, exp_alerts: [] }
+      - eval_time: 4m
+        alertname: ParticipantStoodInFor
+        exp_alerts:
+          - exp_labels: { severity: ticket, participant: alder }
+            exp_annotations:
+              summary: Blocks commit without alder, on its deputies' confirmations.
+      - eval_time: 8m
+        alertname: MandateSuspended
+        exp_alerts:
+          - exp_labels: { severity: page, participant: alder }
+            exp_annotations:
+              summary: A verifier of alder had an alarm, and suspended its mandate. See `kestrel status`.

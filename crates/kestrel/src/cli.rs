@@ -7,7 +7,7 @@ use clap::{Parser, Subcommand};
 use crate::commands::{
     archive, audit, backup, bench, bootstrap, devnet,
     harrowgate::{bank, operator},
-    init, node, ok_to_stop, replica, status,
+    init, node, ok_to_stop, participant, replica, status,
 };
 
 /// Kestrel: an EVM chain whose blocks are final only when the Harrowgate ledger commits them.
@@ -34,6 +34,7 @@ enum Command {
     OkToStop(ok_to_stop::Args),
     Bank(bank::Args),
     Operator(operator::Args),
+    Participant(participant::Args),
     Audit(audit::Args),
     Bench(bench::Args),
     Init(init::Args),
@@ -58,6 +59,7 @@ impl Cli {
             Command::OkToStop(args) => block_on(ok_to_stop::run(args)),
             Command::Bank(args) => block_on(bank::run(args)).map(succeeded),
             Command::Operator(args) => block_on(operator::run(args)).map(succeeded),
+            Command::Participant(args) => block_on(participant::run(args)).map(succeeded),
             Command::Audit(args) => Ok(audit::run(args)),
             Command::Bench(args) => bench::run(args),
             Command::Replica(args) => block_on(replica::run(args)).map(succeeded),

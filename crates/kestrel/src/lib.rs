@@ -30,4 +30,5 @@ mod huge_pages;
 mod past;
 mod report;
 mod restore;
+mod signer;
 pub mod wallet;

@@ -1,6 +1,7 @@
 //! What `kestrel status` finds: every node's own status, and one rpc node's view of the pipeline.
 
 mod archive;
+mod mandates;
 mod upgrade;
 
 use std::{
@@ -50,6 +51,8 @@ pub struct Report {
     epochs: BTreeSet<u64>,
     /// Replicas whose data is of another history.
     strays: Vec<String>,
+    #[serde(flatten)]
+    mandates: mandates::Summary,
     /// Absent when no rpc node answers.
     head: Option<Head>,
     blocks: Vec<Block>,
@@ -146,6 +149,7 @@ impl Report {
             upgrade: protocol_version.and_then(|active| upgrade::Upgrade::pending(active, &nodes)),
             refusals: [refusals(&nodes), unarchived].concat(),
             strays: strays(&nodes),
+            mandates: mandates::Summary::of(&nodes),
             head: pipeline.head,
             blocks: pipeline.blocks,
             nodes,
@@ -182,6 +186,7 @@ impl fmt::Display for Report {
         }
         let verdict = if self.stalled { "STALLED" } else { "Running" };
         writeln!(f, "{verdict}, waiting for {}", self.waiting_for)?;
+        write!(f, "{}", self.mandates)?;
         self.strays.iter().try_for_each(|stray| writeln!(f, "{stray}"))?;
         self.refusals.iter().take(SHOWN).try_for_each(|refusal| writeln!(f, "{refusal}"))?;
         let slow = self.nodes.iter().filter_map(|node| Some((&node.name, node.slow?.describe())));

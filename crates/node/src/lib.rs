@@ -45,6 +45,7 @@ mod node;
 mod ops;
 pub mod output;
 pub mod parent_pipe;
+pub mod participants;
 pub mod ports;
 mod pulse;
 pub mod stopping;

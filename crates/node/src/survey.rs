@@ -68,7 +68,7 @@ impl NodeReport {
     }
 
     /// A builder, prover or verifier needs no disk to do its work, and does it while it drains.
-    fn works(&self) -> bool {
+    pub(crate) fn works(&self) -> bool {
         self.is_ready() || self.slow == Some(Slowness::StuckDisk) || self.draining().is_some()
     }
 
@@ -243,13 +243,7 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
         let names: Vec<_> = barred.iter().map(|node| node.name.as_str()).collect();
         missing.push(format!("the operator to lift the bar on {}", names.join(" or ")));
     }
-    for name in confirmers {
-        if !nodes.iter().any(|node| node.participant.as_ref() == Some(name) && node.works()) {
-            let own = nodes.iter().filter(|node| node.participant.as_ref() == Some(name));
-            let why = own.filter_map(|node| node.detail("wrongKey")).next();
-            missing.push(format!("a verifier of {name} ({})", why.unwrap_or("none is ready")));
-        }
-    }
+    missing.extend(crate::participants::awaited(nodes, confirmers));
     missing
 }
 

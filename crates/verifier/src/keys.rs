@@ -3,7 +3,7 @@
 //! `keys.json` comes from the operator, who may copy it to this host again at any time. So a key
 //! that the participant chose is kept in `participant.keys` beside it, which `kestrel init` never writes.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use anyhow::Context;
 use kestrel_net::files::{self, Access};
 use kestrel_node::{Node, Participant};
 use kestrel_protocol::ledger::GetConfirmers;
-use kestrel_protocol::{PublicKey, Role, SecretKey};
+use kestrel_protocol::{Genesis, PublicKey, Role, SecretKey};
 use tokio::sync::watch;
 
 use crate::node::Shared;
@@ -25,9 +25,8 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// until Harrowgate has answered, and whenever it names a key that this node lacks.
 pub fn follow(node: &Node, shared: Arc<Shared>) -> anyhow::Result<watch::Receiver<bool>> {
     let participant = node.secrets.participant.clone().context("a verifier needs a participant")?;
-    let in_genesis = node.genesis.confirmers.get(&participant.name);
-    let keys = load(&node.keys_dir.join(FILE), &participant, in_genesis)?;
-    node.health.set("keys", Vec::from_iter(keys.iter().map(SecretKey::public)));
+    let ring = KeyRing::load(&node.keys_dir, &participant, &node.genesis)?;
+    node.health.set("keys", Vec::from_iter(ring.keys.iter().map(SecretKey::public)));
     let (can_confirm, result) = watch::channel(false);
     let (ledger, health) = (node.net.group(Role::Ledger), node.health.clone());
     node.net.spawn(async move {
@@ -38,9 +37,11 @@ pub fn follow(node: &Node, shared: Arc<Shared>) -> anyhow::Result<watch::Receive
                 continue;
             };
             let named = confirmers.get(&participant.name).copied();
-            let key = keys.iter().find(|key| Some(key.public()) == named);
+            let key = named.and_then(|named| ring.find(&named));
             key.inspect(|key| shared.verifier.write().set_key((*key).clone()));
-            let problem = named.filter(|_| key.is_none()).map(|named| lacking(named, &participant));
+            let problem = named
+                .filter(|_| key.is_none())
+                .map(|named| KeyRing::lacking(&participant.name, named));
             problem.iter().for_each(|problem| tracing::error!("cannot confirm: {problem}"));
             can_confirm.send_replace(problem.is_none());
             health.set("wrongKey", problem);
@@ -50,40 +51,70 @@ pub fn follow(node: &Node, shared: Arc<Shared>) -> anyhow::Result<watch::Receive
     Ok(result)
 }
 
-fn lacking(named: PublicKey, participant: &Participant) -> String {
-    format!(
-        "Harrowgate knows {} by the key {}, whose seed is not in this verifier's keys.json or {FILE}",
-        participant.name,
-        B256::from(named)
-    )
+/// The seeds in `participant.keys`, and the one from `keys.json`.
+pub struct KeyRing {
+    path: PathBuf,
+    keys: Vec<SecretKey>,
 }
 
-/// The seeds in the file, and the one from `keys.json`. That one is added to the file, unless it is
-/// the key in genesis, which the operator can always issue again.
-fn load(
-    path: &Path,
-    participant: &Participant,
-    in_genesis: Option<&PublicKey>,
-) -> anyhow::Result<Vec<SecretKey>> {
-    let exists = path.try_exists().with_context(|| path.display().to_string())?;
-    let text = if exists { files::read_text(path)? } else { String::new() };
-    let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty());
-    let seed = |(line, number): (&str, u32)| {
-        let problem = || format!("{}: line {number} is not a 32-byte seed in hex", path.display());
-        line.parse::<B256>().ok().with_context(problem)
-    };
-    let mut seeds = lines.map(seed).collect::<anyhow::Result<Vec<_>>>()?;
-    let given = B256::from(participant.key.clone());
-    if !seeds.contains(&given) {
-        seeds.push(given);
-        let text: String = seeds.iter().map(|seed| format!("{seed}\n")).collect();
-        if in_genesis != Some(&participant.key.public())
-            && let Err(error) = files::write(path, text.as_bytes(), Access::Owner)
-        {
+impl KeyRing {
+    /// The seed from `keys.json` is added to the file, unless it is the key in genesis, which the
+    /// operator can always issue again.
+    pub fn load(
+        keys_dir: &Path,
+        participant: &Participant,
+        genesis: &Genesis,
+    ) -> anyhow::Result<Self> {
+        let (mut ring, given) = (Self::read(keys_dir.join(FILE))?, participant.key.clone());
+        if ring.find(&given.public()).is_some() {
+            return Ok(ring);
+        }
+        if genesis.confirmers.get(&participant.name) == Some(&given.public()) {
+            ring.keys.push(given);
+        } else if let Err(error) = ring.add(given) {
             tracing::warn!(%error, "the participant's key is only in keys.json; keep a copy of it");
         }
+        Ok(ring)
     }
-    Ok(seeds.into_iter().map(SecretKey::from).collect())
+
+    fn read(path: PathBuf) -> anyhow::Result<Self> {
+        let exists = path.try_exists().with_context(|| path.display().to_string())?;
+        let text = if exists { files::read_text(&path)? } else { String::new() };
+        let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty());
+        let key = |(line, number): (&str, u32)| {
+            let problem =
+                || format!("{}: line {number} is not a 32-byte seed in hex", path.display());
+            line.parse::<B256>().ok().map(SecretKey::from).with_context(problem)
+        };
+        Ok(Self { keys: lines.map(key).collect::<anyhow::Result<_>>()?, path })
+    }
+
+    /// Saves the file with one more seed.
+    pub fn add(&mut self, key: SecretKey) -> anyhow::Result<PublicKey> {
+        let public = key.public();
+        self.keys.push(key);
+        let text: String =
+            self.keys.iter().map(|key| format!("{}\n", B256::from(key.clone()))).collect();
+        files::write(&self.path, text.as_bytes(), Access::Owner)?;
+        Ok(public)
+    }
+
+    pub fn find(&self, public: &PublicKey) -> Option<&SecretKey> {
+        self.keys.iter().find(|key| key.public() == *public)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Says that a ring has no seed for the key that Harrowgate names.
+    pub fn lacking(participant: &str, named: PublicKey) -> String {
+        let named = B256::from(named);
+        format!(
+            "Harrowgate knows {participant} by the key {named}, whose seed is not in this verifier's \
+             keys.json or {FILE}"
+        )
+    }
 }
 
 #[cfg(test)]
@@ -96,7 +127,8 @@ mod tests {
         let path = folder.path().join(FILE);
         std::os::unix::fs::symlink(FILE, &path).unwrap();
         let participant = Participant { name: "one".into(), key: B256::repeat_byte(1).into() };
-        let loaded = load(&path, &participant, None);
+        let genesis = kestrel_node::testing::empty_genesis().0;
+        let loaded = KeyRing::load(folder.path(), &participant, &genesis);
         assert!(path.is_symlink(), "the file was replaced");
         assert!(loaded.is_err());
     }

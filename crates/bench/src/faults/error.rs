@@ -20,8 +20,8 @@ pub enum FaultError {
          `kestrel devnet --faults`: {0} has no fault injector"
     )]
     NoInjector(String),
-    #[error("the fault at {at_s} s needs {wanted} {role} under no other fault, and found {found}")]
-    TooFew { at_s: f64, role: Role, wanted: usize, found: usize },
+    #[error("the fault at {at_s} s needs {wanted} {kind} under no other fault, and found {found}")]
+    TooFew { at_s: f64, kind: String, wanted: usize, found: usize },
     #[error("the fault at {at_s} s found no {role} leader under no other fault")]
     NoLeader { at_s: f64, role: Role },
     #[error("the workload has an upgrade, so name the new binary with --upgrade-to")]

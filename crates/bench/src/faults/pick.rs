@@ -1,6 +1,6 @@
 //! Which processes a fault hits.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kestrel_node::Status;
 use kestrel_protocol::Role;
@@ -44,13 +44,16 @@ pub struct Roster {
 
 struct Member {
     role: Role,
+    participant: Option<String>,
     claimed_until: Duration,
 }
 
 impl Roster {
-    pub fn new(roles: impl Iterator<Item = Role>, seed: u64) -> Self {
-        let members = roles.map(|role| Member { role, claimed_until: Duration::ZERO }).collect();
-        Self { members, rng: StdRng::seed_from_u64(seed) }
+    /// Takes each process's role, and its participant if it is a verifier.
+    pub fn new(processes: impl Iterator<Item = (Role, Option<String>)>, seed: u64) -> Self {
+        let member =
+            |(role, participant)| Member { role, participant, claimed_until: Duration::ZERO };
+        Self { members: processes.map(member).collect(), rng: StdRng::seed_from_u64(seed) }
     }
 
     /// The processes of the fault's role that no other fault has. A clock leap can come on top of any.
@@ -73,22 +76,38 @@ impl Roster {
         if fault.action == Action::Compete {
             picked.retain(|&index| Some(index) != leader);
         }
+        let mut picked = self.in_units(fault, &picked);
         let wanted = match fault.pick {
             Pick::Leader | Pick::Any => 1,
             Pick::Count(count) => count as usize,
             Pick::All => picked.len().max(1),
         };
         if picked.len() < wanted {
-            return Err(FaultError::TooFew { at_s, role, wanted, found: picked.len() });
+            let kind =
+                if fault.hits_participants { "participant".into() } else { role.to_string() };
+            return Err(FaultError::TooFew { at_s, kind, wanted, found: picked.len() });
         }
         picked.shuffle(&mut self.rng);
-        picked.truncate(wanted);
+        let mut picked = picked[..wanted].concat();
         picked.sort_unstable();
         let until = fault.lasts.map_or(Duration::MAX, |lasts| fault.at + lasts);
         for &index in picked.iter().filter(|_| fault.action != Action::ClockLeap) {
             self.members[index].claimed_until = self.members[index].claimed_until.max(until);
         }
         Ok(picked)
+    }
+
+    /// What the fault counts: single processes, or participants whose verifiers are all `candidates`.
+    fn in_units(&self, fault: &Fault, candidates: &[usize]) -> Vec<Vec<usize>> {
+        if !fault.hits_participants {
+            return candidates.iter().map(|&index| vec![index]).collect();
+        }
+        let mut participants = BTreeMap::<_, Vec<_>>::new();
+        for index in self.of_role(fault.role) {
+            participants.entry(&self.members[index].participant).or_default().push(index);
+        }
+        let is_free = |verifiers: &Vec<usize>| verifiers.iter().all(|it| candidates.contains(it));
+        participants.into_values().filter(is_free).collect()
     }
 
     fn of_role(&self, role: Role) -> impl Iterator<Item = usize> {
@@ -111,7 +130,8 @@ mod tests {
     }
 
     fn roster() -> Roster {
-        Roster::new([Role::Log, Role::Builder, Role::Builder, Role::Builder].into_iter(), 1)
+        let roles = [Role::Log, Role::Builder, Role::Builder, Role::Builder];
+        Roster::new(roles.into_iter().map(|role| (role, None)), 1)
     }
 
     #[test]
@@ -132,6 +152,19 @@ mod tests {
         roster.pick(&fault(0, Action::ClockLeap, Pick::All), None).unwrap();
         roster.pick(&fault(1, Action::Kill, Pick::Count(3)), None).unwrap();
         roster.pick(&fault(2, Action::ClockLeap, Pick::Count(3)), None).unwrap();
+    }
+
+    #[test]
+    fn a_participant_is_picked_with_all_its_verifiers_or_not_at_all() {
+        let verifiers = "abcabc".chars().map(|name| (Role::Verifier, Some(name.into())));
+        let (mut roster, one) =
+            (Roster::new(verifiers, 1), Fault::new(Action::Kill, Role::Verifier));
+        let whole =
+            |count| Fault { hits_participants: true, pick: Pick::Count(count), ..one.clone() };
+        let taken = roster.pick(&one, None).unwrap()[0];
+        assert!(matches!(roster.pick(&whole(3), None), Err(FaultError::TooFew { found: 2, .. })));
+        let others = Vec::from_iter((0..6).filter(|index| index % 3 != taken % 3));
+        assert_eq!(roster.pick(&whole(2), None).unwrap(), others);
     }
 
     #[test]

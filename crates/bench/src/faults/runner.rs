@@ -72,7 +72,7 @@ impl Runner {
         if needs_injector(&faults) {
             try_join_all(processes.iter().map(|process| process.require_injector())).await?;
         }
-        let mut rehearsal = Roster::new(roles.into_iter(), setup.seed);
+        let mut rehearsal = roster(&processes, setup.seed);
         for fault in &faults {
             rehearsal.pick(fault, rehearsal.free(fault).first().copied())?;
         }
@@ -131,8 +131,7 @@ impl Runner {
         strikes: mpsc::UnboundedSender<Strike>,
         events: mpsc::UnboundedSender<Event>,
     ) -> Result<(), FaultError> {
-        let mut roster =
-            Roster::new(self.processes.iter().map(|process| process.node.role), self.seed);
+        let mut roster = roster(&self.processes, self.seed);
         let mut numbers = 0..;
         for together in self.faults.chunk_by(|a, b| pick_time(a) == pick_time(b)) {
             sleep_until(start + pick_time(&together[0])).await;
@@ -169,6 +168,10 @@ impl Runner {
             sleep(Duration::from_millis(20)).await;
         }
     }
+}
+
+fn roster(processes: &[Arc<Process>], seed: u64) -> Roster {
+    Roster::new(processes.iter().map(|it| (it.node.role, it.node.participant.clone())), seed)
 }
 
 async fn find_processes(setup: &Setup) -> Result<Vec<Arc<Process>>, FaultError> {

@@ -11,6 +11,8 @@ const ROLES: Name<Role> =
     Name(&[Role::Ledger, Role::Log, Role::Builder, Role::Prover, Role::Verifier, Role::Rpc]);
 /// In place of a role: the same fault once for each, as on a machine that runs them all.
 pub(super) const EVERY_ROLE: &str = "every";
+/// In place of a role: `pick` counts participants, and the fault hits all their verifiers.
+const PARTICIPANT: &str = "participant";
 
 /// The keys that only some actions take.
 const OWN_KEYS: [(&str, &[Action]); 8] = [
@@ -67,6 +69,8 @@ pub struct Fault {
     pub action: Action,
     pub role: Role,
     pub pick: Pick,
+    /// Whether it picks participants, each with all its verifiers, and not single processes.
+    pub hits_participants: bool,
     /// How long until it is undone, if ever.
     pub lasts: Option<Duration>,
     /// How long before `at` its processes are picked, which is at most `at`. That is also when
@@ -117,6 +121,24 @@ impl Kind for Roles {
     }
 }
 
+struct RolesOrParticipant;
+
+impl Kind for RolesOrParticipant {
+    /// With whether it names whole participants.
+    type Value = (Vec<Role>, bool);
+
+    fn read(&self, value: &Value) -> Option<Self::Value> {
+        match value.as_str() {
+            Some(PARTICIPANT) => Some((vec![Role::Verifier], true)),
+            _ => Roles.read(value).map(|roles| (roles, false)),
+        }
+    }
+
+    fn expected(&self) -> String {
+        format!("{}, or \"{PARTICIPANT}\"", Roles.expected())
+    }
+}
+
 struct Selector;
 
 impl Kind for Selector {
@@ -145,6 +167,7 @@ impl Fault {
             action,
             role,
             pick: Pick::Any,
+            hits_participants: false,
             lasts: Some(Duration::from_secs(10)),
             picked_before: if action == Action::RestartOld { disk_age } else { Duration::ZERO },
             drop_share: 1.0,
@@ -166,7 +189,8 @@ impl Fault {
             }
         }
         let usual = Self::new(action, Role::Builder);
-        let roles = keys.get("role", Roles, vec![usual.role])?;
+        let (roles, hits_participants) =
+            keys.get("role", RolesOrParticipant, (vec![usual.role], false))?;
         let mbit_s =
             keys.get("mbit_s", Number(0.001..=100_000.0), usual.kbit_s.get() as f64 / 1e3)?;
         let lasts = keys.get("for_s", ANY_TIME, usual.lasts.unwrap_or_default())?;
@@ -175,6 +199,7 @@ impl Fault {
         let fault = Self {
             at: keys.get("at_s", ANY_TIME, usual.at)?,
             pick: keys.get("pick", Selector, usual.pick)?,
+            hits_participants,
             lasts: Some(lasts).filter(|lasts| !lasts.is_zero()),
             picked_before: keys.get("disk_age_s", ANY_TIME, usual.picked_before)?,
             drop_share: keys.get("drop_share", SHARE, usual.drop_share)?,
@@ -205,6 +230,9 @@ impl Fault {
             }
             Action::Compete if self.pick == Pick::Leader => {
                 Some(("pick", r#"cannot be "leader" for "compete""#))
+            }
+            _ if self.hits_participants && self.pick == Pick::Leader => {
+                Some(("pick", r#"cannot be "leader" for "participant""#))
             }
             _ => None,
         }

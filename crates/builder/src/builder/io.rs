@@ -158,6 +158,13 @@ pub enum WaitingFor {
     LiftedBar,
 }
 
+impl WaitingFor {
+    pub fn dissenter(&self) -> Option<&str> {
+        let Self::Dissenter(name) = self else { return None };
+        Some(name)
+    }
+}
+
 impl std::fmt::Display for WaitingFor {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {

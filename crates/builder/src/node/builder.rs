@@ -168,6 +168,7 @@ impl Driver {
         }
         self.was_barred = is_barred;
         health.set("waitingFor", waiting_for.to_string());
+        health.set("dissenter", waiting_for.dissenter());
         health.set("barred", is_barred.then_some(true));
         health.set("rank", self.builder.rank());
         self.holds_lead.send_replace(self.builder.holds_lead());

@@ -7,12 +7,15 @@ use alloy_primitives::{
     map::{B256Map, B256Set},
 };
 use kestrel_chain::{Block, StateView, Step};
-use kestrel_protocol::{Genesis, Leg, Submission, gateway, genesis::TOTAL_SUPPLY};
+use kestrel_protocol::{
+    Genesis, Leg, Submission, gateway, genesis::TOTAL_SUPPLY, mandates::StandIns,
+};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::records::Confirmers;
+use super::records::{Confirmers, Faced};
 use super::report::{Check, Report};
+use super::stand_ins;
 
 /// Each leg of a committed block by its ID, with that block's number.
 pub type CommittedLegs = B256Map<(u64, Leg)>;
@@ -65,11 +68,11 @@ impl Blocks {
         &mut self,
         (block, steps): (Arc<Block>, &[Step]),
         commit: &Submission,
-        confirmers: Confirmers,
+        Faced { confirmers, signed }: Faced,
         report: &mut Report,
     ) {
         self.take_confirmers(block.header.number, confirmers, report);
-        self.check_signatures(&block, commit, report);
+        self.check_signatures(&block, commit, &signed, report);
         self.check_outcomes(&block, steps, report);
         self.check_legs(&block, commit, report);
         (report.blocks, report.head) = (block.header.number, block.hash());
@@ -85,7 +88,13 @@ impl Blocks {
         self.carried.confirmers = faced;
     }
 
-    fn check_signatures(&self, block: &Block, commit: &Submission, report: &mut Report) {
+    fn check_signatures(
+        &self,
+        block: &Block,
+        commit: &Submission,
+        signed: &StandIns,
+        report: &mut Report,
+    ) {
         let Submission { header, proof, confirmations, .. } = commit;
         let (chain, number, hash) = (block.params.chain_id, header.number, header.hash());
         if !proof.proves(chain, header.parent_hash, hash, &block.params.prover_key) {
@@ -100,9 +109,7 @@ impl Blocks {
             })
             .map(|each| &each.participant)
             .collect();
-        for name in confirmers.keys().filter(|name| !confirmed.contains(name)) {
-            report.find(Check::Signatures, format!("{name} did not confirm block {number}"));
-        }
+        stand_ins::check((chain, number), (&self.carried.confirmers, signed), &confirmed, report);
     }
 
     /// Counts for itself, so that a mistake in `derive` cannot hide a lost transaction.

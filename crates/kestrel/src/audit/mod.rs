@@ -10,6 +10,7 @@ mod point;
 mod records;
 mod report;
 mod run;
+mod stand_ins;
 mod statements;
 
 pub use run::{Resume, audit};

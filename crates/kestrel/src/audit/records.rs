@@ -13,6 +13,7 @@ use futures::{Stream, StreamExt, stream};
 use kestrel_net::Net;
 use kestrel_protocol::{
     Position, PublicKey, Role, Submission, ledger::CheckArchived, log::GetLogEnd,
+    mandates::StandIns,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -68,6 +69,15 @@ struct Commit {
 pub struct Confirmers {
     pub epoch: U64,
     pub confirmers: BTreeMap<String, PublicKey>,
+}
+
+/// What a block had to be confirmed by, with the statements that excused some from that.
+#[derive(Deserialize)]
+pub struct Faced {
+    #[serde(flatten)]
+    pub confirmers: Confirmers,
+    #[serde(default)]
+    pub signed: StandIns,
 }
 
 /// One row of a bank's statement.
@@ -141,7 +151,7 @@ impl Records {
     }
 
     /// What committed a block, and the participants that had to confirm it.
-    pub async fn commit(&self, number: u64) -> anyhow::Result<Option<(Submission, Confirmers)>> {
+    pub async fn commit(&self, number: u64) -> anyhow::Result<Option<(Submission, Faced)>> {
         let Some(Commit { mut submission, leg_count }) = self.commit_page(number, 0).await? else {
             return Ok(None);
         };
@@ -150,7 +160,7 @@ impl Records {
             submission.legs.extend(page.into_iter().flat_map(|page| page.submission.legs));
         }
         let params = json!({ "blockNumber": U64::from(number) });
-        let faced: Option<Confirmers> = self.ledger("harrowgate_getConfirmers", params).await?;
+        let faced: Option<Faced> = self.ledger("harrowgate_getConfirmers", params).await?;
         Ok(faced.map(|faced| (submission, faced)))
     }
 

@@ -1,6 +1,6 @@
 //! What an audit covered, and what it found.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,10 @@ pub enum Check {
 impl Check {
     const PROMISES: [(Self, &str); 9] = [
         (Self::Chain, "The head rose by one at a time, with no fork or gap"),
-        (Self::Signatures, "Each block was proved, and confirmed by every participant of its time"),
+        (
+            Self::Signatures,
+            "Each block was proved, and confirmed by every participant of its time or its deputies",
+        ),
         (Self::Execution, "Each block is what its range of the log derives to"),
         (Self::Outcomes, "Each transaction is genuine, and ended once or is still open"),
         (Self::Legs, "Each commit carried exactly the legs that its block made"),
@@ -50,6 +53,21 @@ pub struct Counts {
     pub legs: u64,
 }
 
+/// The blocks that committed without one participant.
+#[derive(Default, Serialize)]
+pub struct Missed {
+    blocks: u64,
+    first: u64,
+    last: u64,
+}
+
+impl Missed {
+    pub fn add(&mut self, number: u64) {
+        let first = if self.blocks == 0 { number } else { self.first };
+        *self = Self { blocks: self.blocks + 1, first, last: number };
+    }
+}
+
 #[derive(Default, Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Report {
@@ -62,6 +80,8 @@ pub struct Report {
     pub counts: Counts,
     pub parked: u64,
     pub updates: u64,
+    /// In the blocks that this audit replayed.
+    pub stood_in_for: BTreeMap<String, Missed>,
     broken: Vec<Check>,
     finding_count: u64,
     findings: Vec<Finding>,
@@ -107,7 +127,14 @@ impl fmt::Display for Report {
             )?,
         }
         writeln!(f, "Transactions: {included} included, {refused} refused, {parked} parked")?;
-        writeln!(f, "Legs: {legs}. Rows of banks' statements: {updates}\n")?;
+        writeln!(f, "Legs: {legs}. Rows of banks' statements: {updates}")?;
+        for (name, Missed { blocks, first, last }) in &self.stood_in_for {
+            writeln!(
+                f,
+                "Deputies stood in for {name} in {blocks} of the blocks from {first} to {last}"
+            )?;
+        }
+        writeln!(f)?;
         for (check, promise) in Check::PROMISES {
             let is_checked =
                 self.complete && (check != Check::Finality || self.has_read_everything());

@@ -103,6 +103,9 @@ struct Shape {
     /// Participants whose verifiers run only the reference executor and library cryptography [default: 0]
     #[arg(long, value_name = "N")]
     reference_participants: Option<u16>,
+    /// Every participant starts with a mandate for any K of the others; it needs four
+    #[arg(long, value_name = "K")]
+    deputies: Option<u16>,
     /// hold reserves legs before proving; rebuild and budget are for comparison
     #[arg(long, value_name = "hold|rebuild|budget")]
     leg_policy: Option<LegPolicy>,
@@ -126,6 +129,7 @@ impl Shape {
             ("rpcs", self.rpcs),
             ("provers-per-block", self.provers_per_block),
             ("reference-participants", self.reference_participants.or(Some(0))),
+            ("deputies", self.deputies),
         ];
         let counts = counts.into_iter().filter_map(|(flag, n)| Some(format!("--{flag}={}", n?)));
         let policy = self.leg_policy.map(|policy| format!("--leg-policy={policy}"));

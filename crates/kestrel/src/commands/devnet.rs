@@ -17,7 +17,7 @@ use crate::{
     deploy::{Folder, bootstrap},
     devnet::{
         children::{Children, Exit},
-        demo, faults, layout,
+        demo, deputies, faults, layout,
         settings::{Flags, Settings},
     },
     wallet,
@@ -76,7 +76,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     faults::prepare(&cluster.nodes, args.faults)?;
     let mut children = Children::start(&mut cluster.nodes)?;
     let ended = tokio::select! {
-        ended = supervise(&args, &folder, cluster, &mut children) => ended,
+        ended = supervise(&args, &settings, &folder, cluster, &mut children) => ended,
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
     };
@@ -86,6 +86,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 async fn supervise(
     args: &Args,
+    settings: &Settings,
     folder: &Folder,
     cluster: Cluster,
     children: &mut Children,
@@ -99,6 +100,9 @@ async fn supervise(
             let tail = lines[lines.len().saturating_sub(5)..].join("\n");
             bail!("{} could not start ({how}). The end of {}:\n{tail}", node.name, node.log_file().display());
         }
+    }
+    if let Some(any) = settings.deputies {
+        deputies::give_first_mandates(&client.cluster, any).await?;
     }
     folder.publish(&client.cluster)?;
     welcome(folder, &client.cluster)?;

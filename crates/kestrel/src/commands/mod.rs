@@ -11,6 +11,7 @@ pub mod harrowgate;
 pub mod init;
 pub mod node;
 pub mod ok_to_stop;
+pub mod participant;
 mod recover;
 pub mod replica;
 pub mod status;

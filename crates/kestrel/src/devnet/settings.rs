@@ -4,6 +4,7 @@ use anyhow::{Context, ensure};
 use clap::value_parser;
 use kestrel_archive::{Archive, Location, Retention};
 use kestrel_net::files::{self, Access};
+use kestrel_protocol::mandates::FEWEST_PARTICIPANTS;
 use kestrel_protocol::{
     genesis::LegPolicy,
     money::{Currency, Decimals},
@@ -46,6 +47,9 @@ pub struct Flags {
     /// Participants whose verifiers run only the reference executor and library cryptography [default: 1]
     #[arg(long, value_name = "N", help_heading = "Nodes")]
     reference_participants: Option<u16>,
+    /// Every participant starts with a mandate for any K of the others; it needs four [default: none]
+    #[arg(long, value_name = "K", help_heading = "Nodes")]
+    deputies: Option<u16>,
 
     /// Where older history goes: file:///PATH or s3://BUCKET/PATH [default: DIR/archive]
     #[arg(long, value_name = "URL", help_heading = "History")]
@@ -108,6 +112,8 @@ pub struct Settings {
     pub confirmers: u16,
     #[serde(default = "usual_reference_participants")]
     pub reference_participants: u16,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deputies: Option<u16>,
     archive: Option<Location>,
     #[serde(default)]
     retain: Retention,
@@ -143,12 +149,26 @@ impl Settings {
         ] {
             ensure!(was == asked, "{dir} was made with --{flag} {was}; {advice}");
         }
+        if let Some(was) = saved.deputies.filter(|_| saved.deputies != settings.deputies) {
+            anyhow::bail!(
+                "{dir} was made with --deputies {was}; leave the flag out, and change a mandate with \
+                 `kestrel participant deputies`"
+            );
+        }
         settings.checked()
     }
 
     fn checked(self) -> anyhow::Result<Self> {
         let (asked, all) = (self.reference_participants, self.confirmers);
         ensure!(asked <= all, "--reference-participants {asked} is more than --confirmers {all}");
+        if let Some(any) = self.deputies {
+            ensure!(
+                usize::from(all) >= FEWEST_PARTICIPANTS,
+                "--deputies needs --confirmers {FEWEST_PARTICIPANTS} or more, since over two thirds \
+                 must confirm for themselves"
+            );
+            ensure!(any < all, "--deputies {any} is more than the {} other participants", all - 1);
+        }
         self.archive().check().map_err(anyhow::Error::msg)?;
         Ok(self)
     }
@@ -214,6 +234,7 @@ impl Settings {
             provers_per_block: 2,
             confirmers: 3,
             reference_participants: usual_reference_participants(),
+            deputies: None,
             archive: None,
             retain: Retention::default(),
             second_archive: None,
@@ -247,6 +268,7 @@ impl Settings {
             reference_participants: flags
                 .reference_participants
                 .unwrap_or(self.reference_participants),
+            deputies: flags.deputies.or(self.deputies).filter(|any| *any > 0),
             archive: flags.archive.clone().map(Location::absolute).or(self.archive),
             retain: flags.retain.unwrap_or(self.retain),
             second_archive: (flags.second_archive.clone().map(Location::absolute))

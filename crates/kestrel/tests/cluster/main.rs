@@ -31,6 +31,7 @@ mod load;
 mod losing_disks;
 mod losing_every_disk;
 mod losing_history;
+mod mandating;
 mod membership;
 mod mistakes;
 mod old_history;

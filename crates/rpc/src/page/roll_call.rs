@@ -7,7 +7,10 @@ use std::{
 
 use futures::{StreamExt, stream};
 use kestrel_net::Net;
-use kestrel_node::survey::{self, NodeReport};
+use kestrel_node::{
+    participants,
+    survey::{self, NodeReport},
+};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
@@ -69,6 +72,7 @@ impl RollCall {
         json!({
             "nodes": nodes.iter().map(shown).collect::<Vec<_>>(),
             "missing": missing.collect::<Vec<_>>(),
+            "stoodInFor": Vec::from_iter(participants::mandates(&nodes).absences.into_keys()),
             "round": number,
         })
     }

@@ -1,10 +1,10 @@
-//! Keeps a mistyped participant or key from stalling the chain.
+//! Keeps a mistyped participant or key from stalling the chain, and describes a participant's mandate.
 
 use alloy_primitives::B256;
 use anstream::eprintln;
 use anyhow::{Context, ensure};
 use kestrel_node::cluster::Cluster;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::session::Session;
 use crate::client::Client;
@@ -42,4 +42,18 @@ pub async fn note_replacement(
         );
     }
     Ok(())
+}
+
+/// What a reply of `getConfirmers` says of this participant's mandate, if anything.
+pub fn standing(participant: &str, reply: &Value) -> Option<String> {
+    let is_in =
+        |key: &str| reply[key].as_array().is_some_and(|it| it.contains(&json!(participant)));
+    let cover = &reply["mandates"][participant];
+    let parts = [
+        cover["deputies"].as_array().map(|all| format!("any {} of {}", cover["any"], all.len())),
+        is_in("suspended").then(|| "suspended".into()),
+        (is_in("stoodInFor") || reply["stoodInSince"].get(participant).is_some())
+            .then(|| "stood in for".into()),
+    ];
+    Some(Vec::from_iter(parts.into_iter().flatten()).join(", ")).filter(|it| !it.is_empty())
 }

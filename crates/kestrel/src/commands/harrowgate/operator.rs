@@ -282,9 +282,17 @@ async fn list_confirmers(session: &Session, block: Option<u64>) -> anyhow::Resul
         session.read("getConfirmers", json!({ "blockNumber": block.map(U64::from) })).await?;
     anyhow::ensure!(!reply.is_null(), "--block: no block with this number has committed");
     let confirmers = reply["confirmers"].as_object().context("the reply has no confirmers")?;
-    let row = |(name, key): (&String, &Value)| json!({ "participant": name, "key": key });
+    let row = |(name, key): (&String, &Value)| {
+        let mut row = json!({ "participant": name, "key": key });
+        if let Some(standing) = confirmer::standing(name, &reply) {
+            row["mandate"] = standing.into();
+        }
+        row
+    };
     let rows: Vec<Value> = confirmers.iter().map(row).collect();
-    Ok(session.output.table(&rows, &["participant", "key"])?)
+    let has_mandates = rows.iter().any(|row| row.get("mandate").is_some());
+    let columns = &["participant", "key", "mandate"][..2 + usize::from(has_mandates)];
+    Ok(session.output.table(&rows, columns)?)
 }
 
 async fn pay(session: &Session, method: &str, payment: Payment) -> anyhow::Result<()> {

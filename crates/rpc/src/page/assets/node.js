@@ -17,7 +17,7 @@
  * }} NodeHealth
  * @typedef {{
  *   node: string, chainId: number, floorMs: number, timeline: Timeline,
- *   health: { nodes: NodeHealth[], missing: string[], round: number } | null,
+ *   health: { nodes: NodeHealth[], missing: string[], stoodInFor: string[], round: number } | null,
  *   isBehind: boolean, peersHearHarrowgate: boolean,
  * }} Overview
  * @typedef {{

@@ -59,6 +59,7 @@ function progress(pipeline, overview) {
   if (pipeline.waitingFor === "harrowgate")
     cause += ". The outcomes of open transactions are unknown";
   if (isBehind) cause += `. ${BEHIND}`;
+  if (health?.stoodInFor.length) cause += `. Deputies stand in for ${health.stoodInFor.join(", ")}`;
   if (pipeline.stalled || health?.missing.length) return ["Stalled", "bad", cause];
   return pipeline.busy
     ? ["Busy", "warn", `Turning sends away. ${cause}`]

@@ -1,0 +1,145 @@
+//! `kestrel participant`.
+
+use std::path::PathBuf;
+
+use alloy_primitives::B256;
+use anstream::{eprintln, println};
+use anyhow::{Context, ensure};
+use kestrel_node::survey;
+use kestrel_protocol::PublicKey;
+use serde_json::json;
+
+use crate::signer::{Roll, Signer};
+
+/// What a confirming participant signs for itself: its deputies, and its next key
+///
+/// Each command takes the config of one of the participant's verifiers, which need not be running.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  kestrel participant deputies --config verifier-1/config.toml --any 20        any 20 of the others
+  kestrel participant deputies --config verifier-1/config.toml --any 2 --of alder,birch,cedar
+  kestrel participant deputies --config verifier-1/config.toml --any 0         end the mandate
+
+docs/mandates.md says what a mandate gives up.")]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Args)]
+struct Own {
+    /// The config.toml of one of the participant's verifiers
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Let other participants confirm blocks while this one is away. Without --any, show its mandate
+    Deputies {
+        #[command(flatten)]
+        own: Own,
+        /// How many deputies must confirm in its place; 0 ends the mandate
+        #[arg(long, value_name = "K")]
+        any: Option<u32>,
+        /// The deputies [default: every other participant that there is now]
+        #[arg(long, value_name = "A,B,C", value_delimiter = ',', requires = "any")]
+        of: Option<Vec<String>>,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Make a key, add its seed to participant.keys, and print its public half
+    NewKey(Own),
+    /// Have Harrowgate know the participant by a key from `new-key`. Its mandate stays
+    UseKey {
+        #[command(flatten)]
+        own: Own,
+        key: B256,
+        /// Go on although one of the participant's verifiers does not show that it has the key
+        #[arg(long)]
+        unchecked: bool,
+    },
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    match args.command {
+        Command::Deputies { own, any, of, json } => {
+            let signer = Signer::open(&own.config)?;
+            if let Some(any) = any {
+                signer.give_mandate(&signer.roll().await?, any, of.as_deref()).await?;
+                if any > 0 && signer.is_reference {
+                    eprintln!(
+                        "warning: while it is away, a reference participant guards against a bug in \
+                         the fast executor only if its mandate cannot be met without another reference"
+                    );
+                }
+            }
+            show(&signer.participant, &signer.roll().await?, json);
+        }
+        Command::NewKey(own) => {
+            let mut ring = Signer::open(&own.config)?.ring;
+            let key = B256::from(ring.add(B256::from(rand::random::<[u8; 32]>()).into())?);
+            println!("{key}");
+            eprintln!(
+                "note: copy {} to this participant's other verifiers, restart each in turn, and then \
+                 run `kestrel participant use-key {key}`",
+                ring.path().display()
+            );
+        }
+        Command::UseKey { own, key, unchecked } => {
+            use_key(&Signer::open(&own.config)?, key, unchecked).await?;
+        }
+    }
+    Ok(())
+}
+
+fn show(name: &str, Roll { mandates, .. }: &Roll, as_json: bool) {
+    let (cover, is_suspended) = (mandates.covers.get(name), mandates.suspended.contains(name));
+    let since = mandates.absences.get(name).map(|absence| absence.number);
+    if as_json {
+        let cover = cover.cloned().unwrap_or_default();
+        let shown = json!({
+            "participant": name, "any": cover.any, "deputies": cover.deputies,
+            "suspended": is_suspended, "stoodInSince": since,
+        });
+        return println!("{shown:#}");
+    }
+    match cover {
+        Some(cover) => {
+            let deputies = Vec::from_iter(cover.deputies.iter().map(String::as_str)).join(", ");
+            println!("Any {} of these may confirm for {name}: {deputies}", cover.any);
+        }
+        None if is_suspended => println!(
+            "A verifier with an alarm has suspended {name}'s mandate, so it must confirm every block"
+        ),
+        None => println!("{name} has no mandate, so it must confirm every block"),
+    }
+    since.into_iter().for_each(|number| println!("It has been stood in for since block {number}"));
+}
+
+async fn use_key(signer: &Signer, key: B256, unchecked: bool) -> anyhow::Result<()> {
+    let (name, roll) = (&signer.participant, signer.roll().await?);
+    let new = PublicKey::try_from(key).ok().and_then(|key| signer.ring.find(&key));
+    let new =
+        new.with_context(|| format!("{} has no seed for {key}", signer.ring.path().display()))?;
+    if roll.keys.get(name) != Some(&new.public()) {
+        let (topology, http) =
+            (signer.net.topology(), reqwest::Client::builder().no_proxy().build()?);
+        let verifiers = topology.nodes.iter().filter(|it| it.participant.as_ref() == Some(name));
+        for verifier in verifiers.filter(|_| !unchecked) {
+            let status = survey::ask(&http, &verifier.name, &verifier.ops).await;
+            let keys = status.as_ref().and_then(|status| status.details.get("keys")?.as_array());
+            ensure!(
+                keys.is_some_and(|keys| keys.contains(&json!(key))),
+                "{} does not show that it has this key, so nothing was changed. Give it the seed and \
+                 restart it, or give --unchecked",
+                verifier.name
+            );
+        }
+        signer.replace_key(&roll, new).await?;
+    }
+    println!("Harrowgate knows {name} by the key {key}");
+    Ok(())
+}

@@ -1,0 +1,56 @@
+# Mandates: going on without a participant
+
+## The problem
+
+Every participant's verifier had to confirm every block. A model that tested release 0.3.0 took one participant down for 60 s, and every wallet waited 62 to 64 s longer. A stall also refuses good payments, 1.3 to 2.2% in that run, because edits overtake their legs.
+Twins and standbys do not help when a whole bank is away. Forty participants that are each up 99.9% of the time give 0.999⁴⁰, or 96%.
+
+The brief wants each participant to accept each block, so a quorum imposed by the operator was not an option. Only a participant may relax the rule, and only for itself. Canton's parties do the same, by naming several hosts and a threshold.
+
+## What a small model found before any code
+
+A search of every state of one honest participant, whose three peers sign a false block, broke the first draft in six ways. Each mend was then left out in turn.
+
+| The draft allowed | Mend |
+| --- | --- |
+| A commit that was examined before the mandate ended, and applied after | Check again at the commit |
+| Replaying an ended mandate after the participant was removed and admitted again | The sequence number outlasts the removal |
+| An ended mandate that came back with a restore | Recoveries end every mandate, and signatures name the recovery |
+| The operator signing a mandate with a key of its own | A key that the operator replaces loses its mandate and its places as a deputy |
+| A builder that simply does not ask a participant that disagrees | Verifiers record their seals at Harrowgate |
+| A recorded dissent that an examined commit ignores | Check again at the commit |
+
+With all the mends, 187 states were left and one attack: the dissent is still on its way. No protocol can tell that from an absence, so it is stated as the price.
+
+## What changed while building it
+
+**Seals do not raise the epoch.** The plan was that every dissent raises `confirmers_epoch`, so that the commit checks again. But Harrowgate cannot know that a seal is a dissent until it sees the builder's block.
+Raising it for every seal would make each builder and verifier read the participants again 20 times a second, and put 40 signature checks in the state machine for most commits.
+The check of mandates and seals needs no signature, so the machine now runs it at every commit, whatever the epoch. That is stricter than the plan. Mandates, keys and suspensions still raise the epoch, because builders must hear of them.
+
+**A seal is compared by height, not by parent and hold list.** The plan covered no other block "for the same parent and hold list". A false block can take one entry more or fewer than the true one, and would then have had no dissent against it.
+Now any other block at that height is refused while the list still passes through the seal's last entry. This also stops the block after a false one.
+Two different seals for one height cover nothing. If the later replaced the earlier, whoever can issue a verifier's certificate could erase a dissent.
+
+**Harrowgate remembers where an absence began.** "A verifier that returns checks what it missed" first looked like one flag, to check signatures while replaying. But a verifier with an empty disk does not know what it missed, and its usual start, a peer's snapshot, would skip the false block altogether.
+So the ledger keeps the first missed block until the participant confirms one again. No further message is needed, since a verifier can confirm only after it has checked everything since its start.
+The verifier asks again after a snapshot has arrived, because an absence can begin during the transfer. The cost is that a cold start after a long absence replays from an archived snapshot, while the mandate covers it.
+
+**A commit's record has epochs, not mandates.** A mandate with 39 deputies is about 1.9 kB. Thirteen of them in every block's record would be 1 GB of archive for each day of absence. Each statement is recorded once instead, under the epoch that it began, and a commit lists the epochs.
+
+**Changes of key are kept, not applied.** Rewriting stored mandates when a deputy changes its key would leave the audit nothing signed to check. Harrowgate keeps each participant's last 32 signed changes, and follows them forward from the key in the mandate.
+Going forward matters: if a deputy leaves a stolen key and the operator sets that key back, it does not count.
+
+**A new key signs too.** A confirmation does not name its signer. A participant could therefore have taken another's public key, and one signature would have counted twice towards two thirds and towards a mandate.
+
+**Nobody asks until somebody has signed.** One flag in the heartbeat keeps builders and verifiers from making any new call on a chain without mandates.
+
+## How long a builder waits
+
+| Option | Cost |
+| --- | --- |
+| Submit as soon as the mandates allow | The slowest third would be stood in for in every block, though present. Their guard would rest on seals alone, and the alert would mean nothing. |
+| Wait a fixed time in every block | That time on every payment for the whole absence, and a queue if it exceeds the block interval |
+| **Wait 200 ms once, and again only after a confirmation** | One block for each absence. A verifier that refuses connections costs nothing. |
+
+A returning verifier answers "unknown" while it catches up, so an answer cannot count as presence: only a good confirmation does. It counts even if it arrives after the block has gone ahead, or a distant participant would never be waited for again.
