@@ -74,3 +74,4 @@ That does not cover a drill and a chain that are both stopped.
 | The ledger's replicas were restarted with another folder while the log's leader stayed. `status` passed, and a restore lost 32 s of edits. Release 0.3.0 had caught this. | To spare writes, the token stayed the same while all was well. The leader kept finding the one that a node had stored before it moved. | Every round has a new token. The rounds are 10 s apart and not 5, which is about one write a second for twelve nodes. |
 | The same with `url` and `second` swapped, or with a follower's folder missing. | The search for a token fell back to the second store, and a node that failed to store one was not named. | It reads only the first store, and names such a node. |
 | After a move and the deletion of the old place, one flipped bit in `moves/2` made every restore refuse, while `status` passed. | A lost mark was thought harmless because the other place says the same. Running nodes look only for the next mark. | That mark is stored twice, and the log's leader finds the way anew in each round, as a restore would. |
+| The second store could be the first under another name, by a link or by a move, so only one copy was left. | Only their names were compared. | The token that already told a move's two places apart now does so for the two stores, in the command and in each round. |

@@ -3,8 +3,6 @@
 //! [`Move::begin`] marks both places, [`Move::copy`] copies what was stored before that, and
 //! [`Move::finish`] makes the new place the archive. Nodes [follow](crate::following) the marks.
 
-use std::hash::{BuildHasher, RandomState};
-
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
@@ -24,7 +22,6 @@ const CLAIMS: &str = "epochs";
 /// The folders whose objects are replaced by newer ones. Any other name stands for one content.
 const REPLACEABLE: [&str; 3] = ["state", "catalogs", "scrub"];
 const PROBES: &str = "probe";
-const PROBE: &str = "probe/move";
 
 pub struct Move {
     id: MoveId,
@@ -183,14 +180,8 @@ impl Move {
 /// name, or one from which another chain has been started.
 async fn check_target(source: &Place, target: &Place) -> Result<(), Error> {
     let (from, to) = (&source.location, &target.location);
-    let token = bytes::Bytes::from(RandomState::new().hash_one(PROBE).to_string());
-    target.archive.store(PROBE, token.clone()).await?;
-    match source.archive.read(PROBE).await {
-        Ok(found) if found == Some(token) => {
-            return Err(Error::Setup(format!("{to} is {from} under another name")));
-        }
-        Err(error) if !error.is_loss() => return Err(error),
-        _ => {}
+    if target.archive.shows_in(&source.archive).await? {
+        return Err(Error::Setup(format!("{to} is {from} under another name")));
     }
     for (name, _) in target.archive.list(CLAIMS).await? {
         let name = format!("{CLAIMS}/{name}");

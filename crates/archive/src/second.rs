@@ -3,10 +3,14 @@
 //! No upload waits for it, and it decides no claim. [`Archive::scrub`] fills it, and mends either store
 //! from the other.
 
+use std::hash::{BuildHasher, RandomState};
+
 use bytes::Bytes;
 use futures::future::OptionFuture;
 
 use crate::{Archive, Error, error::unavailable};
+
+const PROBE: &str = "probe/place";
 
 impl Archive {
     pub fn has_second(&self) -> bool {
@@ -17,6 +21,22 @@ impl Archive {
     pub async fn answers(&self, name: &str) -> bool {
         let second = OptionFuture::from(self.second.as_ref().map(|second| second.find(name)));
         self.find(name).await.is_ok() && second.await.is_none_or(|found| found.is_ok())
+    }
+
+    /// Whether the two stores are one under two names, such as a folder and a link to it.
+    pub async fn is_own_second(&self) -> Result<bool, Error> {
+        let Some(second) = &self.second else { return Ok(false) };
+        self.first().shows_in(second).await
+    }
+
+    /// Whether what is stored here appears in `other`.
+    pub async fn shows_in(&self, other: &Self) -> Result<bool, Error> {
+        let token = Bytes::from(RandomState::new().hash_one(PROBE).to_string());
+        self.store(PROBE, token.clone()).await?;
+        match other.fetch(PROBE, None, move |found| Some(found == token)).await {
+            Err(error) if error.is_loss() => Ok(false),
+            found => found,
+        }
     }
 
     /// The same without its second store.

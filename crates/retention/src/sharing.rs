@@ -119,6 +119,9 @@ impl Probe {
 /// of the archive. After a miss all are asked again, to rule out a race.
 pub(crate) async fn problem(node: &Node) -> Option<String> {
     let (chain, mut faults) = (node.open_archive().ok()??.apart(), Vec::new());
+    if chain.is_own_second().await == Ok(true) {
+        return Some("its second store is the first under another name, so it has one copy".into());
+    }
     for _ in 0..2 {
         faults = Probe::new(None).ask_all(&node.net, &chain).await;
         faults.retain(|(_, why)| !matches!(why, Unshared::Silent(_)));

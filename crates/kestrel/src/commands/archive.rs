@@ -58,14 +58,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (settings, chain) = (archive_url::read(&client.cluster)?, chain_folder(genesis));
     let from = settings.url.absolute();
     ensure!(!to.to_string().contains(&chain), "{to} is inside a chain's folder: leave out {chain}");
-    ensure!(
-        settings.second.map(Location::absolute).as_ref() != Some(&to),
-        "{to} is the second store, and the two must stay apart"
-    );
     let source = open_source(&from, &chain).await?;
     let (net, target) = (client.cluster.operator_net()?, Archive::open(&to, &chain)?.insisting());
     let nodes = Nodes { client: &client, net, target };
     nodes.target.probe().await.with_context(|| format!("cannot write to {to}"))?;
+    if let Some(second) = &settings.second {
+        let is_second = nodes.target.shows_in(&Archive::open(second, &chain)?).await;
+        let is_second = is_second.context("cannot compare it with the second store")?;
+        ensure!(!is_second, "{to} is the second store, and the two must stay apart");
+    }
     let down =
         nodes.check(Some(&to)).await.with_context(|| format!("not every node can use {to}"))?;
     if client.cluster.of_role(Role::Log).all(|node| down.contains(&node.name)) {

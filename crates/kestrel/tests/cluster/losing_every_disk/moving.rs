@@ -152,3 +152,17 @@ async fn status_fails_when_the_marks_of_a_move_are_lost() {
     marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
     until_status(&net, 0, "").await;
 }
+
+#[tokio::test]
+async fn status_fails_when_the_second_store_is_a_link_to_the_first() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    let link = net.home().join("link");
+    std::os::unix::fs::symlink(net.home().join(".kestrel/archive"), &link).unwrap();
+    let path = &net.node("log-1").config;
+    let mut config: Config = toml::from_str(&fs::read_to_string(path).unwrap()).unwrap();
+    config.archive.as_mut().unwrap().second = Some(Location::Folder(link));
+    fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+    net.kill("log-1").await;
+    net.restart("log-1");
+    until_status(&net, 1, "the first under another name").await;
+}
