@@ -71,6 +71,9 @@ fn transfers_only(workload: &Workload) -> anyhow::Result<Workload> {
             ("contract_share", load.contract_share),
             ("edits_per_s", load.edits_per_s),
             ("polls_per_s", load.polls_per_s),
+            ("stock_share", load.stock_share),
+            ("balance_reads_per_s", load.balance_reads_per_s),
+            ("receipt_reads_per_s", load.receipt_reads_per_s),
         ] {
             ensure!(value == 0.0, "--ethereum plays only native transfers, so `{key}` must be 0");
         }

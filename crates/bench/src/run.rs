@@ -31,7 +31,7 @@ use crate::{
     flood::{Counts, Flood},
     history::{Clock, History, Listed, Setting, Time, TxId},
     peer,
-    play::{Banks, Player, dev_addresses},
+    play::{Banks, Player, Stock, dev_addresses},
     report::{Conditions, Report},
     share::{self, Apart, Share},
     usage::{Meter, Usage},
@@ -110,10 +110,13 @@ fn run_on(
     anstream::eprintln!("Reading {} wallets' balances", workload.wallets());
     let history = runtime.block_on(open_books(&api, workload, apart))?;
     let (news, heard) = mpsc::channel();
-    let listeners = feeds::listen(&api, &history.opening, news, options.share.is_some());
+    let listeners = feeds::listen(&api, &history, news, options.share.is_some());
     let banks = Banks::new(&api.ledger, &api.cluster.banks, api.clock, workload);
     let mut player =
         Player::new((&api.rpc, api.clock), banks, workload, history, heard, interrupted);
+    if workload.phases.iter().any(|phase| phase.load.has_stock_clients()) {
+        player.add_stock_clients(Stock::start(&api, workload)?);
+    }
     let played = play(runtime, (&api, flooding), &mut player, workload, &runner, options);
     drop(listeners);
     let mut history = player.history;

@@ -64,6 +64,8 @@ impl Share {
             ensure!(phase.load.edit_bank == 0, "--share cannot give all edits to one bank");
             phase.load.tx_per_s /= f64::from(count);
             phase.load.edits_per_s /= f64::from(count);
+            phase.load.balance_reads_per_s /= f64::from(count);
+            phase.load.receipt_reads_per_s /= f64::from(count);
             phase.burst_tx /= count;
         }
 

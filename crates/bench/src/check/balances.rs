@@ -3,7 +3,7 @@
 use kestrel_protocol::{Amount, genesis::TOTAL_SUPPLY};
 
 use super::{Promise::P8, findings::Findings};
-use crate::history::{AppCall, Fate, History, PAYEES, Payment};
+use crate::history::{AppCall, Fate, History, Inclusion, PAYEES, Payment, TxId, WalletBalance};
 
 const TRANSFER_GAS: u32 = 21_000;
 
@@ -17,30 +17,28 @@ fn same(found: &mut Findings, rule: &'static str, held: Amount, expected: Amount
     found.require(held == expected, P8, rule, || format!("{held}, not {expected}"));
 }
 
-pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
-    let (opening, closing) = (&history.opening, &history.closing);
-    let mut wallets = opening.wallets.clone();
-    let (mut gateway, mut operator) =
-        (opening.gateway.wrapping_add(history.withdrawn_by_others()), opening.operator);
-    for (id, inclusion) in history.blocks.iter().flat_map(|block| block.ours()) {
-        let tx = history.tx(id);
-        let which = || tx.hash.to_string();
-        let may_revert = history.burst_of(tx).is_some();
-        found.require(
-            !inclusion.reverted || may_revert,
-            P8,
-            "a funded payment does not revert",
-            which,
-        );
+/// What Kestrel's accounts must hold, as the run's transactions are applied in order.
+pub struct Balances {
+    pub wallets: Vec<WalletBalance>,
+    gateway: Amount,
+    operator: Amount,
+}
 
+impl Balances {
+    pub fn opening(history: &History) -> Self {
+        let opening = &history.opening;
+        let gateway = opening.gateway.wrapping_add(history.withdrawn_by_others());
+        Self { wallets: opening.wallets.clone(), gateway, operator: opening.operator }
+    }
+
+    pub fn apply(&mut self, history: &History, id: TxId, inclusion: &Inclusion) {
+        let (Self { wallets, gateway, operator }, tx) = (self, history.tx(id));
         let from = &mut wallets[tx.sender as usize];
         let fee = Amount::from(inclusion.gas_used) * history.setting.price(tx);
-        transfer(&mut from.native, &mut operator, fee);
+        transfer(&mut from.native, operator, fee);
         let (amount, mut moving) = (history.setting.transfer_amount(id), 0);
         match tx.payment {
             Payment::Native { to } => {
-                let rule = "a native transfer uses 21,000 gas";
-                found.require(inclusion.gas_used == TRANSFER_GAS, P8, rule, which);
                 transfer(&mut from.native, &mut moving, amount);
                 transfer(&mut moving, &mut wallets[to as usize].native, amount);
             }
@@ -49,7 +47,7 @@ pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
                 transfer(&mut moving, &mut wallets[to as usize].token, amount);
             }
             Payment::Leg { bad, .. } => {
-                transfer(&mut from.native, &mut gateway, Payment::leg_amount(bad));
+                transfer(&mut from.native, gateway, Payment::leg_amount(bad));
             }
             Payment::Call(AppCall::Swap { .. }) => transfer(&mut from.native, &mut moving, amount),
             Payment::Call(AppCall::Payout { first }) => {
@@ -61,7 +59,29 @@ pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
             Payment::Call(AppCall::Mint | AppCall::Signature) | Payment::Burst { .. } => {}
         }
     }
+}
 
+pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
+    let (opening, closing) = (&history.opening, &history.closing);
+    let mut balances = Balances::opening(history);
+    for (id, inclusion) in history.blocks.iter().flat_map(|block| block.ours()) {
+        let tx = history.tx(id);
+        let which = || tx.hash.to_string();
+        let may_revert = history.burst_of(tx).is_some();
+        found.require(
+            !inclusion.reverted || may_revert,
+            P8,
+            "a funded payment does not revert",
+            which,
+        );
+
+        let is_native = matches!(tx.payment, Payment::Native { .. });
+        let rule = "a native transfer uses 21,000 gas";
+        found.require(!is_native || inclusion.gas_used == TRANSFER_GAS, P8, rule, which);
+        balances.apply(history, id, inclusion);
+    }
+
+    let Balances { wallets, gateway, operator } = balances;
     for (index, expected) in wallets.iter().enumerate() {
         let held = closing.wallets.get(index);
         found.require(held == Some(expected), P8, "each wallet's balances reconcile", || {

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::{allocations, apps, balances, bursts, heads, legs, order, outcomes};
+use super::{allocations, apps, balances, bursts, heads, legs, order, outcomes, stock};
 use crate::history::{Fate, History};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -92,6 +92,9 @@ pub fn check(history: &History) -> Vec<Violation> {
             balances::of_banks,
             apps::give_the_right_results,
             allocations::add_up,
+            stock::receipts_are_true,
+            stock::balances_are_true,
+            stock::fills_are_usable,
         ]);
     }
     let fates = history.fates();

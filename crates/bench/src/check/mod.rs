@@ -9,6 +9,7 @@ mod heads;
 mod legs;
 mod order;
 mod outcomes;
+mod stock;
 #[cfg(test)]
 pub(crate) mod tests;
 

@@ -78,19 +78,30 @@ pub fn agree_with_other_answers(history: &History, fates: &[Fate], found: &mut F
     }
 
     for &(tx, receipt) in &history.receipts {
-        let of = |block, status, gas_used, refusal_reason| {
-            Some(Receipt { block_number: number(block), status, gas_used, refusal_reason })
-        };
-        let expected = match fates[tx as usize] {
-            Fate::Finalized { block, gas_used } => {
-                let reverts = history.burst_of(history.tx(tx)).is_some();
-                of(block, u8::from(!reverts), gas_used, None)
-            }
-            Fate::Refused { block, reason } => of(block, 0, 0, reason),
-            Fate::NotAccepted(_) | Fate::Open => None,
-        };
+        let expected = receipt_of(history, tx, fates[tx as usize]);
         found.require(receipt == expected, P4, "a receipt agrees with the outcome", || {
             format!("{}: {receipt:?}, not {expected:?}", history.tx(tx).hash)
         });
+    }
+
+    for (&tx, result) in &history.results {
+        let is_possible = !result.has_reverted || history.burst_of(history.tx(tx)).is_some();
+        let rule = "the result of a funded payment is `success`";
+        found.require(is_possible, P4, rule, || history.tx(tx).hash.to_string());
+    }
+}
+
+pub fn receipt_of(history: &History, tx: TxId, fate: Fate) -> Option<Receipt> {
+    let of = |block: u32, status, gas_used, refusal_reason| {
+        let block_number = history.blocks[block as usize].number;
+        Some(Receipt { block_number, status, gas_used, refusal_reason })
+    };
+    match fate {
+        Fate::Finalized { block, gas_used } => {
+            let reverts = history.burst_of(history.tx(tx)).is_some();
+            of(block, u8::from(!reverts), gas_used, None)
+        }
+        Fate::Refused { block, reason } => of(block, 0, 0, reason),
+        Fate::NotAccepted(_) | Fate::Open => None,
     }
 }

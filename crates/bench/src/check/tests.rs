@@ -241,6 +241,9 @@ fn p4_a_lost_doubled_or_contradicted_outcome() {
         h.resends[0].answer = Answer::NotAccepted(AdmissionRefusal::NonceTooLow)
     });
     caught(P4, "receipt", |h| h.receipts[0].1 = None);
+    caught(P4, "result", |h| {
+        h.results.insert(NATIVE, FirstResult { seen: at(110), has_reverted: true });
+    });
     caught(P4, "in doubt", |h| h.doubts_resolved = false);
 }
 

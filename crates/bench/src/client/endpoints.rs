@@ -37,6 +37,8 @@ impl RpcError {
     /// The call may or may not have taken effect.
     pub const IN_DOUBT: i32 = -32010;
     pub const BUSY: i32 = -32005;
+    /// A synchronous send is accepted, and its time is up.
+    pub const NOT_FINAL: i32 = 4;
 
     pub fn reason(&self) -> Option<&str> {
         self.data.get("reason")?.as_str()

@@ -6,7 +6,8 @@ use std::{
     time::Duration,
 };
 
-use alloy_primitives::{B256, Bytes, Keccak256, U64};
+use alloy_primitives::{Address, B256, Bytes, Keccak256, U64};
+use futures::{StreamExt, stream};
 use jsonrpsee::{
     core::client::{Error as WsError, SubscriptionClientT},
     rpc_params,
@@ -26,7 +27,7 @@ use super::{
     harrowgate::{Head, UpdatePage},
     statements::{Round, Wanted},
 };
-use crate::history::{BankId, BlockReport, Books, HeadRead, StageTimes, Time};
+use crate::history::{BankId, BlockReport, FirstResult, HeadRead, History, StageTimes, Time};
 
 /// How many rpc nodes are listened to, and compared, at once.
 const LISTENERS: usize = 3;
@@ -36,6 +37,8 @@ const SHARE_LISTENERS: usize = 2;
 const LAG_LIMIT: Duration = Duration::from_secs(2);
 const POLL_GAP: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time to a `result` is taken from one wallet in so many, and from at most so many in all.
+const RESULT_SAMPLE: (usize, usize) = (16, 4_096);
 const MAX_MESSAGE_BYTES: u32 = 256 << 20;
 const MAX_QUEUED_MESSAGES: usize = 1 << 18;
 
@@ -61,6 +64,12 @@ pub struct Refusal {
     pub reason: String,
 }
 
+#[derive(Deserialize)]
+struct Ran {
+    hash: TxHash,
+    result: Option<String>,
+}
+
 impl Outcomes {
     fn digest(&self) -> B256 {
         let mut hasher = Keccak256::new();
@@ -84,6 +93,10 @@ pub enum News {
         seen: Time,
         refusal: Refusal,
     },
+    Ran {
+        hash: TxHash,
+        result: FirstResult,
+    },
     Head(HeadRead),
     Updates {
         bank: BankId,
@@ -104,24 +117,30 @@ struct Listener {
     /// Harrowgate's head.
     committed: watch::Sender<u64>,
     ask_head: Arc<Notify>,
+    /// The wallets whose results it listens for. Only the first listener has any.
+    sampled: Vec<Address>,
 }
 
-/// Listens from the `opening` books on, until the tasks are dropped.
-pub fn listen(api: &Api, opening: &Books, news: Sender<News>, is_shared: bool) -> JoinSet<()> {
+/// Listens from the opening books on, until the tasks are dropped.
+pub fn listen(api: &Api, history: &History, news: Sender<News>, is_shared: bool) -> JoinSet<()> {
+    let History { opening, wallets, .. } = history;
+    let step = RESULT_SAMPLE.0.max(wallets.len().div_ceil(RESULT_SAMPLE.1));
+    // The busiest wallet is the first, and would outweigh the others.
+    let mut sampled = Vec::from_iter(wallets.iter().copied().skip(1).step_by(step));
     let listener = Listener {
         api: api.clone(),
         news,
         reported: watch::Sender::new(opening.number),
         committed: watch::Sender::new(opening.number),
         ask_head: Arc::default(),
+        sampled: Vec::new(),
     };
     let mut tasks = JoinSet::new();
     let nodes = api.rpc.count();
     let listeners = nodes.min(if is_shared { SHARE_LISTENERS } else { LISTENERS });
     for index in 0..listeners {
-        tasks.spawn(
-            listener.clone().outcomes(index * nodes / listeners..(index + 1) * nodes / listeners),
-        );
+        let listener = Listener { sampled: std::mem::take(&mut sampled), ..listener.clone() };
+        tasks.spawn(listener.outcomes(index * nodes / listeners..(index + 1) * nodes / listeners));
     }
     tasks.spawn(listener.clone().heads());
     tasks.spawn(listener.statements(opening.banks.iter().map(|(line, _)| *line).collect()));
@@ -168,6 +187,13 @@ impl Listener {
         let mut blocks = client.subscribe::<Box<Outcomes>, _>(subscribe, params, end).await?;
         let params = rpc_params!["transactionStatus", json!({"statuses": ["refusing"]})];
         let mut refusals = client.subscribe::<Refusal, _>(subscribe, params, end).await?;
+        let mut results = stream::pending().boxed();
+        if !self.sampled.is_empty() {
+            // A node that lags can go straight to `proposed`.
+            let filter = json!({"senders": self.sampled, "statuses": ["accepted", "proposed"]});
+            let params = rpc_params!["transactionStatus", filter];
+            results = client.subscribe::<Ran, _>(subscribe, params, end).await?.boxed();
+        }
         let mut lagging = Box::pin(self.lags(*next));
         loop {
             tokio::select! {
@@ -183,6 +209,12 @@ impl Listener {
                 refusal = refusals.next() => {
                     let Some(refusal) = refusal.transpose()? else { return Ok("it ended") };
                     self.tell(News::Refusing { seen: self.api.clock.now(), refusal });
+                }
+                ran = results.next() => {
+                    let Some(Ran { hash, result }) = ran.transpose()? else { return Ok("it ended") };
+                    let Some(has_reverted) = result.map(|it| it != "success") else { continue };
+                    let result = FirstResult { seen: self.api.clock.now(), has_reverted };
+                    self.tell(News::Ran { hash, result });
                 }
                 () = &mut lagging => return Ok("it fell behind Harrowgate"),
             }

@@ -1,5 +1,6 @@
 //! A sensible client of both public APIs, which lives through any node's failure.
 
+mod balancer;
 mod balances;
 mod books;
 mod endpoints;
@@ -7,8 +8,11 @@ pub mod feeds;
 mod harrowgate;
 mod outbox;
 mod statements;
+mod stock;
 
+pub use balancer::Balancer;
 pub use books::{Api, sample};
 pub use endpoints::{CallError, Endpoints, Reply, RpcError};
 pub use harrowgate::{AllocationReply, UpdateReply};
 pub use outbox::{CallPolicy, Heard, Outbox};
+pub use stock::{Answered, Failure, StockClient};

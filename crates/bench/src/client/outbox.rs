@@ -93,6 +93,10 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
         self.waiting.push_back(Waiting { call, avoid });
     }
 
+    pub fn is_definite(&self, error: &RpcError) -> bool {
+        (self.policy.is_definite)(error)
+    }
+
     pub fn waiting(&self) -> usize {
         self.waiting.len()
     }
@@ -236,7 +240,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
                     let mut health = EndpointHealth::Failing;
                     for Reply { id: call, result, error } in replies {
                         match error {
-                            Some(error) if !(self.policy.is_definite)(&error) => {
+                            Some(error) if !self.is_definite(&error) => {
                                 if !overdue {
                                     let doubt = error.code == RpcError::IN_DOUBT;
                                     self.repeat(call, node, doubt, &mut hear);

@@ -7,6 +7,7 @@ mod harrowgate;
 mod kestrel;
 mod legs;
 mod record;
+mod stock;
 mod time;
 
 pub use apps::{AppCall, AppState, Excuse, Overtaken, PAYEES};
@@ -20,4 +21,5 @@ pub use kestrel::{
 };
 pub use legs::RecentIds;
 pub use record::{Books, Fate, History, Setting, UNIT};
+pub use stock::{Filled, FirstResult, Found, Read, StockPayment, Traffic};
 pub use time::{Clock, Time};

@@ -92,6 +92,14 @@ pub struct History {
     pub bursts: Vec<Burst>,
     pub resends: Vec<Resend>,
     pub polls: Vec<Poll>,
+    /// For the transactions of a sample of the wallets.
+    pub results: BTreeMap<TxId, FirstResult>,
+    /// In the order in which they ended.
+    pub stock_payments: Vec<StockPayment>,
+    pub stock_payments_begun: usize,
+    pub reads: Vec<Read>,
+    /// Counted as [`Traffic::failed_calls`] is.
+    pub failed_reads: usize,
     /// In order, from the block after the opening books.
     pub blocks: Vec<Block>,
     pub reports: Vec<BlockReport>,
@@ -198,6 +206,9 @@ impl History {
         table(out, "burst", &self.bursts)?;
         table(out, "resend", &self.resends)?;
         table(out, "poll", &self.polls)?;
+        table(out, "result", &self.results)?;
+        table(out, "stockPayment", &self.stock_payments)?;
+        table(out, "read", &self.reads)?;
         table(out, "block", &self.blocks)?;
         table(out, "report", &self.reports)?;
         table(out, "receipt", &self.receipts)?;

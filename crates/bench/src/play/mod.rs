@@ -13,9 +13,11 @@ mod polling;
 mod ranks;
 mod setup;
 mod signer;
+mod stock;
 mod timers;
 mod wallets;
 
 pub use banks::Banks;
 pub use player::{Interrupted, Player};
 pub use signer::{Signer, dev_address, dev_addresses};
+pub use stock::Stock;

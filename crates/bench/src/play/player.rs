@@ -17,6 +17,7 @@ use super::{
     banks::Banks,
     inquiries::{Inquirer, ask_about_all},
     setup::BadAllocations,
+    stock::Stock,
     wallets::{Arriving, Counts, LegEnd, Wallets},
 };
 use crate::{
@@ -98,9 +99,16 @@ impl Player {
         }
     }
 
-    /// Whether every transaction has an outcome, and every edit an answer.
+    pub fn add_stock_clients(&mut self, stock: Stock) {
+        self.wallets.stock = Some(stock);
+    }
+
+    /// Whether every transaction has an outcome that its wallet knows, and every edit an answer.
     pub fn is_answered(&self) -> bool {
-        self.wallets.counts.open == 0 && self.arriving.is_none() && self.banks.unanswered == 0
+        self.wallets.counts.open == 0
+            && self.wallets.stock.as_ref().is_none_or(|it| it.open_payments == 0)
+            && self.arriving.is_none()
+            && self.banks.unanswered == 0
     }
 
     /// Changes whenever a transaction is finalized or an edit is answered.
@@ -162,6 +170,7 @@ impl Player {
                 }
                 News::Report(report) => history.reports.push(report),
                 News::Refusing { seen, refusal } => self.wallets.refusing(history, seen, &refusal),
+                News::Ran { hash, result } => self.wallets.ran(history, &hash, result),
                 News::Head(read) => history.heads.push(read),
                 News::Updates { bank, seen, updates } => {
                     self.banks.read_statement(history, bank, seen, updates);
@@ -200,6 +209,7 @@ impl Player {
             self.play_phase(phase, before, start)?;
             (start, before) = (start + phase.duration, Some(&phase.load));
         }
+        self.wallets.stock.iter_mut().for_each(|stock| stock.set_load(None));
         Ok(())
     }
 
@@ -212,6 +222,7 @@ impl Player {
         let load = &phase.load;
         let mut arrivals = Arrivals::new(phase, before, self.ordinary_wallets, &mut self.seeds);
         self.wallets.polling.per_s = load.polls_per_s;
+        self.wallets.stock.iter_mut().for_each(|stock| stock.set_load(Some(load)));
         self.banks.allocations.set_exponent(load.allocation_zipf);
         // A request costs far more than a call, so a busy client gathers for longer.
         self.gather = (

@@ -17,16 +17,17 @@ use super::{
     calls::{StatusReply, read_answer, read_status, unsigned},
     nonces::Nonces,
     polling::Polling,
+    stock::{Stock, StockSend},
     timers::Timers,
 };
 use crate::{
     client::{
-        CallPolicy, Endpoints, Heard, Outbox, RpcError,
+        CallPolicy, Endpoints, Failure, Heard, Outbox, RpcError,
         feeds::{Outcomes, Refusal},
     },
     history::{
-        AdmissionRefusal, AllocationId, Answer, Block, Clock, History, Inclusion, Payment, Poll,
-        Resend, Status, Time, Tx, TxId, WalletId,
+        AdmissionRefusal, AllocationId, Answer, Block, Clock, FirstResult, History, Inclusion,
+        Payment, Poll, Resend, Status, Time, Tx, TxId, WalletId,
     },
 };
 
@@ -50,12 +51,14 @@ struct Tracked {
     /// The wallet has heard of a refusal, even a provisional one.
     given_up: bool,
     decided: bool,
+    /// A stock wallet makes its first send.
+    is_stock: bool,
     /// A status query for it must still be answered.
     inquiring: bool,
 }
 
 /// The hashes of the transactions in a batch that are sent for the first time.
-type Signed = Vec<(TxId, TxHash)>;
+pub type Signed = Vec<(TxId, TxHash)>;
 
 enum Task {
     Send(TxId),
@@ -87,6 +90,7 @@ pub struct Wallets {
     pub counts: Counts,
     pub polling: Polling,
     pub leg_ends: Vec<LegEnd>,
+    pub stock: Option<Stock>,
     signer: Arc<Signer>,
     /// Network threads sign. Each reports a hash here before any node can have heard of it.
     signed: (mpsc::Sender<Signed>, mpsc::Receiver<Signed>),
@@ -123,6 +127,7 @@ impl Wallets {
             counts: Counts::default(),
             polling: Polling::new(rng, clock.now()),
             leg_ends: Vec::new(),
+            stock: None,
             signer: Arc::default(),
             signed: mpsc::channel(),
             nonces: Nonces::new(&history.nonces),
@@ -158,12 +163,30 @@ impl Wallets {
             in_doubt: false,
             refusing: None,
         });
-        self.tracked.push(Tracked { resend, open: true, claims: true, ..Default::default() });
+        let is_stock = self.stock.as_mut().is_some_and(|stock| stock.takes(payment));
+        self.tracked.push(Tracked {
+            resend,
+            is_stock,
+            open: true,
+            claims: true,
+            ..Default::default()
+        });
         self.counts.open += 1;
         if scheduled <= now {
-            self.sends.push(id, None);
+            self.send(history, id, now);
         } else {
             self.timers.set(scheduled, Task::Send(id));
+        }
+    }
+
+    fn send(&mut self, history: &mut History, id: TxId, now: Time) {
+        match self.stock.as_mut().filter(|_| self.tracked[id as usize].is_stock) {
+            Some(stock) => {
+                history.txs[id as usize].sent = Some(now);
+                history.stock_payments_begun += 1;
+                stock.pay(history, id, self.signed.0.clone());
+            }
+            None => self.sends.push(id, None),
         }
     }
 
@@ -230,6 +253,7 @@ impl Wallets {
     pub fn receive(&mut self, history: &mut History, now: Time) {
         let mut sends = Vec::new();
         self.sends.receive(|heard| sends.push(heard));
+        self.receive_stock(history, now, &mut sends);
         self.learn_hashes(history);
         for heard in sends {
             match heard {
@@ -250,7 +274,25 @@ impl Wallets {
         });
         self.receive_statuses(history);
         while let Some(tasks) = self.timers.due(now) {
-            tasks.into_iter().for_each(|task| self.run(task));
+            tasks.into_iter().for_each(|task| self.run(history, task, now));
+        }
+    }
+
+    /// A stock wallet never repeats a send, so the generator settles those that got no definite answer.
+    fn receive_stock(&mut self, history: &mut History, now: Time, sends: &mut Vec<Heard<B256>>) {
+        let Some(stock) = &mut self.stock else { return };
+        stock.read(history, now);
+        for StockSend { tx: call, node, at, answer } in stock.receive(history) {
+            let result = match answer {
+                Ok(hash) => Ok(hash),
+                Err(Failure::Rpc(error)) if self.sends.is_definite(&error) => Err(error),
+                Err(failure) => {
+                    self.sends.push(call, Some(node));
+                    sends.push(Heard::Nothing { call, doubt: !matches!(failure, Failure::Unsent) });
+                    continue;
+                }
+            };
+            sends.push(Heard::Answer { call, node, asked: at, at, result });
         }
     }
 
@@ -277,9 +319,9 @@ impl Wallets {
         }
     }
 
-    fn run(&mut self, task: Task) {
+    fn run(&mut self, history: &mut History, task: Task, now: Time) {
         match task {
-            Task::Send(tx) => self.sends.push(tx, None),
+            Task::Send(tx) => self.send(history, tx, now),
             Task::Resend { tx, node } => self.resends.push(tx, Some(node.into())),
         }
     }
@@ -351,6 +393,13 @@ impl Wallets {
 
     fn find(&self, history: &History, hash: &TxHash) -> Option<TxId> {
         self.by_hash.find(bucket(hash), |&id| history.tx(id).hash == *hash).copied()
+    }
+
+    pub fn ran(&mut self, history: &mut History, hash: &TxHash, result: FirstResult) {
+        self.learn_hashes(history);
+        if let Some(id) = self.find(history, hash) {
+            history.results.entry(id).or_insert(result);
+        }
     }
 
     pub fn refusing(&mut self, history: &mut History, seen: Time, refusal: &Refusal) {

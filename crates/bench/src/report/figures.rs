@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use alloy_primitives::map::HashSet;
+use alloy_primitives::map::{HashMap, HashSet};
 use kestrel_protocol::TxHash;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -16,6 +16,7 @@ use super::{
     refusals::{self, Class, Refusal},
     spread::worst_window,
     stages::{self, Stage},
+    stock::WalletFigures,
 };
 use crate::{
     check::Violation,
@@ -63,6 +64,7 @@ pub struct Report {
     pub invalid: Vec<String>,
     pub caveats: Vec<String>,
     pub floor_s: f64,
+    pub wallets: WalletFigures,
     #[serde(flatten)]
     pub run: Figures,
     pub phases: Vec<Figures>,
@@ -108,6 +110,7 @@ pub struct Figures {
     /// From the start of the phase or run.
     pub worst_window_start_s: usize,
     pub accept_p99_s: f64,
+    pub result_p99_s: f64,
     pub refusing_p99_s: f64,
     pub edit_answer_p99_s: f64,
     pub revoke_p99_s: f64,
@@ -118,6 +121,8 @@ pub struct Figures {
     /// The calls that were deferred, and their wallets' later transactions that waited with them.
     pub deferred: Spread,
     pub accept: Spread,
+    /// For a sample of the wallets.
+    pub result: Spread,
     pub refusing: Spread,
     pub refusals: BTreeMap<Class, RefusalFigures>,
     pub edits: EditFigures,
@@ -138,6 +143,8 @@ struct Facts<'a> {
     completions: Vec<Option<Time>>,
     refusals: Vec<Refusal>,
     deferred: HashSet<TxHash>,
+    /// For each transaction of a stock wallet, when that got its receipt.
+    receipts: HashMap<TxHash, Time>,
 }
 
 impl Report {
@@ -151,7 +158,10 @@ impl Report {
         let refusals = refusals::classify(history, &fates, &completions);
         let deferred = history.overtaken().into_iter().filter(|it| it.excuse == Some(Excuse::Call));
         let deferred = deferred.map(|it| history.tx(it.tx).hash).collect();
-        let facts = Facts { history, workload, fates, completions, refusals, deferred };
+        let receipts = history.stock_payments.iter();
+        let receipts =
+            receipts.filter_map(|it| Some((history.tx(it.tx).hash, it.receipt?.0))).collect();
+        let facts = Facts { history, workload, fates, completions, refusals, deferred, receipts };
 
         // A shuffled batch may run just past the last phase, and counts in it.
         let mut spans = vec![(zero..Time::MAX, workload.duration())];
@@ -178,6 +188,7 @@ impl Report {
         Self {
             version: FORMAT_VERSION,
             floor_s: workload.floor().as_secs_f64(),
+            wallets: WalletFigures::new(workload, history),
             run,
             proofs_per_block: usage.proofs_started as f64 / blocks_committed.max(1) as f64,
             max_commit_gap_s: commits::longest_gap(&commits).as_secs_f64(),
@@ -237,6 +248,12 @@ impl Facts<'_> {
         let accept: Spread =
             accepted.filter(|(at, _)| *at < Time::MAX).map(|(at, from)| at - from).collect();
 
+        let results =
+            self.history.results.iter().map(|(tx, it)| (self.history.tx(*tx).scheduled, it));
+        let result: Spread = results
+            .filter(|(from, _)| sent.contains(from))
+            .map(|(from, it)| it.seen - from)
+            .collect();
         let (refusing, refusals) = self.refusals_of(sent);
         let edits = EditFigures::new(self.history, &self.completions, sent);
 
@@ -261,6 +278,7 @@ impl Facts<'_> {
             p99_s: all.p99_s,
             max_s: all.max_s,
             accept_p99_s: accept.p99_s,
+            result_p99_s: result.p99_s,
             refusing_p99_s: refusing.p99_s,
             edit_answer_p99_s: edits.answered.p99_s,
             revoke_p99_s: edits.revocations.p99_s,
@@ -273,6 +291,7 @@ impl Facts<'_> {
             calls: spread(&is_call),
             deferred: spread(&is_deferred),
             accept,
+            result,
             refusing,
             refusals,
             edits,
@@ -306,10 +325,12 @@ impl Facts<'_> {
         count as f64 / (last.seen - first.seen).as_secs_f64().max(1e-3)
     }
 
-    /// From the scheduled send to final, for a finalized transaction.
+    /// From the scheduled send to final, for a finalized transaction. A stock wallet knows that only
+    /// from its receipt.
     fn wait(&self, tx: &Tx, fate: &Fate) -> Option<Duration> {
         let Fate::Finalized { block, .. } = *fate else { return None };
-        Some(self.history.blocks[block as usize].seen - tx.scheduled)
+        let seen = self.receipts.get(&tx.hash).unwrap_or(&self.history.blocks[block as usize].seen);
+        Some(*seen - tx.scheduled)
     }
 
     fn refusal_figures<'r>(&self, refusals: impl Iterator<Item = &'r Refusal>) -> RefusalFigures {

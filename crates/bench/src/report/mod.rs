@@ -7,6 +7,7 @@ mod figures;
 mod refusals;
 mod spread;
 mod stages;
+mod stock;
 mod text;
 
 pub use figures::{Conditions, Figures, Report};

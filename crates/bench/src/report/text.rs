@@ -31,8 +31,10 @@ impl Report {
             "{offered} offered, {accepted} accepted, {finalized} finalized, {refused} refused, \
              {not_accepted} turned away, {open} open"
         )?;
+        writeln!(f, "{}", self.wallets)?;
         heading(f, "From the scheduled send")?;
         row(f, "to accepted", &self.run.accept)?;
+        row(f, "to `result`, of a sample", &self.run.result)?;
         row(f, "to final", &Spread { count: finalized, p50_s, p99_s, max_s, mean_s: 0.0 })?;
         row(f, "to final, legs only", &self.run.legs)?;
         if self.run.calls.count > 0 {
@@ -41,6 +43,11 @@ impl Report {
             row(f, "to final, deferred", &self.run.deferred)?;
         }
         row(f, "to `refusing`, bad legs", &self.run.refusing)?;
+        if self.wallets.balance_reads.count + self.wallets.receipt_reads.count > 0 {
+            heading(f, "Reads")?;
+            row(f, "of balances", &self.wallets.balance_reads)?;
+            row(f, "of receipts", &self.wallets.receipt_reads)?;
+        }
         if self.wait_breakdown.iter().any(|stage| stage.time.count > 0) {
             heading(f, "Where the wait goes")?;
             self.wait_breakdown.iter().try_for_each(|stage| row(f, stage.stage, &stage.time))?;

@@ -120,6 +120,9 @@ pub struct Load {
     pub shuffle_share: f64,
     pub resend_share: f64,
     pub polls_per_s: f64,
+    pub stock_share: f64,
+    pub balance_reads_per_s: f64,
+    pub receipt_reads_per_s: f64,
     pub edits_per_s: f64,
     pub edit_mix: Weights<EditKind>,
     pub aim_share: f64,
@@ -145,6 +148,9 @@ impl Default for Load {
             shuffle_share: 0.1,
             resend_share: 0.0,
             polls_per_s: 0.1,
+            stock_share: 0.0,
+            balance_reads_per_s: 0.0,
+            receipt_reads_per_s: 0.0,
             edits_per_s: 3000.0,
             edit_mix: Weights::new(&[20.0, 25.0, 13.0, 21.0, 3.0, 18.0]),
             aim_share: 0.0,
@@ -154,6 +160,10 @@ impl Default for Load {
 }
 
 impl Load {
+    pub fn has_stock_clients(&self) -> bool {
+        self.stock_share + self.balance_reads_per_s + self.receipt_reads_per_s > 0.0
+    }
+
     /// This load with the keys that `keys` sets.
     pub(super) fn overridden(&self, keys: &mut Section, banks: u32) -> Parsed<Self> {
         let blamed = if keys.has("erc20_share") { "erc20_share" } else { "leg_share" };
@@ -175,6 +185,9 @@ impl Load {
             shuffle_share: keys.get("shuffle_share", SHARE, self.shuffle_share)?,
             resend_share: keys.get("resend_share", SHARE, self.resend_share)?,
             polls_per_s: keys.get("polls_per_s", Number(0.0..=1000.0), self.polls_per_s)?,
+            stock_share: keys.get("stock_share", SHARE, self.stock_share)?,
+            balance_reads_per_s: keys.get("balance_reads_per_s", RATE, self.balance_reads_per_s)?,
+            receipt_reads_per_s: keys.get("receipt_reads_per_s", RATE, self.receipt_reads_per_s)?,
             edits_per_s: keys.get("edits_per_s", RATE, self.edits_per_s)?,
             edit_mix: Weights::read(keys, "edit_mix", &self.edit_mix)?,
             aim_share: keys.get("aim_share", SHARE, self.aim_share)?,

@@ -5,6 +5,7 @@ mod load;
 mod maintenance;
 mod plan;
 mod section;
+mod stock;
 #[cfg(test)]
 mod tests;
 
@@ -12,3 +13,4 @@ pub use fault::{Action, Fault, Pick};
 pub use load::{BadLeg, BurstKind, CallKind, EditKind, Load, SHUFFLE_SPREAD, Weights};
 pub use maintenance::{Maintenance, Task, Turns};
 pub use plan::{HeavyFlood, Phase, Population, System, Workload, WorkloadError};
+pub use stock::{StockClientKind, StockWallets};

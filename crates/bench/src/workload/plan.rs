@@ -9,7 +9,7 @@ use std::{
 use toml::Value;
 
 use super::{
-    BurstKind, Fault, Load, Maintenance,
+    BurstKind, Fault, Load, Maintenance, StockWallets,
     section::{
         ANY_TIME, Flag, Integer, KeyError, Kind, List, Name, Parsed, Range, SOME_TIME, Section,
         ZIPF,
@@ -37,6 +37,7 @@ pub struct Workload {
     pub drain: Duration,
     pub system: System,
     pub population: Population,
+    pub stock: StockWallets,
     /// At least one.
     pub phases: Vec<Phase>,
     pub faults: Vec<Fault>,
@@ -171,6 +172,7 @@ impl Workload {
             seed: keys.get("seed", Seed, 1)?,
             drain: keys.get("drain_s", ANY_TIME, Duration::from_secs(60))?,
             system: System::read(keys.table("system")?)?,
+            stock: StockWallets::read(keys.table("stock")?)?,
             phases: phases.collect::<Parsed<_>>()?,
             faults: keys
                 .tables("fault")?

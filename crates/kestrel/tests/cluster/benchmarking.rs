@@ -29,8 +29,48 @@ erc20_share = 0.2
 contract_share = 0.3
 ";
 
+const STOCK: &str = "
+system = { block_interval_s = 0.5, proof_s = [0.5, 1], confirmers = 1 }
+population = { wallets = 1000, allocations = 100 }
+
+[[phase]]
+duration_s = 4
+tx_per_s = 40
+edits_per_s = 20
+leg_share = 0.3
+stock_share = 0.5
+balance_reads_per_s = 20
+receipt_reads_per_s = 20
+";
+
 fn report_in(dir: &Path) -> Value {
     serde_json::from_slice(&std::fs::read(dir.join("report.json")).unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn stock_wallets_and_readers_are_checked_while_an_rpc_node_is_killed() {
+    let _permit = permit().await;
+    for (client, sharing, fewest_calls) in [("viem", 1, 3.0), ("viem_sync", 20, 2.0)] {
+        let workload = STOCK.to_owned()
+            + &format!("[stock]\nclient = '{client}'\nwallets_per_connection = {sharing}\n")
+            + "[[fault]]\nat_s = 2\nrole = 'rpc'\nfor_s = 1\n";
+        let home = tempfile::tempdir().unwrap();
+        std::fs::write(home.path().join("w.toml"), workload).unwrap();
+        let args =
+            "bench w.toml --base-port 0 --ledgers 1 --logs 1 --verifiers 1 --json report.json";
+        kestrel(home.path(), &args.split(' ').collect::<Vec<_>>()).await.succeeded();
+
+        let report = report_in(home.path());
+        let wallets = &report["wallets"];
+        assert_eq!((&report["violations"], &wallets["client"]), (&json!([]), &json!(client)));
+        let counts = ["/stock", "/batched", "/balanceReads/count", "/receiptReads/count"];
+        assert!(
+            counts.iter().all(|it| wallets.pointer(it).unwrap().as_u64() > Some(0)),
+            "{wallets}"
+        );
+        // A payment whose send fails or is turned away makes fewer.
+        assert!(wallets["callsPerPayment"].as_f64().unwrap() > fewest_calls - 1.0, "{wallets}");
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,221 @@
+//! What a load balancer does for stock wallets: it checks each rpc node's `/ready`, and gives a
+//! request to one that passes. It runs inside the generator, so that it adds no hop of its own.
+
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::Context;
+use futures::future::join_all;
+use http::{Request, Response, Uri};
+use hyper::{
+    body::Incoming,
+    client::conn::{http1, http2},
+};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use parking_lot::Mutex;
+use reqwest::Url;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpSocket,
+    time::{sleep, timeout},
+};
+use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
+
+use super::Api;
+
+const CHECK_GAP: Duration = Duration::from_secs(1);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Balancer {
+    nodes: Vec<Node>,
+    /// With more than one, wallets share connections over HTTP/2.
+    wallets_per_connection: usize,
+    http: reqwest::Client,
+    turn: AtomicUsize,
+    connections: AtomicU32,
+}
+
+struct Node {
+    url: Url,
+    address: SocketAddr,
+    tls: Option<(TlsConnector, ServerName<'static>)>,
+    is_ready: AtomicBool,
+    /// Free places on open connections.
+    spare: Mutex<Vec<Sender>>,
+    /// Those who would share a connection wait for one to open, and do not each open another.
+    opening: tokio::sync::Mutex<()>,
+}
+
+enum Sender {
+    Own(http1::SendRequest<String>),
+    Shared(http2::SendRequest<String>),
+}
+
+/// One client's place on a connection. It has one request at a time.
+pub struct Place {
+    node: usize,
+    sender: Sender,
+}
+
+impl Balancer {
+    pub fn new(api: &Api, wallets_per_connection: usize) -> anyhow::Result<Self> {
+        let node = |text: &String| {
+            let url = Url::parse(text)?;
+            let address = *url.socket_addrs(|| None)?.first().context("it has no address")?;
+            let name = url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_owned();
+            let name = ServerName::try_from(name)?;
+            let tls = (url.scheme() == "https").then(|| (Arc::new(api.tls.clone()).into(), name));
+            let (spare, opening) = Default::default();
+            anyhow::Ok(Node { url, address, tls, is_ready: true.into(), spare, opening })
+        };
+        let nodes = api.cluster.rpc.iter().map(|url| node(url).with_context(|| url.clone()));
+        let (nodes, http) = (nodes.collect::<anyhow::Result<_>>()?, api.http.clone());
+        Ok(Self { nodes, wallets_per_connection, http, turn: 0.into(), connections: 0.into() })
+    }
+
+    /// One failed check takes a node out, and one that passes puts it back.
+    pub async fn check_health(self: Arc<Self>) {
+        let watch = async |node: &Node| {
+            let url = node.url.join("/ready").expect("it is a path");
+            loop {
+                let reply = self.http.get(url.clone()).timeout(CHECK_TIMEOUT).send().await;
+                node.is_ready.store(reply.is_ok_and(|it| it.status().is_success()), Relaxed);
+                sleep(CHECK_GAP).await;
+            }
+        };
+        join_all(Vec::from_iter(self.nodes.iter().map(&watch))).await;
+    }
+
+    /// As is usual, every node is tried while none is ready.
+    fn may_use(&self, node: usize) -> bool {
+        let is_ready = |node: &Node| node.is_ready.load(Relaxed);
+        is_ready(&self.nodes[node]) || !self.nodes.iter().any(is_ready)
+    }
+
+    /// Keeps `place` if it is still good, and otherwise finds one at the next node that lets it in.
+    /// A client that `reuses` takes a connection that another has left.
+    pub async fn place(&self, place: Option<Place>, reuses: bool) -> io::Result<Place> {
+        if let Some(place) = place.filter(|it| self.may_use(it.node) && !it.sender.is_closed()) {
+            return Ok(place);
+        }
+        let mut usable = Vec::from_iter((0..self.nodes.len()).filter(|node| self.may_use(*node)));
+        let turn = self.turn.fetch_add(1, Relaxed) % usable.len().max(1);
+        usable.rotate_left(turn);
+        let mut failure = io::ErrorKind::NotConnected.into();
+        for node in usable {
+            match timeout(CONNECT_TIMEOUT, self.sender(&self.nodes[node], reuses)).await {
+                Ok(Ok(sender)) => return Ok(Place { node, sender }),
+                Ok(Err(error)) => failure = error,
+                Err(late) => failure = late.into(),
+            }
+        }
+        Err(failure)
+    }
+
+    /// Takes back a place whose client has done.
+    pub fn leave(&self, place: Place, reuses: bool) {
+        if reuses || place.is_shared() {
+            self.nodes[place.node].spare.lock().push(place.sender);
+        }
+    }
+
+    async fn sender(&self, node: &Node, reuses: bool) -> io::Result<Sender> {
+        let is_shared = self.wallets_per_connection > 1;
+        let spare = || std::iter::from_fn(|| node.spare.lock().pop()).find(|it| !it.is_closed());
+        if let Some(sender) = (reuses || is_shared).then(spare).flatten() {
+            return Ok(sender);
+        }
+        if !is_shared {
+            return Box::pin(self.connect(node)).await;
+        }
+        let _turn = node.opening.lock().await;
+        match spare() {
+            Some(sender) => Ok(sender),
+            None => Box::pin(self.connect(node)).await,
+        }
+    }
+
+    async fn connect(&self, node: &Node) -> io::Result<Sender> {
+        let socket =
+            if node.address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        // A node shares itself out by address, and real wallets have many.
+        if node.address.is_ipv4() && node.address.ip().is_loopback() && cfg!(target_os = "linux") {
+            let [.., high, low] = self.connections.fetch_add(1, Relaxed).to_be_bytes();
+            socket.bind((Ipv4Addr::new(127, 1, high, low), 0).into())?;
+        }
+        socket.set_nodelay(true)?;
+        let stream = socket.connect(node.address).await?;
+        match &node.tls {
+            Some((tls, name)) => self.speak(node, tls.connect(name.clone(), stream).await?).await,
+            None => self.speak(node, stream).await,
+        }
+        .map_err(io::Error::other)
+    }
+
+    async fn speak(
+        &self,
+        node: &Node,
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    ) -> hyper::Result<Sender> {
+        if self.wallets_per_connection == 1 {
+            let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+            tokio::spawn(connection);
+            return Ok(Sender::Own(sender));
+        }
+        let (sender, connection) =
+            http2::handshake(TokioExecutor::new(), TokioIo::new(stream)).await?;
+        tokio::spawn(connection);
+        let others = (1..self.wallets_per_connection).map(|_| Sender::Shared(sender.clone()));
+        node.spare.lock().extend(others);
+        Ok(Sender::Shared(sender))
+    }
+
+    pub async fn post(
+        &self,
+        place: &mut Place,
+        path: &'static str,
+        body: String,
+    ) -> hyper::Result<Response<Incoming>> {
+        let url = &self.nodes[place.node].url;
+        let request = Request::post(path).header("content-type", "application/json");
+        match &mut place.sender {
+            Sender::Own(sender) => {
+                sender.ready().await?;
+                let request = request.header("host", url.authority()).body(body);
+                sender.send_request(request.expect("its parts are valid")).await
+            }
+            Sender::Shared(sender) => {
+                let uri = Uri::builder().scheme(url.scheme()).authority(url.authority());
+                let request = request.uri(uri.path_and_query(path).build().expect("it is a URL"));
+                sender.send_request(request.body(body).expect("its parts are valid")).await
+            }
+        }
+    }
+}
+
+impl Place {
+    pub fn node(&self) -> usize {
+        self.node
+    }
+
+    pub fn is_shared(&self) -> bool {
+        matches!(self.sender, Sender::Shared(_))
+    }
+}
+
+impl Sender {
+    fn is_closed(&self) -> bool {
+        match self {
+            Self::Own(sender) => sender.is_closed(),
+            Self::Shared(sender) => sender.is_closed(),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Which kind of wallet a run used, and what its stock clients saw.
+
+use std::fmt::{self, Display, Formatter};
+
+use serde::Serialize;
+
+use super::Spread;
+use crate::{
+    history::{Found, History, Traffic},
+    workload::{StockWallets, Workload},
+};
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct WalletFigures {
+    /// Transactions that the generator sent in its own batches.
+    pub batched: usize,
+    /// Those that stock wallets sent.
+    pub stock: usize,
+    #[serde(flatten)]
+    pub kind: StockWallets,
+    pub calls_per_payment: f64,
+    pub bytes_per_payment: f64,
+    /// Of stock wallets and readers together.
+    pub failed_calls: usize,
+    pub balance_reads: Spread,
+    pub receipt_reads: Spread,
+}
+
+impl WalletFigures {
+    pub fn new(workload: &Workload, history: &History) -> Self {
+        let total = |part: fn(&Traffic) -> u64| -> u64 {
+            history.stock_payments.iter().map(|payment| part(&payment.traffic)).sum()
+        };
+        let mean = |part| total(part) as f64 / history.stock_payments.len().max(1) as f64;
+        let reads = |are_of_balances: bool| {
+            let reads = history.reads.iter();
+            let wanted =
+                reads.filter(|it| matches!(it.found, Found::Balance(..)) == are_of_balances);
+            wanted.map(|read| read.answered - read.scheduled).collect()
+        };
+        Self {
+            batched: history.txs.len() - history.stock_payments_begun,
+            stock: history.stock_payments_begun,
+            kind: workload.stock,
+            calls_per_payment: mean(|it| it.calls.into()),
+            bytes_per_payment: mean(|it| it.bytes),
+            failed_calls: total(|it| it.failed_calls.into()) as usize + history.failed_reads,
+            balance_reads: reads(true),
+            receipt_reads: reads(false),
+        }
+    }
+}
+
+impl Display for WalletFigures {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "Wallets: {} transactions in the generator's own batches", self.batched)?;
+        if self.stock > 0 {
+            let StockWallets { client, wallets_per_connection } = self.kind;
+            write!(
+                f,
+                ", and {} from stock wallets ({client}, {wallets_per_connection} to a connection) \
+                 at {:.1} calls and {:.1} kB each",
+                self.stock,
+                self.calls_per_payment,
+                self.bytes_per_payment / 1e3,
+            )?;
+        }
+        if self.failed_calls > 0 {
+            write!(f, "; {} calls of stock clients failed", self.failed_calls)?;
+        }
+        Ok(())
+    }
+}
