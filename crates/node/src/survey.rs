@@ -228,7 +228,7 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
         return missing;
     }
     if of(Role::Ledger).any(|node| node.leads() && node.details.contains_key("closedForReview")) {
-        let review = "the operator to review the restored tokens and freezes, and then to run \
+        let review = "the operator to review the restored cash, banks, days, tokens and freezes, and then to run \
                       `kestrel operator reopen`";
         missing.push(review.into());
     }

@@ -56,7 +56,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Outcome::New(identity) => println!("Started the chain as {identity}."),
         Outcome::Restored(identity) => println!(
-            "Started the restored chain as {identity}.\nBanks and legs wait until you have reviewed tokens and freezes, and run `kestrel operator reopen`."
+            "Started the restored chain as {identity}.\nBanks and legs wait until you have reviewed tokens and freezes, redone every lost pay-in, pay-out, admission, retirement and close of a day, and run `kestrel operator reopen`."
         ),
     }
     Ok(())

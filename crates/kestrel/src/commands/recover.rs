@@ -26,8 +26,9 @@ use crate::{
 const RESUME_LIMIT: Duration = Duration::from_secs(120);
 /// How long a stopped log replica's order waits for Harrowgate, which may be electing a leader.
 const TELL_LIMIT: Duration = Duration::from_secs(15);
-const REVIEW: &str = "After a forced recovery, Harrowgate is closed to banks and legs. Redo any token rotation, \
-    freeze or change of confirmers that was lost, and then run `kestrel operator reopen`.";
+const REVIEW: &str = "After a forced recovery, Harrowgate is closed to banks and legs. Redo any pay-in, \
+    pay-out, admission, retirement, close of a day, token rotation, freeze or change of confirmers that was lost, \
+    and then run `kestrel operator reopen`.";
 const POLL: Duration = Duration::from_millis(200);
 
 /// The epochs to replace, if the operator has given `--force`.

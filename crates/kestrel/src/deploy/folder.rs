@@ -41,7 +41,7 @@ use super::{
 
 const SECRETS: &str = "secrets.json";
 const GENESIS: &str = "genesis.json";
-const TOPOLOGY: &str = "topology.json";
+pub(super) const TOPOLOGY: &str = "topology.json";
 const OPERATOR_KEYS: &str = "operator.keys.json";
 const FIRST_OPERATOR: &str = "operator";
 
@@ -277,8 +277,12 @@ impl Folder {
     }
 
     pub(super) fn read_chain(&self) -> anyhow::Result<(ChainSecrets, Genesis)> {
-        let secrets = files::read_versioned(&self.path.join(SECRETS), ChainSecrets::VERSION)?;
-        Ok((secrets, files::read_genesis(&self.path.join(GENESIS))?))
+        Self::chain_in(&self.path)
+    }
+
+    pub(super) fn chain_in(path: &Path) -> anyhow::Result<(ChainSecrets, Genesis)> {
+        let secrets = files::read_versioned(&path.join(SECRETS), ChainSecrets::VERSION)?;
+        Ok((secrets, files::read_genesis(&path.join(GENESIS))?))
     }
 
     fn create_chain(

@@ -1,5 +1,6 @@
 //! Writing a cluster's files.
 
+mod appointment;
 pub mod archive_url;
 mod banks;
 pub mod bootstrap;

@@ -103,7 +103,36 @@ async fn on_a_deployment_cash_moves_in_and_out_only_with_the_second_officer() {
         run(&format!("operator {line} --token-file second")).await.failed_naming(&["forbidden"]);
     }
     assert!(ok("operator updates").await.contains("by=approver"));
+
+    // The approver loses its token, and then the operator does.
+    let appoint = "operator appoint approver --new-token-file third --secrets";
+    run(&format!("{appoint} all")).await.failed_naming(&["--secrets", "secrets.json"]);
+    ok(&format!("{appoint} deployment")).await;
+    run("operator requests --token-file second").await.failed_naming(&["unauthenticated"]);
+    let asked = ok("operator rotate-token elm --new-token-file taken").await;
+    assert_eq!(free().await, "7.5");
+    ok(&format!("operator approve {} --token-file third", field(&asked, "id"))).await;
+    run("bank --token-file elm balance").await.failed_naming(&["unauthenticated"]);
+    ok("bank --token-file taken add-read-token auditor --new-token-file auditor").await;
+    assert_eq!(field(&ok("bank --token-file auditor balance").await, "free"), "7.5");
+    run("bank --token-file auditor transfer 1 --to bank-01").await.failed_naming(&["only read"]);
     ok("audit").await;
+    ok("operator appoint operator --new-token-file first --secrets deployment --token-file third")
+        .await;
+    let acts = ok("operator acts --token-file first").await;
+    let last = acts
+        .lines()
+        .rev()
+        .take(5)
+        .map(|line| Vec::from_iter(line.split_whitespace())[2..4].join(" "));
+    let expected = [
+        "approver appointOfficer",
+        "elm addReadToken",
+        "approver approve",
+        "operator rotateToken",
+        "operator appointOfficer",
+    ];
+    assert_eq!(Vec::from_iter(last), expected);
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ use crate::rules::Party;
 
 impl Api {
     pub async fn activate(&self, credential: Credential, params: &Params<'_>) -> Answer {
-        self.admit(credential, |party| party == Party::Operator).await?;
+        self.admit_writer(credential, |party| party == Party::Operator).await?;
         let mut fields = Fields::new(params)?;
         let gone = fields.optional("gone", Fields::take)?.unwrap_or_default();
         fields.finish()?;

@@ -84,7 +84,9 @@ impl From<Error> for ErrorObjectOwned {
             Error::Refused(refusal) => {
                 let (code, field) = match refusal {
                     CommandError::Unauthenticated => (-32001, None),
-                    CommandError::Forbidden | CommandError::NotApprover => (-32003, None),
+                    CommandError::Forbidden
+                    | CommandError::NotApprover
+                    | CommandError::ReadOnly => (-32003, None),
                     CommandError::ClosedForReview => (-32005, None),
                     CommandError::CommandIdReused | CommandError::CommandExpired => {
                         (-32000, Some("commandId"))
@@ -104,7 +106,10 @@ impl From<Error> for ErrorObjectOwned {
                     | CommandError::DayTooFarAhead { .. }
                     | CommandError::DayNotClosed => (-32000, Some("day")),
                     CommandError::CurrencyFixed(_) => (-32000, Some("currency")),
-                    CommandError::RequestMissing => (-32000, Some("id")),
+                    CommandError::RequestMissing
+                    | CommandError::WithdrawalMissing
+                    | CommandError::AlreadyReturned => (-32000, Some("id")),
+                    CommandError::ReadTokenMissing => (-32000, Some("name")),
                     _ => (-32000, None),
                 };
                 (code, refusal.into(), field)

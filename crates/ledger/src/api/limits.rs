@@ -23,6 +23,7 @@ pub const UPDATES_PER_NOTIFICATION: usize = 500;
 /// Each is up to two entries, and an entry in camt up to 4 KB.
 pub const UPDATES_PER_STATEMENT_PAGE: usize = 4_096;
 pub const DAYS_PER_PAGE: usize = 1_000;
+pub const ACTS_PER_PAGE: usize = 1_000;
 pub const ALLOCATIONS_PER_PAGE: usize = 1_000;
 pub const ALLOCATIONS_PER_DEFAULT_PAGE: usize = 100;
 /// A listing returns early, with a cursor, after looking at this many updates.

@@ -24,24 +24,25 @@ const MOST_CANDIDATES: usize = 4_096;
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Side {
+pub enum Side {
     Owner,
     Recipient,
 }
 
 #[derive(Clone, Copy)]
-struct Query {
-    bank: BankId,
-    state: Option<State>,
-    side: Option<Side>,
-    after: u64,
-    limit: usize,
+pub struct Query {
+    pub bank: BankId,
+    pub of_deposits: bool,
+    pub state: Option<State>,
+    pub side: Option<Side>,
+    pub after: u64,
+    pub limit: usize,
 }
 
-struct Page {
-    found: Vec<Listed>,
+pub struct Page {
+    pub found: Vec<Listed>,
     /// The place after which more may follow.
-    cursor: Option<u64>,
+    pub cursor: Option<u64>,
 }
 
 impl Api {
@@ -54,7 +55,8 @@ impl Api {
             fields.limit(limits::ALLOCATIONS_PER_DEFAULT_PAGE, limits::ALLOCATIONS_PER_PAGE)?;
         fields.finish()?;
 
-        let (query, replica) = (Query { bank, state, side, after, limit }, self.replica.clone());
+        let query = Query { bank, of_deposits: false, state, side, after, limit };
+        let replica = self.replica.clone();
         let answer = self.history(move |tables, registry| {
             let Page { found, cursor } =
                 query.among_open(&replica).unwrap_or_else(|| query.in_statement(&replica, tables));
@@ -115,7 +117,7 @@ impl Query {
         Some(self.page(now, searched))
     }
 
-    fn in_statement(&self, replica: &Replica<Ledger>, tables: &dyn ReadTables) -> Page {
+    pub fn in_statement(&self, replica: &Replica<Ledger>, tables: &dyn ReadTables) -> Page {
         let (mut found, place) = self.search_statement(replica, tables);
         let searched = replica.read(|ledger, tables| {
             for (_, id, allocation) in found.iter_mut().filter(|(.., it)| !it.ended) {
@@ -127,7 +129,7 @@ impl Query {
             }
             let rest = rest.read(UPDATES_PER_READ, tables);
             found.extend(rest.iter().zip(1..).filter_map(|(update, count)| {
-                let id = created(update)?;
+                let id = self.created(update)?;
                 Some((place + count, id, ledger.allocation(id, tables)?))
             }));
             None
@@ -148,7 +150,7 @@ impl Query {
             let count = UPDATES_PER_READ.min((end - place) as usize);
             let updates = recent.read(count, tables);
             for update in &updates {
-                if let Some(id) = created(update) {
+                if let Some(id) = self.created(update) {
                     if wanted == self.limit || found.len() == MOST_CANDIDATES {
                         return (found, place);
                     }
@@ -165,11 +167,13 @@ impl Query {
         }
         (found, place)
     }
-}
 
-fn created(update: &Update) -> Option<B256> {
-    match (update.kind, &update.about) {
-        (Kind::Created, &About::Allocation { id, payee: Payee::Bank(_), .. }) => Some(id),
-        _ => None,
+    fn created(&self, update: &Update) -> Option<B256> {
+        match (update.kind, update.about.split_memo().0) {
+            (Kind::Created, &About::Allocation { id, payee, .. }) => {
+                ((payee == Payee::Backing) == self.of_deposits).then_some(id)
+            }
+            _ => None,
+        }
     }
 }

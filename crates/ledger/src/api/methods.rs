@@ -24,6 +24,9 @@ pub enum Read {
     ListRequests,
     GetStatement,
     ListDays,
+    ListDeposits,
+    ListReadTokens,
+    ListActs,
 }
 
 impl Read {
@@ -40,9 +43,11 @@ impl Read {
             | Self::GetUpdates
             | Self::GetStatement
             | Self::ListDays
+            | Self::ListDeposits
+            | Self::ListReadTokens
             | Self::ListAllocations => matches!(party, Party::Operator | Party::Bank(_)),
             Self::ListBanks | Self::ListBars => party == Party::Operator,
-            Self::ListRequests => party.is_officer(),
+            Self::ListRequests | Self::ListActs => party.is_officer(),
         }
     }
 }
@@ -74,6 +79,10 @@ pub enum Change {
     RotateOwnToken,
     CloseDay,
     SetCurrency,
+    AppointOfficer,
+    AddReadToken,
+    RemoveReadToken,
+    ReturnWithdrawal,
 }
 
 impl Change {
@@ -87,8 +96,13 @@ impl Change {
             | Self::RevokeAllocation
             | Self::CreateDeposit
             | Self::CancelDeposit
+            | Self::ReturnWithdrawal
             | Self::Transfer => matches!(party, Party::Bank(_)),
             Self::RotateOwnToken => matches!(party, Party::Bank(_) | Party::Approver),
+            Self::AddReadToken | Self::RemoveReadToken => {
+                matches!(party, Party::Bank(_) | Party::Operator)
+            }
+            Self::AppointOfficer => party.is_officer(),
             // The machine tells the operator why it cannot approve.
             Self::Approve | Self::CancelRequest => party.is_officer(),
             Self::FreezeBank

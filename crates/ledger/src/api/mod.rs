@@ -1,6 +1,9 @@
 //! Harrowgate's JSON-RPC, for banks, the operator and outside builders.
 
 mod activation;
+mod acts;
+mod commands;
+mod deposits;
 mod error;
 mod fields;
 mod limits;
@@ -10,6 +13,7 @@ mod reads;
 mod server;
 mod statements;
 mod subscription;
+mod update_views;
 mod views;
 mod writer;
 mod writes;

@@ -1,5 +1,6 @@
 //! The methods that change nothing. Each is linearizable, and shows a bank only its own business.
 
+use alloy_primitives::B256;
 use jsonrpsee::types::Params;
 use serde_json::json;
 use tokio::time::timeout;
@@ -10,22 +11,29 @@ use super::{
     limits,
     methods::Read,
     server::{Answer, Api, Credential},
+    update_views,
     views::{self, Quantity, render},
 };
 use crate::rules::{
-    BankId, CommandError, Ledger, Party, Payee, read_context, read_parties, read_settlement,
-    read_stand_ins, read_submission,
+    BankId, CommandError, Ledger, Party, Payee, Settlement, read_context, read_memo, read_parties,
+    read_return, read_settlement, read_stand_ins, read_submission,
 };
 
 impl Api {
     pub async fn read(&self, method: Read, credential: Credential, params: &Params<'_>) -> Answer {
         let party = self.admit(credential, |party| method.allows(party)).await?;
-        let answer = self.read_for(party, method, Fields::new(params)?).await;
+        let answer = self.read_for(party, credential, method, Fields::new(params)?).await;
         self.still_admits(credential, party)?;
         answer
     }
 
-    async fn read_for(&self, party: Party, method: Read, fields: Fields<'_>) -> Answer {
+    async fn read_for(
+        &self,
+        party: Party,
+        credential: Credential,
+        method: Read,
+        fields: Fields<'_>,
+    ) -> Answer {
         match method {
             Read::GetHead => self.summary(fields, |ledger| {
                 let head = ledger.heartbeat();
@@ -33,9 +41,16 @@ impl Api {
                 let generation = Quantity::from(head.generation);
                 json!({ "number": number, "hash": head.hash, "time": time, "generation": generation })
             }),
-            Read::GetParty => {
-                self.summary(fields, |ledger| json!({ "party": ledger.registry().name(party) }))
-            }
+            Read::GetParty => self.summary(fields, |ledger| {
+                let name = ledger.registry().name(party);
+                match ledger.authenticate_reader(credential.0) {
+                    Some(_) => json!({ "party": name, "readOnly": true }),
+                    None => json!({ "party": name }),
+                }
+            }),
+            Read::ListReadTokens => self.list_read_tokens(party, fields),
+            Read::ListActs => self.list_acts(fields).await,
+            Read::ListDeposits => self.list_deposits(party, fields).await,
             Read::GetConfirmers => self.get_confirmers(fields).await,
             Read::GetBacking => self.summary(fields, |ledger| {
                 let number = Quantity::from(ledger.record().number);
@@ -87,6 +102,11 @@ impl Api {
         self.summary(fields, |ledger| views::banks(ledger, has_positions))
     }
 
+    fn list_read_tokens(&self, caller: Party, mut fields: Fields) -> Answer {
+        let party = self.subject(caller, &mut fields)?;
+        self.summary(fields, |ledger| views::read_tokens(party, ledger))
+    }
+
     fn get_balance(&self, party: Party, mut fields: Fields) -> Answer {
         let bank = self.subject_bank(party, &mut fields)?;
         self.summary(fields, |ledger| views::balance(bank, ledger))
@@ -103,22 +123,31 @@ impl Api {
             } else {
                 CommandError::AllocationMissing
             })?;
-        Ok(views::allocation_or_deposit(id, &found, &self.registry()))
+        let memo = self.replica.read(|_, tables| read_memo(id, &found, tables));
+        Ok(views::allocation_or_deposit(id, &found, memo.as_ref(), &self.registry()))
     }
 
     async fn get_withdrawal(&self, party: Party, mut fields: Fields<'_>) -> Answer {
         let id = fields.hash("id")?;
         fields.finish()?;
+        let found = self.settlement(party, id).await?;
+        let mut view = found.and_then(|found| views::withdrawal(id, &found, &self.registry()));
+        let deposit = self.replica.read(|_, tables| read_return(id, tables));
+        if let Some((view, deposit)) = view.as_mut().zip(deposit) {
+            view["returnedBy"] = json!(deposit);
+        }
+        Ok(render(&view))
+    }
+
+    /// How the leg with this ID settled, if it has and `party` may know.
+    pub async fn settlement(&self, party: Party, id: B256) -> Result<Option<Settlement>, Error> {
         self.until_filed(|ledger| ledger.unfiled_block_of(id)).await?;
         let found = self.history(move |tables, _| match read_parties(id, tables) {
             // A stranger's `null` needs no row, and so no archive.
             Some((owner, payee)) if !may_see(party, owner, payee) => None,
             _ => read_settlement(id, tables),
         });
-        let found = found.await?;
-        let found = found.filter(|found| may_see(party, found.owner, found.payee));
-        let view = found.and_then(|found| views::withdrawal(id, &found, &self.registry()));
-        Ok(render(&view))
+        Ok(found.await?.filter(|found| may_see(party, found.owner, found.payee)))
     }
 
     /// Waits until the block that `needed` names, if it names one, can be read.
@@ -184,9 +213,9 @@ impl Api {
         let answer = self.history(move |view, registry| {
             let last = numbering.number(recent.last).into();
             let updates = recent.read(limit, view);
-            render(&views::UpdatePage {
+            render(&update_views::UpdatePage {
                 base: Some(numbering.base()).filter(|base| *base > 0).map(Into::into),
-                updates: views::updates(party, &numbering, after, &updates, registry),
+                updates: update_views::updates(party, &numbering, after, &updates, registry),
                 last,
             })
         });

@@ -45,6 +45,13 @@ pub type Answer = Result<Box<RawValue>, Error>;
 #[derive(Clone, Copy)]
 pub struct Credential(pub B256);
 
+/// Whose a token is.
+#[derive(Clone, Copy)]
+pub struct Holder {
+    pub party: Party,
+    pub may_write: bool,
+}
+
 /// What every method shares.
 pub struct Api {
     pub net: Net,
@@ -52,7 +59,7 @@ pub struct Api {
     pub genesis_config: Arc<GenesisConfig>,
     pub writer: Writer,
     /// Tokens that were valid a moment ago, and when.
-    recent_tokens: Mutex<B256Map<(Party, Instant)>>,
+    recent_tokens: Mutex<B256Map<(Holder, Instant)>>,
     /// A copy that saves most writes a wait for the machine, and when it was taken.
     recent_registry: Mutex<Option<(Arc<Registry>, Instant)>>,
     pub subscriptions: Budget,
@@ -176,7 +183,7 @@ impl Tokens for Api {
             let hash = hash.ok_or(Error::from(CommandError::Unauthenticated))?;
             let credential = Credential(hash.into());
             // Only a refusal needs this replica to be up to date.
-            if self.likely_party(credential).is_err() {
+            if self.likely_holder(credential).is_err() {
                 self.admit(credential, |_| true).await?;
             }
             Ok(hash)
@@ -186,24 +193,30 @@ impl Tokens for Api {
 }
 
 impl Api {
-    /// The token's party as this replica has it, which may be out of date.
-    pub fn party(&self, credential: Credential) -> Result<Party, Error> {
-        self.replica.read(|ledger, _| match ledger.authenticate(credential.0) {
-            Some(Party::Bank(_)) if ledger.is_closed() => Err(CommandError::ClosedForReview.into()),
-            party => party.ok_or(CommandError::Unauthenticated.into()),
+    /// The token's holder as this replica has it, which may be out of date.
+    fn holder(&self, Credential(hash): Credential) -> Result<Holder, Error> {
+        self.replica.read(|ledger, _| {
+            let writer = ledger.authenticate(hash);
+            match writer.or_else(|| ledger.authenticate_reader(hash)) {
+                None => Err(CommandError::Unauthenticated.into()),
+                Some(Party::Bank(_)) if ledger.is_closed() => {
+                    Err(CommandError::ClosedForReview.into())
+                }
+                Some(party) => Ok(Holder { party, may_write: writer.is_some() }),
+            }
         })
     }
 
-    /// As [`Api::party`], but it seldom waits for the machine. Only for sharing out the replica,
+    /// As [`Api::holder`], but it seldom waits for the machine. Only for sharing out the replica,
     /// and for writes, whose tokens are checked again before any answer.
-    pub fn likely_party(&self, credential: Credential) -> Result<Party, Error> {
+    pub fn likely_holder(&self, credential: Credential) -> Result<Holder, Error> {
         let recent = self.recent_tokens.lock().get(&credential.0).copied();
-        if let Some((party, _)) = recent.filter(|(_, seen)| seen.elapsed() < TOKEN_MEMORY) {
-            return Ok(party);
+        if let Some((holder, _)) = recent.filter(|(_, seen)| seen.elapsed() < TOKEN_MEMORY) {
+            return Ok(holder);
         }
-        let party = self.party(credential)?;
-        self.recent_tokens.lock().insert(credential.0, (party, Instant::now()));
-        Ok(party)
+        let holder = self.holder(credential)?;
+        self.recent_tokens.lock().insert(credential.0, (holder, Instant::now()));
+        Ok(holder)
     }
 
     /// The banks as this replica has them, which may be out of date.
@@ -229,14 +242,26 @@ impl Api {
         allows: impl Fn(Party) -> bool,
     ) -> Result<Party, Error> {
         self.replica.barrier().await?;
-        let party = self.party(credential)?;
+        let party = self.holder(credential)?.party;
         allows(party).then_some(party).ok_or(CommandError::Forbidden.into())
+    }
+
+    /// As [`Api::admit`], for a call that changes something.
+    pub async fn admit_writer(
+        &self,
+        credential: Credential,
+        allows: impl Fn(Party) -> bool,
+    ) -> Result<Party, Error> {
+        let party = self.admit(credential, allows).await?;
+        self.holder(credential)?.may_write.then_some(party).ok_or(CommandError::ReadOnly.into())
     }
 
     /// Checks a token again after a read. If it still stands here, all that the read saw came
     /// before its rotation, however long the read waited.
     pub fn still_admits(&self, credential: Credential, party: Party) -> Result<(), Error> {
-        (self.party(credential)? == party).then_some(()).ok_or(CommandError::Unauthenticated.into())
+        (self.holder(credential)?.party == party)
+            .then_some(())
+            .ok_or(CommandError::Unauthenticated.into())
     }
 
     /// The place of the update of `party` that `field` names, or 0.

@@ -202,6 +202,8 @@ struct EntryView<'a> {
     id: Option<B256>,
     allocation: Option<B256>,
     block_number: Option<Quantity>,
+    return_of: Option<B256>,
+    reason: Option<&'a str>,
 }
 
 impl<'a> From<&Entry<'a>> for EntryView<'a> {
@@ -221,6 +223,8 @@ impl<'a> From<&Entry<'a>> for EntryView<'a> {
             id: entry.id,
             allocation: entry.allocation,
             block_number: entry.block_number.map(Into::into),
+            return_of: entry.returned.map(|returned| returned.withdrawal),
+            reason: entry.returned.map(|returned| returned.reason.as_str()),
         }
     }
 }

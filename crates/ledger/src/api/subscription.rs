@@ -18,7 +18,8 @@ use super::{
     limits::UPDATES_PER_NOTIFICATION,
     methods::Read,
     server::{Api, Credential},
-    views::{self, render},
+    update_views,
+    views::render,
 };
 use crate::rules::{Party, Recent, Update};
 
@@ -99,7 +100,7 @@ impl Subscription {
                     turn = sink.turn().await;
                 }
                 let registry = api.registry();
-                let view = views::updates(*party, &numbering, place, &updates, &registry);
+                let view = update_views::updates(*party, &numbering, place, &updates, &registry);
                 sink.send(render(&view)).await;
                 drop(turn);
                 place += updates.len() as u64;

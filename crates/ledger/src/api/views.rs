@@ -1,18 +1,18 @@
 //! How the ledger's records look as JSON.
 
-use std::{borrow::Cow, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use alloy_primitives::{Address, B256};
 use kestrel_protocol::{
-    Leg, PaymentDetails, PublicKey, Submission,
+    Leg, PublicKey, Submission,
     mandates::{Mandates, StandIns},
 };
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json, value::RawValue};
 
 use crate::rules::{
-    About, Allocation, BankId, Bar, Closure, Kind, Ledger, LegFacts, Movement, Numbering, Party,
-    Payee, Registry, SettledLeg, Settlement, Stage, State, Update,
+    Allocation, BankId, Bar, Closure, Ledger, Memo, Movement, Party, Payee, Registry, Settlement,
+    Stage, State, Takeover, Waiting,
 };
 
 pub fn render(view: &impl Serialize) -> Box<RawValue> {
@@ -95,12 +95,27 @@ pub fn movement<'a>(
     }
 }
 
-fn sides<'a>(movement: &Movement, registry: &'a Registry) -> [Option<&'a str>; 2] {
+pub fn sides<'a>(movement: &Movement, registry: &'a Registry) -> [Option<&'a str>; 2] {
     [movement.payer(), movement.recipient()].map(|bank| Some(registry.name(Party::Bank(bank?))))
 }
 
+pub fn takeover(takeover: &Takeover, state: Stage, registry: &Registry) -> Value {
+    let (id, party, hash) =
+        (takeover.id, registry.name(Party::Bank(takeover.bank)), takeover.token_hash);
+    json!({ "id": id, "kind": "takeover", "party": party, "tokenHash": hash, "state": state })
+}
+
+pub fn read_tokens(party: Party, ledger: &Ledger) -> Value {
+    let tokens = BTreeMap::from_iter(ledger.readers_of(party)).into_iter();
+    let tokens = tokens.map(|(name, hash)| json!({ "name": name, "tokenHash": hash }));
+    json!({ "tokens": Vec::from_iter(tokens) })
+}
+
 pub fn requests(ledger: &Ledger) -> Value {
-    let view = |request| movement(request, Stage::Pending, ledger.registry());
+    let view = |request: &Waiting| match request {
+        Waiting::Movement(it) => json!(movement(it, Stage::Pending, ledger.registry())),
+        Waiting::Takeover(it) => takeover(it, Stage::Pending, ledger.registry()),
+    };
     json!({ "requests": Vec::from_iter(ledger.requests().iter().map(view)) })
 }
 
@@ -146,6 +161,7 @@ pub struct AllocationView<'a> {
     recipient: Option<&'a str>,
     drawer: Drawer,
     show_funds: Option<bool>,
+    refill: Option<bool>,
     amount: Quantity,
     held: Quantity,
     state: State,
@@ -182,6 +198,7 @@ pub fn allocation<'a>(
         recipient: recipient(allocation.payee, registry),
         drawer: allocation.drawer.address.map_or(Drawer::Any("any"), Drawer::Only),
         show_funds: allocation.drawer.sees_funds.then_some(true),
+        refill: allocation.drawer.refills.then_some(true),
         amount: Quantity(allocation.amount),
         held: Quantity(allocation.held),
         state,
@@ -205,12 +222,21 @@ struct DepositView<'a> {
     amount: Quantity,
     state: &'static str,
     closes_by: Option<Quantity>,
+    reference: Option<&'a str>,
+    return_of: Option<B256>,
+    reason: Option<&'a str>,
 }
 
-pub fn allocation_or_deposit(id: B256, found: &Allocation, registry: &Registry) -> Box<RawValue> {
+pub fn allocation_or_deposit(
+    id: B256,
+    found: &Allocation,
+    memo: Option<&Memo>,
+    registry: &Registry,
+) -> Box<RawValue> {
     if found.payee != Payee::Backing {
         return render(&allocation(id, found, registry));
     }
+    let returned = memo.and_then(Memo::returned);
     render(&DepositView {
         id,
         bank: registry.name(Party::Bank(found.owner)),
@@ -218,6 +244,9 @@ pub fn allocation_or_deposit(id: B256, found: &Allocation, registry: &Registry) 
         amount: Quantity(found.opening_amount),
         state: state_name(found.state(), found.payee),
         closes_by: closes_by(found),
+        reference: memo.and_then(Memo::reference),
+        return_of: returned.map(|returned| returned.withdrawal),
+        reason: returned.map(|returned| returned.reason.as_str()),
     })
 }
 
@@ -225,29 +254,19 @@ fn closes_by(allocation: &Allocation) -> Option<Quantity> {
     (allocation.state() == State::Closing).then_some(allocation.closes_by_ms.into())
 }
 
-fn recipient(payee: Payee, registry: &Registry) -> Option<&str> {
+pub fn recipient(payee: Payee, registry: &Registry) -> Option<&str> {
     match payee {
         Payee::Bank(bank) => Some(registry.name(Party::Bank(bank))),
         Payee::Backing => None,
     }
 }
 
-fn state_name(state: State, payee: Payee) -> &'static str {
+pub fn state_name(state: State, payee: Payee) -> &'static str {
     match (payee, state) {
         (Payee::Backing, State::Live) => "open",
         (Payee::Backing, State::Spent) => "claimed",
         (Payee::Backing, State::Revoked) => "cancelled",
         _ => state.into(),
-    }
-}
-
-fn kind_name(kind: Kind, payee: Payee) -> &'static str {
-    match (payee, kind) {
-        (Payee::Backing, Kind::Created) => "deposit_created",
-        (Payee::Backing, Kind::Closing) => "deposit_closing",
-        (Payee::Backing, Kind::Revoked) => "deposit_cancelled",
-        (Payee::Backing, Kind::Settled) => "deposit_claimed",
-        _ => kind.into(),
     }
 }
 
@@ -293,124 +312,4 @@ pub fn commit(submission: &Submission, leg_count: usize, is_whole: bool) -> Comm
         legs,
         submission: is_whole.then_some(submission),
     }
-}
-
-#[derive(Serialize)]
-pub struct UpdatePage<'a> {
-    pub updates: Vec<UpdateView<'a>>,
-    pub last: Quantity,
-    /// Once the numbers have jumped: the one after which they have no gaps.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub base: Option<Quantity>,
-}
-
-#[serde_with::skip_serializing_none]
-#[derive(Default, Serialize)]
-#[serde(rename_all = "camelCase")]
-pub struct UpdateView<'a> {
-    seq: Quantity,
-    time: Quantity,
-    kind: &'static str,
-    amount: Quantity,
-    free: Option<Quantity>,
-    allocated: Option<Quantity>,
-    backing: Option<Quantity>,
-    id: Option<B256>,
-    owner: Option<&'a str>,
-    recipient: Option<&'a str>,
-    state: Option<&'static str>,
-    remaining: Option<Quantity>,
-    leg: Option<B256>,
-    wallet: Option<Address>,
-    transaction: Option<B256>,
-    block_number: Option<Quantity>,
-    details: Option<Cow<'a, PaymentDetails>>,
-    requested: Option<Quantity>,
-    by: Option<&'a str>,
-    party: Option<&'a str>,
-    participant: Option<&'a str>,
-    builder: Option<&'a str>,
-    generation: Option<Quantity>,
-    previous: Option<Quantity>,
-    day: Option<String>,
-}
-
-/// `updates` are `party`'s, starting just past the place `after`.
-pub fn updates<'a>(
-    party: Party,
-    numbering: &Numbering,
-    after: u64,
-    updates: &'a [Update],
-    registry: &'a Registry,
-) -> Vec<UpdateView<'a>> {
-    let numbered = updates.iter().enumerate();
-    numbered
-        .map(|(index, each)| {
-            update(party, numbering.number(after + 1 + index as u64), each, registry)
-        })
-        .collect()
-}
-
-fn update<'a>(
-    party: Party,
-    seq: u64,
-    update: &'a Update,
-    registry: &'a Registry,
-) -> UpdateView<'a> {
-    let is_bank = matches!(party, Party::Bank(_));
-    let view = UpdateView {
-        seq: seq.into(),
-        time: update.time_ms.into(),
-        kind: update.kind.into(),
-        amount: Quantity(update.amount),
-        free: is_bank.then_some(Quantity(update.free)),
-        allocated: is_bank.then_some(Quantity(update.allocated)),
-        backing: (!is_bank).then_some(Quantity(update.free)),
-        // A bank that is admitted after a restore begins in that generation's range.
-        previous: (is_bank && update.kind == Kind::BankAdded && seq > 1).then_some(Quantity(0)),
-        ..UpdateView::default()
-    };
-    match update.about {
-        About::Allocation { id, owner, payee, state, remaining, ref leg } => UpdateView {
-            kind: kind_name(update.kind, payee),
-            id: Some(id),
-            owner: Some(registry.name(Party::Bank(owner))),
-            recipient: recipient(payee, registry),
-            state: Some(state_name(state, payee)),
-            remaining: Some(Quantity(remaining)),
-            ..settled_leg(leg, view)
-        },
-        About::Movement(ref movement, by) => {
-            let ([owner, recipient], terms) = (sides(movement, registry), &movement.terms);
-            let details = |reference| PaymentDetails { reference, beneficiary: String::new() };
-            UpdateView {
-                id: Some(movement.id),
-                owner,
-                recipient,
-                details: terms.reference.clone().map(details).map(Cow::Owned),
-                requested: (update.amount == 0).then_some(Quantity(terms.amount)),
-                by: Some(registry.name(by)),
-                ..view
-            }
-        }
-        About::Party(party) => UpdateView { party: Some(registry.name(party)), ..view },
-        About::Confirmer(ref name) => UpdateView { participant: Some(name), ..view },
-        About::Builder(ref name) => UpdateView { builder: Some(name), ..view },
-        About::Restore { generation, previous, block } => UpdateView {
-            generation: Some(generation.into()),
-            previous: Some(previous.into()),
-            block_number: Some(block.into()),
-            ..view
-        },
-        About::Day { date, block } => {
-            UpdateView { day: Some(date.to_string()), block_number: Some(block.into()), ..view }
-        }
-        About::Block(number) => UpdateView { block_number: Some(number.into()), ..view },
-    }
-}
-
-fn settled_leg<'a>(leg: &'a SettledLeg, view: UpdateView<'a>) -> UpdateView<'a> {
-    let Some(LegFacts { id, block_number, wallet, tx, details }) = leg.facts() else { return view };
-    let (block_number, details) = (Some(block_number.into()), details.map(Cow::Borrowed));
-    UpdateView { leg: Some(id), wallet, transaction: tx, block_number, details, ..view }
 }

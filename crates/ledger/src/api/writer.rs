@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     reader::Reader,
-    rules::{Action, Command, CommandError, Ledger, Outcome, Party, Screened, Write, Written},
+    rules::{Command, CommandError, Ledger, Outcome, Party, Screened, Write, Written},
 };
 
 /// A queued write applies within a second, unless the group has lost its quorum.
@@ -155,10 +155,8 @@ impl Room {
 
 /// Which writes would add to the live state of a bank that has its share.
 fn over_share(replica: &Replica<Ledger>, writes: &[Write], room: Room) -> Vec<bool> {
-    let creator = |write: &Write| match (write.party, &write.action) {
-        (Party::Bank(bank), Action::CreateAllocation { .. } | Action::CreateDeposit { .. }) => {
-            Some(bank)
-        }
+    let creator = |write: &Write| match write.party {
+        Party::Bank(bank) if write.action.opens_source() => Some(bank),
         _ => None,
     };
     if !writes.iter().any(|write| creator(write).is_some()) {

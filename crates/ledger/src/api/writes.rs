@@ -4,8 +4,7 @@ use jsonrpsee::types::Params;
 use kestrel_admission::leave_turn;
 use kestrel_net::blocking;
 use kestrel_protocol::{
-    PublicKey, Submission,
-    encoding::Extensible,
+    Submission,
     ledger::{Rejection, Verdict},
 };
 use serde_json::{json, value::RawValue};
@@ -14,16 +13,13 @@ use super::{
     error::Error,
     fields::Fields,
     methods::Change,
-    server::{Answer, Api, Credential},
+    server::{Answer, Api, Credential, Holder},
     views::{self, Quantity, render},
     writer::Answered,
 };
 use crate::{
     calls,
-    rules::{
-        Action, DayToClose, Done, Drawer, Edit, Expiry, NewBank, NewCurrency, NewToken, Outcome,
-        Party, Payment, Registry, Request, Retirement, Write,
-    },
+    rules::{Action, Done, Outcome, Party, Registry, Write},
 };
 
 impl Api {
@@ -34,16 +30,16 @@ impl Api {
         params: &Params<'_>,
     ) -> Answer {
         // Only a refusal needs this replica to be up to date.
-        let party = match self.likely_party(credential) {
-            Ok(party) if method.allows(party) => party,
-            _ => self.admit(credential, |party| method.allows(party)).await?,
+        let party = match self.likely_holder(credential) {
+            Ok(Holder { party, may_write: true }) if method.allows(party) => party,
+            _ => self.admit_writer(credential, |party| method.allows(party)).await?,
         };
         let mut registry = self.likely_registry();
-        let mut parsed = command(method, params, &registry);
+        let mut parsed = self.command(party, method, params, &registry).await;
         if let Err(Error::Unknown { .. }) = parsed {
             self.replica.barrier().await?;
             registry = self.registry();
-            parsed = command(method, params, &registry);
+            parsed = self.command(party, method, params, &registry).await;
         }
         let (command_id, action) = match parsed {
             Ok(command) => command,
@@ -136,9 +132,14 @@ impl Api {
     }
 }
 
-fn result(done: Done, registry: &Registry) -> Box<RawValue> {
+pub fn result(done: Done, registry: &Registry) -> Box<RawValue> {
     match done {
-        Done::Allocation(id, allocation) => views::allocation_or_deposit(id, &allocation, registry),
+        Done::Allocation(id, found) => views::allocation_or_deposit(id, &found, None, registry),
+        Done::Deposit(id, found, memo) => {
+            views::allocation_or_deposit(id, &found, Some(&memo), registry)
+        }
+        Done::Takeover(takeover, stage) => render(&views::takeover(&takeover, stage, registry)),
+        Done::Reader(name) => render(&json!({ "name": name })),
         Done::Frozen(bank, frozen) => {
             render(&json!({ "bank": registry.name(Party::Bank(bank)), "frozen": frozen }))
         }
@@ -168,96 +169,4 @@ fn submission(mut fields: Fields) -> Result<Submission, Error> {
         legs: fields.take("legs")?,
     };
     fields.finish().map(|()| submission)
-}
-
-fn command(
-    method: Change,
-    params: &Params,
-    registry: &Registry,
-) -> Result<(String, Action), Error> {
-    let mut fields = Fields::new(params)?;
-    let command = (fields.name("commandId")?, action(method, &mut fields, registry)?);
-    fields.finish().map(|()| command)
-}
-
-fn action(method: Change, fields: &mut Fields, registry: &Registry) -> Result<Action, Error> {
-    Ok(match method {
-        Change::CreateAllocation => Action::CreateAllocation {
-            recipient: fields.bank("recipient", registry)?,
-            amount: fields.amount("amount")?,
-            drawer: Drawer {
-                address: fields.drawer("drawer")?,
-                sees_funds: fields.optional("showFunds", Fields::take)?.unwrap_or(false),
-            },
-            expiry: expiry(fields)?,
-        },
-        Change::AcceptAllocation => Action::Edit(fields.hash("id")?, Edit::Accept),
-        Change::WithdrawAcceptance => Action::Edit(fields.hash("id")?, Edit::WithdrawAcceptance),
-        Change::TopUpAllocation => {
-            Action::Edit(fields.hash("id")?, Edit::TopUp(fields.amount("amount")?))
-        }
-        Change::ReduceAllocation => {
-            Action::Edit(fields.hash("id")?, Edit::Reduce(fields.amount("amount")?))
-        }
-        Change::RevokeAllocation => Action::Edit(fields.hash("id")?, Edit::Revoke),
-        Change::CreateDeposit => Action::CreateDeposit {
-            wallet: fields.address("wallet")?,
-            amount: fields.amount("amount")?,
-        },
-        Change::CancelDeposit => Action::Edit(fields.hash("id")?, Edit::CancelDeposit),
-        Change::FreezeBank => Action::SetFrozen(fields.bank("bank", registry)?, true),
-        Change::UnfreezeBank => Action::SetFrozen(fields.bank("bank", registry)?, false),
-        Change::SetConfirmer => {
-            let name = fields.name("participant")?;
-            let key = PublicKey::try_from(fields.hash("key")?);
-            let key = key.map_err(|problem| Error::invalid("key", problem))?;
-            Action::SetConfirmer(name, Some(Box::new(key)))
-        }
-        Change::RemoveConfirmer => Action::SetConfirmer(fields.name("participant")?, None),
-        Change::LiftBar => Action::LiftBar(fields.name("builder")?),
-        Change::AddBank => Action::AddBank(Extensible::from(NewBank {
-            name: fields.name("bank")?,
-            token_hash: fields.hash("tokenHash")?,
-        })),
-        Change::RetireBank => {
-            Action::RetireBank(Retirement { bank: fields.bank("bank", registry)? }.into())
-        }
-        Change::Transfer => Action::Transfer(payment("recipient", fields, registry)?.into()),
-        Change::PayIn => Action::PayIn(payment("bank", fields, registry)?.into()),
-        Change::PayOut => Action::PayOut(payment("bank", fields, registry)?.into()),
-        Change::Approve => Action::Approve(Request { id: fields.hash("id")? }.into()),
-        Change::CancelRequest => Action::CancelRequest(Request { id: fields.hash("id")? }.into()),
-        Change::CloseDay => Action::CloseDay(DayToClose { date: fields.parsed("day")? }.into()),
-        Change::SetCurrency => {
-            Action::SetCurrency(NewCurrency { currency: fields.parsed("currency")? }.into())
-        }
-        Change::RotateOwnToken => {
-            Action::RotateOwnToken(NewToken { hash: fields.hash("tokenHash")? }.into())
-        }
-        Change::RotateToken => {
-            let (field, name) = ("party", fields.name("party")?);
-            let party =
-                registry.party(&name).ok_or(Error::Unknown { field, what: "party", name })?;
-            Action::RotateToken(party, fields.hash("tokenHash")?)
-        }
-    })
-}
-
-fn payment(bank: &'static str, fields: &mut Fields, registry: &Registry) -> Result<Payment, Error> {
-    Ok(Payment {
-        bank: fields.bank(bank, registry)?,
-        amount: fields.amount("amount")?,
-        reference: fields.optional("reference", Fields::text)?,
-    })
-}
-
-fn expiry(fields: &mut Fields) -> Result<Expiry, Error> {
-    let at_ms = fields.optional("expiresAt", Fields::number)?;
-    match (at_ms, fields.optional("expiresIn", Fields::number)?) {
-        (None, None) => Ok(Expiry::Never),
-        (Some(at_ms), None) => Ok(Expiry::AtMs(at_ms)),
-        (None, Some(0)) => Err(Error::invalid("expiresIn", "must be above 0")),
-        (None, Some(ms)) => Ok(Expiry::AfterMs(ms)),
-        (Some(_), Some(_)) => Err(Error::invalid("expiresIn", "cannot be given with expiresAt")),
-    }
 }

@@ -4,11 +4,11 @@
 //! the holds allow. The same step runs whenever a hold ends, so an edit that applies at once and
 //! one that waits follow one rule.
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, B256};
 use kestrel_protocol::{Amount, Reason, judge::Source};
 use serde::{Deserialize, Serialize};
 
-use super::{BankId, Kind};
+use super::{About, BankId, Kind, SettledLeg};
 
 /// Who is paid when a leg settles. A deposit is an allocation that pays the backing account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +17,8 @@ pub enum Payee {
     Backing,
 }
 
-/// Who may draw on an allocation, and what an estimate may tell them.
+/// Who may draw on an allocation, and its options. They lie here because every other field of the
+/// stored allocation is frozen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredDrawer", into = "StoredDrawer")]
 pub struct Drawer {
@@ -26,11 +27,15 @@ pub struct Drawer {
     /// The owner lets estimates say that there is too little left, or that it is frozen. Anybody
     /// can estimate as any address, so this shows it to whoever knows the allocation's ID.
     pub sees_funds: bool,
+    /// What the backing account repays for a withdrawal goes back into the allocation.
+    pub refills: bool,
+    /// It is a deposit that has a [`Memo`](super::Memo). A commit looks for none without this.
+    pub has_memo: bool,
 }
 
 impl From<Option<Address>> for Drawer {
     fn from(address: Option<Address>) -> Self {
-        Self { address, sees_funds: false }
+        Self { address, ..Self::default() }
     }
 }
 
@@ -40,6 +45,7 @@ enum StoredDrawer {
     Any,
     Only(Address),
     SeesFunds(Option<Address>),
+    WithOptions { address: Option<Address>, sees_funds: bool, refills: bool, has_memo: bool },
 }
 
 impl From<StoredDrawer> for Drawer {
@@ -47,14 +53,21 @@ impl From<StoredDrawer> for Drawer {
         match stored {
             StoredDrawer::Any => None.into(),
             StoredDrawer::Only(address) => Some(address).into(),
-            StoredDrawer::SeesFunds(address) => Self { address, sees_funds: true },
+            StoredDrawer::SeesFunds(address) => Self { sees_funds: true, ..address.into() },
+            StoredDrawer::WithOptions { address, sees_funds, refills, has_memo } => {
+                Self { address, sees_funds, refills, has_memo }
+            }
         }
     }
 }
 
 impl From<Drawer> for StoredDrawer {
-    fn from(Drawer { address, sees_funds }: Drawer) -> Self {
-        if sees_funds { Self::SeesFunds(address) } else { address.map_or(Self::Any, Self::Only) }
+    fn from(Drawer { address, sees_funds, refills, has_memo }: Drawer) -> Self {
+        match (refills || has_memo, sees_funds) {
+            (true, _) => Self::WithOptions { address, sees_funds, refills, has_memo },
+            (false, true) => Self::SeesFunds(address),
+            (false, false) => address.map_or(Self::Any, Self::Only),
+        }
     }
 }
 
@@ -138,6 +151,16 @@ impl Allocation {
             closure: None,
             ended: false,
         }
+    }
+
+    pub(super) fn deposit(owner: BankId, wallet: Address, amount: Amount) -> Self {
+        Self::new(owner, Payee::Backing, Some(wallet).into(), amount, None)
+    }
+
+    /// As an update shows it.
+    pub(super) fn about(&self, id: B256, leg: SettledLeg) -> About {
+        let Self { owner, payee, amount: remaining, .. } = *self;
+        About::Allocation { id, owner, payee, state: self.state(), remaining, leg }
     }
 
     pub fn state(&self) -> State {

@@ -5,7 +5,9 @@
 
 use kestrel_protocol::{Amendment, Answer, Manifest, Recoveries};
 
-use super::{Ledger, hold_list::Listed};
+use kestrel_raft::Tables;
+
+use super::{Deed, Ledger, hold_list::Listed};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Versions {
@@ -41,6 +43,13 @@ impl Ledger {
     /// Whether this protocol version, or a later one, has begun.
     pub fn is_active(&self, version: u32) -> bool {
         self.versions.active >= version
+    }
+
+    pub(super) fn activate(&mut self, version: u32, tables: &mut dyn Tables) {
+        if !self.is_active(version) {
+            self.versions.raise_to(version);
+            self.record_act(Deed::Activated { version }, tables);
+        }
     }
 
     /// The recoveries that the head was built after.

@@ -170,7 +170,7 @@ impl Ledger {
                 Reply::Nothing
             }
             Command::Activate(call) => {
-                self.versions.raise_to(call.version.into());
+                self.activate(call.version.into(), tables);
                 Reply::Nothing
             }
             Command::NoteLogRecovery(log) => {

@@ -13,7 +13,8 @@ use kestrel_raft::{ReadTables, Tables};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    About, ChainRecord, Examined, Kind, Ledger, Party, Payee, SettledLeg, State, ValidationContext,
+    About, Allocation, ChainRecord, Examined, Kind, Ledger, Party, Payee, SettledLeg, State,
+    ValidationContext,
     blocks::pack_fingerprints,
     filing::Unfiled,
     hold_list::{Held, Listed},
@@ -93,6 +94,7 @@ impl Ledger {
             legs.iter().for_each(|(leg, tx)| self.settle(leg, *tx, header.number, tables));
         }
         tables.put(FINGERPRINTS, &header.number.to_be_bytes(), fingerprints.into());
+        self.tell_denials(list.unfiled(), header.number, tables);
         self.list = list;
         self.move_head(&examined, backing_before, tables);
         self.unfiled = Some(Unfiled::new(examined.submission, self.now_ms));
@@ -179,12 +181,42 @@ impl Ledger {
             }
         }
         let settled = SettledLeg::new(leg, tx, block_number);
-        self.tell_parties(leg.source(), &allocation, (Kind::Settled, leg.amount), settled, tables);
+        if allocation.drawer.refills && allocation.closure.is_none() {
+            self.settle_and_refill(leg, &mut allocation, settled, tables);
+        } else {
+            self.tell_parties(
+                leg.source(),
+                &allocation,
+                (Kind::Settled, leg.amount),
+                settled,
+                tables,
+            );
+        }
         match allocation.state() {
             // No edit waits, so there is nothing to resolve.
             State::Live => self.book.store_live(held.slot, allocation),
             _ => _ = self.resolve(leg.source(), allocation, false, tables),
         }
+    }
+
+    /// The backing account has just repaid the owner this very amount, so a refill cannot fail.
+    fn settle_and_refill(
+        &mut self,
+        leg: &Leg,
+        allocation: &mut Allocation,
+        settled: SettledLeg,
+        tables: &mut dyn Tables,
+    ) {
+        let Allocation { owner, payee, amount: remaining, .. } = *allocation;
+        allocation.amount += leg.amount;
+        // One that is empty for this moment is not `spent`.
+        let (id, state) = (leg.source(), allocation.state());
+        let about = About::Allocation { id, owner, payee, state, remaining, leg: settled };
+        self.tell_both(allocation, (Kind::Settled, leg.amount), about, tables);
+        let owner = self.account_mut(allocation.owner);
+        (owner.free, owner.allocated) = (owner.free - leg.amount, owner.allocated + leg.amount);
+        let refilled = (Kind::Refilled, leg.amount);
+        self.tell_parties(leg.source(), allocation, refilled, SettledLeg::None, tables);
     }
 
     /// Makes a block whose legs have settled the head.

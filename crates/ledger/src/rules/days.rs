@@ -10,12 +10,13 @@ use kestrel_protocol::{Amount, encoding::Extensible, money::Currency};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{About, CommandError, Done, Kind, Ledger, Outcome, Party, tables::ROOT};
+use super::{
+    About, CommandError, Done, Kind, Ledger, Outcome, Party, tables::ROOT, tokens::DAY_MS,
+};
 
 /// Days only go forward, so a mistyped year would stop every close until it came. This leaves room
 /// for any run of holidays.
 pub(super) const MOST_DAYS_AHEAD: u32 = 14;
-const DAY_MS: u64 = 86_400_000;
 const CALENDAR_ROW: &[u8] = b"calendar";
 
 /// A date from 1970 to 9999, as the number of days since the first of them.

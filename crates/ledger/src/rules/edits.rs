@@ -6,7 +6,8 @@ use kestrel_raft::{Tables, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Allocation, BankId, Closure, CommandError, Done, Kind, Ledger, Party, Payee, SettledLeg, State,
+    Allocation, BankId, Closure, CommandError, Done, Kind, Ledger, Memo, Party, Payee, SettledLeg,
+    State, deposits,
 };
 
 /// A change to an existing allocation or deposit.
@@ -31,7 +32,8 @@ impl Ledger {
 
     pub(super) fn create(
         &mut self,
-        allocation: Allocation,
+        mut allocation: Allocation,
+        memo: Option<Memo>,
         owners_secret: B256,
         tables: &mut dyn Tables,
     ) -> Result<Done, CommandError> {
@@ -46,6 +48,10 @@ impl Ledger {
         }
         self.set_aside(allocation.owner, allocation.amount)?;
         let id = self.new_id(owners_secret);
+        if let Some(memo) = memo {
+            allocation.drawer.has_memo = true;
+            deposits::store_memo(id, memo, tables);
+        }
         self.book.store(id, allocation);
         self.tell_parties(
             id,
@@ -60,7 +66,7 @@ impl Ledger {
                 self.book.list(id, party.index(), place);
             }
         }
-        Ok(Done::Allocation(id, allocation))
+        Ok(deposits::result(id, allocation, tables))
     }
 
     pub(super) fn edit(
@@ -113,7 +119,7 @@ impl Ledger {
             let may_wait = !matches!(edit, Edit::Accept | Edit::TopUp(_));
             allocation = self.resolve(id, allocation, may_wait, tables);
         }
-        Ok(Done::Allocation(id, allocation))
+        Ok(deposits::result(id, allocation, tables))
     }
 
     /// The allocation, if it is open and this edit is `bank`'s to make.

@@ -58,7 +58,7 @@ impl Ledger {
             call.predictions.into_iter().skip(skipped).try_for_each(|(question, predicted)| {
                 let answer = self.answer(&question, &predicted, screened, tables)?;
                 let is_predicted = answer.agrees_with(&predicted);
-                self.append(question, answer.clone(), builder.clone());
+                self.append(question, answer.clone(), builder.clone(), tables);
                 reply.answers.push(answer);
                 is_predicted.then_some(()).ok_or(Stopped::WrongPrediction)
             });
@@ -190,10 +190,18 @@ impl Ledger {
         (1..=most).contains(&legs.len()) && legs.iter().all(fits)
     }
 
-    fn append(&mut self, question: Question, answer: Answer, builder: Arc<str>) {
+    fn append(
+        &mut self,
+        question: Question,
+        answer: Answer,
+        builder: Arc<str>,
+        tables: &dyn ReadTables,
+    ) {
         let note = match (&question, &answer) {
-            (Question::Legs { legs, .. }, Answer::Held) if self.is_active(4) => {
-                Note::HeldFor(legs.tx)
+            _ if !self.is_active(4) => Note::None,
+            (Question::Legs { legs, .. }, Answer::Held) => Note::HeldFor(legs.tx),
+            (Question::Legs { legs, .. }, Answer::Denied(denial)) => {
+                self.note_denial(&legs.legs, *denial, tables).unwrap_or_default()
             }
             _ => Note::None,
         };

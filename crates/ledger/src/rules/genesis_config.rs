@@ -97,6 +97,10 @@ impl GenesisConfig {
         Ok(genesis_config)
     }
 
+    pub fn genesis_hash(&self) -> BlockHash {
+        self.genesis_hash
+    }
+
     pub fn params(&self) -> &Params {
         &self.params
     }

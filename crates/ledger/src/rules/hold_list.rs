@@ -60,6 +60,11 @@ pub(super) enum Note {
     #[default]
     None,
     HeldFor(TxHash),
+    /// The allocation that the denied leg named, with its owner and its recipient.
+    DeniedOn {
+        id: B256,
+        banks: [BankId; 2],
+    },
 }
 
 impl Listed {

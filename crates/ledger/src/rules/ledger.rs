@@ -11,8 +11,8 @@ use kestrel_raft::{Machine, ReadTables, Table, Tables};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    About, Allocation, BankId, Bar, ChainRecord, Entry, GenesisConfig, Kind, Migration, Movement,
-    Party, Registry, Reply, SettledLeg, Update,
+    About, Allocation, BankId, Bar, ChainRecord, Entry, GenesisConfig, Kind, Migration, Party,
+    Registry, Reply, SettledLeg, Update, Waiting,
     amend::Versions,
     book::Book,
     edit_wait::EditWait,
@@ -21,6 +21,7 @@ use super::{
     hold_list::HoldList,
     log_recovery::Fencing,
     mandates::Standings,
+    readers::Reader,
     restores::Restores,
     tables,
     updates::Feed,
@@ -84,6 +85,8 @@ pub struct Ledger {
     pub(super) registry: Arc<Registry>,
     pub(super) retired: BTreeSet<BankId>,
     pub(super) tokens: BTreeMap<B256, Party>,
+    /// The read-only ones.
+    pub(super) readers: BTreeMap<B256, Reader>,
     pub(super) confirmers: Confirmers,
     pub(super) standings: Standings,
     /// By the builder's name.
@@ -94,7 +97,7 @@ pub struct Ledger {
     pub(super) book: Book,
     /// It counts deposits and movements too.
     pub(super) allocations_made: u64,
-    pub(super) requests: Vec<Movement>,
+    pub(super) requests: Vec<Waiting>,
 
     // The committed head, and the blocks in flight past it.
     pub(super) head: ChainRecord,
@@ -183,6 +186,7 @@ impl Ledger {
             registry: genesis_config.registry.clone(),
             retired: BTreeSet::new(),
             tokens: genesis_config.tokens.clone(),
+            readers: BTreeMap::new(),
             confirmers: Confirmers { keys: genesis_config.confirmers.clone(), epoch: 0 },
             standings: Standings::default(),
             bars: BTreeMap::new(),
@@ -277,12 +281,25 @@ impl Ledger {
         leg: SettledLeg,
         tables: &mut dyn Tables,
     ) {
-        let Allocation { owner, payee, amount: remaining, .. } = *allocation;
-        let about =
-            About::Allocation { id, owner, payee, state: allocation.state(), remaining, leg };
-        if let Some(recipient) = allocation.recipient().filter(|recipient| *recipient != owner) {
-            self.tell(Party::Bank(recipient), kind, amount, about.clone(), tables);
+        let mut about = allocation.about(id, leg);
+        if allocation.drawer.has_memo {
+            about = self.with_memo(about, id, allocation, kind, tables);
         }
-        self.tell(Party::Bank(owner), kind, amount, about, tables);
+        self.tell_both(allocation, (kind, amount), about, tables);
+    }
+
+    pub(super) fn tell_both(
+        &mut self,
+        allocation: &Allocation,
+        (kind, amount): (Kind, Amount),
+        about: About,
+        tables: &mut dyn Tables,
+    ) {
+        if let Some(bank) =
+            allocation.recipient().filter(|recipient| *recipient != allocation.owner)
+        {
+            self.tell(Party::Bank(bank), kind, amount, about.clone(), tables);
+        }
+        self.tell(Party::Bank(allocation.owner), kind, amount, about, tables);
     }
 }

@@ -3,19 +3,22 @@
 //! | Modules | Job |
 //! | --- | --- |
 //! | `ledger`, `stored`, `command` | the machine's state, its rows, its commands, and the passing of time |
-//! | `genesis_config`, `registry`, `tokens` | what the ledger opens with, and who the parties are |
-//! | `writes`, `edits`, `edit_wait`, `movements` | what banks and the operator ask for, and when it applies |
+//! | `genesis_config`, `registry`, `tokens`, `readers` | what the ledger opens with, and who the parties are |
+//! | `action`, `outcome`, `writes`, `edits`, `edit_wait`, `deposits`, `movements` | what banks and the operator ask for, and when it applies |
 //! | `hold_list`, `extend`, `cut_back`, `judging` | the hold list, and how it grows and shrinks |
-//! | `examine`, `commit`, `filing` | committing a block that the list starts with |
+//! | `examine`, `commit`, `denials`, `filing` | committing a block that the list starts with |
 //! | `mandates`, `stand_ins` | what participants sign for themselves, and committing without some of them |
 //! | `follow`, `sources` | what followers and builders are sent |
 //! | `allocation`, `book`, `closed` | allocations, while they are open and afterwards |
 //! | `history`, `settled`, `updates`, `blocks`, `command_id`, `screening` | what has happened, and how it is stored and looked up |
+//! | `requests`, `acts` | what waits for the second officer, and the record of privileged acts |
 //! | `days` | business days, and the currency |
 //! | `restores`, `log_recovery` | going on after either group has lost history |
 //! | `amend` | the active protocol version, and amendments |
 //! | `v1`, `policies` | the last entries and the tables of protocol version 1, and the policies kept for comparison |
 
+mod action;
+mod acts;
 mod allocation;
 mod amend;
 mod blocks;
@@ -26,6 +29,8 @@ mod command_id;
 mod commit;
 mod cut_back;
 mod days;
+mod denials;
+mod deposits;
 mod edit_wait;
 mod edits;
 mod examine;
@@ -40,9 +45,12 @@ mod ledger;
 mod log_recovery;
 mod mandates;
 mod movements;
+mod outcome;
 mod policies;
 mod queries;
+mod readers;
 mod registry;
+mod requests;
 mod restores;
 mod screening;
 mod settled;
@@ -55,6 +63,8 @@ mod updates;
 mod v1;
 mod writes;
 
+pub use action::{Action, Expiry};
+pub use acts::{Act, Deed, read_acts};
 pub use allocation::{Allocation, Closure, Drawer, Payee, State};
 pub use blocks::{read_context, read_proposal, read_settled_ids, read_submission};
 pub use book::{Listed, SHARDS};
@@ -63,6 +73,8 @@ pub use command_id::dated_command_id;
 pub use commit::Admitted;
 pub use cut_back::Bar;
 pub use days::{Boundary, Date, Day, DayToClose, NewCurrency, read_day, read_days};
+pub use denials::Denials;
+pub use deposits::{Memo, ReferencedDeposit, Return, Returned, read_memo, read_return};
 pub use edit_wait::{LONGEST_EDIT_WAIT_MS, WRONG_PREDICTIONS_BEFORE_WAIT, Written};
 pub use edits::Edit;
 pub use examine::{ChainRecord, Examined, ValidationContext};
@@ -72,15 +84,18 @@ pub use genesis_config::{GenesisConfig, GenesisConfigError, token_hash};
 pub use history::DATED_GRACE_MS;
 pub use ledger::{Account, Ledger};
 pub use mandates::Novelty;
-pub use movements::{Movement, Payment, Request, Route, Stage};
+pub use movements::{Movement, Payment, Route};
+pub use outcome::{CommandError, Done, Outcome};
+pub use readers::{NewReader, ReaderName};
 pub use registry::{BankId, NewBank, Party, Registry, Retirement};
+pub use requests::{Request, Stage, Takeover, Waiting};
 pub use restores::{LAST_GENERATION, NUMBERS_PER_GENERATION, Numbering, Undone};
 pub use screening::{Screened, has_only_new_ids};
 pub use settled::{Settlement, read_parties, read_settlement};
 pub use sources::SourceFeed;
 pub use stand_ins::read_stand_ins;
 pub use tables::ROOT;
-pub use tokens::NewToken;
+pub use tokens::{Appointment, NewToken};
 pub use updates::{About, Kind, LegFacts, Recent, SettledLeg, TracedLeg, Update};
 pub use v1::{Migration, OldRows};
-pub use writes::{Action, CommandError, Done, Expiry, Outcome, Write};
+pub use writes::Write;

@@ -7,9 +7,7 @@ use kestrel_protocol::{Amount, encoding::Extensible, genesis::TOTAL_SUPPLY};
 use kestrel_raft::Tables;
 use serde::{Deserialize, Serialize};
 
-use super::{About, BankId, CommandError, Done, Kind, Ledger, Outcome, Party};
-
-pub(super) const MAX_REQUESTS: usize = 1_024;
+use super::{About, BankId, CommandError, Done, Kind, Ledger, Outcome, Party, Stage, Waiting};
 
 /// What a party asks to move.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,26 +18,12 @@ pub struct Payment {
     pub reference: Option<String>,
 }
 
-/// Names a pay-in or pay-out that waits for the approver.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Request {
-    pub id: B256,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Route {
     PayIn,
     PayOut,
     Transfer { payer: BankId },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Stage {
-    Pending,
-    Settled,
-    Cancelled,
 }
 
 /// A transfer, a pay-in or a pay-out.
@@ -64,17 +48,12 @@ impl Movement {
         (self.route != Route::PayOut).then_some(self.terms.bank)
     }
 
-    fn done_by(&self, party: Party) -> About {
+    pub(super) fn done_by(&self, party: Party) -> About {
         About::Movement(self.clone().into(), party)
     }
 }
 
 impl Ledger {
-    /// The pay-ins and pay-outs that wait for the approver, oldest first.
-    pub fn requests(&self) -> &[Movement] {
-        &self.requests
-    }
-
     /// Moves the cash, or leaves a request if that takes a second officer.
     pub(super) fn order(
         &mut self,
@@ -90,54 +69,11 @@ impl Ledger {
             _ if self.genesis_config.single_officer => {
                 Ok(self.move_cash(movement, Party::Operator, tables))
             }
-            Route::PayIn => self.add_request(movement, Kind::PayInRequested, tables),
-            Route::PayOut => self.add_request(movement, Kind::PayOutRequested, tables),
+            Route::PayIn | Route::PayOut => self.add_request(Waiting::Movement(movement), tables),
         }
     }
 
-    fn add_request(&mut self, movement: Movement, kind: Kind, tables: &mut dyn Tables) -> Outcome {
-        if !self.tokens.values().any(|party| *party == Party::Approver) {
-            return Err(CommandError::NoApprover);
-        }
-        if self.requests.len() >= MAX_REQUESTS {
-            return Err(CommandError::TooManyRequests);
-        }
-        self.requests.push(movement.clone());
-        self.store_requests(tables);
-        self.tell(Party::Operator, kind, 0, movement.done_by(Party::Operator), tables);
-        Ok(Done::Movement(movement.into(), Stage::Pending))
-    }
-
-    /// A request sets no cash aside, so it is checked again. One that fails goes on waiting.
-    pub(super) fn approve(&mut self, id: B256, tables: &mut dyn Tables) -> Outcome {
-        let index = self.find_request(id)?;
-        self.check_movement(self.requests[index].route, &self.requests[index].terms)?;
-        let movement = self.take_request(index, tables);
-        Ok(self.move_cash(movement, Party::Approver, tables))
-    }
-
-    pub(super) fn cancel_request(
-        &mut self,
-        id: B256,
-        by: Party,
-        tables: &mut dyn Tables,
-    ) -> Outcome {
-        let movement = self.take_request(self.find_request(id)?, tables);
-        self.tell(Party::Operator, Kind::RequestCancelled, 0, movement.done_by(by), tables);
-        Ok(Done::Movement(movement.into(), Stage::Cancelled))
-    }
-
-    fn find_request(&self, id: B256) -> Result<usize, CommandError> {
-        self.requests.iter().position(|it| it.id == id).ok_or(CommandError::RequestMissing)
-    }
-
-    fn take_request(&mut self, index: usize, tables: &mut dyn Tables) -> Movement {
-        let movement = self.requests.remove(index);
-        self.store_requests(tables);
-        movement
-    }
-
-    fn check_movement(&self, route: Route, terms: &Payment) -> Result<(), CommandError> {
+    pub(super) fn check_movement(&self, route: Route, terms: &Payment) -> Result<(), CommandError> {
         let Payment { bank, amount, .. } = *terms;
         let check_funds = |payer| match self.account(payer).free {
             free if free < amount => Err(CommandError::InsufficientFunds { free }),
@@ -162,7 +98,12 @@ impl Ledger {
         }
     }
 
-    fn move_cash(&mut self, movement: Movement, by: Party, tables: &mut dyn Tables) -> Done {
+    pub(super) fn move_cash(
+        &mut self,
+        movement: Movement,
+        by: Party,
+        tables: &mut dyn Tables,
+    ) -> Done {
         let amount = movement.terms.amount;
         let (debit, credit, for_operator) = match movement.route {
             Route::Transfer { .. } => (Kind::TransferSent, Kind::TransferReceived, None),

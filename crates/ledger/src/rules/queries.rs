@@ -8,7 +8,8 @@ use kestrel_raft::ReadTables;
 use kestrel_retention::Progress;
 
 use super::{
-    Account, Allocation, BankId, ChainRecord, Ledger, Listed, Migration, Party, Recent, closed,
+    Account, Allocation, BankId, ChainRecord, Ledger, Listed, Migration, Party, Payee, Recent,
+    closed,
 };
 
 impl Ledger {
@@ -44,6 +45,19 @@ impl Ledger {
     /// with the place of its `created` update. `None` while those places are not all known.
     pub fn open_listing(&self, bank: BankId, shard: usize) -> Option<impl Iterator<Item = Listed>> {
         self.has_moved_listings().then(|| self.book.listing(bank, shard))
+    }
+
+    /// The open deposits of `bank` whose IDs start with the byte `shard`.
+    pub fn open_deposits(
+        &self,
+        bank: BankId,
+        shard: usize,
+    ) -> impl Iterator<Item = (B256, Allocation)> {
+        let own = self
+            .book
+            .shard(shard)
+            .filter(move |(_, it)| it.owner == bank && it.payee == Payee::Backing);
+        own.map(|(id, deposit)| (*id, *deposit))
     }
 
     /// Those of `ids` that are in `bank`'s [listing](Self::open_listing) now, and all that have entered

@@ -10,7 +10,7 @@ use kestrel_protocol::ledger::{Heartbeat, Recovery};
 use kestrel_raft::{ReadTables, Tables};
 use serde::{Deserialize, Serialize};
 
-use super::{About, Kind, Ledger, Party, read_proposal, sources::Changes};
+use super::{About, Deed, Kind, Ledger, Party, read_proposal, sources::Changes};
 
 /// Generation `g` numbers a party's updates from `g` times this, plus one. It lasts 49 years at
 /// [`NUMBERS_PER_SECOND`], and the first nine generations fit a spreadsheet's 15 digits.
@@ -164,6 +164,7 @@ impl Ledger {
             self.restores.is_closed = false;
             let about = About::Party(Party::Operator);
             self.tell(Party::Operator, Kind::Reopened, 0, about, tables);
+            self.record_act(Deed::Reopened, tables);
         }
     }
 
@@ -221,6 +222,8 @@ impl Ledger {
         self.restores.kept.push((jump, kept));
         self.restores.is_closed = true;
         self.allocations_made = self.allocations_made.max(jump.base);
+        self.cancel_every_request(tables);
+        self.record_act(Deed::Restored { generation }, tables);
 
         self.leave_v1(tables);
         // A hold may be for a bank that was frozen later. The blocks in flight are made afresh.

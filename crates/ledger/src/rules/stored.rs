@@ -18,7 +18,7 @@ use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    Account, BankId, Bar, ChainRecord, Ledger, Movement, Party,
+    Account, BankId, Bar, ChainRecord, Ledger, Party, Waiting,
     amend::Versions,
     book::Book,
     edit_wait::EditWait,
@@ -26,6 +26,7 @@ use super::{
     history::History,
     hold_list::{HoldList, ListRoot},
     ledger::{Cash, Confirmers},
+    readers::Reader,
     restores::Jump,
     sources::Changes,
     tables::ROOT,
@@ -39,9 +40,10 @@ const SECOND_ROW: &[u8] = b"root-2";
 const THIRD_ROW: &[u8] = b"root-3";
 /// It exists once version 4 has begun.
 const VERSIONS_ROW: &[u8] = b"versions";
-/// These two are written when they change, and not at each checkpoint.
+/// These three are written when they change, and not at each checkpoint.
 const RETIRED_ROW: &[u8] = b"former-banks";
 const REQUESTS_ROW: &[u8] = b"requests";
+const READERS_ROW: &[u8] = b"readers";
 
 #[derive(Serialize, Deserialize)]
 struct FirstRow<'a> {
@@ -102,7 +104,12 @@ struct RetiredRow {
 
 #[derive(Serialize, Deserialize)]
 struct RequestsRow {
-    waiting: Vec<Movement>,
+    waiting: Vec<Waiting>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReadersRow {
+    readers: BTreeMap<B256, Reader>,
 }
 
 fn admitted_key(index: usize) -> Vec<u8> {
@@ -143,6 +150,9 @@ impl Ledger {
         if let Some(row) = read::<Extensible<RequestsRow>>(REQUESTS_ROW, tables) {
             self.requests.clone_from(&row.waiting);
         }
+        if let Some(row) = read::<Extensible<ReadersRow>>(READERS_ROW, tables) {
+            self.readers.clone_from(&row.readers);
+        }
         self.read_standings(tables);
     }
 
@@ -179,6 +189,11 @@ impl Ledger {
     pub(super) fn store_requests(&self, tables: &mut dyn Tables) {
         let row = RequestsRow { waiting: self.requests.clone() };
         tables.put(ROOT, REQUESTS_ROW, encode(&Extensible::from(row)));
+    }
+
+    pub(super) fn store_readers(&self, tables: &mut dyn Tables) {
+        let row = ReadersRow { readers: self.readers.clone() };
+        tables.put(ROOT, READERS_ROW, encode(&Extensible::from(row)));
     }
 
     fn first_row(&self) -> FirstRow<'_> {

@@ -1,11 +1,11 @@
 //! Replacing a party's token.
 
 use alloy_primitives::B256;
-use kestrel_protocol::encoding::Extensible;
+use kestrel_protocol::{BlockHash, encoding::Extensible};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{CommandError, Done, Kind, Ledger, Outcome, Party, tables::ROOT};
+use super::{CommandError, Date, Done, Kind, Ledger, Outcome, Party, tables::ROOT};
 
 /// Each old token is a row for ever, and each new one gets a fresh share of a replica.
 pub(super) const OWN_ROTATIONS_PER_DAY: u32 = 24;
@@ -16,10 +16,30 @@ pub struct NewToken {
     pub hash: B256,
 }
 
-/// How often a party replaced its own token on the last day that it did.
+/// A new token for an officer, in place of any that it has.
+///
+/// Neither officer may do this alone, or it could make itself both. So it takes a signature from the
+/// deployment's certificate authority, whose holder could add a node and write anything anyway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appointment {
+    pub officer: Party,
+    pub token_hash: B256,
+}
+
+impl Appointment {
+    /// The name in the certificate whose key signs. No node or operator is ever given it.
+    pub const SIGNER: &str = "appointer";
+
+    /// What is signed.
+    pub fn message(genesis_hash: BlockHash, officer: &str, token_hash: B256) -> String {
+        format!("kestrel/appoint-officer/1 {genesis_hash} {officer} {token_hash}")
+    }
+}
+
+/// How many tokens of its own a party made on the last day that it made one.
 #[derive(Serialize, Deserialize)]
 struct RotationsRow {
-    day: u64,
+    day: Date,
     count: u32,
 }
 
@@ -29,7 +49,8 @@ impl Ledger {
         hash: B256,
         tables: &dyn ReadTables,
     ) -> Result<(), CommandError> {
-        if self.tokens.contains_key(&hash) || tables.get(ROOT, &retired_key(&hash)).is_some() {
+        let is_current = self.tokens.contains_key(&hash) || self.readers.contains_key(&hash);
+        if is_current || tables.get(ROOT, &retired_key(&hash)).is_some() {
             return Err(CommandError::TokenInUse);
         }
         Ok(())
@@ -45,13 +66,22 @@ impl Ledger {
         // Rotations from before version 3 must replay as they applied.
         if self.is_active(3) {
             for (old, _) in self.tokens.iter().filter(|(_, holder)| **holder == party) {
-                tables.put(ROOT, &retired_key(old), encode(&party));
+                retire(old, party, tables);
             }
         }
         self.tokens.retain(|_, holder| *holder != party);
         self.tokens.insert(hash, party);
+        // Whoever had the old token may have made some.
+        self.end_readers(party, None, tables);
         self.tell_with_operator(party, Kind::TokenRotated, tables);
         Ok(Done::TokenRotated(party))
+    }
+
+    pub(super) fn appoint(&mut self, new: &Appointment, tables: &mut dyn Tables) -> Outcome {
+        if !new.officer.is_officer() {
+            return Err(CommandError::Forbidden);
+        }
+        self.rotate_token(new.officer, new.token_hash, tables)
     }
 
     pub(super) fn rotate_own_token(
@@ -60,16 +90,32 @@ impl Ledger {
         hash: B256,
         tables: &mut dyn Tables,
     ) -> Outcome {
-        let (key, day) = (party.key(b"rotations"), self.now_ms / DAY_MS);
+        self.take_own_token(party, hash, tables)?;
+        self.rotate_token(party, hash, tables)
+    }
+
+    /// Checks a token that a party has made for itself, and counts it against today's.
+    pub(super) fn take_own_token(
+        &self,
+        party: Party,
+        hash: B256,
+        tables: &mut dyn Tables,
+    ) -> Result<(), CommandError> {
+        let (key, day) = (party.key(b"rotations"), Date::at(self.now_ms));
         let last = tables.get(ROOT, &key).map(|row| decode::<Extensible<RotationsRow>>(&row));
         let count = last.filter(|last| last.day == day).map_or(0, |last| last.count) + 1;
         if count > OWN_ROTATIONS_PER_DAY {
             return Err(CommandError::TooManyRotations);
         }
-        let done = self.rotate_token(party, hash, tables)?;
+        self.check_new_token(hash, tables)?;
         tables.put(ROOT, &key, encode(&Extensible::from(RotationsRow { day, count })));
-        Ok(done)
+        Ok(())
     }
+}
+
+/// Keeps a token that has ended from being given to anybody again.
+pub(super) fn retire(token_hash: &B256, party: Party, tables: &mut dyn Tables) {
+    tables.put(ROOT, &retired_key(token_hash), encode(&party));
 }
 
 fn retired_key(token_hash: &B256) -> Vec<u8> {

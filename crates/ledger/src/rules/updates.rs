@@ -10,7 +10,7 @@ use kestrel_raft::{ReadTables, Table, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BankId, Date, Movement, Party, Payee, State,
+    BankId, Date, Denials, Memo, Movement, Party, Payee, Returned, State,
     history::{History, Key, Subject},
     tables::ROOT,
 };
@@ -56,6 +56,14 @@ pub enum Kind {
     MandateEnded,
     MandateSuspended,
     DayClosed,
+    TakeoverRequested,
+    ReadTokenAdded,
+    ReadTokenRemoved,
+    Denied,
+    Refilled,
+    Returned,
+    ReturnClaimed,
+    ReturnCancelled,
 }
 
 /// The ID of the leg that an update reports as settled, and its block's number. The first two
@@ -146,6 +154,33 @@ pub enum About {
         /// The last block of that day.
         block: u64,
     },
+    Takeover {
+        id: B256,
+        bank: BankId,
+        by: Party,
+    },
+    /// The name of a read-only token.
+    Reader(String),
+    Denials(Denials),
+    WithMemo(Box<About>, Box<Memo>),
+    /// For the bank whose allocation paid the withdrawal: the deposit that returns it, and whose that is.
+    Return {
+        id: B256,
+        by: BankId,
+        wallet: Address,
+        amount: Amount,
+        returned: Box<Returned>,
+    },
+}
+
+impl About {
+    /// What it is about, apart from a deposit's memo, and that memo.
+    pub fn split_memo(&self) -> (&Self, Option<&Memo>) {
+        match self {
+            Self::WithMemo(about, memo) => (about, Some(memo)),
+            about => (about, None),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

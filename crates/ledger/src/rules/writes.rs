@@ -1,25 +1,17 @@
 //! A party's commands: who may give them, and applying each exactly once.
 
-use alloy_primitives::{Address, B256};
-use kestrel_protocol::{
-    Amount, Position, PublicKey,
-    encoding::Extensible,
-    gateway::MAX_RECIPIENT_BYTES,
-    money::{Currency, Decimals},
-};
+use alloy_primitives::B256;
+use kestrel_protocol::{Position, PublicKey};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    About, Allocation, BankId, Date, DayToClose, Drawer, Edit, Kind, Ledger, Movement, NewBank,
-    NewCurrency, NewToken, Party, Payee, Payment, Request, Retirement, Route, Stage, Written,
+    About, Action, Allocation, BankId, CommandError, Done, Kind, Ledger, Memo, Outcome, Party,
+    Payee, Route, Written,
     history::{Key, Subject},
-    movements::MAX_REQUESTS,
-    registry::MAX_BANKS,
-    tokens::OWN_ROTATIONS_PER_DAY,
 };
 
-const MAX_CONFIRMERS: usize = 1024;
+pub(super) const MAX_CONFIRMERS: usize = 1024;
 
 /// One command from one party.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,266 +22,6 @@ pub struct Write {
     pub command_id: String,
     pub action: Action,
 }
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Action {
-    CreateAllocation {
-        recipient: BankId,
-        amount: Amount,
-        drawer: Drawer,
-        expiry: Expiry,
-    },
-    CreateDeposit {
-        wallet: Address,
-        amount: Amount,
-    },
-    Edit(B256, Edit),
-    SetFrozen(BankId, bool),
-    /// Adds a confirming participant or changes its key; with no key, removes it.
-    SetConfirmer(String, Option<Box<PublicKey>>),
-    RotateToken(Party, B256),
-    /// Lets the builder of this name extend the hold list again.
-    LiftBar(String),
-    AddBank(Extensible<NewBank>),
-    RetireBank(Extensible<Retirement>),
-    Transfer(Extensible<Payment>),
-    PayIn(Extensible<Payment>),
-    PayOut(Extensible<Payment>),
-    Approve(Extensible<Request>),
-    CancelRequest(Extensible<Request>),
-    RotateOwnToken(Extensible<NewToken>),
-    CloseDay(Extensible<DayToClose>),
-    SetCurrency(Extensible<NewCurrency>),
-}
-
-impl Action {
-    /// The bank that it names by ID.
-    fn bank(&self) -> Option<BankId> {
-        match *self {
-            Self::CreateAllocation { recipient: bank, .. }
-            | Self::SetFrozen(bank, _)
-            | Self::RotateToken(Party::Bank(bank), _) => Some(bank),
-            Self::RetireBank(ref terms) => Some(terms.bank),
-            Self::Transfer(ref terms) | Self::PayIn(ref terms) | Self::PayOut(ref terms) => {
-                Some(terms.bank)
-            }
-            Self::RotateToken(Party::Operator | Party::Builder | Party::Approver, _)
-            | Self::CreateDeposit { .. }
-            | Self::Edit(..)
-            | Self::SetConfirmer(..)
-            | Self::LiftBar(_)
-            | Self::AddBank(_)
-            | Self::Approve(_)
-            | Self::CancelRequest(_)
-            | Self::CloseDay(_)
-            | Self::SetCurrency(_)
-            | Self::RotateOwnToken(_) => None,
-        }
-    }
-
-    /// The protocol version that has to be activated first, if any.
-    pub fn needs_version(&self) -> Option<u32> {
-        match self {
-            Self::AddBank(_)
-            | Self::RetireBank(_)
-            | Self::Transfer(_)
-            | Self::PayIn(_)
-            | Self::PayOut(_)
-            | Self::Approve(_)
-            | Self::CancelRequest(_)
-            | Self::RotateOwnToken(_)
-            | Self::CloseDay(_)
-            | Self::SetCurrency(_)
-            | Self::RotateToken(Party::Approver, _) => Some(4),
-            Self::CreateAllocation { .. }
-            | Self::CreateDeposit { .. }
-            | Self::Edit(..)
-            | Self::SetFrozen(..)
-            | Self::SetConfirmer(..)
-            | Self::RotateToken(..)
-            | Self::LiftBar(_) => None,
-        }
-    }
-}
-
-/// When a new allocation expires. The first two variants are stored just as format 1 stored an
-/// optional time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Expiry {
-    Never,
-    AtMs(u64),
-    /// This long after it is created, so that a repeated command is the same command.
-    AfterMs(u64),
-}
-
-impl Expiry {
-    fn time_ms(self, now_ms: u64) -> Option<u64> {
-        match self {
-            Self::Never => None,
-            Self::AtMs(at_ms) => Some(at_ms),
-            Self::AfterMs(ms) => Some(now_ms.saturating_add(ms)),
-        }
-    }
-}
-
-/// The result of a command that took effect.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Done {
-    Allocation(B256, Allocation),
-    Frozen(BankId, bool),
-    /// The confirming participants' new epoch.
-    Confirmers(u64),
-    TokenRotated(Party),
-    BarLifted(String),
-    BankAdded(BankId),
-    BankRetired(BankId),
-    Movement(Box<Movement>, Stage),
-    DayClosed {
-        date: Date,
-        block: u64,
-        time_ms: u64,
-    },
-    Currency(Currency),
-}
-
-impl Done {
-    /// The last to be admitted of the banks that it names.
-    pub fn newest_bank(&self) -> Option<BankId> {
-        match self {
-            Self::Allocation(_, allocation) => allocation.recipient().max(Some(allocation.owner)),
-            Self::Frozen(bank, _)
-            | Self::TokenRotated(Party::Bank(bank))
-            | Self::BankAdded(bank)
-            | Self::BankRetired(bank) => Some(*bank),
-            Self::Movement(movement, _) => movement.payer().max(movement.recipient()),
-            Self::TokenRotated(_)
-            | Self::DayClosed { .. }
-            | Self::Currency(_)
-            | Self::Confirmers(_)
-            | Self::BarLifted(_) => None,
-        }
-    }
-}
-
-/// Why a command changed nothing.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    thiserror::Error,
-    strum::IntoStaticStr,
-)]
-#[strum(serialize_all = "snake_case")]
-pub enum CommandError {
-    #[error("send a valid token in the header `Authorization: Bearer TOKEN`")]
-    Unauthenticated,
-    #[error("this token's party may not do that")]
-    Forbidden,
-    #[error("this commandId was used before with other parameters")]
-    CommandIdReused,
-    #[error("the operator has frozen this bank")]
-    BankFrozen,
-    #[error("the amount must be more than zero")]
-    ZeroAmount,
-    #[error("the bank has only {free} base units free")]
-    InsufficientFunds { free: Amount },
-    #[error("expiresAt has already passed")]
-    ExpiryInPast,
-    #[error("this party has no allocation with this ID")]
-    AllocationMissing,
-    #[error("the allocation was revoked")]
-    AllocationRevoked,
-    #[error("the allocation has expired")]
-    AllocationExpired,
-    #[error("the allocation is empty, and so has ended")]
-    AllocationSpent,
-    #[error("the allocation will end as soon as its holds do")]
-    AllocationClosing,
-    #[error("the allocation can be reduced by at most {reducible} base units")]
-    AllocationInsufficient { reducible: Amount },
-    #[error("this party has no deposit with this ID")]
-    DepositMissing,
-    #[error("the deposit was claimed or cancelled")]
-    DepositClosed,
-    #[error("no confirming participant has this name")]
-    UnknownConfirmer,
-    #[error("the last confirming participant cannot be removed")]
-    LastConfirmer,
-    #[error("there are already {MAX_CONFIRMERS} confirming participants")]
-    TooManyConfirmers,
-    #[error("this token is in use, or was and has been rotated away; make a new one")]
-    TokenInUse,
-    #[error("this bank has as many open allocations and deposits as it may; close some first")]
-    TooManyOpen,
-    #[error("no builder of this name is barred")]
-    NotBarred,
-    #[error(
-        "Harrowgate has been restored or recovered, and is closed until its operator has reviewed it"
-    )]
-    ClosedForReview,
-    #[error(
-        "this commandId states a time before the window for which results are kept; this copy \
-         changed nothing, and the party's updates show whether an earlier one applied"
-    )]
-    CommandExpired,
-    #[error("this needs a later protocol version; run `kestrel operator activate` first")]
-    NotActivated,
-    #[error("a restore or a forced recovery has undone this bank's admission")]
-    UnknownBank,
-    #[error(
-        "a bank's name has 1 to {MAX_RECIPIENT_BYTES} printable ASCII characters, with no space at \
-         either end"
-    )]
-    InvalidName,
-    #[error("a party has this name already")]
-    NameInUse,
-    #[error("{MAX_BANKS} banks have been admitted already")]
-    TooManyBanks,
-    #[error("the bank has been retired")]
-    BankRetired,
-    #[error("the bank still has cash; end its allocations and deposits, and pay it out first")]
-    BankHasCash,
-    #[error("an open allocation or a waiting request still names the bank; end that first")]
-    BankInUse,
-    #[error("a bank cannot transfer cash to itself")]
-    SameBank,
-    #[error("the operator has frozen the recipient")]
-    #[strum(serialize = "bank_frozen")]
-    RecipientFrozen,
-    #[error("all the cash on Harrowgate would be more than 2^126 base units")]
-    TooMuchCash,
-    #[error(
-        "only the second officer can approve, with the token that `init` wrote to approver.token"
-    )]
-    #[strum(serialize = "forbidden")]
-    NotApprover,
-    #[error("this chain was made before release 0.4.0, and has no second officer to approve this")]
-    NoApprover,
-    #[error(
-        "no request with this ID is waiting; the operator's updates show whether it was approved or cancelled"
-    )]
-    RequestMissing,
-    #[error("{MAX_REQUESTS} requests are waiting already; approve or cancel some first")]
-    TooManyRequests,
-    #[error("a party can replace its own token {OWN_ROTATIONS_PER_DAY} times in a UTC day")]
-    TooManyRotations,
-    #[error("{last} has been closed, and days close in order")]
-    DayClosed { last: Date },
-    #[error("the latest day that can be closed now is {latest}; check the year and the month")]
-    DayTooFarAhead { latest: Date },
-    #[error("this party has no closed day with that date")]
-    DayNotClosed,
-    #[error("the chain's currency is {0}, and cannot change")]
-    CurrencyFixed(Currency),
-    #[error("an amount on this chain has at most {0} decimal places")]
-    AmountTooPrecise(Decimals),
-}
-
-pub type Outcome = Result<Done, CommandError>;
 
 impl Write {
     /// Whether its command ID has a result on record.
@@ -365,10 +97,12 @@ impl Ledger {
         };
         let record = encode(&(&write.action, &outcome));
         self.record_history(Key(Subject::Command, &write.key()), &record, tables);
+        self.record_command(write, &outcome, tables);
         Written::Applied(outcome)
     }
 
     fn act_for_bank(&mut self, bank: BankId, write: &Write, tables: &mut dyn Tables) -> Outcome {
+        let secret = write.token_hash;
         match write.action {
             Action::SetFrozen(..)
             | Action::SetConfirmer(..)
@@ -381,23 +115,30 @@ impl Ledger {
             | Action::Approve(_)
             | Action::CloseDay(_)
             | Action::SetCurrency(_)
+            | Action::AppointOfficer(_)
             | Action::CancelRequest(_) => Err(CommandError::Forbidden),
+            // A leak must be easy to end, whatever has happened to the bank.
+            Action::RemoveReader(ref old) => self.remove_reader(write.party, &old.name, tables),
             _ if self.is_retired(bank) => Err(CommandError::BankRetired),
             _ if self.account(bank).frozen => Err(CommandError::BankFrozen),
             Action::CreateAllocation { recipient, amount, drawer, expiry } => {
                 self.check_member(recipient)?;
                 let (payee, expires_at_ms) = (Payee::Bank(recipient), expiry.time_ms(self.now_ms));
                 let allocation = Allocation::new(bank, payee, drawer, amount, expires_at_ms);
-                self.create(allocation, write.token_hash, tables)
+                self.create(allocation, None, secret, tables)
             }
             Action::CreateDeposit { wallet, amount } => {
-                let deposit =
-                    Allocation::new(bank, Payee::Backing, Some(wallet).into(), amount, None);
-                self.create(deposit, write.token_hash, tables)
+                self.create(Allocation::deposit(bank, wallet, amount), None, secret, tables)
             }
+            Action::CreateReferencedDeposit(ref terms) => {
+                let deposit = Allocation::deposit(bank, terms.wallet, terms.amount);
+                self.create(deposit, Some(Memo::Reference(terms.reference.clone())), secret, tables)
+            }
+            Action::Return(ref terms) => self.return_withdrawal(bank, terms, secret, tables),
+            Action::AddReader(ref new) => self.add_reader(write.party, new, tables),
             Action::Edit(id, edit) => self.edit(bank, id, edit, tables),
             Action::Transfer(ref terms) => {
-                self.order(Route::Transfer { payer: bank }, terms, write.token_hash, tables)
+                self.order(Route::Transfer { payer: bank }, terms, secret, tables)
             }
             Action::RotateOwnToken(ref new) => self.rotate_own_token(write.party, new.hash, tables),
         }
@@ -409,6 +150,9 @@ impl Ledger {
             Action::SetConfirmer(name, key) => self.set_confirmer(name, key.as_deref(), tables),
             // The operator could otherwise make itself the second officer.
             Action::RotateToken(Party::Approver, _) => Err(CommandError::Forbidden),
+            &Action::RotateToken(Party::Bank(bank), hash) if self.has_two_officers() => {
+                self.request_takeover(bank, hash, write.token_hash, tables)
+            }
             Action::RotateToken(party, hash) => self.rotate_token(*party, *hash, tables),
             Action::LiftBar(builder) => self.lift_bar(builder, tables),
             Action::AddBank(new) => self.add_bank(new, tables),
@@ -418,11 +162,16 @@ impl Ledger {
             Action::CancelRequest(request) => self.cancel_request(request.id, write.party, tables),
             Action::CloseDay(day) => self.close_day(day.date, tables),
             Action::SetCurrency(new) => self.set_currency(new.currency, tables),
+            Action::AppointOfficer(new) => self.appoint(new, tables),
+            Action::AddReader(new) => self.add_reader(write.party, new, tables),
+            Action::RemoveReader(old) => self.remove_reader(write.party, &old.name, tables),
             Action::Approve(_) => Err(CommandError::NotApprover),
             Action::CreateAllocation { .. }
             | Action::CreateDeposit { .. }
             | Action::Edit(..)
             | Action::Transfer(_)
+            | Action::CreateReferencedDeposit(_)
+            | Action::Return(_)
             | Action::RotateOwnToken(_) => Err(CommandError::Forbidden),
         }
     }
@@ -434,6 +183,7 @@ impl Ledger {
                 self.cancel_request(request.id, Party::Approver, tables)
             }
             Action::RotateOwnToken(new) => self.rotate_own_token(Party::Approver, new.hash, tables),
+            Action::AppointOfficer(new) => self.appoint(new, tables),
             _ => Err(CommandError::Forbidden),
         }
     }

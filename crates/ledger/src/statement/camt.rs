@@ -13,6 +13,7 @@ use kestrel_protocol::{
 use quick_xml::escape::escape;
 
 use super::{Entry, Page, printable, time};
+use crate::rules::Returned;
 
 const MOST_DIGITS: usize = 18;
 const LONGEST_REFERENCE: usize = 35;
@@ -67,6 +68,7 @@ fn rounded_down(amount: Amount) -> Amount {
 fn transaction_code(entry: &Entry) -> [&'static str; 3] {
     let family = if entry.is_credit { "RCDT" } else { "ICDT" };
     match entry.kind {
+        _ if entry.returned.is_some() => ["PMNT", "RCDT", "RRTN"],
         "transfer_sent" | "transfer_received" | "paid_in" | "paid_out" => ["PMNT", family, "FICT"],
         _ => ["PMNT", family, "BOOK"],
     }
@@ -166,6 +168,11 @@ impl Writer<'_> {
         self.parties(entry);
         self.optional(&["RmtInf", "Ustrd"], entry.reference);
         self.text(&["RltdDts", "TxDtTm"], &time(entry.time_ms));
+        if let Some(Returned { reason, .. }) = entry.returned {
+            let is_code = reason.len() == 4
+                && reason.bytes().all(|it| matches!(it, b'A'..=b'Z' | b'0'..=b'9'));
+            self.text(&["RtrInf", "Rsn", if is_code { "Cd" } else { "Prtry" }], reason);
+        }
         self.text(&["AddtlTxInf"], &identifiers(entry));
         self.close(&["NtryDtls", "TxDtls"]);
 
@@ -270,8 +277,12 @@ impl Writer<'_> {
 /// What ties an entry to Kestrel, under the names of the CSV's columns.
 fn identifiers(entry: &Entry) -> String {
     let mut text = format!("kind={}", entry.kind);
-    let hashes =
-        [("transaction", entry.transaction), ("id", entry.id), ("allocation", entry.allocation)];
+    let hashes = [
+        ("transaction", entry.transaction),
+        ("id", entry.id),
+        ("allocation", entry.allocation),
+        ("returnOf", entry.returned.map(|returned| returned.withdrawal)),
+    ];
     for (name, hash) in hashes {
         hash.map(|hash| write!(text, " {name}={hash}"));
     }

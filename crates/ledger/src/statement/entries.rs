@@ -5,7 +5,9 @@
 use alloy_primitives::{Address, B256};
 use kestrel_protocol::{Amount, TxHash};
 
-use crate::rules::{About, BankId, Kind, LegFacts, Movement, Party, Payee, Registry, Update};
+use crate::rules::{
+    About, BankId, Kind, LegFacts, Memo, Movement, Party, Payee, Registry, Returned, Update,
+};
 
 /// One credit or debit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,6 +29,8 @@ pub struct Entry<'a> {
     pub id: Option<B256>,
     pub allocation: Option<B256>,
     pub block_number: Option<u64>,
+    /// For a deposit that returns a withdrawal.
+    pub returned: Option<&'a Returned>,
 }
 
 const REPAID: &str = "withdrawal_repaid";
@@ -60,9 +64,10 @@ impl<'a> Booker<'a> {
         let (time_ms, amount, balance) = (update.time_ms, update.amount, self.balance);
         let (kind, is_credit) = (update.kind.into(), balance > before);
         let entry = Entry { seq, time_ms, kind, is_credit, amount, balance, ..Entry::default() };
-        let entries = match update.about {
+        let (about, memo) = update.about.split_memo();
+        let entries = match *about {
             About::Allocation { id, owner, payee, ref leg, .. } if update.kind == Kind::Settled => {
-                self.settlement(id, owner, payee, with_leg(entry, leg.facts()))
+                self.settlement(id, owner, payee, with_memo(with_leg(entry, leg.facts()), memo))
             }
             _ if balance == before => [None, None],
             About::Movement(ref movement, _) => [Some(self.movement(movement, entry)), None],
@@ -86,7 +91,8 @@ impl<'a> Booker<'a> {
     ) -> [Option<Entry<'a>>; 2] {
         let with = |kind, bank| Entry { kind, counterparty: self.name(bank), ..entry };
         let Payee::Bank(recipient) = payee else {
-            return [Some(with("deposit_claimed", None)), None];
+            let payer = entry.returned.map(|returned| returned.payer);
+            return [Some(with("deposit_claimed", payer)), None];
         };
         let with = |kind, bank| Entry { allocation: Some(source), ..with(kind, bank) };
         if self.party == Party::Bank(recipient) {
@@ -117,4 +123,9 @@ fn with_leg<'a>(entry: Entry<'a>, leg: Option<LegFacts<'a>>) -> Entry<'a> {
         beneficiary: details.and_then(|details| text(&details.beneficiary)),
         ..entry
     }
+}
+
+fn with_memo<'a>(entry: Entry<'a>, memo: Option<&'a Memo>) -> Entry<'a> {
+    let Some(memo) = memo else { return entry };
+    Entry { reference: memo.reference(), returned: memo.returned(), ..entry }
 }

@@ -7,7 +7,7 @@ use kestrel_protocol::money::InCoins;
 use super::{Entry, Page, printable, time};
 use crate::rules::Boundary;
 
-const COLUMNS: [&str; 15] = [
+const COLUMNS: [&str; 17] = [
     "day",
     "entry",
     "time",
@@ -23,6 +23,8 @@ const COLUMNS: [&str; 15] = [
     "id",
     "allocation",
     "blockNumber",
+    "returnOf",
+    "reason",
 ];
 /// Some locales take the wide forms too.
 const FORMULA_STARTS: [char; 9] = ['=', '+', '-', '@', '＝', '＋', '－', '＠', '\''];
@@ -66,6 +68,8 @@ fn row(page: &Page, entry: &Entry) -> [String; COLUMNS.len()] {
         hex(entry.id),
         hex(entry.allocation),
         shown(entry.block_number),
+        hex(entry.returned.map(|returned| returned.withdrawal)),
+        text(entry.returned.map(|returned| returned.reason.as_str())),
     ]
 }
 

@@ -69,6 +69,9 @@ async fn each_party_can_do_and_see_only_its_own_business() {
         ("getUpdates", alder.clone(), [OK, NO, NO, OK, NO]),
         ("listAllocations", alder.clone(), [OK, NO, NO, OK, NO]),
         ("listDays", alder.clone(), [OK, NO, NO, OK, NO]),
+        ("listDeposits", alder.clone(), [OK, NO, NO, OK, NO]),
+        ("listReadTokens", alder.clone(), [OK, NO, NO, OK, NO]),
+        ("listActs", json!({}), OPERATOR),
         ("getStatement", json!({ "bank": "alder", "day": "2020-01-01" }), [OK, NO, NO, OK, NO]),
     ];
     for (method, params, expected) in reads {

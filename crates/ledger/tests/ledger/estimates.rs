@@ -121,7 +121,8 @@ fn every_other_reason_is_given() {
 #[test]
 fn an_owner_can_show_its_own_funds_and_freeze_but_not_the_recipients_freeze() {
     let mut world = World::new();
-    let (recipient, drawer) = (world.bank("birch"), Drawer { address: None, sees_funds: true });
+    let (recipient, drawer) =
+        (world.bank("birch"), Drawer { sees_funds: true, ..Drawer::default() });
     let offer = Action::CreateAllocation { recipient, amount: 100, drawer, expiry: Expiry::Never };
     let id = made(world.write("alder", offer).unwrap()).0;
     world.edit("birch", id, Edit::Accept).unwrap();

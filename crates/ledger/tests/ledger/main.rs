@@ -21,6 +21,8 @@ mod listing;
 mod migration;
 mod movements;
 mod nodes;
+mod officers;
+mod payments;
 mod properties;
 mod registry;
 mod replay;

@@ -32,9 +32,9 @@ fn transfer(world: &mut World, payer: &str, recipient: &str, amount: Amount) -> 
     world.write(payer, Action::Transfer(terms(world, recipient, amount)))
 }
 
-type Direction = fn(Extensible<Payment>) -> Action;
+pub type Direction = fn(Extensible<Payment>) -> Action;
 
-fn request(
+pub fn request(
     world: &mut World,
     way: Direction,
     bank: &str,
@@ -46,7 +46,7 @@ fn request(
     }
 }
 
-fn approve(world: &mut World, party: &str, id: B256) -> Outcome {
+pub fn approve(world: &mut World, party: &str, id: B256) -> Outcome {
     world.write(party, Action::Approve(Request { id }.into()))
 }
 

@@ -268,7 +268,7 @@ impl World {
 
 pub fn made(done: Done) -> (B256, Allocation) {
     match done {
-        Done::Allocation(id, allocation) => (id, allocation),
+        Done::Allocation(id, allocation) | Done::Deposit(id, allocation, _) => (id, allocation),
         other => panic!("{other:?}"),
     }
 }

@@ -11,6 +11,7 @@ use kestrel_ledger::rules::Date;
 use serde_json::{Value, json};
 
 use super::{
+    access::ReadOnly,
     coins::Coins,
     days,
     session::{Options, Session},
@@ -21,9 +22,10 @@ use crate::address;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub const BALANCE: &[&str] = &["bank", "free", "allocated", "frozen", "retired"];
-pub const MOVEMENT: &[&str] = &["id", "kind", "owner", "recipient", "amount", "reference", "state"];
+const TRANSFER: &[&str] = &["id", "kind", "owner", "recipient", "amount", "reference", "state"];
 const LISTED: &[&str] = &["id", "owner", "recipient", "amount", "held", "state", "expiresAt"];
-const DEPOSIT: &[&str] = &["id", "bank", "wallet", "amount", "state", "closesBy"];
+const DEPOSIT: &[&str] =
+    &["id", "bank", "wallet", "amount", "state", "closesBy", "reference", "returnOf", "reason"];
 const WITHDRAWAL: &[&str] = &[
     "id",
     "blockNumber",
@@ -34,6 +36,7 @@ const WITHDRAWAL: &[&str] = &[
     "recipient",
     "amount",
     "details",
+    "returnedBy",
 ];
 const ALLOCATION: &[&str] = &[
     "id",
@@ -41,6 +44,7 @@ const ALLOCATION: &[&str] = &[
     "recipient",
     "drawer",
     "showFunds",
+    "refill",
     "amount",
     "held",
     "state",
@@ -102,6 +106,10 @@ enum Command {
         /// that you are frozen
         #[arg(long)]
         show_funds: bool,
+        /// Put back what each withdrawal takes as soon as it is final, so that it is never spent.
+        /// AMOUNT then limits only what is in flight
+        #[arg(long)]
+        refill: bool,
     },
     /// Accept an allocation that was offered to you
     Accept { id: B256 },
@@ -134,6 +142,25 @@ enum Command {
         amount: Coins,
         #[arg(long, value_name = "ADDRESS", value_parser = address::parse)]
         wallet: Address,
+        /// A text for your own statement
+        #[arg(long, value_name = "TEXT")]
+        reference: Option<String>,
+    },
+    /// List your deposits
+    Deposits {
+        #[arg(long, value_parser = ["open", "closing", "claimed", "cancelled"])]
+        state: Option<String>,
+        /// The most to list
+        #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+        limit: u32,
+    },
+    /// Send back a withdrawal that you received, once, as a deposit for its sender to claim
+    Return {
+        #[arg(value_name = "WITHDRAWAL_ID")]
+        id: B256,
+        /// An ISO 20022 return code, such as AC04 for a closed account, or up to 35 characters of your own
+        #[arg(long, value_name = "CODE")]
+        reason: String,
     },
     /// Show one deposit
     ShowDeposit { id: B256 },
@@ -147,6 +174,8 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         new_token_file: PathBuf,
     },
+    #[command(flatten)]
+    ReadOnly(ReadOnly),
     /// Print what has happened, in order and without gaps
     Updates(updates::Args),
     /// List the business days that have been closed, with your booked balances
@@ -213,12 +242,21 @@ pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {
             let rows = session.list("listAllocations", "allocations", filter, Some(limit)).await?;
             return Ok(session.output.table(&rows, LISTED)?);
         }
+        Command::Deposits { state, limit } => {
+            let rows =
+                session.list("listDeposits", "deposits", json!({ "state": state }), Some(limit));
+            return Ok(session.output.table(&rows.await?, DEPOSIT)?);
+        }
+        Command::ReadOnly(command) => return command.run(&session).await,
         Command::RotateToken { new_token_file } => {
-            return session.write_token("rotateOwnToken", json!({}), &new_token_file).await;
+            return session
+                .write_token("rotateOwnToken", json!({}), &new_token_file.into())
+                .await
+                .map(drop);
         }
         Command::Transfer { amount, to, reference } => {
             let terms = json!({ "recipient": to, "amount": amount, "reference": reference });
-            (session.write("transfer", terms).await?, MOVEMENT)
+            (session.write("transfer", terms).await?, TRANSFER)
         }
         Command::Balance => (session.read("getBalance", json!({})).await?, BALANCE),
         Command::Allocation { id } => (session.read("getAllocation", by_id(id)).await?, ALLOCATION),
@@ -227,8 +265,12 @@ pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {
             Value::Null => bail!("no withdrawal with this ID has settled for this bank"),
             withdrawal => (withdrawal, WITHDRAWAL),
         },
-        Command::Allocate { amount, to, drawer, expires, show_funds } => {
+        Command::Allocate { amount, to, drawer, expires, show_funds, refill } => {
             let mut terms = json!({ "recipient": to, "amount": amount, "drawer": drawer, "showFunds": show_funds });
+            // Release 0.3.0 refuses the field, even when it is false.
+            if refill {
+                terms["refill"] = true.into();
+            }
             if let Some((field, ms)) = expires.map(Expiry::field).transpose()? {
                 terms[field] = json!(ms);
             }
@@ -239,8 +281,15 @@ pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {
             session.write("topUpAllocation", json!({ "id": id, "amount": amount })).await?,
             ALLOCATION,
         ),
-        Command::Deposit { amount, wallet } => (
-            session.write("createDeposit", json!({ "wallet": wallet, "amount": amount })).await?,
+        Command::Deposit { amount, wallet, reference } => {
+            let mut terms = json!({ "wallet": wallet, "amount": amount });
+            if let Some(reference) = reference {
+                terms["reference"] = reference.into();
+            }
+            (session.write("createDeposit", terms).await?, DEPOSIT)
+        }
+        Command::Return { id, reason } => (
+            session.write("returnWithdrawal", json!({ "id": id, "reason": reason })).await?,
             DEPOSIT,
         ),
         Command::WithdrawAcceptance(target) => {

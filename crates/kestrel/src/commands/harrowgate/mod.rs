@@ -1,5 +1,6 @@
 //! The commands that speak to Harrowgate's JSON-RPC: `kestrel bank` and `kestrel operator`.
 
+mod access;
 pub mod bank;
 mod coins;
 mod confirmer;

@@ -15,7 +15,8 @@ use kestrel_protocol::{
 use serde_json::{Value, json};
 
 use super::{
-    bank::{BALANCE, MOVEMENT},
+    access::{self, NewToken, ReadOnly},
+    bank::BALANCE,
     coins::Coins,
     confirmer, days,
     session::{Options, Session},
@@ -25,6 +26,9 @@ use super::{
 /// A review is timed from the ledger's first command, which may come this long after it is ready.
 const FIRST_TICK: Duration = Duration::from_secs(1);
 const REOPEN_LIMIT: Duration = Duration::from_secs(30);
+const REQUEST: &[&str] =
+    &["id", "kind", "owner", "recipient", "amount", "reference", "party", "tokenHash", "state"];
+const ACT: &[&str] = &["seq", "time", "by", "act", "refusal", "params"];
 
 /// The operator's business on Harrowgate: banks, cash, days, freezes, confirming participants, bars and tokens
 #[derive(clap::Args)]
@@ -51,12 +55,8 @@ enum Command {
     /// Admit a bank, with no cash
     AddBank {
         bank: String,
-        /// The Keccak-256 of the token that the bank has made for itself
-        #[arg(long, value_name = "HASH", required_unless_present = "new_token_file")]
-        token_hash: Option<B256>,
-        /// For a devnet: make the bank's token, and keep it in this file
-        #[arg(long, value_name = "FILE", conflicts_with = "token_hash")]
-        new_token_file: Option<PathBuf>,
+        #[command(flatten)]
+        token: NewToken,
     },
     /// Retire a bank that has no cash and nothing open. It cannot be undone
     RetireBank { bank: String },
@@ -64,7 +64,7 @@ enum Command {
     PayIn(Payment),
     /// Take from a bank's free cash. Except on a devnet, it waits for `approve`
     PayOut(Payment),
-    /// List the pay-ins and pay-outs that wait for approval
+    /// List the pay-ins, pay-outs and banks' new tokens that wait for approval
     Requests,
     /// As the second officer, with your own --token-file: carry out a request
     Approve { id: B256 },
@@ -120,16 +120,36 @@ enum Command {
     Bars,
     /// Let a barred builder build again. First find out why it wrote a false entry
     LiftBar { builder: String },
-    /// Replace a party's token. The old one stops working at once, also where cluster.json lists it
+    /// Replace a party's token. The old one stops working, also where cluster.json lists it. Except on a
+    /// devnet, a bank's waits for `approve`
     RotateToken {
         /// A bank's name, `operator` or `builder`; or `approver`, which only the approver can replace
         party: String,
-        /// Where the new token is kept. If the file is not there, a random token is written to it first
-        #[arg(long, value_name = "FILE")]
-        new_token_file: PathBuf,
+        #[command(flatten)]
+        token: NewToken,
     },
-    /// After a restore or a forced recovery, let banks and legs in again. First redo every token rotation, freeze and
-    /// change of confirmers that came after the backup. It needs --cluster, for the operator's certificate
+    /// As either officer, with the deployment's secrets.json: appoint a first approver, or replace an
+    /// officer whose token is lost
+    Appoint {
+        #[arg(value_parser = ["approver", "operator"])]
+        officer: String,
+        #[command(flatten)]
+        token: NewToken,
+        /// The folder that `init` wrote, with its secrets.json
+        #[arg(long, value_name = "FOLDER")]
+        secrets: PathBuf,
+    },
+    #[command(flatten)]
+    ReadOnly(ReadOnly),
+    /// As either officer: list every privileged act, with who did it
+    Acts {
+        /// Start after the act with this number
+        #[arg(long, value_name = "SEQ", default_value_t = 0)]
+        after: u64,
+    },
+    /// After a restore or a forced recovery, let banks and legs in again. First redo every pay-in, pay-out, admission,
+    /// retirement, close of a day, change of tokens, freeze and change of confirmers that it undid. It needs --cluster,
+    /// for the operator's certificate
     Reopen,
     /// Start the newest protocol version that every node supports. No node can then go back to a release without it
     Activate {
@@ -173,12 +193,8 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
             let reply = session.read("listBanks", json!({})).await?;
             output.table(reply["banks"].as_array().context("the reply has no banks")?, BALANCE)?;
         }
-        Command::AddBank { bank, new_token_file: Some(file), .. } => {
-            session.write_token("addBank", json!({ "bank": bank }), &file).await?;
-        }
-        Command::AddBank { bank, token_hash, .. } => {
-            let terms = json!({ "bank": bank, "tokenHash": token_hash });
-            output.record(&session.write("addBank", terms).await?, BALANCE)?;
+        Command::AddBank { bank, token } => {
+            session.write_token("addBank", json!({ "bank": bank }), &token).await?;
         }
         Command::RetireBank { bank } => {
             output.record(&session.write("retireBank", json!({ "bank": bank })).await?, BALANCE)?;
@@ -187,10 +203,10 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
         Command::PayOut(payment) => pay(&session, "payOut", payment).await?,
         Command::Requests => list_requests(&session).await?,
         Command::Approve { id } => {
-            output.record(&session.write("approve", json!({ "id": id })).await?, MOVEMENT)?;
+            output.record(&session.write("approve", json!({ "id": id })).await?, REQUEST)?;
         }
         Command::CancelRequest { id } => {
-            output.record(&session.write("cancelRequest", json!({ "id": id })).await?, MOVEMENT)?;
+            output.record(&session.write("cancelRequest", json!({ "id": id })).await?, REQUEST)?;
         }
         Command::CloseDay { day } => {
             let closed = session.write("closeDay", json!({ "day": day.to_string() })).await?;
@@ -228,13 +244,15 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
             session.write("removeConfirmer", json!({ "participant": participant })).await?;
             list_confirmers(&session, None).await?;
         }
-        Command::RotateToken { party, new_token_file } if party == "approver" => {
-            let holder = session.read("getParty", json!({})).await?["party"].take();
-            anyhow::ensure!(holder == party, "only the approver can replace its token (forbidden)");
-            session.write_token("rotateOwnToken", json!({}), &new_token_file).await?;
+        Command::RotateToken { party, token } => rotate_token(&session, &party, &token).await?,
+        Command::Appoint { officer, token, secrets } => {
+            access::appoint(&session, &officer, &token, &secrets).await?;
         }
-        Command::RotateToken { party, new_token_file } => {
-            session.write_token("rotateToken", json!({ "party": party }), &new_token_file).await?;
+        Command::ReadOnly(command) => command.run(&session).await?,
+        Command::Acts { after } => {
+            let acts =
+                session.list("listActs", "acts", json!({ "cursor": U64::from(after) }), None);
+            output.table(&acts.await?, ACT)?;
         }
     }
     Ok(())
@@ -299,17 +317,34 @@ async fn pay(session: &Session, method: &str, payment: Payment) -> anyhow::Resul
     let Payment { bank, amount, reference } = payment;
     let terms = json!({ "bank": bank, "amount": amount, "reference": reference });
     let reply = session.write(method, terms).await?;
-    session.output.record(&reply, MOVEMENT)?;
+    session.output.record(&reply, REQUEST)?;
+    note_if_pending(&reply, "no cash moves");
+    Ok(())
+}
+
+async fn rotate_token(session: &Session, party: &str, token: &NewToken) -> anyhow::Result<()> {
+    if party == "approver" {
+        let holder = session.read("getParty", json!({})).await?["party"].take();
+        let refusal =
+            "only the approver can replace its token; if that is lost, see `operator appoint`";
+        anyhow::ensure!(holder == party, "{refusal} (forbidden)");
+        return session.write_token("rotateOwnToken", json!({}), token).await.map(drop);
+    }
+    let reply = session.write_token("rotateToken", json!({ "party": party }), token).await?;
+    note_if_pending(&reply, "the old token goes on working");
+    Ok(())
+}
+
+fn note_if_pending(reply: &Value, meanwhile: &str) {
     if let Some(id) = reply["id"].as_str().filter(|_| reply["state"] == "pending") {
         eprintln!(
-            "note: no cash moves until the second officer runs `kestrel operator approve {id}`"
+            "note: {meanwhile} until the second officer runs `kestrel operator approve {id}`"
         );
     }
-    Ok(())
 }
 
 async fn list_requests(session: &Session) -> anyhow::Result<()> {
     let reply = session.read("listRequests", json!({})).await?;
     let requests = reply["requests"].as_array().context("the reply has no requests")?;
-    Ok(session.output.table(requests, MOVEMENT)?)
+    Ok(session.output.table(requests, REQUEST)?)
 }

@@ -57,11 +57,11 @@ pub fn cell(record: &Value, key: &str) -> String {
     let value = &record[key];
     let decimal = match key {
         "amount" | "held" | "free" | "allocated" | "remaining" | "reduce" | "backing"
-        | "balance" | "requested" | "opening" | "closing" => {
+        | "balance" | "returned" | "requested" | "opening" | "closing" => {
             Coins::deserialize(value).ok().map(|coins| coins.to_string())
         }
         "time" | "expiresAt" | "closesBy" | "settledAt" | "closedAt" => number(value).map(time),
-        "seq" | "blockNumber" | "epoch" | "entry" | "generation" => {
+        "seq" | "count" | "protocolVersion" | "blockNumber" | "epoch" | "entry" | "generation" => {
             number(value).map(|number| number.to_string())
         }
         _ => None,

@@ -1,9 +1,6 @@
 //! Where Harrowgate is, and who is speaking to it.
 
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{path::PathBuf, time::Duration};
 
 use alloy_primitives::U64;
 use anstream::eprintln;
@@ -12,8 +9,9 @@ use kestrel_node::cluster::{self, Cluster};
 use serde_json::{Value, json};
 
 use super::{
+    access::NewToken,
     coins::Coins,
-    credentials::{Credentials, new_token_hash, parse_token},
+    credentials::{Credentials, parse_token},
     output::Output,
 };
 use crate::client::{ClientError, JsonRpc, is_protected};
@@ -135,17 +133,20 @@ impl Session {
         }
     }
 
-    /// Makes a change whose `tokenHash` is that of the token in `file`.
+    /// Makes a change whose `tokenHash` is that of `token`, and prints its result.
     pub async fn write_token(
         &self,
         method: &str,
         mut params: Value,
-        file: &Path,
-    ) -> anyhow::Result<()> {
-        params["tokenHash"] = json!(new_token_hash(file)?);
+        token: &NewToken,
+    ) -> anyhow::Result<Value> {
+        params["tokenHash"] = json!(token.hash()?);
         let mut reply = self.write(method, params).await?;
-        reply["tokenFile"] = file.display().to_string().into();
-        Ok(self.output.record(&reply, &["party", "bank", "tokenFile"])?)
+        if let Some(file) = token.file() {
+            reply["tokenFile"] = file.display().to_string().into();
+        }
+        self.output.record(&reply, &["id", "party", "bank", "name", "tokenFile", "state"])?;
+        Ok(reply)
     }
 
     pub async fn write(&self, method: &str, mut params: Value) -> anyhow::Result<Value> {

@@ -38,7 +38,12 @@ const DETAILS: &[&str] = &[
     "participant",
     "builder",
     "generation",
+    "name",
     "requested",
+    "returnOf",
+    "returned",
+    "reason",
+    "count",
     "by",
     "details",
 ];

@@ -17,7 +17,7 @@ impl Run {
         let (world, rng) = (&self.world, &mut self.rng);
         let free = world.account(name).free;
         let amount = *[1, 7, 30, 500, free, free + 1].choose(rng).unwrap();
-        let id = world.ledger.requests().choose(rng).map(|it| it.id).unwrap_or_default();
+        let id = world.ledger.requests().choose(rng).map(|it| it.id()).unwrap_or_default();
         match rng.random_range(0..20) {
             0..6 => (name, Action::Transfer(terms(world, other, amount))),
             6..9 => ("operator", Action::PayIn(terms(world, name, amount))),

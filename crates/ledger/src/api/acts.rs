@@ -1,0 +1,102 @@
+//! `harrowgate_listActs`.
+
+use serde_json::{Value, json};
+
+use super::{
+    fields::Fields,
+    limits::ACTS_PER_PAGE,
+    methods::Change,
+    server::{Answer, Api},
+    views::{Quantity, render},
+    writes::result,
+};
+use crate::rules::{Act, Action, Deed, Party, Payment, Registry, read_acts};
+
+impl Api {
+    pub async fn list_acts(&self, mut fields: Fields<'_>) -> Answer {
+        let after = fields.optional("cursor", Fields::number)?.unwrap_or(0);
+        let limit = fields.limit(ACTS_PER_PAGE, ACTS_PER_PAGE)?;
+        fields.finish()?;
+        let answer = self.history(move |tables, registry| {
+            let mut acts = read_acts(after, tables).peekable();
+            let page = Vec::from_iter(acts.by_ref().take(limit));
+            let cursor = acts.peek().and(page.last()).map(|last| Quantity::from(last.number));
+            let page = Vec::from_iter(page.into_iter().map(|act| view(act, registry)));
+            render(&json!({ "acts": page, "cursor": cursor }))
+        });
+        answer.await
+    }
+}
+
+fn view(Act { number, time_ms, deed }: Act, registry: &Registry) -> Value {
+    let operator = registry.name(Party::Operator);
+    let mut view = match deed {
+        Deed::Command { by, token_hash, id, action, outcome } => {
+            let (method, params) = call(&action, registry);
+            let name = <&str>::from(method).trim_start_matches("harrowgate_");
+            let mut view = json!({
+                "act": name, "params": params, "by": registry.name(by), "byToken": token_hash, "commandId": id,
+            });
+            match *outcome {
+                Ok(done) => view["result"] = json!(result(done, registry)),
+                Err(refusal) => view["refusal"] = <&str>::from(refusal).into(),
+            }
+            view
+        }
+        Deed::Activated { version } => {
+            let params = json!({ "protocolVersion": Quantity(version.into()) });
+            json!({ "act": "activate", "params": params, "by": operator })
+        }
+        // Nobody has to order a recovery from old disks.
+        Deed::Restored { generation } => {
+            json!({ "act": "restore", "params": { "generation": Quantity::from(generation) } })
+        }
+        Deed::Reopened => json!({ "act": "reopen", "params": {}, "by": operator }),
+    };
+    (view["seq"], view["time"]) = (json!(Quantity::from(number)), json!(Quantity::from(time_ms)));
+    view
+}
+
+/// The call that gave a privileged action.
+fn call(action: &Action, registry: &Registry) -> (Change, Value) {
+    let bank = |bank| json!({ "bank": registry.name(Party::Bank(bank)) });
+    let token = |party, hash| json!({ "party": registry.name(party), "tokenHash": hash });
+    let payment = |&Payment { bank, amount, ref reference }| {
+        let bank = registry.name(Party::Bank(bank));
+        json!({ "bank": bank, "amount": Quantity(amount), "reference": reference })
+    };
+    match action {
+        Action::SetFrozen(id, true) => (Change::FreezeBank, bank(*id)),
+        Action::SetFrozen(id, false) => (Change::UnfreezeBank, bank(*id)),
+        Action::SetConfirmer(name, None) => {
+            (Change::RemoveConfirmer, json!({ "participant": name }))
+        }
+        Action::SetConfirmer(name, key) => {
+            (Change::SetConfirmer, json!({ "participant": name, "key": key }))
+        }
+        Action::RotateToken(party, hash) => (Change::RotateToken, token(*party, *hash)),
+        Action::LiftBar(builder) => (Change::LiftBar, json!({ "builder": builder })),
+        Action::AddBank(new) => {
+            (Change::AddBank, json!({ "bank": new.name, "tokenHash": new.token_hash }))
+        }
+        Action::RetireBank(terms) => (Change::RetireBank, bank(terms.bank)),
+        Action::PayIn(terms) => (Change::PayIn, payment(terms)),
+        Action::PayOut(terms) => (Change::PayOut, payment(terms)),
+        Action::Approve(request) => (Change::Approve, json!({ "id": request.id })),
+        Action::CancelRequest(request) => (Change::CancelRequest, json!({ "id": request.id })),
+        Action::RotateOwnToken(new) => (Change::RotateOwnToken, json!({ "tokenHash": new.hash })),
+        Action::CloseDay(day) => (Change::CloseDay, json!({ "day": day.date.to_string() })),
+        Action::SetCurrency(new) => (Change::SetCurrency, json!({ "currency": new.currency })),
+        Action::AppointOfficer(new) => (Change::AppointOfficer, token(new.officer, new.token_hash)),
+        Action::AddReader(new) => {
+            (Change::AddReadToken, json!({ "name": new.name, "tokenHash": new.token_hash }))
+        }
+        Action::RemoveReader(old) => (Change::RemoveReadToken, json!({ "name": old.name })),
+        Action::CreateAllocation { .. }
+        | Action::CreateDeposit { .. }
+        | Action::CreateReferencedDeposit(_)
+        | Action::Edit(..)
+        | Action::Transfer(_)
+        | Action::Return(_) => unreachable!("the API takes a bank's own business from no officer"),
+    }
+}

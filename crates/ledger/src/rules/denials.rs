@@ -1,0 +1,95 @@
+//! Tells banks of the draws on their allocations that a block refused.
+//!
+//! It is done at the commit, since until then a denial can be taken back. A refusal is free, so
+//! they are counted, and a block adds only so many updates.
+
+use std::collections::BTreeMap;
+
+use alloy_primitives::B256;
+use indexmap::IndexMap;
+use kestrel_protocol::{Answer, Denial, Leg, LegKind, Reason};
+use kestrel_raft::{ReadTables, Tables};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    About, BankId, Kind, Ledger, Party, SettledLeg,
+    hold_list::{Listed, Note},
+};
+
+/// How many pairs of an allocation and a reason a block names, to one bank and in all. A bank gets
+/// one more update that counts the rest.
+const NAMED_TO_A_BANK: usize = 16;
+const NAMED_IN_A_BLOCK: usize = 512;
+
+/// Draws that one block refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Denials {
+    /// The allocation as the block left it, and the reason. There is none for the rest.
+    pub named: Option<(Box<About>, Reason)>,
+    pub count: u64,
+    pub block: u64,
+}
+
+/// One bank's denials in one block.
+#[derive(Default)]
+struct Tally {
+    named: IndexMap<(B256, Reason), u64>,
+    rest: u64,
+}
+
+impl Ledger {
+    /// Notes whose allocation the denied leg named, if it is anybody's.
+    pub(super) fn note_denial(
+        &self,
+        legs: &[Leg],
+        denial: Denial,
+        tables: &dyn ReadTables,
+    ) -> Option<Note> {
+        let leg = legs.get(denial.leg as usize).filter(|leg| leg.kind == LegKind::Withdrawal)?;
+        let id = (denial.reason != Reason::AllocationMissing).then_some(leg.allocation)?;
+        let allocation = self.allocation(id, tables)?;
+        Some(Note::DeniedOn { id, banks: [allocation.owner, allocation.recipient()?] })
+    }
+
+    pub(super) fn tell_denials<'a>(
+        &mut self,
+        entries: impl Iterator<Item = &'a Listed>,
+        block: u64,
+        tables: &mut dyn Tables,
+    ) {
+        for (bank, Tally { named, rest }) in tally(entries) {
+            let named = named.into_iter().map(|((id, reason), count)| {
+                let allocation = self.allocation(id, tables).expect("no allocation is forgotten");
+                (Some((allocation.about(id, SettledLeg::None).into(), reason)), count)
+            });
+            for (named, count) in Vec::from_iter(named.chain((rest > 0).then_some((None, rest)))) {
+                let about = About::Denials(Denials { named, count, block });
+                self.tell(Party::Bank(bank), Kind::Denied, 0, about, tables);
+            }
+        }
+    }
+}
+
+fn tally<'a>(entries: impl Iterator<Item = &'a Listed>) -> BTreeMap<BankId, Tally> {
+    let (mut tallies, mut room) = (BTreeMap::<_, Tally>::new(), NAMED_IN_A_BLOCK);
+    for listed in entries {
+        let (&Note::DeniedOn { id, banks }, Answer::Denied(denial)) =
+            (&listed.note, &listed.entry.answer)
+        else {
+            continue;
+        };
+        for bank in &banks[usize::from(banks[0] == banks[1])..] {
+            let Tally { named, rest } = tallies.entry(*bank).or_default();
+            let has_room = room > 0 && named.len() < NAMED_TO_A_BANK;
+            match named.get_mut(&(id, denial.reason)) {
+                Some(count) => *count += 1,
+                None if has_room => {
+                    named.insert((id, denial.reason), 1);
+                    room -= 1;
+                }
+                None => *rest += 1,
+            }
+        }
+    }
+    tallies
+}
