@@ -17,6 +17,7 @@ use super::{About, Deed, Kind, Ledger, Party, read_proposal, sources::Changes};
 pub const NUMBERS_PER_GENERATION: u64 = 100_000_000_000_000;
 /// Each generation has a range of the 64-bit numbers, and those run out just above this one.
 pub const LAST_GENERATION: u64 = 23_000;
+const DRILL_GENERATION: u64 = kestrel_node::Node::DRILL_GENERATION;
 /// More updates of one party, and more allocations, than a chain keeps up for each second of its life.
 const NUMBERS_PER_SECOND: u64 = 64_000;
 /// Leaves a generation room for 200 jumps that the clock cannot be trusted for.
@@ -81,8 +82,8 @@ impl Numbering {
         let (jump, before) = self.starts[index];
         let place = before.saturating_add(number - jump.base);
         let generation = self.base() / NUMBERS_PER_GENERATION;
-        // The operator has gone back from a restore to the data from before it.
-        if (generation + 1..=LAST_GENERATION).contains(&(number / NUMBERS_PER_GENERATION)) {
+        // It is from a drill, or from a restore after which the operator went back to the data before it.
+        if (generation + 1..=DRILL_GENERATION).contains(&(number / NUMBERS_PER_GENERATION)) {
             return Err(Undone { resume_after: 0, generation });
         }
         match self.starts.get(index + 1) {
@@ -259,7 +260,9 @@ mod tests {
     #[test]
     fn a_number_that_was_undone_says_how_far_back_the_client_must_go() {
         let undone = [(6, 5), (900, 5), (901, 0), (STEP + 1, 0), (2 * STEP + 4, 2 * STEP + 3)];
-        for (number, resume_after) in undone.into_iter().chain([(4 * STEP + 1, 0)]) {
+        for (number, resume_after) in
+            undone.into_iter().chain([4, DRILL_GENERATION].map(|it| (it * STEP + 1, 0)))
+        {
             assert_eq!(twice_restored().place(number), Err(Undone { resume_after, generation: 3 }));
         }
     }
