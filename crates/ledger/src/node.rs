@@ -101,7 +101,9 @@ async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
         let awaits_log = replica.read(|ledger, _| ledger.log_forced_s().is_none());
         let lacks = (!in_touch).then(|| match replica.is_member() {
             true => "a quorum of ledger replicas",
-            false => "a leader to take it in; a new replica needs `kestrel replica replace`",
+            false => {
+                "a leader to take it in; a new replica needs `replica add` or `replica replace`"
+            }
         });
         health.set("waitingFor", lacks.or(awaits_log.then_some("the log, after a recovery")));
         gauge!("kestrel_ledger_head").set(head as f64);

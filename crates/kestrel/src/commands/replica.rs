@@ -1,20 +1,21 @@
 //! `kestrel replica`.
 
+mod members;
+
 use std::{path::PathBuf, time::Duration};
 
 use anstream::println;
 use anyhow::bail;
-use kestrel_net::{CallError, Net};
-use kestrel_node::{cluster::Cluster, config::Config};
+use kestrel_net::Net;
+use kestrel_node::config::Config;
 use kestrel_protocol::Role;
-use kestrel_raft::admin::{ListMembers, MemberState, Replace, Replacing};
+use kestrel_raft::admin::{ListMembers, MemberState};
 
 use super::{cluster_arg::ClusterArg, recover};
 
 const CALL_LIMIT: Duration = Duration::from_secs(10);
-const POLL: Duration = Duration::from_secs(1);
 
-/// List, replace or force the recovery of the log's and the ledger's replicas
+/// List, add, remove, replace or force the recovery of the log's and the ledger's replicas
 ///
 /// A replica that has only lost its disk needs none of these: start it with an empty data folder.
 /// docs/replication.md has each procedure.
@@ -22,6 +23,7 @@ const POLL: Duration = Duration::from_secs(1);
 #[command(after_help = "\
 Examples:
   kestrel replica list
+  kestrel replica add log-4
   kestrel replica replace log-3 log-6
   kestrel replica recover
   kestrel replica recover --config nodes/log-1/config.toml")]
@@ -34,6 +36,32 @@ pub struct Args {
 enum Action {
     /// Show each group's members as its leader sees them
     List {
+        #[command(flatten)]
+        cluster: ClusterArg,
+    },
+    /// Give a new replica a vote, while the group runs
+    ///
+    /// First add the node with `kestrel init` and start it. It gets its vote once it has caught up.
+    /// The command can be interrupted and run again.
+    Add {
+        /// The log or ledger node to add
+        name: String,
+        /// Grow a group of fewer than three voters, whose first members must then be replaced
+        #[arg(long)]
+        allow_unsafe: bool,
+        #[command(flatten)]
+        cluster: ClusterArg,
+    },
+    /// Take a member out of its group, while the group runs
+    ///
+    /// It waits until a majority of those that would be left is running. Then stop the node, and
+    /// remove it with `kestrel init`.
+    Remove {
+        /// The member to retire, running or not
+        name: String,
+        /// Let the group have fewer than three voters, and so outlast no failure
+        #[arg(long)]
+        allow_unsafe: bool,
         #[command(flatten)]
         cluster: ClusterArg,
     },
@@ -84,7 +112,15 @@ enum Action {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
         Action::List { cluster } => list(&cluster.read()?.operator_net()?).await,
-        Action::Replace { old, new, cluster } => replace(&cluster.read()?, old, new).await,
+        Action::Add { name, allow_unsafe, cluster } => {
+            members::add(&cluster.read()?, &name, allow_unsafe).await
+        }
+        Action::Remove { name, allow_unsafe, cluster } => {
+            members::remove(&cluster.read()?, &name, allow_unsafe).await
+        }
+        Action::Replace { old, new, cluster } => {
+            members::replace(&cluster.read()?, &old, &new).await
+        }
         Action::ConfirmTime { cluster } => confirm_time(&cluster.read()?.operator_net()?).await,
         Action::Recover { config: Some(config), force, without_harrowgate, replace, .. } => {
             let force = force.then(|| replace.into_iter().collect());
@@ -127,47 +163,4 @@ async fn list(net: &Net) -> anyhow::Result<()> {
         println!("{:<16} {part:<12} {behind}", member.name);
     }
     Ok(log.and(ledger).map(drop)?)
-}
-
-/// A call to the group may be sent twice, which turns a refusal into an unknown outcome.
-async fn ask_leader(net: &Net, role: Role, step: &Replace) -> Result<Replacing, CallError> {
-    let members = net.group(role).call(&ListMembers, CALL_LIMIT).await?;
-    let leader = members.iter().find(|member| member.leader);
-    let leader = leader.ok_or_else(|| CallError::Unavailable("the leader is retiring".into()))?;
-    net.peer(&leader.name).call(step, CALL_LIMIT).await
-}
-
-async fn replace(cluster: &Cluster, old: String, new: String) -> anyhow::Result<()> {
-    let net = cluster.operator_net()?;
-    let Some(role @ (Role::Log | Role::Ledger)) = net.topology().node(&new).map(|node| node.role)
-    else {
-        bail!("{} lists no log or ledger node named {new}", cluster.topology.display());
-    };
-    let step = Replace { old: old.clone(), new: new.clone() };
-    let mut last_news = String::new();
-    loop {
-        let news = match ask_leader(&net, role, &step).await {
-            Ok(Replacing::Done) => break,
-            Ok(Replacing::Unlisted) => {
-                format!("Waiting for the leader's topology.json to list {new}")
-            }
-            Ok(Replacing::CatchingUp) => format!("Waiting for {new} to run and catch up"),
-            Ok(Replacing::Changing) => "Waiting for a change of members to finish".to_owned(),
-            Ok(Replacing::Behind(other)) => {
-                format!("Waiting for {other} to join first, or for its command to be interrupted")
-            }
-            Err(error @ (CallError::Invalid(_) | CallError::Denied(_))) => return Err(error.into()),
-            Err(error) => format!("Trying again: {error}"),
-        };
-        if news != last_news {
-            println!("{news}");
-            last_news = news;
-        }
-        tokio::time::sleep(POLL).await;
-    }
-    println!(
-        "{new} has replaced {old}. Stop {old}, remove it with `kestrel init`, and copy topology.json \
-         to every host. Until then, a bad disk on {old} still counts as one of the group's."
-    );
-    Ok(())
 }

@@ -69,9 +69,10 @@ pub async fn check_removals(
     const RENAME: &str = "Nothing was changed. If a host was renamed, give it `renamed_from`.";
     ensure!(
         voters.is_empty(),
-        "this would remove voting replicas: {voters}. {RENAME} To move a replica, add the new one, \
-         run `kestrel replica replace`, and only then remove the old one. On the same machine, \
-         the new one needs a [[host]] of its own."
+        "this would remove voting replicas: {voters}. {RENAME} To shrink a group, first run \
+         `kestrel replica remove`. To move a replica, add the new one, run \
+         `kestrel replica replace`, and only then remove the old one. On the same machine, the new \
+         one needs a [[host]] of its own."
     );
     let or_new = match seems_new {
         true => {
@@ -114,8 +115,8 @@ pub async fn newcomers(folder: &Folder, before: &[NodeInfo]) -> anyhow::Result<V
         };
         (!names.is_empty()).then(|| {
             format!(
-                "no vote for {names}{unless}. A group keeps its size, so it outlasts no more \
-                 failures than before: a replica votes only after `kestrel replica replace OLD NEW`"
+                "no vote for {names}{unless}. The group outlasts no more failures than before until \
+                 you run `kestrel replica add NAME`, or `kestrel replica replace OLD NEW`"
             )
         })
     };

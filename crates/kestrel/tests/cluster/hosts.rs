@@ -39,7 +39,7 @@ impl Hosts {
         let (_permit, home) = (permit().await, TempDir::new().unwrap());
         Self {
             parent_pipe: ParentPipe::new().unwrap(),
-            ports: Ports::reserve(31).unwrap(),
+            ports: Ports::reserve(34).unwrap(),
             home,
             _permit,
         }

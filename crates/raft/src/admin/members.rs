@@ -1,6 +1,6 @@
 //! Lists and replaces the members of a running group. The leader serves both.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kestrel_net::{CallError, Net};
 use kestrel_protocol::{Role, call};
@@ -47,6 +47,7 @@ pub struct Replace {
 }
 call!(Replace => Replacing, "/raft/Replace", &[Role::Operator]);
 
+/// How far a change of members has got.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Replacing {
     /// The leader's topology does not list the new node yet.
@@ -58,6 +59,10 @@ pub enum Replacing {
     Changing,
     /// Another command is bringing in this newcomer, and a group takes one at a time.
     Behind(String),
+    /// The newcomer votes, but these voters have not acknowledged that.
+    Unheard(Vec<String>),
+    /// The voters that would be left have no majority until some of these have caught up.
+    TooFew(Vec<String>),
 }
 
 pub(crate) async fn list<M: Machine>(replica: &Replica<M>) -> Result<Vec<MemberState>, CallError> {
@@ -91,54 +96,98 @@ pub(crate) async fn replace<M: Machine>(
     role: Role,
     Replace { old, new }: Replace,
 ) -> Result<Replacing, CallError> {
-    let raft = &replica.0.raft;
-    let fresh = replica.0.proposer.lead(Vec::new(), Priority::Urgent).await?.entry;
-    let members = raft.metrics().borrow_watched().membership_config.clone();
-    if !is_settled(&raft.metrics().borrow_watched()) {
-        return Ok(Replacing::Changing);
-    }
-    let mut voters: BTreeSet<_> = members.voter_ids().collect();
-    let find = |name: &str| members.nodes().find(|(_, member)| member.name == name).map(|it| *it.0);
-    let votes = |name: &str| find(name).is_some_and(|id| voters.contains(&id));
-    let is_listed = |name: &str| net.topology().node(name).is_some_and(|node| node.role == role);
+    let Some(step) = Step::begin(replica, net, role).await? else { return Ok(Replacing::Changing) };
     let invalid = |problem: String| Err(CallError::Invalid(problem));
-    match (votes(&old), votes(&new)) {
-        (false, true) if find(&old).is_none() && is_listed(&old) => return Ok(Replacing::Done),
+    match (step.votes(&old), step.votes(&new)) {
+        (false, true) if !step.is_member(&old) && step.is_listed(&old) => {
+            return Ok(Replacing::Done);
+        }
         (false, _) => return invalid(format!("{old} is not a voting member of the {role} group")),
         (true, true) => return invalid(format!("{new} is a member already")),
-        // Not invalid: a new topology may still be on its way to this host.
-        (true, false) if !is_listed(&new) => return Ok(Replacing::Unlisted),
         (true, false) => {}
     }
-    let id = member_id(&new);
-    if let Some(twin) = members.get_node(&id).filter(|member| member.name != new) {
-        return invalid(format!("{new} and {} hash alike; pick another name", twin.name));
+    if let Some(waiting) = step.bring_in(&new).await? {
+        return Ok(waiting);
     }
-    {
-        let mut newcomer = replica.0.newcomer.lock();
-        let is_awaited = |(name, asked): &&(String, Instant)| {
-            *name != new && !votes(name) && asked.elapsed() < ABANDONED_AFTER
-        };
-        if let Some((other, _)) = newcomer.as_ref().filter(is_awaited) {
-            return Ok(Replacing::Behind(other.clone()));
+    let staying = step.members.voter_ids().filter(|id| *id != member_id(&old));
+    let voters = staying.chain([member_id(&new)]).collect();
+    step.change(ChangeMembers::ReplaceAllVoters(voters)).await.map(|()| Replacing::Done)
+}
+
+/// What a leader knows at the start of one step of a change.
+pub(super) struct Step<'a, M: Machine> {
+    pub replica: &'a Replica<M>,
+    net: &'a Net,
+    role: Role,
+    pub members: Arc<StoredMembership>,
+    /// An entry that it has just committed.
+    pub fresh: LogId,
+}
+
+impl<'a, M: Machine> Step<'a, M> {
+    /// `None` while a change of members is under way.
+    pub async fn begin(
+        replica: &'a Replica<M>,
+        net: &'a Net,
+        role: Role,
+    ) -> Result<Option<Self>, CallError> {
+        let fresh = replica.0.proposer.lead(Vec::new(), Priority::Urgent).await?.entry;
+        let metrics = replica.0.raft.metrics();
+        let now = metrics.borrow_watched();
+        let members = now.membership_config.clone();
+        let is_current = members.log_id().is_none_or(|changed| changed < fresh);
+        Ok((is_settled(&now) && is_current).then_some(Self { replica, net, role, members, fresh }))
+    }
+
+    pub fn is_member(&self, name: &str) -> bool {
+        self.members.get_node(&member_id(name)).is_some_and(|member| member.name == name)
+    }
+
+    pub fn votes(&self, name: &str) -> bool {
+        self.is_member(name) && self.members.voter_ids().any(|id| id == member_id(name))
+    }
+
+    pub fn is_listed(&self, name: &str) -> bool {
+        self.net.topology().node(name).is_some_and(|node| node.role == self.role)
+    }
+
+    /// Has a newcomer sent the group's entries. `None` once it has caught up, and may get a vote.
+    pub async fn bring_in(&self, new: &str) -> Result<Option<Replacing>, CallError> {
+        if !self.is_listed(new) {
+            // Not invalid: a new topology may still be on its way to this host.
+            return Ok(Some(Replacing::Unlisted));
         }
-        *newcomer = Some((new.clone(), Instant::now()));
+        let id = member_id(new);
+        if let Some(twin) = self.members.get_node(&id).filter(|member| member.name != new) {
+            let problem = format!("{new} and {} hash alike; pick another name", twin.name);
+            return Err(CallError::Invalid(problem));
+        }
+        {
+            let mut newcomer = self.replica.0.newcomer.lock();
+            let is_awaited = |(name, asked): &&(String, Instant)| {
+                name != new && !self.votes(name) && asked.elapsed() < ABANDONED_AFTER
+            };
+            if let Some((other, _)) = newcomer.as_ref().filter(is_awaited) {
+                return Ok(Some(Replacing::Behind(other.clone())));
+            }
+            *newcomer = Some((new.to_owned(), Instant::now()));
+        }
+        if !self.is_member(new) {
+            // A newcomer whose command was abandoned makes way.
+            let abandoned = self.members.nodes().filter(|(_, member)| !self.votes(&member.name));
+            let add = ChangeMembers::Batch(vec![
+                ChangeMembers::RemoveNodes(abandoned.map(|(id, _)| *id).collect()),
+                ChangeMembers::AddNodes([(id, Member { name: new.to_owned() })].into()),
+            ]);
+            return self.change(add).await.map(|()| Some(Replacing::CatchingUp));
+        }
+        let is_ready = has_caught_up(self.replica, id, self.fresh).await;
+        Ok((!is_ready).then_some(Replacing::CatchingUp))
     }
-    if find(&new).is_none() {
-        // A newcomer whose replacement was abandoned makes way.
-        let abandoned = members.nodes().map(|(id, _)| *id).filter(|id| !voters.contains(id));
-        let add = ChangeMembers::Batch(vec![
-            ChangeMembers::RemoveNodes(abandoned.collect()),
-            ChangeMembers::AddNodes([(id, Member { name: new })].into()),
-        ]);
-        return change(raft, &members, add).await.map(|()| Replacing::CatchingUp);
+
+    pub async fn change(&self, to: ChangeMembers<MemberId, Member>) -> Result<(), CallError> {
+        change(&self.replica.0.raft, &self.members, to).await
     }
-    if !has_caught_up(replica, id, fresh).await {
-        return Ok(Replacing::CatchingUp);
-    }
-    voters.remove(&member_id(&old));
-    voters.insert(id);
-    change(raft, &members, ChangeMembers::ReplaceAllVoters(voters)).await.map(|()| Replacing::Done)
 }
 
 /// Whether no change of members is under way.
@@ -149,7 +198,11 @@ fn is_settled(raft: &RaftMetrics<Types>) -> bool {
 
 /// Whether a process that has rejoined acknowledges the `fresh` entry. Earlier answers say nothing
 /// of whether it still runs, or still has its disk.
-async fn has_caught_up<M: Machine>(replica: &Replica<M>, id: MemberId, fresh: LogId) -> bool {
+pub(super) async fn has_caught_up<M: Machine>(
+    replica: &Replica<M>,
+    id: MemberId,
+    fresh: LogId,
+) -> bool {
     let has_rejoined = || replica.0.quorum.has_rejoined(id);
     let has_it = |raft: &RaftMetrics<Types>| {
         raft.replication.as_ref().and_then(|matched| *matched.get(&id)?) >= Some(fresh)

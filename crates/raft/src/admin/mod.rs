@@ -1,4 +1,4 @@
-//! What an operator does to a group: start it, replace a member, back it up, restore it, or recover
+//! What an operator does to a group: start it, change its members, back it up, restore it, or recover
 //! it by force.
 
 pub(crate) mod backup;
@@ -9,6 +9,7 @@ pub(crate) mod halt;
 pub(crate) mod members;
 mod recover;
 mod replay;
+pub(crate) mod resize;
 
 pub use backup::{Contents, backup, check_unused, restore, restore_tables};
 pub use backup_file::Origin;
@@ -18,6 +19,7 @@ pub use halt::{GroupSurvey, Inspection, Upset};
 pub use members::{ListMembers, MemberState, Replace, Replacing};
 pub use recover::{Holding, Survivor, force_recovery, survivor};
 pub use replay::{Entries, Export, Place, Replay};
+pub use resize::{Add, Remove};
 
 pub use crate::{
     clock::confirm_time,

@@ -94,7 +94,24 @@ fn one_bad_disk_of_three_loses_nothing_whatever_restarts_with_or_without_its_mar
 #[test]
 fn a_change_of_membership_loses_nothing() {
     assert_safe(Bounds::lean(ReplaceOneOf(3), 2, 2));
-    assert_safe(Bounds::lean(GrowThreeToFive, 1, 3));
+    assert_safe(Bounds::lean(Grow(3, 5), 1, 3));
+}
+
+#[test]
+fn a_group_that_grows_or_shrinks_by_one_loses_nothing() {
+    for group in [Grow(3, 4), RemoveOneOf(4)] {
+        assert_safe(Bounds::lean(group, 2, 2));
+    }
+    for group in [Grow(3, 4), Grow(4, 5), RemoveOneOf(5), RemoveOneOf(4)] {
+        assert_safe(Bounds::lean(group, 1, 3));
+    }
+}
+
+/// So `replica add` refuses such a group, unless it is told otherwise.
+#[test]
+fn old_disks_of_every_voter_of_a_smaller_group_lose_entries() {
+    let bounds = Bounds { ballot_reuse: false, ..Bounds::lean(Grow(1, 3), 2, 2) };
+    assert!(search::run(&Model { weakening: None, bounds }).loss.is_some());
 }
 
 #[test]
@@ -110,7 +127,7 @@ fn a_smaller_quorum_loses_entries() {
 fn a_weaker_roll_call_loses_entries() {
     assert_loses(NoRollCall, FIVE);
     assert_loses(RollCallWithoutVote, FIVE);
-    assert_loses(RollCallWithoutFlag, Bounds::lean(GrowThreeToFive, 1, 3));
+    assert_loses(RollCallWithoutFlag, Bounds::lean(Grow(3, 5), 1, 3));
 }
 
 #[test]
@@ -148,11 +165,11 @@ fn hearing_a_removed_replica_loses_entries() {
 #[ignore = "takes minutes"]
 fn the_subtlest_weakenings_lose_entries() {
     assert_loses(RollCallOnlyForCommits, Bounds { entries: 3, ..FIVE });
-    assert_loses(RollCallOnlyOfUnproven, Bounds::lean(GrowThreeToFive, 2, 2));
+    assert_loses(RollCallOnlyOfUnproven, Bounds::lean(Grow(3, 5), 2, 2));
     assert_loses(RollCallWithoutFlag, Bounds::lean(ReplaceOneOf(5), 1, 2));
     assert_loses(
         GrowthDoneAtCommit,
-        Bounds { ballot_reuse: false, ..Bounds::lean(GrowThreeToFive, 2, 2) },
+        Bounds { ballot_reuse: false, ..Bounds::lean(Grow(3, 5), 2, 2) },
     );
 }
 
@@ -170,6 +187,8 @@ fn deeper_searches_of_fixed_groups_lose_nothing() {
 #[ignore = "takes minutes"]
 fn deeper_searches_of_changing_groups_lose_nothing() {
     assert_safe(Bounds::lean(ReplaceOneOf(3), 2, 3));
-    assert_safe(Bounds::lean(GrowThreeToFive, 2, 2));
+    assert_safe(Bounds::lean(Grow(3, 5), 2, 2));
     assert_safe(Bounds::lean(ReplaceOneOf(5), 1, 3));
+    assert_safe(Bounds::lean(Grow(4, 5), 2, 2));
+    assert_safe(Bounds::lean(RemoveOneOf(5), 2, 2));
 }

@@ -17,7 +17,7 @@ use super::calls::{
 use super::parcels::Arrivals;
 use crate::{
     Machine, Replica,
-    admin::{ListMembers, backup, halt, members},
+    admin::{ListMembers, backup, halt, members, resize},
     apply,
     clock::ReadClock,
     copy::{Copies, hold_until_caught_up, pins},
@@ -81,6 +81,12 @@ pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
     server.handle(|server, _, ListMembers| async move { members::list(&server.replica).await });
     server.handle(|server, _, replace| async move {
         members::replace(&server.replica, &server.net, server.role, replace).await
+    });
+    server.handle(|server, _, add| async move {
+        resize::add(&server.replica, &server.net, server.role, add).await
+    });
+    server.handle(|server, _, remove| async move {
+        resize::remove(&server.replica, &server.net, server.role, remove).await
     });
     server.handle(|server, _, halt::Inspect| async move { halt::inspect(&server.replica).await });
     server.handle(|server, _, order| async move { halt::go_on(&server.replica, order).await });

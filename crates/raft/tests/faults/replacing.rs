@@ -4,10 +4,10 @@ use std::{fs, time::Duration};
 
 use kestrel_faults::{Fault, Syncs};
 use kestrel_net::CallError;
-use kestrel_protocol::Role;
+use kestrel_protocol::{Call, Role};
 use kestrel_raft::{
     Identity,
-    admin::{self, ListMembers, Replace, Replacing},
+    admin::{self, Add, ListMembers, Remove, Replace, Replacing},
 };
 use tokio::time::{sleep, timeout};
 
@@ -185,4 +185,36 @@ async fn two_replacements_at_once_take_turns() {
     };
     timeout(3 * LIMIT, both).await.expect("both replacements end");
     assert_eq!(group.voters().await, [2, 3, 4].map(name));
+}
+
+impl Group {
+    async fn resize_until(&self, step: &impl Call<Reply = Replacing>, wanted: Replacing) {
+        let group = self.client.net.group(Role::Log);
+        let step = async || group.call(step, LIMIT).await.ok().filter(|at| *at == wanted);
+        eventually(&format!("{wanted:?}"), step).await;
+    }
+}
+
+#[tokio::test]
+async fn growth_is_done_once_every_voter_has_heard_and_no_removal_halts_the_group() {
+    let mut group = Group::with_spares(3, 1).await;
+    let (leader, followers) = group.roles().await;
+    let (add, [away, other]) =
+        (Add { new: name(3), allow_unsafe: false }, [followers[0], followers[1]]);
+    group.kill(away);
+    group.start(3);
+    group.resize_until(&add, Replacing::Unheard(vec![name(away)])).await;
+    group.client.put(10, 100).await;
+    group.start(away);
+    group.resize_until(&add, Replacing::Done).await;
+
+    let remove = |member| Remove { old: name(member), allow_unsafe: true };
+    group.resize_until(&remove(leader), Replacing::Done).await;
+    group.kill(leader);
+    group.kill(away);
+    group.resize_until(&remove(other), Replacing::TooFew(vec![name(away)])).await;
+    group.client.put(10, 100).await;
+    assert_eq!(group.voters().await.len(), 3);
+    group.resize_until(&remove(away), Replacing::Done).await;
+    group.verify().await;
 }

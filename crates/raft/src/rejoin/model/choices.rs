@@ -150,7 +150,7 @@ impl Model {
     }
 
     fn may_report_done(&self, world: &World) -> bool {
-        let waits = self.bounds.group == Group::GrowThreeToFive && !self.has(GrowthDoneAtCommit);
+        let waits = self.bounds.group.grows() && !self.has(GrowthDoneAtCommit);
         world.config(world.committed()) == Config::New
             && (!waits || world.members().iter().all(|r| r.knows_growth || !r.in_old))
     }

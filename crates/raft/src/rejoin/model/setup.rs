@@ -37,7 +37,7 @@ pub enum Weakening {
     MarkCutBackForCopy,
     /// A mark counts although its replica has since rejoined on another host.
     MarkOfAnyIncarnation,
-    /// A group counts on surviving two bad disks as soon as its growth to five is committed.
+    /// A group counts on surviving one more bad disk as soon as its growth is committed.
     GrowthDoneAtCommit,
     RemovedReplicaRuns,
 }
@@ -46,8 +46,16 @@ pub enum Weakening {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Group {
     Fixed(usize),
-    GrowThreeToFive,
+    /// From the first number of voters to the second.
+    Grow(usize, usize),
     ReplaceOneOf(usize),
+    RemoveOneOf(usize),
+}
+
+impl Group {
+    pub fn grows(self) -> bool {
+        matches!(self, Self::Grow(..))
+    }
 }
 
 /// What a bad disk may hold.

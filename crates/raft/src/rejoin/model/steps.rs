@@ -3,7 +3,7 @@
 use super::{
     choices::Step,
     deciding::{Since, resign},
-    setup::{Group, Model, Weakening::*},
+    setup::{Model, Weakening::*},
     world::*,
 };
 
@@ -87,9 +87,8 @@ impl Model {
             // This is a delayed append, from when the candidate led the same ballot before.
             Role::Candidate => self.drop_unconfirmed(world, i, Since::Followed(b)),
             Role::Leader => {
-                let grows = self.bounds.group == Group::GrowThreeToFive
-                    && !world.done
-                    && world.config(entry) == Config::New;
+                let grows =
+                    self.bounds.group.grows() && !world.done && world.config(entry) == Config::New;
                 let me = &mut world.replicas[i];
                 me.knows_growth |= grows && me.in_old && me.vouches;
                 if ballot_of(entry) == b {

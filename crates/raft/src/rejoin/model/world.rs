@@ -111,7 +111,8 @@ impl World {
     pub fn new(bounds: &Bounds) -> Self {
         let (old, new) = match bounds.group {
             Group::Fixed(n) => (0..n, 0..n),
-            Group::GrowThreeToFive => (0..3, 0..5),
+            Group::Grow(from, to) => (0..from, 0..to),
+            Group::RemoveOneOf(n) => (0..n, 1..n),
             Group::ReplaceOneOf(n) => (0..n, 1..n + 1),
         };
         let mut world = Self { size: new.end as u8, ..Self::default() };
