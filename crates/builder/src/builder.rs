@@ -20,6 +20,7 @@ use kestrel_protocol::proving::Cancel;
 use kestrel_protocol::{BlockHash, Position, Proof, Question};
 
 pub use book::Fingerprints;
+pub(crate) use ends::end_ms;
 pub use io::{Confirmers, Peers, Place, Reply, Request, Settings, WaitingFor};
 
 use backlog::Backlog;

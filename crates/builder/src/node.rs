@@ -6,6 +6,7 @@ mod drain;
 mod fingerprints;
 mod prover;
 pub mod rival;
+mod stages;
 
 pub use builder::run_builder;
 pub use prover::run_prover;

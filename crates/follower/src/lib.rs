@@ -31,6 +31,7 @@
 #[cfg(test)]
 use kestrel_virtual_time as _;
 
+mod chase;
 mod checkpoints;
 mod committed;
 mod decode;
@@ -49,6 +50,7 @@ mod tests;
 mod thread;
 mod watchdog;
 
+pub use chase::Chase;
 pub use checkpoints::{Checkpoints, Saved};
 pub use committed::commits;
 pub use decode::longest_gather;

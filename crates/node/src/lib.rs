@@ -40,6 +40,7 @@ pub mod excess;
 mod health;
 pub mod heard;
 mod heartbeat;
+mod metric_help;
 pub mod minimum_version;
 mod node;
 mod ops;

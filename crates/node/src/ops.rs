@@ -6,7 +6,7 @@ use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
 use kestrel_net::Net;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 
-use crate::{Health, RELEASE, output};
+use crate::{Health, RELEASE, metric_help, output};
 
 /// Buckets for every histogram whose name ends in `_seconds`.
 const SECONDS: &[f64] = &[
@@ -22,6 +22,7 @@ static METRICS: LazyLock<PrometheusHandle> = LazyLock::new(|| {
         .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), SECONDS)
         .and_then(PrometheusBuilder::install_recorder)
         .expect("the buckets are not empty, and nothing else installs a recorder");
+    metric_help::describe_all();
     let histograms = handle.clone();
     tokio::spawn(async move {
         loop {

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use kestrel_chain::{Chain, ChainOptions, Event, ExecutorKind, Mode};
-use kestrel_follower::{Follower, Options, follow_log_recoveries, longest_gather, on_own_thread};
+use kestrel_follower::{
+    Chase, Follower, Options, follow_log_recoveries, longest_gather, on_own_thread,
+};
 use kestrel_net::{CallError, Net};
 use kestrel_node::Node;
 use kestrel_protocol::holds::Object;
@@ -154,6 +156,7 @@ async fn derive(
     let (mut turns, mut reporter, started) = (turns(&node), Reporter::default(), Instant::now());
     on_own_thread(async move {
         let (mut has_turn, mut is_ready, mut effort) = (false, false, Effort::new());
+        let mut chase = Chase::default();
         let recorder = Arc::new(Mutex::new(SealRecorder::default()));
         loop {
             let now_ms = started.elapsed().as_millis() as u64;
@@ -204,7 +207,7 @@ async fn derive(
             if inputs.has_caught_up(&chain) {
                 let is_behind =
                     node.health.note_heads(chain.head().header.number, chain.ledger().number);
-                is_ready = !is_behind && *has_key.borrow();
+                is_ready = chase.has_closed_in(&chain) && !is_behind && *has_key.borrow();
                 node.health.set_ready(is_ready);
             }
             *shared.progress.lock() = effort.progress(is_ready, &chain, checkpoints.saved());

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use kestrel_chain::{Chain, ChainOptions, Event, Mode, Step};
-use kestrel_follower::{Checkpoints, Follower, Input, Inputs, Options, on_own_thread};
+use kestrel_follower::{Chase, Checkpoints, Follower, Input, Inputs, Options, on_own_thread};
 use kestrel_net::{Feed, NodeInfo, Topology};
 use kestrel_node::Node;
 use kestrel_protocol::Role;
@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
 use super::fingerprints::DiskFingerprints;
+use super::stages::Stages;
 use super::{calls, drain};
 use crate::{Builder, Peers, Place, Reply, Settings, WaitingFor};
 
@@ -46,10 +47,12 @@ pub(super) async fn run(
     node.net.spawn(node.health.drain().hand_over("another builder to lead", replaced));
     let driver = Driver {
         holds_lead,
+        stages: Stages::default(),
         builder: Builder::new(chain, Box::new(settled), settings, &Peers::default()),
         sources: node.net.sources_feed(),
         started: (Instant::now(), kestrel_net::unix_ms()),
         was_barred: false,
+        chase: Chase::default(),
         node,
         inputs,
         checkpoints,
@@ -66,6 +69,8 @@ struct Driver {
     /// The machine's clock starts at the time of day, so that earlier events fit on it.
     started: (Instant, u64),
     was_barred: bool,
+    chase: Chase,
+    stages: Stages,
     holds_lead: watch::Sender<bool>,
 }
 
@@ -79,14 +84,14 @@ impl Driver {
         loop {
             if !self.builder.chain().has_work() {
                 tokio::select! {
-                    Some(reply) = replies.recv() => self.builder.on_reply(self.now_ms(), reply),
+                    Some(reply) = replies.recv() => self.take_reply(reply),
                     input = self.inputs.next(self.builder.chain()) => self.take(input),
                     batch = self.sources.next() => self.builder.on_sources(batch),
                     _ = tick.tick() => {}
                 }
             }
             while let Ok(reply) = replies.try_recv() {
-                self.builder.on_reply(self.now_ms(), reply);
+                self.take_reply(reply);
             }
             for _ in 0..INPUTS_PER_STEP {
                 let Some(input) = self.inputs.try_next(self.builder.chain()) else { break };
@@ -97,12 +102,18 @@ impl Driver {
             }
             if let Some(peers) = new_peers() {
                 self.builder.set_peers(&peers);
+                self.stages.set_participants(&peers.verifiers);
             }
             if self.node.health.drain().has_begun() {
                 self.builder.drain();
             }
 
             let (requests, events) = self.builder.step(self.now_ms())?;
+            let (now_ms, chain) = (self.now_ms(), self.builder.chain());
+            if self.inputs.has_caught_up(chain) {
+                events.iter().for_each(|event| self.stages.on_event(now_ms, event, chain));
+                self.stages.after_step(now_ms, chain, &requests);
+            }
             for request in requests {
                 let (net, reply_to) = (self.node.net.clone(), reply_to.clone());
                 let limit = Duration::from_millis(self.builder.peer_limit_ms());
@@ -120,6 +131,11 @@ impl Driver {
 
     fn now_ms(&self) -> u64 {
         self.started.1 + self.started.0.elapsed().as_millis() as u64
+    }
+
+    fn take_reply(&mut self, reply: Reply) {
+        self.stages.on_reply(self.now_ms(), &reply);
+        self.builder.on_reply(self.now_ms(), reply);
     }
 
     fn take(&mut self, input: Input) {
@@ -160,6 +176,7 @@ impl Driver {
         health.set("inFlight", chain.branch().len());
         health.set("oldestOpenMs", oldest_open_ms);
         let waiting_for = self.builder.waiting_for();
+        self.stages.report(self.now_ms(), chain, &waiting_for);
         let is_barred = waiting_for == WaitingFor::LiftedBar;
         if is_barred && !self.was_barred {
             tracing::error!(
@@ -173,7 +190,8 @@ impl Driver {
         health.set("rank", self.builder.rank());
         self.holds_lead.send_replace(self.builder.holds_lead());
         let keeps_up = self.inputs.has_caught_up(chain)
-            && !health.note_heads(chain.head().header.number, chain.ledger().number);
+            && !health.note_heads(chain.head().header.number, chain.ledger().number)
+            && self.chase.has_closed_in(chain);
         health.set_ready(keeps_up && self.builder.can_lead());
         metrics::gauge!("kestrel_builder_barred").set(u8::from(is_barred));
         metrics::gauge!("kestrel_blocks_in_flight").set(chain.branch().len() as f64);

@@ -124,6 +124,9 @@ async fn every_node_serves_ready_and_the_metrics_that_the_alerts_use() {
         }
     }
 
+    for name in served.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()) {
+        assert!(served.contains(&format!("# HELP {name} ")), "{name} has no help text");
+    }
     let alerts = include_str!("../../../../ops/alerts.yml");
     let words = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     for metric in words.filter(|word| word.starts_with("kestrel_")) {
