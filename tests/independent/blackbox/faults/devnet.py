@@ -169,9 +169,9 @@ class Devnet:
         self.nodes = [Node(self.binary, entry) for entry in cluster["nodes"]]
         return cluster
 
-    async def command(self, name: str) -> tuple[int, str]:
+    async def command(self, *words: str) -> tuple[int, str]:
         """Runs one of the operator's commands, for its exit code and output."""
-        line = [str(self.binary), name, "--cluster", str(self.folder)]
+        line = [str(self.binary), *words, "--cluster", str(self.folder)]
         run = await asyncio.to_thread(subprocess.run, line, capture_output=True, text=True)
         return run.returncode, run.stdout + run.stderr
 

@@ -5,7 +5,7 @@ import os
 import signal
 from collections.abc import Awaitable, Callable
 
-from blackbox.faults import catching_up, disks, leaders
+from blackbox.faults import catching_up, disks, leaders, rolling
 from blackbox.faults.blobs import damaged_blobs
 from blackbox.faults.missed_records import missed_records
 from blackbox.faults.nemesis import GROUPS, LEAPS_MS, MILD
@@ -239,6 +239,8 @@ SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "deposed-leaders": leaders.deposed_leaders,
     "equal-sends": leaders.equal_sends,
     "standbys": standbys,
+    "rolling-restart": rolling.rolling_restart,
+    "rolling-upgrade": rolling.rolling_upgrade,
     "freeze-in-flight": freeze_in_flight,
     "second-chance": second_chance,
     "missed-records": missed_records,
