@@ -20,7 +20,7 @@ use kestrel_state::State;
 use crate::executors::{AnyExecutor, ExecutorKind};
 use crate::v1;
 
-/// A block and the state after it. It never changes, and keeps only its parent's state alive.
+/// A block and the state after it. It never changes, and keeps no other block alive.
 #[derive(Clone, Debug)]
 pub struct Block {
     pub header: BlockHeader,
@@ -38,7 +38,6 @@ pub struct Block {
     /// The EIP-4895 withdrawal that pays the operator what the base fee has burnt.
     pub withdrawal: Option<Withdrawal>,
     pub state: State,
-    pub(crate) parent_state: State,
     pub(crate) env: BlockEnv,
     pub(crate) cross_block: CrossBlockState,
     pub(crate) needs_upgrade: bool,
@@ -64,7 +63,6 @@ impl Block {
             legs,
             refusals,
             withdrawal,
-            parent_state: state.clone(),
             state,
             env,
             cross_block,
@@ -93,14 +91,6 @@ impl Block {
 
     pub fn proposal(&self) -> Proposal {
         Proposal { header: self.header.clone(), manifest: self.manifest.clone() }
-    }
-
-    /// What [`State::read_delta`] needs to turn the parent's state into this one. The work is in
-    /// proportion to what changed. A block from a checkpoint has lost its parent, and changes nothing.
-    pub fn state_diff(&self) -> Bytes {
-        let mut diff = Vec::new();
-        self.state.write_delta(&self.parent_state, &mut diff).expect("memory takes every write");
-        diff.into()
     }
 
     /// Ties the gateway's running hash to the header's state root.

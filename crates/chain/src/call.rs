@@ -1,18 +1,22 @@
-//! Trying a transaction on some state without keeping its effects: calls, estimates, access lists and
-//! simulations.
+//! Trying a transaction on some state without keeping its effects: calls, estimates, access lists,
+//! simulations and traces.
 
 mod effects;
 mod estimate;
+mod footprint;
 mod overlay;
 mod overrides;
 mod precompiles;
 mod request;
+mod rerun;
 mod simulator;
+mod tracer;
 mod transfers;
 mod trial;
 
 use alloy_eips::eip2930::{AccessList, AccessListItem};
 use alloy_primitives::{B256, Bytes, U256, map::AddressSet};
+use alloy_rpc_types_trace::geth::GethTrace;
 use kestrel_protocol::{Leg, Params, Reason};
 use kestrel_rules::{StateView, validate::ValidationError};
 use revm::context_interface::transaction::AuthorizationTr;
@@ -21,9 +25,12 @@ use self::overlay::Overlay;
 use self::trial::{Payer, Run, Trial};
 pub use self::{
     estimate::estimate_gas,
+    footprint::{Footprint, Replaced, Transfer, footprint, state_at_opening},
     overrides::{BadOverride, Overrides},
     request::CallRequest,
+    rerun::{Diverges, Rerun},
     simulator::{Attempt, Simulator},
+    tracer::{TraceError, Tracer},
 };
 
 /// What a successful call did.
@@ -80,6 +87,20 @@ pub fn call(
     let view = Overlay::new(view, &request.overrides);
     let mut trial = Trial::new(params, &view, request)?;
     trial.run(trial.most_gas, payer(request)).result
+}
+
+/// Runs `request` on `view` under `tracer`. A call that cannot start is an error.
+pub fn trace_call(
+    view: &dyn StateView,
+    request: &CallRequest,
+    tracer: Tracer,
+) -> Result<(GethTrace, Result<CallOutput, CallError>), TraceError> {
+    let overlay = Overlay::new(view, &request.overrides);
+    let mut trial = Trial::new(&view.env().params, &overlay, request)?;
+    *trial.tracer() = tracer;
+    // A loan would show in the balances that a tracer reports.
+    let run = trial.run(trial.most_gas, Payer::Sender).started()?;
+    Ok((trial.tracer().take_trace()?, run.result))
 }
 
 /// A sender is charged only for a limit that it named, and not for all the gas that it can afford.

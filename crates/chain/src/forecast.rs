@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use alloy_primitives::Address;
-use alloy_primitives::map::{AddressSet, HashSet};
+use alloy_primitives::map::{AddressSet, HashMap};
 use kestrel_protocol::holds::HoldEntry;
 use kestrel_protocol::{Answer, Denial, HoldPoint, Position, Question, Reason};
 use kestrel_rules::meter::Work;
@@ -81,7 +81,6 @@ impl Forecast {
             answer,
             pending: PendingBlock::on(executor, tip.clone()),
             sealed_work: 0,
-            waiting_from: origin.executed_to,
             raised: Arc::default(),
             noted: (0, 0),
         };
@@ -109,8 +108,6 @@ struct Scenario {
     answer: Answer,
     pending: PendingBlock,
     sealed_work: Work,
-    /// The first record that waited for Harrowgate.
-    waiting_from: Position,
     raised: Arc<Raised>,
     /// How many of the pending block's raised nonces, and of its refusals, `raised` has taken in.
     noted: (usize, usize),
@@ -120,8 +117,8 @@ struct Scenario {
 struct Raised {
     /// See [`PendingBlock::raised_nonces`].
     accounts: AddressSet,
-    /// The nonces of their waiting transactions that were denied, or fell with one that was.
-    denied: HashSet<(Address, u64)>,
+    /// By their nonces, where their transactions were denied, or fell with one that was.
+    denied: HashMap<(Address, u64), Position>,
 }
 
 impl Scenario {
@@ -156,10 +153,12 @@ impl Scenario {
         for &(_, address) in &raises[self.noted.0..] {
             Arc::make_mut(&mut self.raised).accounts.insert(address);
         }
-        for it in refusals[self.noted.1..].iter().filter(|it| it.position >= self.waiting_from) {
+        for it in &refusals[self.noted.1..] {
             let is_denied = it.denied.is_some() || it.reason == Reason::EarlierTransactionRefused;
             if is_denied && self.raised.accounts.contains(&it.tx.sender) {
-                Arc::make_mut(&mut self.raised).denied.insert((it.tx.sender, it.tx.nonce));
+                Arc::make_mut(&mut self.raised)
+                    .denied
+                    .insert((it.tx.sender, it.tx.nonce), it.position);
             }
         }
         self.noted = (raises.len(), refusals.len());
@@ -179,11 +178,16 @@ impl Outlook {
         self.deferred.contains(&sender)
     }
 
-    /// The account's nonce, if counting its transactions would fall short of it. One that waits
-    /// counts, although this scenario may deny it.
-    pub fn raised_nonce(&self, address: Address) -> Option<u64> {
-        let Raised { accounts, denied } = &*self.raised;
-        let spent = accounts.contains(&address).then(|| self.state.account(address).nonce)?;
-        (spent..).find(|nonce| !denied.contains(&(address, *nonce)))
+    /// Whether counting the account's transactions would fall short of its nonce.
+    pub fn raises_nonce(&self, address: Address) -> bool {
+        self.raised.accounts.contains(&address)
+    }
+
+    /// The nonce of such an account. Its transactions from `waiting_from` on count, although this
+    /// scenario may deny them. Harrowgate has answered for earlier ones, perhaps since it was made.
+    pub fn raised_nonce(&self, address: Address, waiting_from: Position) -> Option<u64> {
+        let spent = self.raises_nonce(address).then(|| self.state.account(address).nonce)?;
+        let denied_at = |nonce| self.raised.denied.get(&(address, nonce));
+        (spent..).find(|nonce| denied_at(*nonce).is_none_or(|at| *at < waiting_from))
     }
 }

@@ -31,8 +31,9 @@ pub use admit::{Admitted, admit, admit_all, identify_all, signers};
 pub use authentic::are_all_authentic;
 pub use block::Block;
 pub use call::{
-    Accessed, Attempt, BadOverride, CallError, CallOutput, CallRequest, Overrides, Simulator,
-    access_list, call, estimate_gas,
+    Accessed, Attempt, BadOverride, CallError, CallOutput, CallRequest, Diverges, Footprint,
+    Overrides, Replaced, Rerun, Simulator, TraceError, Tracer, Transfer, access_list, call,
+    estimate_gas, footprint, state_at_opening, trace_call,
 };
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use derive::{DeriveError, derive, derive_with};
@@ -44,8 +45,8 @@ pub use kestrel_rules::legs::{asked_for as leg_asked_for, from_logs as legs_from
 pub use kestrel_rules::meter;
 pub use kestrel_rules::validate::{ValidationError, max_cost};
 pub use kestrel_rules::{
-    AccountView, Answers, BlockEnv, Boundary, Chunked, PriceFloor, Receipt, Refusal, StateView,
-    Step, Stop, TombstoneChanges, Tx, block_timestamp, block_work, next_cut_ms,
+    AccountView, Ancestors, Answers, BlockEnv, Boundary, Chunked, PriceFloor, Receipt, Refusal,
+    StateView, Step, Stop, TombstoneChanges, Tx, block_timestamp, block_work, next_cut_ms,
 };
 pub use pending::PendingBlock;
 pub use roots::{receipts_root, transactions_root};

@@ -72,7 +72,6 @@ impl Unsealed {
         let proposal = Proposal { header: header.into(), manifest };
         hash.get_or_init(|| proposal.header.hash());
         let block = Block::without_body(proposal, env, start, state, cross_block);
-        let parent_state = parent.state.clone();
-        Block { txs, receipts, legs, refusals, withdrawal, parent_state, ..block }
+        Block { txs, receipts, legs, refusals, withdrawal, ..block }
     }
 }

@@ -1,6 +1,8 @@
 //! Wallets, a small genesis and a log in memory, for tests and simulations.
 
+mod collisions;
 mod heavy;
+mod programs;
 mod traffic;
 
 use std::collections::BTreeMap;
@@ -16,7 +18,9 @@ use kestrel_protocol::log::SignedTx;
 use kestrel_protocol::payout::{self, RefFrom};
 use kestrel_protocol::{Amount, Answer, Genesis, Params, Position, Question, SecretKey, gateway};
 
+pub use collisions::Collisions;
 pub use heavy::Then;
+pub use programs::{CONTRACTS, contract};
 pub use traffic::Traffic;
 
 use crate::{
@@ -28,6 +32,9 @@ pub use crate::{receipts_root, transactions_root};
 pub const BALANCE: Amount = 1000 * COIN;
 /// The time of block 0.
 pub const CREATED_MS: u64 = 1_800_000_000_000;
+/// Tests have Harrowgate hold every leg but those on this allocation.
+pub const REVOKED: B256 = B256::repeat_byte(0xdd);
+pub const LIVE: B256 = B256::repeat_byte(0xaa);
 pub const OPERATOR: Address = Address::repeat_byte(0xfe);
 
 sol! {

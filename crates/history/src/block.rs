@@ -5,7 +5,6 @@
 //! | Chunks | 128 outcomes each, compressed, without the hashes that their bytes give | Yes |
 //! | Head | The [`Summary`], and each chunk's [`Page`] | Yes |
 //! | Keys | Its entries of the index, sorted | In a part |
-//! | State diff | What it changed, which nobody could check without the state | No |
 //! | Tail | This node's [`Times`] and the pages above; then its own length and hash | No |
 
 use std::ops::Range;
@@ -71,7 +70,8 @@ pub(crate) struct Tail {
     pub timestamp: u64,
     pub times: Times,
     keys: Page,
-    state_diff: Option<Page>,
+    /// Release 0.3.0 stored a state diff here, and must still be able to read a tail.
+    unused: Option<Page>,
 }
 
 /// A block's entries of the index, while they are in memory.
@@ -90,7 +90,6 @@ impl Encoded {
     pub(crate) fn new(
         summary: &Summary,
         outcomes: impl Iterator<Item = Outcome>,
-        state_diff: impl FnOnce() -> Option<Bytes>,
         more_keys: &MoreKeys,
     ) -> Result<Self> {
         let (header, count) = (&summary.header, summary.outcomes() as usize);
@@ -120,9 +119,8 @@ impl Encoded {
         entries.dedup();
         let keys: Vec<_> = entries.iter().map(|entry| entry.to_be_bytes()).collect();
         let keys = Page::append(0, &mut file, keys.as_flattened());
-        let state_diff = state_diff().map(|diff| Page::append(0, &mut file, &diff));
         let (timestamp, times) = (header.timestamp, summary.times);
-        let tail = Tail { record, block_hash, timestamp, times, keys, state_diff };
+        let tail = Tail { record, block_hash, timestamp, times, keys, unused: None };
         let bytes = postcard::to_stdvec(&tail)?;
         file.extend([&bytes[..], &(bytes.len() as u16).to_be_bytes(), &hash(&bytes)].concat());
         Ok(Self { file, keys: BlockKeys { tail, entries } })
@@ -148,11 +146,6 @@ impl Tail {
     pub fn keys(self, storage: &Storage) -> Result<BlockKeys> {
         let read = read_local(&self.record.object(storage), &[self.record.whole, self.keys])?;
         Ok(BlockKeys { tail: self, entries: read[1].chunks(KEY_BYTES).map(key_of).collect() })
-    }
-
-    pub fn state_diff(&self, storage: &Storage) -> Result<Option<Bytes>> {
-        let read = |page| Ok(read_local(&self.record.object(storage), &[page])?.remove(0));
-        self.state_diff.map(read).transpose()
     }
 }
 

@@ -43,7 +43,6 @@ use std::{
 
 use block::Tail;
 pub use block::{Encoded, StoredBlock};
-use bytes::Bytes;
 use catalog::Contents;
 pub use catalog::Recalled;
 pub use error::HistoryError;
@@ -113,19 +112,17 @@ impl History {
         self.contents.read().contains(number)
     }
 
-    /// Makes a block's file in memory. It asks for the state diff last, so that can be made meanwhile.
+    /// Makes a block's file in memory.
     pub fn encode(
         &self,
         summary: &Summary,
         outcomes: impl Iterator<Item = Outcome>,
-        state_diff: impl FnOnce() -> Option<Bytes>,
     ) -> Result<Encoded> {
-        Encoded::new(summary, outcomes, state_diff, &*self.setup.more_keys)
+        Encoded::new(summary, outcomes, &*self.setup.more_keys)
     }
 
-    /// Stores a block that has no state diff.
     pub fn put(&self, summary: &Summary, outcomes: impl Iterator<Item = Outcome>) -> Result<()> {
-        self.store(self.encode(summary, outcomes, || None)?)
+        self.store(self.encode(summary, outcomes)?)
     }
 
     /// Stores and syncs a block, unless it is stored already. Blocks may come in any order.
@@ -177,10 +174,5 @@ impl History {
             None => tokio::task::spawn_blocking(work),
         };
         running.await.map_err(|_| HistoryError::Closed)
-    }
-
-    /// What a block within the window changed in the state, if this node executed it.
-    pub fn state_diff(&self, number: u64) -> Result<Option<Bytes>> {
-        Tail::read(&self.storage, number)?.state_diff(&self.storage)
     }
 }

@@ -245,14 +245,12 @@ fn memory_finds_the_last_blocks_and_rules_out_no_others() {
 }
 
 #[test]
-fn a_block_keeps_its_times_and_its_state_diff_on_this_disk() {
+fn a_block_keeps_its_times_on_this_disk() {
     let site = Site::new();
     let history = History::open(site.without_archive("a")).unwrap();
     let timed =
         Summary { times: Times { proved_ms: Some(5), ..Times::default() }, ..summary(0, 0) };
-    history.store(history.encode(&timed, [].into_iter(), || Some("diff".into())).unwrap()).unwrap();
+    history.put(&timed, [].into_iter()).unwrap();
     put(&history, 1..9);
     assert_eq!(history.block(0, Reach::Disk).unwrap().summary, timed);
-    assert_eq!(history.state_diff(0).unwrap(), Some("diff".into()));
-    assert_eq!(history.state_diff(1).unwrap(), None);
 }

@@ -40,11 +40,27 @@ pub struct Config {
     /// A verifier's: true runs only the reference executor and library cryptography, so that it does
     /// not share a bug in the fast ones. It keeps pace with a lower rate: see `journal/cheaper-verifiers.md`.
     pub reference: Option<bool>,
+    /// An rpc node's: true serves the state of any block in the window, and traces a transaction
+    /// without running its block. It is off by default because the node then runs each block a second
+    /// time, and writes what that replaced. Turn it on for the nodes that indexers, forks and
+    /// support desks use: see `journal/past-state.md`.
+    #[serde(default, skip_serializing_if = "is_off")]
+    pub past_state: Option<bool>,
+    /// An rpc node's: true lists each wallet's transactions and transfers. It is off by default because
+    /// the index never shrinks, and a new node derives the whole chain for it. Turn it on for a back
+    /// office's nodes: see `journal/wallet-index.md`.
+    #[serde(default, skip_serializing_if = "is_off")]
+    pub wallet_index: Option<bool>,
     pub public: Option<PublicConfig>,
     /// With none, it keeps everything.
     pub archive: Option<kestrel_archive::Settings>,
     #[serde(default, skip_serializing_if = "drain::Settings::is_default")]
     pub drain: drain::Settings,
+}
+
+/// A switch that is off is left out, so that an older release can read the file.
+fn is_off(switch: &Option<bool>) -> bool {
+    *switch != Some(true)
 }
 
 /// The JSON-RPC endpoint of an rpc or ledger node.
@@ -89,6 +105,9 @@ impl Config {
         self.drain.check()?;
         if self.reference.is_some() && self.role != Role::Verifier {
             return Err("reference: only verifiers have this key");
+        }
+        if self.past_state.or(self.wallet_index).is_some() && self.role != Role::Rpc {
+            return Err("past_state, wallet_index: only rpc nodes have these keys");
         }
         match (self.role, &self.public) {
             (Role::Operator, _) => Err("role: no node has the role `operator`"),

@@ -57,6 +57,8 @@ pub struct Node {
     pub provers_per_block: u8,
     /// Whether it runs only the reference executor and library cryptography.
     pub is_reference: bool,
+    pub keeps_past_state: bool,
+    pub keeps_wallet_index: bool,
     pub archive: Option<kestrel_archive::Settings>,
     pub net: Net,
     pub health: Health,
@@ -155,6 +157,8 @@ impl Node {
             secrets: keys.secrets,
             provers_per_block: config.provers_per_block.unwrap_or(2),
             is_reference: config.reference.unwrap_or(false),
+            keeps_past_state: config.past_state.unwrap_or(false),
+            keeps_wallet_index: config.wallet_index.unwrap_or(false),
             archive: config.archive.clone(),
             opened_archive: Arc::default(),
             net,

@@ -54,6 +54,8 @@ impl TestCluster {
                 threads: None,
                 provers_per_block: None,
                 reference: None,
+                past_state: None,
+                wallet_index: None,
                 public: is_public.then(|| PublicConfig {
                     listen: next(),
                     tls: None,

@@ -20,6 +20,8 @@ mod simulate;
 mod state;
 mod story;
 mod subscriptions;
+mod traces;
+mod wallets;
 
 use std::{collections::HashMap, future::Future, sync::Arc};
 
@@ -179,6 +181,8 @@ impl Methods {
         state::register(&mut methods);
         calls::register(&mut methods);
         simulate::register(&mut methods);
+        traces::register(&mut methods);
+        wallets::register(&mut methods);
         fees::register(&mut methods);
         fill::register(&mut methods);
         freshness::register(&mut methods);

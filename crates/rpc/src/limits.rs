@@ -111,11 +111,22 @@ pub const CHECK_LEGS_TIME: Duration = Duration::from_secs(2);
 /// How long a read waits to start, and how long one that takes real work waits for a thread.
 pub const READ_QUEUE_TIME: Duration = Duration::from_secs(5);
 
-/// The finalized blocks whose state can still be read: this many, or fewer if they take more than
+/// The finalized blocks whose state is in memory: this many, or fewer if they take more than
 /// [`RECENT_BYTES`], but at least [`RECENT_BLOCKS_MIN`].
 pub const RECENT_BLOCKS: usize = 128;
 pub const RECENT_BLOCKS_MIN: usize = 4;
 pub const RECENT_BYTES: usize = 512 << 20;
+
+/// How long a read of past state, or a listing, waits for its blocks to be recorded.
+pub const RECORDING_TIME: Duration = Duration::from_secs(3);
+/// With no past state, how long a trace may spend on the transactions before its own.
+pub const RERUN_TIME: Duration = Duration::from_secs(5);
+/// About the most JSON that one transaction's trace may take.
+pub const TRACE_BYTES: usize = 64 << 20;
+pub const BLOCK_TRACE_TIME: Duration = Duration::from_secs(20);
+/// The entries in a page of a wallet's listing, by default and at most.
+pub const LISTED_ENTRIES: usize = 100;
+pub const MOST_LISTED_ENTRIES: usize = 1_000;
 
 pub const LOG_RANGE_BLOCKS: u64 = 10_000;
 /// Transactions that one log search may read, counting only blocks whose bloom matches.

@@ -34,7 +34,7 @@ use crate::{
         shedding, syncing,
     },
     front,
-    history::{self, backfill, committed, writer},
+    history::{self, backfill, committed, recorder, writer},
     hold::Holds,
     parts::Parts,
     read::pending,
@@ -65,6 +65,8 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
     let debts = node.data_dir.join("history/debts");
     let debts = SavedDebts::load(debts, node.data.recovery(), backoff);
     backfill::serve(&node.net, blocks.clone());
+
+    let recording = recorder::record(&node, &parts);
 
     // Each stage is a thread, with a bounded queue to the next.
     let arrivals = Arrivals::before(&mut inputs.log, &parts, node.net.name());
@@ -105,7 +107,8 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
         spawn_thread("history", move |_| storing.run().context("cannot write the history"))?,
         backfill::fill(&node, blocks),
         history::mend::mend(&node, blocks, &upkeep),
-        history::report(&upkeep, &node.health),
+        recording,
+        history::report(&upkeep, &blocks.past, &node.health),
         doubts::settle(txs, doubts).map(Ok),
         serving,
     )?;

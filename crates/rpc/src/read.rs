@@ -12,6 +12,7 @@ pub mod legs;
 pub mod live_block;
 pub mod novelty;
 pub mod open;
+pub mod past;
 pub mod pending;
 pub mod pending_reads;
 pub mod reach;

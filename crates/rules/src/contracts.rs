@@ -2,12 +2,12 @@
 
 mod standard;
 
-use alloy_primitives::{Bytes, keccak256};
+use alloy_primitives::{Address, Bytes, keccak256};
 use kestrel_protocol::{Changes, gateway};
 
 pub use standard::standard_contracts;
 
-use crate::{AccountView, Fork};
+use crate::{AccountView, BlockEnv, Fork};
 
 /// The gateway's code under a protocol version from 2 on.
 pub fn gateway_code(version: u32) -> Bytes {
@@ -17,8 +17,28 @@ pub fn gateway_code(version: u32) -> Bytes {
     })
 }
 
+/// What a block writes before its first transaction, if its parent has an earlier protocol version.
+/// Apart from the operator's payout, the rules make no other write outside a transaction.
+pub fn installed_by_upgrade(
+    parent_version: u32,
+    env: &BlockEnv,
+    account: impl Fn(Address) -> AccountView,
+) -> Option<Changes> {
+    let begins = |fork: Fork| env.has(fork) && !fork.is_active_in(parent_version);
+    let gateway = || replace_gateway(env.version, account(gateway::ADDRESS));
+    let gateway = begins(Fork::TextsInUtf8).then(gateway);
+    let standard = || standard_contracts(env.params.chain_id, &account);
+    gateway.into_iter().chain(begins(Fork::StandardContracts).then(standard)).reduce(
+        |mut all, more| {
+            all.accounts.extend(more.accounts);
+            all.code.extend(more.code);
+            all
+        },
+    )
+}
+
 /// What gives the gateway, whose account is `old`, that version's code. Its coins and storage stay.
-pub(crate) fn replace_gateway(version: u32, old: AccountView) -> Changes {
+fn replace_gateway(version: u32, old: AccountView) -> Changes {
     let code = gateway_code(version);
     let new = AccountView { code_hash: keccak256(&code), ..old };
     Changes { accounts: vec![(gateway::ADDRESS, new.as_change(Vec::new()))], code: vec![code] }

@@ -13,11 +13,11 @@ use kestrel_protocol::genesis::Limits;
 use kestrel_protocol::{Amendment, Answer, BlockHash, Manifest, Position, Question, VERSION};
 
 use crate::budgets::{Budgets, block_work};
-use crate::contracts::{replace_gateway, standard_contracts};
+use crate::contracts::installed_by_upgrade;
 use crate::cross_block::Edit;
 use crate::meter::Work;
 use crate::{
-    BlockEnv, Body, Chunked, CrossBlockState, Executor, Fork, Outcome, Step, Tx, block_timestamp,
+    BlockEnv, Body, Chunked, CrossBlockState, Executor, Outcome, Step, Tx, block_timestamp,
     next_cut_ms,
 };
 use rewind::{Asked, Mark};
@@ -238,14 +238,9 @@ impl<E: Executor> Execution<E> {
         self.progress.end_ms = Some(end_ms);
         self.env.timestamp = block_timestamp(&self.env.params, self.start.timestamp, end_ms);
         self.executor.enter(&self.env);
-        let begins = |fork| self.env.has(fork) && !self.start_env.has(fork);
-        if begins(Fork::TextsInUtf8) {
-            let old = self.executor.account(kestrel_protocol::gateway::ADDRESS);
-            self.executor.install(replace_gateway(self.env.version, old));
-        }
-        if begins(Fork::StandardContracts) {
-            let account = |address| self.executor.account(address);
-            self.executor.install(standard_contracts(self.env.params.chain_id, account));
+        let account = |address| self.executor.account(address);
+        if let Some(changes) = installed_by_upgrade(self.start_env.version, &self.env, account) {
+            self.executor.install(changes);
         }
         Ok(end_ms)
     }

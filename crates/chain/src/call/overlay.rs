@@ -1,6 +1,6 @@
 //! A state and a block as a call sees them: with overrides, and with what earlier simulated calls wrote.
 
-use std::collections::BTreeMap;
+use std::{cell::RefCell, collections::BTreeMap, convert::Infallible};
 
 use alloy_primitives::{
     Address, B256, Bytes, U256, keccak256,
@@ -9,8 +9,9 @@ use alloy_primitives::{
 use alloy_rpc_types_eth::{BlockOverrides, state::AccountOverride};
 use kestrel_protocol::{AccountChange, Changes, gateway};
 use kestrel_rules::{AccountView, BlockEnv, StateView, evm};
+use revm::DatabaseRef;
 use revm::context_interface::block::BlobExcessGasAndPrice;
-use revm::state::{Bytecode, EvmState};
+use revm::state::{AccountInfo, Bytecode, EvmState};
 
 use super::{Overrides, precompiles::Precompiles};
 
@@ -18,7 +19,7 @@ pub struct Overlay<'a> {
     base: &'a dyn StateView,
     patches: AddressMap<Patch>,
     /// Analysed once, since an override's code can be megabytes long and be called thousands of times.
-    code: B256Map<Bytecode>,
+    code: RefCell<B256Map<Bytecode>>,
     /// The part of `patches` that [`Self::take_changes`] has yet to give.
     untaken: AddressMap<Patch>,
     pub block: revm::context::BlockEnv,
@@ -70,7 +71,7 @@ impl<'a> Overlay<'a> {
         };
         if let Some(code) = &new.code {
             account.code_hash = keccak256(code);
-            self.code.insert(account.code_hash, evm::analyse(code.clone()));
+            self.code.get_mut().insert(account.code_hash, evm::analyse(code.clone()));
         }
         let slots = new.state.iter().chain(&new.state_diff).flatten();
         let storage = slots.map(|(slot, value)| ((*slot).into(), (*value).into())).collect();
@@ -106,7 +107,7 @@ impl<'a> Overlay<'a> {
                     storage: slots.map(|(slot, it)| (*slot, it.present_value)).collect(),
                 };
                 if code_hash != self.account(address).code_hash {
-                    self.code.extend(info.code.clone().map(|code| (code_hash, code)));
+                    self.code.get_mut().extend(info.code.clone().map(|code| (code_hash, code)));
                 }
             }
             self.write(address, &patch);
@@ -134,7 +135,8 @@ impl<'a> Overlay<'a> {
     }
 
     pub fn bytecode(&self, hash: B256) -> Bytecode {
-        self.code.get(&hash).cloned().unwrap_or_else(|| evm::analyse(self.base.code_by_hash(hash)))
+        let analyse = || evm::analyse(self.base.code_by_hash(hash));
+        self.code.borrow_mut().entry(hash).or_insert_with(analyse).clone()
     }
 
     /// If not, anything may have been logged at its address, and none of that is a leg.
@@ -160,7 +162,8 @@ impl StateView for Overlay<'_> {
     }
 
     fn code_by_hash(&self, hash: B256) -> Bytes {
-        self.code.get(&hash).map_or_else(|| self.base.code_by_hash(hash), Bytecode::original_bytes)
+        let known = self.code.borrow().get(&hash).map(Bytecode::original_bytes);
+        known.unwrap_or_else(|| self.base.code_by_hash(hash))
     }
 
     /// It gives the rules in force. The methods below give the fields that can be overridden.
@@ -182,5 +185,25 @@ impl StateView for Overlay<'_> {
 
     fn block_hash(&self, number: u64) -> B256 {
         self.hashes.get(&number).copied().unwrap_or_else(|| self.base.block_hash(number))
+    }
+}
+
+impl DatabaseRef for Overlay<'_> {
+    type Error = Infallible;
+
+    fn basic_ref(&self, address: Address) -> Result<Option<AccountInfo>, Infallible> {
+        Ok(evm::account_info(self.account(address)))
+    }
+
+    fn code_by_hash_ref(&self, hash: B256) -> Result<Bytecode, Infallible> {
+        Ok(self.bytecode(hash))
+    }
+
+    fn storage_ref(&self, address: Address, slot: U256) -> Result<U256, Infallible> {
+        Ok(self.storage(address, slot))
+    }
+
+    fn block_hash_ref(&self, number: u64) -> Result<B256, Infallible> {
+        Ok(self.block_hash(number))
     }
 }

@@ -47,6 +47,11 @@ impl<'a> Simulator<'a> {
         Self { parent, trie, ..Self::after_pending(block, validates) }
     }
 
+    /// After the block with this hash, whose trie is no longer kept. Its blocks have zero for a state root.
+    pub fn after_past(view: &'a dyn StateView, parent: BlockHash, validates: bool) -> Self {
+        Self { parent, ..Self::after_pending(view, validates) }
+    }
+
     /// Its blocks have zero for a state root.
     pub fn after_pending(view: &'a dyn StateView, validates: bool) -> Self {
         let overlay = Overlay::new(view, &Overrides::default());

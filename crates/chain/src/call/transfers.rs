@@ -6,7 +6,7 @@ use revm::Inspector;
 use revm::interpreter::{CallInputs, CallOutcome, CallScheme, CreateInputs, CreateOutcome};
 
 /// ERC-7528's address for a chain's own coin.
-const COIN: Address = address!("0xEeeeeEeeeEeEeeEeEeEeeEEEeeeeEeeeeeeeEEeE");
+pub const COIN: Address = address!("0xEeeeeEeeeEeEeeEeEeEeeEEEeeeeEeeeeeeeEEeE");
 
 sol!(event Transfer(address indexed from, address indexed to, uint256 value););
 

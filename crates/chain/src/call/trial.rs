@@ -15,12 +15,12 @@ use revm::{Database, InspectEvm};
 
 use super::{
     CallError, CallOutput, CallRequest, effects::Effects, overlay::Overlay,
-    precompiles::Precompiles, transfers::Transfers,
+    precompiles::Precompiles, tracer::Tracer, transfers::Transfers,
 };
 
 type TrialEvm<Context> = Evm<
     Context,
-    (Effects, Transfers),
+    ((Effects, Transfers), Tracer),
     EthInstructions<EthInterpreter, Context>,
     Precompiles,
     EthFrame,
@@ -174,6 +174,11 @@ impl<'a> Trial<'a> {
         self.tx.gas_priority_fee = Some(tip.into());
     }
 
+    /// It is off, unless the caller replaces it.
+    pub fn tracer(&mut self) -> &mut Tracer {
+        &mut self.evm.inspector.1
+    }
+
     pub fn enter_next_block(&mut self) {
         let block = &mut self.evm.ctx.block;
         block.number += U256::ONE;
@@ -191,9 +196,10 @@ impl<'a> Trial<'a> {
         }
         self.evm.ctx.journaled_state.database.loan = loan;
         let done = self.evm.inspect_tx(tx);
-        let (mut effects, transfers) = std::mem::take(&mut self.evm.inspector);
+        let (mut effects, transfers) = std::mem::take(&mut self.evm.inspector.0);
         let (mut gas_used, mut gas_before_refunds, mut logs, mut state) = Default::default();
         let result = done.map_err(|error| self.explain(error)).and_then(|done| {
+            self.evm.inspector.1.finish(None, &self.evm.ctx.tx, &done, self.view);
             let fee_parties = [self.tx.caller, self.view.block.beneficiary];
             effects.finish(done.result.logs(), (self.view, &done.state), fee_parties);
             (gas_used, state) = (done.result.tx_gas_used(), done.state);

@@ -3,7 +3,6 @@
 //! A failure names its seed. `KESTREL_SEEDS=FIRST..END` runs others, or more.
 
 mod history;
-mod programs;
 
 use std::ops::Range;
 use std::task::Waker;
@@ -20,7 +19,7 @@ use kestrel_protocol::{Answer, Denial, Position, Question, Reason};
 use rand::prelude::*;
 
 pub use history::History;
-pub use programs::{CONTRACTS, contract};
+pub use kestrel_chain::testing::{CONTRACTS, contract};
 
 use crate::harness::assert_same;
 

@@ -12,9 +12,7 @@ use kestrel_protocol::{Answer, Denial, Leg, Params, Question, Reason, TxHash, ga
 pub static WALLETS: LazyLock<[Wallet; 8]> =
     LazyLock::new(|| std::array::from_fn(|i| Wallet::new(i as u64)));
 
-/// Harrowgate holds every leg but those on this allocation.
-pub const REVOKED: B256 = B256::repeat_byte(0xdd);
-pub const LIVE: B256 = B256::repeat_byte(0xaa);
+pub use kestrel_chain::testing::{LIVE, REVOKED};
 
 pub fn alice_and_bob() -> (Wallet, Wallet) {
     (WALLETS[0], WALLETS[1])
@@ -130,8 +128,8 @@ impl Harness {
         let derived = derive(self.head.clone(), self.log.from(block.start), &block.proposal());
         assert_same(&derived.unwrap(), &block);
 
-        let patched = self.head.state.read_delta(&block.state_diff()[..]).unwrap();
-        assert_eq!(patched.root(), block.header.state_root);
+        // It asserts that running the included transactions alone gives the block's state root.
+        kestrel_chain::footprint(&self.head, &block).unwrap();
 
         let legs = block.legs.iter().flat_map(|tx| &tx.legs);
         assert_eq!(Leg::fold_all(running_hash(&self.head), legs), running_hash(&block));

@@ -89,7 +89,7 @@ fn two_nodes_share_one_copy_whatever_else_they_keep() {
         let times = Times { finalized_ms: Some(number), ..Times::default() };
         let outcomes = (0..size(number)).map(|index| outcome(number, index));
         let summary = Summary { times, ..summary(number, size(number)) };
-        history.store(history.encode(&summary, outcomes, || Some("diff".into())).unwrap()).unwrap();
+        history.put(&summary, outcomes).unwrap();
     }
     until_settled(&history, 170, &[64, 64, 8, 8, 8, 8, 8]);
     assert_eq!(blocks(), before);
@@ -438,7 +438,7 @@ fn a_part_that_only_the_archive_had_is_missed_between_passes_and_is_made_again_b
     let mut rebuild = Rebuild::default();
     for number in part.blocks.clone() {
         let outcomes = (0..size(number)).map(|index| outcome(number, index));
-        let block = history.encode(&summary(number, size(number)), outcomes, || None).unwrap();
+        let block = history.encode(&summary(number, size(number)), outcomes).unwrap();
         rebuild.push(&history, block).unwrap();
     }
     assert_eq!(objects(), whole);

@@ -115,6 +115,12 @@ struct Shape {
     /// How much history stays on the nodes' own disks; at least 30s
     #[arg(long, value_name = "TIME")]
     retain: Option<Retention>,
+    /// Whether rpc nodes serve the state of every block in that window
+    #[arg(long, value_name = "BOOL", default_value_t = false, action = clap::ArgAction::Set)]
+    past_state: bool,
+    /// Whether rpc nodes list each wallet's transactions and transfers
+    #[arg(long, value_name = "BOOL", default_value_t = false, action = clap::ArgAction::Set)]
+    wallet_index: bool,
 }
 
 impl Shape {
@@ -135,7 +141,9 @@ impl Shape {
         let policy = self.leg_policy.map(|policy| format!("--leg-policy={policy}"));
         let archive = self.archive.as_ref().map(|url| format!("--archive={url}"));
         let retain = self.retain.map(|time| format!("--retain={time}"));
-        counts.chain(policy).chain(archive).chain(retain).map(OsString::from).collect()
+        let kept = [("past-state", self.past_state), ("wallet-index", self.wallet_index)];
+        let kept = kept.map(|(flag, is_on)| format!("--{flag}={is_on}"));
+        counts.chain(policy).chain(archive).chain(retain).chain(kept).map(OsString::from).collect()
     }
 }
 

@@ -51,6 +51,9 @@ struct Host {
     builders: u16,
     provers: u16,
     rpcs: u16,
+    /// For its rpc nodes. Without these, each keeps what its own config says.
+    past_state: Option<bool>,
+    wallet_index: Option<bool>,
     /// One verifier for each participant named.
     verifiers: Vec<String>,
 }
@@ -101,6 +104,8 @@ impl Host {
         ensure!(is_name(&self.name), "name: {NAME}");
         ensure!(self.verifiers.iter().all(|name| is_name(name)), "verifiers: each name {NAME}");
         host_address::check(&self.site().address).context("address")?;
+        let is_unused = self.rpcs == 0 && self.past_state.or(self.wallet_index).is_some();
+        ensure!(!is_unused, "past_state, wallet_index: the host has no rpcs");
         ensure!(self.base_port != Some(0), "base_port: must not be 0");
         Ok(())
     }
@@ -241,6 +246,8 @@ impl Description {
                 provers_per_block: self.provers_per_block.filter(|_| role == Role::Builder),
                 reference: (self.reference_participants.as_ref().zip(participant.as_ref()))
                     .map(|(listed, name)| listed.contains(name)),
+                past_state: host.past_state.filter(|_| role == Role::Rpc),
+                wallet_index: host.wallet_index.filter(|_| role == Role::Rpc),
                 archive: self.archive.clone().filter(|_| role.uses_archive()),
                 name,
                 role,

@@ -78,6 +78,8 @@ pub struct Placement {
     pub threads: Option<NonZeroUsize>,
     pub provers_per_block: Option<u8>,
     pub reference: Option<bool>,
+    pub past_state: Option<bool>,
+    pub wallet_index: Option<bool>,
     pub archive: Option<kestrel_archive::Settings>,
 }
 
@@ -115,6 +117,8 @@ impl Placement {
             threads: self.threads,
             provers_per_block: self.provers_per_block,
             reference: self.reference,
+            past_state: self.past_state,
+            wallet_index: self.wallet_index,
             public: self.public_port.map(|port| PublicConfig {
                 listen: listen(port),
                 tls,

@@ -127,6 +127,8 @@ fn keep_edits(mut fresh: Config, edited: &Config) -> Config {
         threads: fresh.threads.or(edited.threads),
         provers_per_block: fresh.provers_per_block.or(edited.provers_per_block),
         reference: fresh.reference.or(edited.reference),
+        past_state: fresh.past_state.or(edited.past_state).filter(|is_on| *is_on),
+        wallet_index: fresh.wallet_index.or(edited.wallet_index).filter(|is_on| *is_on),
         archive: fresh.archive.or_else(|| edited.archive.clone()),
         ..edited.clone()
     }

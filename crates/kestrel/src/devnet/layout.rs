@@ -96,6 +96,8 @@ fn nodes(settings: &Settings) -> anyhow::Result<Vec<Placement>> {
             provers_per_block: (role == Role::Builder).then_some(settings.provers_per_block),
             reference: (role == Role::Verifier)
                 .then_some(participant <= settings.reference_participants.into()),
+            past_state: (role == Role::Rpc).then_some(settings.past_state.unwrap_or(true)),
+            wallet_index: (role == Role::Rpc).then_some(settings.wallet_index.unwrap_or(true)),
             archive: role.uses_archive().then(|| settings.archive()),
         }
     };

@@ -63,6 +63,12 @@ pub struct Flags {
     /// The longest that an archived segment may go unchecked; at least 30s [default: 30d]
     #[arg(long, value_name = "TIME", help_heading = "History")]
     check_within: Option<Retention>,
+    /// Whether rpc nodes serve the state of every block in that window [default: true]
+    #[arg(long, value_name = "BOOL", help_heading = "History")]
+    past_state: Option<bool>,
+    /// Whether rpc nodes list each wallet's transactions and transfers [default: true]
+    #[arg(long, value_name = "BOOL", help_heading = "History")]
+    wallet_index: Option<bool>,
 
     /// Participants that must confirm every block [default: 3]
     #[arg(long, value_name = "N", help_heading = GENESIS, value_parser = value_parser!(u16).range(1..))]
@@ -121,6 +127,10 @@ pub struct Settings {
     second_archive: Option<Location>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     check_within: Option<Retention>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub past_state: Option<bool>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wallet_index: Option<bool>,
 }
 
 impl Settings {
@@ -239,6 +249,8 @@ impl Settings {
             retain: Retention::default(),
             second_archive: None,
             check_within: None,
+            past_state: None,
+            wallet_index: None,
         }
     }
 
@@ -274,6 +286,8 @@ impl Settings {
             second_archive: (flags.second_archive.clone().map(Location::absolute))
                 .or(self.second_archive),
             check_within: flags.check_within.or(self.check_within),
+            past_state: flags.past_state.or(self.past_state),
+            wallet_index: flags.wallet_index.or(self.wallet_index),
         }
     }
 }

@@ -52,7 +52,7 @@ impl Awaited {
     fn waits_in(&self, outlook: &Outlook) -> bool {
         let account = outlook.state.account(self.sender);
         // Counting its sender's transactions stops at a nonce that was spent otherwise.
-        let is_uncounted = outlook.raised_nonce(self.sender).is_some();
+        let is_uncounted = outlook.raises_nonce(self.sender);
         let is_due = account.nonce <= self.nonce && (!self.needs_code || account.has_code());
         outlook.defers(self.sender) && (is_due || is_uncounted)
     }

@@ -9,15 +9,16 @@ use std::sync::Arc;
 
 use alloy_eips::BlockId;
 use kestrel_chain::Simulator;
+use kestrel_past::Moment;
 
 use self::{
     plan::Plan,
     run::{Simulated, Simulation},
 };
-use super::{Api, Args, Json, Methods, Params, state::block_with_state};
+use super::{Api, Args, Json, Methods, Params, state::finalized_number};
 use crate::{
     error::{Error, Result},
-    read::head_check::mark_stale,
+    read::{blocks::Blocks, head_check::mark_stale, reach::Source},
 };
 
 /// Why a whole simulation fails, with the code that the execution API gives it.
@@ -58,11 +59,19 @@ async fn simulate(api: Arc<Api>, params: Params) -> Result<Json> {
         };
         api.try_on_states(id, subjects, may_lack_a_transaction, simulate).await?.first
     } else {
-        let block = block_with_state(&api.blocks, id).await?;
-        let simulate = move || {
-            Simulation::new(Simulator::after(&block, plan.validates), &plan, &leg_check).run()
+        let number = finalized_number(&api.blocks, id).await?;
+        let simulate = move |blocks: &Blocks| {
+            let run = |simulator: Simulator| Simulation::new(simulator, &plan, &leg_check).run();
+            let view = blocks.view();
+            if let Some(live) = view.finalized(number) {
+                return run(Simulator::after(&live.block, plan.validates));
+            }
+            let hash = blocks.finalized(&view, number)?.id().hash;
+            blocks.read_at(Moment::After(number), |state| {
+                run(Simulator::after_past(state, hash, plan.validates))
+            })
         };
-        api.blocks.workers.run(simulate).await?
+        api.blocks.work(simulate).await?
     };
     if simulated.has_unchecked_legs {
         mark_stale();

@@ -9,7 +9,8 @@ use alloy_eips::BlockId;
 use alloy_primitives::{Address, B256, U64, U256};
 use alloy_rpc_types_eth::{EIP1186AccountProofResponse, EIP1186StorageProof};
 use alloy_serde::storage::JsonStorageKey;
-use kestrel_chain::{Block, CallError, StateView};
+use kestrel_chain::{AccountView, Block, CallError, Outlook, StateView};
+use kestrel_past::Moment;
 use kestrel_protocol::Position;
 
 use super::{
@@ -41,27 +42,34 @@ pub fn register(methods: &mut Methods) {
     methods.add("eth_getProof", proof);
 }
 
-/// A block whose state this node still has. `pending` gives the tip.
-pub async fn block_with_state(blocks: &Arc<Blocks>, id: BlockId) -> Result<Arc<Block>> {
-    blocks.read(move |blocks: &Blocks| recent_block(blocks, id)).await
+/// The number of the finalized block whose state is about to be read.
+pub async fn finalized_number(blocks: &Arc<Blocks>, id: BlockId) -> Result<u64> {
+    let find = move |blocks: &Blocks| blocks.finalized_number(&blocks.view(), id);
+    let number = blocks.read(find).await?.ok_or(Error::NoBlock)?;
+    blocks.await_state(number).await;
+    Ok(number)
 }
 
-fn recent_block(blocks: &Blocks, id: BlockId) -> Result<Arc<Block>> {
-    let view = blocks.view();
+/// A proof needs the trie, which only memory has. `pending` gives the tip.
+async fn block_with_trie(blocks: &Arc<Blocks>, id: BlockId) -> Result<Arc<Block>> {
     if id.is_pending() {
-        return Ok(view.tip().block.clone());
+        return Ok(blocks.view().tip().block.clone());
     }
-    let number = blocks.finalized_number(&view, id)?;
-    let number = number.ok_or(Error::NoBlock)?;
+    let (number, view) = (finalized_number(blocks, id).await?, blocks.view());
     let live = view.finalized(number).ok_or_else(|| {
         let oldest = view.oldest_number();
-        // Foundry knows geth's words for a state that has been pruned.
         Error::Unavailable(format!(
-            "missing trie node: the state of block {number} is no longer kept; the oldest that can \
-             be read is {oldest}"
+            "missing trie node: the trie of block {number} is no longer kept; the oldest that has \
+             proofs is {oldest}"
         ))
     })?;
     Ok(live.block.clone())
+}
+
+/// It takes a worker only if the block has left memory.
+async fn finalized_account(blocks: &Arc<Blocks>, id: BlockId, at: Address) -> Result<AccountView> {
+    let moment = Moment::After(finalized_number(blocks, id).await?);
+    blocks.read(move |blocks: &Blocks| blocks.read_at(moment, |state| Ok(state.account(at)))).await
 }
 
 impl Api {
@@ -87,8 +95,9 @@ impl Api {
         read: impl Fn(&dyn StateView) -> Result<T> + Send + Sync + 'static,
     ) -> Result<Tried<T>> {
         if !id.is_pending() {
-            let block = block_with_state(&self.blocks, id).await?;
-            return self.blocks.workers.run(move || read(&*block).map(Tried::once)).await;
+            let moment = Moment::After(finalized_number(&self.blocks, id).await?);
+            let read = move |blocks: &Blocks| blocks.read_at(moment, &read).map(Tried::once);
+            return self.blocks.work(read).await;
         }
         let (read, end) = (Arc::new(read), self.barrier.log_end().await?);
         let attempt = async || {
@@ -170,8 +179,14 @@ impl Api {
             return Ok(account.nonce);
         }
         let outlooks = self.forecast(subjects, end).await?;
-        let [if_held, if_denied] =
-            outlooks.each_ref().map(|it| it.raised_nonce(address).unwrap_or(0).max(account.nonce));
+        // Execution may have gone on, and a forecast that began after that lacks what it passed.
+        let counted = self.pending_reads.account(address, end).await?;
+        if !counted.is_partial {
+            return Ok(counted.account.nonce);
+        }
+        let (least, waiting_from) = (counted.account.nonce, self.sync.progress.executed());
+        let nonce = |it: &Outlook| it.raised_nonce(address, waiting_from).unwrap_or(0).max(least);
+        let [if_held, if_denied] = outlooks.each_ref().map(nonce);
         if if_held != if_denied {
             return Err(unrun("some sender", "waits for Harrowgate"));
         }
@@ -209,7 +224,7 @@ fn address_and_block(params: &Params) -> Result<(Address, BlockId)> {
 async fn balance(api: Arc<Api>, params: Params) -> Result<U256> {
     let (address, id) = address_and_block(&params)?;
     if !id.is_pending() {
-        return Ok(block_with_state(&api.blocks, id).await?.account(address).balance);
+        return Ok(finalized_account(&api.blocks, id, address).await?.balance);
     }
     let (pending, _) = api.pending_account(address, &Subjects::state(address)).await?;
     if pending.is_partial {
@@ -223,7 +238,7 @@ async fn nonce(api: Arc<Api>, params: Params) -> Result<U64> {
     if id.is_pending() {
         return api.pending_nonce(address).await.map(U64::from);
     }
-    Ok(U64::from(block_with_state(&api.blocks, id).await?.account(address).nonce))
+    Ok(U64::from(finalized_account(&api.blocks, id, address).await?.nonce))
 }
 
 async fn code(api: Arc<Api>, params: Params) -> Result<Json> {
@@ -249,7 +264,7 @@ async fn proof(api: Arc<Api>, params: Params) -> Result<Json> {
     if keys.len() > PROOF_SLOTS {
         return Err(Error::Limit(format!("storageKeys may list {PROOF_SLOTS} slots")));
     }
-    let block = block_with_state(&api.blocks, args.optional("block")?.unwrap_or_default()).await?;
+    let block = block_with_trie(&api.blocks, args.optional("block")?.unwrap_or_default()).await?;
     api.work(move |_: &Blocks| {
         let account = block.state.account(&address).unwrap_or_default();
         let storage = block.state.storage_of(&address);

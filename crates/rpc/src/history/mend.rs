@@ -75,7 +75,7 @@ impl Work {
                 }
                 let fetched = fetch_from_any(&node.net, blocks, &commit, &mut turn).await;
                 let Some((summary, outcomes)) = fetched else { return Ok(()) };
-                self.push(move |it| it.encode(&summary, outcomes.into_iter(), || None)).await?;
+                self.push(move |it| it.encode(&summary, outcomes.into_iter())).await?;
                 if self.left.is_empty() {
                     return Ok(());
                 }
@@ -95,7 +95,7 @@ impl Work {
                 self.push(move |history| {
                     let summary = live.summary();
                     let outcomes = (0..summary.outcomes()).map(|index| live.outcome(index));
-                    history.encode(&summary, outcomes, || None)
+                    history.encode(&summary, outcomes)
                 })
                 .await?;
             }

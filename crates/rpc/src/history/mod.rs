@@ -5,6 +5,7 @@ pub mod backfill;
 pub mod committed;
 pub mod mend;
 mod recall;
+pub mod recorder;
 mod verify;
 pub mod writer;
 
@@ -16,7 +17,10 @@ use kestrel_net::blocking;
 use kestrel_node::{Health, Node};
 use kestrel_protocol::{Leg, Role, result::Outcome};
 
-use crate::{follow::driver::TICK, read::legs::legs_of};
+use crate::{
+    follow::driver::TICK,
+    read::{legs::legs_of, past::Past},
+};
 
 /// Opens the history, and starts its work in the background.
 pub async fn open(node: &Node) -> anyhow::Result<(Arc<History>, Upkeep)> {
@@ -48,9 +52,9 @@ fn leg_keys(chain_id: u64, outcome: &Outcome) -> Vec<Key> {
 }
 
 /// Keeps `kestrel status` told of what is wrong with the history or the archive.
-pub async fn report(upkeep: &Upkeep, health: &Health) -> anyhow::Result<()> {
+pub async fn report(upkeep: &Upkeep, past: &Past, health: &Health) -> anyhow::Result<()> {
     loop {
-        let problem = upkeep.problem();
+        let problem = upkeep.problem().or(past.now().problem);
         health.set("historyDamaged", upkeep.has_found_damage().then_some(true));
         health.set("archiveProblem", problem);
         tokio::time::sleep(10 * TICK).await;

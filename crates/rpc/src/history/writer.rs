@@ -15,7 +15,7 @@ use std::{
 use kestrel_follower::Checkpoints;
 use kestrel_history::{Encoded, History, HistoryError};
 
-use super::committed;
+use super::{committed, recorder::Offers};
 use crate::{
     load::Load,
     parts::Parts,
@@ -54,7 +54,7 @@ pub struct Encoding {
 pub struct Storing {
     txs: Arc<TxIndex>,
     backoff: Arc<Backoff>,
-    checkpoints: Checkpoints,
+    checkpoints: Offers,
     debts: SavedDebts,
     /// With no file for a block that an earlier run stored.
     encoded: mpsc::Receiver<(Arc<LiveBlock>, Option<Encoded>)>,
@@ -70,6 +70,7 @@ pub fn stages(
     debts: SavedDebts,
 ) -> (Writer, Encoding, Storing) {
     let Parts { blocks, txs, load, backoff, .. } = parts.clone();
+    let checkpoints = Offers::spawn(checkpoints, &blocks);
     // The writer bounds these two.
     let ((sender, jobs), (stored, done)) = (mpsc::channel(), mpsc::channel());
     let (encoded, to_store) = mpsc::sync_channel(0);
@@ -158,13 +159,8 @@ fn encode(history: &History, live: &LiveBlock) -> Result<Option<Encoded>, Histor
     if history.contains(live.id().number) {
         return Ok(None);
     }
-    thread::scope(|scope| {
-        let state_diff = scope.spawn(|| live.block.state_diff().0);
-        let state_diff = || Some(state_diff.join().expect("a diff does not panic"));
-        let summary = live.summary();
-        let outcomes = (0..summary.outcomes()).map(|index| live.outcome(index));
-        history.encode(&summary, outcomes, state_diff).map(Some)
-    })
+    let summary = live.summary();
+    history.encode(&summary, (0..summary.outcomes()).map(|index| live.outcome(index))).map(Some)
 }
 
 /// Both stages at once, for a block that did not come through the publisher.

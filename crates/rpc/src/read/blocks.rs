@@ -19,6 +19,7 @@ use crate::{
     read::{
         block_reader::BlockReader,
         live_block::{BlockStage, LiveBlock},
+        past::Past,
         reach,
         view::View,
     },
@@ -31,6 +32,7 @@ pub struct Blocks {
     pub started_from: u64,
     pub views: watch::Sender<Arc<View>>,
     pub history: Arc<History>,
+    pub past: Past,
     /// Where a read waits for the disk.
     pub workers: Workers,
     pub(super) archive_reads: Budget,
@@ -61,6 +63,7 @@ impl Blocks {
             started_from,
             views: watch::Sender::new(Arc::new(View::new(live))),
             history,
+            past: Past::default(),
             workers: Workers::new(),
             archive_reads: Budget::new(ARCHIVE_READS),
         })

@@ -295,6 +295,10 @@ impl Stores {
         self.tip()
     }
 
+    pub fn builder(&self) -> &Chain {
+        &self.builder
+    }
+
     pub fn tip(&self) -> Arc<Block> {
         self.builder.tip().clone()
     }

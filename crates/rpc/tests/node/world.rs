@@ -12,7 +12,7 @@ use jsonrpsee::{
 };
 use kestrel_chain::{Block, testing, testing::Wallet};
 use kestrel_node::{Node, Secrets, testing::TestCluster};
-use kestrel_protocol::{Params, Role, genesis::BulkWallets, log::SignedTx};
+use kestrel_protocol::{Genesis, Params, Role, genesis::BulkWallets, log::SignedTx};
 use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Value, json};
 use tokio::task::JoinHandle;
@@ -57,11 +57,15 @@ impl World {
 
     /// With no rpc node yet.
     pub async fn new(params: Params) -> Self {
-        let folder = tempfile::tempdir().unwrap();
         let wallets = [alice().address, bob().address];
         let (genesis, block) = testing::genesis(params, &wallets);
-        std::fs::write(folder.path().join(BulkWallets::FILE), wallets.map(|a| a.0.0).concat())
-            .unwrap();
+        Self::of(&genesis, block, &wallets).await
+    }
+
+    pub async fn of(genesis: &Genesis, block: Arc<Block>, wallets: &[Address]) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let addresses = Vec::from_iter(wallets.iter().flat_map(|address| address.0.0));
+        std::fs::write(folder.path().join(BulkWallets::FILE), addresses).unwrap();
         let nodes = [
             ("log-1", Role::Log),
             ("ledger-1", Role::Ledger),
@@ -70,7 +74,7 @@ impl World {
             ("rpc-2", Role::Rpc),
             ("rpc-3", Role::Rpc),
         ];
-        let cluster = TestCluster::new(folder.path(), &genesis, &nodes);
+        let cluster = TestCluster::new(folder.path(), genesis, &nodes);
         let stores = Arc::new(Mutex::new(Stores::new(block)));
 
         let log = cluster.open("log-1", Secrets::default(), None).await;

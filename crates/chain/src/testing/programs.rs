@@ -5,12 +5,11 @@
 
 use alloy_primitives::{Address, B256, U256, hex, keccak256};
 use alloy_sol_types::SolCall;
-use kestrel_chain::testing::withdraw_input;
 use kestrel_protocol::gateway;
 use rand::prelude::*;
 use revm::bytecode::opcode::*;
 
-use crate::harness::{LIVE, REVOKED};
+use super::{LIVE, REVOKED, withdraw_input};
 
 pub const CONTRACTS: u8 = 4;
 pub const PROGRAMS: u8 = 24;

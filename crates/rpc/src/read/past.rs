@@ -1,0 +1,137 @@
+//! The state at any finalized moment: in memory, or else from what [the
+//! recorder](crate::history::recorder) has stored.
+
+use std::{sync::Arc, time::Instant};
+
+use kestrel_chain::{Block, Rerun, StateView, state_at_opening};
+use kestrel_history::{HistoryError, Reach};
+use kestrel_past::{Moment, PastError, PastState, WalletIndex};
+use tokio::sync::watch;
+
+use crate::{
+    error::{Error, Result},
+    follow::progress::within,
+    limits::{RECORDING_TIME, RERUN_TIME},
+    read::{blocks::Blocks, reach, view::View},
+};
+
+/// What the recorder has made so far.
+#[derive(Clone, Default)]
+pub struct Recorded {
+    pub keeps_state: bool,
+    pub keeps_wallets: bool,
+    /// `None` too until it is open, and after a failure.
+    pub state: Option<Arc<PastState>>,
+    pub wallets: Option<Arc<WalletIndex>>,
+    /// The last block that it has taken as the chain went on.
+    pub newest: u64,
+    /// Whether it has also filled in the blocks before the node's start.
+    pub is_whole: bool,
+    /// Why it has stopped, for the operator.
+    pub problem: Option<String>,
+}
+
+#[derive(Default)]
+pub struct Past(pub watch::Sender<Recorded>);
+
+impl Past {
+    pub fn now(&self) -> Recorded {
+        self.0.borrow().clone()
+    }
+
+    /// Waits a little for the recorder to have every block up to `number`, if the node has one.
+    pub async fn await_recording(&self, number: u64) {
+        let has_all = |it: &Recorded| {
+            !(it.keeps_state || it.keeps_wallets) || (it.is_whole && it.newest >= number)
+        };
+        within(RECORDING_TIME, async { _ = self.0.subscribe().wait_for(has_all).await }).await;
+    }
+}
+
+impl Blocks {
+    /// Call it before a read of block `number`'s state, so that one just after a start does not fail.
+    pub async fn await_state(&self, number: u64) {
+        let oldest = self.view().oldest_number();
+        if number <= oldest && self.past.0.borrow().keeps_state {
+            self.past.await_recording(oldest).await;
+        }
+    }
+
+    /// Runs `read` on the state at a finalized moment.
+    pub fn read_at<T>(
+        &self,
+        moment: Moment,
+        read: impl Fn(&dyn StateView) -> Result<T>,
+    ) -> Result<T> {
+        let (view, number) = (self.view(), moment.number());
+        let live = |number| view.finalized(number).map(|live| &*live.block);
+        let with_parent = number.checked_sub(1).and_then(live).zip(live(number));
+        match (moment, live(number), with_parent) {
+            (Moment::After(_), Some(block), _) => return read(block),
+            (Moment::Before(_, 0), _, Some(blocks)) => return run_up_to(0, blocks, read),
+            _ if reach::current() == Reach::Memory => return Err(HistoryError::OutOfReach.into()),
+            _ => {}
+        }
+        let (recorded, base) = (self.past.now(), number.max(view.oldest_number()));
+        let base = live(base).ok_or(Error::NoBlock)?;
+        let stored = recorded.state.as_ref().map(|state| state.read(moment, base, &read));
+        match (stored.unwrap_or(Err(PastError::Lacking)), moment, with_parent) {
+            (Ok(found), ..) => found,
+            (Err(_), Moment::Before(_, index), Some(blocks)) => run_up_to(index, blocks, read),
+            (Err(PastError::Lacking), ..) => Err(missing_state(&recorded, &view, moment)),
+            (Err(error), ..) => Err(error.into()),
+        }
+    }
+}
+
+/// With no stored values, the state inside a block takes running the transactions before it.
+fn run_up_to<T>(
+    index: u32,
+    (parent, block): (&Block, &Block),
+    read: impl Fn(&dyn StateView) -> Result<T>,
+) -> Result<T> {
+    let (opening, began) = (state_at_opening(parent, block), Instant::now());
+    let mut rerun: Rerun = Rerun::new(&opening);
+    for tx in &block.txs[..index as usize] {
+        if began.elapsed() > RERUN_TIME {
+            let problem = "cannot tell: running the block up to that transaction takes too long; \
+                           ask a node that has recorded its past state";
+            return Err(Error::Unavailable(problem.into()));
+        }
+        rerun.skip(tx.sender, &tx.raw).map_err(PastError::from)?;
+    }
+    read(rerun.view())
+}
+
+/// Foundry knows geth's words for a state that has been pruned.
+fn missing_state(recorded: &Recorded, view: &View, moment: Moment) -> Error {
+    let stored = recorded.state.as_ref().and_then(|it| it.oldest(view.oldest_number()).ok());
+    let oldest = stored.unwrap_or(view.oldest_number());
+    let number = moment.number() - u64::from(matches!(moment, Moment::Before(1.., _)));
+    let why = match recorded {
+        _ if number >= oldest => "is of protocol version 1, and cannot be read".into(),
+        Recorded { keeps_state: true, is_whole: false, .. } => format!(
+            "is not at this node, which is still rebuilding its past state; the oldest that can be \
+             read so far is {oldest}"
+        ),
+        Recorded { keeps_state: true, .. } => {
+            format!("is no longer kept; the oldest that can be read is {oldest}")
+        }
+        _ => format!(
+            "is no longer kept; the oldest that can be read is {oldest}, since this node is not set \
+             to keep past_state"
+        ),
+    };
+    Error::Unavailable(format!("missing trie node: the state of block {number} {why}"))
+}
+
+impl From<PastError> for Error {
+    fn from(error: PastError) -> Self {
+        match error {
+            PastError::Cursor => Self::param("cursor", error),
+            _ => Self::Unavailable(format!(
+                "cannot tell from this node's record of the past: {error}"
+            )),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! The `debug_` traces of calls and refusals, and their bounds.
+
+use kestrel_protocol::Reason;
+use serde_json::{Value, json};
+
+use crate::{
+    overriding::{at, returning, withdraw, word},
+    world::{PAYEE, World, alice, bob, hex, withdrawal},
+};
+
+fn says(value: &Value, words: &str) -> bool {
+    value.as_str().is_some_and(|text| text.contains(words))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_refused_transactions_trace_says_that_it_was_refused_and_why() {
+    let (world, rpc) = World::start().await;
+    let (denied, unfunded) = (withdrawal(alice(), 1), bob().pay(0, PAYEE, u128::MAX));
+    world.stores().deny(denied.hash, Reason::AllocationRevoked);
+    // The nonce that the denied one had is spent later in its block.
+    for tx in [alice().pay(0, PAYEE, 1), denied.clone(), unfunded.clone(), alice().pay(1, PAYEE, 1)]
+    {
+        world.stores().append(tx);
+    }
+    assert_eq!(rpc.error("debug_traceTransaction", json!([denied.hash])).await["code"], -32001);
+    world.finalize(&rpc).await;
+    let calls = json!({ "tracer": "callTracer", "tracerConfig": { "withLog": true } });
+    for (tx, reason) in [(&denied, "allocation_revoked"), (&unfunded, "insufficient_funds")] {
+        let why = format!("refused ({reason})");
+        let frame = rpc.call("debug_traceTransaction", json!([tx.hash, calls])).await;
+        assert!(says(&frame["error"], &why) && frame["logs"].is_null(), "{frame}");
+        assert_eq!((&frame["from"], &frame["gasUsed"]), (&json!(tx.sender), &hex(0)));
+        let steps = rpc.call("debug_traceTransaction", json!([tx.hash])).await;
+        assert!(says(&steps["error"], &why) && steps["failed"] == true, "{steps}");
+        assert_eq!(steps["structLogs"] == json!([]), tx.hash == unfunded.hash);
+        let options = json!({ "tracer": "prestateTracer" });
+        let error = rpc.error("debug_traceTransaction", json!([tx.hash, options])).await;
+        assert!(
+            says(&error["message"], &why) && error["data"]["refusalReason"] == reason,
+            "{error}"
+        );
+    }
+    let block = rpc.call("debug_traceBlockByNumber", json!(["latest", calls])).await;
+    assert_eq!(block.as_array().unwrap().len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_traced_call_takes_overrides_a_place_in_a_block_and_harrowgates_answer() {
+    let (world, rpc) = World::start().await;
+    (0..3).for_each(|nonce| _ = world.stores().append(alice().pay(nonce, PAYEE, 1)));
+    world.finalize(&rpc).await;
+    let state = at(PAYEE, json!({ "code": returning("474301") }));
+    let trace = async |block: &str, index: Option<u64>| {
+        let options = json!({ "tracer": "callTracer", "stateOverrides": state,
+            "blockOverrides": { "number": hex(100) }, "txIndex": index.map(hex) });
+        rpc.try_call("debug_traceCall", json!([{ "to": PAYEE }, block, options])).await
+    };
+    for (block, index, balance) in
+        [("0x0", None, 0), ("latest", Some(0), 0), ("0x1", Some(2), 2), ("pending", None, 3)]
+    {
+        assert_eq!(trace(block, index).await.unwrap()["output"], word(100 + balance));
+    }
+    assert_eq!(trace("0x1", Some(4)).await.unwrap_err()["data"]["field"], "txIndex");
+
+    let withdrawing = json!([withdraw(1), "latest", { "tracer": "callTracer" }]);
+    assert_eq!(rpc.call("debug_traceCall", withdrawing.clone()).await["error"], Value::Null);
+    world.stores().leg_check = Some(Reason::AllocationMissing);
+    assert!(says(&rpc.call("debug_traceCall", withdrawing).await["error"], "allocation_missing"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_trace_that_would_be_too_large_is_given_up_and_a_bad_tracer_is_named() {
+    let (_world, rpc) = World::start().await;
+    let trace = async |code: &str, mut options: Value| {
+        options["stateOverrides"] = at(PAYEE, json!({ "code": code }));
+        rpc.try_call("debug_traceCall", json!([{ "to": PAYEE }, "latest", options])).await
+    };
+    // Each loops for ever: with a megabyte of memory, over new slots, and on calls with that megabyte.
+    for (code, options) in [
+        ("0x5f62100000525b600656", json!({ "enableMemory": true })),
+        ("0x5b5a54505f56", json!({})),
+        ("0x5b5f5f621000005f60ff5afa505f56", json!({ "tracer": "callTracer" })),
+    ] {
+        assert_eq!(trace(code, options).await.unwrap_err()["code"], -32005, "{code}");
+    }
+    let first = trace("0x5b5a54505f56", json!({ "limit": 3 })).await.unwrap();
+    assert_eq!(first["structLogs"].as_array().unwrap().len(), 3);
+    for (options, field) in [
+        (json!({ "tracer": "{ result() {} }" }), "tracer"),
+        (json!({ "tracer": "callTracer", "tracerConfig": { "withLog": 5 } }), "tracerConfig"),
+    ] {
+        assert_eq!(trace("0x", options).await.unwrap_err()["data"]["field"], field);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_deepest_calls_can_be_traced() {
+    let (_world, rpc) = World::start().await;
+    let state = at(PAYEE, json!({ "code": "0x5f5f5f5f305af4" }));
+    for tracer in ["callTracer", "flatCallTracer", "erc7562Tracer"] {
+        let options = json!({ "tracer": tracer, "stateOverrides": state });
+        let call = crate::world::request(
+            0,
+            "debug_traceCall",
+            json!([{ "to": PAYEE }, "latest", options]),
+        );
+        // It is too deep for serde_json to parse.
+        let reply = reqwest::Client::new().post(&rpc.url).json(&call).send().await.unwrap();
+        let frames = reply.text().await.unwrap().to_lowercase().matches("delegatecall").count();
+        assert!(frames > 450, "{tracer} gave {frames}");
+    }
+}
