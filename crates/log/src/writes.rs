@@ -108,6 +108,7 @@ impl Writer {
     }
 
     async fn append(&self, origin: &str, call: Append) -> Result<Option<Appended>, CallError> {
+        let started = Instant::now();
         let round_trip = Duration::from_millis(call.round_trip_ms.into());
         // A barrier never falls, so the leader can spare the group a write that would be void.
         let is_void = self.log.status().borrow().leading && call.heard < self.tail.fence().barrier;
@@ -116,7 +117,7 @@ impl Writer {
             false => self.log.propose(Command::append(origin, call)?).await?,
         };
         if answer.is_none() {
-            self.settler.allow_for(round_trip);
+            self.settler.allow_for(round_trip + started.elapsed());
             metrics::counter!("kestrel_log_void_appends_total").increment(1);
         }
         Ok(answer)

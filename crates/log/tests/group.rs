@@ -217,18 +217,20 @@ fn an_abandoned_append_lies_before_the_settled_end_or_nowhere_whoever_leads() {
 #[test]
 fn rejections_cannot_make_a_replica_write_more_often_than_an_idle_leader() {
     let dir = tempfile::tempdir().unwrap();
-    let cluster = cluster(&dir);
+    let (cluster, started) = (cluster(&dir), std::time::Instant::now());
     let _replicas = LOGS.map(|name| start(&cluster, name, None));
     Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
         let rpc = cluster.client("rpc-1", Role::Rpc);
         let log = rpc.group(Role::Log);
         log.call(&append(&[1]), LIMIT).await.unwrap();
-        let (leader, started) = (rpc.peer(&log.leader().unwrap()), std::time::Instant::now());
-        for _ in 0..15 {
+        let leader = rpc.peer(&log.leader().unwrap());
+        for _ in 0..40 {
             leader.call(&SettleLog, LIMIT).await.ok();
         }
-        // Each wrote two entries.
-        assert!(started.elapsed() >= 28 * Duration::from_millis(100), "each wrote at once");
+        // Each wrote two commands. The first round is free, and every ten cuts earn one.
+        let unpaced = 2 + log.call(&GetLogEnd, LIMIT).await.unwrap().0 as u32 / 10;
+        let least = Duration::from_millis(200) * 40_u32.saturating_sub(unpaced);
+        assert!(started.elapsed() >= least, "each wrote at once");
     });
 }
 
