@@ -63,7 +63,6 @@ struct State {
 pub struct Visit<'a> {
     gate: &'a Gate,
     caller: Caller,
-    rank: f64,
     until: Instant,
 }
 
@@ -94,9 +93,9 @@ impl Gate {
     pub fn arrive(&self, units: usize) -> Visit<'_> {
         let (caller, mut state, now) = (Caller::current(), self.state.lock(), Instant::now());
         state.offered.add(units, now);
-        let rank = state.lane.rank(&caller, units, now);
+        state.lane.note(&caller, units, now);
         let until = if is_recent(state.shed_at, now) { now } else { now + state.shape.patience };
-        Visit { gate: self, caller, rank, until }
+        Visit { gate: self, caller, until }
     }
 }
 
@@ -106,7 +105,7 @@ impl Visit<'_> {
     pub async fn enter(&self, groups: &[usize], room_ahead: impl Fn() -> usize) -> Vec<Ticket> {
         let try_now = || {
             let (room_ahead, state) = (room_ahead(), &self.gate.state);
-            let count = state.lock().let_in(groups, room_ahead, self.rank, Instant::now());
+            let count = state.lock().let_in(&self.caller, groups, room_ahead, Instant::now());
             let ticket = |&units: &usize| Ticket { state: state.clone(), units };
             Vec::from_iter(groups[..count].iter().map(ticket))
         };
@@ -146,12 +145,18 @@ pub(crate) struct Visitor {
 }
 
 impl State {
-    fn let_in(&mut self, groups: &[usize], room_ahead: usize, rank: f64, now: Instant) -> usize {
+    fn let_in(
+        &mut self,
+        caller: &Caller,
+        groups: &[usize],
+        room_ahead: usize,
+        now: Instant,
+    ) -> usize {
         let (mut room, admitted_per_s) = (self.room(room_ahead, now), self.admitted.per_s(now));
         let fits = |units: &&usize| {
             let had_room = room > 0;
             room = room.saturating_sub(**units);
-            had_room || self.lane.take(**units, rank, admitted_per_s, now)
+            had_room || self.lane.take(caller, **units, admitted_per_s, now)
         };
         let count = groups.iter().take_while(fits).count();
         let units: usize = groups[..count].iter().sum();

@@ -37,20 +37,34 @@ impl Lane {
         Self { level: (1.0, now), clients: HashMap::new(), earlier_clients: HashMap::new() }
     }
 
-    /// Notes what a caller asks for, and returns the level below which it may not take, from 0 to 1.
-    pub fn rank(&mut self, caller: &Caller, units: usize, now: Instant) -> f64 {
+    /// Notes what a caller asks for.
+    pub fn note(&mut self, caller: &Caller, units: usize, now: Instant) {
         if self.clients.len() == CLIENTS_KEPT {
             self.earlier_clients = std::mem::take(&mut self.clients);
         }
         let earlier = || self.earlier_clients.remove(&caller.client).unwrap_or_default();
-        let client = self.clients.entry(caller.client).or_insert_with(earlier).add(units, now);
-        let connection = caller.connection.at_gate.lock().offered.add(units, now);
+        self.clients.entry(caller.client).or_insert_with(earlier).add(units, now);
+        caller.connection.at_gate.lock().offered.add(units, now);
+    }
+
+    /// The level below which a caller may not take, from 0 to 1.
+    fn rank(&self, caller: &Caller, now: Instant) -> f64 {
+        let client =
+            self.clients.get(&caller.client).or_else(|| self.earlier_clients.get(&caller.client));
+        let client = client.map_or(0.0, |rate| rate.per_s(now));
+        let connection = caller.connection.at_gate.lock().offered.per_s(now);
         let scaled = |per_s: f64| ((1.0 + per_s).log2() / DOUBLINGS).min(1.0);
         (CLIENT_WEIGHT * scaled(client) + scaled(connection)) / (CLIENT_WEIGHT + 1.0)
     }
 
-    pub fn take(&mut self, units: usize, rank: f64, admitted_per_s: f64, now: Instant) -> bool {
-        let (level, at) = self.level;
+    pub fn take(
+        &mut self,
+        caller: &Caller,
+        units: usize,
+        admitted_per_s: f64,
+        now: Instant,
+    ) -> bool {
+        let ((level, at), rank) = (self.level, self.rank(caller, now));
         let level = (level + (now - at).div_duration_f64(DEPTH)).min(1.0);
         let depth = (SHARE * admitted_per_s).max(LEAST_PER_S) * DEPTH.as_secs_f64();
         let rest = level - units as f64 / depth;
