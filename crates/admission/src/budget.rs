@@ -15,10 +15,13 @@ use tokio::{
 };
 
 use self::accounts::{Accounts, Waiter};
-use crate::{Caller, Client, turns};
+use crate::{Caller, Client, SHEDDING_LASTS, turns};
 
 /// The longest wait in a line whose work keeps [succeeding](Permit::note_success).
 const MOVING_LINE_WAIT: Duration = Duration::from_secs(60);
+/// The longest wait of a client that has just waited in vain. Its next calls would fare no better,
+/// and a slow refusal makes callers send again.
+const CROWDED_WAIT: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
@@ -82,7 +85,13 @@ impl Budget {
     /// another call of its request gets a turn or a result, so that a batch does not starve itself.
     pub async fn take(&self, units: usize) -> Result<Permit, Busy> {
         let (start, mut taking) = (Instant::now(), pin!(self.take_patiently(units)));
-        let (longest_wait, mut since) = (self.0.lock().shape.longest_wait, start);
+        let (client, mut since) = (Caller::current().client, start);
+        let longest_wait = {
+            let accounts = self.0.lock();
+            let is_crowded =
+                accounts.refused_at(client).is_some_and(|at| start < at + SHEDDING_LASTS);
+            accounts.shape.longest_wait.min(if is_crowded { CROWDED_WAIT } else { Duration::MAX })
+        };
         loop {
             if let Ok(permit) = timeout_at(since + longest_wait, &mut taking).await {
                 turns::note_progress();
@@ -92,7 +101,10 @@ impl Budget {
             let succeeded_at = self.0.lock().succeeded_at.map(|at| at.min(latest));
             match succeeded_at.max(turns::last_progress()) {
                 Some(moved_at) if moved_at > since => since = moved_at,
-                _ => return Err(self.refuse()),
+                _ => {
+                    self.0.lock().note_refused(client);
+                    return Err(self.refuse());
+                }
             }
         }
     }

@@ -64,8 +64,14 @@ pub async fn serve(
     while let Some(accepted) = port.closing.run_until_cancelled(listener.accept()).await {
         match accepted {
             Ok((stream, peer)) => {
-                tokio::spawn(port.clone().open(stream, peer.ip()));
-                port.connections.make_room(port.limit()).await;
+                let (peer, is_proxy) = (peer.ip(), port.settings.trusts(peer.ip()));
+                let connection = Arc::new(Connection::new(Client::at(peer), is_proxy));
+                let serving = port.clone().open(stream, peer, connection.clone());
+                // One that is refused is closed before any of its request is read.
+                let limit = port.limit();
+                port.connections.shed(limit, &connection);
+                tokio::spawn(serving);
+                port.connections.until_within(limit).await;
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -85,12 +91,16 @@ impl Port {
     }
 
     /// Counts the connection at once, and returns the task that serves it.
-    fn open(self: Arc<Self>, stream: TcpStream, peer: IpAddr) -> impl Future<Output = ()> {
+    fn open(
+        self: Arc<Self>,
+        stream: TcpStream,
+        peer: IpAddr,
+        connection: Arc<Connection>,
+    ) -> impl Future<Output = ()> {
         // These fail only on a socket that is already dead, which serving it will find.
         let _ = stream.set_nodelay(true);
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES);
-        let connection = Arc::new(Connection::new(Client::at(peer), self.settings.trusts(peer)));
         let (place, writer) = (self.connections.add(connection.clone()), connection.clone());
         // A WebSocket takes the stream away from this task, and the place must go with it.
         let stream = InspectWriter::new(stream, move |bytes: &[u8]| {
@@ -101,9 +111,10 @@ impl Port {
             let Settings { header_seconds, idle_seconds, .. } = self.settings;
             let idled = connection.idled(seconds(header_seconds), seconds(idle_seconds));
             tokio::select! {
+                biased;
+                () = connection.closing.cancelled() => {}
                 _ = self.speak(stream, peer, &connection) => {}
                 () = idled => connection.close("idle"),
-                () = connection.closing.cancelled() => {}
             }
         }
     }

@@ -61,6 +61,8 @@ struct ClientAccount {
     reserved: usize,
     connections: HashMap<u64, ConnectionAccount>,
     line: BTreeMap<Place, Waiter>,
+    /// When it last waited in vain.
+    refused_at: Option<Instant>,
 }
 
 struct ConnectionAccount {
@@ -234,6 +236,14 @@ impl Accounts {
             a.0.total_cmp(&b.0).then(a.1.1.cmp(&b.1.1))
         };
         ready.min_by(by_load_and_arrival).map(|(_, next)| next)
+    }
+
+    pub fn refused_at(&self, client: Client) -> Option<Instant> {
+        self.clients.get(&client)?.refused_at
+    }
+
+    pub fn note_refused(&mut self, client: Client) {
+        self.clients.entry(client).and_modify(|it| it.refused_at = Some(Instant::now()));
     }
 
     pub fn is_light(&mut self, caller: &Caller) -> bool {

@@ -72,6 +72,25 @@ async fn behind_one_address_a_connection_that_has_used_little_goes_first() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_client_that_has_waited_in_vain_is_refused_quickly_for_a_moment_and_others_are_not() {
+    let budget = Budget::new(SHAPE);
+    let _full = at_once(&budget, &caller(0), 100);
+    let refused_after = async |client| {
+        let start = Instant::now();
+        assert_eq!(waiting(&budget, &caller(client), 100).await.err(), Some(Busy));
+        start.elapsed()
+    };
+    for (client, expected) in [
+        (1, SHAPE.longest_wait),
+        (1, CROWDED_WAIT),
+        (2, SHAPE.longest_wait),
+        (1, SHAPE.longest_wait),
+    ] {
+        assert_eq!(refused_after(client).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_at_its_share_holds_up_nobody_else() {
     let budget = Budget::new(Shape { client_share: 50, ..SHAPE });
     let _share = at_once(&budget, &caller(1), 50).unwrap();

@@ -119,6 +119,25 @@ async fn idle_connections_give_way_to_a_probe_and_spare_a_subscriber() {
 }
 
 #[tokio::test]
+async fn a_port_that_is_full_of_subscribers_refuses_a_new_connection_and_keeps_them_all() {
+    let port = Port::start(json!({ "connections": 8, "header_seconds": NEVER }), None).await;
+    let mut sockets = Vec::new();
+    for _ in 0..8 {
+        let mut socket = port.websocket().await;
+        socket.send_frame(0x81, &call(0, "subscribe", json!([1, 1, false])).to_string()).await;
+        let _reply_and_notification = [socket.message().await, socket.message().await];
+        sockets.push(socket);
+    }
+    for _ in 0..20 {
+        port.connect().await.until_closed().await;
+    }
+    for socket in &mut sockets {
+        socket.send_frame(0x81, &call(1, "text", json!([1])).to_string()).await;
+        assert_eq!(socket.message().await["result"], "x");
+    }
+}
+
+#[tokio::test]
 async fn replies_that_are_never_withheld_are_bounded_although_their_connection_moves() {
     let port = Port::start(json!({ "replies_mib": 32, "stall_seconds": NEVER }), None).await;
     let long_id = json!({ "jsonrpc": "2.0", "id": "a".repeat(2 << 20), "method": "client" });
