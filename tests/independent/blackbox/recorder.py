@@ -96,12 +96,16 @@ class Recorder:
     async def call(
         self, method: str, *params: Json, party: str | None = None, url: str = "", **tags: Json
     ) -> Json:
-        """One attempt. The line has `result`, `error`, or `lost` if there was no reply."""
+        """One attempt. The line has `result`, `error`, or `lost` if there was no reply.
+
+        A tag `path` is added to the node's URL.
+        """
         url = url or self.random.choice(self.endpoints(method))
         call = {"t0": now(), "url": url, "party": party, "method": method, "params": params, **tags}
         try:
             body = request(method, *params)
-            reply, call["stale"] = await self.exchange(url, party, body, ATTEMPT_S)
+            target = url + tags.get("path", "")
+            reply, call["stale"] = await self.exchange(target, party, body, ATTEMPT_S)
             call |= {key: reply[key] for key in ("result", "error") if key in reply}
         except aiohttp.ClientConnectorError:
             call["lost"] = "unsent"

@@ -39,6 +39,9 @@ tx_per_s = 40
 edits_per_s = 20
 leg_share = 0.3
 stock_share = 0.5
+# A refusal with a later nonce behind it would keep the run waiting for 30 s.
+batch_share = 0
+sender_zipf = 0
 balance_reads_per_s = 20
 receipt_reads_per_s = 20
 ";

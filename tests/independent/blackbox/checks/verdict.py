@@ -17,11 +17,13 @@ from blackbox.checks import (
     probes,
     readers,
     refusals,
+    results,
     state,
     times,
     transactions,
 )
 from blackbox.checks.record import Findings, Record, load
+from blackbox.load.stock import SYNC
 
 Check = Callable[[Record], Findings]
 
@@ -63,6 +65,10 @@ CHECKS: list[Check] = [
     transactions.outages_read_unknown,
     refusals.refusals_have_a_cause,
     holds.refusing_changes_only_with_a_lost_block,
+    results.only_what_has_run_has_a_result,
+    results.a_result_changes_only_with_a_lost_block,
+    results.a_synchronous_send_names_its_transaction,
+    results.a_filled_transfer_can_be_sent,
     holds.every_hold_has_a_transaction,
     holds.no_leg_is_held_too_late,
     times.timestamps_keep_their_rules,
@@ -130,6 +136,12 @@ def describe(record: Record) -> None:
         f"{told.count(False)} of {len(told)} `refusing` replies had to stand,"
         f" {payouts} legs of the payout contract,"
         f" {sum(bool(call.get('stale')) for call in record.lines['call'])} replies marked stale"
+    )
+    early = [excused for _, _, excused in results.early_results(record)]
+    held = [call for call in record.answered("eth_getTransactionReceipt") if "path" in call]
+    print(
+        f"{early.count(False)} of {len(early)} early results had to stand,"
+        f" {len(held)} held receipts, {len(record.calls[SYNC])} synchronous sends"
     )
     polled = record.answered("kestrel_getTransactionStatus")
     for title, words in (

@@ -12,6 +12,7 @@ from blackbox.load.banks import Banks
 from blackbox.load.crowd import Crowd
 from blackbox.load.refusals import Refusals
 from blackbox.load.spendthrifts import Spendthrifts
+from blackbox.load.stock import StockWallet
 from blackbox.load.tokens import Tokens
 from blackbox.load.wallets import WALLETS, Intent, Wallet
 from blackbox.load.world import World
@@ -92,6 +93,7 @@ class Session:
         cursors = {bank: first["banks"][bank]["seq"] for bank in world.banks}
         clients: list[Client] = [
             *[(partial(wallet.step, self.addresses), 0.8) for wallet in self.wallets],
+            *[(StockWallet(wallet, self.addresses).step, 2.0) for wallet in self.wallets[12:20]],
             *[(self.banks.step, 4.0)] * 32,
             *[(partial(watchers.read_heads, world), 2.0)] * 12,
             *[(partial(watchers.read_outcome, world), 5.0)] * 16,

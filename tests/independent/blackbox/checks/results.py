@@ -1,0 +1,90 @@
+"""What a wallet hears before a transaction is final, and the calls that wait until it is."""
+
+from collections.abc import Iterator
+
+from blackbox.checks.blocks import subscriptions
+from blackbox.checks.chain import heads_claimed
+from blackbox.checks.holds import Losses
+from blackbox.checks.record import BASE_FEE, GWEI, Findings, Record, num
+from blackbox.load.stock import SYNC, TIMED_OUT
+from blackbox.recorder import Json
+
+TRANSFER_GAS = 21_000
+
+
+class Chances:
+    """Whether a transaction's block can have been lost after a node had executed it."""
+
+    def __init__(self, record: Record) -> None:
+        self.record, self.heads, self.losses = record, heads_claimed(record), Losses(record)
+
+    def of_a_loss(self, url: str, hash_: str) -> bool:
+        head = self.heads[url].before(self.record.first_sent[hash_])
+        return self.losses.between(head, num(self.record.kestrel["statuses"][hash_]["blockNumber"]))
+
+
+def told(record: Record) -> Iterator[tuple[str, str, Json]]:
+    """Each status that was polled or pushed, with its node and its hash."""
+    for call in record.answered("kestrel_getTransactionStatus"):
+        yield call["url"], call["params"][0], call["result"]
+    for push in record.pushes["transactionStatus"]:
+        yield push["url"], push["result"]["hash"], push["result"]
+
+
+def early_results(record: Record) -> Iterator[tuple[Json, Json, bool]]:
+    """Each provisional status with a `result`, its final one, and whether a loss lay between."""
+    chances = Chances(record)
+    for url, hash_, status in told(record):
+        if "result" in status and status["status"] != "finalized":
+            final = record.kestrel["statuses"][hash_] | {"hash": hash_}
+            yield status, final, chances.of_a_loss(url, hash_)
+
+
+def only_what_has_run_has_a_result(record: Record) -> Findings:
+    """Whatever is in a block has a `result`, and the final one is that of its receipt."""
+    for _, hash_, status in told(record):
+        is_in_a_block = status["status"] in ("proposed", "finalized")
+        if status["status"] != "accepted" and ("result" in status) != is_in_a_block:
+            yield f"{hash_} read {status}"
+    for _, tx in record.included:
+        status = record.kestrel["statuses"][tx["hash"]]
+        if status.get("result") != ("success" if record.succeeded(tx) else "reverted"):
+            yield f"{tx['hash']} ended as {status}, which its receipt denies"
+
+
+def a_result_changes_only_with_a_lost_block(record: Record) -> Findings:
+    """A `result` is the final one, and no push takes it back, unless a block is lost."""
+    for status, final, excused in early_results(record):
+        if not excused and status["result"] != final.get("result"):
+            yield f"no block could be lost, yet {status} ended as {final}"
+    chances = Chances(record)
+    for pushes in subscriptions(record, "transactionStatus"):
+        have_run = set()
+        for push in pushes:
+            status, hash_ = push["result"], push["result"]["hash"]
+            if "result" in status:
+                have_run.add(hash_)
+                continue
+            is_taken_back = hash_ in have_run and status["status"] != "unknown"
+            if is_taken_back and not chances.of_a_loss(push["url"], hash_):
+                yield f"no block could be lost, yet its result was taken back: {push}"
+
+
+def a_synchronous_send_names_its_transaction(record: Record) -> Findings:
+    """It gives that transaction's receipt, or its hash with error 4, and never `null`."""
+    for call in record.calls[SYNC]:
+        if "result" in call and (call["result"] or {}).get("transactionHash") != call["hash"]:
+            yield f"another receipt, or none: {call}"
+        error = call.get("error", {})
+        if error.get("code") == TIMED_OUT and error.get("data") != call["hash"]:
+            yield f"its time was up, but it named no hash to wait for: {call}"
+
+
+def a_filled_transfer_can_be_sent(record: Record) -> Findings:
+    for call in record.answered("eth_fillTransaction"):
+        tx = call["result"]["tx"]
+        tip, cap = num(tx["maxPriorityFeePerGas"]), num(tx["maxFeePerGas"])
+        terms = (tx["to"], num(tx["chainId"]), num(tx["gas"]))
+        asked = (call["params"][0]["to"], record.opening["chainId"], TRANSFER_GAS)
+        if terms != asked or tip < GWEI or cap < tip + BASE_FEE:
+            yield f"not what was asked for, or underpriced: {call}"
