@@ -67,9 +67,10 @@ export const payers: Record<string, (url: string, key: Hex) => Promise<boolean>>
     return receipt.status === "success";
   },
   async ethers(url, key) {
-    const provider = new JsonRpcProvider(url);
-    const sent = await new Wallet(key, provider).sendTransaction({ to: PAYEE, value: 1n });
-    return (await sent.wait().finally(() => provider.destroy()))?.status === 1;
+    // Destroying the provider would throw where nobody can catch it, if a poll is under way.
+    const wallet = new Wallet(key, new JsonRpcProvider(url));
+    const sent = await wallet.sendTransaction({ to: PAYEE, value: 1n });
+    return (await sent.wait())?.status === 1;
   },
   async "web3.py"(url, key) {
     const settings = { ETH_RPC_URL: url, PRIVATE_KEY: key, PYTHONPATH: "examples/python" };
