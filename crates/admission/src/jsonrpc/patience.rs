@@ -7,7 +7,7 @@ use super::wire::Call;
 use crate::Caller;
 
 /// All the calls of such a batch run at once, so that it waits no longer than one call does.
-const MOST_CALLS: usize = 1;
+const MOST_CALLS: usize = 128;
 
 tokio::task_local! {
     static IS_PATIENT: bool;
@@ -27,7 +27,7 @@ pub fn is_patient() -> bool {
 
 impl Patience {
     pub(super) fn is_asked_by(&self, path: &str) -> bool {
-        ["", self.path].contains(&path.trim_end_matches('/'))
+        path.trim_end_matches('/') == self.path
     }
 
     pub(super) fn covers(&self, calls: &[Call]) -> bool {
