@@ -6,6 +6,7 @@ mod drain;
 mod fingerprints;
 mod prover;
 pub mod rival;
+mod slowed;
 mod stages;
 
 pub use builder::run_builder;

@@ -44,12 +44,16 @@ impl StandIn {
     pub fn sign(&self, header: &BlockHeader) -> Proof {
         Proof::sign(self.chain_id, header.parent_hash, header.hash(), &self.key)
     }
+
+    pub(crate) fn sign_all(&self, job: &Prove) -> Proofs {
+        job.headers().map(|header| (header.hash(), self.sign(header))).collect()
+    }
 }
 
 impl ProofSystem for StandIn {
     async fn prove(&self, job: &Prove) -> Proofs {
         tokio::time::sleep(Duration::from_millis(self.latency_ms(job.header.hash()))).await;
-        job.headers().map(|header| (header.hash(), self.sign(header))).collect()
+        self.sign_all(job)
     }
 }
 

@@ -23,6 +23,8 @@ pub enum Fault {
     DropReplies { calls: BTreeSet<String>, share: f64 },
     /// A builder makes its own block for each head.
     Compete,
+    /// A prover works this many times more slowly, also on the proof that it has begun.
+    SlowProofs { factor: f64 },
     /// Each sync takes this much longer.
     SlowSync {
         delay_ms: u64,

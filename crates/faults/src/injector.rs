@@ -8,9 +8,14 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use crate::{Fault, Remote, link::Direction};
+
+const SLOWEST_PROOFS: f64 = 1_000.0;
 
 /// One node's faults. Clones share them.
 #[derive(Clone, Default)]
@@ -57,6 +62,23 @@ impl Injector {
     /// Returns once a builder is to compete, or is not to.
     pub async fn until_competing(&self, wanted: bool) {
         self.until(wanted, |fault| *fault == Fault::Compete).await;
+    }
+
+    /// Waits for as long as a proof takes that would usually take this long.
+    pub async fn take_a_proofs_time(&self, mut left: Duration) {
+        let factor_of = |in_force: &InForce| match in_force.fault {
+            Fault::SlowProofs { factor } => factor,
+            _ => 1.0,
+        };
+        let mut faults = self.0.subscribe();
+        loop {
+            let factor: f64 = faults.borrow_and_update().values().map(factor_of).product();
+            let (factor, began) = (factor.clamp(1.0, SLOWEST_PROOFS), Instant::now());
+            if timeout(left.mul_f64(factor), faults.changed()).await.is_err() {
+                return;
+            }
+            left = left.saturating_sub(began.elapsed().div_f64(factor));
+        }
     }
 
     /// Returns once bytes may pass to and from `remote`.

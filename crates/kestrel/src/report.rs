@@ -187,6 +187,10 @@ impl fmt::Display for Report {
         let verdict = if self.stalled { "STALLED" } else { "Running" };
         writeln!(f, "{verdict}, waiting for {}", self.waiting_for)?;
         write!(f, "{}", self.mandates)?;
+        let leaders = self.nodes.iter().filter(|node| node.leads());
+        leaders
+            .filter_map(|it| it.detail("holdTimeNote"))
+            .try_for_each(|it| writeln!(f, "{it}"))?;
         self.strays.iter().try_for_each(|stray| writeln!(f, "{stray}"))?;
         self.refusals.iter().take(SHOWN).try_for_each(|refusal| writeln!(f, "{refusal}"))?;
         let slow = self.nodes.iter().filter_map(|node| Some((&node.name, node.slow?.describe())));

@@ -10,7 +10,7 @@
 //! - The head advances by one, and a block settles all of its legs or changes nothing.
 //! - A leg ID settles once. No hold exists for an ID that has settled or is held already.
 //! - Only a block that the hold list starts with commits, and its held legs always settle.
-//! - A hold ends with its entry. Only a freeze, an edit that has waited `hold_ms` or a verifier's
+//! - A hold ends with its entry. Only a freeze, an edit that has waited the hold time or a verifier's
 //!   objection removes entries, and each raises the list's epoch.
 //! - An allocation takes no new hold while an edit waits on it.
 //! - `revoked`, `expired` and `spent` are final: nothing settles or changes afterwards.

@@ -15,7 +15,7 @@ use crate::{
     api, backup, calls, feed, participants,
     reader::Reader,
     retention::{LedgerOwner, migrate},
-    rules::{Command, GenesisConfig, Ledger},
+    rules::{Command, GenesisConfig, HoldTime, Ledger},
 };
 
 /// Ledger time moves only with commands, so an idle leader adds one this often. It is how late a
@@ -119,9 +119,21 @@ async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
         let heartbeat = replica.read(|ledger, _| ledger.heartbeat());
         health.set("versionInForce", heartbeat.protocol_version);
         health.set("activeVersion", heartbeat.active_version);
+        report_hold_time(replica.read(|ledger, _| ledger.hold_time()), health);
         barred = report_bars(replica, health, &barred);
         sleep(REPORT_INTERVAL).await;
     }
+}
+
+fn report_hold_time(HoldTime { present_ms, usual_ms, cap_ms }: HoldTime, health: &Health) {
+    gauge!("kestrel_ledger_hold_time_seconds").set(present_ms as f64 / 1e3);
+    let [present, usual, cap] = [present_ms, usual_ms, cap_ms].map(|ms| ms as f64 / 1e3);
+    let note = (present_ms > usual_ms).then(|| {
+        format!(
+            "Holds have lapsed, so an edit may now wait {present} s and not {usual} s. The cap is {cap} s"
+        )
+    });
+    health.set("holdTimeNote", note);
 }
 
 /// Returns the builders that are barred now.

@@ -97,6 +97,9 @@ impl Strike {
             Action::SlowDisk => self.inject(Injected::SlowSync { delay_ms, only }).await,
             Action::StuckSync => self.inject(Injected::StuckSync { only }).await,
             Action::ClockLeap => self.inject(Injected::Clock { offset_ms: *leap_ms }).await,
+            Action::SlowProofs => {
+                self.inject(Injected::SlowProofs { factor: self.fault.factor }).await
+            }
             Action::Compete => self.inject(Injected::Compete).await,
             Action::DropReplies => {
                 let calls = SUBMISSIONS.map(String::from).into();

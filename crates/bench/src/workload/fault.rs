@@ -15,13 +15,14 @@ pub(super) const EVERY_ROLE: &str = "every";
 const PARTICIPANT: &str = "participant";
 
 /// The keys that only some actions take.
-const OWN_KEYS: [(&str, &[Action]); 8] = [
+const OWN_KEYS: [(&str, &[Action]); 9] = [
     ("disk_age_s", &[Action::RestartOld]),
     ("drop_share", &[Action::DropReplies]),
     ("delay_ms", &[Action::SlowLink]),
     ("mbit_s", &[Action::CappedLink]),
     ("sync_ms", &[Action::SlowDisk]),
     ("cpu_share", &[Action::SlowCpu]),
+    ("factor", &[Action::SlowProofs]),
     ("leap_s", &[Action::ClockLeap]),
     ("files", &[Action::SlowDisk, Action::FailSync, Action::StuckSync]),
 ];
@@ -45,6 +46,7 @@ pub enum Action {
     CappedLink,
     SlowDisk,
     SlowCpu,
+    SlowProofs,
     FailSync,
     StuckSync,
     ClockLeap,
@@ -84,6 +86,8 @@ pub struct Fault {
     pub kbit_s: NonZeroU64,
     /// For [`Action::SlowCpu`].
     pub cpu_share: f64,
+    /// For [`Action::SlowProofs`].
+    pub factor: f64,
     /// For [`Action::ClockLeap`].
     pub leap_ms: i64,
     /// For the actions on syncs: they hit the files whose path contains this.
@@ -174,6 +178,7 @@ impl Fault {
             delay: Duration::from_millis(200),
             kbit_s: NonZeroU64::new(1_000).expect("it is not zero"),
             cpu_share: 0.1,
+            factor: 2.0,
             leap_ms: 8 * 3_600_000,
             files: String::new(),
         }
@@ -188,7 +193,10 @@ impl Fault {
                 return Err(keys.error(key, format!("applies only to {}", only.join(", "))));
             }
         }
-        let usual = Self::new(action, Role::Builder);
+        let usual = Self::new(
+            action,
+            if action == Action::SlowProofs { Role::Prover } else { Role::Builder },
+        );
         let (roles, hits_participants) =
             keys.get("role", RolesOrParticipant, (vec![usual.role], false))?;
         let mbit_s =
@@ -206,6 +214,7 @@ impl Fault {
             delay: Duration::from_millis(delay_ms.round() as u64),
             kbit_s: NonZeroU64::new((mbit_s * 1e3).round() as u64).unwrap_or(NonZeroU64::MIN),
             cpu_share: keys.get("cpu_share", Number(0.01..=1.0), usual.cpu_share)?,
+            factor: keys.get("factor", Number(1.0..=1_000.0), usual.factor)?,
             leap_ms: (keys.get("leap_s", LEAP_S, usual.leap_ms as f64 / 1e3)? * 1e3) as i64,
             files: keys.get("files", Text, String::new())?,
             ..usual
@@ -224,6 +233,9 @@ impl Fault {
             }
             Action::DropReplies if !matches!(self.role, Role::Ledger | Role::Log | Role::Rpc) => {
                 Some(("role", r#"must be "ledger", "log" or "rpc" for "drop_replies""#))
+            }
+            Action::SlowProofs if self.role != Role::Prover => {
+                Some(("role", r#"must be "prover" for "slow_proofs""#))
             }
             Action::Compete if self.role != Role::Builder => {
                 Some(("role", r#"must be "builder" for "compete""#))

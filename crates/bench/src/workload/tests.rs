@@ -87,6 +87,8 @@ fn each_mistake_names_its_key() {
         ("[[maintenance]]\nkill_leaders = true", "maintenance[1].kill_leaders"),
         ("[[maintenance]]\naction = 'activate'\nshare = 0.5", "maintenance[1].share"),
         ("[[fault]]\nrole = 'participant'\npick = 'leader'", "fault[1].pick"),
+        ("[[fault]]\naction = 'slow_proofs'\nrole = 'rpc'", "fault[1].role"),
+        ("[[fault]]\naction = 'slow_proofs'\nfactor = 0.5", "fault[1].factor"),
         ("[[fault]]\npick = 0", "fault[1].pick"),
         ("[[fault]]\naction = 'restart_old'\nat_s = 19", "fault[1].disk_age_s"),
         ("[[fault]]\naction = 'drop_replies'", "fault[1].role"),

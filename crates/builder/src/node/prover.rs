@@ -14,6 +14,7 @@ use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{sleep, timeout};
 
 use super::drain;
+use super::slowed::Slowed;
 use crate::{ProofSystem, Prover, StandIn};
 
 /// How long a control record is tried for. Builders also ask provers directly, so a lost control
@@ -34,7 +35,14 @@ struct Workshop<P> {
 
 pub async fn run_prover(node: Node) -> anyhow::Result<()> {
     let key = node.secrets.prover_key.clone().context("a prover needs the prover key")?;
-    let system = StandIn::new(&node.genesis.params, key);
+    let stand_in = StandIn::new(&node.genesis.params, key);
+    match node.net.injector().cloned() {
+        Some(injector) => serve(node, Slowed { stand_in, injector }).await,
+        None => serve(node, stand_in).await,
+    }
+}
+
+async fn serve(node: Node, system: impl ProofSystem) -> anyhow::Result<()> {
     let workshop = Arc::new(Workshop {
         began: Instant::now(),
         net: node.net.clone(),

@@ -6,6 +6,7 @@ mod legs;
 mod lies;
 mod mandates;
 mod provers;
+mod slow_proofs;
 mod slowness;
 mod stragglers;
 

@@ -232,6 +232,7 @@ impl Ledger {
         self.head = ChainRecord { number, hash, end, running_hash: *running_hash };
         self.versions.move_head(&submission.manifest);
         self.has_lapsed_early = false;
+        self.relax_hold_time(&submission.manifest, tables);
         self.book.changes.record(None);
         let moved = self.cash.backing.abs_diff(backing_before);
         self.tell(Party::Operator, Kind::Committed, moved, About::Block(number), tables);

@@ -34,12 +34,13 @@ impl Ledger {
         }
     }
 
-    /// Empties the list if an edit will have waited for `hold_ms` within `ahead_ms`. Nothing has
+    /// Empties the list if an edit will have reached its deadline within `ahead_ms`. Nothing has
     /// committed for a long time then, so keeping part of the list would only let the next edit
     /// cost another rebuild.
     pub(super) fn lapse_holds_within(&mut self, ahead_ms: u64, tables: &mut dyn Tables) {
         if self.book.has_lapsed(self.now_ms + ahead_ms) {
             self.cut_back(self.list.root.head.len, tables);
+            self.double_hold_time(tables);
         }
     }
 

@@ -188,7 +188,7 @@ impl Ledger {
             && self.book.open(id).is_some_and(|old| old.state() != State::Closing);
         // Under version 1 the holds set the deadline.
         if begins_to_wait && self.is_active(2) {
-            allocation.closes_by_ms = self.now_ms + self.params().hold_ms;
+            allocation.closes_by_ms = self.now_ms + self.hold_time().present_ms;
         }
         let owner = self.account_mut(allocation.owner);
         owner.allocated -= resolution.returned;

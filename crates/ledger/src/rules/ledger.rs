@@ -19,6 +19,7 @@ use super::{
     filing::Unfiled,
     history::{History, Key},
     hold_list::HoldList,
+    hold_time::HoldTimer,
     log_recovery::Fencing,
     mandates::Standings,
     readers::Reader,
@@ -104,6 +105,7 @@ pub struct Ledger {
     pub(super) unfiled: Option<Unfiled>,
     pub(super) list: HoldList,
     pub(super) edit_wait: EditWait,
+    pub(super) hold_timer: HoldTimer,
     /// Whether a builder's word has emptied the hold list since the last commit.
     pub(super) has_lapsed_early: bool,
 
@@ -203,6 +205,7 @@ impl Ledger {
             unfiled: None,
             list: HoldList::default(),
             edit_wait: EditWait::default(),
+            hold_timer: HoldTimer::default(),
             has_lapsed_early: false,
             history: History::default(),
             feeds: genesis_config.registry.parties().map(|party| Feed::after(party, 0)).collect(),

@@ -5,7 +5,7 @@
 //! | `ledger`, `stored`, `command` | the machine's state, its rows, its commands, and the passing of time |
 //! | `genesis_config`, `registry`, `tokens`, `readers` | what the ledger opens with, and who the parties are |
 //! | `action`, `outcome`, `writes`, `edits`, `edit_wait`, `deposits`, `movements` | what banks and the operator ask for, and when it applies |
-//! | `hold_list`, `extend`, `cut_back`, `judging` | the hold list, and how it grows and shrinks |
+//! | `hold_list`, `extend`, `cut_back`, `hold_time`, `judging` | the hold list, and how it grows and shrinks |
 //! | `examine`, `commit`, `denials`, `filing` | committing a block that the list starts with |
 //! | `mandates`, `stand_ins` | what participants sign for themselves, and committing without some of them |
 //! | `follow`, `sources` | what followers and builders are sent |
@@ -40,6 +40,7 @@ mod follow;
 mod genesis_config;
 mod history;
 mod hold_list;
+mod hold_time;
 mod judging;
 mod ledger;
 mod log_recovery;
@@ -82,6 +83,7 @@ pub use extend::extension_size;
 pub use follow::{MAX_ENTRIES_PER_UPDATE, add_commits};
 pub use genesis_config::{GenesisConfig, GenesisConfigError, token_hash};
 pub use history::DATED_GRACE_MS;
+pub use hold_time::{HoldTime, NewHoldTime};
 pub use ledger::{Account, Ledger};
 pub use mandates::Novelty;
 pub use movements::{Movement, Payment, Route};

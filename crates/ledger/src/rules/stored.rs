@@ -25,6 +25,7 @@ use super::{
     filing::Unfiled,
     history::History,
     hold_list::{HoldList, ListRoot},
+    hold_time::HoldTimer,
     ledger::{Cash, Confirmers},
     readers::Reader,
     restores::Jump,
@@ -154,6 +155,7 @@ impl Ledger {
             self.readers.clone_from(&row.readers);
         }
         self.read_standings(tables);
+        self.hold_timer = HoldTimer::read(tables);
     }
 
     pub(super) fn write_rows(&mut self, tables: &mut dyn Tables) {

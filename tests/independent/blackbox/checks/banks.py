@@ -7,12 +7,14 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Hashable
 
+from blackbox.checks.holds import lapses
 from blackbox.checks.record import Findings, HighWater, Record, num
 from blackbox.load.banks import EXPIRY_GRACE_MS
 from blackbox.recorder import Json, is_definite, reason_of
 
 # How long after a deadline, on the ledger's own clock, its effect may come.
 TICK_MS = 1000
+MOST_DOUBLINGS = 3
 NOT_FOR_BANKS = ("harrowgate_getCommit", "harrowgate_listBanks", "harrowgate_getBacking")
 
 
@@ -210,11 +212,11 @@ def a_banks_wait_is_bounded(record: Record) -> Findings:
     """An edit waits no longer than the hold time or its `closesBy`, while Harrowgate runs.
 
     Only the ledger's own clock is used: a wait is too long if the ledger stamped something else
-    after the deadline and before the wait ended.
+    after the deadline and before the wait ended. Each earlier lapse may have doubled the hold time.
     """
     statements = record.harrowgate["updates"].values()
     stamps = sorted(num(update["time"]) for statement in statements for update in statement)
-    promised = promised_ends(record)
+    promised, lapsed = promised_ends(record), sorted({end for _, end in lapses(record)})
     for id_, story in record.stories.items():
         since = None
         for update in story:
@@ -222,7 +224,8 @@ def a_banks_wait_is_bounded(record: Record) -> Findings:
             if since is None and update["state"] == "closing":
                 since = time
             elif since is not None and update["state"] != "closing":
-                latest = since + record.opening["holdMs"]
+                doublings = min(bisect_right(lapsed, since), MOST_DOUBLINGS)
+                latest = since + record.opening["holdMs"] * 2**doublings
                 ends = [end for given_by, end in promised[id_] if since <= min(given_by, end)]
                 deadline = max((end for end in ends if end <= latest), default=latest)
                 after = bisect_right(stamps, deadline + TICK_MS)

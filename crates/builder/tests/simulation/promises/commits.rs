@@ -48,6 +48,8 @@ impl Promises {
         self.stood_in += usize::from(submission.confirmations.len() < before.0.confirmers().len());
         self.counts.add(Count::Blocks, 1);
         self.counts.add(Count::Proofs, self.proofs.get(&block.hash()).copied().unwrap_or(0));
+        let end_ms = block.manifest.v2().expect("the chain starts in version 2").end_ms;
+        self.list.relax(ledger.clock.now_ms.saturating_sub(end_ms), ledger);
         self.committed.push(Arc::new(block));
         self.list.follow(Cause::Other, ledger);
     }

@@ -16,6 +16,9 @@ use crate::stores::Store;
 /// How long before an edit's deadline the holds lapse, as Harrowgate's manual has it.
 const LAPSE_AHEAD_MS: u64 = 250;
 
+/// The hold time grows to eight times the usual.
+const MOST_DOUBLINGS: u32 = 3;
+
 /// What Harrowgate has just done.
 #[derive(Clone, Copy)]
 pub enum Cause {
@@ -64,8 +67,10 @@ pub struct HoldList {
     points: BTreeSet<B256>,
     /// The ends of the blocks that were lost since the last objection, by their first record.
     lost_ends_ms: BTreeMap<Position, u64>,
-    /// Since when an edit has waited on each allocation, on Harrowgate's clock.
-    closing_since_ms: BTreeMap<B256, u64>,
+    /// The deadline of the edit that waits on each allocation, on Harrowgate's clock.
+    closing_by_ms: BTreeMap<B256, u64>,
+    /// How often lapses have doubled the hold time, less what commits have taken back.
+    doublings: u32,
     bars: BTreeSet<String>,
 }
 
@@ -180,14 +185,21 @@ impl HoldList {
         &self.entries[start..end]
     }
 
+    /// A commit may shorten the hold time, and one that is on time must bring it back to the usual.
+    pub fn relax(&mut self, took_ms: u64, ledger: &Store<Ledger>) {
+        let (params, hold_ms) =
+            (ledger.genesis_config().params(), ledger.machine.hold_time().present_ms);
+        let most = if took_ms <= params.floor_ms() { 0 } else { self.doublings };
+        let doublings = (0..=most).find(|doublings| params.hold_ms << doublings == hold_ms);
+        self.doublings = doublings.expect("P8: banks wait longer than lapses explain");
+    }
+
     /// Finds out whether the list was cut back, and checks that `cause` allowed just that.
     pub fn follow(&mut self, cause: Cause, ledger: &Store<Ledger>) {
         let (epoch, tip) = ledger.machine.holds_tip();
         let now_ms = ledger.clock.now_ms;
         let params = ledger.genesis_config().params();
-        let lapses_by = |at_ms| {
-            self.closing_since_ms.values().any(|since_ms| since_ms + params.hold_ms <= at_ms)
-        };
+        let lapses_by = |at_ms| self.closing_by_ms.values().any(|by_ms| *by_ms <= at_ms);
         let cut_to = match cause {
             Cause::Time => lapses_by(now_ms + LAPSE_AHEAD_MS).then_some(self.head),
             Cause::ProvingLate => (lapses_by(now_ms + params.floor_ms())
@@ -219,6 +231,7 @@ impl HoldList {
             Cause::Time | Cause::ProvingLate | Cause::Other => (Count::Lapses, true),
         };
         self.counts.add(count, 1);
+        self.doublings = MOST_DOUBLINGS.min(self.doublings + u32::from(count == Count::Lapses));
         self.losses.extend(is_loss.then_some(self.epoch));
         for Entry { question, answer, .. } in &removed {
             if let Answer::End { end_ms, .. } = answer {
@@ -261,10 +274,13 @@ impl HoldList {
                 && banks.all(|bank| !ledger.machine.account(bank).frozen);
             assert!(can_settle, "P6: a held leg can no longer settle");
             if source.state() == State::Closing {
-                closing.insert(*id, *self.closing_since_ms.get(id).unwrap_or(&ledger.clock.now_ms));
+                let hold_ms = ledger.genesis_config().params().hold_ms << self.doublings;
+                let by_ms = *self.closing_by_ms.get(id).unwrap_or(&(ledger.clock.now_ms + hold_ms));
+                assert_eq!(source.closes_by_ms, by_ms, "P8: an edit has the wrong deadline");
+                closing.insert(*id, by_ms);
             }
         }
-        self.closing_since_ms = closing;
+        self.closing_by_ms = closing;
         for (id, source) in ledger.machine.open_allocations() {
             let listed = holds.amounts().get(id).copied().unwrap_or(0);
             assert_eq!(source.held, listed, "P8: cash is held that the list does not name");

@@ -1,0 +1,93 @@
+//! How long an edit may wait for legs in flight.
+//!
+//! An edit that has waited that long discards every block in flight. If proofs take longer, the next edit
+//! would discard the same blocks, for ever. So each lapse doubles the time that later edits are given, up
+//! to the operator's cap, and quick commits bring it down again. A deadline that was given is stored with
+//! its allocation, and never moves. `journal/slow-proofs.md` compares the alternatives.
+
+use kestrel_protocol::{Manifest, encoding::Extensible};
+use kestrel_raft::{ReadTables, Tables, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use super::{Ledger, tables::ROOT};
+
+const ROW: &[u8] = b"hold-time";
+/// The cap is this many times the usual time, unless the operator sets it.
+const USUAL_CAP: u64 = 8;
+/// It halves once commits have been this many times quicker than it, for as long as it lasts.
+const SLACK_TO_HALVE: u64 = 4;
+
+/// What the operator changes. The rest stays.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewHoldTime {
+    pub usual_ms: Option<u64>,
+    pub cap_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldTime {
+    /// What an edit that began to wait now would be given.
+    pub present_ms: u64,
+    pub usual_ms: u64,
+    pub cap_ms: u64,
+}
+
+/// The row is absent until the first lapse or change under protocol version 4.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct HoldTimer {
+    chosen: NewHoldTime,
+    doublings: u32,
+    /// When the time last changed, or a commit last showed that it was needed.
+    needed_at_ms: u64,
+}
+
+impl HoldTimer {
+    pub fn read(tables: &dyn ReadTables) -> Self {
+        tables.get(ROOT, ROW).map(|row| *decode::<Extensible<Self>>(&row)).unwrap_or_default()
+    }
+
+    fn times(&self, genesis_ms: u64) -> HoldTime {
+        let usual_ms = self.chosen.usual_ms.unwrap_or(genesis_ms);
+        let cap_ms = self.chosen.cap_ms.unwrap_or(usual_ms.saturating_mul(USUAL_CAP));
+        let present_ms = usual_ms.saturating_mul(2u64.saturating_pow(self.doublings)).min(cap_ms);
+        HoldTime { present_ms, usual_ms, cap_ms }
+    }
+}
+
+impl Ledger {
+    pub fn hold_time(&self) -> HoldTime {
+        self.hold_timer.times(self.params().hold_ms)
+    }
+
+    pub(super) fn double_hold_time(&mut self, tables: &mut dyn Tables) {
+        if self.is_active(4) {
+            let HoldTime { present_ms, cap_ms, .. } = self.hold_time();
+            self.set_doublings(self.hold_timer.doublings + u32::from(present_ms < cap_ms), tables);
+        }
+    }
+
+    /// Takes the manifest of a block that commits now.
+    pub(super) fn relax_hold_time(&mut self, manifest: &Manifest, tables: &mut dyn Tables) {
+        let HoldTimer { doublings, needed_at_ms, .. } = self.hold_timer;
+        let Some(manifest) = manifest.v2().filter(|_| doublings > 0) else { return };
+        let took_ms = self.now_ms.saturating_sub(manifest.end_ms);
+        let present_ms = self.hold_time().present_ms;
+        if took_ms <= self.params().floor_ms() {
+            self.set_doublings(0, tables);
+        } else if took_ms > present_ms / SLACK_TO_HALVE {
+            self.set_doublings(doublings, tables);
+        } else if self.now_ms >= needed_at_ms + present_ms {
+            self.set_doublings(doublings - 1, tables);
+        }
+    }
+
+    fn set_doublings(&mut self, doublings: u32, tables: &mut dyn Tables) {
+        let timer = HoldTimer { doublings, needed_at_ms: self.now_ms, ..self.hold_timer };
+        self.store_hold_timer(timer, tables);
+    }
+
+    fn store_hold_timer(&mut self, timer: HoldTimer, tables: &mut dyn Tables) {
+        self.hold_timer = timer;
+        tables.put(ROOT, ROW, encode(&Extensible::from(timer)));
+    }
+}
