@@ -33,5 +33,5 @@ pub use alarm::{false_block, keep_mandate_suspended, suspend_mandate};
 pub use keys::KeyRing;
 pub use node::run;
 pub use reports::{Report, Reporter};
-pub use seals::SealRecorder;
+pub use seals::{SealRecorder, seal_of};
 pub use verifier::{Verdict, Verifier};

@@ -1,7 +1,7 @@
 //! Telling Harrowgate which blocks this verifier has derived, so that its participant's mandate covers
 //! no others. A builder that wanted another block would simply not ask it.
 
-use kestrel_chain::Chain;
+use kestrel_chain::{Block, Chain};
 use kestrel_protocol::ledger::ConfirmersVersion;
 use kestrel_protocol::mandates::{RecordSeals, Seal};
 
@@ -32,11 +32,7 @@ impl SealRecorder {
             return None;
         }
         self.recorded.retain(|seal| seal.number > ledger.number);
-        let seals = chain.branch().iter().map(|sealed| Seal {
-            number: sealed.block.header.number,
-            holds: sealed.block.holds(),
-            block: sealed.hash(),
-        });
+        let seals = chain.branch().iter().map(|sealed| seal_of(&sealed.block));
         let is_new = |seal: &Seal| seal.number > ledger.number && !self.recorded.contains(seal);
         let seals = Vec::from_iter(seals.filter(is_new));
         if seals.is_empty() {
@@ -54,4 +50,8 @@ impl SealRecorder {
             self.has_no_mandate = !has_mandate;
         }
     }
+}
+
+pub fn seal_of(block: &Block) -> Seal {
+    Seal { number: block.header.number, holds: block.holds(), block: block.hash() }
 }

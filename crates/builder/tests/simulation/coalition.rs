@@ -11,7 +11,7 @@ mod guard;
 mod oracle;
 mod statements;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kestrel_chain::Block;
@@ -72,6 +72,8 @@ struct Coalition {
     false_at: Option<u64>,
     letters: Vec<Letter>,
     delayed: Vec<Attempt>,
+    /// The heights at which a false seal may keep a true block from being covered.
+    impersonated: BTreeSet<u64>,
     backup: Backup,
     counts: BTreeMap<Count, usize>,
 }
@@ -99,6 +101,7 @@ impl Coalition {
             false_at: None,
             letters: Vec::new(),
             delayed: Vec::new(),
+            impersonated: BTreeSet::new(),
             backup: Backup { ledger: ledger.saved(), oracle: oracle.clone() },
             counts: BTreeMap::new(),
             names,
@@ -133,7 +136,8 @@ impl Coalition {
             38..43 => self.start_guard(guard),
             43..55 => self.run_guard(guard),
             55..59 => self.deliver_late_seals(guard),
-            59..89 => self.attempt(),
+            59..61 => self.impersonate(guard),
+            61..89 => self.attempt(),
             89..94 => self.commit_delayed(),
             94..96 => self.ledger.reload(),
             96..98 if self.false_at.is_none() => {

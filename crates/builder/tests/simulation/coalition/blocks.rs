@@ -97,6 +97,7 @@ impl Coalition {
             }
             Err(rejection) => {
                 let is_due = self.is_true(submission.header.hash())
+                    && !self.impersonated.contains(&submission.header.number)
                     && self.oracle.judge(self.params.chain_id, &submission).is_ok();
                 assert!(
                     !is_due,

@@ -9,7 +9,7 @@ use kestrel_log::Log;
 use kestrel_protocol::Position;
 use kestrel_protocol::ledger::FollowLedger;
 use kestrel_protocol::mandates::Seal;
-use kestrel_verifier::{SealRecorder, false_block};
+use kestrel_verifier::{SealRecorder, false_block, seal_of};
 use rand::Rng;
 
 use super::Coalition;
@@ -26,6 +26,10 @@ impl Reader {
     pub fn new(head: &Arc<Block>, checks_from: Position) -> Self {
         let cursor = FollowLedger::after(&head.proposal());
         Self { chain: Chain::new(head.clone()), cursor, checks_from }
+    }
+
+    fn seals(&self) -> Vec<Seal> {
+        self.chain.branch().iter().map(|sealed| seal_of(&sealed.block)).collect()
     }
 
     pub fn catch_up(&mut self, log: &Store<Log>, ledger: &Store<Ledger>) -> Result<(), Diverged> {
@@ -100,11 +104,7 @@ impl Coalition {
         }
         guard.checkpoint = reader.chain.head().clone();
         let (epoch, was_held_up) = (reader.chain.holds().0, guard.held_up.is_some());
-        let sealed = Vec::from_iter(reader.chain.branch().iter().map(|it| Seal {
-            number: it.block.header.number,
-            holds: it.block.holds(),
-            block: it.hash(),
-        }));
+        let sealed = reader.seals();
         if let Some(call) = recorder.due(self.now_ms, &reader.chain) {
             guard.held_up = Some((call.seals, epoch));
         }
@@ -113,6 +113,15 @@ impl Coalition {
             self.deliver_seals(index, false);
             self.note_seals(index, &sealed, epoch);
         }
+    }
+
+    /// The operator issues itself a verifier's certificate, and records the coalition's blocks with it.
+    pub fn impersonate(&mut self, index: usize) {
+        let (participant, seals) = (self.guards[index].name.clone(), self.gullible.seals());
+        let true_seals = self.truth.seals();
+        self.impersonated
+            .extend(seals.iter().filter(|it| !true_seals.contains(it)).map(|it| it.number));
+        self.execute(Command::Sealed(Sealed { participant, seals }.into()));
     }
 
     pub fn deliver_late_seals(&mut self, index: usize) {
