@@ -130,7 +130,8 @@ fn report_hold_time(HoldTime { present_ms, usual_ms, cap_ms }: HoldTime, health:
     let [present, usual, cap] = [present_ms, usual_ms, cap_ms].map(|ms| ms as f64 / 1e3);
     let note = (present_ms > usual_ms).then(|| {
         format!(
-            "Holds have lapsed, so an edit may now wait {present} s and not {usual} s. The cap is {cap} s"
+            "Holds have lapsed, so an edit may now wait {present} s and not {usual} s. The cap is {cap} s; \
+             see `kestrel operator hold-time`"
         )
     });
     health.set("holdTimeNote", note);

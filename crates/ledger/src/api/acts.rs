@@ -85,6 +85,10 @@ fn call(action: &Action, registry: &Registry) -> (Change, Value) {
         Action::Approve(request) => (Change::Approve, json!({ "id": request.id })),
         Action::CancelRequest(request) => (Change::CancelRequest, json!({ "id": request.id })),
         Action::RotateOwnToken(new) => (Change::RotateOwnToken, json!({ "tokenHash": new.hash })),
+        Action::SetHoldTime(new) => {
+            let [usual, cap] = [new.usual_ms, new.cap_ms].map(|ms| ms.map(Quantity::from));
+            (Change::SetHoldTime, json!({ "usualMs": usual, "capMs": cap }))
+        }
         Action::CloseDay(day) => (Change::CloseDay, json!({ "day": day.date.to_string() })),
         Action::SetCurrency(new) => (Change::SetCurrency, json!({ "currency": new.currency })),
         Action::AppointOfficer(new) => (Change::AppointOfficer, token(new.officer, new.token_hash)),

@@ -6,8 +6,9 @@ use kestrel_protocol::{PublicKey, Role, encoding::Extensible, log::NodeSignature
 
 use super::{error::Error, fields::Fields, methods::Change, server::Api};
 use crate::rules::{
-    Action, Appointment, DayToClose, Drawer, Edit, Expiry, NewBank, NewCurrency, NewReader,
-    NewToken, Party, Payment, ReaderName, ReferencedDeposit, Registry, Request, Retirement,
+    Action, Appointment, DayToClose, Drawer, Edit, Expiry, NewBank, NewCurrency, NewHoldTime,
+    NewReader, NewToken, Party, Payment, ReaderName, ReferencedDeposit, Registry, Request,
+    Retirement,
 };
 
 impl Api {
@@ -94,6 +95,11 @@ fn action(method: Change, fields: &mut Fields, registry: &Registry) -> Result<Ac
         Change::PayOut => Action::PayOut(payment("bank", fields, registry)?.into()),
         Change::Approve => Action::Approve(Request { id: fields.hash("id")? }.into()),
         Change::CancelRequest => Action::CancelRequest(Request { id: fields.hash("id")? }.into()),
+        Change::SetHoldTime => {
+            let usual_ms = fields.optional("usualMs", Fields::number)?;
+            let cap_ms = fields.optional("capMs", Fields::number)?;
+            Action::SetHoldTime(NewHoldTime { usual_ms, cap_ms }.into())
+        }
         Change::CloseDay => Action::CloseDay(DayToClose { date: fields.parsed("day")? }.into()),
         Change::SetCurrency => {
             Action::SetCurrency(NewCurrency { currency: fields.parsed("currency")? }.into())

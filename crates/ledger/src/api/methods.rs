@@ -27,12 +27,13 @@ pub enum Read {
     ListDeposits,
     ListReadTokens,
     ListActs,
+    GetHoldTime,
 }
 
 impl Read {
     pub fn allows(self, party: Party) -> bool {
         match self {
-            Self::GetHead | Self::GetParty => true,
+            Self::GetHead | Self::GetParty | Self::GetHoldTime => true,
             Self::GetConfirmers | Self::GetCommit | Self::GetBacking => {
                 matches!(party, Party::Operator | Party::Builder)
             }
@@ -78,6 +79,7 @@ pub enum Change {
     CancelRequest,
     RotateOwnToken,
     CloseDay,
+    SetHoldTime,
     SetCurrency,
     AppointOfficer,
     AddReadToken,
@@ -114,6 +116,7 @@ impl Change {
             | Self::AddBank
             | Self::RetireBank
             | Self::CloseDay
+            | Self::SetHoldTime
             | Self::SetCurrency
             | Self::PayIn
             | Self::PayOut => party == Party::Operator,

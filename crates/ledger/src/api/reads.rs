@@ -51,6 +51,7 @@ impl Api {
             Read::ListReadTokens => self.list_read_tokens(party, fields),
             Read::ListActs => self.list_acts(fields).await,
             Read::ListDeposits => self.list_deposits(party, fields).await,
+            Read::GetHoldTime => self.summary(fields, |it| views::hold_time(it.hold_time())),
             Read::GetConfirmers => self.get_confirmers(fields).await,
             Read::GetBacking => self.summary(fields, |ledger| {
                 let number = Quantity::from(ledger.record().number);

@@ -11,8 +11,8 @@ use serde::{Serialize, Serializer};
 use serde_json::{Value, json, value::RawValue};
 
 use crate::rules::{
-    Allocation, BankId, Bar, Closure, Ledger, Memo, Movement, Party, Payee, Registry, Settlement,
-    Stage, State, Takeover, Waiting,
+    Allocation, BankId, Bar, Closure, HoldTime, Ledger, Memo, Movement, Party, Payee, Registry,
+    Settlement, Stage, State, Takeover, Waiting,
 };
 
 pub fn render(view: &impl Serialize) -> Box<RawValue> {
@@ -141,6 +141,11 @@ pub fn with_stand_ins(mut confirmers: Value, stand_ins: Option<StandIns>) -> Val
         confirmers["signed"] = json!(stand_ins);
     }
     confirmers
+}
+
+pub fn hold_time(HoldTime { present_ms, usual_ms, cap_ms }: HoldTime) -> Value {
+    let [present, usual, cap] = [present_ms, usual_ms, cap_ms].map(Quantity::from);
+    json!({ "presentMs": present, "usualMs": usual, "capMs": cap })
 }
 
 pub fn bar((builder, bar): (&String, &Bar)) -> Value {

@@ -152,6 +152,7 @@ pub fn result(done: Done, registry: &Registry) -> Box<RawValue> {
                 (date.to_string(), Quantity::from(block), Quantity::from(time_ms));
             render(&json!({ "day": day, "blockNumber": block, "closedAt": time }))
         }
+        Done::HoldTime(times) => render(&views::hold_time(times)),
         Done::Currency(currency) => render(&json!({ "currency": currency })),
         Done::BankAdded(bank) | Done::BankRetired(bank) => {
             render(&json!({ "bank": registry.name(Party::Bank(bank)) }))

@@ -5,8 +5,8 @@ use kestrel_protocol::{Amount, PublicKey, encoding::Extensible};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Appointment, BankId, DayToClose, Drawer, Edit, NewBank, NewCurrency, NewReader, NewToken,
-    Party, Payment, ReaderName, ReferencedDeposit, Request, Retirement, Return,
+    Appointment, BankId, DayToClose, Drawer, Edit, NewBank, NewCurrency, NewHoldTime, NewReader,
+    NewToken, Party, Payment, ReaderName, ReferencedDeposit, Request, Retirement, Return,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +44,7 @@ pub enum Action {
     RemoveReader(Extensible<ReaderName>),
     CreateReferencedDeposit(Extensible<ReferencedDeposit>),
     Return(Extensible<Return>),
+    SetHoldTime(Extensible<NewHoldTime>),
 }
 
 impl Action {
@@ -67,6 +68,7 @@ impl Action {
             | Self::Approve(_)
             | Self::CancelRequest(_)
             | Self::CloseDay(_)
+            | Self::SetHoldTime(_)
             | Self::SetCurrency(_)
             | Self::AppointOfficer(_)
             | Self::AddReader(_)
@@ -99,6 +101,7 @@ impl Action {
             | Self::CancelRequest(_)
             | Self::RotateOwnToken(_)
             | Self::CloseDay(_)
+            | Self::SetHoldTime(_)
             | Self::SetCurrency(_)
             | Self::AppointOfficer(_)
             | Self::AddReader(_)

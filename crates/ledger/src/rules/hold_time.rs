@@ -9,11 +9,12 @@ use kestrel_protocol::{Manifest, encoding::Extensible};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, tables::ROOT};
+use super::{CommandError, Done, Ledger, Outcome, tables::ROOT};
 
 const ROW: &[u8] = b"hold-time";
 /// The cap is this many times the usual time, unless the operator sets it.
 const USUAL_CAP: u64 = 8;
+const LONGEST_MS: u64 = 86_400_000;
 /// It halves once commits have been this many times quicker than it, for as long as it lasts.
 const SLACK_TO_HALVE: u64 = 4;
 
@@ -79,6 +80,20 @@ impl Ledger {
         } else if self.now_ms >= needed_at_ms + present_ms {
             self.set_doublings(doublings - 1, tables);
         }
+    }
+
+    pub(super) fn set_hold_time(&mut self, new: NewHoldTime, tables: &mut dyn Tables) -> Outcome {
+        let old = self.hold_timer.chosen;
+        let (usual_ms, cap_ms) = (new.usual_ms.or(old.usual_ms), new.cap_ms.or(old.cap_ms));
+        let timer = HoldTimer { chosen: NewHoldTime { usual_ms, cap_ms }, ..self.hold_timer };
+        let (times, least_ms) = (timer.times(self.params().hold_ms), 2 * self.params().floor_ms());
+        if new.usual_ms.is_some_and(|usual_ms| usual_ms < least_ms) {
+            return Err(CommandError::HoldTimeTooShort { least_ms });
+        } else if times.usual_ms > times.cap_ms || new.usual_ms.max(new.cap_ms) > Some(LONGEST_MS) {
+            return Err(CommandError::HoldTimeOverCap);
+        }
+        self.store_hold_timer(timer, tables);
+        Ok(Done::HoldTime(times))
     }
 
     fn set_doublings(&mut self, doublings: u32, tables: &mut dyn Tables) {

@@ -9,9 +9,9 @@ use kestrel_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Allocation, BankId, Date, Memo, Movement, Party, Stage, Takeover, readers::MAX_READERS,
-    registry::MAX_BANKS, requests::MAX_REQUESTS, tokens::OWN_ROTATIONS_PER_DAY,
-    writes::MAX_CONFIRMERS,
+    Allocation, BankId, Date, HoldTime, Memo, Movement, Party, Stage, Takeover,
+    readers::MAX_READERS, registry::MAX_BANKS, requests::MAX_REQUESTS,
+    tokens::OWN_ROTATIONS_PER_DAY, writes::MAX_CONFIRMERS,
 };
 
 /// The result of a command that took effect.
@@ -36,6 +36,7 @@ pub enum Done {
     /// The name of a read-only token that was added or removed.
     Reader(String),
     Deposit(B256, Allocation, Box<Memo>),
+    HoldTime(HoldTime),
 }
 
 impl Done {
@@ -54,6 +55,7 @@ impl Done {
             Self::TokenRotated(_)
             | Self::DayClosed { .. }
             | Self::Currency(_)
+            | Self::HoldTime(_)
             | Self::Reader(_)
             | Self::Confirmers(_)
             | Self::BarLifted(_) => None,
@@ -190,6 +192,10 @@ pub enum CommandError {
     WithdrawalMissing,
     #[error("the withdrawal has been returned already")]
     AlreadyReturned,
+    #[error("the usual hold time must be at least two finality times, which is {least_ms} ms")]
+    HoldTimeTooShort { least_ms: u64 },
+    #[error("the usual hold time must be at most the cap, and neither can be over a day")]
+    HoldTimeOverCap,
 }
 
 pub type Outcome = Result<Done, CommandError>;

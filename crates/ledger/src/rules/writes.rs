@@ -114,6 +114,7 @@ impl Ledger {
             | Action::PayOut(_)
             | Action::Approve(_)
             | Action::CloseDay(_)
+            | Action::SetHoldTime(_)
             | Action::SetCurrency(_)
             | Action::AppointOfficer(_)
             | Action::CancelRequest(_) => Err(CommandError::Forbidden),
@@ -160,6 +161,7 @@ impl Ledger {
             Action::PayIn(terms) => self.order(Route::PayIn, terms, write.token_hash, tables),
             Action::PayOut(terms) => self.order(Route::PayOut, terms, write.token_hash, tables),
             Action::CancelRequest(request) => self.cancel_request(request.id, write.party, tables),
+            Action::SetHoldTime(new) => self.set_hold_time(**new, tables),
             Action::CloseDay(day) => self.close_day(day.date, tables),
             Action::SetCurrency(new) => self.set_currency(new.currency, tables),
             Action::AppointOfficer(new) => self.appoint(new, tables),

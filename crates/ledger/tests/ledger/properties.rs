@@ -41,7 +41,7 @@ struct Run {
     queued: Vec<(u64, Write, u64)>,
     settled: BTreeSet<B256>,
     ended: BTreeMap<B256, Allocation>,
-    closing_since_ms: BTreeMap<B256, u64>,
+    closing_by_ms: BTreeMap<B256, u64>,
     copy: SourceCopy,
     feed: SourceFeed,
     /// How often each interesting thing happened.
@@ -60,7 +60,7 @@ impl Run {
             queued: Vec::new(),
             settled: BTreeSet::new(),
             ended: BTreeMap::new(),
-            closing_since_ms: BTreeMap::new(),
+            closing_by_ms: BTreeMap::new(),
             copy: SourceCopy::default(),
             feed: SourceCopy::default().resume(),
             seen: BTreeMap::new(),
@@ -242,9 +242,8 @@ impl Run {
     fn pass(&mut self) -> Option<&'static str> {
         let most_ms = *[500, 30_000].choose(&mut self.rng).unwrap();
         self.world.pass(self.rng.random_range(0..most_ms));
-        let has_lapsed =
-            |since_ms: &u64| self.world.now_ms + self.lapse_ahead_ms >= since_ms + HOLD_MS;
-        self.closing_since_ms.values().any(has_lapsed).then_some("lapses")
+        let has_lapsed = |by_ms: &u64| self.world.now_ms + self.lapse_ahead_ms >= *by_ms;
+        self.closing_by_ms.values().any(has_lapsed).then_some("lapses")
     }
 
     fn check_cash(&self) {
@@ -272,11 +271,13 @@ impl Run {
             }
             if allocation.state() == State::Closing {
                 assert!(*now_ms < allocation.closes_by_ms, "it outlived closesBy");
-                let since_ms = allocation.closes_by_ms - HOLD_MS;
-                let before_ms = self.closing_since_ms.insert(id, since_ms);
-                assert!(since_ms == *now_ms || before_ms == Some(since_ms), "closesBy moved");
+                let ledger = &self.world.ledger;
+                let hold_ms =
+                    if ledger.is_active(4) { ledger.hold_time().present_ms } else { HOLD_MS };
+                let given_ms = *self.closing_by_ms.entry(id).or_insert(now_ms + hold_ms);
+                assert_eq!(allocation.closes_by_ms, given_ms, "closesBy moved");
             } else {
-                self.closing_since_ms.remove(&id);
+                self.closing_by_ms.remove(&id);
             }
         }
     }

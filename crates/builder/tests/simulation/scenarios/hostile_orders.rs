@@ -187,7 +187,7 @@ fn calling_a_proof_late_empties_the_hold_list_only_once_between_commits() {
         world.run_idle(2_000);
         let before = world.promises.count(Lapses);
         edit(world, id, Edit::Revoke);
-        world.run_idle(10_000);
+        world.run_idle(world.ledger.machine.hold_time().present_ms - 5_000);
         world.send(Message::Request { from: 2, life: None, request: Request::ProvingLate });
         world.run_idle(100);
         world.promises.count(Lapses) > before

@@ -6,6 +6,7 @@ mod coins;
 mod confirmer;
 pub mod credentials;
 mod days;
+mod hold_time;
 pub mod operator;
 mod output;
 mod session;

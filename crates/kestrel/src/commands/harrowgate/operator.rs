@@ -18,7 +18,7 @@ use super::{
     access::{self, NewToken, ReadOnly},
     bank::BALANCE,
     coins::Coins,
-    confirmer, days,
+    confirmer, days, hold_time,
     session::{Options, Session},
     updates,
 };
@@ -93,6 +93,8 @@ enum Command {
     },
     /// Name the currency of the days that close from now on, such as EUR, if genesis names none. It cannot change
     SetCurrency { currency: Currency },
+    /// Show or set how long a bank's edit may wait for legs in flight
+    HoldTime(hold_time::Args),
     /// Show the backing account, which equals the cash that circulates on Kestrel
     Backing,
     /// Stop a bank's edits and every leg that needs it. Blocks in flight with such legs are rebuilt
@@ -216,6 +218,7 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
         Command::Statement { day, bank, form } => {
             days::statement(&session, bank, day, form).await?
         }
+        Command::HoldTime(args) => hold_time::run(&session, args).await?,
         Command::SetCurrency { currency } => {
             let reply = session.write("setCurrency", json!({ "currency": currency })).await?;
             output.record(&reply, &["currency"])?;

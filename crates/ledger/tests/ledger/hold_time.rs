@@ -1,0 +1,75 @@
+//! The hold time doubles while holds lapse, and comes down when blocks commit.
+
+use kestrel_ledger::rules::{Action, CommandError, Done, Edit, NewHoldTime, State};
+
+use crate::{
+    version_3::under_version_3,
+    version_4::under_version_4,
+    world::{HOLD_MS, World, leg},
+};
+
+/// Revokes an allocation under a leg that never commits, and returns how long the bank was told to wait.
+fn lapse(world: &mut World) -> u64 {
+    let id = world.live(10, None);
+    world.hold(&[leg(world.now_ms, id, 1)]).unwrap();
+    let wait_ms = world.edit("alder", id, Edit::Revoke).unwrap().closes_by_ms - world.now_ms;
+    world.pass(wait_ms - 1_000);
+    assert_eq!(world.allocation(id).state(), State::Closing);
+    world.pass(1_000);
+    assert_eq!(world.allocation(id).state(), State::Revoked);
+    world.reload();
+    wait_ms
+}
+
+fn set(
+    world: &mut World,
+    usual_ms: Option<u64>,
+    cap_ms: Option<u64>,
+) -> Result<Done, CommandError> {
+    world.write("operator", Action::SetHoldTime(NewHoldTime { usual_ms, cap_ms }.into()))
+}
+
+/// Commits a block this long after it opened, and returns the hold time in units of the usual.
+fn commit_after(world: &mut World, ms: u64) -> u64 {
+    world.open();
+    world.pass(ms);
+    world.commit();
+    world.ledger.hold_time().present_ms / HOLD_MS
+}
+
+#[test]
+fn each_lapse_doubles_the_wait_up_to_the_cap_but_only_under_version_4() {
+    let (mut old, mut new) = (under_version_3(), under_version_4());
+    assert_eq!([(); 2].map(|()| lapse(&mut old) / HOLD_MS), [1, 1]);
+    assert_eq!(set(&mut old, None, Some(HOLD_MS)), Err(CommandError::NotActivated));
+    assert_eq!([(); 5].map(|()| lapse(&mut new) / HOLD_MS), [1, 2, 4, 8, 8]);
+}
+
+#[test]
+fn it_halves_only_after_a_whole_hold_time_of_quick_commits_and_resets_at_one_on_time() {
+    let mut world = under_version_4();
+    (0..3).for_each(|_| _ = lapse(&mut world));
+    // The slow one starts the 480 s again.
+    let times_s = [100, 100, 130, 100, 100, 100, 100, 100, 70, 5];
+    let after = times_s.map(|s| commit_after(&mut world, s * 1_000));
+    assert_eq!(after, [8, 8, 8, 8, 8, 8, 8, 4, 4, 1]);
+}
+
+#[test]
+fn the_operator_sets_the_time_and_the_cap_for_later_edits_only() {
+    let mut world = under_version_4();
+    let least_ms = 2 * world.ledger.params().floor_ms();
+    let too_short = set(&mut world, Some(least_ms - 1), None);
+    assert_eq!(too_short, Err(CommandError::HoldTimeTooShort { least_ms }));
+    for cap_ms in [HOLD_MS - 1, u64::MAX] {
+        assert_eq!(set(&mut world, None, Some(cap_ms)), Err(CommandError::HoldTimeOverCap));
+    }
+    let id = world.live(10, None);
+    world.hold(&[leg(0, id, 1)]).unwrap();
+    let closes_by_ms = world.edit("alder", id, Edit::Revoke).unwrap().closes_by_ms;
+    set(&mut world, Some(100_000), Some(250_000)).unwrap();
+    assert_eq!(world.allocation(id).closes_by_ms, closes_by_ms);
+    world.pass(HOLD_MS);
+    assert_eq!(world.allocation(id).state(), State::Revoked);
+    assert_eq!([(); 2].map(|()| lapse(&mut world)), [200_000, 250_000]);
+}
