@@ -105,24 +105,9 @@ impl Ledger {
         self.create(Allocation::deposit(bank, sender, amount), memo, secret, tables)
     }
 
-    /// Adds a deposit's memo to an update of this `kind`, and passes a return's progress on.
-    pub(super) fn with_memo(
-        &mut self,
-        about: About,
-        id: B256,
-        deposit: &Allocation,
-        kind: Kind,
-        tables: &mut dyn Tables,
-    ) -> About {
-        let memo = read_memo(id, deposit, tables).expect("a deposit's memo is kept for good");
-        if let Some(returned) = memo.returned() {
-            self.advance_return(returned, id, deposit, kind, tables);
-        }
-        About::WithMemo(about.into(), memo.into())
-    }
-
-    /// A cancelled return paid nobody, so the withdrawal can be returned again.
-    fn advance_return(
+    /// Tells the payer that an update of this `kind` has happened to a return. A cancelled one paid
+    /// nobody, so the withdrawal can be returned again.
+    pub(super) fn advance_return(
         &mut self,
         returned: &Returned,
         id: B256,

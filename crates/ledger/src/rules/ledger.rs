@@ -22,6 +22,7 @@ use super::{
     hold_time::HoldTimer,
     log_recovery::Fencing,
     mandates::Standings,
+    read_memo,
     readers::Reader,
     restores::Restores,
     tables,
@@ -284,11 +285,18 @@ impl Ledger {
         leg: SettledLeg,
         tables: &mut dyn Tables,
     ) {
-        let mut about = allocation.about(id, leg);
-        if allocation.drawer.has_memo {
-            about = self.with_memo(about, id, allocation, kind, tables);
+        let about = allocation.about(id, leg);
+        match read_memo(id, allocation, tables) {
+            None => self.tell_both(allocation, (kind, amount), about, tables),
+            Some(memo) => {
+                let about = About::WithMemo(about.into(), memo.clone().into());
+                self.tell_both(allocation, (kind, amount), about, tables);
+                // This comes second, since the payer may be the owner, whose cash has just moved.
+                if let Some(returned) = memo.returned() {
+                    self.advance_return(returned, id, allocation, kind, tables);
+                }
+            }
         }
-        self.tell_both(allocation, (kind, amount), about, tables);
     }
 
     pub(super) fn tell_both(

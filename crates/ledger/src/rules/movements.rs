@@ -66,7 +66,7 @@ impl Ledger {
         let movement = Movement { id: self.new_id(secret), route, terms: terms.clone() };
         match route {
             Route::Transfer { payer } => Ok(self.move_cash(movement, Party::Bank(payer), tables)),
-            _ if self.genesis_config.single_officer => {
+            _ if self.genesis_config.single_officer && !self.has_approver() => {
                 Ok(self.move_cash(movement, Party::Operator, tables))
             }
             Route::PayIn | Route::PayOut => self.add_request(Waiting::Movement(movement), tables),

@@ -67,13 +67,9 @@ impl Ledger {
         &self.requests
     }
 
-    fn has_approver(&self) -> bool {
+    /// A devnet, and a chain from an earlier release, have none until one is appointed.
+    pub(super) fn has_approver(&self) -> bool {
         self.tokens.values().any(|party| *party == Party::Approver)
-    }
-
-    /// A chain from an earlier release has one until an approver is appointed, and a devnet always.
-    pub(super) fn has_two_officers(&self) -> bool {
-        self.is_active(4) && !self.genesis_config.single_officer && self.has_approver()
     }
 
     pub(super) fn request_takeover(

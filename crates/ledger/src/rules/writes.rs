@@ -151,7 +151,9 @@ impl Ledger {
             Action::SetConfirmer(name, key) => self.set_confirmer(name, key.as_deref(), tables),
             // The operator could otherwise make itself the second officer.
             Action::RotateToken(Party::Approver, _) => Err(CommandError::Forbidden),
-            &Action::RotateToken(Party::Bank(bank), hash) if self.has_two_officers() => {
+            &Action::RotateToken(Party::Bank(bank), hash)
+                if self.is_active(4) && self.has_approver() =>
+            {
                 self.request_takeover(bank, hash, write.token_hash, tables)
             }
             Action::RotateToken(party, hash) => self.rotate_token(*party, *hash, tables),

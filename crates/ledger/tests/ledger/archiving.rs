@@ -15,7 +15,7 @@ use crate::{
     world::leg,
 };
 
-type Call = (&'static str, &'static str, Value);
+pub type Call = (&'static str, &'static str, Value);
 
 /// From each replica in turn.
 async fn answers(group: &Group, (party, method, params): &Call) -> Vec<Result<Value, Value>> {
@@ -26,7 +26,7 @@ async fn answers(group: &Group, (party, method, params): &Call) -> Vec<Result<Va
     answers
 }
 
-async fn assert_unavailable(group: &Group, call: &Call) {
+pub async fn assert_unavailable(group: &Group, call: &Call) {
     let answered = async {
         // A replica drops a segment a moment after the leader does.
         while answers(group, call).await.iter().any(|answer| {

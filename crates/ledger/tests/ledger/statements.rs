@@ -7,7 +7,7 @@ use kestrel_protocol::{Role, ledger::Verdict};
 use serde_json::{Value, json};
 
 use crate::{
-    archiving::has_dropped_all,
+    archiving::{assert_unavailable, has_dropped_all},
     blocks::{CIRCULATION, OPENING_CASH, WALLET},
     group::{Group, TIMEOUT, request, until},
     world::leg,
@@ -99,12 +99,16 @@ async fn a_statement_has_the_same_bytes_in_any_pages_and_from_the_archive() {
     assert_eq!(whole[1].matches("<Ustrd>=&quot;Müller&quot; &lt;b&gt;</Ustrd>").count(), 150);
     assert_eq!(all("0x7").await, whole);
 
+    // Only then is there a sealed segment, whose files can be seen to go.
+    let lacks_archive =
+        |node: &kestrel_node::Node| node.health.status().details.contains_key("archiveProblem");
+    until(|| group.nodes.iter().any(lacks_archive)).await;
     std::fs::create_dir(&folder).unwrap();
     until(|| has_dropped_all(&group)).await;
     assert_eq!(all("0x40").await, whole);
 
     std::fs::rename(&folder, home.path().join("away")).unwrap();
-    assert_eq!(refusal(&group, json!({ "day": DAY })).await.0, "archive_unavailable");
+    assert_unavailable(&group, &("alder", "getStatement", json!({ "day": DAY }))).await;
     let first = group.read("alder", "listDays", json!({ "limit": "0x1" })).await;
     let rest = group.read("alder", "listDays", json!({ "cursor": first["cursor"] })).await;
     assert_eq!(first["days"][0]["closing"], format!("{:#x}", OPENING_CASH - 150));
