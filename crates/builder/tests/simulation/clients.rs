@@ -5,6 +5,7 @@ use alloy_primitives::{Address, B256, U256};
 use kestrel_chain::testing::{Then, Wallet, unsigned};
 use kestrel_chain::{Event, Tx};
 use kestrel_ledger::rules::{Action, BankId, Done, Edit, Expiry, Party};
+use kestrel_protocol::Amount;
 use kestrel_protocol::log::SignedTx;
 use rand::Rng;
 
@@ -166,11 +167,7 @@ impl World {
             let drawer =
                 self.rng.random_bool(0.1).then_some(self.clients.wallets[0].0.address).into();
             let action = Action::CreateAllocation { recipient, amount: 8, drawer, expiry };
-            if let Some(id) = self.create(Party::Bank(owner), action) {
-                self.write(Party::Bank(recipient), Action::Edit(id, Edit::Accept));
-                self.clients.allocations.push((id, owner, recipient));
-            }
-            return;
+            return self.open_allocation(owner, recipient, action);
         };
         let (bank, edit) = match draw {
             4 => (owner, Edit::Revoke),
@@ -180,6 +177,24 @@ impl World {
             _ => (owner, Edit::TopUp(4)),
         };
         self.write(Party::Bank(bank), Action::Edit(id, edit));
+    }
+
+    /// Makes an allocation, and has it accepted and drawn on.
+    pub fn open_allocation(&mut self, owner: BankId, recipient: BankId, offer: Action) {
+        if let Some(id) = self.create(Party::Bank(owner), offer) {
+            self.write(Party::Bank(recipient), Action::Edit(id, Edit::Accept));
+            self.clients.allocations.push((id, owner, recipient));
+        }
+    }
+
+    /// Has the deposit's wallet claim it, unless that is a contract.
+    pub fn claim(&mut self, id: B256, wallet: Address, amount: Amount) {
+        let mut wallets = self.clients.wallets.iter_mut();
+        if let Some((wallet, nonce)) = wallets.find(|(it, _)| it.address == wallet) {
+            let tx = wallet.claim(*nonce, id, amount);
+            *nonce += 1;
+            self.post_with_luck(tx, 0);
+        }
     }
 
     pub fn recent_allocation(&mut self) -> Option<(B256, BankId, BankId)> {

@@ -6,6 +6,7 @@
 //!
 //! `KESTREL_SEEDS=0..10000 cargo test -p kestrel-builder --test simulation seeds` runs a range.
 
+mod business;
 mod clients;
 mod coalition;
 mod faults;
@@ -81,6 +82,15 @@ fn seeds_keep_every_promise_while_participants_with_mandates_come_and_go() {
     let stood_in: usize = runs.into_iter().flatten().sum();
     println!("{stood_in} blocks committed without some participant");
     assert!(stood_in > 0 || is_chosen, "no mandate was ever used");
+}
+
+/// Only every third seed is played.
+#[test]
+fn seeds_keep_every_promise_and_every_statement_while_a_clearing_house_does_its_business() {
+    let (runs, is_chosen) = run_seeds(|seed| seed.is_multiple_of(3).then(|| business::run(seed)));
+    let seen = std::collections::BTreeSet::from_iter(runs.into_iter().flatten().flatten());
+    let missing = Vec::from_iter(business::KINDS.into_iter().filter(|kind| !seen.contains(kind)));
+    assert!(missing.is_empty() || is_chosen, "no party was ever told {missing:?}");
 }
 
 /// Each of these once failed. A seed tells another story whenever a node sends one message more.

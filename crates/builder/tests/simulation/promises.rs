@@ -114,6 +114,16 @@ impl Promises {
         self.accepted.insert(hash);
     }
 
+    /// Cash has been paid in, or if this is negative, out.
+    pub fn on_paid_in(&mut self, amount: i128) {
+        self.cash = self.cash.strict_add_signed(amount);
+    }
+
+    /// All the cash that Harrowgate should have.
+    pub fn cash(&self) -> Amount {
+        self.cash
+    }
+
     pub fn on_forged(&mut self, position: Position) {
         self.forged.insert(position);
         self.list.has_forgery = true;

@@ -73,25 +73,32 @@ impl World {
 
     /// A command from a bank or the operator. It has no result if it failed, or has to wait.
     pub fn write(&mut self, party: Party, action: Action) -> Option<Done> {
+        let write = self.new_write(party, action);
+        match self.send_write(write) {
+            Written::Applied(outcome) => outcome.ok(),
+            Written::Repeated => unreachable!("each command has a new ID"),
+            Written::Queued { .. } => None,
+        }
+    }
+
+    pub fn new_write(&mut self, party: Party, action: Action) -> Write {
+        let token_hash = token_hash(self.ledger.machine.registry().name(party));
+        Write { party, token_hash, command_id: self.clients.next_serial().to_string(), action }
+    }
+
+    pub fn send_write(&mut self, write: Write) -> Written {
         self.tick_ledger();
-        let cause = match action {
+        let cause = match write.action {
             Action::SetFrozen(bank, true) => Cause::Freeze(bank),
             _ => Cause::Other,
         };
-        let token_hash = token_hash(self.ledger.machine.registry().name(party));
-        let command_id = self.clients.next_serial().to_string();
-        let write = Write { party, token_hash, command_id, action };
         let Store { machine, tables, clock, .. } = &mut self.ledger;
-        let mut written =
-            machine.execute(clock.now_ms, Command::Writes(vec![write]), tables).written();
+        let reply = machine.execute(clock.now_ms, Command::Writes(vec![write]), tables);
         self.promises.list.follow(cause, &self.ledger);
-        match written.remove(0) {
-            Written::Applied(outcome) => outcome.ok(),
-            Written::Repeated => unreachable!("each command has a new ID"),
-            Written::Queued { wait } => {
-                self.promises.on_queued_write(wait, &self.ledger);
-                None
-            }
+        let written = reply.written().remove(0);
+        if let Written::Queued { wait } = written {
+            self.promises.on_queued_write(wait, &self.ledger);
         }
+        written
     }
 }
