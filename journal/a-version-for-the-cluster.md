@@ -34,4 +34,4 @@ So the version in the entry has a type that fails to decode if the release lacks
 
 ## What has not been shown
 
-No two builds with different newest versions have run side by side. The tests stand in for the later one with a changed entry, a changed file and messages with more fields.
+No two builds with different newest versions had run side by side. The tests stood in for the later one with a changed entry, a changed file and messages with more fields. [Two real builds](two-real-builds.md) came later.
