@@ -74,5 +74,18 @@ pub struct Submission {
     pub proof: Proof,
     pub confirmations: Vec<Confirmation>,
     pub gateway_proof: GatewayProof,
+    #[serde(with = "crate::encoding::packed")]
     pub legs: Vec<Leg>,
+}
+
+/// How a Raft command or a row stores a [`Submission`], which is frozen.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Submission")]
+pub struct StoredSubmission {
+    header: BlockHeader,
+    manifest: Manifest,
+    proof: Proof,
+    confirmations: Vec<Confirmation>,
+    gateway_proof: GatewayProof,
+    legs: Vec<Leg>,
 }

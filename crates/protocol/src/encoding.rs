@@ -10,7 +10,8 @@
 //! - A tuple cannot grow. But a whole request or reply travels as a struct, whatever its type.
 //!
 //! Whatever is hashed, or stored without that wrapper, is plain postcard and frozen, even if a call
-//! carries it too. `journal/an-encoding-that-can-grow.md` compares the alternatives.
+//! carries it too. A long list of such values travels [`packed`].
+//! `journal/an-encoding-that-can-grow.md` compares the alternatives.
 
 use std::ops::Deref;
 
@@ -29,6 +30,32 @@ pub fn encode(value: &impl Serialize) -> Result<Vec<u8>, Error> {
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     postbag::from_slice(FORMAT, bytes)
+}
+
+/// Sends a field of frozen types as one string of postcard: `#[serde(with = "encoding::packed")]`.
+///
+/// Postbag allocates for each struct and each hash, which makes a list of legs ten times dearer. JSON
+/// is not affected, but postcard is, so a struct that is also stored needs a stored form of its own.
+pub mod packed {
+    use serde::ser;
+
+    use super::*;
+
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return value.serialize(to);
+        }
+        to.serialize_bytes(&postcard::to_stdvec(value).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<T, D::Error> {
+        if from.is_human_readable() {
+            return T::deserialize(from);
+        }
+        postcard::from_bytes(&Bytes::deserialize(from)?).map_err(de::Error::custom)
+    }
 }
 
 /// A value that can gain fields inside one that cannot, such as a Raft entry or a table's row.
@@ -134,6 +161,30 @@ mod tests {
         for length in 0..whole.len() {
             assert!(decode::<New>(&whole[..length]).is_err(), "{length}");
         }
+    }
+
+    #[test]
+    fn a_field_can_follow_a_packed_list_which_is_still_a_list_in_json() {
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        struct Before {
+            #[serde(with = "packed")]
+            list: Vec<Old>,
+        }
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        struct After {
+            #[serde(with = "packed")]
+            list: Vec<Old>,
+            #[serde(default)]
+            more: u8,
+        }
+        let (before, after) =
+            (Before { list: vec![old()] }, |more| After { list: vec![old()], more });
+        assert_eq!(decode::<After>(&encode(&before).unwrap()).unwrap(), after(0));
+        assert_eq!(decode::<Before>(&encode(&after(7)).unwrap()).unwrap(), before);
+        assert!(encode(&before).unwrap().ends_with(&postcard::to_stdvec(&before.list).unwrap()));
+        let json = r#"{"list":[{"name":"north"}]}"#;
+        assert_eq!(serde_json::to_string(&before).unwrap(), json);
+        assert_eq!(serde_json::from_str::<Before>(json).unwrap(), before);
     }
 
     #[test]

@@ -8,7 +8,7 @@
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
-use crate::{Amendment, Params, Position, Reason, Role, TxLegs, call};
+use crate::{Amendment, Params, Position, Reason, Role, TxLegs, call, encoding};
 
 /// The most legs and block ends in one [`ExtendHolds`].
 pub const MAX_EXTENSION: usize = 16_384;
@@ -118,6 +118,7 @@ fn hash(value: &impl Serialize) -> B256 {
 pub struct HoldUpdate {
     pub epoch: u64,
     pub after: HoldPoint,
+    #[serde(with = "encoding::packed")]
     pub entries: Vec<HoldEntry>,
 }
 
@@ -128,11 +129,22 @@ pub struct ExtendHolds {
     /// predictions after it.
     pub epoch: u64,
     pub after: HoldPoint,
+    #[serde(with = "encoding::packed")]
     pub predictions: Vec<(Question, Answer)>,
     /// The builder has executed all of the log that it has, so banks' edits need wait no longer.
     pub is_caught_up: bool,
 }
 call!(ExtendHolds => Extended, "/ledger/ExtendHolds", &[Role::Builder]);
+
+/// How a Raft command stores an [`ExtendHolds`], which is frozen.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ExtendHolds")]
+pub struct StoredExtension {
+    epoch: u64,
+    after: HoldPoint,
+    predictions: Vec<(Question, Answer)>,
+    is_caught_up: bool,
+}
 
 impl ExtendHolds {
     /// What the call added to the list.
@@ -146,6 +158,7 @@ impl ExtendHolds {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extended {
     /// Harrowgate's own answers, for as many of the questions as the list now has.
+    #[serde(with = "encoding::packed")]
     pub answers: Vec<Answer>,
     pub stopped: Option<Stopped>,
     /// A copy of the sources at this version knows all that these answers rested on.

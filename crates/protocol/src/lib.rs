@@ -41,7 +41,7 @@ pub mod v1;
 
 pub use amendment::{Amendment, Recoveries};
 pub use attest::{Confirmation, Proof};
-pub use block::{BlockHash, BlockHeader, GatewayProof, Proposal, Submission};
+pub use block::{BlockHash, BlockHeader, GatewayProof, Proposal, StoredSubmission, Submission};
 pub use call::{Call, NodeTag, Role};
 pub use changes::{AccountChange, Changes};
 pub use genesis::{Genesis, LegPolicy, Params};

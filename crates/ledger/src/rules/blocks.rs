@@ -1,12 +1,12 @@
 //! The record of each committed block. Reading it takes only tables, so it holds up nobody.
 
 use kestrel_protocol::{
-    Leg, Proposal, Submission,
+    Leg, Proposal, StoredSubmission, Submission,
     judge::{GetSettledIds, SettledIds, fingerprint},
     v1,
 };
 use kestrel_raft::{Bytes, ReadTables, Table, Tables, decode, encode};
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     Command, Entry, Ledger, ValidationContext,
@@ -23,6 +23,15 @@ const ROW_FORMAT: u8 = 2;
 /// A reply ends with the block that takes it to either of these.
 const SETTLED_IDS_PER_REPLY: usize = 65_536;
 const BLOCKS_PER_REPLY: u64 = 1_024;
+
+#[derive(Serialize, Deserialize)]
+struct SubmissionRow(#[serde(with = "StoredSubmission")] Submission);
+
+impl From<v1::Submission> for SubmissionRow {
+    fn from(old: v1::Submission) -> Self {
+        Self(old.into())
+    }
+}
 
 impl Entry {
     /// The block that this entry asks to commit.
@@ -51,8 +60,10 @@ impl Ledger {
     }
 
     pub(super) fn record_submission(&mut self, submission: &Submission, tables: &mut dyn Tables) {
-        let (key, row) =
-            (submission.header.number.to_be_bytes(), encode(&(ROW_FORMAT, submission)));
+        let (key, row) = (
+            submission.header.number.to_be_bytes(),
+            encode(&(ROW_FORMAT, SubmissionRow(submission.clone()))),
+        );
         self.record_history(Key(Subject::Submission, &key), &row, tables);
     }
 }
@@ -73,7 +84,7 @@ fn decode_either<New: DeserializeOwned, Old: DeserializeOwned + Into<New>>(row: 
 }
 
 fn decode_submission(row: &[u8]) -> Submission {
-    decode_either::<_, v1::Submission>(row)
+    decode_either::<SubmissionRow, v1::Submission>(row).0
 }
 
 pub fn read_proposal(number: u64, tables: &dyn ReadTables) -> Option<Proposal> {

@@ -4,7 +4,7 @@ use kestrel_protocol::{
     Position, Submission,
     activation::{Activate, KnownVersion},
     encoding::Extensible,
-    holds::{ExtendHolds, Extended, Object},
+    holds::{ExtendHolds, Extended, Object, StoredExtension},
     ledger::{LogRecovery, Recovery, Verdict},
     mandates::{Mandate, NewKey, Refusal, Seal, Signed},
 };
@@ -42,6 +42,7 @@ pub enum Command {
     /// `builder` is the name in the caller's certificate.
     Extend {
         builder: String,
+        #[serde(with = "StoredExtension")]
         call: ExtendHolds,
     },
     /// `participant` is the one that the topology lists for the calling verifier.

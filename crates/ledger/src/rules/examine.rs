@@ -12,7 +12,8 @@ use std::{
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use alloy_trie::{Nibbles, TrieAccount, nodes::TrieNode, proof::verify_proof};
 use kestrel_protocol::{
-    BlockHash, GatewayProof, Leg, Params, Position, PublicKey, Submission, gateway,
+    BlockHash, GatewayProof, Leg, Params, Position, PublicKey, StoredSubmission, Submission,
+    gateway,
     ledger::Rejection,
     mandates::{Covers, Tally},
 };
@@ -46,6 +47,7 @@ pub struct ValidationContext {
 /// A submission that passed [`ValidationContext::examine`], without its legs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Examined {
+    #[serde(with = "StoredSubmission")]
     pub(super) submission: Submission,
     pub(super) running_hash: B256,
     pub(super) confirmers_epoch: u64,

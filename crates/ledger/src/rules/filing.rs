@@ -6,7 +6,7 @@
 //! survives a restart. A read of that record waits for it.
 
 use alloy_primitives::B256;
-use kestrel_protocol::{Leg, Submission};
+use kestrel_protocol::{Leg, StoredSubmission, Submission};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,7 @@ const MOST_PIECES_PER_COMMAND: u64 = 4;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Unfiled {
     /// Without its legs. It is filed last, so that whoever finds it finds them too.
+    #[serde(with = "StoredSubmission")]
     submission: Submission,
     settled_at_ms: u64,
     pieces: u32,
