@@ -236,10 +236,10 @@ test("a withdrawal is still found once its block has left memory", async () => {
   const { hash, id } = await withdraw(await net.allocate("10"), "bank-02");
   const { blockNumber } = await wallet.waitForTransactionReceipt({ hash });
   const { address } = wallet.account;
-  await eventually("its state go", async () => {
+  await eventually("its trie go", async () => {
     await wallet.sendTransaction({ to: address });
-    const old = request("eth_getBalance", address, toHex(blockNumber + 1n));
-    return /state/.test((await post(net.url, old)).error?.message ?? "");
+    const old = request("eth_getProof", address, [], toHex(blockNumber + 1n));
+    return /trie/.test((await post(net.url, old)).error?.message ?? "");
   });
   await search(id);
   await sees("story", RegExp(`finalized.*Time not kept.*${hash}`));

@@ -16,9 +16,11 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/page/page.css", "text/css; charset=utf-8", include_str!("assets/page.css")),
     ("/page/charts.js", SCRIPT, include_str!("assets/charts.js")),
     ("/page/dom.js", SCRIPT, include_str!("assets/dom.js")),
+    ("/page/lookups.js", SCRIPT, include_str!("assets/lookups.js")),
     ("/page/main.js", SCRIPT, include_str!("assets/main.js")),
     ("/page/node.js", SCRIPT, include_str!("assets/node.js")),
     ("/page/panels.js", SCRIPT, include_str!("assets/panels.js")),
+    ("/page/result.js", SCRIPT, include_str!("assets/result.js")),
     ("/page/story.js", SCRIPT, include_str!("assets/story.js")),
 ];
 

@@ -37,7 +37,22 @@
  *   proved: boolean, reverted: boolean | null, legs: Leg[], settledAt?: number | null,
  * }} Story
  * @typedef {{
+ *   number: string, hash: string, parentHash: string, timestamp: string, gasUsed: string,
+ *   transactions: string[],
+ * }} Block
+ * @typedef {{
+ *   hash: string, nonce: string, result?: string, reason?: string, blockNumber: string, fee: string,
+ * }} Sent
+ * @typedef {{
+ *   transactionHash: string, blockNumber: string, from: string, to: string, amount: string,
+ *   token?: string,
+ * }} Transfer
+ * @typedef {{
  *   kestrel_getPipeline: Pipeline, kestrel_getOverview: Overview, kestrel_getStory: Story | null,
+ *   eth_blockNumber: string, eth_getBalance: string, eth_getTransactionCount: string,
+ *   eth_getCode: string, eth_getBlockByHash: Block | null, eth_getBlockByNumber: Block | null,
+ *   kestrel_getTransactionsBySender: { transactions: Sent[], cursor: string | null },
+ *   kestrel_getTransfers: { transfers: Transfer[], cursor: string | null },
  * }} Replies
  */
 

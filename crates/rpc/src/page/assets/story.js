@@ -1,37 +1,52 @@
-// One transaction's story. The address bar holds the query, so a story can be linked to.
+// A search, and one transaction's story. The address bar holds the query, so it can be linked to.
 
 import { byId, clock, coins, count, html, seconds, show } from "./dom.js";
-import { call, reasonOf, recovery, setback } from "./node.js";
+import { lookUpBlock, lookUpWallet } from "./lookups.js";
+import { call, recovery, setback } from "./node.js";
+import { cannotTell, code, factList, frame, link, notice } from "./result.js";
 
-/** @import { Child } from "./dom.js" */
+/** @import { Fact } from "./result.js" */
 /** @import { Leg, Story } from "./node.js" */
 
 const POLL_MS = 500;
 /** For a search that only a new transaction, or the node's return, can change. */
 const SLOW_POLL_MS = 2000;
-/** A hash is shown whole. */
-const LONGEST_ECHO = 80;
 const NOT_FOUND =
-  "The log has no transaction with this hash, and none has asked for a leg with this ID.";
+  "The log has no transaction with this hash, none has asked for a leg with this ID, and no finalized block has it.";
+const USAGE =
+  "A hash or an ID is 0x and 64 hex digits, an address is 0x and 40, and a block's number is decimal.";
 
 /** Rises with each search, so that an earlier one stops. */
 let latestSearch = 0;
 
-/** Tells the story of `query`, and keeps it fresh until the next search. @param {string} query */
+/** Shows what `query` names. @param {string} query */
 export async function follow(query) {
   const search = ++latestSearch;
-  const digits = /^(?:0x)?([0-9a-f]{64})$/i.exec(query)?.[1];
-  notice(query, digits ? "Searching…" : "A hash or an ID is 0x and 64 hex digits.");
+  const digits = /^(?:0x)?([0-9a-f]{64}|[0-9a-f]{40})$/i.exec(query)?.[1].toLowerCase();
+  const number = /^\d{1,15}$/.exec(query.replaceAll(",", ""))?.[0];
+  notice(query, digits || number ? "Searching…" : USAGE);
   byId("story").hidden = false;
   byId("story").focus({ preventScroll: true });
-  if (!digits) return;
-  const id = `0x${digits.toLowerCase()}`;
+  if (digits?.length === 64) return followStory(search, query, `0x${digits}`);
+  const lookingUp = digits ? lookUpWallet(`0x${digits}`) : number && lookUpBlock(number);
+  if (!lookingUp) return;
+  const found = await lookingUp.catch(cannotTell);
+  if (search !== latestSearch) return;
+  if (typeof found === "function") found();
+  else notice(query, found ?? "No block with this number is finalized yet.");
+}
+
+/** Keeps a story fresh until the next search.
+ * @param {number} search @param {string} query @param {string} id */
+async function followStory(search, query, id) {
   let shown = "";
   while (search === latestSearch) {
     const askedIn = recovery;
     // Another transaction may take over a leg's ID, so the query is asked again, and not the hash.
-    const story = await call("kestrel_getStory", id).then((it) => it ?? notFound(), cannotTell);
+    const finding = call("kestrel_getStory", id).then(async (it) => it ?? (await lookUpBlock(id)));
+    const story = await finding.then((it) => it ?? notFound(), cannotTell);
     if (search !== latestSearch) return;
+    if (typeof story === "function") return story();
     const isFound = typeof story !== "string";
     // Drawing the same again would clear the reader's selection.
     if (shown !== JSON.stringify(story)) {
@@ -55,10 +70,6 @@ export function close() {
 const notFound = () =>
   setback() ? `${NOT_FOUND} ${setback()} That may have undone it.` : NOT_FOUND;
 
-/** @param {unknown} error */
-const cannotTell = (error) =>
-  `This node cannot tell: ${reasonOf(error).replace(/^cannot tell: /, "")}`;
-
 /** @param {number} ms */
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -80,24 +91,6 @@ const isPaid = ({ status, reverted }) => status.status === "finalized" && !rever
 /** @param {Story} story */
 const hasEnded = ({ status }) => ["finalized", "refused"].includes(status.status);
 
-/** @param {string} tone @param {Child[]} title @param {Child[]} body */
-function frame(tone, title, body) {
-  byId("story").className = `card wide ${tone}`;
-  show(
-    "story",
-    html("h2", {}, ...title),
-    html("a", { href: "#", class: "close" }, "Close"),
-    ...body,
-  );
-}
-
-/** @param {string} query @param {string} text */
-function notice(query, text) {
-  const echo = query.length > LONGEST_ECHO ? `${query.slice(0, LONGEST_ECHO)}…` : query;
-  frame("", [html("code", {}, echo)], [html("p", { class: "body" }, text)]);
-  show("story-news", text);
-}
-
 /** @param {Story} story @param {string} id What was searched for. */
 function tell(story, id) {
   const isReverted = story.reverted && story.status.status === "finalized";
@@ -106,14 +99,7 @@ function tell(story, id) {
   const kinds = new Set((searched ? [searched] : story.legs).map((leg) => leg.kind));
   const subject =
     { withdrawal: "Withdrawal", deposit: "Deposit" }[[...kinds].join()] ?? "Transaction";
-  const rows = facts(story, searched).flatMap(([name, ...value]) => [
-    html("dt", {}, name),
-    html("dd", {}, ...value),
-  ]);
-  const body = [
-    html("ol", { class: "steps" }, ...steps(story)),
-    html("dl", { class: "facts" }, ...rows),
-  ];
+  const body = [html("ol", { class: "steps" }, ...steps(story)), factList(facts(story, searched))];
   frame(isReverted ? "refused" : status, [subject, html("span", { class: "badge" }, status)], body);
   show("story-news", `${subject} ${status}`);
 }
@@ -157,11 +143,6 @@ function steps(story) {
   ];
 }
 
-/** @typedef {[string, ...Child[]]} Fact */
-
-/** @param {string} text */
-const code = (text) => html("code", {}, text);
-
 /** @param {Story} story @param {Leg | undefined} searched @returns {Fact[]} */
 function facts(story, searched) {
   const { status, sender, nonce, to, value, legs } = story;
@@ -170,10 +151,10 @@ function facts(story, searched) {
   const all = outcome(story, Boolean(searched && failed && failed !== searched));
   all.push(
     ["Hash", code(status.hash)],
-    ["Signed by", code(sender), nonce ? ` with nonce ${count(nonce)}` : ""],
+    ["Signed by", link(sender), nonce ? ` with nonce ${count(nonce)}` : ""],
   );
   if (value && legs.length === 0) {
-    const payee = to ? code(to) : "a new contract";
+    const payee = to ? link(to) : "a new contract";
     all.push([isPaid(story) ? "Sent" : "Asked to send", `${coins(value)} coins to `, payee]);
   }
   for (const leg of legs.toSorted((a, b) => Number(b === searched) - Number(a === searched))) {
@@ -216,8 +197,7 @@ function legFacts(leg, story) {
     all.push([isPaid(story) ? "Paid" : "Asked for", `${coins(leg.amount)} coins to `, ...payee]);
   }
   if (leg.settledBy) {
-    const link = html("a", { href: `#${leg.settledBy}` }, code(leg.settledBy));
-    all.push(["Already paid", "Another transaction has settled this ID: ", link]);
+    all.push(["Already paid", "Another transaction has settled this ID: ", link(leg.settledBy)]);
   } else if (hasEnded(story) && !isPaid(story)) {
     const text =
       leg.settledBy === null

@@ -1,0 +1,123 @@
+//! Past state, traces and a wallet's history outlast a restart, a lost disk and a restore.
+
+use std::{fs, sync::Arc};
+
+use alloy_primitives::{Address, Bytes, U64, U256};
+use kestrel::client::Client;
+use kestrel_chain::{
+    Block, CallRequest, ExecutorKind, Rerun, StateView, Tracer, call, derive_with,
+    state_at_opening, testing::Wallet,
+};
+use kestrel_follower::{Replay, load_genesis};
+use kestrel_net::files;
+use kestrel_protocol::genesis::BulkWallets;
+use rand::prelude::*;
+use serde_json::{Value, from_value, json};
+
+use crate::{
+    following::ONE_OF_EACH,
+    harness::{Devnet, eventually, outcome},
+    restoring::restore,
+};
+
+const WALLETS: u64 = 4;
+
+/// Asks again while the node cannot tell.
+async fn ask(client: &Client, method: &str, params: Value) -> Value {
+    eventually(method, async || client.rpc(method, params.clone()).await.ok()).await
+}
+
+/// Has the wallets pay each other random amounts of coin and tokens. Returns the head after that.
+async fn play(client: &Client, rng: &mut StdRng) -> u64 {
+    for _round in 0..3 {
+        let mut hashes = Vec::new();
+        for key in (0..WALLETS).map(BulkWallets::dev_key) {
+            let to = Wallet::new(rng.random_range(0..WALLETS)).address;
+            let amount = U256::from(rng.random_range(1..1_000));
+            let transfer =
+                [&[0xa9, 0x05, 0x9c, 0xbb], &to.into_word()[..], &amount.to_be_bytes::<32>()];
+            let sending = match rng.random() {
+                true => client.send(key, to, amount, Bytes::new()),
+                false => client.send(key, BulkWallets::TOKEN, U256::ZERO, transfer.concat().into()),
+            };
+            hashes.push(sending.await.unwrap());
+        }
+        for hash in hashes {
+            assert_eq!(outcome(client, hash).await.status, "finalized");
+        }
+    }
+    from_value::<U64>(ask(client, "eth_blockNumber", json!([])).await).unwrap().to()
+}
+
+/// The chain up to block `last`, as the reference executor derives it from the log.
+async fn reference(net: &Devnet, last: u64) -> Vec<Arc<Block>> {
+    let folder = net.home().join(".kestrel");
+    let genesis = files::read_genesis(&folder.join("genesis.json")).unwrap();
+    let mut blocks = vec![Arc::new(load_genesis(&genesis, &folder).unwrap())];
+    let mut replay = Replay::new(&net.acting_as("rpc-1"), blocks[0].clone());
+    for number in 0..last as usize {
+        let (parent, next) = (blocks[number].clone(), replay.next().await.unwrap());
+        let block =
+            derive_with(ExecutorKind::Reference, parent, &next.steps, &next.block.proposal());
+        blocks.push(block.unwrap().into());
+    }
+    blocks
+}
+
+/// Waits until block `last` has left the node's memory, and checks all that went before.
+async fn check(net: &Devnet, last: u64) {
+    let (client, blocks) = (&net.client, reference(net, last).await);
+    eventually("the block leave memory", async || {
+        let proof =
+            client.rpc::<Value>("eth_getProof", json!([Address::ZERO, [], U64::from(last)])).await;
+        proof.err().filter(|error| error.to_string().contains("missing trie node"))
+    })
+    .await;
+    let options = json!({ "tracer": "prestateTracer", "tracerConfig": { "diffMode": true } });
+    for [parent, block] in blocks.array_windows().filter(|[_, block]| !block.txs.is_empty()) {
+        let (opening, number) = (state_at_opening(parent, block), U64::from(block.header.number));
+        let mut rerun = Rerun::new(&opening);
+        for (index, tx) in (0..).zip(&block.txs) {
+            let tracer = Tracer::new(&from_value(options.clone()).unwrap(), usize::MAX).unwrap();
+            let trace = rerun.trace((tx.hash, tx.sender, &tx.raw), (block.hash(), index), tracer);
+            let answer = ask(client, "debug_traceTransaction", json!([tx.hash, options])).await;
+            assert_eq!(answer, json!(trace.unwrap().0));
+            let balance = ask(client, "eth_getBalance", json!([tx.sender, number])).await;
+            assert_eq!(balance, json!(block.account(tx.sender).balance));
+            let data =
+                Bytes::from([&[0x70, 0xa0, 0x82, 0x31], &tx.sender.into_word()[..]].concat());
+            let tokens = json!([{ "to": BulkWallets::TOKEN, "data": data }, number]);
+            let request = CallRequest { to: Some(BulkWallets::TOKEN), data, ..Default::default() };
+            let expected = call(&block.params, &**block, &request).unwrap().output;
+            assert_eq!(ask(client, "eth_call", tokens).await, json!(expected));
+        }
+    }
+    let sender = Wallet::new(0).address;
+    let page = ask(client, "kestrel_getTransactionsBySender", json!([{ "sender": sender }])).await;
+    let listed = page["transactions"].as_array().unwrap().iter().map(|it| it["hash"].clone());
+    let sent = blocks.iter().flat_map(|block| &block.txs).filter(|tx| tx.sender == sender);
+    assert_eq!(Value::from_iter(listed), Value::from_iter(sent.map(|tx| json!(tx.hash))));
+}
+
+#[tokio::test]
+async fn the_past_is_the_reference_executors_after_a_restart_a_wipe_and_a_restore() {
+    let quick = ["--block-time", "30ms", "--proof-latency", "30ms"];
+    let mut net = Devnet::start(&[ONE_OF_EACH, &quick].concat()).await;
+    let rng = &mut StdRng::seed_from_u64(1);
+    play(&net.client, rng).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    for is_wiped in [false, true] {
+        let last = play(&net.client, rng).await;
+        net.kill("rpc-1").await;
+        if is_wiped {
+            fs::remove_dir_all(&net.node("rpc-1").data_dir).unwrap();
+        }
+        net.restart("rpc-1");
+        net.until_ready("rpc-1").await;
+        check(&net, last).await;
+    }
+    // The blocks since the backup are undone, and others take their numbers.
+    restore(&mut net).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+    check(&net, play(&net.client, rng).await).await;
+}
