@@ -3,10 +3,10 @@
 //!
 //! `cargo run --release -p kestrel-rpc --example time_methods -- http://127.0.0.1:8545`
 
-use std::time::{Duration, Instant};
+mod timing;
 
 use alloy_primitives::{B256, U64};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use jsonrpsee::{
     core::client::{ClientT, SubscriptionClientT},
     rpc_params,
@@ -15,50 +15,12 @@ use jsonrpsee::{
 use kestrel_chain::testing::Wallet;
 use kestrel_protocol::{gateway, genesis::BulkWallets};
 use serde_json::{Value, from_value, json};
-
-/// Each method runs this often, or for this long if that is less.
-const RUNS: usize = 101;
-const TIME: Duration = Duration::from_millis(700);
-const LEAST_RUNS: usize = 5;
+use timing::{Node, RUNS, print_headings, time};
 
 /// A method, what sets this row apart, and its parameters.
 type Row = (&'static str, &'static str, Value);
 
-struct Node {
-    url: String,
-    http: reqwest::Client,
-}
-
-/// `run` gives the size of its reply.
-async fn time(method: &str, note: &str, mut run: impl AsyncFnMut() -> Result<usize>) -> Result<()> {
-    let (began, mut times, mut bytes) = (Instant::now(), Vec::new(), 0);
-    while times.len() < RUNS && (times.len() < LEAST_RUNS || began.elapsed() < TIME) {
-        let sent = Instant::now();
-        bytes = run().await?;
-        times.push(sent.elapsed().as_secs_f64() * 1e3);
-    }
-    times.sort_by(f64::total_cmp);
-    let (median, worst) = (times[times.len() / 2], times[times.len() - 1]);
-    println!("{method:40} {note:22} {median:9.2} {worst:9.2} {bytes:11}");
-    Ok(())
-}
-
 impl Node {
-    /// The whole reply, unless it is an error.
-    async fn post(&self, method: &str, params: &Value) -> Result<Vec<u8>> {
-        let body = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
-        let reply = self.http.post(&self.url).json(&body).send().await?.bytes().await?;
-        let start = String::from_utf8_lossy(&reply[..reply.len().min(300)]);
-        if start.contains(r#""id":1,"error":"#) {
-            bail!("{method}: {start}");
-        }
-        Ok(reply.into())
-    }
-
-    async fn call(&self, method: &str, params: Value) -> Result<Value> {
-        Ok(serde_json::from_slice::<Value>(&self.post(method, &params).await?)?["result"].take())
-    }
-
     async fn time_each(&self, rows: impl IntoIterator<Item = Row>) -> Result<()> {
         for (method, note, params) in rows {
             time(method, note, async || Ok(self.post(method, &params).await?.len())).await?;
@@ -196,11 +158,11 @@ fn about_a_block(tx: &Value, sender: &str) -> [Row; 11] {
 #[tokio::main]
 async fn main() -> Result<()> {
     let url = std::env::args().nth(1).context("give an rpc node's URL")?;
-    let node = Node { url, http: reqwest::Client::builder().no_proxy().build()? };
+    let node = Node::at(url)?;
     let tx = node.sample().await?;
     let sender = tx["from"].as_str().context("the recent blocks have no transaction")?;
 
-    println!("{:63} {:>9} {:>9} {:>11}", "method", "median ms", "worst ms", "reply bytes");
+    print_headings();
     node.time_each(without_parameters()).await?;
     node.time_each(about_a_transaction(&tx)).await?;
     node.time_each(about_state(sender)).await?;
