@@ -68,11 +68,9 @@ pub async fn serve(net: &Net, replica: &Replica<Ledger>, params: &Params, key: S
             _ = beat.tick() => true,
             Ok(()) = applied.changed() => false,
             () = sleep_until(sources_due), if has_unsent_sources => false,
-            _ = pace.tick() => {
-                if rounds.has_changed().unwrap_or(false) {
-                    rounds.mark_unchanged();
-                    paced.send_replace(Round::default());
-                }
+            _ = pace.tick(), if rounds.has_changed().unwrap_or(false) => {
+                rounds.mark_unchanged();
+                paced.send_replace(Round::default());
                 continue;
             }
         };

@@ -81,7 +81,7 @@ impl Feed {
         loop {
             let (end, began) = (self.release(&self.relaxed).await, Instant::now());
             while began.elapsed() < self.relaxed_gap {
-                sleep(SHORTEST_RELAXED_GAP).await;
+                sleep(SHORTEST_RELAXED_GAP.min(self.relaxed_gap)).await;
                 if self.tail.end().0 >= end.0 + RELAXED_RECORDS {
                     break;
                 }

@@ -42,6 +42,7 @@ mod node;
 mod reader;
 mod recent;
 mod recovery;
+mod resting;
 mod retention;
 mod search;
 mod segments;

@@ -364,6 +364,7 @@ impl Log {
         Progress {
             end: self.end(),
             urgent_end: self.marks.urgent_end,
+            tx_bytes: self.marks.end.tx_bytes,
             next_cut_ms: self.next_cut_ms(),
             backlog_records: self.backlog.0,
             backlog_bytes: self.backlog.1,

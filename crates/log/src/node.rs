@@ -23,6 +23,7 @@ use crate::{
     Command, Config, Log, Request,
     feed::Feed,
     reader::{Reader, ViewTables},
+    resting::Rest,
     retention::{LogOwner, archive_tail, hold_epoch, migrate},
     search::search,
     tail::Tail,
@@ -48,6 +49,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let feed = Arc::new(Feed::new(tail.clone(), reader.clone(), replica.status(), generation, gap));
     serve_calls(&node.net, &replica, &tail, &reader);
     serve_followers(&node.net, &replica, &feed);
+    let rest = node.rests_when_idle.then(|| Rest::new(&node.net, &replica, tail.progress()));
     let (net, health) = (node.net.clone(), node.health.clone());
     let retain = async {
         if let Some((archive, window)) = archive.filter(|_| !node.is_drill()) {
@@ -61,7 +63,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let work = async {
         tokio::join!(
             feed.pace(),
-            tick(&replica, &tail),
+            tick(&replica, &tail, rest),
             report(&replica, &health, &feed, &tail),
             migrate(&replica),
             crate::recovery::keep_reporting(&net, &replica),
@@ -154,8 +156,8 @@ fn follow(
     Ok(batches.take_while(move |_| ready(caller.last_resort || feed.status().drawback().is_none())))
 }
 
-/// While this replica leads, sends a tick at each grid point.
-async fn tick(replica: &Replica<Log>, tail: &Tail) {
+/// While this replica leads, sends a tick at each grid point, unless it rests.
+async fn tick(replica: &Replica<Log>, tail: &Tail, mut rest: Option<Rest>) {
     let (mut status, progress) = (replica.status(), tail.progress());
     while status.wait_for(|status| status.leading).await.is_ok() {
         let due_ms = progress.borrow().next_cut_ms;
@@ -165,6 +167,8 @@ async fn tick(replica: &Replica<Log>, tail: &Tail) {
         } else if let Ok(Err(error)) = timeout(TICK_TIMEOUT, replica.propose(Command::TICK)).await {
             tracing::debug!(%error, "a tick was not applied");
             sleep(Duration::from_millis(5)).await;
+        } else if let Some(rest) = &mut rest {
+            rest.pass().await;
         }
     }
     std::future::pending().await

@@ -23,6 +23,8 @@ pub(crate) struct Progress {
     pub end: Position,
     /// Where the log ended after its last cut or control record.
     pub urgent_end: Position,
+    /// The bytes of all transactions so far.
+    pub tx_bytes: u64,
     pub next_cut_ms: u64,
     pub backlog_records: u64,
     pub backlog_bytes: u64,

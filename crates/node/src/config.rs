@@ -51,6 +51,12 @@ pub struct Config {
     /// office's nodes: see `journal/wallet-index.md`.
     #[serde(default, skip_serializing_if = "is_off")]
     pub wallet_index: Option<bool>,
+    /// For all log and rpc nodes alike: true cuts a block only every 2 s while no transaction is open.
+    /// It saves the CPU that empty blocks of a few milliseconds take. It is off by default because
+    /// ordinary blocks cost little, and programs may count on one in each interval. `devnet --quick`
+    /// turns it on: see `journal/a-quick-devnet.md`.
+    #[serde(default, skip_serializing_if = "is_off")]
+    pub rests_when_idle: Option<bool>,
     pub public: Option<PublicConfig>,
     /// With none, it keeps everything.
     pub archive: Option<kestrel_archive::Settings>,
@@ -108,6 +114,9 @@ impl Config {
         }
         if self.past_state.or(self.wallet_index).is_some() && self.role != Role::Rpc {
             return Err("past_state, wallet_index: only rpc nodes have these keys");
+        }
+        if self.rests_when_idle.is_some() && !matches!(self.role, Role::Log | Role::Rpc) {
+            return Err("rests_when_idle: only log and rpc nodes have this key");
         }
         match (self.role, &self.public) {
             (Role::Operator, _) => Err("role: no node has the role `operator`"),

@@ -49,6 +49,7 @@ pub mod parent_pipe;
 pub mod participants;
 pub mod ports;
 mod pulse;
+pub mod resting;
 pub mod stopping;
 pub mod survey;
 pub mod testing;

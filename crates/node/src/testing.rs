@@ -56,6 +56,7 @@ impl TestCluster {
                 reference: None,
                 past_state: None,
                 wallet_index: None,
+                rests_when_idle: None,
                 public: is_public.then(|| PublicConfig {
                     listen: next(),
                     tls: None,

@@ -150,7 +150,7 @@ impl Params {
 
     /// How often a feed sends to verifiers. They are many, and none is needed before a block has been proved.
     pub fn verifier_feed_ms(&self) -> u64 {
-        (self.proof_ms.0 / 50).clamp(50, 200)
+        (self.proof_ms.0 / 50).clamp(50, 200).min(self.block_interval_ms.div_ceil(4))
     }
 }
 

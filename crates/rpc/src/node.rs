@@ -19,7 +19,7 @@ use futures::{FutureExt, executor::block_on};
 use kestrel_chain::{Chain, Mode};
 use kestrel_follower::{Follower, Options};
 use kestrel_history::HistoryError;
-use kestrel_node::Node;
+use kestrel_node::{Node, resting};
 use kestrel_protocol::Role;
 use tokio::sync::oneshot;
 
@@ -96,6 +96,12 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
         }
         Ok(())
     };
+    let waking = async {
+        if node.rests_when_idle {
+            resting::keep_log_awake(&node.net, || !txs.open.is_empty()).await;
+        }
+        Ok(())
+    };
     tokio::try_join!(
         spawn_thread("arrivals", move |_| block_on(arrivals.run().map(Ok)))?,
         spawn_thread("driver", move |is_wanted| driver.run(is_wanted))?,
@@ -108,6 +114,7 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
         backfill::fill(&node, blocks),
         history::mend::mend(&node, blocks, &upkeep),
         recording,
+        waking,
         history::report(&upkeep, &blocks.past, &node.health),
         doubts::settle(txs, doubts).map(Ok),
         serving,

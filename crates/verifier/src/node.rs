@@ -31,6 +31,8 @@ use crate::{Report, Reporter, SealRecorder, Verifier, false_block};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_TURN: Duration = Duration::from_secs(1);
+/// With a proof too short for turns this long, a verifier executes whatever arrives at once.
+const SHORTEST_TURN: Duration = Duration::from_millis(25);
 
 pub(crate) struct Shared {
     pub verifier: RwLock<Verifier>,
@@ -154,6 +156,7 @@ async fn derive(
     let mut chain = Chain::with(head, ChainOptions { executor, keeps_receipts: false });
     inputs.watch_seals(&mut chain);
     let (mut turns, mut reporter, started) = (turns(&node), Reporter::default(), Instant::now());
+    let takes_turns = turn_period(&node.genesis.params) > SHORTEST_TURN;
     on_own_thread(async move {
         let (mut has_turn, mut is_ready, mut effort) = (false, false, Effort::new());
         let mut chase = Chase::default();
@@ -167,7 +170,7 @@ async fn derive(
                 tokio::spawn(record(node.net.clone(), call, recorder.clone(), started));
             }
             // A commit is applied at once, since the log waits behind it.
-            has_turn |= !chain.has_capacity() || !inputs.has_caught_up(&chain);
+            has_turn |= !takes_turns || !chain.has_capacity() || !inputs.has_caught_up(&chain);
             has_turn &= chain.is_busy();
             if !has_turn || !chain.has_work() {
                 tokio::select! {
@@ -272,6 +275,6 @@ fn turns(node: &Node) -> Interval {
 }
 
 fn turn_period(params: &Params) -> Duration {
-    let period_ms = params.block_interval_ms.min(params.proof_ms.0 / 4).max(1);
-    LONGEST_TURN.min(Duration::from_millis(period_ms))
+    let period_ms = params.block_interval_ms.min(params.proof_ms.0 / 4);
+    Duration::from_millis(period_ms).clamp(SHORTEST_TURN, LONGEST_TURN)
 }

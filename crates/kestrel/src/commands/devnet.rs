@@ -23,7 +23,9 @@ use crate::{
     wallet,
 };
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The pause between two looks at the nodes that are not ready.
+const POLL_PER_NODE: Duration = Duration::from_millis(5);
+const LONGEST_POLL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Start a whole cluster on this machine, one process per node
@@ -35,7 +37,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 #[command(after_help = "\
 Examples:
   kestrel devnet --demo                                     watch a leg settle and a bad leg be refused
-  kestrel devnet --block-time 200ms --proof-latency 300ms   quick finality, for a test suite
+  kestrel devnet --quick                                    the smallest and fastest, for a test suite
   kestrel devnet --dir /tmp/second --base-port 0            a second cluster beside the first")]
 pub struct Args {
     /// Where the chain, the nodes' logs and cluster.json go
@@ -149,7 +151,7 @@ async fn until_ready(client: &Client) {
     let mut waiting = client.cluster.nodes.clone();
     let mut reported = Instant::now();
     while !waiting.is_empty() {
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(LONGEST_POLL.min(POLL_PER_NODE * waiting.len() as u32)).await;
         let mut statuses = client.node_statuses(&waiting).await.into_iter();
         waiting.retain(|_| !statuses.next().flatten().is_some_and(|status| status.ready));
         if reported.elapsed() >= PROGRESS_INTERVAL && !waiting.is_empty() {

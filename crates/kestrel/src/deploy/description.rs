@@ -248,6 +248,7 @@ impl Description {
                     .map(|(listed, name)| listed.contains(name)),
                 past_state: host.past_state.filter(|_| role == Role::Rpc),
                 wallet_index: host.wallet_index.filter(|_| role == Role::Rpc),
+                rests_when_idle: None,
                 archive: self.archive.clone().filter(|_| role.uses_archive()),
                 name,
                 role,

@@ -80,6 +80,7 @@ pub struct Placement {
     pub reference: Option<bool>,
     pub past_state: Option<bool>,
     pub wallet_index: Option<bool>,
+    pub rests_when_idle: Option<bool>,
     pub archive: Option<kestrel_archive::Settings>,
 }
 
@@ -119,6 +120,7 @@ impl Placement {
             reference: self.reference,
             past_state: self.past_state,
             wallet_index: self.wallet_index,
+            rests_when_idle: self.rests_when_idle,
             public: self.public_port.map(|port| PublicConfig {
                 listen: listen(port),
                 tls,

@@ -129,6 +129,7 @@ fn keep_edits(mut fresh: Config, edited: &Config) -> Config {
         reference: fresh.reference.or(edited.reference),
         past_state: fresh.past_state.or(edited.past_state).filter(|is_on| *is_on),
         wallet_index: fresh.wallet_index.or(edited.wallet_index).filter(|is_on| *is_on),
+        rests_when_idle: fresh.rests_when_idle.or(edited.rests_when_idle),
         archive: fresh.archive.or_else(|| edited.archive.clone()),
         ..edited.clone()
     }

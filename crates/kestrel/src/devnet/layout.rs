@@ -98,6 +98,8 @@ fn nodes(settings: &Settings) -> anyhow::Result<Vec<Placement>> {
                 .then_some(participant <= settings.reference_participants.into()),
             past_state: (role == Role::Rpc).then_some(settings.past_state.unwrap_or(true)),
             wallet_index: (role == Role::Rpc).then_some(settings.wallet_index.unwrap_or(true)),
+            rests_when_idle: (settings.quick && matches!(role, Role::Log | Role::Rpc))
+                .then_some(true),
             archive: role.uses_archive().then(|| settings.archive()),
         }
     };

@@ -19,6 +19,12 @@ const ARCHIVE: &str = "archive";
 
 #[derive(clap::Args)]
 pub struct Flags {
+    /// The smallest and fastest cluster, for a dapp's test suite; other flags change its defaults
+    ///
+    /// It has one node of each role, blocks of 20ms and proofs that take no time. While no
+    /// transaction is open it makes a block only every 2s.
+    #[arg(long)]
+    quick: bool,
     /// The first rpc node's port; ledgers start 100 above it. 0 picks free ports [default: 8545]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
@@ -107,6 +113,8 @@ const GENESIS: &str = "Genesis (fixed once the folder has a chain)";
 pub struct Settings {
     version: u32,
     pub chain: ChainSpec,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub quick: bool,
     pub base_port: u16,
     pub ledgers: u16,
     pub logs: u16,
@@ -138,7 +146,8 @@ impl Settings {
     pub fn resolve(flags: &Flags, folder: &Folder, demo: bool) -> anyhow::Result<Self> {
         let (path, dir) = (folder.path.join(FILE), folder.path.display());
         if !folder.has_chain() {
-            let settings = Self::usual(if demo { 3 } else { 5 }).with(flags);
+            let usual = Self::usual(if demo { 3 } else { 5 });
+            let settings = if flags.quick { Self::quick() } else { usual }.with(flags);
             settings.chain.check()?;
             return settings.checked();
         }
@@ -152,6 +161,7 @@ impl Settings {
         if let Err(changed) = settings.chain.check_unchanged(&saved.chain) {
             anyhow::bail!("{dir}: {changed}; {advice}");
         }
+        ensure!(saved.quick || !flags.quick, "{dir} was made without --quick; {advice}");
         for (flag, was, asked) in [
             ("ledgers", saved.ledgers, settings.ledgers),
             ("logs", saved.logs, settings.logs),
@@ -219,10 +229,27 @@ impl Settings {
         }
     }
 
-    /// Enough to prove each block in flight twice, with two blocks' worth to spare.
+    /// Enough to prove each block in flight twice, with two blocks' worth to spare. A quick
+    /// devnet has none to spare.
     pub fn provers(&self) -> usize {
         let in_flight = self.chain.proof_latency.1.0.div_ceil(self.chain.block_time.0) as usize;
-        self.provers.map_or(2 * (in_flight + 2), usize::from)
+        let enough = if self.quick { in_flight + 1 } else { 2 * (in_flight + 2) };
+        self.provers.map_or(enough, usize::from)
+    }
+
+    fn quick() -> Self {
+        let (usual, instant) = (Self::usual(1), MillisRange(Millis(0), Millis(0)));
+        Self {
+            chain: ChainSpec { block_time: Millis(20), proof_latency: instant, ..usual.chain },
+            quick: true,
+            builders: 1,
+            verifiers: 1,
+            rpcs: 1,
+            provers_per_block: 1,
+            confirmers: 1,
+            reference_participants: 0,
+            ..usual
+        }
     }
 
     fn usual(replicas: u16) -> Self {
@@ -234,6 +261,7 @@ impl Settings {
                 single_officer: true,
                 ..ChainSpec::default()
             },
+            quick: false,
             base_port: 8545,
             ledgers: replicas,
             logs: replicas,
@@ -268,6 +296,7 @@ impl Settings {
                 decimals: flags.decimals.or(self.chain.decimals),
                 ..self.chain
             },
+            quick: self.quick,
             base_port: flags.base_port.unwrap_or(self.base_port),
             ledgers: flags.ledgers.unwrap_or(self.ledgers),
             logs: flags.logs.unwrap_or(self.logs),

@@ -151,7 +151,12 @@ impl Devnet {
         Self::start_on(async |_| (), flags).await
     }
 
-    /// The same, once `prepare` has put what it likes in the home folder.
+    /// Starts a cluster with no flags but these.
+    pub async fn start_only_with(flags: &[&str]) -> Self {
+        Self::launch(TempDir::new().unwrap(), flags, permit().await).await
+    }
+
+    /// The same as [`Self::start`], once `prepare` has put what it likes in the home folder.
     pub async fn start_on(prepare: impl AsyncFnOnce(&Path), flags: &[&str]) -> Self {
         let (_permit, home) = (permit().await, TempDir::new().unwrap());
         prepare(home.path()).await;
