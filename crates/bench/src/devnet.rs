@@ -52,6 +52,7 @@ impl Devnet {
             .arg(format!("--banks={}", (population.banks + flood.banks()).max(USUAL_BANKS)))
             .arg(format!("--block-time={}ms", system.block_interval.as_millis()))
             .arg(format!("--proof-latency={fastest}ms..{slowest}ms"))
+            .args((workload.sites.count > 1).then(|| format!("--sites={}", workload.sites.count)))
             .stdin(Stdio::piped())
             .stdout(output.try_clone()?)
             .stderr(output.try_clone()?)

@@ -157,7 +157,10 @@ fn start_devnet(
     mut flags: Vec<OsString>,
     interrupted: &AtomicBool,
 ) -> anyhow::Result<Devnet> {
-    if options.random_faults.is_some() || faults::needs_injector(&options.workload.faults) {
+    if options.random_faults.is_some()
+        || faults::needs_injector(&options.workload.faults)
+        || options.workload.sites.are_apart()
+    {
         flags.push("--faults".into());
     }
     anstream::eprintln!("Starting a cluster in {}", dir.display());
@@ -193,6 +196,7 @@ async fn prepare_faults(
     let setup = faults::Setup {
         cluster_file: cluster_file.to_owned(),
         faults: workload.faults.clone(),
+        sites: workload.sites,
         random: options.random_faults.map(|seed| RandomFaults { seed, duration, confirmers }),
         maintenance: workload.maintenance.clone(),
         upgrade_to: options.upgrade_to.clone(),

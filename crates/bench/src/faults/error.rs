@@ -20,6 +20,8 @@ pub enum FaultError {
          `kestrel devnet --faults`: {0} has no fault injector"
     )]
     NoInjector(String),
+    #[error("`sites.count` is {wanted}, and the cluster has {found}; see `kestrel devnet --sites`")]
+    OtherSites { wanted: u32, found: usize },
     #[error("the fault at {at_s} s needs {wanted} {kind} under no other fault, and found {found}")]
     TooFew { at_s: f64, kind: String, wanted: usize, found: usize },
     #[error("the fault at {at_s} s found no {role} leader under no other fault")]

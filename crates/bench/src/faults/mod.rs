@@ -16,6 +16,7 @@ mod pick;
 mod process;
 mod random;
 mod runner;
+mod sites;
 mod strike;
 
 pub use error::FaultError;

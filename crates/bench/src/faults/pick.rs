@@ -7,7 +7,7 @@ use kestrel_protocol::Role;
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use super::FaultError;
-use crate::workload::{Action, Fault, Pick};
+use crate::workload::{Action, Fault, Pick, Unit};
 
 /// When a fault's processes are chosen.
 pub fn pick_time(fault: &Fault) -> Duration {
@@ -42,49 +42,64 @@ pub struct Roster {
     rng: StdRng,
 }
 
+/// What a fault can tell a process by.
+#[derive(Clone)]
+pub struct Place {
+    pub role: Role,
+    pub participant: Option<String>,
+    pub site: String,
+}
+
 struct Member {
-    role: Role,
-    participant: Option<String>,
+    place: Place,
     claimed_until: Duration,
 }
 
 impl Roster {
-    /// Takes each process's role, and its participant if it is a verifier.
-    pub fn new(processes: impl Iterator<Item = (Role, Option<String>)>, seed: u64) -> Self {
-        let member =
-            |(role, participant)| Member { role, participant, claimed_until: Duration::ZERO };
-        Self { members: processes.map(member).collect(), rng: StdRng::seed_from_u64(seed) }
+    pub fn new(places: &[Place], seed: u64) -> Self {
+        let member = |place: &Place| Member { place: place.clone(), claimed_until: Duration::ZERO };
+        Self { members: places.iter().map(member).collect(), rng: StdRng::seed_from_u64(seed) }
     }
 
-    /// The processes of the fault's role that no other fault has. A clock leap can come on top of any.
+    /// The processes of the fault's role that no other fault has.
     pub fn free(&self, fault: &Fault) -> Vec<usize> {
-        let free = |&index: &usize| {
-            fault.action == Action::ClockLeap
-                || self.members[index].claimed_until <= pick_time(fault)
-        };
-        self.of_role(fault.role).filter(free).collect()
+        let of_role =
+            (0..self.members.len()).filter(|&it| self.members[it].place.role == fault.role);
+        of_role.filter(|&index| self.is_free(index, fault)).collect()
+    }
+
+    /// A clock leap can come on top of any other fault.
+    fn is_free(&self, index: usize, fault: &Fault) -> bool {
+        fault.action == Action::ClockLeap || self.members[index].claimed_until <= pick_time(fault)
     }
 
     /// Chooses and claims the fault's processes. `leader` is given if the fault [`needs_leader`].
     pub fn pick(&mut self, fault: &Fault, leader: Option<usize>) -> Result<Vec<usize>, FaultError> {
         let (at_s, role) = (fault.at.as_secs_f64(), fault.role);
-        let mut picked = match fault.pick {
-            Pick::Leader => vec![leader.ok_or(FaultError::NoLeader { at_s, role })?],
-            Pick::All => self.of_role(role).collect(),
-            Pick::Any | Pick::Count(_) => self.free(fault),
-        };
-        if fault.action == Action::Compete {
-            picked.retain(|&index| Some(index) != leader);
+        let mut picked = self.units(fault);
+        match fault.pick {
+            Pick::Leader => {
+                let leader = leader.ok_or(FaultError::NoLeader { at_s, role })?;
+                picked.retain(|unit| unit.contains(&leader));
+            }
+            Pick::All => {}
+            Pick::Any | Pick::Count(_) => {
+                picked.retain(|unit| unit.iter().all(|&index| self.is_free(index, fault)));
+            }
         }
-        let mut picked = self.in_units(fault, &picked);
+        if fault.action == Action::Compete {
+            picked.retain(|unit| leader.is_none_or(|leader| !unit.contains(&leader)));
+        }
         let wanted = match fault.pick {
             Pick::Leader | Pick::Any => 1,
             Pick::Count(count) => count as usize,
             Pick::All => picked.len().max(1),
         };
         if picked.len() < wanted {
-            let kind =
-                if fault.hits_participants { "participant".into() } else { role.to_string() };
+            let kind = match fault.unit {
+                Unit::Process => role.to_string(),
+                unit => unit.to_string(),
+            };
             return Err(FaultError::TooFew { at_s, kind, wanted, found: picked.len() });
         }
         picked.shuffle(&mut self.rng);
@@ -97,21 +112,19 @@ impl Roster {
         Ok(picked)
     }
 
-    /// What the fault counts: single processes, or participants whose verifiers are all `candidates`.
-    fn in_units(&self, fault: &Fault, candidates: &[usize]) -> Vec<Vec<usize>> {
-        if !fault.hits_participants {
-            return candidates.iter().map(|&index| vec![index]).collect();
+    /// The processes of each thing that the fault could pick.
+    fn units(&self, fault: &Fault) -> Vec<Vec<usize>> {
+        let mut units = BTreeMap::<_, Vec<_>>::new();
+        for (index, Member { place, .. }) in self.members.iter().enumerate() {
+            let key = match fault.unit {
+                Unit::Site => (0, Some(&place.site)),
+                _ if place.role != fault.role => continue,
+                Unit::Participant => (0, place.participant.as_ref()),
+                Unit::Process => (index, None),
+            };
+            units.entry(key).or_default().push(index);
         }
-        let mut participants = BTreeMap::<_, Vec<_>>::new();
-        for index in self.of_role(fault.role) {
-            participants.entry(&self.members[index].participant).or_default().push(index);
-        }
-        let is_free = |verifiers: &Vec<usize>| verifiers.iter().all(|it| candidates.contains(it));
-        participants.into_values().filter(is_free).collect()
-    }
-
-    fn of_role(&self, role: Role) -> impl Iterator<Item = usize> {
-        (0..self.members.len()).filter(move |&index| self.members[index].role == role)
+        units.into_values().collect()
     }
 }
 
@@ -129,9 +142,20 @@ mod tests {
         }
     }
 
+    /// A log at site `a`, and builders at `a`, `b` and `b`.
     fn roster() -> Roster {
-        let roles = [Role::Log, Role::Builder, Role::Builder, Role::Builder];
-        Roster::new(roles.into_iter().map(|role| (role, None)), 1)
+        let roles = [Role::Log, Role::Builder, Role::Builder, Role::Builder].into_iter();
+        let place = |(role, site): (_, char)| Place { role, participant: None, site: site.into() };
+        Roster::new(&Vec::from_iter(roles.zip("aabb".chars()).map(place)), 1)
+    }
+
+    #[test]
+    fn a_site_is_picked_with_its_nodes_of_every_role() {
+        let site = |pick| Fault { unit: Unit::Site, pick, ..Fault::new(Action::Kill, Role::Log) };
+        let mut roster = roster();
+        assert_eq!(roster.pick(&site(Pick::Leader), Some(0)).unwrap(), [0, 1]);
+        assert_eq!(roster.pick(&site(Pick::Any), None).unwrap(), [2, 3]);
+        assert!(matches!(roster.pick(&site(Pick::Any), None), Err(FaultError::TooFew { .. })));
     }
 
     #[test]
@@ -156,11 +180,15 @@ mod tests {
 
     #[test]
     fn a_participant_is_picked_with_all_its_verifiers_or_not_at_all() {
-        let verifiers = "abcabc".chars().map(|name| (Role::Verifier, Some(name.into())));
+        let verifiers = Vec::from_iter("abcabc".chars().map(|name| Place {
+            role: Role::Verifier,
+            participant: Some(name.into()),
+            site: "a".into(),
+        }));
         let (mut roster, one) =
-            (Roster::new(verifiers, 1), Fault::new(Action::Kill, Role::Verifier));
+            (Roster::new(&verifiers, 1), Fault::new(Action::Kill, Role::Verifier));
         let whole =
-            |count| Fault { hits_participants: true, pick: Pick::Count(count), ..one.clone() };
+            |count| Fault { unit: Unit::Participant, pick: Pick::Count(count), ..one.clone() };
         let taken = roster.pick(&one, None).unwrap()[0];
         assert!(matches!(roster.pick(&whole(3), None), Err(FaultError::TooFew { found: 2, .. })));
         let others = Vec::from_iter((0..6).filter(|index| index % 3 != taken % 3));

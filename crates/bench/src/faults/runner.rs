@@ -14,7 +14,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use kestrel_net::SetupError;
+use kestrel_net::{SetupError, Topology};
 use kestrel_node::{cluster::Cluster, parent_pipe::ParentPipe};
 use kestrel_protocol::Role;
 use tokio::{
@@ -26,11 +26,12 @@ use tokio::{
 use super::{
     Event, FaultError, RandomFaults, needs_injector,
     operator::Operator,
-    pick::{self, Roster, needs_leader, pick_time},
+    pick::{self, Place, Roster, needs_leader, pick_time},
     process::{Launcher, Process},
+    sites,
     strike::Strike,
 };
-use crate::workload::{Fault, Maintenance, Pick};
+use crate::workload::{Fault, Maintenance, Pick, Sites};
 
 /// How long a fault waits for an election to produce the leader that it is to hit.
 const ELECTION_LIMIT: Duration = Duration::from_secs(5);
@@ -38,6 +39,7 @@ const ELECTION_LIMIT: Duration = Duration::from_secs(5);
 pub struct Setup {
     pub cluster_file: PathBuf,
     pub faults: Vec<Fault>,
+    pub sites: Sites,
     /// Played besides `faults`. It needs the fault injector.
     pub random: Option<RandomFaults>,
     pub maintenance: Vec<Maintenance>,
@@ -51,6 +53,8 @@ pub struct Setup {
 
 pub struct Runner {
     processes: Vec<Arc<Process>>,
+    /// One for each process.
+    places: Vec<Place>,
     /// In the order in which they pick.
     faults: Vec<Fault>,
     seed: u64,
@@ -61,18 +65,21 @@ pub struct Runner {
 impl Runner {
     /// Finds the cluster's processes, and checks that it has enough for every fault.
     pub async fn new(setup: Setup) -> Result<Self, FaultError> {
-        let wanted =
-            !setup.faults.is_empty() || setup.random.is_some() || !setup.maintenance.is_empty();
-        let processes = if wanted { find_processes(&setup).await? } else { Vec::new() };
+        let wanted = !setup.faults.is_empty()
+            || setup.random.is_some()
+            || !setup.maintenance.is_empty()
+            || setup.sites.count > 1;
+        let (processes, places) =
+            if wanted { find_processes(&setup).await? } else { Default::default() };
         let roles: Vec<_> = processes.iter().map(|process| process.node.role).collect();
         let mut faults = setup.faults;
         faults.extend(setup.random.iter().flat_map(|random| random.schedule(&roles)));
         // Among faults that strike together, `any` must not take the leader from the one that names it.
         faults.sort_by_key(|fault| (pick_time(fault), fault.pick != Pick::Leader));
-        if needs_injector(&faults) {
+        if needs_injector(&faults) || setup.sites.are_apart() {
             try_join_all(processes.iter().map(|process| process.require_injector())).await?;
         }
-        let mut rehearsal = roster(&processes, setup.seed);
+        let mut rehearsal = Roster::new(&places, setup.seed);
         for fault in &faults {
             rehearsal.pick(fault, rehearsal.free(fault).first().copied())?;
         }
@@ -85,7 +92,8 @@ impl Runner {
             new_exe: setup.upgrade_to,
         };
         operator.check().await?;
-        Ok(Self { processes, faults, seed: setup.seed, operator, is_maintaining })
+        sites::spread(&processes, &places, setup.sites).await?;
+        Ok(Self { processes, places, faults, seed: setup.seed, operator, is_maintaining })
     }
 
     /// Whether the maintenance has yet to end or fail.
@@ -131,7 +139,7 @@ impl Runner {
         strikes: mpsc::UnboundedSender<Strike>,
         events: mpsc::UnboundedSender<Event>,
     ) -> Result<(), FaultError> {
-        let mut roster = roster(&self.processes, self.seed);
+        let mut roster = Roster::new(&self.places, self.seed);
         let mut numbers = 0..;
         for together in self.faults.chunk_by(|a, b| pick_time(a) == pick_time(b)) {
             sleep_until(start + pick_time(&together[0])).await;
@@ -170,16 +178,19 @@ impl Runner {
     }
 }
 
-fn roster(processes: &[Arc<Process>], seed: u64) -> Roster {
-    Roster::new(processes.iter().map(|it| (it.node.role, it.node.participant.clone())), seed)
-}
-
-async fn find_processes(setup: &Setup) -> Result<Vec<Arc<Process>>, FaultError> {
+async fn find_processes(setup: &Setup) -> Result<(Vec<Arc<Process>>, Vec<Place>), FaultError> {
     let cluster = Cluster::read(&setup.cluster_file)?;
+    let topology = Topology::read(&cluster.topology)?;
+    let places = Vec::from_iter(cluster.nodes.iter().map(|node| Place {
+        role: node.role,
+        participant: node.participant.clone(),
+        site: topology.node(&node.name).map(|listed| listed.site.clone()).unwrap_or_default(),
+    }));
     let parent_pipe = setup.owned.then(ParentPipe::new).transpose();
     let parent_pipe = parent_pipe.map_err(SetupError::io(&setup.kestrel_exe))?;
     let launcher = Arc::new(Launcher { kestrel_exe: setup.kestrel_exe.clone(), parent_pipe });
     let http = reqwest::Client::builder().no_proxy().build().expect("a plain HTTP client");
     let find = |node| Process::find(node, launcher.clone(), http.clone());
-    stream::iter(cluster.nodes).map(find).buffered(32).map_ok(Arc::new).try_collect().await
+    let found = stream::iter(cluster.nodes).map(find).buffered(32).map_ok(Arc::new);
+    Ok((found.try_collect().await?, places))
 }

@@ -11,8 +11,6 @@ const ROLES: Name<Role> =
     Name(&[Role::Ledger, Role::Log, Role::Builder, Role::Prover, Role::Verifier, Role::Rpc]);
 /// In place of a role: the same fault once for each, as on a machine that runs them all.
 pub(super) const EVERY_ROLE: &str = "every";
-/// In place of a role: `pick` counts participants, and the fault hits all their verifiers.
-const PARTICIPANT: &str = "participant";
 
 /// The keys that only some actions take.
 const OWN_KEYS: [(&str, &[Action]); 9] = [
@@ -54,6 +52,17 @@ pub enum Action {
     Stop,
 }
 
+/// What a fault's `pick` counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum Unit {
+    Process,
+    /// With all its verifiers.
+    Participant,
+    /// With all its nodes. The fault's role says whose leader `"leader"` means.
+    Site,
+}
+
 /// Which processes of the role a fault hits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pick {
@@ -71,8 +80,7 @@ pub struct Fault {
     pub action: Action,
     pub role: Role,
     pub pick: Pick,
-    /// Whether it picks participants, each with all its verifiers, and not single processes.
-    pub hits_participants: bool,
+    pub unit: Unit,
     /// How long until it is undone, if ever.
     pub lasts: Option<Duration>,
     /// How long before `at` its processes are picked, which is at most `at`. That is also when
@@ -125,21 +133,21 @@ impl Kind for Roles {
     }
 }
 
-struct RolesOrParticipant;
+struct RolesOrUnit;
 
-impl Kind for RolesOrParticipant {
-    /// With whether it names whole participants.
-    type Value = (Vec<Role>, bool);
+impl Kind for RolesOrUnit {
+    type Value = (Vec<Role>, Unit);
 
     fn read(&self, value: &Value) -> Option<Self::Value> {
         match value.as_str() {
-            Some(PARTICIPANT) => Some((vec![Role::Verifier], true)),
-            _ => Roles.read(value).map(|roles| (roles, false)),
+            Some("participant") => Some((vec![Role::Verifier], Unit::Participant)),
+            Some("site") => Some((vec![Role::Log], Unit::Site)),
+            _ => Roles.read(value).map(|roles| (roles, Unit::Process)),
         }
     }
 
     fn expected(&self) -> String {
-        format!("{}, or \"{PARTICIPANT}\"", Roles.expected())
+        format!(r#"{}, or "participant" or "site""#, Roles.expected())
     }
 }
 
@@ -171,7 +179,7 @@ impl Fault {
             action,
             role,
             pick: Pick::Any,
-            hits_participants: false,
+            unit: Unit::Process,
             lasts: Some(Duration::from_secs(10)),
             picked_before: if action == Action::RestartOld { disk_age } else { Duration::ZERO },
             drop_share: 1.0,
@@ -197,8 +205,7 @@ impl Fault {
             action,
             if action == Action::SlowProofs { Role::Prover } else { Role::Builder },
         );
-        let (roles, hits_participants) =
-            keys.get("role", RolesOrParticipant, (vec![usual.role], false))?;
+        let (roles, unit) = keys.get("role", RolesOrUnit, (vec![usual.role], usual.unit))?;
         let mbit_s =
             keys.get("mbit_s", Number(0.001..=100_000.0), usual.kbit_s.get() as f64 / 1e3)?;
         let lasts = keys.get("for_s", ANY_TIME, usual.lasts.unwrap_or_default())?;
@@ -207,7 +214,7 @@ impl Fault {
         let fault = Self {
             at: keys.get("at_s", ANY_TIME, usual.at)?,
             pick: keys.get("pick", Selector, usual.pick)?,
-            hits_participants,
+            unit,
             lasts: Some(lasts).filter(|lasts| !lasts.is_zero()),
             picked_before: keys.get("disk_age_s", ANY_TIME, usual.picked_before)?,
             drop_share: keys.get("drop_share", SHARE, usual.drop_share)?,
@@ -243,7 +250,7 @@ impl Fault {
             Action::Compete if self.pick == Pick::Leader => {
                 Some(("pick", r#"cannot be "leader" for "compete""#))
             }
-            _ if self.hits_participants && self.pick == Pick::Leader => {
+            _ if self.unit == Unit::Participant && self.pick == Pick::Leader => {
                 Some(("pick", r#"cannot be "leader" for "participant""#))
             }
             _ => None,

@@ -9,8 +9,8 @@ mod stock;
 #[cfg(test)]
 mod tests;
 
-pub use fault::{Action, Fault, Pick};
+pub use fault::{Action, Fault, Pick, Unit};
 pub use load::{BadLeg, BurstKind, CallKind, EditKind, Load, SHUFFLE_SPREAD, Weights};
 pub use maintenance::{Maintenance, Task, Turns};
-pub use plan::{HeavyFlood, Phase, Population, System, Workload, WorkloadError};
+pub use plan::{HeavyFlood, Phase, Population, Sites, System, Workload, WorkloadError};
 pub use stock::{StockClientKind, StockWallets};

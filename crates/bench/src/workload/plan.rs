@@ -36,6 +36,7 @@ pub struct Workload {
     /// The longest wait for open outcomes after the last phase.
     pub drain: Duration,
     pub system: System,
+    pub sites: Sites,
     pub population: Population,
     pub stock: StockWallets,
     /// At least one.
@@ -77,6 +78,29 @@ pub struct System {
     pub block_interval: Duration,
     pub proof: RangeInclusive<Duration>,
     pub confirmers: u32,
+}
+
+/// Where the nodes are.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Sites {
+    pub count: u32,
+    pub round_trip_ms: u32,
+}
+
+impl Sites {
+    pub fn are_apart(self) -> bool {
+        self.round_trip_ms > 0
+    }
+
+    fn read(mut keys: Section) -> Parsed<Self> {
+        let count = keys.get("count", Integer(1..=9), 1)?;
+        let sites =
+            Self { count, round_trip_ms: keys.get("round_trip_ms", Integer(0..=10_000), 0)? };
+        if count == 1 && sites.are_apart() {
+            return Err(keys.error("round_trip_ms", "needs a count of 2 or more"));
+        }
+        keys.finish(sites)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -172,6 +196,7 @@ impl Workload {
             seed: keys.get("seed", Seed, 1)?,
             drain: keys.get("drain_s", ANY_TIME, Duration::from_secs(60))?,
             system: System::read(keys.table("system")?)?,
+            sites: Sites::read(keys.table("sites")?)?,
             stock: StockWallets::read(keys.table("stock")?)?,
             phases: phases.collect::<Parsed<_>>()?,
             faults: keys

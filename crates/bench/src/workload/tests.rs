@@ -89,6 +89,7 @@ fn each_mistake_names_its_key() {
         ("[[fault]]\nrole = 'participant'\npick = 'leader'", "fault[1].pick"),
         ("[[fault]]\naction = 'slow_proofs'\nrole = 'rpc'", "fault[1].role"),
         ("[[fault]]\naction = 'slow_proofs'\nfactor = 0.5", "fault[1].factor"),
+        ("[sites]\nround_trip_ms = 80", "sites.round_trip_ms"),
         ("[[fault]]\npick = 0", "fault[1].pick"),
         ("[[fault]]\naction = 'restart_old'\nat_s = 19", "fault[1].disk_age_s"),
         ("[[fault]]\naction = 'drop_replies'", "fault[1].role"),

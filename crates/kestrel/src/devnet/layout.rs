@@ -44,7 +44,6 @@ fn is_public(role: Role) -> bool {
     matches!(role, Role::Ledger | Role::Rpc)
 }
 
-/// The notional `host-N` has the Nth node of each role.
 fn nodes(settings: &Settings) -> anyhow::Result<Vec<Placement>> {
     let verifiers = usize::from(settings.confirmers) * usize::from(settings.verifiers);
     let counts = [
@@ -82,12 +81,7 @@ fn nodes(settings: &Settings) -> anyhow::Result<Vec<Placement>> {
             name: format!("{role}-{}", index + 1),
             role,
             participant: (role == Role::Verifier).then(|| format!("participant-{participant:02}")),
-            at: Site {
-                host: format!("host-{}", index + 1),
-                site: "main".into(),
-                address: Ipv4Addr::LOCALHOST.to_string(),
-                listen: Ipv4Addr::LOCALHOST.into(),
-            },
+            at: host(settings, role, index),
             port: 0,
             ops_port: 0,
             public_port: None,
@@ -107,6 +101,24 @@ fn nodes(settings: &Settings) -> anyhow::Result<Vec<Placement>> {
         .into_iter()
         .flat_map(|(role, count)| (0..count).map(move |index| place(role, index)))
         .collect())
+}
+
+/// The notional `host-N` has the Nth node of each role, and hosts take turns through the sites.
+fn host(settings: &Settings, role: Role, index: usize) -> Site {
+    let (sites, participants) =
+        (usize::from(settings.sites.unwrap_or(1)), usize::from(settings.confirmers));
+    // Each round of verifiers starts one site further on, so a participant's are at different sites.
+    let round = (participants - 1).next_multiple_of(sites) + 1;
+    let number = match role {
+        Role::Verifier => index / participants * round + index % participants,
+        _ => index,
+    };
+    Site {
+        host: format!("host-{}", number + 1),
+        site: if sites > 1 { format!("site-{}", number % sites + 1) } else { "main".into() },
+        address: Ipv4Addr::LOCALHOST.to_string(),
+        listen: Ipv4Addr::LOCALHOST.into(),
+    }
 }
 
 /// rpc nodes from the base port, ledgers from 100 above it, and the rest from 200 above it.

@@ -56,6 +56,9 @@ pub struct Flags {
     /// Every participant starts with a mandate for any K of the others; it needs four [default: none]
     #[arg(long, value_name = "K", help_heading = "Nodes")]
     deputies: Option<u16>,
+    /// Sites that the nodes are dealt out to. Only a fault puts a distance between them [default: 1]
+    #[arg(long, value_name = "N", help_heading = "Nodes", value_parser = value_parser!(u16).range(1..=9))]
+    sites: Option<u16>,
 
     /// Where older history goes: file:///PATH or s3://BUCKET/PATH [default: DIR/archive]
     #[arg(long, value_name = "URL", help_heading = "History")]
@@ -128,6 +131,8 @@ pub struct Settings {
     pub reference_participants: u16,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deputies: Option<u16>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sites: Option<u16>,
     archive: Option<Location>,
     #[serde(default)]
     retain: Retention,
@@ -273,6 +278,7 @@ impl Settings {
             confirmers: 3,
             reference_participants: usual_reference_participants(),
             deputies: None,
+            sites: None,
             archive: None,
             retain: Retention::default(),
             second_archive: None,
@@ -309,6 +315,7 @@ impl Settings {
             reference_participants: flags
                 .reference_participants
                 .unwrap_or(self.reference_participants),
+            sites: flags.sites.or(self.sites),
             deputies: flags.deputies.or(self.deputies).filter(|any| *any > 0),
             archive: flags.archive.clone().map(Location::absolute).or(self.archive),
             retain: flags.retain.unwrap_or(self.retain),

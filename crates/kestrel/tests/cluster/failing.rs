@@ -42,18 +42,38 @@ fn folder_with(faults: &str) -> TempDir {
     dir
 }
 
-/// Plays `faults`, which must hit this many processes and break nothing.
-async fn survives(faults: String, processes: usize) {
-    let (_permit, dir) = (permit().await, folder_with(&faults));
+/// Plays `faults`, which must break nothing. Returns the report, and the names of the processes hit.
+async fn play(faults: &str, more_keys: &str) -> (Value, Vec<Value>) {
+    let (_permit, dir) = (permit().await, folder_with(faults));
+    let file = dir.path().join("workload.toml");
+    fs::write(&file, format!("{}\n{more_keys}", fs::read_to_string(&file).unwrap())).unwrap();
     kestrel(dir.path(), &BENCH.split_whitespace().collect::<Vec<_>>()).await.succeeded();
     let report = fs::read(dir.path().join("report.json")).unwrap();
     let report: Value = serde_json::from_slice(&report).unwrap();
     let undone =
         report["faults"].as_array().unwrap().iter().filter(|event| event["undone"] == true);
-    let hit: usize = undone.map(|event| event["nodes"].as_array().unwrap().len()).sum();
-    assert_eq!(hit, processes);
+    let hit = undone.flat_map(|event| event["nodes"].as_array().unwrap().clone()).collect();
     assert!(report["legsSettled"].as_u64().unwrap() > 0, "{report:#}");
     assert_eq!(report["open"], 0);
+    (report, hit)
+}
+
+/// Plays `faults`, which must hit this many processes and break nothing.
+async fn survives(faults: String, processes: usize) {
+    assert_eq!(play(&faults, "").await.1.len(), processes);
+}
+
+#[tokio::test]
+async fn one_of_three_distant_sites_is_cut_off_while_proofs_are_slow() {
+    let faults =
+        fault("cut_off", "site", "leader", "") + &fault("slow_proofs", "prover", "all", "");
+    let (report, hit) = play(&faults, "sites = { count = 3, round_trip_ms = 40 }").await;
+    for role in ["ledger-", "log-", "builder-"] {
+        let of_role = hit.iter().filter(|name| name.as_str().unwrap().starts_with(role));
+        assert_eq!(of_role.count(), 1, "{hit:?}");
+    }
+    // Half a round trip to the rpc node, and a whole one between the log's replicas.
+    assert!(report["accept"]["p50S"].as_f64().unwrap() >= 0.06, "{report:#}");
 }
 
 #[tokio::test]
