@@ -66,7 +66,7 @@ def add_rule(tree: Tree, version: int) -> None:
     tree.add_last(forks, "enum Fork", "Marker")
     tree.insert_after(forks, r"fn first_version.*?match self \{", f"Self::Marker => {version},")
     rule = """
-        if self.env.has(Fork::Marker) && !self.start_env.has(Fork::Marker) {
+        if self.env.has(crate::Fork::Marker) && !self.start_env.has(crate::Fork::Marker) {
             let marked = kestrel_protocol::AccountChange { nonce: 1, ..Default::default() };
             let accounts = vec![([0x55; 20].into(), Some(marked))];
             self.executor.install(kestrel_protocol::Changes { accounts, code: Vec::new() });
@@ -77,18 +77,19 @@ def add_rule(tree: Tree, version: int) -> None:
 
 def add_command_and_row(tree: Tree, version: int) -> None:
     """Once the version is active, the log's leader counts in a new row, which each replica shows."""
-    tree.add_last("crates/log/src/command.rs", "enum Request", "Count(Extensible<u64>)")
+    variant = "Count(kestrel_protocol::encoding::Extensible<u64>)"
+    tree.add_last("crates/log/src/command.rs", "enum Request", variant)
     apply = """
-        Request::Count(more) => {
-            let count: u64 = tables.get(STATE, b"count").map_or(0, |row| decode(&row));
-            tables.put(STATE, b"count", encode(&(count + *more)));
+        crate::Request::Count(more) => {
+            let count: u64 = tables.get(STATE, b"count").map_or(0, |row| kestrel_raft::decode(&row));
+            tables.put(STATE, b"count", kestrel_raft::encode(&(count + *more)));
         }"""
     tree.insert_after("crates/log/src/machine.rs", r"fn serve\(.*?match request \{", apply)
     count = f"""
         let row = replica.read(|_, tables| tables.get(crate::machine::STATE, b"count"));
         health.set("count", row.map(|row| kestrel_raft::decode::<u64>(&row)));
         if replica.read(|log, _| log.activated()) >= Some({version}) {{
-            replica.propose(Command::V2(Request::Count(1.into()))).await.ok();
+            replica.propose(crate::Command::V2(crate::Request::Count(1.into()))).await.ok();
         }}"""
     tree.insert_after("crates/log/src/node.rs", r"async fn report\(.*?loop \{", count)
 
