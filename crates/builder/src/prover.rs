@@ -177,10 +177,11 @@ impl Prover {
         self.is_draining = true;
     }
 
-    /// Whether another prover, asked at `asked_ms`, will prove all of this one's blocks as soon. One
-    /// that drains does not count, or two could each leave a job to the other.
-    pub fn is_covered_by(&self, asked_ms: u64, other: &Work) -> bool {
-        let own = self.work(asked_ms);
+    /// Whether another prover will prove all of this one's blocks as soon. `now_ms` is when its answer
+    /// came, so a slow answer makes it seem later, and never earlier. One that drains does not count,
+    /// or two could each leave a job to the other.
+    pub fn is_covered_by(&self, now_ms: u64, other: &Work) -> bool {
+        let own = self.work(now_ms);
         !other.is_draining
             && other.worked_ms + LATER_COPY_MS >= own.worked_ms
             && own.blocks.iter().all(|block| other.blocks.contains(block))
@@ -221,6 +222,7 @@ mod tests {
         let covers = |other: &Prover| own.is_covered_by(5_000, &other.work(5_000));
         let mut other = working(1_050, &[1, 2]);
         assert!(covers(&other));
+        assert!(!own.is_covered_by(5_500, &other.work(5_000)));
         other.drain();
         assert!(!covers(&other));
         assert!(!covers(&working(3_000, &[1, 2])) && !covers(&working(1_000, &[2])));

@@ -97,12 +97,8 @@ impl<P: ProofSystem> Workshop<P> {
 
     /// Returns once it has no job, or one that another prover will finish as soon.
     async fn drain(self: Arc<Self>) {
-        let asked_ms = {
-            let (prover, _) = &mut *self.state.lock();
-            prover.drain();
-            self.now_ms()
-        };
-        let is_covered = |other: &_| self.state.lock().0.is_covered_by(asked_ms, other);
+        self.state.lock().0.drain();
+        let is_covered = |other: &_| self.state.lock().0.is_covered_by(self.now_ms(), other);
         let finished = async {
             while self.state.lock().0.job().is_some() {
                 sleep(DRAIN_POLL).await;
