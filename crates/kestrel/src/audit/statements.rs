@@ -52,7 +52,9 @@ impl Statement {
         if let Some(id) = update.id {
             let was_payable = match update.state.as_deref() {
                 Some("live" | "open" | "closing") => !self.payable.insert(id),
-                _ => self.payable.remove(&id),
+                Some(_) => self.payable.remove(&id),
+                // News of a return names its deposit, which may be this bank's own.
+                None => false,
             };
             if update.leg.is_some() && !was_payable {
                 report.find(Check::Allocations, format!("{row} draws on {id}, which was not live"));
@@ -114,4 +116,30 @@ fn has_terms(update: &Update, leg: &Leg) -> bool {
     };
     (update.id, update.recipient.as_deref(), update.amount)
         == (Some(source), recipient, U256::from(leg.amount))
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::B256;
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    #[test]
+    fn a_bank_that_hears_of_its_own_return_can_still_pay_the_deposit() {
+        let (id, legs) = (B256::with_last_byte(1), CommittedLegs::default());
+        let mut statement = Statement::new("elm", U256::ZERO);
+        let mut read = |seq: &str, kind: &str, state: Value| {
+            let update = json!({
+                "seq": seq, "kind": kind, "id": id, "state": state,
+                "amount": "0x0", "free": "0x0", "allocated": "0x0",
+            });
+            let update = serde_json::from_value(update).unwrap();
+            statement.read(&update, &mut Settlements::new(&legs), &mut Report::default());
+            statement.payable.contains(&id)
+        };
+        assert!(read("0x1", "deposit_created", "open".into()));
+        assert!(read("0x2", "returned", Value::Null));
+        assert!(!read("0x3", "deposit_cancelled", "cancelled".into()));
+    }
 }
