@@ -8,6 +8,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 from functools import partial
@@ -18,9 +19,10 @@ from blackbox.faults import forging, scenarios
 from blackbox.faults.devnet import Devnet
 from blackbox.faults.nemesis import Nemesis
 from blackbox.faults.stage import Stage
+from blackbox.load.business import Business
 from blackbox.load.crowd import CROWD, FIRST
 from blackbox.load.session import BANKS, Session
-from blackbox.recorder import Recorder, StallError
+from blackbox.recorder import PATIENCE_S, Recorder, StallError, now
 
 ROOT = Path(__file__).resolve().parents[3]
 # How far a group's time may be from this machine's: on a devnet of our own, and elsewhere.
@@ -53,6 +55,19 @@ def session_for(args: argparse.Namespace, recorder: Recorder) -> Session:
     return session
 
 
+async def appoint_approver(devnet: Devnet) -> str:
+    """Returns its token. From now on the devnet needs both officers, as a deployment does."""
+    folder, file = str(devnet.folder), devnet.folder / "approver.token"
+    line = [str(devnet.binary), "operator", "--cluster", folder, "--command-id", "appointment"]
+    line += ["appoint", "approver", "--secrets", folder, "--new-token-file", str(file)]
+    deadline = now() + PATIENCE_S
+    while (run := await asyncio.to_thread(subprocess.run, line, capture_output=True)).returncode:
+        if now() > deadline:
+            raise StallError(f"no approver was appointed: {run.stderr!r}")
+        await asyncio.sleep(0.5)
+    return file.read_text().strip()
+
+
 async def play(args: argparse.Namespace, devnet: Devnet, recorder: Recorder) -> None:
     nemesis = Nemesis(devnet, args.seed, partial(recorder.write, "note"))
     rng = random.Random(args.seed)
@@ -60,6 +75,8 @@ async def play(args: argparse.Namespace, devnet: Devnet, recorder: Recorder) -> 
     stage = Stage(devnet, nemesis, recorder, session, rng, args.seconds, args.hold)
     session.world.bulky_share = args.bulky
     session.rotate_tokens_of(recorder.cluster["banks"][BANKS]["name"])
+    recorder.tokens["approver"] = await appoint_approver(devnet)
+    session.more_clients += Business(session.world, session.banks).clients()
 
     async def faults() -> None:
         for name in args.scenarios:

@@ -47,13 +47,15 @@ def commands_apply_once(record: Record) -> Findings:
         "createAllocation": "created",
         "topUpAllocation": "topped_up",
         "createDeposit": "deposit_created",
+        "returnWithdrawal": "deposit_created",
     }
     asked: Counter[tuple[str, str, str]] = Counter()
     revoked = set()
     for call in record.applied:
         method = call["method"].removeprefix("harrowgate_")
         if method in kinds:
-            asked[kinds[method], call["result"]["id"], call["params"][0]["amount"]] += 1
+            amount = call["params"][0].get("amount", call["result"]["amount"])
+            asked[kinds[method], call["result"]["id"], amount] += 1
         elif method == "revokeAllocation":
             revoked.add(call["result"]["id"])
     updates = [update for story in record.stories.values() for update in story]
@@ -104,7 +106,9 @@ def allocations_are_linearizable(record: Record) -> Findings:
     """Every reply about an allocation or deposit fits its statement, in real-time order."""
     reads: dict[str, list[tuple[Json, Hashable]]] = defaultdict(list)
     gets = record.answered("harrowgate_getAllocation") + record.answered("harrowgate_getDeposit")
-    for call in gets + [call for call in record.applied if call["party"] != "operator"]:
+    for call in gets + [
+        call for call in record.applied if call["result"].get("id") in record.terms
+    ]:
         seen = call["result"]
         reads[seen["id"]].append((call, (seen["state"], "owner" in seen and seen["amount"])))
     for id_, seen in reads.items():
@@ -170,7 +174,7 @@ def banks_see_only_their_own(record: Record) -> Findings:
         party, method, result = call["party"], call["method"], call.get("result")
         if (
             not method.startswith("harrowgate_")
-            or party in ("operator", "builder")
+            or party in ("operator", "approver", "builder")
             or "token" in call
         ):
             continue

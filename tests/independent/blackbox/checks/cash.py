@@ -10,7 +10,8 @@ from blackbox.recorder import Json
 SUPPLY = 2**126
 # Where base fees wait for a withdrawal. It is no account.
 UNPAID = "unpaid fees"
-SET_ASIDE = ("created", "topped_up", "deposit_created")
+SET_ASIDE = ("created", "topped_up", "deposit_created", "refilled")
+CASH_SIGNS = {"paid_in": 1, "transfer_received": 1, "paid_out": -1, "transfer_sent": -1}
 FINAL_STATES = ("revoked", "expired", "spent", "claimed", "cancelled")
 
 
@@ -117,7 +118,9 @@ def wallets_reconcile(record: Record) -> Findings:
 
 
 def backing_matches_the_coin(record: Record) -> Findings:
-    """P8: at every block the backing account is the coin in circulation, and the total is fixed."""
+    """P8: at every block the backing account is the coin in circulation, and only a pay-in or
+    a pay-out changes the total.
+    """
     opening, books = record.opening, record.harrowgate
     backing = {opening["head"]: num(opening["backing"])}
     balance = backing[opening["head"]]
@@ -127,21 +130,29 @@ def backing_matches_the_coin(record: Record) -> Findings:
         if backing.get(num(call["result"]["blockNumber"])) != num(call["result"]["balance"]):
             yield f"a wrong backing: {call}"
     total = backing[opening["head"]] + cash_of(opening["allBanks"])
-    backings = set(backing.values())
+    paid_in, in_banks = 0, {total - backing[opening["head"]]}
+    for event in books["events"]:
+        paid_in += CASH_SIGNS.get(event["kind"], 0) * num(event["amount"])
+        if event["kind"] == "committed" and num(event["blockNumber"]) in backing:
+            in_banks.add(total + paid_in - backing[num(event["blockNumber"])])
+        elif event["kind"] in CASH_SIGNS and num(event["backing"]) in backing.values():
+            in_banks.add(total + paid_in - num(event["backing"]))
     for call in record.answered("harrowgate_listBanks"):
-        if total - cash_of(call["result"]["banks"]) not in backings:
+        if cash_of(call["result"]["banks"]) not in in_banks:
             yield f"the banks' cash adds up with no block's backing: {call}"
     circulating = SUPPLY - record.kestrel["accounts"][opening["gateway"]][0]
     if not balance == num(books["backing"]) == circulating:
         yield f"backing {num(books['backing'])}, circulating {circulating}, computed {balance}"
     before, after = (num(s["backing"]) + cash_of(s["banks"].values()) for s in (opening, books))
-    if before != after:
-        yield f"Harrowgate's cash went from {before} to {after}"
+    if before + paid_in != after:
+        yield f"Harrowgate's cash went from {before} to {after}, with {paid_in} paid in"
 
 
 def movement(bank: str, update: Json) -> tuple[int, int]:
     """What an update does to a bank's free and allocated cash."""
     amount, kind = num(update["amount"]), update["kind"]
+    if kind in CASH_SIGNS:
+        return CASH_SIGNS[kind] * amount, 0
     paid = amount if kind == "settled" and update["recipient"] == bank else 0
     if update.get("owner") != bank:
         return paid, 0

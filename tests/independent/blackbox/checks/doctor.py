@@ -12,6 +12,7 @@ from blackbox.checks import (
     banks,
     batches,
     blocks,
+    business_lies,
     cash,
     chain,
     drafts,
@@ -443,6 +444,7 @@ def report(path: Path) -> bool:
     sources += [lies_about_cash, lies_about_banks, lies_about_the_operator]
     sources += [lies_about_batches, lies_about_drafts, lies_about_pending, lies_about_state]
     sources += [lies_about_holds, lies_about_time_and_sends, lies_about_readers, lies_about_results]
+    sources += [business_lies.lies]
     lies: list[Lie] = []
     for source in sources:
         with IfPresent():

@@ -6,7 +6,7 @@ from blackbox.recorder import is_definite, reason_of
 
 def a_rotated_token_stops_at_once(record: Record) -> Findings:
     """On every replica, a token works from its rotation until the next, and never again."""
-    rotations = record.calls["harrowgate_rotateToken"]
+    rotations = [call for call in record.calls["harrowgate_approve"] if "rotation" in call]
     done = HighWater((c["t"], c["rotation"]) for c in rotations if "result" in c)
     begun = HighWater((c["t0"], c["rotation"]) for c in rotations)
     for call in filter(is_definite, record.calls["harrowgate_getParty"]):

@@ -181,7 +181,8 @@ class Record:
     @cached_property
     def terms(self) -> dict[str, Json]:
         """Each allocation and deposit, as it was created."""
-        return {c["result"]["id"]: c["result"] for c in self.applied if "create" in c["method"]}
+        made = (c for c in self.applied if "create" in c["method"] or "return" in c["method"])
+        return {call["result"]["id"]: call["result"] for call in made}
 
     @cached_property
     def ready(self) -> dict[str, float]:
@@ -199,7 +200,7 @@ class Record:
         stories = defaultdict(list)
         for bank, statement in self.harrowgate["updates"].items():
             for update in statement:
-                if update.get("owner") == bank:
+                if update.get("owner") == bank and "state" in update:
                     stories[update["id"]].append(update)
         return stories
 

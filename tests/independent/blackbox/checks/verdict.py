@@ -8,6 +8,7 @@ from blackbox.checks import (
     banks,
     batches,
     blocks,
+    business,
     cash,
     chain,
     drafts,
@@ -109,6 +110,7 @@ CHECKS: list[Check] = [
     banks.a_banks_wait_is_bounded,
     operator.a_rotated_token_stops_at_once,
     operator.commands_report_the_truth,
+    *business.CHECKS,
 ]
 
 

@@ -61,7 +61,8 @@ class Banks:
         terms = {"recipient": recipient, "amount": hex(amount), "drawer": drawer}
         if world.chance(0.3):
             terms["expiresAt"] = hex(int(1000 * (now() + world.random.uniform(0.3, 8))))
-        allocation = await self.command(owner, "createAllocation", **terms)
+        refill = {"refill": True} if world.chance(0.1) else {}
+        allocation = await self.command(owner, "createAllocation", **terms, **refill)
         self.remember(allocation)
         if allocation and world.chance(0.9):
             self.remember(await self.command(recipient, "acceptAllocation", id=allocation["id"]))
@@ -107,6 +108,8 @@ class Banks:
             "wallet": world.random.choice(self.wallets),
             "amount": hex(world.random.randint(1, UNIT)),
         }
+        if world.chance(0.5):
+            terms["reference"] = "Gehalt für März"
         if deposit := await self.command(bank, "createDeposit", **terms):
             world.deposits.append(deposit)
             if world.chance(0.3):

@@ -1,4 +1,4 @@
-"""An operator that keeps rotating one bank's token, and callers that try the old and the new."""
+"""Two officers that keep rotating one bank's token, and callers that try the old and the new."""
 
 import secrets
 
@@ -19,8 +19,11 @@ class Tokens:
         recorder.tokens[f"token-{self.rotations}"] = token
         params = {"party": self.bank, "tokenHash": "0x" + keccak(text=token).hex()}
         params["commandId"] = f"{self.world.run}-rotation-{self.rotations}"
+        request = await recorder.ask("harrowgate_rotateToken", params, party="operator")
+        await self.try_token(self.rotations - 1)
+        approval = {"id": request["id"], "commandId": params["commandId"]}
         await recorder.settle(
-            "harrowgate_rotateToken", params, party="operator", rotation=self.rotations
+            "harrowgate_approve", approval, party="approver", rotation=self.rotations
         )
         await self.try_token(self.rotations - 1)
 
