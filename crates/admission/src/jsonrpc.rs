@@ -9,6 +9,7 @@ mod http;
 mod methods;
 mod pages;
 mod patience;
+mod shared;
 mod socket;
 mod wire;
 
@@ -24,6 +25,7 @@ pub use self::{
     dispatch::when_answered,
     methods::{Answer, Json, Methods, Params, Push, SubscriptionNames, push},
     patience::{Patience, is_patient},
+    shared::Encoded,
     socket::{PIECE_BYTES, Sink},
 };
 use crate::{

@@ -30,7 +30,7 @@ use futures::{FutureExt, future::join_all};
 use jsonrpsee::types::Params as RawParams;
 use kestrel_admission::{
     Budget, Permit,
-    jsonrpc::{self, Answer, Json, Params},
+    jsonrpc::{self, Answer, Encoded, Json, Params},
 };
 use kestrel_net::{Group, Net};
 use kestrel_node::Node;
@@ -38,7 +38,7 @@ use kestrel_protocol::Role;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use self::{filters::Filters, memo::HeadMemo};
+use self::{filters::Filters, memo::Memo};
 pub use self::{freshness::mark_staleness, params::Args, simulate::Flaw};
 use crate::{
     backend::{Answers, Backend, ReadMethod},
@@ -105,8 +105,8 @@ struct Api {
     /// The memory of subscriptions and filters.
     subscriptions: Budget,
     old_statuses: Budget,
-    head_block: HeadMemo,
-    head_outcomes: HeadMemo,
+    block_replies: blocks::Replies,
+    head_outcomes: Memo<Json>,
 }
 
 impl Api {
@@ -125,8 +125,8 @@ impl Api {
             filters: Filters::new(node),
             subscriptions: jsonrpc::subscription_budget(settings),
             old_statuses: Budget::new(subscriptions::OLD_STATUSES),
-            head_block: HeadMemo::default(),
-            head_outcomes: HeadMemo::default(),
+            block_replies: Default::default(),
+            head_outcomes: Memo::default(),
             statuses: statuses.into(),
             forecaster: Forecaster::spawn(pending.clone(), sync.progress.clone()),
             barrier,
@@ -221,9 +221,17 @@ impl Methods {
         Reply: Serialize + 'static,
         Replying: Future<Output = Result<Reply>> + Send + 'static,
     {
+        self.add_encoded(name, move |api, params| method(api, params).map(answer));
+    }
+
+    fn add_encoded<Replying: Future<Output = Answer<Encoded>> + Send + 'static>(
+        &mut self,
+        name: &'static str,
+        method: impl Fn(Arc<Api>, Params) -> Replying + Send + Sync + 'static,
+    ) {
         let api = self.api.clone();
         let answer_all = move |calls: Vec<RawParams>| {
-            let ask = |params: RawParams| method(api.clone(), params.into_owned()).map(answer);
+            let ask = |params: RawParams| method(api.clone(), params.into_owned());
             join_all(calls.into_iter().map(ask)).boxed()
         };
         self.table.insert(name, ReadMethod { answer: Box::new(answer_all), is_brief: false });
@@ -257,8 +265,8 @@ impl Methods {
     }
 }
 
-pub fn answer(reply: Result<impl Serialize>) -> Answer {
-    Ok(json(&reply?)?)
+pub fn answer(reply: Result<impl Serialize>) -> Answer<Encoded> {
+    Ok(json(&reply?)?.into())
 }
 
 /// Answers calls that have one parameter in hex. `method` gets all those that are well formed.

@@ -11,7 +11,7 @@ use std::{
 
 use futures::future::BoxFuture;
 use jsonrpsee::types::Params;
-use kestrel_admission::jsonrpc::Answer;
+use kestrel_admission::jsonrpc::{Answer, Encoded};
 use kestrel_protocol::{Position, TxHash};
 
 use crate::{
@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// One answer for each call, in their order.
-pub type Answers = BoxFuture<'static, Vec<Answer>>;
+pub type Answers = BoxFuture<'static, Vec<Answer<Encoded>>>;
 type Answerer = Box<dyn Fn(Vec<Params>) -> Answers + Send + Sync>;
 
 pub struct ReadMethod {

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kestrel_admission::{
     Budget,
-    jsonrpc::{Answer, Params, Patience, is_patient},
+    jsonrpc::{Answer, Encoded, Params, Patience, is_patient},
     leave_turn,
 };
 use kestrel_node::drain::Drain;
@@ -70,7 +70,7 @@ impl Holds {
         }
     }
 
-    pub async fn receipt(&self, call: Params) -> Answer {
+    pub async fn receipt(&self, call: Params) -> Answer<Encoded> {
         if is_patient()
             && let Ok(hash) = Args::only_hex(&call, "transactionHash")
         {

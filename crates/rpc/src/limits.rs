@@ -17,6 +17,10 @@ pub const PARAM_VALUES: usize = 32_768;
 /// A receipt with more bytes of logs than this is rendered on a worker.
 pub const BRIEF_RECEIPT_BYTES: usize = 16 << 10;
 
+/// The newest full blocks are encoded once for all who ask, unless their replies may be this large.
+pub const SHARED_BLOCKS: usize = 16;
+pub const SHARED_BLOCK_BYTES: usize = 8 << 20;
+
 /// Running calls, other than sends.
 pub const CALLS: Shape = Shape {
     name: "calls",

@@ -5,6 +5,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     future::poll_fn,
     pin::pin,
+    sync::Arc,
     task::Poll,
 };
 
@@ -15,13 +16,16 @@ use parking_lot::Mutex;
 use serde_json::value::RawValue;
 
 use super::{
-    Answer, Server,
+    Encoded, Server,
     methods::{Kind, Method},
     patience,
+    shared::SharedJson,
     socket::{Accepted, Socket},
     wire::{self, Call, Request, Text},
 };
 use crate::{Caller, Permit, connections::Unfinished, turns};
+
+type Answer = super::Answer<Encoded>;
 
 /// A reply this small is never withheld, so a write always gets its own answer.
 const SMALL_REPLY_BYTES: usize = 1_024;
@@ -36,9 +40,12 @@ pub fn when_answered(effect: impl FnOnce() + Send + 'static) {
     WHEN_ANSWERED.with(|effects| effects.borrow_mut().push(Box::new(effect)));
 }
 
+#[derive(Default)]
 pub struct Reply {
     /// `None` if the request held only notifications.
     pub text: Option<Vec<Bytes>>,
+    /// See [`Text::shared`].
+    pub shared: Vec<(usize, Arc<SharedJson>)>,
     pub subscriptions: Vec<Accepted>,
 }
 
@@ -82,7 +89,7 @@ impl Server {
                 Err(error) => return self.reply(wire::refusal(error), Made::default()),
             };
         if calls.is_empty() {
-            return Reply { text: None, subscriptions: Vec::new() };
+            return Reply::default();
         }
         let batch = is_batch.then(|| Caller::current().connection.begin_batch());
         let made = Mutex::new(Made { batch, ..Made::default() });
@@ -106,10 +113,15 @@ impl Server {
         reply
     }
 
-    fn reply(&self, text: Text, mut made: Made) -> Reply {
+    fn reply(&self, mut text: Text, mut made: Made) -> Reply {
         let uncounted = text.bytes().saturating_sub(made.counted_bytes);
         made.permits.extend(self.replies.take_from_hoarders(uncounted, true));
-        Reply { text: Some(text.into_pieces(made.permits)), subscriptions: made.subscriptions }
+        let shared = std::mem::take(&mut text.shared);
+        Reply {
+            text: Some(text.into_pieces(made.permits)),
+            shared,
+            subscriptions: made.subscriptions,
+        }
     }
 }
 
@@ -193,12 +205,12 @@ impl Running<'_> {
                 opened.and_then(|push| socket.accept(*names, push)).map(|accepted| {
                     let id = accepted.id();
                     self.made.lock().subscriptions.push(accepted);
-                    id
+                    id.into()
                 })
             }
             (Kind::Unsubscribe, Some(socket)) => {
                 let was_open = params.one::<String>().is_ok_and(|id| socket.unsubscribe(&id));
-                Ok(if was_open { RawValue::TRUE } else { RawValue::FALSE }.to_owned())
+                Ok(if was_open { RawValue::TRUE } else { RawValue::FALSE }.to_owned().into())
             }
             _ => {
                 let code = ErrorCode::InternalError.code();

@@ -11,8 +11,8 @@ use axum::{
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use http::{
-    HeaderMap, Method, StatusCode,
-    header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE},
+    HeaderMap, HeaderValue, Method, StatusCode,
+    header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE},
 };
 use jsonrpsee::types::{ErrorObjectOwned, error::reject_too_big_request};
 use soketto::handshake::http::is_upgrade_request;
@@ -20,6 +20,8 @@ use soketto::handshake::http::is_upgrade_request;
 use super::{
     ALLOWANCE_BYTES, Server,
     body::{Body, Unread},
+    dispatch::Reply,
+    shared::{accepts_gzip, gzip},
     socket, wire,
 };
 use crate::Caller;
@@ -44,7 +46,8 @@ pub async fn serve(
         return (StatusCode::UNSUPPORTED_MEDIA_TYPE, advice).into_response();
     }
     let refusal = server.identify(&mut caller, token).await;
-    caller.scope(server.post(request.into_body(), refusal)).await
+    let may_zip = accepts_gzip(request.headers());
+    caller.scope(server.post(request.into_body(), refusal, may_zip)).await
 }
 
 impl Server {
@@ -52,14 +55,20 @@ impl Server {
         &self,
         incoming: axum::body::Body,
         refusal: Option<ErrorObjectOwned>,
+        may_zip: bool,
     ) -> Response {
         let limit = self.service.limits.request_bytes;
         let announced = incoming.size_hint().lower() as usize;
         let most = self.most_bytes(refusal.is_some());
         let (status, text) = match (self.read(incoming, most).await, refusal) {
             (Ok(body), refusal) => {
-                let text = self.answer(&body.bytes, refusal, None).await.text;
-                (StatusCode::OK, text.unwrap_or_else(|| vec![Bytes::from_static(b"null")]))
+                let Reply { text, shared, .. } = self.answer(&body.bytes, refusal, None).await;
+                let text = text.unwrap_or_else(|| vec![Bytes::from_static(b"null")]);
+                if may_zip && !shared.is_empty() {
+                    let zipped = json(Box::pin(gzip(text, &shared)).await);
+                    return ([(CONTENT_ENCODING, "gzip")], zipped).into_response();
+                }
+                (StatusCode::OK, text)
             }
             (Err(Unread::TooLarge), Some(refusal)) if announced <= limit => {
                 let status = match refusal.code() {
@@ -82,9 +91,7 @@ impl Server {
                 return (status, format!("{why}\n")).into_response();
             }
         };
-        let length = [(CONTENT_LENGTH, text.iter().map(Bytes::len).sum::<usize>())];
-        let body = axum::body::Body::from_stream(stream::iter(text).map(Ok::<_, Infallible>));
-        (status, [(CONTENT_TYPE, "application/json; charset=utf-8")], length, body).into_response()
+        (status, json(text)).into_response()
     }
 
     /// Without a valid token, only enough is read to give each call its error.
@@ -108,6 +115,17 @@ impl Server {
             body.bytes.extend_from_slice(&chunk);
         }
     }
+}
+
+fn json(text: Vec<Bytes>) -> Response {
+    let length = [(CONTENT_LENGTH, text.iter().map(Bytes::len).sum::<usize>())];
+    // A body of one piece says when it ends, which spares HTTP/2 a frame.
+    let body = match <[Bytes; 1]>::try_from(text) {
+        Ok([whole]) => axum::body::Body::from(whole),
+        Err(text) => axum::body::Body::from_stream(stream::iter(text).map(Ok::<_, Infallible>)),
+    };
+    let kind = HeaderValue::from_static("application/json; charset=utf-8");
+    ([(CONTENT_TYPE, kind)], length, body).into_response()
 }
 
 /// The code for a bad token. After any other refusal, the same token may work later.

@@ -2,24 +2,25 @@
 
 use std::collections::HashMap;
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use jsonrpsee::types::ErrorObjectOwned;
 use serde_json::value::RawValue;
 
 use super::wire::{Call, LIMIT_EXCEEDED};
-use super::{Patience, Sink};
+use super::{Encoded, Patience, Sink};
 use crate::Budget;
 
 pub type Json = Box<RawValue>;
-pub type Answer = Result<Json, ErrorObjectOwned>;
+pub type Answer<T = Json> = Result<T, ErrorObjectOwned>;
 pub type Params = jsonrpsee::types::Params<'static>;
 /// A subscription that has been accepted. It runs once its client has been told its ID, and an
 /// error ends it with that reason.
 pub type Push = Box<dyn FnOnce(Sink) -> BoxFuture<'static, Result<(), String>> + Send>;
 
 type Handler<T> = Box<dyn Fn(Params) -> BoxFuture<'static, T> + Send + Sync>;
-type GroupHandler =
-    Box<dyn Fn(&[jsonrpsee::types::Params]) -> BoxFuture<'static, Vec<Answer>> + Send + Sync>;
+type GroupHandler = Box<
+    dyn Fn(&[jsonrpsee::types::Params]) -> BoxFuture<'static, Vec<Answer<Encoded>>> + Send + Sync,
+>;
 type Amends = Box<dyn Fn(&Params) -> Option<ErrorObjectOwned> + Send + Sync>;
 
 #[derive(Clone, Copy)]
@@ -56,7 +57,7 @@ pub(super) struct Method {
 }
 
 pub(super) enum Kind {
-    Single(Handler<Answer>),
+    Single(Handler<Answer<Encoded>>),
     Grouped(GroupHandler),
     Subscribe(SubscriptionNames, Handler<Result<Push, ErrorObjectOwned>>),
     Unsubscribe,
@@ -71,21 +72,28 @@ impl Methods {
         self.budgets.push(budget);
     }
 
-    pub fn add<F: Future<Output = Answer> + Send + 'static>(
+    pub fn add<R: Into<Encoded> + 'static, F: Future<Output = Answer<R>> + Send + 'static>(
         &mut self,
         name: &'static str,
         method: impl Fn(Params) -> F + Send + Sync + 'static,
     ) {
-        self.insert(name, Kind::Single(Box::new(move |params| method(params).boxed())));
+        self.insert(
+            name,
+            Kind::Single(Box::new(move |params| method(params).map_ok(R::into).boxed())),
+        );
     }
 
     /// Adds a method that gets all its calls in a request at once, and answers them in order.
-    pub fn add_grouped<F: Future<Output = Vec<Answer>> + Send + 'static>(
+    pub fn add_grouped<
+        R: Into<Encoded> + 'static,
+        F: Future<Output = Vec<Answer<R>>> + Send + 'static,
+    >(
         &mut self,
         name: &'static str,
         method: impl Fn(&[jsonrpsee::types::Params]) -> F + Send + Sync + 'static,
     ) {
-        self.insert(name, Kind::Grouped(Box::new(move |params| method(params).boxed())));
+        let encoded = |all: Vec<Answer<R>>| all.into_iter().map(|it| it.map(R::into)).collect();
+        self.insert(name, Kind::Grouped(Box::new(move |calls| method(calls).map(encoded).boxed())));
     }
 
     pub fn add_subscription<F>(
@@ -123,7 +131,7 @@ impl Methods {
         self.by_name.get_mut(name).expect("it was added").omits_busy_data = true;
     }
 
-    pub(super) fn reword(&self, call: &Call, answer: Answer) -> Answer {
+    pub(super) fn reword(&self, call: &Call, answer: Answer<Encoded>) -> Answer<Encoded> {
         let omits = |name: &str| self.by_name.get(name).is_some_and(|it| it.omits_busy_data);
         answer.map_err(|error| match error.code() {
             LIMIT_EXCEEDED if call.method.as_deref().is_some_and(omits) => {

@@ -1,6 +1,6 @@
 //! The text of requests and replies.
 
-use std::{borrow::Cow, fmt, marker::PhantomData};
+use std::{borrow::Cow, fmt, marker::PhantomData, sync::Arc};
 
 use bytes::Bytes;
 use jsonrpsee::types::{ErrorCode, ErrorObject, ErrorObjectOwned, Params, TwoPointZero};
@@ -10,7 +10,7 @@ use serde::{
 };
 use serde_json::{json, value::RawValue};
 
-use super::Answer;
+use super::{Answer, Encoded, shared::SharedJson};
 use crate::Permit;
 
 /// EIP-1474's code for "limit exceeded".
@@ -179,6 +179,8 @@ impl<'a, T: Deserialize<'a>> Visitor<'a> for FirstItems<T> {
 pub struct Text {
     pieces: Vec<Bytes>,
     last: Vec<u8>,
+    /// The pieces that are shared results, by their indices.
+    pub shared: Vec<(usize, Arc<SharedJson>)>,
 }
 
 impl Text {
@@ -186,14 +188,20 @@ impl Text {
         self.last.extend(bytes);
     }
 
-    pub fn push_reply(&mut self, id: &RawValue, answer: Answer) {
+    pub fn push_reply(&mut self, id: &RawValue, answer: Answer<Encoded>) {
         self.push(br#"{"jsonrpc":"2.0","id":"#);
         self.push(id.get().as_bytes());
         self.push(if answer.is_ok() { br#","result":"# } else { br#","error":"# });
         let mut large = None;
-        match answer.map(Box::<str>::from) {
-            Ok(result) if result.len() >= PIECE_BYTES => large = Some(result.into_string().into()),
-            Ok(result) => self.push(result.as_bytes()),
+        match answer {
+            Ok(Encoded::Shared(result)) => {
+                large = Some(result.bytes());
+                self.shared.push((self.pieces.len() + 1, result));
+            }
+            Ok(Encoded::Own(result)) if result.get().len() >= PIECE_BYTES => {
+                large = Some(Box::<str>::from(result).into_string().into());
+            }
+            Ok(Encoded::Own(result)) => self.push(result.get().as_bytes()),
             Err(error) => {
                 serde_json::to_writer(&mut self.last, &error).expect("an error is plain JSON")
             }
@@ -264,7 +272,7 @@ mod tests {
         let answers =
             Vec::from_iter(sizes.iter().map(|size| to_raw_value(&"x".repeat(*size)).unwrap()));
         let (large, mut text) = (answers[20].get().as_ptr(), Text::default());
-        answers.into_iter().for_each(|answer| text.push_reply(RawValue::NULL, Ok(answer)));
+        answers.into_iter().for_each(|answer| text.push_reply(RawValue::NULL, Ok(answer.into())));
         let (bytes, pieces) = (text.bytes(), text.into_pieces(Vec::new()));
         assert!(pieces.iter().all(|it| it.as_ptr() == large || it.len() < 2 * PIECE_BYTES));
         let whole = pieces.concat();

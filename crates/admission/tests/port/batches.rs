@@ -108,7 +108,7 @@ async fn a_batch_gives_back_the_turn_of_its_writes_while_a_read_goes_on() {
     methods.budget(Budget::new(ONE_AT_A_TIME));
     methods.add("read", move |_| {
         started.send(()).unwrap();
-        std::future::pending()
+        std::future::pending::<kestrel_admission::jsonrpc::Answer>()
     });
     let port = Port::serving(methods, json!({}), None).await;
     let write = call(1, "write", json!([]));
@@ -125,7 +125,7 @@ async fn a_call_that_leaves_its_turn_to_wait_keeps_no_other_out() {
     methods.add("resend", move |_| {
         kestrel_admission::leave_turn();
         started.send(()).unwrap();
-        std::future::pending()
+        std::future::pending::<kestrel_admission::jsonrpc::Answer>()
     });
     let port = Port::serving(methods, json!({}), None).await;
     let _waiting = port.post("", batch("resend")).await;

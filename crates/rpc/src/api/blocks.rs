@@ -5,17 +5,19 @@ use std::sync::Arc;
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::{BlockTransactions, Index, Transaction};
+use kestrel_admission::jsonrpc::{Answer, Encoded};
 use kestrel_history::{HistoryError, Reach};
 use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
 
-use super::{Api, Args, Json, Methods, Params, capacity::ReplyCapacity, json, render};
+use super::{Api, Args, Json, Methods, Params, capacity::ReplyCapacity, json, memo::Memo, render};
 use crate::{
     error::Result,
-    limits::BRIEF_RECEIPT_BYTES,
+    limits::{BRIEF_RECEIPT_BYTES, SHARED_BLOCK_BYTES, SHARED_BLOCKS},
     read::{
         block_reader::BlockReader,
-        blocks::Blocks,
+        blocks::{Blocks, number_of},
         index::FoundTx,
+        live_block::LiveBlock,
         reach::{self, Source},
     },
 };
@@ -26,8 +28,8 @@ const RECEIPTS_ADVICE: &str = "get its hashes from eth_getBlockByNumber, then ca
      eth_getTransactionReceipt for them in batches";
 
 pub fn register(methods: &mut Methods) {
-    methods.add("eth_getBlockByNumber", |api, params| block(api, params, by_number));
-    methods.add("eth_getBlockByHash", |api, params| block(api, params, by_hash));
+    methods.add_encoded("eth_getBlockByNumber", |api, params| block(api, params, by_number));
+    methods.add_encoded("eth_getBlockByHash", |api, params| block(api, params, by_hash));
     methods
         .add("eth_getBlockTransactionCountByNumber", |api, params| count(api, params, by_number));
     methods.add("eth_getBlockTransactionCountByHash", |api, params| count(api, params, by_hash));
@@ -58,24 +60,64 @@ fn placed(block: &BlockReader, index: u32, outcome: &Outcome) -> Result<Transact
     )
 }
 
-async fn block(api: Arc<Api>, params: Params, naming: Naming) -> Result<Json> {
+async fn block(api: Arc<Api>, params: Params, naming: Naming) -> Answer<Encoded> {
+    api.head_check.before_read().await?;
     let mut args = Args::new(&params);
     let id = naming(&mut args)?;
     let is_full = args.optional("hydratedTransactions")?.unwrap_or(false);
-    let head = api.blocks.head_number();
-    let is_head = id.is_latest() || id.is_finalized() || id.is_safe() || id.as_u64() == Some(head);
-    if is_head && !is_full {
-        // Wallets read this before every send, for its base fee.
-        let blocks = api.blocks.clone();
+    if let Some(reply) = api.block_replies.get(&api.blocks, id, is_full).await {
+        return Ok(reply?);
+    }
+    Ok(api.work(move |blocks: &Blocks| read_block(blocks, id, is_full)).await?.into())
+}
+
+/// The blocks that every stock wallet reads.
+#[derive(Default)]
+pub struct Replies {
+    /// Before each send, for its base fee.
+    head_with_hashes: Memo<Encoded>,
+    /// While it waits, unless its call is held. Each has the place that its number gives.
+    full: [Memo<Encoded>; SHARED_BLOCKS],
+}
+
+impl Replies {
+    /// `None` for any other block.
+    async fn get(
+        &self,
+        blocks: &Arc<Blocks>,
+        id: BlockId,
+        is_full: bool,
+    ) -> Option<Result<Encoded>> {
+        let view = blocks.view();
+        let live = match id {
+            BlockId::Number(BlockNumberOrTag::Pending) => None,
+            BlockId::Number(tag) => view.finalized(number_of(&view, tag)),
+            BlockId::Hash(hash) => view.finalized_by_hash(hash.block_hash),
+        }?;
+        let (number, owner) = (live.id().number, blocks.clone());
+        let age = (view.head_number() - number) as usize;
+        let make = move || json(&read_block(&owner, number.into(), is_full)?).map(Encoded::shared);
         // The block from which a node started is not in memory, and may be only in the archive.
-        if head > blocks.started_from {
-            return api
-                .head_block
-                .get(head, move || json(&read_block(&blocks, head.into(), false)?))
-                .await;
+        if number == blocks.started_from {
+            None
+        } else if !is_full && age == 0 {
+            Some(self.head_with_hashes.get(number, make).await)
+        } else if is_full && age < SHARED_BLOCKS && most_bytes(live) <= SHARED_BLOCK_BYTES {
+            let memo = self.full[number as usize % SHARED_BLOCKS].clone();
+            Some(match memo.if_made(number).await {
+                Some(reply) => Ok(reply),
+                None => blocks.workers.run(move || memo.get_blocking(number, make)).await,
+            })
+        } else {
+            None
         }
     }
-    api.work(move |blocks: &Blocks| read_block(blocks, id, is_full)).await
+}
+
+/// Of a full block's reply. Each byte of a transaction is two digits, and more in an access list.
+fn most_bytes(live: &LiveBlock) -> usize {
+    const FIELDS_BYTES: usize = 640;
+    live.block.txs.len() * FIELDS_BYTES + 3 * live.summary().size_bytes as usize
 }
 
 fn read_block(blocks: &Blocks, id: BlockId, is_full: bool) -> Result<Option<Json>> {

@@ -14,7 +14,7 @@ use std::{
 use alloy_primitives::{Bytes, U64, keccak256};
 use futures::future::join_all;
 use jsonrpsee::types::Params;
-use kestrel_admission::jsonrpc::{Answer, Json, Methods};
+use kestrel_admission::jsonrpc::{Answer, Encoded, Methods};
 use kestrel_protocol::TxHash;
 use tokio::time::{Instant, timeout_at};
 
@@ -50,7 +50,7 @@ async fn answer_all(
     admission: Arc<Admission>,
     holds: Arc<Holds>,
     calls: Vec<Result<(Bytes, Instant)>>,
-) -> Vec<Answer> {
+) -> Vec<Answer<Encoded>> {
     let raws = calls.iter().flatten().map(|(raw, _)| raw.clone()).collect();
     // Boxed, so that its memory is free while the calls wait.
     let mut sent = Box::pin(admission.send_all(raws)).await.into_iter();
@@ -61,15 +61,16 @@ async fn answer_all(
         async move {
             let (hash, deadline) = accepted?;
             let receipt = timeout_at(deadline, final_receipt(holds, hash)).await.ok().flatten();
-            let fits =
-                |it: &Json| reply_bytes.fetch_add(it.get().len(), Relaxed) <= SERVER.response_bytes;
+            let fits = |it: &Encoded| {
+                reply_bytes.fetch_add(it.get().len(), Relaxed) <= SERVER.response_bytes
+            };
             Ok(receipt.filter(fits).ok_or(Error::NotFinal(hash))?)
         }
     });
     join_all(Vec::from_iter(answers)).await
 }
 
-async fn final_receipt(holds: &Holds, hash: TxHash) -> Option<Json> {
+async fn final_receipt(holds: &Holds, hash: TxHash) -> Option<Encoded> {
     if let Some(unfinished) = holds.find(hash).await {
         holds.hold(hash, unfinished).await;
     }

@@ -23,6 +23,32 @@ fn assert_advises(error: Value, advice: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recent_block_is_compressed_for_those_who_ask_and_never_taken_for_another() {
+    let (world, rpc) = World::start().await;
+    let mut blocks = Vec::new();
+    // More blocks than are kept encoded.
+    for first in (0..18).map(|block| block * 100) {
+        (first..first + 100)
+            .for_each(|nonce| _ = world.stores().append(alice().pay(nonce, PAYEE, 1)));
+        blocks.push(world.finalize(&rpc).await);
+        for block in [&blocks[0], &blocks[blocks.len() - 1]] {
+            let full = rpc.call("eth_getBlockByHash", json!([block.hash(), true])).await;
+            assert_eq!(full["transactions"][99]["hash"], json!(block.txs[99].hash));
+        }
+    }
+    for is_full in [false, true] {
+        let call = crate::world::request(0, "eth_getBlockByNumber", json!(["latest", is_full]));
+        let ask = async |coding| {
+            let request = reqwest::Client::new().post(&rpc.url).header("accept-encoding", coding);
+            let reply = request.json(&call).send().await.unwrap();
+            (reply.headers().contains_key("content-encoding"), reply.bytes().await.unwrap().len())
+        };
+        let (plain, zipped) = (ask("identity").await, ask("gzip").await);
+        assert!(!plain.0 && zipped.0 && zipped.1 < plain.1 * 2 / 3, "{plain:?}, {zipped:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_block_too_large_for_a_reply_gets_advice_that_works_and_no_filter_skips_it() {
     let (world, rpc) = World::start().await;
     let filter = json!([rpc.call("eth_newFilter", json!([{}])).await]);
