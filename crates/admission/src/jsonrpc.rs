@@ -15,8 +15,8 @@ mod wire;
 
 use std::{sync::Arc, time::Duration};
 
-use axum::Router;
-use futures::future::BoxFuture;
+use axum::{Extension, Router};
+use futures::{FutureExt, future::BoxFuture};
 use jsonrpsee::types::ErrorObjectOwned;
 use kestrel_net::Net;
 
@@ -29,7 +29,7 @@ pub use self::{
     socket::{PIECE_BYTES, Sink},
 };
 use crate::{
-    Budget, Caller, Client, Reserve, Settings, Shape,
+    Budget, Caller, Client, Reserve, Settings, Shape, Site,
     settings::{mebibytes, seconds},
 };
 
@@ -76,7 +76,7 @@ struct Server {
 }
 
 impl Service {
-    pub fn router(self, settings: &Settings, net: &Net) -> Router {
+    pub fn site(self, settings: &Settings, net: &Net) -> Site {
         let reserve = Reserve::for_each(ALLOWANCE_BYTES);
         let server = Server {
             service: self,
@@ -86,7 +86,11 @@ impl Service {
             stall: seconds(settings.stall_seconds),
             idle: seconds(settings.idle_seconds),
         };
-        Router::new().fallback(http::serve).with_state(Arc::new(server))
+        let server = Arc::new(server);
+        let serve = move |caller, request| http::serve(server.clone(), caller, request).boxed();
+        let serve_other = serve.clone();
+        let other = move |Extension(caller), request| serve_other(caller, request);
+        Site::from(Router::new().fallback(other)).with_calls(serve)
     }
 }
 

@@ -13,6 +13,7 @@ mod gate;
 pub mod jsonrpc;
 mod listener;
 mod settings;
+mod site;
 mod turns;
 
 pub use budget::{Budget, Busy, Permit, Reserve, Shape};
@@ -20,4 +21,5 @@ pub use caller::{Caller, Client};
 pub use gate::{Fill, Gate, GateShape, SHEDDING_LASTS, Ticket, Visit, Window};
 pub use listener::serve;
 pub use settings::Settings;
+pub use site::{Responding, Site};
 pub use turns::leave_turn;

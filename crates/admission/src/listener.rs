@@ -1,13 +1,14 @@
 //! The HTTP listener behind a public JSON-RPC endpoint or the ops endpoints.
 
-use std::{net::IpAddr, pin::pin, sync::Arc, time::Duration};
+use std::{convert::Infallible, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
-use axum::Router;
-use http::{HeaderValue, Request, Response, StatusCode, Version, header::CONNECTION};
+use axum::{body::Body, response::Response};
+use futures::FutureExt;
+use http::{HeaderValue, Request, StatusCode, Version, header::CONNECTION};
+use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto,
-    service::TowerToHyperService,
 };
 use kestrel_faults::{Injector, Remote};
 use kestrel_net::listen;
@@ -15,10 +16,9 @@ use rlimit::Resource;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{either::Either, io::InspectWriter, sync::CancellationToken};
-use tower::ServiceExt;
 
 use crate::{
-    Caller, Client, Settings,
+    Caller, Client, Settings, Site,
     connections::{CloseAll, Connection, Connections, HTTP2_WEIGHT},
     jsonrpc::count_pages,
     settings::seconds,
@@ -37,7 +37,7 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 struct Port {
     tls: Option<TlsAcceptor>,
-    router: Router,
+    site: Arc<Site>,
     injector: Option<Injector>,
     settings: Settings,
     descriptor_share: u64,
@@ -52,13 +52,13 @@ struct Port {
 /// It returns when the last has gone.
 pub async fn serve(
     (listener, tls): (TcpListener, Option<TlsAcceptor>),
-    router: Router,
+    site: Site,
     (settings, descriptor_share): (Settings, u64),
     injector: Option<Injector>,
     closing: CancellationToken,
 ) {
-    let (router, connections) = (count_pages(router), Arc::default());
-    let port = Port { tls, router, injector, settings, descriptor_share, connections, closing };
+    let (site, connections) = (site.map_router(count_pages).into(), Arc::default());
+    let port = Port { tls, site, injector, settings, descriptor_share, connections, closing };
     let port = Arc::new(port);
     let _close_all = CloseAll(port.connections.clone());
     while let Some(accepted) = port.closing.run_until_cancelled(listener.accept()).await {
@@ -137,35 +137,40 @@ impl Port {
                 connection.idled(LINGER, LINGER).await;
             }
         };
-        let (port, connection, closing) = (self.clone(), connection.clone(), self.closing.clone());
-        let service = self.router.clone().map_request(move |mut request: Request<_>| {
-            connection.heard();
-            if request.version() == Version::HTTP_2 {
-                port.connections.count_as_http2(&connection, port.limit().max(HTTP2_WEIGHT));
-            }
-            let client = Client::behind(peer, request.headers(), &port.settings);
-            let caller = Caller { client, connection: connection.clone(), is_patient: false };
-            request.extensions_mut().insert(caller);
-            request
-        });
-        let service = service.map_response(move |mut response: Response<_>| {
-            if closing.is_cancelled() && response.status() != StatusCode::SWITCHING_PROTOCOLS {
-                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-            }
-            response
-        });
+        let (port, connection) = (self.clone(), connection.clone());
+        let service = service_fn(move |request| port.respond(request, peer, &connection));
         let mut http = auto::Builder::new(TokioExecutor::new());
         // Without `writev`, hyper would copy a reply out of the bytes that its permit is tied to.
         http.http1().max_buf_size(BUFFER_BYTES).writev(true);
         let window = (HTTP2_WEIGHT * BUFFER_BYTES) as u32;
         http.http2().initial_connection_window_size(window).initial_stream_window_size(window / 4);
         http.http2().max_header_list_size(BUFFER_BYTES as u32);
-        let service = TowerToHyperService::new(service);
         let mut serving = pin!(http.serve_connection_with_upgrades(TokioIo::new(stream), service));
         tokio::select! {
             ended = &mut serving => return ended,
             () = dismissed => serving.as_mut().graceful_shutdown(),
         }
         serving.await
+    }
+
+    fn respond(
+        self: &Arc<Self>,
+        request: Request<Incoming>,
+        peer: IpAddr,
+        connection: &Arc<Connection>,
+    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
+        connection.heard();
+        if request.version() == Version::HTTP_2 && !connection.is_http2() {
+            self.connections.count_as_http2(connection, self.limit().max(HTTP2_WEIGHT));
+        }
+        let client = Client::behind(peer, request.headers(), &self.settings);
+        let caller = Caller { client, connection: connection.clone(), is_patient: false };
+        let port = self.clone();
+        self.site.clone().respond(caller, request.map(Body::new)).map(move |mut response| {
+            if port.closing.is_cancelled() && response.status() != StatusCode::SWITCHING_PROTOCOLS {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            Ok(response)
+        })
     }
 }

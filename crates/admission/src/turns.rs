@@ -47,6 +47,22 @@ pub(crate) fn last_progress() -> Option<Instant> {
     PROGRESSED_AT.try_with(Cell::get).ok().flatten()
 }
 
+/// As [`run_all`] for a request's only call, which has nobody to share with. False if it found no room.
+pub(crate) async fn run_alone<F: Future<Output = ()>>(
+    budget: Option<&Budget>,
+    call: impl FnOnce() -> F,
+) -> bool {
+    let turn = match budget {
+        Some(budget) => match Box::pin(budget.take(1)).await {
+            Ok(permit) => Some(Arc::new(Some(permit))),
+            Err(_) => return false,
+        },
+        None => None,
+    };
+    TURN.scope(Cell::new(turn), call()).await;
+    true
+}
+
 /// Starts the jobs in order, and runs them together, so that writes can share a sync. They make
 /// `calls` calls in all. Returns those that found no room in `budget`.
 pub(crate) async fn run_all<Job, F: Future<Output = ()>>(

@@ -24,7 +24,7 @@ use revm::context_interface::transaction::AuthorizationTr;
 use self::overlay::Overlay;
 use self::trial::{Payer, Run, Trial};
 pub use self::{
-    estimate::estimate_gas,
+    estimate::{estimate_gas, estimate_lightly},
     footprint::{Footprint, Replaced, Transfer, footprint, state_at_opening},
     overrides::{BadOverride, Overrides},
     request::CallRequest,

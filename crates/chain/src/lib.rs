@@ -33,7 +33,7 @@ pub use block::Block;
 pub use call::{
     Accessed, Attempt, BadOverride, CallError, CallOutput, CallRequest, Diverges, Footprint,
     Overrides, Replaced, Rerun, Simulator, TraceError, Tracer, Transfer, access_list, call,
-    estimate_gas, footprint, state_at_opening, trace_call,
+    estimate_gas, estimate_lightly, footprint, state_at_opening, trace_call,
 };
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use derive::{DeriveError, derive, derive_with};

@@ -9,7 +9,6 @@ use std::{
 };
 
 use alloy_primitives::keccak256;
-use axum::{Router, middleware::map_response, response::Response};
 use kestrel_admission::Settings;
 use kestrel_archive::Archive;
 use kestrel_faults::Injector;
@@ -128,7 +127,7 @@ impl Node {
 
         let limits = (Settings::default(), OPS_DESCRIPTOR_SHARE);
         let (router, never) = (ops::router(&health), CancellationToken::new());
-        let ops = kestrel_admission::serve((ops, None), router, limits, None, never);
+        let ops = kestrel_admission::serve((ops, None), router.into(), limits, None, never);
         let net = Net::new(&keys.identity, topology, injector)?;
         let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
@@ -186,23 +185,22 @@ impl Node {
         }
     }
 
-    /// Starts serving `router` on the public port, with TLS if configured, and with `/ready` and
+    /// Starts serving `site` on the public port, with TLS if configured, and with `/ready` and
     /// `/metrics` added. It can be called once.
-    pub fn serve_public(&self, router: Router) -> Result<(), SetupError> {
+    pub fn serve_public(&self, site: kestrel_admission::Site) -> Result<(), SetupError> {
         let public = self.public.lock().take().ok_or(SetupError::NoPublicListener)?;
         let (data, role) = (self.data.clone(), self.role);
-        let name_generation = map_response(move |mut response: Response| {
-            response.headers_mut().insert(GENERATION_HEADER, data.generation().into());
+        let site = site.map_router(|router| router.merge(ops::probes(&self.health)));
+        let site = site.stamped(move |headers| {
+            headers.insert(GENERATION_HEADER, data.generation().into());
             if role == Role::Rpc {
-                response.headers_mut().insert(RECOVERY_HEADER, data.recovery().into());
+                headers.insert(RECOVERY_HEADER, data.recovery().into());
             }
-            std::future::ready(response)
         });
-        let router = router.merge(ops::probes(&self.health)).layer(name_generation);
         let injector = self.net.injector().cloned();
         let limits = (self.limits.clone(), PUBLIC_DESCRIPTOR_SHARE);
         let (listener, closing) = ((public.listener, public.tls), CancellationToken::new());
-        let port = kestrel_admission::serve(listener, router, limits, injector, closing.clone());
+        let port = kestrel_admission::serve(listener, site, limits, injector, closing.clone());
         self.net.spawn(self.health.drain().close_port(port, closing, self.drain));
         Ok(())
     }

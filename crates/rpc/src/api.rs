@@ -11,6 +11,7 @@ mod filters;
 mod freshness;
 mod kestrel;
 mod leg_check;
+mod light;
 mod logs;
 mod memo;
 mod overview;
@@ -39,7 +40,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::{filters::Filters, memo::Memo};
-pub use self::{freshness::mark_staleness, params::Args, simulate::Flaw};
+pub use self::{params::Args, simulate::Flaw};
 use crate::{
     backend::{Answers, Backend, ReadMethod},
     error::{Error, Result},
@@ -98,6 +99,7 @@ struct Api {
     barrier: Arc<LogBarrier>,
     pending_reads: Arc<PendingReads>,
     forecaster: Forecaster,
+    rounds: light::Rounds,
     statuses: Arc<Statuses>,
     head_check: Arc<HeadCheck>,
     ledger: Group,
@@ -119,7 +121,14 @@ impl Api {
             Statuses::new(txs.clone(), sync.clone(), barrier.clone(), pending_reads.clone());
         let head_check =
             Arc::new(HeadCheck::spawn(blocks.clone(), sync.clone(), net.group(Role::Ledger)));
+        let rounds = light::Rounds::spawn(light::Sources {
+            head_check: head_check.clone(),
+            barrier: barrier.clone(),
+            progress: sync.progress.clone(),
+            pending: pending.clone(),
+        });
         Self {
+            rounds,
             head_check,
             ledger: net.group(Role::Ledger),
             filters: Filters::new(node),

@@ -4,10 +4,13 @@
 use std::{sync::Arc, time::Instant};
 
 use alloy_primitives::U64;
-use axum::{Router, middleware::from_fn};
+use axum::{
+    http::{HeaderValue, header},
+    middleware::from_fn,
+};
 use futures::FutureExt;
 use kestrel_admission::{
-    Budget,
+    Budget, Responding, Site,
     jsonrpc::{Methods, Service},
 };
 use kestrel_net::Group;
@@ -15,21 +18,37 @@ use kestrel_node::Node;
 use tower_http::cors::CorsLayer;
 
 use crate::{
-    api::{answer, answer_hex_calls, mark_staleness},
+    api::{answer, answer_hex_calls},
     backend::Backend,
     error::Result,
     hold::{Holds, RECEIPT, WALLET_URL, add_sync_send},
     limits, page,
+    read::head_check::noting_staleness,
     send::Admission,
 };
 
 const SEND: &str = "eth_sendRawTransaction";
 
-pub fn router(methods: Methods, node: &Node) -> Router {
+pub fn site(methods: Methods, node: &Node) -> Site {
     let service = Service { methods, limits: limits::SERVER, tokens: None, losable: SEND };
-    let router = service.router(&node.limits, &node.net).layer(from_fn(page::serve));
+    let site = service.site(&node.limits, &node.net);
     // The node holds no keys and takes no cookies, so a page from any origin may call it.
-    router.layer(from_fn(mark_staleness)).layer(CorsLayer::permissive())
+    site.map_router(|router| router.layer(from_fn(page::serve)).layer(CorsLayer::permissive()))
+        .around_calls(with_headers)
+}
+
+fn with_headers(responding: Responding) -> Responding {
+    Box::pin(async move {
+        let (mut response, is_stale) = noting_staleness(responding).await;
+        let headers = response.headers_mut();
+        for name in [header::ACCESS_CONTROL_ALLOW_ORIGIN, header::ACCESS_CONTROL_EXPOSE_HEADERS] {
+            headers.insert(name, HeaderValue::from_static("*"));
+        }
+        if is_stale {
+            headers.insert("kestrel-stale", HeaderValue::from_static("true"));
+        }
+        response
+    })
 }
 
 /// Every method but the subscriptions.

@@ -85,7 +85,7 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
             let holds = Arc::new(Holds::new(backend.clone(), node.health.drain().clone()));
             let mut methods = front::methods(backend, &holds, node.net.group(Role::Log));
             feeds.attach(&mut methods);
-            node.serve_public(front::router(methods, &node))?;
+            node.serve_public(front::site(methods, &node))?;
             tokio::select! {
                 never = holds.run() => never,
                 never = feeds.keep_filters() => never,

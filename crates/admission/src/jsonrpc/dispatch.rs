@@ -130,11 +130,32 @@ impl Running<'_> {
         let _working = Caller::current().connection.work();
         let table = &self.server.service.methods;
         self.made.lock().answers.reserve_exact(calls.len());
+        if let [call] = calls
+            && let Some(method) = table.of(call)
+        {
+            let job = match method.kind {
+                Kind::Grouped(_) => Job::Group(method, vec![0]),
+                _ => Job::One(method, 0),
+            };
+            let budget = method.budget.map(|index| &table.budgets[index]);
+            if !turns::as_one_request(turns::run_alone(budget, || self.run_job(job, calls))).await {
+                self.made.lock().answers.push((0, Err(wire::busy())));
+            }
+        } else {
+            // Boxed, so that a lone call which is held keeps only a small future.
+            Box::pin(self.run_together(calls)).await;
+        }
+        let mut answers = std::mem::take(&mut self.made.lock().answers);
+        answers.sort_unstable_by_key(|(index, _)| *index);
+        answers.into_iter().map(|(index, answer)| table.reword(&calls[index], answer)).collect()
+    }
+
+    async fn run_together(&self, calls: &[Call<'_>]) {
+        let table = &self.server.service.methods;
         let mut lanes = BTreeMap::<_, (VecDeque<_>, usize)>::new();
         let mut groups = BTreeMap::<_, (_, Vec<_>)>::new();
         for (index, call) in calls.iter().enumerate() {
-            let Some(method) = call.method.as_ref().and_then(|name| table.by_name.get(&**name))
-            else {
+            let Some(method) = table.of(call) else {
                 let error = match &call.method {
                     Some(name) => wire::no_such_method(name),
                     None => ErrorCode::InvalidRequest.into(),
@@ -161,7 +182,7 @@ impl Running<'_> {
             running.push(turns::run_all(budget, jobs, |job| self.run_job(job, calls)));
         }
         let not_run = turns::as_one_request(join_all(running)).await;
-        let mut answers = std::mem::take(&mut self.made.lock().answers);
+        let answers = &mut self.made.lock().answers;
         for job in not_run.iter().flatten() {
             let indices = match job {
                 Job::One(_, index) => std::slice::from_ref(index),
@@ -169,8 +190,6 @@ impl Running<'_> {
             };
             answers.extend(indices.iter().map(|index| (*index, Err(wire::busy()))));
         }
-        answers.sort_unstable_by_key(|(index, _)| *index);
-        answers.into_iter().map(|(index, answer)| table.reword(&calls[index], answer)).collect()
     }
 
     async fn run_job(&self, job: Job<'_>, calls: &[Call<'_>]) {

@@ -3,9 +3,8 @@
 use std::{convert::Infallible, sync::Arc};
 
 use axum::{
-    Extension,
     body::HttpBody,
-    extract::{Request, State},
+    extract::Request,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -26,11 +25,7 @@ use super::{
 };
 use crate::Caller;
 
-pub async fn serve(
-    State(server): State<Arc<Server>>,
-    Extension(mut caller): Extension<Caller>,
-    request: Request,
-) -> Response {
+pub async fn serve(server: Arc<Server>, mut caller: Caller, request: Request) -> Response {
     let tokens = server.service.tokens.as_ref();
     let token = tokens.and_then(|tokens| Some(tokens.hash(bearer_token(request.headers())?)));
     let patience = server.service.methods.patience;
@@ -60,7 +55,7 @@ impl Server {
         let limit = self.service.limits.request_bytes;
         let announced = incoming.size_hint().lower() as usize;
         let most = self.most_bytes(refusal.is_some());
-        let (status, text) = match (self.read(incoming, most).await, refusal) {
+        let (status, text) = match (Box::pin(self.read(incoming, most)).await, refusal) {
             (Ok(body), refusal) => {
                 let Reply { text, shared, .. } = self.answer(&body.bytes, refusal, None).await;
                 let text = text.unwrap_or_else(|| vec![Bytes::from_static(b"null")]);

@@ -42,7 +42,7 @@ where
 
 #[derive(Default)]
 pub struct Methods {
-    pub(super) by_name: HashMap<&'static str, Method>,
+    by_name: HashMap<&'static str, Method>,
     pub(super) budgets: Vec<Budget>,
     budget: Option<usize>,
     pub patience: Option<Patience>,
@@ -129,6 +129,10 @@ impl Methods {
     /// For a method whose clients take any error with `data` for the call's own outcome.
     pub fn omit_busy_data(&mut self, name: &str) {
         self.by_name.get_mut(name).expect("it was added").omits_busy_data = true;
+    }
+
+    pub(super) fn of(&self, call: &Call) -> Option<&Method> {
+        self.by_name.get(call.method.as_deref()?)
     }
 
     pub(super) fn reword(&self, call: &Call, answer: Answer<Encoded>) -> Answer<Encoded> {

@@ -100,7 +100,10 @@ impl Port {
         node.health.set_ready(true);
         let service = Service { methods, limits: LIMITS, tokens, losable: "" };
         let page = axum::routing::get(async || vec![0_u8; PAGE_BYTES]);
-        node.serve_public(service.router(&node.limits, &node.net).route("/page", page)).unwrap();
+        node.serve_public(
+            service.site(&node.limits, &node.net).map_router(|it| it.route("/page", page)),
+        )
+        .unwrap();
         let address = cluster.topology.nodes[0].url.as_ref().unwrap().replace("http://", "");
         Self { address, _node: node, _dir: dir }
     }

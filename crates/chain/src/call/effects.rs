@@ -1,8 +1,12 @@
 //! What one run of a transaction did, in a form that can be compared with another run.
 
-use alloy_primitives::{Address, Log, U256};
+use alloy_primitives::{Address, Log, U256, map::AddressSet};
 use kestrel_rules::StateView;
 use revm::Inspector;
+use revm::bytecode::opcode::{
+    BLOCKHASH, CALL, CALLCODE, DELEGATECALL, GAS, NUMBER, STATICCALL, TIMESTAMP,
+};
+use revm::interpreter::interpreter_types::Jumps;
 use revm::interpreter::{
     CallInputs, CallOutcome, CreateInputs, CreateOutcome, InstructionResult, Interpreter,
     InterpreterResult,
@@ -19,6 +23,11 @@ pub struct Effects {
     instructions: u64,
     /// The sum of the gas limits of the calls that ran out.
     starved_gas: u64,
+    last_opcode: u8,
+    /// Whether it read the gas left, other than to pass it on in a call.
+    reads_gas: bool,
+    /// Whether it read anything that differs in the next block.
+    pub reads_block: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -32,7 +41,11 @@ enum Act {
 }
 
 impl<Context> Inspector<Context> for Effects {
-    fn step(&mut self, _: &mut Interpreter, _: &mut Context) {
+    fn step(&mut self, interpreter: &mut Interpreter, _: &mut Context) {
+        let opcode = interpreter.bytecode.opcode();
+        let is_call = matches!(opcode, CALL | CALLCODE | DELEGATECALL | STATICCALL);
+        self.reads_gas |= std::mem::replace(&mut self.last_opcode, opcode) == GAS && !is_call;
+        self.reads_block |= matches!(opcode, TIMESTAMP | NUMBER | BLOCKHASH);
         self.instructions += 1;
     }
 
@@ -93,6 +106,19 @@ impl Effects {
         }
     }
 
+    /// Whether it would have done the same with any higher limit. Only reading the gas left, or a
+    /// frame that fails for lack of it, could make a difference.
+    pub fn ignores_gas(&self) -> bool {
+        let has_failed = |act: &Act| {
+            matches!(act, Act::Call { succeeded: false, .. } | Act::Create { succeeded: false })
+        };
+        !self.reads_gas && !self.acts.iter().any(has_failed)
+    }
+
+    pub fn calls_any_of(&self, addresses: &AddressSet) -> bool {
+        self.acts.iter().any(|act| matches!(act, Act::Call { to, .. } if addresses.contains(to)))
+    }
+
     /// Whether both made the same calls, logs and writes, whatever the values in them.
     pub fn has_acts_of(&self, other: &Self) -> bool {
         self.acts == other.acts
@@ -102,19 +128,20 @@ impl Effects {
 /// What a transaction does with ample gas, from two runs whose limits differ a little.
 pub struct Ample {
     pub most: Effects,
-    pub less: Effects,
+    /// `None` if it would be the same, since `most` [ignores gas](Effects::ignores_gas).
+    pub less: Option<Effects>,
 }
 
 impl Ample {
     /// Whether a call ran out although it had a share of all the gas, and not a fixed allowance.
     pub fn starves_a_call(&self) -> bool {
-        self.most.starved_gas > self.less.starved_gas
+        self.less.as_ref().is_some_and(|less| self.most.starved_gas > less.starved_gas)
     }
 
     /// A value that differs between the ample runs is a reading of the gas left, as in a contract
     /// that bills for gas. No other limit repeats it, so it may differ if the work is the same.
     pub fn is_matched_by(&self, run: &Effects) -> bool {
-        let Self { most, less } = self;
+        let (most, less) = (&self.most, self.less.as_ref().unwrap_or(&self.most));
         let may_differ = most.has_acts_of(less) && run.instructions == most.instructions;
         let is_reading = |at: usize| may_differ && less.values[at] != most.values[at];
         run.has_acts_of(most)

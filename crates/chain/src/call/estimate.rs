@@ -1,7 +1,7 @@
 //! The search for the gas limit that a transaction should name.
 
 use kestrel_protocol::{Leg, Params, gateway};
-use kestrel_rules::{StateView, evm::TRANSFER_GAS};
+use kestrel_rules::StateView;
 
 use super::effects::Ample;
 use super::overlay::Overlay;
@@ -15,6 +15,9 @@ const ESTIMATE_PRECISION: u64 = 64;
 /// time it runs, so an estimate does not count on a filled slot.
 const EMPTY_SLOT_GAS: u64 = 18_600;
 
+/// Transfers of coin and tokens, and withdrawals, need less.
+const LIGHT_GAS: u64 = 150_000;
+
 /// Finds a gas limit with which `request` would be accepted, and would do all that it does with the
 /// most gas, in this block or the next.
 pub fn estimate_gas(
@@ -24,20 +27,52 @@ pub fn estimate_gas(
 ) -> Result<CallOutput, CallError> {
     let view = &Overlay::new(view, &request.overrides);
     request.validate(params, view)?;
-    let is_free = request.max_fee == 0;
-    let trial = || {
-        let mut trial = Trial::new(params, view, request)?;
-        if is_free {
-            trial.assume_price(params.min_gas_price);
-        }
-        Ok::<_, CallError>(trial)
-    };
-    let mut now = Search::new(trial()?)?;
+    let now = Search::new(priced_trial(params, view, request)?)?;
+    finish(params, view, request, now)
+}
+
+/// The same as [`estimate_gas`] for a request that [is plain](CallRequest::is_plain), but in a few runs
+/// of at most [`LIGHT_GAS`]. `None` if it fails, needs more, or might do more with more.
+pub fn estimate_lightly(
+    params: &Params,
+    view: &dyn StateView,
+    request: &CallRequest,
+) -> Option<CallOutput> {
+    let mut view = Overlay::new(view, &request.overrides);
+    // Their time for each unit of gas is far above any instruction's.
+    let precompiles = view.precompiles.take();
+    request.validate(params, &view).ok()?;
+    let mut trial = priced_trial(params, &view, request).ok()?;
+    (trial.gas_cap, trial.most_gas) = (trial.gas_cap.min(LIGHT_GAS), trial.most_gas.min(LIGHT_GAS));
+    let now = Search::new(trial).ok()?;
+    let did = &now.ample.most;
+    (did.ignores_gas() && !did.reads_block && !did.calls_any_of(&precompiles)).then_some(())?;
+    finish(params, &view, request, now).ok().filter(|estimate| estimate.gas < LIGHT_GAS)
+}
+
+fn priced_trial<'a>(
+    params: &'a Params,
+    view: &'a Overlay<'a>,
+    request: &CallRequest,
+) -> Result<Trial<'a>, CallError> {
+    let mut trial = Trial::new(params, view, request)?;
+    if request.max_fee == 0 {
+        trial.assume_price(params.min_gas_price);
+    }
+    Ok(trial)
+}
+
+fn finish<'a>(
+    params: &'a Params,
+    view: &'a Overlay<'a>,
+    request: &CallRequest,
+    mut now: Search<'a>,
+) -> Result<CallOutput, CallError> {
     let mut gas = now.least_gas(0)?;
     let mut next = None;
-    if gas > TRANSFER_GAS {
+    if now.ample.most.reads_block || !now.ample.most.ignores_gas() {
         // The first call in a block often costs more, as when a pool notes the time.
-        let mut trial = trial()?;
+        let mut trial = priced_trial(params, view, request)?;
         trial.enter_next_block();
         match Search::new(trial) {
             Ok(search) => gas = next.insert(search).least_gas(gas)?,
@@ -52,7 +87,7 @@ pub fn estimate_gas(
         |leg: &&Leg| !view.storage(gateway::ADDRESS, gateway::recent_id_slot(leg.id)).is_zero();
     let margin = EMPTY_SLOT_GAS * now.output.legs.iter().filter(is_in_filled_slot).count() as u64;
     let gas = (gas + margin).min(now.trial.most_gas);
-    if is_free {
+    if request.max_fee == 0 {
         return Ok(CallOutput { gas, ..now.output });
     }
     next.map(|mut next| next.pay_for(gas)).transpose()?;
@@ -72,8 +107,9 @@ impl<'a> Search<'a> {
         // The request's own limit may already be one with which a contract skips work.
         let limit = trial.gas_cap;
         let most = trial.run(limit, Payer::Lender);
-        let less = trial.run(limit - limit / ESTIMATE_PRECISION, Payer::Lender);
-        let ample = Ample { most: most.effects, less: less.effects };
+        let less = (!most.effects.ignores_gas())
+            .then(|| trial.run(limit - limit / ESTIMATE_PRECISION, Payer::Lender).effects);
+        let ample = Ample { most: most.effects, less };
         if ample.starves_a_call() {
             return Err(trial.out_of_gas());
         }

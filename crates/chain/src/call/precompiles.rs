@@ -36,6 +36,11 @@ impl Precompiles {
         all
     }
 
+    /// Makes them all ordinary accounts, and returns what they were.
+    pub fn take(&mut self) -> AddressSet {
+        std::mem::take(&mut self.addresses)
+    }
+
     pub fn has(&self, address: &Address) -> bool {
         self.addresses.contains(address)
     }

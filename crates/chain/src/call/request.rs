@@ -36,6 +36,17 @@ pub struct CallRequest {
 }
 
 impl CallRequest {
+    /// Whether it is small, and asks for nothing but a call.
+    pub fn is_plain(&self) -> bool {
+        const MOST_DATA_BYTES: usize = 1_024;
+        self.to.is_some()
+            && self.data.len() <= MOST_DATA_BYTES
+            && self.access_list.is_empty()
+            && self.authorizations.is_empty()
+            && self.overrides.state.is_empty()
+            && self.overrides.block.is_empty()
+    }
+
     /// revm checks this too, but clients know only these words for it.
     pub(super) fn check_fee_cap(&self, base_fee: u64) -> Result<(), CallError> {
         let Self { max_fee, tip, .. } = *self;

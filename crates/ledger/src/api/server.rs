@@ -6,7 +6,6 @@ use std::{
 };
 
 use alloy_primitives::{B256, map::B256Map};
-use axum::Router;
 use futures::{FutureExt, future::BoxFuture};
 use jsonrpsee::types::{ErrorObjectOwned, Params};
 use kestrel_admission::{
@@ -74,7 +73,7 @@ pub fn router(
     replica: &Replica<Ledger>,
     genesis_config: &Arc<GenesisConfig>,
     reader: Arc<Reader>,
-) -> Router {
+) -> kestrel_admission::Site {
     let api = Arc::new(Api {
         net: net.clone(),
         replica: replica.clone(),
@@ -95,7 +94,7 @@ pub fn router(
     });
     let service =
         Service { methods: methods(&api), limits: TRANSPORT, tokens: Some(api), losable: COMMIT };
-    service.router(settings, net)
+    service.site(settings, net)
 }
 
 fn methods(api: &Arc<Api>) -> Methods {

@@ -20,7 +20,7 @@ use crate::{
 
 pub fn register(methods: &mut Methods) {
     methods.add("eth_call", call);
-    methods.add("eth_estimateGas", estimate_gas);
+    methods.add_unchecked("eth_estimateGas", estimate_gas);
     methods.add("eth_createAccessList", access_list);
 }
 
@@ -38,7 +38,13 @@ async fn call(api: Arc<Api>, params: Params) -> Result<Json> {
 
 async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
     let Parsed { request, id, .. } = parse(&api, &params, BlockId::pending())?;
-    api.estimate(request, id).await.map(U64::from)
+    if id.is_pending()
+        && let Some((_, estimate)) = api.light_estimate(&request).await?
+    {
+        return api.check_legs(id, estimate.legs).await.map(|()| U64::from(estimate.gas));
+    }
+    api.head_check.before_read().await?;
+    Box::pin(api.estimate(request, id)).await.map(U64::from)
 }
 
 async fn access_list(api: Arc<Api>, params: Params) -> Result<Json> {
@@ -84,7 +90,7 @@ impl Api {
         Ok(())
     }
 
-    async fn check_legs(&self, id: BlockId, legs: Vec<Leg>) -> Result<()> {
+    pub(super) async fn check_legs(&self, id: BlockId, legs: Vec<Leg>) -> Result<()> {
         match self.leg_check(id).ask(legs, CHECK_LEGS_TIME).await {
             Some(checked) => checked.map_err(Error::LegDenied)?,
             None => mark_stale(),

@@ -27,7 +27,7 @@ use crate::{
 };
 
 pub fn register(methods: &mut Methods) {
-    methods.add("eth_fillTransaction", fill);
+    methods.add_unchecked("eth_fillTransaction", fill);
 }
 
 /// As geth gives it: both have a signature of zeros.
@@ -50,6 +50,21 @@ struct Named {
 
 async fn fill(api: Arc<Api>, params: Params) -> Result<Filled> {
     let (kind, Unsigned { request, nonce, .. }) = parse(&api.blocks, &params)?;
+    let light = if request.gas.is_none() { api.light_estimate(&request).await? } else { None };
+    let (gas, nonce) = match light {
+        Some((pending_nonce, estimate)) => {
+            api.check_legs(BlockId::pending(), estimate.legs).await?;
+            (estimate.gas, nonce.unwrap_or(pending_nonce))
+        }
+        None => Box::pin(gas_and_nonce(&api, &request, nonce)).await?,
+    };
+    let tx = assemble(kind, request, api.blocks.params.chain_id, nonce, gas)?;
+    let tx = TxEnvelope::from(tx.into_signed(Signature::new(U256::ZERO, U256::ZERO, false)));
+    Ok(Filled { raw: tx.encoded_2718().into(), tx })
+}
+
+async fn gas_and_nonce(api: &Api, request: &CallRequest, nonce: Option<u64>) -> Result<(u64, u64)> {
+    api.head_check.before_read().await?;
     let nonce = async {
         match nonce {
             Some(nonce) => Ok(nonce),
@@ -62,10 +77,7 @@ async fn fill(api: Arc<Api>, params: Params) -> Result<Filled> {
             None => api.estimate(request.clone(), BlockId::pending()).await,
         }
     };
-    let (gas, nonce) = tokio::try_join!(gas, nonce)?;
-    let tx = assemble(kind, request, api.blocks.params.chain_id, nonce, gas)?;
-    let tx = TxEnvelope::from(tx.into_signed(Signature::new(U256::ZERO, U256::ZERO, false)));
-    Ok(Filled { raw: tx.encoded_2718().into(), tx })
+    tokio::try_join!(gas, nonce)
 }
 
 /// The transaction's type, and the request with its prices filled in.

@@ -3,22 +3,13 @@
 use std::sync::Arc;
 
 use alloy_primitives::U64;
-use axum::{extract::Request, http::HeaderValue, middleware::Next, response::Response};
 use serde_json::{Value, json};
 
 use super::{Api, Methods, Params};
-use crate::{error::Result, read::head_check::noting_staleness};
+use crate::error::Result;
 
 pub fn register(methods: &mut Methods) {
     methods.add_unchecked("kestrel_checkHead", check_head);
-}
-
-pub async fn mark_staleness(request: Request, next: Next) -> Response {
-    let (mut response, is_stale) = noting_staleness(next.run(request)).await;
-    if is_stale {
-        response.headers_mut().insert("kestrel-stale", HeaderValue::from_static("true"));
-    }
-    response
 }
 
 /// What the headers say, for a WebSocket or a library that hides them.

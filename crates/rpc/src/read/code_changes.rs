@@ -44,6 +44,13 @@ impl CodeChanges {
         self.0.retain(|_, tx| is_open(tx));
     }
 
+    /// False only if [`Self::of`] would give none.
+    pub fn concerns(&self, account: Address) -> bool {
+        [Kind::Creation, Kind::OwnAuthorization, Kind::SponsoredAuthorization]
+            .into_iter()
+            .any(|kind| self.0.contains_key(&(account, kind)))
+    }
+
     /// Those that may still change `account`. `sealed_nonce` gives its nonce in the newest block.
     pub fn of(&self, account: Address, sealed_nonce: impl Fn() -> u64) -> Vec<Arc<Tx>> {
         let get = |kind| self.0.get(&(account, kind)).map(|tx| tx.clone());

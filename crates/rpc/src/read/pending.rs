@@ -192,6 +192,22 @@ impl Pending {
         self.read_at(end, move |chain, reach| read_accounts(chain, &addresses, reach)).await.ok()
     }
 
+    /// As [`Self::accounts`], with the state that they are in, at the time that a transaction sent at
+    /// `now_ms` would see.
+    pub async fn accounts_and_state(
+        &self,
+        addresses: Vec<Address>,
+        end: Position,
+        now_ms: u64,
+    ) -> Result<(Vec<PendingAccount>, Arc<kestrel_chain::PendingState>)> {
+        let asked_at = Instant::now();
+        let read = move |chain: &Chain, reach| {
+            let state = chain.pending().snapshot_at(now_ms + asked_at.elapsed().as_millis() as u64);
+            (read_accounts(chain, &addresses, reach), Arc::new(state))
+        };
+        self.read_at(end, read).await
+    }
+
     /// See [`Chain::forecast_input`]. `None` too if the driver is stuck.
     pub async fn forecast_input(&self, cursor: Option<ForecastCursor>) -> Option<ForecastInput> {
         self.ask(Position(0), move |chain, _| chain.forecast_input(cursor)).await.ok()?

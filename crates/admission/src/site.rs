@@ -1,0 +1,75 @@
+//! What a port serves.
+//!
+//! Nearly every request is a `POST` of one small call, and each layer of a router would clone those
+//! below it and box its future. So calls pass the router by.
+
+use std::sync::Arc;
+
+use axum::{Router, extract::Request, response::Response};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use http::{HeaderMap, Method};
+use tower::ServiceExt;
+
+use crate::Caller;
+
+pub type Responding = BoxFuture<'static, Response>;
+type Calls = Box<dyn Fn(Caller, Request) -> Responding + Send + Sync>;
+type Stamp = Box<dyn Fn(&mut HeaderMap) + Send + Sync>;
+
+pub struct Site {
+    /// It gets every request that `calls` does not, with the [`Caller`] among its extensions.
+    router: Router,
+    /// It gets every `POST`.
+    calls: Option<Calls>,
+    stamp: Option<Stamp>,
+}
+
+impl From<Router> for Site {
+    fn from(router: Router) -> Self {
+        Self { router, calls: None, stamp: None }
+    }
+}
+
+impl Site {
+    pub(crate) fn with_calls(
+        self,
+        calls: impl Fn(Caller, Request) -> Responding + Send + Sync + 'static,
+    ) -> Self {
+        Self { calls: Some(Box::new(calls)), ..self }
+    }
+
+    pub fn map_router(self, change: impl FnOnce(Router) -> Router) -> Self {
+        Self { router: change(self.router), ..self }
+    }
+
+    pub fn around_calls(mut self, wrap: fn(Responding) -> Responding) -> Self {
+        match self.calls.take() {
+            Some(calls) => self.with_calls(move |caller, request| wrap(calls(caller, request))),
+            None => self,
+        }
+    }
+
+    /// `stamp` adds headers to every response, as that leaves.
+    pub fn stamped(self, stamp: impl Fn(&mut HeaderMap) + Send + Sync + 'static) -> Self {
+        Self { stamp: Some(Box::new(stamp)), ..self }
+    }
+
+    pub(crate) fn respond(
+        self: Arc<Self>,
+        caller: Caller,
+        mut request: Request,
+    ) -> impl Future<Output = Response> {
+        let responding = match self.calls.as_ref().filter(|_| request.method() == Method::POST) {
+            Some(calls) => calls(caller, request),
+            None => {
+                request.extensions_mut().insert(caller);
+                let routed = self.router.clone().oneshot(request);
+                routed.unwrap_or_else(|never| match never {}).boxed()
+            }
+        };
+        responding.map(move |mut response| {
+            self.stamp.iter().for_each(|stamp| stamp(response.headers_mut()));
+            response
+        })
+    }
+}
