@@ -128,6 +128,8 @@ impl Chain {
         );
         let run =
             async || Ok(self.node.post(method, &samples.pop().context("no sample")?).await?.len());
+        // Kestrel paces its checks of Harrowgate's head, and this lets it save up for the next runs.
+        tokio::time::sleep(12 * PAUSE).await;
         if let Err(error) = time(method, note, run).await {
             println!("{error}");
         }

@@ -33,8 +33,11 @@ use crate::{
     sync::SyncState,
 };
 
-/// The least time between the starts of two checks, which bounds what a node costs Harrowgate.
+/// The least time between the starts of two checks on average, which bounds what a node costs Harrowgate.
 const SPACING: Duration = Duration::from_millis(5);
+/// So much unused spacing is saved up. A tool that reads one thing after another, as a fork does, then
+/// waits for each check alone. They still run one at a time.
+const SAVED_SPACING: Duration = Duration::from_secs(5);
 /// A check that takes longer than this does not hold up the next. Between distant sites a read
 /// could otherwise wait for two, and be stale for it.
 const OVERLAP_AFTER: Duration = Duration::from_millis(100);
@@ -147,11 +150,11 @@ impl Drop for HeadCheck {
 /// stale for an outage that has ended.
 async fn run(rounds: Arc<Rounds>, blocks: Arc<Blocks>, sync: Arc<SyncState>, ledger: Group) {
     let (mut checks, mut began) = (JoinSet::new(), Instant::now() - RETRY_SPACING);
-    let mut is_wanted = false;
+    let (mut is_wanted, mut saved) = (false, Duration::ZERO);
     loop {
         let has_failed = rounds.ended.borrow().failures > 0;
         let spacing = match (checks.is_empty(), has_failed) {
-            (true, false) => is_wanted.then_some(SPACING),
+            (true, false) => is_wanted.then_some(SPACING.saturating_sub(saved)),
             (true, true) => Some(RETRY_SPACING),
             (false, false) => is_wanted.then_some(OVERLAP_AFTER),
             (false, true) => None,
@@ -169,6 +172,7 @@ async fn run(rounds: Arc<Rounds>, blocks: Arc<Blocks>, sync: Arc<SyncState>, led
                 rounds.ended.send_modify(|ended| ended.note(round, has_passed, started));
             }
             () = due, if spacing.is_some() => {
+                saved = (saved + began.elapsed()).saturating_sub(SPACING).min(SAVED_SPACING);
                 (is_wanted, began) = (false, Instant::now());
                 let round = rounds.started.fetch_add(1, Ordering::SeqCst) + 1;
                 metrics::counter!("kestrel_rpc_head_checks_total").increment(1);
