@@ -1,6 +1,9 @@
 // Stock clients on their defaults, each with a wallet of its own.
 
-import { after } from "node:test";
+import { cpSync, mkdtempSync, rmSync, symlinkSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { type TestContext, after } from "node:test";
 import { JsonRpcProvider, Wallet } from "ethers";
 import { type Hex, createWalletClient, defineChain, http, publicActions } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
@@ -12,6 +15,17 @@ import { initcode } from "./fixtures.ts";
 const platform = `${process.platform}-${process.arch.replace("x64", "amd64")}`;
 export const CAST = `node_modules/@foundry-rs/cast-${platform}/bin/cast`;
 export const FORGE = `node_modules/@foundry-rs/forge-${platform}/bin/forge`;
+export const ANVIL = `node_modules/@foundry-rs/anvil-${platform}/bin/anvil`;
+
+/** Copies one of this folder's projects to a folder that lasts until the test ends. */
+export function copyOfProject(t: TestContext, project: string) {
+  const scratch = mkdtempSync(join(tmpdir(), `kestrel-${project}-`));
+  t.after(() => rmSync(scratch, { recursive: true, maxRetries: 5 }));
+  cpSync(`tests/clients/${project}`, scratch, { recursive: true });
+  for (const name of ["package.json", "node_modules"])
+    symlinkSync(resolve(name), join(scratch, name));
+  return scratch;
+}
 
 export function clientsOf(url: string) {
   let wallets = 0;

@@ -1,9 +1,7 @@
 // Deployment tools, and the contracts that they expect at the same address on every chain.
 
 import assert from "node:assert/strict";
-import { cpSync, mkdtempSync, rmSync, symlinkSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join, resolve } from "node:path";
+import { resolve } from "node:path";
 import { type TestContext, test } from "node:test";
 import {
   type Hex,
@@ -23,21 +21,15 @@ import {
 } from "viem/account-abstraction";
 import { connect } from "../../examples/typescript/kestrel.ts";
 import { devKey, startDevnet } from "../devnet.ts";
-import { FORGE, clientsOf } from "./clients.ts";
+import { FORGE, clientsOf, copyOfProject } from "./clients.ts";
 import { PAYEE, TOKEN_CODE, TOKEN_INITCODE } from "./fixtures.ts";
 
 const net = await startDevnet();
 const { viem, ask, receipt, deploy } = clientsOf(net.url);
 
 /** Runs a command in a copy of one of this folder's projects. */
-async function runIn(t: TestContext, project: string, ...command: string[]) {
-  const scratch = mkdtempSync(join(tmpdir(), `kestrel-${project}-`));
-  t.after(() => rmSync(scratch, { recursive: true }));
-  cpSync(`tests/clients/${project}`, scratch, { recursive: true });
-  for (const name of ["package.json", "node_modules"])
-    symlinkSync(resolve(name), join(scratch, name));
-  return net.run("env", "-C", scratch, ...command);
-}
+const runIn = (t: TestContext, project: string, ...command: string[]) =>
+  net.run("env", "-C", copyOfProject(t, project), ...command);
 
 for (const [index, strategy] of ["basic", "create2"].entries()) {
   test(`Hardhat Ignition deploys a contract with its ${strategy} strategy`, async (t) => {
