@@ -23,11 +23,11 @@ const MAX_BATCHES_IN_FLIGHT: usize = 128;
 /// How far apart batches start, however urgent. A command that finds the queue idle does not wait.
 const URGENT_SPACING: Duration = Duration::from_millis(1);
 
-/// Routine batches keep their least spacing up to this rate, and above it spread out in proportion.
-const EASY_BYTES_PER_S: f64 = 500_000.0;
-const MOST_SPREAD: f64 = 3.0;
-/// The rate is an average over about this long.
-const RATE_MEMORY: Duration = Duration::from_millis(250);
+/// A batch is crowded if it has more than one routine request, or more than this many routine bytes.
+/// The next one then waits this many times as long. A batch costs much the same whatever its size,
+/// and a lone caller, who waits for each answer, never makes a crowd.
+const CROWDED_BYTES: usize = 2 << 10;
+const CROWDED_SPREAD: u32 = 3;
 
 /// How soon a command must be in an entry, and be applied by the followers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -97,13 +97,13 @@ async fn send_batches<R: Send + 'static, F>(
     F: Future<Output = Result<Done<R>, Error>> + Send + 'static,
 {
     let in_flight = Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT));
-    let (mut last_sent, mut rate) = (Instant::now(), Rate::default());
+    let (mut last_sent, mut spread) = (Instant::now(), 1);
     while let Ok(slot) = in_flight.clone().acquire_owned().await
         && let Some(first) = waiting.recv().await
     {
         let (mut bytes, mut priority) = (first.room.num_permits(), first.priority);
         let mut requests = vec![first];
-        let routine_spacing = routine_spacing.mul_f64(rate.spread());
+        let routine_spacing = routine_spacing * spread;
         while bytes < BATCH_BYTES {
             let spacing =
                 if priority == Priority::Routine { routine_spacing } else { URGENT_SPACING };
@@ -112,9 +112,7 @@ async fn send_batches<R: Send + 'static, F>(
                 (bytes + request.room.num_permits(), priority.max(request.priority));
             requests.push(request);
         }
-        let routine = requests.iter().filter(|request| request.priority == Priority::Routine);
-        let routine_bytes = routine.flat_map(|request| &request.commands).map(Bytes::len).sum();
-        rate.add(routine_bytes, last_sent.elapsed());
+        spread = if is_crowded(&requests) { CROWDED_SPREAD } else { 1 };
         last_sent = Instant::now();
         let commands = requests.iter().flat_map(|request| request.commands.iter().cloned());
         let sent = send(commands.collect(), priority);
@@ -125,20 +123,10 @@ async fn send_batches<R: Send + 'static, F>(
     }
 }
 
-/// Routine bytes a second. A batch costs much the same whatever its size, so a light load spends
-/// CPU on short waits, and a heavy one keeps it for the work.
-#[derive(Default)]
-struct Rate(f64);
-
-impl Rate {
-    fn add(&mut self, bytes: usize, since_last: Duration) {
-        let kept = (-since_last.div_duration_f64(RATE_MEMORY)).exp();
-        self.0 = self.0 * kept + bytes as f64 / RATE_MEMORY.as_secs_f64();
-    }
-
-    fn spread(&self) -> f64 {
-        (self.0 / EASY_BYTES_PER_S).clamp(1.0, MOST_SPREAD)
-    }
+fn is_crowded<R>(requests: &[Request<R>]) -> bool {
+    let routine = || requests.iter().filter(|request| request.priority == Priority::Routine);
+    let bytes: usize = routine().flat_map(|request| &request.commands).map(Bytes::len).sum();
+    routine().count() > 1 || bytes > CROWDED_BYTES
 }
 
 /// A timer fires up to a millisecond late, so none is set for a deadline that has passed.
@@ -165,15 +153,32 @@ fn answer<R>(requests: Vec<Request<R>>, outcome: Result<Done<R>, Error>) {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::future::ready;
 
-    #[test]
-    fn batches_spread_out_under_a_heavy_load_and_close_up_after_it() {
-        let mut rate = Rate::default();
-        let mut spread_at = |bytes_per_ms| {
-            (0..2_000).for_each(|_| rate.add(bytes_per_ms, Duration::from_millis(1)));
-            (rate.spread() * 10.0).round() / 10.0
+    use futures::future::join_all;
+    use openraft::vote::RaftLeaderId;
+
+    use super::*;
+    use crate::types::LeaderId;
+
+    const SPACING: Duration = Duration::from_millis(3);
+
+    #[tokio::test(start_paused = true)]
+    async fn batches_spread_out_only_after_a_crowd_and_never_for_an_urgent_command() {
+        let queue = Queue::start(SPACING, |commands, _| {
+            let entry = LogId::new(LeaderId::new(1, 1), 1);
+            ready(Ok(Done { entry, replies: vec![(); commands.len()] }))
+        });
+        let wait = async |callers: usize, bytes: usize, priority| {
+            let began = Instant::now();
+            join_all((0..callers).map(|_| queue.push(vec![vec![0; bytes].into()], priority))).await;
+            began.elapsed()
         };
-        assert_eq!([400, 1_000, 20_000, 400].map(&mut spread_at), [1.0, 2.0, MOST_SPREAD, 1.0]);
+        for (callers, bytes) in [(2, 1), (1, CROWDED_BYTES + 1)] {
+            assert_eq!(wait(1, 1, Priority::Routine).await, SPACING);
+            assert_eq!(wait(callers, bytes, Priority::Routine).await, SPACING);
+            assert_eq!(wait(callers, bytes, Priority::Routine).await, SPACING * CROWDED_SPREAD);
+            assert_eq!(wait(1, 1, Priority::Urgent).await, URGENT_SPACING);
+        }
     }
 }
