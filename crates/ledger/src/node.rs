@@ -69,8 +69,9 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 }
 
 async fn keep_time(replica: &Replica<Ledger>) -> ! {
-    let status = replica.status();
+    let mut status = replica.status();
     loop {
+        status.wait_for(|status| status.leading).await.ok();
         sleep(TICK_CHECK).await;
         let due = |ledger: &Ledger| {
             // Every node that can call this one knows version 3. Later ones wait for the operator.

@@ -101,6 +101,8 @@ impl Writer {
 pub struct Applier<M: Machine> {
     pub state: RwLock<State<M>>,
     pub applied: watch::Sender<Applied>,
+    /// When `applied` last changed.
+    pub applied_at: Mutex<Instant>,
     pub folder: Folder,
     pub clock: Clock,
     config: M::Config,
@@ -128,7 +130,8 @@ impl<M: Machine> Applier<M> {
         let last_ms = log.note_entries_after(state.at.applied).max(state.at.now_ms);
         quorum.applied(&state.at, &[]);
         let clock = Clock::open(&folder.clock(), last_ms)?;
-        Ok(Self { state: RwLock::new(state), applied, folder, clock, config, writer, log, quorum })
+        let (state, applied_at) = (RwLock::new(state), Mutex::new(Instant::now()));
+        Ok(Self { state, applied, applied_at, folder, clock, config, writer, log, quorum })
     }
 
     pub fn log(&self) -> Log {
@@ -213,6 +216,7 @@ impl<M: Machine> Applier<M> {
 
     fn publish(&self, applied: Applied) {
         self.clock.observe(applied.now_ms);
+        *self.applied_at.lock() = Instant::now();
         self.applied.send_replace(applied);
     }
 

@@ -17,7 +17,7 @@ mod simulation;
 pub mod standing;
 mod width;
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use itertools::Itertools;
@@ -27,7 +27,10 @@ use kestrel_protocol::{Role, call};
 use openraft::{async_runtime::WatchReceiver, raft::TransferLeaderRequest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until},
+};
 
 use crate::{
     Fatal, Machine, Replica,
@@ -42,6 +45,8 @@ use policy::Policy;
 use width::Inflow;
 
 const STEP: Duration = Duration::from_millis(10);
+/// The step while the group [is calm](Policy::is_calm). It is far shorter than any timeout.
+const CALM_STEP_MS: u64 = 50;
 /// A leader serves nobody until it has applied its whole log, so a replica with more than this left
 /// to apply does not stand. It needs no leader to get through them, so one always comes to stand.
 const MAX_BACKLOG_TO_STAND: u64 = 128;
@@ -72,12 +77,15 @@ pub struct Elections {
     started: Instant,
     /// The replica that is being forced, and when it last said so.
     holder: Arc<Mutex<Option<(MemberId, Instant)>>>,
+    /// Ends a long step once the calm has.
+    stirred: Arc<Notify>,
 }
 
 impl Elections {
     pub fn new(me: MemberId) -> Self {
         let policy = Policy::new(Peers::new(me), rand::random());
-        Self { policy: Arc::new(policy.into()), started: Instant::now(), holder: Arc::default() }
+        let (holder, stirred) = Default::default();
+        Self { policy: Arc::new(policy.into()), started: Instant::now(), holder, stirred }
     }
 
     /// Until the hold ends, this replica takes no write, does not stand, and hears no other leader.
@@ -100,7 +108,25 @@ impl Elections {
 
     pub fn with<T>(&self, act: impl FnOnce(&mut Policy, u64) -> T) -> T {
         let mut policy = self.policy.lock();
-        act(&mut policy, self.started.elapsed().as_millis() as u64)
+        let now_ms = self.started.elapsed().as_millis() as u64;
+        let output = act(&mut policy, now_ms);
+        if !policy.is_calm(now_ms) {
+            self.stirred.notify_waiters();
+        }
+        output
+    }
+
+    /// Waits until the policy should move on from the step that began at `last`.
+    async fn next_step(&self, last: Instant, is_idle: bool) {
+        let stirred = self.stirred.notified();
+        let (is_calm, now_ms) = self.with(|policy, now_ms| (policy.is_calm(now_ms), now_ms));
+        if is_calm && is_idle {
+            // Steps fall on the times of the probes.
+            let end = Duration::from_millis((now_ms + 1).next_multiple_of(CALM_STEP_MS));
+            tokio::time::timeout_at(self.started + end, stirred).await.ok();
+        } else {
+            sleep_until(last + STEP).await;
+        }
     }
 
     /// Notes a message from `leader`, and says whether Raft may see it.
@@ -155,10 +181,11 @@ pub async fn release<M: Machine>(raft: &Raft<M>, vote: Vote) -> Result<(), Fatal
 /// Runs until Raft stops. It makes connections, so it runs on the group's thread.
 pub async fn run<M: Machine>(replica: Replica<M>, net: Net, health: Health) -> Result<(), Fatal> {
     width::serve(&net);
+    let turn = Notify::new();
     tokio::select! {
         never = resign::when_draining(&replica, health.drain().hold("another leader")) => never,
-        stopped = stand_when_due(&replica) => stopped,
-        never = measure(&replica, &net, &health) => never,
+        stopped = stand_when_due(&replica, &turn) => stopped,
+        never = measure(&replica, &net, &health, &turn) => never,
         never = name_leader(&replica, &net) => never,
     }
 }
@@ -174,10 +201,10 @@ async fn name_leader<M: Machine>(replica: &Replica<M>, net: &Net) -> ! {
     }
 }
 
-async fn stand_when_due<M: Machine>(replica: &Replica<M>) -> Result<(), Fatal> {
+async fn stand_when_due<M: Machine>(replica: &Replica<M>, turn: &Notify) -> Result<(), Fatal> {
     let (raft, elections) = (&replica.0.raft, &replica.0.elections);
     loop {
-        sleep(STEP).await;
+        turn.notified().await;
         let is_due = elections.with(|policy, now_ms| policy.should_stand(now_ms));
         if !is_due || elections.holder().is_some() {
             continue;
@@ -213,17 +240,22 @@ async fn stand_when_due<M: Machine>(replica: &Replica<M>) -> Result<(), Fatal> {
     }
 }
 
-/// It never waits for Raft, which a stuck disk can block.
-async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health) -> ! {
+/// Moves the policy on, and says when it is this replica's `turn` to stand. It never waits for Raft,
+/// which a stuck disk can block.
+async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health, turn: &Notify) -> ! {
     let (elections, mut meter) = (&replica.0.elections, Meter::default());
-    let (mut steps, mut probes, mut probed_ms) = (interval(STEP), FuturesUnordered::new(), 0);
+    let (mut stepped, mut probes, mut probed_ms) = (Instant::now(), FuturesUnordered::new(), 0);
     let mut told = (None, None);
-    steps.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        tokio::select! {
-            Some(()) = probes.next() => continue,
-            _ = steps.tick() => {}
+        let is_idle = meter.syncing.is_empty() && meter.applying.is_empty();
+        let mut step = pin!(elections.next_step(stepped, is_idle));
+        loop {
+            tokio::select! {
+                Some(()) = probes.next() => {}
+                () = &mut step => break,
+            }
         }
+        stepped = Instant::now();
         let is_stuck = health.is_stuck();
         let sends_parcels =
             replica.0.carriers.have_moved_within(Duration::from_millis(TURN_ON_LINK_MS));
@@ -235,6 +267,9 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health) -
             if policy.step(now_ms) && !policy.has_leader_resigned() {
                 tracing::warn!("a majority finds the leader slow, so this replica now ignores it");
                 metrics::counter!("kestrel_raft_leaders_deserted_total").increment(1);
+            }
+            if policy.should_stand(now_ms) {
+                turn.notify_one();
             }
             let stance = (policy.peers.own.opposes, policy.peers.own.resigns);
             let is_news = std::mem::replace(&mut told, stance) != stance;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_node::{Health, Slowness};
 use openraft::{RaftMetrics, async_runtime::WatchReceiver};
-use tokio::sync::watch;
+use tokio::{sync::watch, time::timeout};
 
 use crate::{Fatal, Machine, Replica, rejoin::Sender, types::Types};
 
@@ -24,6 +24,10 @@ const MAX_BEHIND: Duration = Duration::from_secs(2);
 const SLOW_AFTER: Duration = Duration::from_millis(300);
 const SLOW_UNTIL: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(10);
+/// The poll while a replica is in touch with a leader, and has applied an entry within the second time.
+/// A change of leader ends it at once.
+const CALM_POLL: Duration = Duration::from_millis(50);
+const CALM_WITHIN: Duration = Duration::from_millis(400);
 
 /// What a replica may do right now.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,6 +84,11 @@ impl Status {
             true => self.drawback().filter(|_| !is_last_resort),
             false => Some("this replica is not in touch with a leader"),
         }
+    }
+
+    /// Whether only a new leader, or a long silence, would change much.
+    fn is_steady(&self, is_elected: bool) -> bool {
+        self.in_touch && self.leader.is_some() && self.leading == is_elected
     }
 
     fn judge(
@@ -170,15 +179,17 @@ pub async fn run<M: Machine>(
     let (all, mut roles) = (replica.0.raft.metrics(), replica.0.raft.server_metrics());
     let (mut applied, mut moved, mut slow) = (None, Instant::now(), Settled::default());
     let (mut in_touch_for, mut members) = (IN_TOUCH_FOR, None);
+    let (mut earlier_sync, mut has_new_role) = (Duration::ZERO, true);
     status.borrow().report(health);
     loop {
         let peers = replica.0.elections.compare();
-        {
+        let is_calm = {
             let raft = all.borrow_watched();
             raft.running_state.as_ref().map_err(Fatal::raft)?;
             if std::mem::replace(&mut applied, raft.last_applied) != applied {
                 // Fixed now, since to a replica that is cut off the others seem ever slower.
-                (moved, in_touch_for) = (Instant::now(), IN_TOUCH_FOR + 3 * peers.quorum_sync);
+                in_touch_for = IN_TOUCH_FOR + 3 * earlier_sync;
+                moved = moved.max(*replica.0.applier.applied_at.lock());
                 metrics::gauge!("kestrel_raft_applied_index")
                     .set(applied.map_or(0, |id| id.index) as f64);
                 metrics::gauge!("kestrel_raft_term").set(raft.current_term as f64);
@@ -198,14 +209,18 @@ pub async fn run<M: Machine>(
             let slow = slow.observe(peers.slowness.filter(|_| moving && own.has_rejoined()));
             let now = Status::judge(&raft, own, has_time, moving, slow);
             health.set_ready(now.in_touch && peers.behind < MAX_BEHIND);
+            let is_calm = now.is_steady(raft.state.is_leader()) && moved.elapsed() < CALM_WITHIN;
             if *status.borrow() != now {
                 now.report(health);
                 status.send_replace(now);
             }
-        }
-        roles.borrow_and_update();
-        if let Ok(changed) = tokio::time::timeout(POLL, roles.changed()).await {
-            changed.map_err(|_| Fatal::raft("Raft has shut down"))?;
-        }
+            is_calm
+        };
+        earlier_sync = peers.quorum_sync;
+        // Raft tells of a new role just before its other metrics show it.
+        let is_calm = is_calm && !has_new_role && peers.slowness.is_none();
+        let woken = timeout(if is_calm { CALM_POLL } else { POLL }, roles.changed()).await;
+        has_new_role = woken.is_ok();
+        woken.unwrap_or(Ok(())).map_err(|_| Fatal::raft("Raft has shut down"))?;
     }
 }

@@ -14,6 +14,10 @@ pub struct Backlog {
 }
 
 impl Backlog {
+    pub fn is_empty(&self) -> bool {
+        self.marks.is_empty()
+    }
+
     /// Counts a wait of the same stage that no entry shows, until the next entry has passed.
     pub fn waited(&mut self, for_ms: u64) {
         self.last_took_ms = self.last_took_ms.max(for_ms);

@@ -22,6 +22,8 @@ const OWN_SYNC_DISCOUNT: u64 = 4;
 const FRESH_MS: u64 = 500;
 /// On a full link, a connection's bytes may come this far apart.
 pub const TURN_ON_LINK_MS: u64 = 1_000;
+/// Syncing and applying that take longer than this are worth timing closely.
+const QUICK_MS: u64 = 20;
 /// By how much a replica must exceed twice the group's median to be called slow.
 const SLOW_LINK_MS: u64 = 100;
 const SLOW_DISK_MS: u64 = 250;
@@ -234,6 +236,15 @@ impl Peers {
         let rivals = self.reports().filter(move |(id, report)| *id != except && report.vouches);
         let staying = rivals.filter(|(_, report)| !report.is_draining);
         staying.map(|(id, _)| (id, self.commit_ms(id)))
+    }
+
+    /// Whether all the running voters are quick, and none wants another leader.
+    pub fn are_content(&self) -> bool {
+        self.fresh_reports().all(|(_, report)| {
+            report.sync_ms + report.apply_ms < QUICK_MS
+                && report.opposes.or(report.resigns).is_none()
+                && !report.hears_no_leader
+        })
     }
 
     pub fn has_resigned(&self, leader: LeaderId) -> bool {

@@ -11,6 +11,8 @@ use crate::types::{LeaderId, MemberId};
 
 /// A follower refuses pre-votes for this long after it last heard its leader, plus two round trips.
 const LOYALTY_MS: u64 = 250;
+/// A leader that has been silent for this long has missed a heartbeat.
+const CALM_SILENCE_MS: u64 = 100;
 /// The first stands this much later. One that fails pauses for one or two of these and round trips.
 const PAUSE_MS: u64 = 100;
 /// Each further replica stands this much later, plus a round trip.
@@ -202,6 +204,14 @@ impl Policy {
 
 /// Judging the leader.
 impl Policy {
+    /// Whether it follows a leader that nobody has reason to replace. No timeout is near then.
+    pub fn is_calm(&self, now_ms: u64) -> bool {
+        self.ballot.has_leader
+            && self.ballot.deserted_ms.is_none()
+            && now_ms < self.ballot.heard_ms + CALM_SILENCE_MS
+            && self.peers.are_content()
+    }
+
     /// Moves time on. True if this replica has just deserted its leader.
     pub fn step(&mut self, now_ms: u64) -> bool {
         let step_ms = now_ms - std::mem::replace(&mut self.stepped_ms, now_ms);
