@@ -29,9 +29,25 @@ Postbag's slim format is nearly as small as postcard, needs no second set of typ
 The guess was that it would add about 0.1 µs to a hold and 0.5 µs to a leg. It adds 0.3 µs to decode a hold, and 3 µs to encode and decode a leg, and is slower than prost and MessagePack.
 Its source shows why: it allocates a buffer for every struct that it writes, and for every hash that it reads.
 
-Transactions hardly pay, because they travel as the log's stored batches, in one string of bytes. The effect on a whole cluster has not been measured.
-If a profile shows it, there are two cheap cures, each of which changes the wire and so is easiest before version 4 is released. One is to send lists of holds and legs as postcard bytes, since those types are frozen anyway.
-The other is fcode with a limit on depth.
+Transactions hardly pay, because they travel as the log's stored batches, in one string of bytes.
+
+## The cure: frozen lists travel as postcard
+
+There were two cheap cures. fcode with a limit on depth would have meant a fork of it, or a pass of our own over every message. The other was to send lists of legs and holds as one string of postcard,
+since those types are hashed and so frozen anyway. That is `encoding::packed`, on four fields. The messages around them can still gain fields.
+
+These are microseconds to encode and to decode, from the same benchmark in one run on a busy machine. "Before" is the same list in plain postbag.
+
+| | Postcard | Before | Packed |
+| --- | --- | --- | --- |
+| An extension of 100 legs | 7.2, 18.7 | 96, 93 | 8.0, 18.8 |
+| An update with 100 holds | 1.0, 1.4 | 8.3, 11.3, and the heartbeat's 1.2, 1.3 | 2.0, 3.5 |
+
+Serde does not tell a field which format is writing it, so `packed` also changes a struct's postcard. We first took `Submission` for a call only, but the ledger stores it in a command and in two rows.
+So it and `ExtendHolds` each have a stored form, which keeps the old bytes. A flag in a thread-local would have saved those, but would have made the bytes on disk depend on hidden state.
+
+Before the cure, postbag's own functions were 1.9% of the ledgers' samples at the reference load and 2.8% of the logs', without their allocations. The logs' part is Raft's small messages, which are not packed.
+Nor are the sources that builders follow, which may yet gain fields.
 
 ## A trap in Raft commands
 
