@@ -4,7 +4,7 @@
 //! Only time depends on it: a node is safe to kill at any point of a drain, as at any other.
 //! `journal/draining.md` has what each step gains.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::sleep};
@@ -32,6 +32,10 @@ impl Default for Settings {
 impl Settings {
     pub fn is_default(&self) -> bool {
         *self == Self::default()
+    }
+
+    fn notice(&self) -> Duration {
+        Duration::from_secs(self.notice_seconds.into())
     }
 
     pub fn limit(&self) -> Duration {
@@ -62,6 +66,8 @@ struct State {
     holds: Vec<(Stage, &'static str)>,
     /// Something has asked for `/ready`, so there may be a balancer to wait for.
     is_watched: bool,
+    /// When a balancer can be expected to have noticed that the public port is open.
+    noticed_at: Option<Instant>,
     are_answers_due: bool,
 }
 
@@ -125,6 +131,14 @@ impl Drain {
         (state.stage > Stage::Serving).then(|| due.map(|(_, what)| *what).collect())
     }
 
+    /// Whether a balancer sends to the public port: `false` while the port is too new to tell, and
+    /// then `None` if nothing watches `/ready`.
+    pub(crate) fn is_in_balancer(&self) -> Option<bool> {
+        let state = self.0.borrow();
+        let is_noticed = state.noticed_at? <= Instant::now();
+        (state.is_watched || !is_noticed).then_some(is_noticed)
+    }
+
     pub(crate) fn note_probe(&self) {
         // Nothing waits for this to change.
         self.0.send_if_modified(|state| {
@@ -141,10 +155,11 @@ impl Drain {
         settings: Settings,
     ) -> impl Future<Output = ()> + use<F> {
         let (drain, notice) = (self.clone(), self.hold("balancers to notice"));
+        self.0.send_modify(|state| state.noticed_at = Some(Instant::now() + settings.notice()));
         let close = async move {
             notice.due().await;
             if drain.0.borrow().is_watched {
-                sleep(Duration::from_secs(settings.notice_seconds.into())).await;
+                sleep(settings.notice()).await;
             }
             let _clients = drain.hold("its clients to leave");
             drop(notice);

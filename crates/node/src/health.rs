@@ -226,6 +226,7 @@ impl Health {
     /// | `inFlight` | builder | the number of uncommitted blocks on its preferred chain |
     /// | `oldestOpenMs` | builder | the log's timestamp on the oldest transaction past the head |
     /// | `draining` | any | what its drain waits for, as a list of phrases |
+    /// | `inBalancer` | ledger, rpc | false until its port has been open for a drain's notice, and then true if `/ready` has been asked |
     /// | `waitingFor` | any | a short phrase, such as "a free prover" |
     pub fn set(&self, key: &str, value: impl Serialize) {
         let value = serde_json::to_value(value).unwrap_or_default();
@@ -283,6 +284,9 @@ impl Health {
             status.details.insert((*key).to_owned(), age_ms.into());
         }
         status.details.extend(self.drain.waiting_for().map(|it| ("draining".into(), it.into())));
+        status
+            .details
+            .extend(self.drain.is_in_balancer().map(|it| ("inBalancer".into(), it.into())));
         let slow = (self.is_disk_stuck().then_some(Slowness::StuckDisk))
             .or(self.heartbeats.any_frozen().then_some(Slowness::Frozen))
             .or(status.slow)

@@ -44,6 +44,7 @@ impl Obstacles {
         let awaited = counted.into_iter().filter(|node| stays(node));
         let sentence = |node: &NodeReport| Some(format!("{} {}", node.name, unfitness(node)?));
         obstacles.waiting_for.extend(awaited.filter_map(sentence));
+        obstacles.waiting_for.extend(awaited_balancer(nodes, is_stopping));
         obstacles
     }
 
@@ -77,6 +78,19 @@ fn needs(nodes: &[NodeReport]) -> Vec<Need<'_>> {
         Need { among: own.collect(), what: format!("a verifier of {name}"), least: 1 }
     });
     groups.into_iter().chain(roles).chain(participants).collect()
+}
+
+/// A balancer may take longer to add a node than to drop one, and would then be left with none.
+fn awaited_balancer(
+    nodes: &[NodeReport],
+    is_stopping: impl Fn(&NodeReport) -> bool,
+) -> Option<String> {
+    let ready = nodes.iter().filter(|node| node.role == Role::Rpc && node.is_ready());
+    let (leaving, staying): (Vec<_>, Vec<_>) = ready.partition(|node| is_stopping(node));
+    let is_in = |node: &&NodeReport| node.details.get("inBalancer") == Some(&true.into());
+    let is_new = |node: &&&NodeReport| node.details.get("inBalancer") == Some(&false.into());
+    let new = staying.iter().find(is_new).filter(|_| !staying.iter().any(is_in))?;
+    leaving.iter().any(is_in).then(|| format!("balancers to notice {}", new.name))
 }
 
 /// What a node must do before it can be counted on, in words that follow its name.
@@ -147,6 +161,19 @@ mod tests {
         assert_eq!(without("1", "verifier-2").would_lack, ["a verifier of alder (0 of 2 left)"]);
         assert_eq!(without("1", "log-3").would_lack, ["a quorum of the log (1 of 3 left)"]);
         assert!(obstacles("1", &["log-3"], |_, _| true).is_empty(), "it has come back");
+    }
+
+    #[test]
+    fn the_last_rpc_node_in_a_balancer_waits_until_the_next_is_there() {
+        let with = |host, is_in: bool| {
+            let set = |name: &str, health: &Health| {
+                health.set("inBalancer", is_in || name == "rpc-1");
+                true
+            };
+            obstacles(host, &[], set).waiting_for
+        };
+        assert_eq!(with("1", false), ["balancers to notice rpc-2"]);
+        assert!(with("1", true).is_empty() && with("3", false).is_empty());
     }
 
     #[test]
