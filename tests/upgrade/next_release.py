@@ -66,13 +66,12 @@ def add_rule(tree: Tree, version: int) -> None:
     tree.add_last(forks, "enum Fork", "Marker")
     tree.insert_after(forks, r"fn first_version.*?match self \{", f"Self::Marker => {version},")
     rule = """
-        if self.env.has(crate::Fork::Marker) && !self.start_env.has(crate::Fork::Marker) {
+        if env.has(crate::Fork::Marker) && !crate::Fork::Marker.is_active_in(parent_version) {
             let marked = kestrel_protocol::AccountChange { nonce: 1, ..Default::default() };
             let accounts = vec![([0x55; 20].into(), Some(marked))];
-            self.executor.install(kestrel_protocol::Changes { accounts, code: Vec::new() });
+            return Some(kestrel_protocol::Changes { accounts, code: Vec::new() });
         }"""
-    opening = r"fn open\(.*?self\.executor\.enter\(&self\.env\);"
-    tree.insert_after("crates/rules/src/execution.rs", opening, rule)
+    tree.insert_after("crates/rules/src/contracts.rs", r"fn installed_by_upgrade\(.*?\{", rule)
 
 
 def add_command_and_row(tree: Tree, version: int) -> None:
