@@ -22,6 +22,9 @@ use crate::Caller;
 
 /// How long the gate, and each connection that it turned away, count as overloaded after that.
 pub const SHEDDING_LASTS: Duration = Duration::from_secs(2);
+/// This many groups of a request get in together or not at all. A request is answered whole, so if
+/// each got a little in, all that are shed would wait for that, and their callers would send again.
+const TOGETHER: usize = 16;
 /// How often the first in line looks for room.
 const POLL: Duration = Duration::from_millis(5);
 /// The quickest service is taken from between one and two spans of this length.
@@ -153,12 +156,12 @@ impl State {
         now: Instant,
     ) -> usize {
         let (mut room, admitted_per_s) = (self.room(room_ahead, now), self.admitted.per_s(now));
-        let fits = |units: &&usize| {
-            let had_room = room > 0;
-            room = room.saturating_sub(**units);
-            had_room || self.lane.take(caller, **units, admitted_per_s, now)
+        let fits = |together: &&[usize]| {
+            let (units, had_room) = (together.iter().sum(), room > 0);
+            room = room.saturating_sub(units);
+            had_room || self.lane.take(caller, units, admitted_per_s, now)
         };
-        let count = groups.iter().take_while(fits).count();
+        let count = groups.chunks(TOGETHER).take_while(fits).map(<[_]>::len).sum();
         let units: usize = groups[..count].iter().sum();
         self.entered += units as u64;
         self.admitted.add(units, now);

@@ -12,6 +12,8 @@ use crate::{api::Flaw, status::Cause};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+const OVERLOADED: &str = "in doubt: overloaded; send the same bytes again later: ";
+
 /// Why admission does not accept a transaction.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message}")]
@@ -69,9 +71,7 @@ pub enum Error {
     )]
     NotFinal(TxHash),
     /// This call added nothing to the log. Nobody has looked for a copy from another call.
-    #[error(
-        "in doubt: overloaded, since {1}; this call added nothing, so send the same bytes again"
-    )]
+    #[error("{OVERLOADED}{1}")]
     Overloaded(TxHash, &'static str),
     #[error("busy: {0}; try again shortly")]
     Busy(&'static str),
@@ -162,10 +162,7 @@ impl Error {
                 }
                 data
             }
-            Self::InDoubt(hash)
-            | Self::Overloaded(hash, _)
-            | Self::Repeat(hash)
-            | Self::AlreadyRefusing { hash, .. } => {
+            Self::InDoubt(hash) | Self::Repeat(hash) | Self::AlreadyRefusing { hash, .. } => {
                 json!(hash)
             }
             Self::NotFinal(hash) => json!(hash),
@@ -190,6 +187,12 @@ impl From<BadOverride> for Error {
 
 impl From<Error> for ErrorObjectOwned {
     fn from(error: Error) -> Self {
-        ErrorObject::owned(error.code(), error.to_string(), error.data())
+        match error {
+            // An overloaded node gives little else, so this one skips the formatter and the JSON value.
+            Error::Overloaded(hash, why) => {
+                ErrorObject::owned(error.code(), [OVERLOADED, why].concat(), Some(hash))
+            }
+            _ => ErrorObject::owned(error.code(), error.to_string(), error.data()),
+        }
     }
 }

@@ -175,6 +175,18 @@ async fn nothing_is_shed_for_a_sudden_load_an_election_a_distance_or_a_fault_at_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_request_of_up_to_sixteen_groups_gets_in_whole_or_not_at_all() {
+    let (gate, mut held) = (Gate::new(SHAPE), Vec::new());
+    for _ in 0..100 {
+        held.push(gate.arrive(1_000).enter(&[100; 10], || usize::MAX).await);
+    }
+    let mut counts = Vec::from_iter(held.iter().map(Vec::len));
+    counts.sort_unstable();
+    counts.dedup();
+    assert_eq!(counts, [0, 10]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_first_stage_that_has_stopped_holds_a_bounded_amount_even_at_a_light_load() {
     let outcome = play(30, [&|_| 0, &|_| 0], 0, &[(0, 8, &|_| 3_000)]).await;
     assert!((10.0..15.0).contains(&outcome.shed[0][0]));

@@ -238,6 +238,9 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
                 Report::Replies { node, asked, at, replies, overdue } => {
                     self.requests -= usize::from(!overdue);
                     let mut health = EndpointHealth::Failing;
+                    // A prompt refusal does not show that a copy of a slow send would fare better.
+                    let is_shed = |it: &Reply<T>| it.error.as_ref().is_some_and(|e| e.is_shed());
+                    let hedges = self.policy.hedges && !replies.iter().all(is_shed);
                     for Reply { id: call, result, error } in replies {
                         match error {
                             Some(error) if !self.is_definite(&error) => {
@@ -253,7 +256,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
                             }
                         }
                     }
-                    if self.policy.hedges && health == EndpointHealth::Works {
+                    if hedges && health == EndpointHealth::Works {
                         health = self.compare(asked, at);
                     }
                     // A node that is cut off may answer some queries, but it can take no send.

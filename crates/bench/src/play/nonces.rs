@@ -56,7 +56,8 @@ impl Nonces {
         self.retaken.remove(&(wallet, nonce));
     }
 
-    fn fill(&mut self, wallet: WalletId, nonce: u64) {
+    /// A nonce that was given up has been taken after all.
+    pub fn fill(&mut self, wallet: WalletId, nonce: u64) {
         if self.vacant.get_mut(&wallet).is_some_and(|gaps| gaps.remove(&nonce) && gaps.is_empty()) {
             self.vacant.remove(&wallet);
         }

@@ -354,6 +354,10 @@ impl Wallets {
             self.counts.refused -= 1;
             self.counts.open += 1;
             self.tracked[id as usize].open = true;
+            if history.tx(id).refusing.is_none() {
+                self.tracked[id as usize].given_up = false;
+                self.nonces.fill(history.tx(id).sender, history.tx(id).nonce);
+            }
         } else {
             if tracked.resend {
                 let task = Task::Resend { tx: id, node: node as u16 };
