@@ -44,6 +44,11 @@ def is_accepted(send: Json) -> bool:
     return "result" in send or send.get("error", {}).get("message", "").startswith("already known")
 
 
+def is_shed(send: Json) -> bool:
+    """The call added nothing, which says nothing about other copies."""
+    return bool(send.get("error", {}).get("message", "").startswith("in doubt: overloaded"))
+
+
 def is_definite(call: Json) -> bool:
     return is_accepted(call) or ("error" in call and call["error"]["code"] not in OPEN_CODES)
 

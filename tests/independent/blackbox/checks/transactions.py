@@ -6,7 +6,7 @@ from collections import defaultdict
 from itertools import accumulate
 
 from blackbox.checks.record import Findings, Record, num
-from blackbox.recorder import is_accepted, is_definite, reason_of
+from blackbox.recorder import Json, is_accepted, is_definite, is_shed, reason_of
 
 # The ledger's clock and the recorder's may differ by this much.
 SKEW_S = 5
@@ -52,10 +52,26 @@ def a_hash_has_one_outcome(record: Record) -> Findings:
             yield f"the receipt ended as {final}: {call}"
 
 
+def shed_sends_add_nothing(hash_: str, calls: list[Json], status: Json) -> Findings:
+    """A shed send names its hash, and is never the copy that the log has."""
+    errors = [call["error"] for call in calls if is_shed(call)]
+    if any((error["code"], error.get("data")) != (-32010, hash_) for error in errors):
+        yield f"{hash_} was shed without its hash: {errors}"
+    may_have_added = [
+        call
+        for call in calls
+        if not is_shed(call) and ("error" not in call or not is_definite(call))
+    ]
+    if errors and status and not may_have_added:
+        yield f"{hash_} is {status}, though no send can have added it: {calls}"
+
+
 def sends_tell_the_truth(record: Record) -> Findings:
     """A send that is turned away is not accepted, and a resend is known or gets the refusal."""
-    for hash_, calls in record.sends.items():
+    for hash_, every_call in record.sends.items():
         status = record.kestrel["statuses"][hash_]
+        yield from shed_sends_add_nothing(hash_, every_call, status)
+        calls = [call for call in every_call if not is_shed(call)]
         told = [(c["t0"], c["t"], c["url"], c.get("error", c.get("lost", "ok"))) for c in calls]
         if any(c.get("result", hash_) != hash_ for c in calls):
             yield f"{hash_} was answered with another hash"
