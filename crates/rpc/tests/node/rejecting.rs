@@ -17,6 +17,8 @@ async fn no_send_is_turned_away_while_the_log_may_yet_commit_a_copy_and_reads_go
     params.limits.sender_open = 1;
     let (world, rpc) = World::with(params).await;
     rpc.send(&alice().pay(0, PAYEE, 1)).await;
+    // Until the node has read that from the log, it would take a rival and leave it to execution.
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(1));
     let cases = [
         (alice().pay(0, PAYEE, 2), "nonce_pending"),
         (alice().pay(1, PAYEE, 1), "sender_quota"),
