@@ -1,4 +1,4 @@
-//! Keccak-256 of many messages, eight at a time on processors with AVX-512.
+//! Keccak-256 of many messages, eight at a time with AVX-512 and four with AVX2.
 
 use std::cell::Cell;
 
@@ -6,6 +6,8 @@ use alloy_primitives::{B256, keccak256};
 
 #[cfg(target_arch = "x86_64")]
 mod lanes;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
 /// The largest buffer that a thread keeps for its next messages.
 const SPARE_BYTES: usize = 1 << 20;
@@ -44,10 +46,12 @@ impl Messages {
 
     pub fn hashes(&self) -> Vec<B256> {
         #[cfg(target_arch = "x86_64")]
-        if let Some(simd) = pulp::x86::V4::try_new()
-            .filter(|_| self.ends.len() > 1 && crate::choice::allows_own_code())
-        {
-            return lanes::hash_all(simd, &self.bytes, &self.ends);
+        if self.ends.len() > 1 && crate::choice::allows_own_code() {
+            if let Some(simd) = pulp::x86::V4::try_new() {
+                return lanes::hash_all(simd, &self.bytes, &self.ends);
+            } else if let Some(simd) = pulp::x86::V3::try_new() {
+                return lanes::hash_all(simd, &self.bytes, &self.ends);
+            }
         }
         self.iter().map(keccak256).collect()
     }
@@ -81,6 +85,12 @@ mod tests {
         for count in (0..20).chain([all.len()]) {
             let expected: Vec<_> = all[..count].iter().map(keccak256).collect();
             assert_eq!(keccak_each(&all[..count]), expected);
+            // A processor with AVX-512 would otherwise never run the narrower code.
+            #[cfg(target_arch = "x86_64")]
+            if let Some(simd) = pulp::x86::V3::try_new() {
+                let messages = Messages::new(&all[..count], |item, out| out.extend(item));
+                assert_eq!(lanes::hash_all(simd, &messages.bytes, &messages.ends), expected);
+            }
         }
     }
 }

@@ -1,26 +1,48 @@
-//! Eight Keccak sponges side by side. A lane takes the next message as soon as it has finished one.
-
-use std::arch::x86_64::__m512i;
+//! Keccak sponges side by side, one in each lane of a vector. A lane takes the next message as soon
+//! as it has finished one.
 
 use alloy_primitives::B256;
-use pulp::{NullaryFnOnce, cast, x86::V4};
+use pulp::NullaryFnOnce;
+use pulp::bytemuck::{Pod, Zeroable, cast, cast_slice, pod_read_unaligned};
 
-const LANES: usize = 8;
 /// The bytes absorbed between two permutations.
 const RATE: usize = 136;
+const RATE_WORDS: usize = RATE / 8;
 
 /// The bytes that must follow the last message, so that every block can be read whole.
 pub const SLACK: usize = RATE;
 
+/// The instructions for vectors of `LANES` words. Every method must be `#[inline(always)]`, or each
+/// instruction becomes a call.
+pub trait Vectors<const LANES: usize>: Copy {
+    type Vector: Pod;
+
+    /// Runs `work`, compiled for these instructions.
+    fn run<F: NullaryFnOnce>(self, work: F) -> F::Output;
+    fn xor(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+    fn and(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+    /// `a ^ b ^ c`
+    fn xor3(self, a: Self::Vector, b: Self::Vector, c: Self::Vector) -> Self::Vector;
+    /// `a ^ (!b & c)`
+    fn chi(self, a: Self::Vector, b: Self::Vector, c: Self::Vector) -> Self::Vector;
+    fn rotate_left(self, a: Self::Vector, bits: u64) -> Self::Vector;
+    /// Turns `LANES` words of each lane into each word of all the lanes.
+    fn transposed(self, rows: [Self::Vector; LANES]) -> [Self::Vector; LANES];
+}
+
 /// The messages lie end to end in `bytes`, and stop at `ends`.
-pub fn hash_all(simd: V4, bytes: &[u8], ends: &[usize]) -> Vec<B256> {
-    simd.vectorize(HashAll(simd, bytes, ends))
+pub fn hash_all<const LANES: usize>(
+    simd: impl Vectors<LANES>,
+    bytes: &[u8],
+    ends: &[usize],
+) -> Vec<B256> {
+    simd.run(HashAll(simd, bytes, ends))
 }
 
 /// A closure this large would not be inlined, and each vector instruction would become a call.
-struct HashAll<'a>(V4, &'a [u8], &'a [usize]);
+struct HashAll<'a, S, const LANES: usize>(S, &'a [u8], &'a [usize]);
 
-impl NullaryFnOnce for HashAll<'_> {
+impl<S: Vectors<LANES>, const LANES: usize> NullaryFnOnce for HashAll<'_, S, LANES> {
     type Output = Vec<B256>;
 
     #[inline(always)]
@@ -32,37 +54,36 @@ impl NullaryFnOnce for HashAll<'_> {
 }
 
 #[inline(always)]
-fn hash_into(simd: V4, bytes: &[u8], ends: &[usize], hashes: &mut [B256]) {
-    let avx = simd.avx512f;
-    let mut a = [avx._mm512_setzero_si512(); 25];
+fn hash_into<S: Vectors<LANES>, const LANES: usize>(
+    simd: S,
+    bytes: &[u8],
+    ends: &[usize],
+    hashes: &mut [B256],
+) {
+    let mut a = [S::Vector::zeroed(); 25];
     // Each lane's message, which is past the last if it has none, and where its next block starts.
     let (mut messages, mut starts) = ([0; LANES], [0; LANES]);
-    // One bit for each lane that is to start a message.
-    let (mut starting, mut next) = (u8::MAX, 0);
-    while next < ends.len() || starting != u8::MAX {
-        let (mut low, mut high, mut last, mut ending) =
-            ([a[0]; LANES], [a[0]; LANES], [0; LANES], 0);
+    // All ones in each lane that is in the middle of a message.
+    let (mut continuing, mut next) = ([0u64; LANES], 0);
+    while next < ends.len() || continuing != [0; LANES] {
+        let kept = vector(continuing);
+        for word in &mut a {
+            *word = simd.and(*word, kept);
+        }
+        let mut blocks = [Block { bytes: &[0; RATE], left: 0 }; LANES];
         for lane in 0..LANES {
-            if starting & (1 << lane) != 0 {
+            if continuing[lane] == 0 {
                 let before = ends.get(usize::wrapping_sub(next, 1));
                 (messages[lane], starts[lane]) = (next, before.copied().unwrap_or(0));
                 next += 1;
             }
-            let left = ends.get(messages[lane]).map_or(0, |end| end - starts[lane]);
-            let block = bytes[starts[lane]..].first_chunk().expect("there is slack");
-            (low[lane], high[lane], last[lane]) = padded(simd, block, left);
-            ending |= u8::from(left < RATE) << lane;
+            let left = ends.get(messages[lane]).map_or(0, |end| end - starts[lane]).min(RATE);
+            let bytes = bytes[starts[lane]..].first_chunk().expect("there is slack");
+            blocks[lane] = Block { bytes, left };
+            continuing[lane] = if left == RATE { u64::MAX } else { 0 };
             starts[lane] += RATE;
         }
-        for word in &mut a {
-            *word = avx._mm512_maskz_mov_epi64(!starting, *word);
-        }
-        let (low, high) = (transposed(simd, low), transposed(simd, high));
-        for word in 0..LANES {
-            a[word] = avx._mm512_xor_si512(a[word], low[word]);
-            a[LANES + word] = avx._mm512_xor_si512(a[LANES + word], high[word]);
-        }
-        a[2 * LANES] = avx._mm512_xor_si512(a[2 * LANES], cast(last));
+        absorb(simd, &mut a, &blocks);
         // Within a pass the words change names, and need not change registers.
         for [first, second, third, fourth] in ROUND_CONSTANTS.as_chunks().0 {
             round(simd, &mut a, *first);
@@ -70,53 +91,74 @@ fn hash_into(simd: V4, bytes: &[u8], ends: &[usize], hashes: &mut [B256]) {
             round(simd, &mut a, *third);
             round(simd, &mut a, *fourth);
         }
-        let words: [[u64; LANES]; 4] = cast([a[0], a[1], a[2], a[3]]);
+        let first = [a[0], a[1], a[2], a[3]];
+        let words: &[u64] = cast_slice(&first);
         // A lane that is not at its message's end writes this again later.
         for (lane, message) in messages.into_iter().enumerate() {
             if let Some(hash) = hashes.get_mut(message) {
-                hash.0 = cast([words[0][lane], words[1][lane], words[2][lane], words[3][lane]]);
+                hash.0 = cast([0, 1, 2, 3].map(|word| words[word * LANES + lane]));
             }
         }
-        starting = ending;
     }
 }
 
-/// A block's 17 words, when its message has `left` bytes from there on.
 #[inline(always)]
-fn padded(simd: V4, block: &[u8; RATE], left: usize) -> (__m512i, __m512i, u64) {
-    let (bw, (parts, last)) = (simd.avx512bw, block.as_chunks::<64>());
-    // Bit `left` marks the first byte of padding, and the bits below it the message's own bytes.
-    let first = 1u128.unbounded_shl(left.min(RATE) as u32);
-    let (own, one) = (first.wrapping_sub(1), cast([1u8; 64]));
-    let low = bw._mm512_maskz_mov_epi8(own as u64, cast(parts[0]));
-    let high = bw._mm512_maskz_mov_epi8((own >> 64) as u64, cast(parts[1]));
-    let word = u64::from_le_bytes(last.as_chunks().0[0]);
-    let last = match left {
-        ..128 => 1 << 63,
-        128..RATE => {
-            let first = 1 << (8 * (left - 128));
-            word & (first - 1) | first | 1 << 63
-        }
-        _ => word,
-    };
-    let low = bw._mm512_mask_mov_epi8(low, first as u64, one);
-    (low, bw._mm512_mask_mov_epi8(high, (first >> 64) as u64, one), last)
+fn vector<V: Pod, const LANES: usize>(words: [u64; LANES]) -> V {
+    pod_read_unaligned(cast_slice(&words))
 }
 
-/// Turns eight words of each lane into each word of the eight lanes.
+/// The next bytes of one lane, of which the first `left` belong to its message.
+#[derive(Clone, Copy)]
+struct Block<'a> {
+    bytes: &'a [u8; RATE],
+    left: usize,
+}
+
+impl Block<'_> {
+    /// The word or vector at `offset`: as it was read, a mask of the message's own bytes, and the
+    /// first byte of padding.
+    #[inline(always)]
+    fn at<T: Pod>(&self, offset: usize) -> [T; 3] {
+        /// Ones up to the middle, and a single 1 at the middle.
+        static EDGES: [[u8; 2 * RATE]; 2] = {
+            let mut edges = [[0; 2 * RATE]; 2];
+            *edges[0].first_chunk_mut().unwrap() = [u8::MAX; RATE];
+            edges[1][RATE] = 1;
+            edges
+        };
+        let edge = RATE - self.left.min(RATE) + offset;
+        [read(self.bytes, offset), read(&EDGES[0], edge), read(&EDGES[1], edge)]
+    }
+}
+
 #[inline(always)]
-fn transposed(simd: V4, mut rows: [__m512i; LANES]) -> [__m512i; LANES] {
-    const EVEN: [u64; LANES] = [0, 2, 4, 6, 8, 10, 12, 14];
-    const ODD: [u64; LANES] = [1, 3, 5, 7, 9, 11, 13, 15];
-    for _ in 0..LANES.ilog2() {
-        let before = rows;
-        for pair in 0..LANES / 2 {
-            let (a, b) = (before[2 * pair], before[2 * pair + 1]);
-            rows[pair] = simd.avx512f._mm512_permutex2var_epi64(a, cast(EVEN), b);
-            rows[LANES / 2 + pair] = simd.avx512f._mm512_permutex2var_epi64(a, cast(ODD), b);
+fn read<T: Pod>(bytes: &[u8], offset: usize) -> T {
+    pod_read_unaligned(&bytes[offset..][..size_of::<T>()])
+}
+
+#[inline(always)]
+fn absorb<S: Vectors<LANES>, const LANES: usize>(
+    simd: S,
+    a: &mut [S::Vector; 25],
+    blocks: &[Block; LANES],
+) {
+    for group in 0..RATE_WORDS / LANES {
+        let mut rows = [a[0]; LANES];
+        for lane in 0..LANES {
+            let [bytes, own, padding] = blocks[lane].at(8 * group * LANES);
+            rows[lane] = simd.xor(simd.and(bytes, own), padding);
+        }
+        let words = simd.transposed(rows);
+        for word in 0..LANES {
+            a[group * LANES + word] = simd.xor(a[group * LANES + word], words[word]);
         }
     }
-    rows
+    let mut last = [0; LANES];
+    for lane in 0..LANES {
+        let [bytes, own, padding] = blocks[lane].at::<u64>(RATE - 8);
+        last[lane] = bytes & own | padding | u64::from(blocks[lane].left < RATE) << 63;
+    }
+    a[RATE_WORDS - 1] = simd.xor(a[RATE_WORDS - 1], vector(last));
 }
 
 /// A loop from 0 to 4. The compiler does not always unroll these, and then takes twice as long.
@@ -134,33 +176,25 @@ macro_rules! each_of_five {
 
 /// One round, in the names of FIPS 202. Word `x + 5 * y` is the standard's `A[x, y]`.
 #[inline(always)]
-fn round(simd: V4, a: &mut [__m512i; 25], constant: u64) {
-    /// Truth tables of `a ^ b ^ c` and of `a ^ (!b & c)`.
-    const XOR: i32 = 0x96;
-    const CHI: i32 = 0xd2;
-    let avx = simd.avx512f;
-
+fn round<S: Vectors<LANES>, const LANES: usize>(simd: S, a: &mut [S::Vector; 25], constant: u64) {
     let mut parity = [a[0]; 5];
     each_of_five!(x, {
-        let three = avx._mm512_ternarylogic_epi64::<XOR>(a[x], a[x + 5], a[x + 10]);
-        parity[x] = avx._mm512_ternarylogic_epi64::<XOR>(three, a[x + 15], a[x + 20]);
+        parity[x] = simd.xor3(simd.xor3(a[x], a[x + 5], a[x + 10]), a[x + 15], a[x + 20]);
     });
-    let mut b = *a;
-    each_of_five!(x, {
-        let (left, right) = (parity[(x + 4) % 5], avx._mm512_rol_epi64::<1>(parity[(x + 1) % 5]));
-        each_of_five!(y, {
-            let theta = avx._mm512_ternarylogic_epi64::<XOR>(a[x + 5 * y], left, right);
-            let rho = avx._mm512_rolv_epi64(theta, cast([ROTATIONS[x + 5 * y]; LANES]));
-            b[y + 5 * ((2 * x + 3 * y) % 5)] = rho;
-        });
-    });
+    let (before, mut rotated) = (*a, parity);
+    each_of_five!(x, { rotated[x] = simd.rotate_left(parity[x], 1) });
+    // A row is finished before the next is begun, so that few words wait in registers.
     each_of_five!(y, {
+        let mut row = parity;
         each_of_five!(x, {
-            let (next, after) = (b[5 * y + (x + 1) % 5], b[5 * y + (x + 2) % 5]);
-            a[x + 5 * y] = avx._mm512_ternarylogic_epi64::<CHI>(b[x + 5 * y], next, after);
+            let column = (x + 3 * y) % 5;
+            let (left, right) = (parity[(column + 4) % 5], rotated[(column + 1) % 5]);
+            let theta = simd.xor3(before[column + 5 * x], left, right);
+            row[x] = simd.rotate_left(theta, ROTATIONS[column + 5 * x]);
         });
+        each_of_five!(x, { a[x + 5 * y] = simd.chi(row[x], row[(x + 1) % 5], row[(x + 2) % 5]) });
     });
-    a[0] = avx._mm512_xor_si512(a[0], cast([constant; LANES]));
+    a[0] = simd.xor(a[0], vector([constant; LANES]));
 }
 
 const ROTATIONS: [u64; 25] =
