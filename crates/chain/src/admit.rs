@@ -63,6 +63,17 @@ pub fn signers<'a>(raws: impl IntoIterator<Item = &'a Bytes>) -> Vec<Option<Addr
     found.map(|found| Some(found?.1)).collect()
 }
 
+/// alloy's `into_typed_transaction` would encode and hash the whole transaction first, for nothing.
+pub(crate) fn encode_for_signing(tx: &TxEnvelope, out: &mut Vec<u8>) {
+    match tx {
+        TxEnvelope::Legacy(signed) => signed.tx().encode_for_signing(out),
+        TxEnvelope::Eip2930(signed) => signed.tx().encode_for_signing(out),
+        TxEnvelope::Eip1559(signed) => signed.tx().encode_for_signing(out),
+        TxEnvelope::Eip4844(signed) => signed.tx().encode_for_signing(out),
+        TxEnvelope::Eip7702(signed) => signed.tx().encode_for_signing(out),
+    }
+}
+
 fn keys_and_senders<'a>(
     raws: impl IntoIterator<Item = &'a Bytes>,
     mut read: impl FnMut(&Bytes) -> Option<TxEnvelope>,
@@ -70,9 +81,8 @@ fn keys_and_senders<'a>(
     let mut signatures = Vec::new();
     let messages = Messages::new(raws, |raw, message| {
         signatures.push(read(raw).map(|tx| {
-            let signature = *tx.signature();
-            tx.into_typed_transaction().encode_for_signing(message);
-            signature
+            encode_for_signing(&tx, message);
+            *tx.signature()
         }));
     });
     let signed = signatures.iter().zip(messages.hashes());

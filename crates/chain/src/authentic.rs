@@ -1,10 +1,11 @@
 //! Checks the hashes and senders of many of the log's transactions at once.
 
-use alloy_consensus::SignableTransaction;
 use alloy_primitives::Address;
 use kestrel_crypto::{Claim, Messages, are_all_true, keccak_each};
 use kestrel_protocol::log::SignedTx;
 use kestrel_protocol::tx::decode;
+
+use crate::admit::encode_for_signing;
 
 /// Transactions that are decoded and hashed together.
 const READ_AT_ONCE: usize = 256;
@@ -27,7 +28,7 @@ fn add_claims(txs: &[&SignedTx], claims: &mut Vec<Claim>) -> Option<()> {
     let signed = Messages::new(txs, |tx, out| {
         if let Ok(envelope) = decode(&tx.raw) {
             signatures.push(*envelope.signature());
-            envelope.into_typed_transaction().encode_for_signing(out);
+            encode_for_signing(&envelope, out);
         }
     });
     (signatures.len() == txs.len()).then_some(())?;
