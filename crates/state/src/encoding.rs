@@ -6,9 +6,6 @@ use alloy_primitives::{B256, keccak256};
 use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE, Encodable};
 use kestrel_crypto::Messages;
 
-/// The most bytes that a branch's children take.
-const MAX_SLOTS_BYTES: usize = 16 * 33;
-
 #[inline]
 pub(crate) fn nibble(key: &[u8], depth: usize) -> usize {
     let byte = key[depth / 2];
@@ -33,14 +30,22 @@ pub(crate) fn runs<T>(mut items: &[T], nibble: impl Fn(&T) -> usize) -> impl Ite
 }
 
 /// A node as its parent's RLP has it: its hash as a string, or its own RLP if that is shorter.
+///
+/// A hash lies at the start, as it was stored: a copy that straddles a recent store stalls.
 #[derive(Clone, Copy)]
-pub(crate) struct Reference([u8; 33]);
+#[repr(C)]
+pub(crate) struct Reference {
+    bytes: [u8; 32],
+    /// What it takes in its parent.
+    length: u8,
+}
 
 const HASH_CODE: u8 = EMPTY_STRING_CODE + 32;
+const HASH_LENGTH: u8 = 33;
 
 impl Reference {
-    /// Stands in until a new node is hashed. No RLP list starts with a zero.
-    pub const BLANK: Self = Self([0; 33]);
+    /// Stands in until a new node is hashed.
+    pub const BLANK: Self = Self { bytes: [0; 32], length: 0 };
 
     /// The reference to the node that `encode` writes.
     pub fn to(encode: impl FnOnce(&mut Vec<u8>)) -> Self {
@@ -66,13 +71,17 @@ impl Reference {
             .collect()
     }
 
+    #[inline]
     fn new(rlp: &[u8], hash: impl FnOnce() -> B256) -> Self {
-        let mut bytes = [HASH_CODE; 33];
         match rlp.len() {
-            len @ ..32 => bytes[..len].copy_from_slice(rlp),
-            _ => bytes[1..].copy_from_slice(&hash().0),
+            ..32 => Self::short(rlp),
+            _ => Self { bytes: hash().0, length: HASH_LENGTH },
         }
-        Self(bytes)
+    }
+
+    #[cold]
+    fn short(rlp: &[u8]) -> Self {
+        Self { bytes: B256::right_padding_from(rlp).0, length: rlp.len() as u8 }
     }
 
     /// The reference to this branch from the start of `path`, which leads to it.
@@ -86,24 +95,40 @@ impl Reference {
     }
 
     pub fn is_blank(&self) -> bool {
-        self.0[0] == 0
+        self.length == 0
     }
 
     /// The trie's root, if this refers to its top node, which is hashed however short it is.
     pub fn root(&self) -> B256 {
-        match self.0 {
-            [HASH_CODE, hash @ ..] => hash.into(),
-            _ => keccak256(&self.0[..self.length()]),
+        match self.length {
+            HASH_LENGTH => self.bytes.into(),
+            _ => keccak256(&self.bytes[..self.length()]),
         }
     }
 
     fn length(&self) -> usize {
-        if self.0[0] == HASH_CODE { 33 } else { 1 + usize::from(self.0[0] - EMPTY_LIST_CODE) }
+        self.length.into()
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.extend_from_slice(&self.0[..self.length()]);
+    /// Fills the start of `out`.
+    #[inline]
+    fn write(&self, out: &mut [u8]) {
+        if self.length == HASH_LENGTH {
+            out[0] = HASH_CODE;
+            // A copy of a known size needs no call.
+            out[1..33].copy_from_slice(&self.bytes);
+        } else {
+            out[..self.length()].copy_from_slice(&self.bytes[..self.length()]);
+        }
     }
+}
+
+/// Appends `len` empty strings, to be written over.
+#[inline]
+fn make_room(len: usize, out: &mut Vec<u8>) -> &mut [u8] {
+    let start = out.len();
+    out.resize(start + len, EMPTY_STRING_CODE);
+    &mut out[start..]
 }
 
 /// A run of a key's nibbles.
@@ -127,7 +152,7 @@ impl Path<'_> {
         for at in self.encode_flags(0x00, out).step_by(2) {
             out.push((nibble(self.key, at) << 4 | nibble(self.key, at + 1)) as u8);
         }
-        branch.encode(out);
+        branch.write(make_room(branch.length(), out));
     }
 
     /// Starts the hex-prefix string, and returns the even run of nibbles that is left to write.
@@ -156,21 +181,17 @@ impl Path<'_> {
 
 /// `children` are the occupied slots, in order.
 pub(crate) fn encode_branch<'a>(
-    children: impl Iterator<Item = (usize, &'a Reference)>,
+    children: impl Iterator<Item = (usize, &'a Reference)> + Clone,
     value: &[u8],
     out: &mut Vec<u8>,
 ) {
-    let (mut slots, mut extra) = ([EMPTY_STRING_CODE; MAX_SLOTS_BYTES], 0);
+    let length = 16 + children.clone().map(|(_, child)| child.length() - 1).sum::<usize>();
+    encode_header(EMPTY_LIST_CODE, length + value.length(), out);
+    let (slots, mut extra) = (make_room(length, out), 0);
     for (slot, child) in children {
-        // A copy of a known size needs no call.
-        match child.length() {
-            33 => slots[slot + extra..][..33].copy_from_slice(&child.0),
-            len => slots[slot + extra..][..len].copy_from_slice(&child.0[..len]),
-        }
+        child.write(&mut slots[slot + extra..]);
         extra += child.length() - 1;
     }
-    encode_header(EMPTY_LIST_CODE, 16 + extra + value.length(), out);
-    out.extend_from_slice(&slots[..16 + extra]);
     encode_string(value, out);
 }
 

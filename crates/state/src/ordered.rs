@@ -149,7 +149,9 @@ fn references<K: AsRef<[u8]> + Sync, T: Sync>(
                 tree.path.encode_leaf(&value, out)
             };
         }
-        let children = made.by_ref().take(tree.children().count());
+        let count = tree.children().count();
+        let children = made.clone().take(count);
+        made.nth(count - 1);
         let slot = |child: &Subtree<K, T>| nibble(child.path.key, tree.path.nibbles.end);
         encode_branch(children.map(|(child, reference)| (slot(child), reference)), &value, out);
     });

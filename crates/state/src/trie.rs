@@ -13,6 +13,9 @@ use crate::node::{Mask, Node, Slots, Value};
 
 /// Fewer changes than this stay on one thread: handing them out would cost more than they do.
 pub(crate) const PARALLEL_CHANGES: usize = 512;
+/// More changes than this are split up. Each fetches about ten siblings on the way down, which must
+/// still be in the core's cache on the way up.
+const CHANGES_AT_ONCE: usize = 128;
 
 #[derive(Clone)]
 pub(crate) struct Trie<V>(Option<Node<V>>);
@@ -224,7 +227,7 @@ fn update<V: Value, C: Sync>(
     nodes
 }
 
-/// Shares a large level between two threads. `None` if the caller should do it whole.
+/// Splits a large level, for two threads if one is idle. `None` if the caller should do it whole.
 pub(crate) fn in_halves<T: Sync, R: Send>(
     level: &[T],
     keys: impl Fn(&T) -> usize,
@@ -233,7 +236,7 @@ pub(crate) fn in_halves<T: Sync, R: Send>(
     if level.is_empty() {
         return Some(Vec::new());
     }
-    if level.len() == 1 || level.iter().map(keys).sum::<usize>() < PARALLEL_CHANGES {
+    if level.len() == 1 || level.iter().map(keys).sum::<usize>() < CHANGES_AT_ONCE {
         return None;
     }
     let (left, right) = level.split_at(level.len() / 2);
