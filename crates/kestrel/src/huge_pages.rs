@@ -1,8 +1,8 @@
 //! Gives a node transparent huge pages only if it is large.
 //!
 //! Each thread's heap touches a little of many 2 MiB pages, which cost a small node over 100 MiB for
-//! nothing. A large one hardly notices that, and loads and reads its state faster with them. See
-//! `journal/idle-cost.md`.
+//! nothing. A large one hardly notices that, and updates its state a fifth faster with them. See
+//! `journal/idle-cost.md` and `journal/a-cheaper-trie.md`.
 
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use kestrel_protocol::Role;
 use nix::sys::prctl::set_thp_disable;
 
 const LARGE_NODE_BYTES: u64 = 1 << 30;
-/// About 2,000,000 wallets.
-const LARGE_CHECKPOINT_BYTES: u64 = 200 << 20;
+/// About 900,000 wallets.
+const LARGE_CHECKPOINT_BYTES: u64 = 80 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Before any thread starts. A failure, here or below, changes only speed or size.
