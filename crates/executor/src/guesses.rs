@@ -2,10 +2,11 @@
 
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_primitives::map::AddressMap;
-use alloy_primitives::{Address, U256, keccak256};
+use alloy_primitives::{Address, keccak256};
 use kestrel_crypto::keccak_each;
 use kestrel_rules::Tx;
 
+use crate::known_hashes::{KnownHashes, MappingEntry};
 use crate::layer::Slot;
 use crate::overlay::{Access, Overlay};
 use crate::table::Hashed;
@@ -21,6 +22,7 @@ pub(crate) struct Guess {
     pub accounts: [Option<Access<Address>>; 2],
     /// Both balances of a token transfer.
     pub balances: Option<[Access<Slot>; 2]>,
+    pub hashes: KnownHashes,
 }
 
 pub(crate) fn read(state: &mut Overlay, txs: &[(&Tx, TxEnvelope)]) -> Vec<Guess> {
@@ -45,36 +47,39 @@ pub(crate) fn read(state: &mut Overlay, txs: &[(&Tx, TxEnvelope)]) -> Vec<Guess>
     let guess = |has_recipient: bool| Guess {
         accounts: [found.next(), has_recipient.then(|| found.next()).flatten()],
         balances: None,
+        hashes: None,
     };
     let mut guesses = Vec::from_iter(has_recipient.into_iter().map(guess));
     for (token, (indices, holders)) in transfers {
-        for (index, both) in indices.into_iter().zip(balances(state, token, &holders).as_chunks().0)
-        {
+        let Some(variable) = balances_variable(state, token, &holders) else { continue };
+        let entry = |at: usize| MappingEntry { key: holders[at], variable };
+        let balances = read_entries(state, token, (0..holders.len()).map(entry));
+        for (at, (index, both)) in indices.into_iter().zip(balances.as_chunks().0).enumerate() {
             guesses[index].balances = Some(*both);
+            guesses[index].hashes = Some([0, 1].map(|it| (entry(2 * at + it), both[it].key.key.1)));
         }
     }
     guesses
 }
 
-/// Solidity keeps a mapping's entry at the hash of its key and the variable's number. The balances
-/// are taken to be the first mapping in which the first of `holders`, a payer, has an entry.
-fn balances(state: &mut Overlay, token: Address, holders: &[Address]) -> Vec<Access<Slot>> {
-    let entry = |holder: &Address, variable: u8| {
-        let mut words = [0; 64];
-        words[12..32].copy_from_slice(holder.as_slice());
-        words[63] = variable;
-        words
-    };
-    let is_held = |variable: &u8| {
-        let slot = U256::from_be_bytes(keccak256(entry(&holders[0], *variable)).0);
-        !state.peek_slot(&(token, slot).into()).is_zero()
+/// The balances are taken to be the first mapping in which the first of `holders`, a payer, has an
+/// entry.
+fn balances_variable(state: &mut Overlay, token: Address, holders: &[Address]) -> Option<u8> {
+    let is_held = |&variable: &u8| {
+        let slot = keccak256(MappingEntry { key: holders[0], variable }.preimage());
+        !state.peek_slot(&(token, slot.into()).into()).is_zero()
     };
     // For a few transfers the search would cost more than it saves.
     let worthwhile = holders.len() > VARIABLES.into();
-    let Some(variable) = (0..VARIABLES).filter(|_| worthwhile).find(is_held) else {
-        return Vec::new();
-    };
-    let slots = keccak_each(holders.iter().map(|holder| entry(holder, variable))).into_iter();
+    (0..VARIABLES).filter(|_| worthwhile).find(is_held)
+}
+
+fn read_entries(
+    state: &mut Overlay,
+    token: Address,
+    entries: impl Iterator<Item = MappingEntry>,
+) -> Vec<Access<Slot>> {
+    let slots = keccak_each(entries.map(MappingEntry::preimage)).into_iter();
     let slots = Vec::from_iter(slots.map(|slot| Hashed::<Slot>::from((token, slot.into()))));
     let view = state.view().clone();
     let found = view.slots(state.storage_in_trie(token), &slots).into_iter().zip(slots);

@@ -14,6 +14,7 @@
 mod ahead;
 mod aside;
 mod guesses;
+mod known_hashes;
 mod layer;
 mod overlay;
 mod run;

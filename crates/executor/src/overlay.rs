@@ -11,6 +11,7 @@ use kestrel_state::Storage;
 use revm::Database;
 use revm::state::{Account, AccountInfo, Bytecode};
 
+use crate::known_hashes::KnownHashes;
 use crate::layer::{Key, Layer, Slot, latest};
 use crate::table::Hashed;
 use crate::view::{View, account_in};
@@ -64,6 +65,7 @@ pub(crate) struct Overlay {
     pub top: Layer,
     pub ancestors: Ancestors,
     pub trace: Trace,
+    pub known_hashes: KnownHashes,
     /// Contracts as the view's trie has them, which spares finding one for each call and slot.
     contracts: AddressMap<(AccountView, Storage)>,
 }

@@ -8,12 +8,17 @@ use kestrel_rules::evm::{self, Evm, TRANSFER_GAS};
 use kestrel_rules::meter::{self, Tip, Work};
 use kestrel_rules::{AccountView, BlockEnv, Executed, NotExecuted};
 
+use crate::known_hashes;
 use crate::overlay::Overlay;
 
 thread_local! {
     /// An EVM is costly to build and cannot move between threads, so an executor lends its state to
     /// the one of the thread that it is on.
-    static EVM: RefCell<Evm<Box<Overlay>>> = RefCell::new(evm::new(Box::default()));
+    static EVM: RefCell<Evm<Box<Overlay>>> = {
+        let mut evm = evm::new(Box::default());
+        known_hashes::install(&mut evm);
+        RefCell::new(evm)
+    };
 }
 
 pub(crate) struct Ran {

@@ -17,6 +17,7 @@ use kestrel_rules::{BlockEnv, NotExecuted, Tx};
 use kestrel_state::prefetch;
 
 use crate::guesses;
+use crate::known_hashes::KnownHashes;
 use crate::layer::Slot;
 use crate::overlay::{Access, Overlay};
 use crate::run::{Ran, run};
@@ -35,6 +36,8 @@ pub(crate) struct Speculations {
     waiting: VecDeque<Speculation>,
     accounts: Vec<Access<Address>>,
     slots: Vec<Access<Slot>>,
+    /// Apart from the rest, since only a transaction that runs again needs its own.
+    hashes: Vec<KnownHashes>,
 }
 
 struct Speculation {
@@ -59,12 +62,15 @@ impl Speculations {
             waiting: VecDeque::with_capacity(txs.len()),
             accounts: Vec::with_capacity(2 * txs.len()),
             slots: Vec::with_capacity(2 * txs.len()),
+            hashes: Vec::with_capacity(txs.len()),
         };
         let mut heavy = 0;
         for ((tx, envelope), guess) in valid.iter().zip(&guesses::read(&mut state, &valid)) {
             state.trace.clear();
             state.trace.accounts.extend(guess.accounts.iter().flatten());
             state.trace.slots.extend(guess.balances.iter().flatten());
+            state.known_hashes = guess.hashes;
+            all.hashes.push(guess.hashes);
             let is_due = runs && heavy < MOST_HEAVY_WORK && is_worth_trying(envelope);
             let is_due = is_due && state.trace.accounts[0].found.nonce == tx.nonce;
             let ran = is_due.then(|| run(env, &mut state, tx.sender, envelope, LARGE));
@@ -107,7 +113,11 @@ impl Speculations {
             .waiting
             .pop_front_if(|next| (next.position, next.hash) == (tx.position, tx.hash))?;
         let stands = writes.take_on(&self.accounts[own.accounts], &self.slots[own.slots]);
-        own.ran.filter(|_| stands)
+        let ran = own.ran.filter(|_| stands);
+        if ran.is_none() {
+            writes.overlay.known_hashes = self.hashes[self.hashes.len() - self.waiting.len() - 1];
+        }
+        ran
     }
 }
 
