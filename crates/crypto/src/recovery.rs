@@ -1,6 +1,6 @@
 //! Recovers many signers' keys at once, for admission.
 //!
-//! A processor with AVX-512 IFMA works on eight signatures side by side, which no well-kept library
+//! A processor with AVX-512 IFMA or AVX2 works on eight signatures side by side, which no well-kept library
 //! does. That code only ever says yes. It has no case for a sum of equal or opposite points, and a
 //! key counts only if library arithmetic finds it on the curve. libsecp256k1 decides whatever is
 //! left, and everything on other processors. Verifiers check each key again, by another equation.
@@ -41,22 +41,23 @@ pub fn recover_key(tx: &alloy_consensus::TxEnvelope) -> Option<B512> {
 /// Each number's square root if it has one, unchecked. Other processors give none at all.
 pub(crate) fn guess_roots(squares: &[Fq]) -> Vec<Fq> {
     #[cfg(target_arch = "x86_64")]
-    if let Some(simd) = field::Ifma::try_new() {
-        return batch::guess_roots(simd, squares);
+    if let Some(roots) = field::with_best_simd!(|simd| batch::guess_roots(simd, squares)) {
+        return roots;
     }
     let _ = squares;
     Vec::new()
 }
 
-/// Eight lanes take about as long as the library does for one signature.
+/// It may stop short of the last.
 fn side_by_side(all: &[Signed]) -> Vec<Option<B512>> {
     #[cfg(target_arch = "x86_64")]
-    if let Some(simd) =
-        field::Ifma::try_new().filter(|_| all.len() > 1 && crate::choice::allows_own_code())
+    if crate::choice::allows_own_code()
+        && let Some(keys) = field::with_best_simd!(|simd| batch::recover(simd, all))
     {
-        return batch::recover(simd, all);
+        return keys;
     }
-    vec![None; all.len()]
+    let _ = all;
+    Vec::new()
 }
 
 fn recover_alone((signature, digest): &Signed) -> Option<B512> {

@@ -104,8 +104,10 @@ fn sum_is_zero(equations: &[Equation]) -> bool {
 
 fn weighted_sum(terms: &[(Affine, BigInt<4>)]) -> Option<Projective> {
     #[cfg(target_arch = "x86_64")]
-    if let Some(simd) = crate::recovery::field::Ifma::try_new() {
-        return lanes::weighted_sum(simd, terms);
+    if let Some(sum) =
+        crate::recovery::field::with_best_simd!(|simd| lanes::weighted_sum(simd, terms))
+    {
+        return sum;
     }
     Some(sum::weighted_sum(terms))
 }

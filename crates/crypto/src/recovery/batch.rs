@@ -11,8 +11,8 @@ use ark_ff::{BigInt, Field, MontFp, PrimeField, Zero, batch_inversion};
 use ark_secp256k1::{Affine, Fq, Fr, Projective};
 
 use super::Signed;
-use super::field::{Ifma, LANES, Limbs, Numbers, from_limbs, limbs, roots};
-use super::points::{ONE, Packed, Points, Read, Term, sum};
+use super::field::{KINDS, LANES, Limbs, Numbers, Packed, Simd, from_limbs, limbs, roots};
+use super::points::{ONE, Points, Read, Term, sum};
 use crate::signatures::element;
 
 const ORDER: U256 = U256::from_limbs(Fr::MODULUS.0);
@@ -39,8 +39,13 @@ struct Job {
     of_g: U256,
 }
 
-/// `None` says nothing about a signature.
-pub fn recover(simd: Ifma, all: &[Signed]) -> Vec<Option<B512>> {
+/// `None` says nothing about a signature. The last are left out if they would fill too few lanes.
+pub fn recover<S: Simd>(simd: S, all: &[Signed]) -> Vec<Option<B512>> {
+    let left_out = Some(all.len() % LANES).filter(|last| *last < S::FEWEST_KEYS).unwrap_or(0);
+    let all = &all[..all.len() - left_out];
+    if all.is_empty() {
+        return Vec::new();
+    }
     let mut inverses: Vec<Fr> =
         all.iter().map(|(signature, _)| element(signature.r()).unwrap_or_default()).collect();
     batch_inversion(&mut inverses);
@@ -59,7 +64,10 @@ pub fn recover(simd: Ifma, all: &[Signed]) -> Vec<Option<B512>> {
         });
         let xs = sets.map(|set| numbers(simd, set.map(|job| job.x)));
         let squares = xs.map(y_squared);
-        let ys = roots(squares);
+        let ys = match jobs.len() {
+            ..=LANES => [roots([squares[0]])[0]; ROOTS_AT_ONCE],
+            _ => roots(squares),
+        };
         for set in 0..jobs.len().div_ceil(LANES) {
             keys.extend(recover_lanes(sets[set], [xs[set], ys[set], squares[set]]));
         }
@@ -71,19 +79,22 @@ pub fn recover(simd: Ifma, all: &[Signed]) -> Vec<Option<B512>> {
     Projective::normalize_batch(&keys[..all.len()]).into_iter().map(coordinates).collect()
 }
 
-pub fn guess_roots(simd: Ifma, squares: &[Fq]) -> Vec<Fq> {
+pub fn guess_roots<S: Simd>(simd: S, squares: &[Fq]) -> Vec<Fq> {
     let some = |squares: &[Fq]| {
         let square = |at: usize| squares.get(at).copied().unwrap_or_default();
         let set =
             |set| numbers(simd, std::array::from_fn(|lane| integer(square(set * LANES + lane))));
-        let ys = roots::<ROOTS_AT_ONCE>(std::array::from_fn(set));
+        let ys = roots::<S, ROOTS_AT_ONCE>(std::array::from_fn(set));
         (0..squares.len()).map(move |at| coordinate(ys[at / LANES].lane(at % LANES)))
     };
     squares.chunks(LANES * ROOTS_AT_ONCE).flat_map(some).collect()
 }
 
 /// `y` may be either root of `square`, or no root at all.
-fn recover_lanes(jobs: [Job; LANES], [x, y, square]: [Numbers; 3]) -> [Projective; LANES] {
+fn recover_lanes<S: Simd>(
+    jobs: [Job; LANES],
+    [x, y, square]: [Numbers<S>; 3],
+) -> [Projective; LANES] {
     let simd = x.simd;
     let multiples = Points::multiples(x, y, MULTIPLES_OF_R);
     let (z, mut table) = (multiples[0].z, [[Packed::default(); MULTIPLES_OF_R]; LANES]);
@@ -167,9 +178,9 @@ fn times(number: U256, factor: Fr) -> Option<U256> {
 }
 
 /// Those of `G`, and those of `2¹²⁸·G`.
-fn multiples_of_g(simd: Ifma) -> &'static [Vec<Packed>; 2] {
-    static TABLES: OnceLock<[Vec<Packed>; 2]> = OnceLock::new();
-    TABLES.get_or_init(|| {
+fn multiples_of_g<S: Simd>(simd: S) -> &'static [Vec<Packed>; 2] {
+    static TABLES: [OnceLock<[Vec<Packed>; 2]>; KINDS] = [const { OnceLock::new() }; KINDS];
+    TABLES[S::KIND].get_or_init(|| {
         [Fr::ONE, Fr::from(2).pow([128])].map(|factor| {
             let base = Projective::generator() * factor;
             let all = std::iter::successors(Some(base), |last| Some(*last + base));
@@ -183,7 +194,7 @@ fn multiples_of_g(simd: Ifma) -> &'static [Vec<Packed>; 2] {
     })
 }
 
-fn y_squared(x: Numbers) -> Numbers {
+fn y_squared<S: Simd>(x: Numbers<S>) -> Numbers<S> {
     x.simd.run(
         #[inline(always)]
         || (x.square().times(x).fold() + Numbers::splat(x.simd, CURVE_B).loose()).carry(),
@@ -194,7 +205,7 @@ pub fn integer(value: impl PrimeField<BigInt = BigInt<4>>) -> U256 {
     U256::from_limbs(value.into_bigint().0)
 }
 
-fn numbers(simd: Ifma, lanes: [U256; LANES]) -> Numbers {
+fn numbers<S: Simd>(simd: S, lanes: [U256; LANES]) -> Numbers<S> {
     Numbers::new(simd, lanes.map(limbs).each_ref())
 }
 

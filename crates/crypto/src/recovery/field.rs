@@ -1,35 +1,31 @@
-//! Arithmetic modulo secp256k1's prime, on eight numbers at once.
+//! Arithmetic modulo secp256k1's prime, on eight numbers at once, with AVX-512 IFMA or with AVX2.
 //!
-//! A number is five limbs. The multiplier reads only 52 bits of each, so every operation leaves the
-//! first four below 2⁵², and the last below 2⁴⁸ + 2¹². The number may then exceed the prime a little.
-//!
-//! Bringing limbs back to that size costs a fifth of a multiplication. So a formula can stop short, at
-//! a [`Product`] or at [`Loose`] limbs, and add up several of those before it pays.
+//! Bringing limbs back to the size that the multiplier takes costs up to a fifth of a multiplication.
+//! So a formula can stop short, at a [`Product`] or at [`Loose`] limbs, and add up several of those
+//! before it pays.
 
-use std::arch::x86_64::__m512i;
+mod avx2;
+mod ifma;
+#[cfg(test)]
+mod tests;
+
 use std::ops::{Add, Mul, Neg, Sub};
 
 use alloy_primitives::U256;
-use pulp::cast;
 
-pulp::simd_type! {
-    /// Proof that this processor has the instructions.
-    pub struct Ifma {
-        avx: "avx512f",
-        ifma: "avx512ifma",
-    }
-}
+pub use avx2::Avx2;
+pub use ifma::Ifma;
 
 pub const LANES: usize = 8;
+/// How many kinds of [`Simd`] there are.
+pub const KINDS: usize = 2;
 const LIMB_MASK: u64 = (1 << 52) - 1;
 const TOP_MASK: u64 = (1 << 48) - 1;
 /// 2²⁵⁶ modulo the prime.
 const WRAP: u64 = 0x1_0000_03d1;
-const PRIME: Limbs = [(1 << 52) - WRAP, LIMB_MASK, LIMB_MASK, LIMB_MASK, TOP_MASK];
-/// Subtracting adds 2 to this power times the prime, so that no limb goes below zero.
-const BIAS_BITS: u32 = 10;
 
-/// One number, lowest limb first.
+/// One number outside the lanes, lowest limb first. The first four are below 2⁵², and the last is below
+/// 2⁴⁸ + 2¹², so it may exceed the prime a little.
 pub type Limbs = [u64; 5];
 
 pub fn limbs(number: U256) -> Limbs {
@@ -45,202 +41,168 @@ pub fn from_limbs([a, b, c, d, top]: Limbs) -> U256 {
     if top > TOP_MASK || is_past_prime { less_prime } else { low }
 }
 
-/// The operations are fast only when inlined into [`Ifma::run`].
-#[derive(Clone, Copy)]
-pub struct Numbers {
-    pub simd: Ifma,
-    pub(super) limbs: [__m512i; 5],
-}
+/// One lane's three numbers in two cache lines, which are quick to move in and out of a lane. Only the
+/// kind of [`Simd`] that packed them can read them.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+pub struct Packed([[u64; LANES]; 2]);
 
-/// The ten columns of a product, or of a sum of up to three.
-#[derive(Clone, Copy)]
-pub struct Product {
-    simd: Ifma,
-    columns: [__m512i; 10],
-}
+/// Proof that this processor has some instructions, and the arithmetic on them. The operations are
+/// fast only when inlined into [`Simd::run`].
+pub trait Simd: Copy {
+    /// What [`Numbers`] and [`Loose`] hold.
+    type Vectors: Copy;
+    /// What a [`Product`] holds.
+    type Columns: Copy;
+    /// Its place among the [`KINDS`], for tables that are [`Packed`].
+    const KIND: usize;
+    /// The library recovers fewer keys than this sooner than the lanes do.
+    const FEWEST_KEYS: usize;
+    /// The same for a weighted sum.
+    const FEWEST_TERMS: usize;
 
-/// Five limbs that may be too large to multiply. Those of one [`Product`] are below 11 × 2⁵², and those
-/// of three below 2⁵⁷. What is subtracted must stay below 63 × 2⁵², and only once before a carry.
-#[derive(Clone, Copy)]
-pub struct Loose {
-    simd: Ifma,
-    limbs: [__m512i; 5],
-}
-
-impl Ifma {
     /// Compiles `work` for these instructions. The bound matters: given straight to `vectorize`, a
     /// closure is called through a shim that is not inlined, and runs many times slower.
-    #[inline(always)]
-    pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
-        self.vectorize(work)
-    }
-
-    #[inline(always)]
-    fn splat(self, word: u64) -> __m512i {
-        cast([word; LANES])
-    }
-
-    #[inline(always)]
-    fn add(self, a: __m512i, b: __m512i) -> __m512i {
-        self.avx._mm512_add_epi64(a, b)
-    }
-
-    /// Turns eight rows of eight words into the eight columns.
-    #[inline(always)]
-    pub fn transpose(self, mut rows: [__m512i; LANES]) -> [__m512i; LANES] {
-        let evens = cast([0u64, 2, 4, 6, 8, 10, 12, 14]);
-        let odds = cast([1u64, 3, 5, 7, 9, 11, 13, 15]);
-        for _ in 0..LANES.ilog2() {
-            let old = rows;
-            for pair in 0..LANES / 2 {
-                let (a, b) = (old[2 * pair], old[2 * pair + 1]);
-                rows[pair] = self.avx._mm512_permutex2var_epi64(a, evens, b);
-                rows[pair + LANES / 2] = self.avx._mm512_permutex2var_epi64(a, odds, b);
-            }
-        }
-        rows
-    }
-
-    /// Adds `a·b` to two neighbouring columns.
-    #[inline(always)]
-    fn add_product(self, columns: &mut [__m512i; 10], at: usize, a: __m512i, b: __m512i) {
-        columns[at] = self.ifma._mm512_madd52lo_epu64(columns[at], a, b);
-        columns[at + 1] = self.ifma._mm512_madd52hi_epu64(columns[at + 1], a, b);
-    }
+    fn run<T>(self, work: impl FnOnce() -> T) -> T;
+    fn gather(self, lanes: [&Limbs; LANES]) -> Self::Vectors;
+    fn splat(self, number: Limbs) -> Self::Vectors;
+    fn lane(self, all: &Self::Vectors, lane: usize) -> Limbs;
+    fn pack(self, three: [Self::Vectors; 3]) -> [Packed; LANES];
+    fn unpack(self, lanes: &[Packed; LANES]) -> [Self::Vectors; 3];
+    fn blend(self, lanes: u8, unset: Self::Vectors, set: Self::Vectors) -> Self::Vectors;
+    fn add(self, a: Self::Vectors, b: Self::Vectors) -> Self::Vectors;
+    fn negate(self, a: Self::Vectors) -> Self::Vectors;
+    fn carry(self, a: Self::Vectors) -> Self::Vectors;
+    fn times(self, a: &Self::Vectors, b: &Self::Vectors) -> Self::Columns;
+    fn times_itself(self, a: &Self::Vectors) -> Self::Columns;
+    fn plus(self, sum: Self::Columns, a: &Self::Vectors, b: &Self::Vectors) -> Self::Columns;
+    fn twice(self, product: Self::Columns) -> Self::Columns;
+    fn fold(self, product: Self::Columns) -> Self::Vectors;
+    /// [`Simd::fold`] and [`Simd::carry`], for what one multiplication gave.
+    fn reduce(self, product: Self::Columns) -> Self::Vectors;
 }
 
-impl Product {
+/// The value of `$work` with the widest instructions that this processor has as `$simd`, if any.
+macro_rules! with_best_simd {
+    (|$simd:ident| $work:expr) => {
+        match $crate::recovery::field::Ifma::try_new() {
+            Some($simd) => Some($work),
+            None => $crate::recovery::field::Avx2::try_new().map(|$simd| $work),
+        }
+    };
+}
+pub(crate) use with_best_simd;
+
+/// The same with each kind that it has, widest first. It would otherwise never run the narrower code.
+#[cfg(test)]
+macro_rules! with_each_simd {
+    (|$simd:ident| $work:expr) => {{
+        let ifma = $crate::recovery::field::Ifma::try_new().map(|$simd| $work);
+        let avx2 = $crate::recovery::field::Avx2::try_new().map(|$simd| $work);
+        Vec::from_iter(ifma.into_iter().chain(avx2))
+    }};
+}
+#[cfg(test)]
+pub(crate) use with_each_simd;
+
+/// Eight numbers that can be multiplied.
+#[derive(Clone, Copy)]
+pub struct Numbers<S: Simd> {
+    pub simd: S,
+    pub(super) limbs: S::Vectors,
+}
+
+/// A product, or a sum of up to three.
+#[derive(Clone, Copy)]
+pub struct Product<S: Simd> {
+    simd: S,
+    columns: S::Columns,
+}
+
+/// Limbs that may be too large to multiply. Between two carries, a formula may subtract once, up to
+/// four numbers or products from one. Or it may add up three.
+#[derive(Clone, Copy)]
+pub struct Loose<S: Simd> {
+    simd: S,
+    limbs: S::Vectors,
+}
+
+impl<S: Simd> Product<S> {
     /// Adds `a·b`.
     #[inline(always)]
-    pub fn plus(mut self, a: Numbers, b: Numbers) -> Self {
-        for (i, a) in a.limbs.into_iter().enumerate() {
-            for (j, b) in b.limbs.into_iter().enumerate() {
-                self.simd.add_product(&mut self.columns, i + j, a, b);
-            }
-        }
-        self
+    pub fn plus(self, a: Numbers<S>, b: Numbers<S>) -> Self {
+        Self { columns: self.simd.plus(self.columns, &a.limbs, &b.limbs), ..self }
     }
 
     #[inline(always)]
-    pub fn twice(mut self) -> Self {
-        for column in &mut self.columns {
-            *column = self.simd.add(*column, *column);
-        }
-        self
+    pub fn twice(self) -> Self {
+        Self { columns: self.simd.twice(self.columns), ..self }
     }
 
-    /// Moves the upper five columns, which have the weight 2²⁶⁰, into the lower.
     #[inline(always)]
-    pub fn fold(self) -> Loose {
-        let Self { simd, mut columns } = self;
-        // The multiplier ignores the bits that have been carried, so they need not be cleared.
-        let mut upper = [columns[5], columns[6], columns[7], columns[8], columns[9]];
-        for at in 0..4 {
-            upper[at + 1] = simd.add(upper[at + 1], simd.avx._mm512_srli_epi64::<52>(upper[at]));
-        }
-        let weight = simd.splat(WRAP << 4);
-        columns[5] = simd.splat(0);
-        for (at, limb) in upper.into_iter().enumerate() {
-            simd.add_product(&mut columns, at, limb, weight);
-        }
-        let left_over = columns[5];
-        simd.add_product(&mut columns, 0, left_over, weight);
-        Loose { simd, limbs: [columns[0], columns[1], columns[2], columns[3], columns[4]] }
+    pub fn fold(self) -> Loose<S> {
+        Loose { simd: self.simd, limbs: self.simd.fold(self.columns) }
     }
 }
 
-impl Loose {
+impl<S: Simd> Loose<S> {
     #[inline(always)]
     pub fn twice(self) -> Self {
         self + self
     }
 
-    /// Takes limbs below 2⁶³, and moves all but 52 bits of each into the next.
     #[inline(always)]
-    pub fn carry(self) -> Numbers {
-        let Self { simd, mut limbs } = self;
-        let wraps = simd.avx._mm512_srli_epi64::<48>(limbs[4]);
-        limbs[4] = simd.avx._mm512_and_si512(limbs[4], simd.splat(TOP_MASK));
-        limbs[0] = simd.ifma._mm512_madd52lo_epu64(limbs[0], wraps, simd.splat(WRAP));
-        for at in 0..4 {
-            limbs[at + 1] = simd.add(limbs[at + 1], simd.avx._mm512_srli_epi64::<52>(limbs[at]));
-            limbs[at] = simd.avx._mm512_and_si512(limbs[at], simd.splat(LIMB_MASK));
-        }
-        Numbers { simd, limbs }
+    pub fn carry(self) -> Numbers<S> {
+        Numbers { simd: self.simd, limbs: self.simd.carry(self.limbs) }
     }
 }
 
-impl Numbers {
+impl<S: Simd> Numbers<S> {
     #[inline(always)]
-    pub fn new(simd: Ifma, lanes: [&Limbs; LANES]) -> Self {
-        let mut limbs = [[0; LANES]; 5];
-        for (lane, number) in lanes.into_iter().enumerate() {
-            for at in 0..5 {
-                limbs[at][lane] = number[at];
-            }
-        }
-        Self { simd, limbs: cast(limbs) }
+    pub fn new(simd: S, lanes: [&Limbs; LANES]) -> Self {
+        Self { simd, limbs: simd.gather(lanes) }
     }
 
     #[inline(always)]
-    pub fn splat(simd: Ifma, number: Limbs) -> Self {
-        let [a, b, c, d, e] = number;
-        Self {
-            simd,
-            limbs: [simd.splat(a), simd.splat(b), simd.splat(c), simd.splat(d), simd.splat(e)],
-        }
+    pub fn splat(simd: S, number: Limbs) -> Self {
+        Self { simd, limbs: simd.splat(number) }
     }
 
     #[inline(always)]
     pub fn lane(&self, lane: usize) -> Limbs {
-        let limbs: [[u64; LANES]; 5] = cast(self.limbs);
-        [limbs[0][lane], limbs[1][lane], limbs[2][lane], limbs[3][lane], limbs[4][lane]]
+        self.simd.lane(&self.limbs, lane)
     }
 
     /// Takes `other`'s number in each lane whose bit is set.
     #[inline(always)]
-    pub fn or_in(mut self, lanes: u8, other: Self) -> Self {
-        for (limb, other) in self.limbs.iter_mut().zip(other.limbs) {
-            *limb = self.simd.avx._mm512_mask_blend_epi64(lanes, *limb, other);
-        }
-        self
+    pub fn or_in(self, lanes: u8, other: Self) -> Self {
+        Self { limbs: self.simd.blend(lanes, self.limbs, other.limbs), ..self }
     }
 
     #[inline(always)]
-    pub fn loose(self) -> Loose {
+    pub fn loose(self) -> Loose<S> {
         Loose { simd: self.simd, limbs: self.limbs }
     }
 
     #[inline(always)]
-    pub fn times(self, other: Self) -> Product {
-        Product { simd: self.simd, columns: [self.simd.splat(0); 10] }.plus(self, other)
+    pub fn times(self, other: Self) -> Product<S> {
+        Product { simd: self.simd, columns: self.simd.times(&self.limbs, &other.limbs) }
     }
 
     #[inline(always)]
-    pub fn times_itself(self) -> Product {
-        let Self { simd, limbs } = self;
-        let mut columns = [simd.splat(0); 10];
-        for i in 0..5 {
-            for j in i + 1..5 {
-                simd.add_product(&mut columns, i + j, limbs[i], limbs[j]);
-            }
-        }
-        let mut product = Product { simd, columns }.twice();
-        for (at, limb) in limbs.into_iter().enumerate() {
-            simd.add_product(&mut product.columns, 2 * at, limb, limb);
-        }
-        product
+    pub fn times_itself(self) -> Product<S> {
+        Product { simd: self.simd, columns: self.simd.times_itself(&self.limbs) }
     }
 
     #[inline(always)]
     pub fn square(self) -> Self {
-        self.times_itself().fold().carry()
+        Self { limbs: self.simd.reduce(self.times_itself().columns), ..self }
     }
 }
 
 /// Raises each to the power (p + 1) / 4, which gives a square's root. One squaring is a long chain of
 /// carries, so `N` side by side take little longer than one.
-pub fn roots<const N: usize>(x1: [Numbers; N]) -> [Numbers; N] {
+pub fn roots<S: Simd, const N: usize>(x1: [Numbers<S>; N]) -> [Numbers<S>; N] {
     // `xn` is the power whose exponent is n ones.
     let x2 = extend(x1, 1, &x1);
     let x3 = extend(x2, 1, &x1);
@@ -256,7 +218,11 @@ pub fn roots<const N: usize>(x1: [Numbers; N]) -> [Numbers; N] {
 
 /// Squares each number `bits` times, and multiplies it by its `tail`.
 #[inline(never)]
-fn extend<const N: usize>(mut all: [Numbers; N], bits: u32, tails: &[Numbers; N]) -> [Numbers; N] {
+fn extend<S: Simd, const N: usize>(
+    mut all: [Numbers<S>; N],
+    bits: u32,
+    tails: &[Numbers<S>; N],
+) -> [Numbers<S>; N] {
     tails[0].simd.run(
         #[inline(always)]
         || {
@@ -273,31 +239,25 @@ fn extend<const N: usize>(mut all: [Numbers; N], bits: u32, tails: &[Numbers; N]
     )
 }
 
-impl Add for Loose {
+impl<S: Simd> Add for Loose<S> {
     type Output = Self;
 
     #[inline(always)]
-    fn add(mut self, other: Self) -> Self {
-        for (limb, other) in self.limbs.iter_mut().zip(other.limbs) {
-            *limb = self.simd.add(*limb, other);
-        }
-        self
+    fn add(self, other: Self) -> Self {
+        Self { limbs: self.simd.add(self.limbs, other.limbs), ..self }
     }
 }
 
-impl Neg for Loose {
+impl<S: Simd> Neg for Loose<S> {
     type Output = Self;
 
     #[inline(always)]
-    fn neg(mut self) -> Self {
-        for (limb, prime) in self.limbs.iter_mut().zip(PRIME) {
-            *limb = self.simd.avx._mm512_sub_epi64(self.simd.splat(prime << BIAS_BITS), *limb);
-        }
-        self
+    fn neg(self) -> Self {
+        Self { limbs: self.simd.negate(self.limbs), ..self }
     }
 }
 
-impl Sub for Loose {
+impl<S: Simd> Sub for Loose<S> {
     type Output = Self;
 
     #[inline(always)]
@@ -306,7 +266,7 @@ impl Sub for Loose {
     }
 }
 
-impl Neg for Numbers {
+impl<S: Simd> Neg for Numbers<S> {
     type Output = Self;
 
     #[inline(always)]
@@ -315,11 +275,11 @@ impl Neg for Numbers {
     }
 }
 
-impl Mul for Numbers {
+impl<S: Simd> Mul for Numbers<S> {
     type Output = Self;
 
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        self.times(other).fold().carry()
+        Self { limbs: self.simd.reduce(self.times(other).columns), ..self }
     }
 }

@@ -3,50 +3,43 @@
 //! A point `(x, y, z)` stands for `(x/z², y/z³)`. Adding equal or opposite points gives `z = 0`, and
 //! every later result keeps it, so the caller sees that the lane has no answer.
 
-use pulp::cast;
-
-use super::field::{Ifma, LANES, Limbs, Numbers};
+use super::field::{LANES, Limbs, Numbers, Packed, Simd};
 
 pub const ONE: Limbs = [1, 0, 0, 0, 0];
 
 /// One lane's coordinates.
 pub type Point = [Limbs; 3];
 
-/// The same in two cache lines, which is quick to move in and out of a lane.
-#[derive(Clone, Copy, Default)]
-#[repr(align(64))]
-pub struct Packed([[u64; LANES]; 2]);
-
 #[derive(Clone, Copy)]
-pub struct Points {
-    pub x: Numbers,
-    pub y: Numbers,
-    pub z: Numbers,
+pub struct Points<S: Simd> {
+    pub x: Numbers<S>,
+    pub y: Numbers<S>,
+    pub z: Numbers<S>,
 }
 
 /// For each lane, a scalar times a point.
-pub struct Term<'a> {
+pub struct Term<'a, S: Simd> {
     pub scalars: [u128; LANES],
     /// One bit for each lane whose scalar is negative.
     pub negative: u8,
     /// 1, 2, … times each lane's point, with `z` taken to be 1. More of them mean fewer additions.
     pub multiples: [&'a [Packed]; LANES],
-    pub read: Read<'a>,
+    pub read: Read<'a, S>,
 }
 
 /// How a [`Term`] gets `x` and `y` out of one of its multiples.
 #[derive(Clone, Copy)]
-pub enum Read<'a> {
+pub enum Read<'a, S: Simd> {
     Plain,
     /// The place for `z` holds the `x` to use.
     OtherX,
     /// They are multiplied by these.
-    Scaled(&'a [Numbers; 2]),
+    Scaled(&'a [Numbers<S>; 2]),
 }
 
-impl Points {
+impl<S: Simd> Points<S> {
     #[inline(always)]
-    pub fn new(simd: Ifma, lanes: [&Point; LANES]) -> Self {
+    pub fn new(simd: S, lanes: [&Point; LANES]) -> Self {
         let [x, y, z] = [0, 1, 2].map(|at| lanes.map(|point| &point[at]));
         Self { x: Numbers::new(simd, x), y: Numbers::new(simd, y), z: Numbers::new(simd, z) }
     }
@@ -56,39 +49,26 @@ impl Points {
     }
 
     #[inline(always)]
-    pub fn unpack(simd: Ifma, lanes: &[Packed; LANES]) -> Self {
-        let mut halves = [[[0; LANES]; LANES]; 2];
-        for (lane, Packed([first, second])) in lanes.iter().enumerate() {
-            (halves[0][lane], halves[1][lane]) = (*first, *second);
-        }
-        let limbs = [simd.transpose(cast(halves[0])), simd.transpose(cast(halves[1]))];
-        let numbers = limbs.as_flattened().as_chunks().0;
-        let [x, y, z] = [numbers[0], numbers[1], numbers[2]].map(|limbs| Numbers { simd, limbs });
-        Self { x, y, z }
+    pub fn unpack(simd: S, lanes: &[Packed; LANES]) -> Self {
+        let [x, y, z] = simd.unpack(lanes);
+        let numbers = |limbs| Numbers { simd, limbs };
+        Self { x: numbers(x), y: numbers(y), z: numbers(z) }
     }
 
     #[inline(always)]
     pub fn pack(&self) -> [Packed; LANES] {
-        let (simd, mut limbs) = (self.x.simd, [[self.x.limbs[0]; LANES]; 2]);
-        limbs.as_flattened_mut()[..15]
-            .copy_from_slice([self.x.limbs, self.y.limbs, self.z.limbs].as_flattened());
-        let (first, second) = (simd.transpose(limbs[0]), simd.transpose(limbs[1]));
-        let mut lanes = [Packed::default(); LANES];
-        for (lane, packed) in lanes.iter_mut().enumerate() {
-            *packed = Packed(cast([first[lane], second[lane]]));
-        }
-        lanes
+        self.x.simd.pack([self.x.limbs, self.y.limbs, self.z.limbs])
     }
 
     /// [`Points::add`] for points whose `z` is 1.
     #[inline(always)]
-    pub fn add_affine(&self, x: Numbers, y: Numbers) -> Self {
+    pub fn add_affine(&self, x: Numbers<S>, y: Numbers<S>) -> Self {
         self.add_affine_with_run(x, y).0
     }
 
     /// Also gives the factor by which `z` grew.
     #[inline(always)]
-    fn add_affine_with_run(&self, x: Numbers, y: Numbers) -> (Self, Numbers) {
+    fn add_affine_with_run(&self, x: Numbers<S>, y: Numbers<S>) -> (Self, Numbers<S>) {
         let (zz, yz) = (self.z.square(), y * self.z);
         let run = (x.times(zz).fold() - self.x.loose()).carry();
         let rise = (yz.times(zz).fold() - self.y.loose()).carry();
@@ -97,7 +77,7 @@ impl Points {
 
     /// The sum with a point that has the same `z`, and whose `x` and `y` are greater by this much.
     #[inline(always)]
-    fn along(&self, run: Numbers, rise: Numbers) -> Self {
+    fn along(&self, run: Numbers<S>, rise: Numbers<S>) -> Self {
         let (run2, z) = (run.square(), self.z * run);
         let (run3, base) = (run2 * run, run2.times(self.x).fold());
         let x = (rise.times_itself().fold() - (run3.loose() + base.twice())).carry();
@@ -107,7 +87,7 @@ impl Points {
 
     /// 1, 2, … `count` times the points `(x, y)`, all with the same `z`. Taken as affine, they lie on
     /// another curve that has the same formulas. A sum there needs its own `z` multiplied by theirs.
-    pub fn multiples(x: Numbers, y: Numbers, count: usize) -> Vec<Self> {
+    pub fn multiples(x: Numbers<S>, y: Numbers<S>, count: usize) -> Vec<Self> {
         x.simd.run(
             #[inline(always)]
             || {
@@ -163,7 +143,7 @@ impl Points {
     }
 }
 
-impl Term<'_> {
+impl<S: Simd> Term<'_, S> {
     /// The bits that one addition takes care of.
     fn width(&self) -> u32 {
         self.multiples[0].len().ilog2() + 1
@@ -171,7 +151,7 @@ impl Term<'_> {
 
     /// The multiples for the digit that starts at `bit`, and the lanes in which that digit is not 0.
     #[inline(always)]
-    fn pick(&self, simd: Ifma, bit: u32) -> (Numbers, Numbers, u8) {
+    fn pick(&self, simd: S, bit: u32) -> (Numbers<S>, Numbers<S>, u8) {
         let (mut used, mut negative, width) = (0, self.negative, self.width());
         let mut picked = [Packed::default(); LANES];
         for (lane, picked) in picked.iter_mut().enumerate() {
@@ -199,7 +179,7 @@ fn signed_digit(scalar: u128, bit: u32, width: u32) -> i32 {
 }
 
 /// Adds up the terms, which share their doublings. A lane whose scalars are all 0 gets `z = 0`.
-pub fn sum(simd: Ifma, terms: &[Term]) -> Points {
+pub fn sum<S: Simd>(simd: S, terms: &[Term<S>]) -> Points<S> {
     simd.run(
         #[inline(always)]
         || {

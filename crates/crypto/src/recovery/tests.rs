@@ -21,6 +21,17 @@ fn assert_agrees_with_the_library(all: &[Signed]) {
         let expected = recover_alone(signed).filter(|_| signed.0.s() <= SECP256K1N_HALF);
         assert_eq!(key, expected, "{signed:?}");
     }
+    #[cfg(target_arch = "x86_64")]
+    for keys in on_each_kind_of_lanes(all) {
+        for (signed, key) in all.iter().zip(keys) {
+            assert!(key.is_none() || key == recover_alone(signed), "{signed:?}");
+        }
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+fn on_each_kind_of_lanes(all: &[Signed]) -> Vec<Vec<Option<B512>>> {
+    field::with_each_simd!(|simd| batch::recover(simd, all))
 }
 
 #[test]
@@ -33,16 +44,15 @@ fn signatures_to_try() -> u64 {
     std::env::var("KESTREL_SIGNATURES").map_or(10_000, |text| text.parse().unwrap())
 }
 
+#[cfg(target_arch = "x86_64")]
 #[test]
 fn the_lanes_leave_the_library_only_invalid_signatures() {
-    if side_by_side(&Vec::from_iter((0..64).map(arbitrary))).iter().all(Option::is_none) {
-        #[cfg(target_arch = "x86_64")]
-        assert!(!field::Ifma::is_available());
-        return eprintln!("skipped: this processor has no AVX-512 IFMA");
-    }
-    for first in (0..signatures_to_try()).step_by(500) {
-        let all: Vec<_> = (first..first + 500).map(arbitrary).collect();
-        assert_eq!(side_by_side(&all), all.iter().map(recover_alone).collect::<Vec<_>>());
+    for first in (0..signatures_to_try()).step_by(504) {
+        let all: Vec<_> = (first..first + 504).map(arbitrary).collect();
+        let expected = Vec::from_iter(all.iter().map(recover_alone));
+        let found = on_each_kind_of_lanes(&all);
+        assert!(found.iter().all(|keys| *keys == expected), "from seed {first}");
+        assert_eq!(side_by_side(&all), found.into_iter().next().unwrap_or_default());
     }
 }
 
@@ -66,35 +76,6 @@ fn extreme_scalars_and_colliding_points_give_the_librarys_keys() {
             let all: Vec<_> = all.map(|(s, z)| (Signature::new(r, s, parity), z)).collect();
             assert_agrees_with_the_library(&all);
         }
-    }
-}
-
-#[cfg(target_arch = "x86_64")]
-#[test]
-fn arithmetic_is_right_for_the_fullest_and_emptiest_limbs() {
-    use ark_ff::{AdditiveGroup, Field};
-    use field::{Ifma, Limbs, Numbers};
-
-    let value = |limbs: Limbs| {
-        limbs.iter().rfold(Fq::ZERO, |sum, limb| sum * Fq::from(1u64 << 52) + Fq::from(*limb))
-    };
-
-    let Some(simd) = Ifma::try_new() else { return eprintln!("skipped: no AVX-512 IFMA") };
-    let fullest: Limbs =
-        [(1 << 52) - 1, (1 << 52) - 1, (1 << 52) - 1, (1 << 52) - 1, (1 << 48) + 4095];
-    let pattern = |bits: usize| std::array::from_fn(|at| fullest[at] * (bits >> at & 1) as u64);
-    for (a, b) in (0..32).flat_map(|a| (0..32).map(move |b| (pattern(a), pattern(b)))) {
-        let ([x, y], [p, q]) = ([a, b].map(|n| Numbers::splat(simd, n)), [a, b].map(value));
-        // These are the largest sums and differences that the formulas for points make.
-        let (product, three) = (x.times(y).fold(), x.times_itself().twice().plus(x, y).fold());
-        let differences = [y.loose() - product.twice().twice(), product - x.loose(), -three];
-        let results = [x * y, x.square(), -x].into_iter().chain(differences.map(|it| it.carry()));
-        let results = Vec::from_iter(results.map(|all| all.lane(7)));
-        let (pq, pp) = (p * q, p.square());
-        let expected = [pq, pp, -p, q - pq.double().double(), pq - p, -pp.double() - pq];
-        assert!(results.iter().copied().map(value).eq(expected));
-        assert!(results.iter().chain([&a]).all(|limbs| batch::coordinate(*limbs) == value(*limbs)));
-        assert!(results.iter().all(|limbs| limbs.iter().zip(fullest).all(|(n, most)| *n <= most)));
     }
 }
 

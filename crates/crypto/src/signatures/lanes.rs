@@ -15,8 +15,8 @@ use ark_ff::{AdditiveGroup, BigInt, PrimeField, Zero};
 use ark_secp256k1::{Affine, Fr, Projective};
 
 use crate::recovery::batch::{coordinate, integer};
-use crate::recovery::field::{Ifma, LANES, Limbs, Numbers, limbs};
-use crate::recovery::points::{Packed, Points};
+use crate::recovery::field::{KINDS, LANES, Limbs, Numbers, Packed, Simd, limbs};
+use crate::recovery::points::Points;
 
 /// A digit is a byte less this, so from -127 to 128.
 const BIAS: u8 = 0x7f;
@@ -50,9 +50,9 @@ struct Start {
     total: Projective,
 }
 
-fn start(simd: Ifma) -> &'static Start {
-    static START: OnceLock<Start> = OnceLock::new();
-    START.get_or_init(|| {
+fn start<S: Simd>(simd: S) -> &'static Start {
+    static START: [OnceLock<Start>; KINDS] = [const { OnceLock::new() }; KINDS];
+    START[S::KIND].get_or_init(|| {
         let secrets =
             [(); BUCKETS].map(|()| Fr::from_le_bytes_mod_order(&rand::random::<[u8; 32]>()));
         let total: Fr = (0u64..).zip(secrets).map(|(digit, it)| Fr::from(digit) * it).sum();
@@ -66,7 +66,10 @@ fn start(simd: Ifma) -> &'static Start {
 }
 
 /// No point may be the group's zero, and each number is below the group's order.
-pub(super) fn weighted_sum(simd: Ifma, terms: &[(Affine, BigInt<4>)]) -> Option<Projective> {
+pub(super) fn weighted_sum<S: Simd>(simd: S, terms: &[(Affine, BigInt<4>)]) -> Option<Projective> {
+    if terms.len() < S::FEWEST_TERMS {
+        return Some(super::sum::weighted_sum(terms));
+    }
     let (terms, start) = (Vec::from_iter(terms.iter().map(Term::new)), start(simd));
     let mut sum = Projective::ZERO;
     for group in (0..GROUPS).rev() {
@@ -83,7 +86,7 @@ pub(super) fn weighted_sum(simd: Ifma, terms: &[(Affine, BigInt<4>)]) -> Option<
 }
 
 /// Adds each term's point, or its opposite, to one bucket of each lane.
-fn fill(simd: Ifma, buckets: &mut [[Packed; LANES]], terms: &[Term], group: usize) {
+fn fill<S: Simd>(simd: S, buckets: &mut [[Packed; LANES]], terms: &[Term], group: usize) {
     simd.run(
         #[inline(always)]
         || {
@@ -107,7 +110,7 @@ fn fill(simd: Ifma, buckets: &mut [[Packed; LANES]], terms: &[Term], group: usiz
 }
 
 /// For each lane, the sum of its buckets, each times its digit.
-fn total(simd: Ifma, buckets: &[[Packed; LANES]]) -> Points {
+fn total<S: Simd>(simd: S, buckets: &[[Packed; LANES]]) -> Points<S> {
     simd.run(
         #[inline(always)]
         || {

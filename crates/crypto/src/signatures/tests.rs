@@ -7,6 +7,8 @@ use kestrel_protocol::{Position, log::SignedTx, tx::decode};
 use rand::prelude::*;
 
 use super::*;
+#[cfg(target_arch = "x86_64")]
+use crate::recovery::{batch, field::with_each_simd};
 
 fn honest() -> Vec<SignedTx> {
     let pay = |index| Wallet::new(index % 7).pay(index, Address::ZERO, 1);
@@ -132,22 +134,23 @@ fn a_weighted_sum_is_the_librarys() {
             let expected = Projective::msm_unchecked(&points, &scalars);
             let terms = Vec::from_iter(terms);
             assert_eq!(sum::weighted_sum(&terms), expected, "{count} terms");
-            assert_eq!(weighted_sum(&terms), Some(expected), "{count} terms, on any lanes");
+            #[cfg(target_arch = "x86_64")]
+            for sum in with_each_simd!(|simd| lanes::weighted_sum(simd, &terms)) {
+                assert_eq!(sum, Some(expected), "{count} terms, on lanes");
+            }
         }
     }
 }
 
+#[cfg(target_arch = "x86_64")]
 #[test]
 fn guessed_roots_are_roots() {
     let rng = &mut StdRng::seed_from_u64(1);
     let mut square = || Fq::from_le_bytes_mod_order(&rng.random::<[u8; 32]>()).square();
     let squares: Vec<_> = (0..1000).map(|_| square()).collect();
-    let guesses = guess_roots(&squares);
-    if guesses.is_empty() {
-        return eprintln!("skipped: this processor has no AVX-512 IFMA");
+    for guesses in with_each_simd!(|simd| batch::guess_roots(simd, &squares)) {
+        assert_eq!(Vec::from_iter(guesses.iter().map(Fq::square)), squares);
     }
-    let squared = guesses.into_iter().map(|root| root.square());
-    assert_eq!(Vec::from_iter(squared), squares);
 }
 
 #[test]
