@@ -1,6 +1,6 @@
 //! The fast executor reads ahead and speculates on other threads. None of it may show in a block.
 
-use alloy_primitives::{Address, U256};
+use alloy_primitives::{Address, TxKind, U256, hex};
 use alloy_sol_types::SolCall;
 use kestrel_chain::testing::{OPERATOR, Wallet, serial_child, unsigned};
 use kestrel_chain::{ExecutorKind, PendingBlock, Step, Tuning};
@@ -127,4 +127,39 @@ fn a_transaction_that_destroys_the_operators_account_burns_its_tip() {
     let pending = chain.pending();
     commit_against_serial(&mut chain, pending);
     assert_eq!(refused(&chain.head), [(tx.hash, Reason::CashBurnt)]);
+}
+
+/// The fast executor knows the hashes of a transfer's two balances before the token asks for them.
+#[test]
+fn a_token_that_hashes_nearly_what_was_guessed_gets_the_true_hashes_at_the_true_price() {
+    // KECCAK256, and LOG1 with the hash as its topic.
+    let log_hash = |offset: u8, len: u8| vec![0x60, len, 0x60, offset, 0x20, 0x5f, 0x5f, 0xa1];
+    let code = [
+        // The caller goes at 0. Its entry first ends past the memory, and then within it.
+        hex!("335f52").to_vec(),
+        [(0, 64), (0, 64), (0, 63), (0, 65), (1, 64), (0, 0)]
+            .map(|(at, len)| log_hash(at, len))
+            .concat(),
+        // The same for the payee, at 101.
+        [hex!("600435606552").to_vec(), log_hash(101, 64), log_hash(101, 64)].concat(),
+        // The caller's entry in variable 1.
+        [hex!("6001602052").to_vec(), log_hash(0, 64)].concat(),
+    ]
+    .concat();
+    // It gives its creator a balance in variable 0, and returns what follows its own 20 bytes.
+    let start =
+        [&hex!("335f52600160405f205560")[..], &[code.len() as u8], &hex!("8060145f395ff300")];
+    let (mut chain, owner) = (Harness::new(), WALLETS[0]);
+    chain.send(owner.sign(unsigned(0, TxKind::Create, 0, [start.concat(), code].concat())));
+    chain.block();
+
+    pad(&mut chain);
+    for (nonce, payee) in (1..).zip(&WALLETS[..6]) {
+        let input = [&hex!("a9059cbb")[..], &payee.address.into_word().0, &[0; 32]].concat();
+        chain.send(owner.sign(unsigned(nonce, owner.address.create(0).into(), 0, input)));
+    }
+    let pending = speculate(&chain, |question| chain.answer(question));
+    commit_against_serial(&mut chain, pending);
+    let logs = Vec::from_iter(chain.head.receipts.iter().map(|receipt| receipt.logs.len()));
+    assert_eq!(logs, [9; 6]);
 }
