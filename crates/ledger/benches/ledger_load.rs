@@ -100,6 +100,7 @@ async fn edit(group: &Arc<Group>, ids: &[B256], per_s: usize, end: Instant) -> V
 async fn build(group: Arc<Group>, ids: Arc<Vec<B256>>, legs: usize, end: Instant) -> Vec<Duration> {
     let ledger = group.builder().group(Role::Ledger);
     let (mut builder, mut reference) = (world::World::new().builder, 0);
+    builder.version = kestrel_protocol::VERSION;
     let (mut in_flight, mut commits, mut steps) =
         (VecDeque::new(), Vec::new(), interval(HOLD_STEP));
     while Instant::now() < end {
