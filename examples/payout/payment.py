@@ -35,7 +35,10 @@ class Payment:
             require("allocation", self.allocation, "0x[0-9a-fA-F]{64}", "0x and 64 hex digits")
             require("to", self.to, "[ -~]{1,64}", "1 to 64 printable ASCII characters")
             for name, text in ("reference", self.reference), ("beneficiary", self.beneficiary):
-                require(name, text, "[ -~]{0,140}", "at most 140 printable ASCII characters")
+                rule = "at most 140 bytes of UTF-8, with no control character"
+                require(name, text, r"[^\x00-\x1f\x7f-\x9f\ud800-\udfff\ufffe\uffff]*", rule)
+                if len(text.encode()) > 140:
+                    raise PayoutError(f"`{name}` must be {rule}, not {text!r}")
             return
         require("to", self.to, "0x[0-9a-fA-F]{40}", "an address, since there is no allocation")
         if self.to != self.to.lower() and not Web3.is_checksum_address(self.to):

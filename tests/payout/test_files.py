@@ -98,6 +98,14 @@ class Files(unittest.TestCase):
         ]:
             self.assertEqual(read_payments(self.write(text)), [ONE])
 
+    def test_a_withdrawals_texts_are_checked_as_the_gateway_would(self) -> None:
+        withdrawal = Payment("a_1", "bank-02", 1, "0x" + "ab" * 32)
+        for text in ["Jürgen Müller", "ü" * 70]:
+            replace(withdrawal, beneficiary=text).check()
+        for text in ["ü" * 70 + "x", "two\nlines", "\x85"]:
+            with self.assertRaisesRegex(PayoutError, "`beneficiary` must be at most 140 bytes"):
+                replace(withdrawal, beneficiary=text).check()
+
     def test_a_file_that_could_be_misread_is_refused_with_the_cause(self) -> None:
         for text, complaint in [
             (f"id,to,coins\na,{TO},12", "cut off"),
