@@ -228,7 +228,7 @@ fn distinct_accounts<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
 /// At most 10^15 coins, so that the cash of every bank together fits an amount.
 pub(super) fn coins(text: &str) -> anyhow::Result<U256> {
     let exact = text.split_once('.').is_none_or(|(_, decimals)| decimals.len() <= 18);
-    let digits = !text.is_empty() && text.chars().all(|c| c.is_ascii_digit() || c == '.');
+    let digits = !["", "."].contains(&text) && text.chars().all(|c| c.is_ascii_digit() || c == '.');
     parse_ether(text)
         .ok()
         .filter(|amount| exact && digits && *amount <= U256::from(COIN * 10u128.pow(15)))

@@ -149,6 +149,9 @@ async fn init_gives_banks_their_own_names_and_cash() {
     refuses("banks = { approver = '1' }", &["approver", "has this name"]).await;
     refuses("banks = { 'Müller' = '1' }", &["Müller", "ASCII"]).await;
     refuses("banks = { elm = '1,000' }", &["elm", "not a number of coins"]).await;
+    refuses("banks = { elm = '.' }", &["elm", "not a number of coins"]).await;
+    refuses("banks = { elm = '0.001' }\ndecimals = 2", &["elm", "decimal places"]).await;
+    refuses("currency = 'euro'", &["currency", "three capital letters"]).await;
     refuses("banks = { elm = '1' }\nbank_cash = '5'", &["bank_cash"]).await;
     refuses("single_officer = true", &["single_officer"]).await;
 

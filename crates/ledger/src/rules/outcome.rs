@@ -164,7 +164,7 @@ pub enum CommandError {
     )]
     NoApprover,
     #[error(
-        "no request with this ID is waiting; the operator's updates show whether it was approved or cancelled"
+        "no request with this ID is waiting; `kestrel operator acts` shows whether it was approved or cancelled"
     )]
     RequestMissing,
     #[error("{MAX_REQUESTS} requests are waiting already; approve or cancel some first")]
