@@ -45,3 +45,15 @@ Once, we also gave anvil 1.7.1 the same 1,800 calls to random contracts that wri
 With the logs of transfers and of failed calls counted too, 438 calls differed. In the four that we read, anvil kept a failed call's transfer or left out a self-destruct's, and geth's source does as we do.
 
 **What remains.** After `pending` there is no state root, since that state is not hashed. viem pins a block's number when it traces assets, and legs are not checked for a block that is given by number.
+
+## What a second model found
+
+It tested calls while Harrowgate was away.
+
+| Fault | Cause |
+| --- | --- |
+| A simulation at `pending` paid a contract that a waiting transaction deploys, as if it had no code. | It named none of its accounts, so it waited for nothing that a call waits for. |
+| A wallet that had delegated itself got no nonce while one of its legs waited. | The scenario that denies every leg did not count that transaction, so the two scenarios differed. |
+| As Harrowgate came back, a pending nonce went 2, 2, 1, 2. | The transactions were counted before the forecast. A forecast that began later no longer had the authorization. They are now counted again after it. |
+| A simulated call with a price and no gas failed a payment that `eth_call` made. | It paid in advance for all the gas that it could afford. |
+| A balance overridden to 2^256 − 1 gave `cash_burnt`. | revm loses the coin of a payment that overflows. |

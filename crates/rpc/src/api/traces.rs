@@ -69,7 +69,7 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Json> {
         _ => Err(Error::NotFound(format!("finalized or refused transaction {hash}"))),
     };
     let (block, index, outcome) = api.txs.read(find).await?;
-    api.blocks.await_state(block.number).await;
+    api.blocks.await_state(block.number - 1).await;
     let blocks = api.blocks.clone();
     let trace = move || {
         let run_at = |before| {
@@ -93,6 +93,7 @@ async fn block(
     let mut args = Args::new(&params);
     let number = finalized_number(&api.blocks, finalized(naming(&mut args)?)?).await?;
     let options = Options::new(args.optional("options")?.unwrap_or_default())?;
+    api.blocks.await_state(number.saturating_sub(1)).await;
     api.work(move |blocks: &Blocks| {
         let block = blocks.finalized(&blocks.view(), number)?;
         if block.summary.included == 0 {

@@ -82,7 +82,7 @@ async fn list<Row: 'static, Entry: From<Row> + Serialize>(
         let problem = "this node is not set to keep wallet_index; ask a node that is";
         return Err(Error::Unavailable(problem.into()));
     }
-    api.blocks.past.await_recording(head).await;
+    api.blocks.past.await_wallets(head).await;
     api.work(move |blocks: &Blocks| {
         let Recorded { wallets, .. } = blocks.past.now();
         let behind = |next| {

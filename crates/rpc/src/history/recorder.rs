@@ -31,8 +31,10 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// Tells readers what this node keeps. The future does the work, and never ends.
 pub fn record(node: &Node, parts: &Parts) -> impl Future<Output = Result<()>> {
     let (keeps_state, keeps_wallets) = (node.keeps_past_state, node.keeps_wallet_index);
-    let nothing = Recorded { keeps_state, keeps_wallets, ..Recorded::default() };
-    parts.blocks.past.0.send_replace(nothing.clone());
+    let nothing =
+        Recorded { keeps_state, keeps_wallets, state_from: u64::MAX, ..Recorded::default() };
+    let recorded = &parts.blocks.past.0;
+    recorded.send_replace(nothing.clone());
     async move {
         let mut pause = FIRST_PAUSE;
         loop {
@@ -40,11 +42,7 @@ pub fn record(node: &Node, parts: &Parts) -> impl Future<Output = Result<()>> {
             let Err(error) = attempt(node, parts).await;
             let problem = format!("{} cannot record the past: {error:#}", node.name);
             tracing::warn!("{problem}");
-            parts
-                .blocks
-                .past
-                .0
-                .send_replace(Recorded { problem: Some(problem), ..nothing.clone() });
+            recorded.send_replace(Recorded { problem: Some(problem), ..nothing.clone() });
             metrics::gauge!("kestrel_rpc_history_failing", "task" => "past").set(1);
             pause = if began.elapsed() > LONGEST_PAUSE { FIRST_PAUSE } else { pause };
             sleep(pause).await;
@@ -60,8 +58,9 @@ async fn attempt(node: &Node, parts: &Parts) -> Result<std::convert::Infallible>
     let Some(stores) = Stores::open(node).await? else { return std::future::pending().await };
     let Stores { state, wallets, .. } = stores.clone();
     let newest = start.header.number;
+    let (state_from, has_old_wallets) = stores.reach(newest).await?;
     parts.blocks.past.0.send_modify(|it| {
-        (it.state, it.wallets, it.newest, it.problem) = (state, wallets, newest, None)
+        *it = Recorded { state, wallets, newest, state_from, has_old_wallets, problem: None, ..*it }
     });
     metrics::gauge!("kestrel_rpc_history_failing", "task" => "past").set(0);
 
@@ -109,7 +108,7 @@ impl Recorder<'_> {
             }
         }
         metrics::gauge!("kestrel_rpc_unrecorded_blocks").set(0);
-        blocks.past.0.send_modify(|it| it.is_whole = true);
+        blocks.past.0.send_modify(|it| (it.state_from, it.has_old_wallets) = (0, true));
         Ok(())
     }
 

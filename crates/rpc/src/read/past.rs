@@ -25,8 +25,10 @@ pub struct Recorded {
     pub wallets: Option<Arc<WalletIndex>>,
     /// The last block that it has taken as the chain went on.
     pub newest: u64,
-    /// Whether it has also filled in the blocks before the node's start.
-    pub is_whole: bool,
+    /// The oldest state that needs none of the blocks which it has yet to derive, or 0 once it has them.
+    pub state_from: u64,
+    /// Whether the index has every block before the node's start.
+    pub has_old_wallets: bool,
     /// Why it has stopped, for the operator.
     pub problem: Option<String>,
 }
@@ -39,21 +41,22 @@ impl Past {
         self.0.borrow().clone()
     }
 
-    /// Waits a little for the recorder to have every block up to `number`, if the node has one.
-    pub async fn await_recording(&self, number: u64) {
-        let has_all = |it: &Recorded| {
-            !(it.keeps_state || it.keeps_wallets) || (it.is_whole && it.newest >= number)
-        };
-        within(RECORDING_TIME, async { _ = self.0.subscribe().wait_for(has_all).await }).await;
+    /// Waits a little for the index to have every block up to `number`.
+    pub async fn await_wallets(&self, number: u64) {
+        self.wait_for(|it| it.has_old_wallets && it.newest >= number).await;
+    }
+
+    async fn wait_for(&self, is_enough: impl Fn(&Recorded) -> bool) {
+        within(RECORDING_TIME, async { _ = self.0.subscribe().wait_for(is_enough).await }).await;
     }
 }
 
 impl Blocks {
-    /// Call it before a read of block `number`'s state, so that one just after a start does not fail.
+    /// Waits a little for the state after block `number`, so that a read just after a start finds it.
     pub async fn await_state(&self, number: u64) {
-        let oldest = self.view().oldest_number();
-        if number <= oldest && self.past.0.borrow().keeps_state {
-            self.past.await_recording(oldest).await;
+        let base = self.view().oldest_number();
+        if number < base && self.past.0.borrow().keeps_state {
+            self.past.wait_for(|it| it.state_from <= number && it.newest >= base).await;
         }
     }
 
@@ -110,7 +113,7 @@ fn missing_state(recorded: &Recorded, view: &View, moment: Moment) -> Error {
     let number = moment.number() - u64::from(matches!(moment, Moment::Before(1.., _)));
     let why = match recorded {
         _ if number >= oldest => "is of protocol version 1, and cannot be read".into(),
-        Recorded { keeps_state: true, is_whole: false, .. } => format!(
+        Recorded { keeps_state: true, state_from: 1.., .. } => format!(
             "is not at this node, which is still rebuilding its past state; the oldest that can be \
              read so far is {oldest}"
         ),

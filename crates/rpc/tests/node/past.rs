@@ -221,3 +221,24 @@ async fn contracts_that_an_upgrade_installs_are_absent_before_it() {
     let trace = rpc.call("debug_traceTransaction", json!([salted.hash, options])).await;
     assert_eq!(trace["calls"][0]["type"], "CREATE2");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_that_cannot_be_made_stops_no_block_and_is_reported_and_catches_up_later() {
+    let world = World::new(testing::params()).await;
+    let obstacle = world.data_dir("rpc-1").join("history/past-state");
+    let mut node = world.open("rpc-1").await;
+    fs::create_dir_all(obstacle.parent().unwrap()).unwrap();
+    fs::write(&obstacle, "").unwrap();
+    node.keeps_past_state = true;
+    let rpc = world.run(node).ready().await;
+    let is_reported = || rpc.node.health.status().details.contains_key("archiveProblem");
+    until(async || is_reported()).await;
+    pay_in_each_block(&world, PAST_MEMORY as u64, 1);
+    until(async || world.block_file("rpc-1", PAST_MEMORY as u64).exists()).await;
+    world.finalize(&rpc).await;
+    assert!(balance_at(&rpc, 2).await.unwrap_err().starts_with("missing trie node"));
+
+    fs::remove_file(obstacle).unwrap();
+    until_balance(&rpc, 2, 2).await;
+    until(async || !is_reported()).await;
+}

@@ -86,6 +86,15 @@ impl Stores {
         .await
     }
 
+    /// The oldest state that block `base` leads to, and whether the index has got to that block.
+    pub async fn reach(&self, base: u64) -> Result<(u64, bool), PastError> {
+        self.run(move |Self { state, wallets, .. }| {
+            let oldest = state.as_ref().map_or(Ok(base), |it| it.oldest(base))?;
+            Ok((oldest, wallets.as_ref().map_or(Ok(0), |it| it.first_lacking())? > base))
+        })
+        .await
+    }
+
     /// Reports their sizes, and says whether both are sound.
     pub async fn check(&self) -> bool {
         self.run(|Self { state, wallets, .. }| {
