@@ -9,7 +9,7 @@
 | A cargo feature | It puts test code in five crates' source, and a feature of `protocol` rebuilds everything just as a copy does. |
 | A patch | New variants and fields go last, which is exactly where every real change goes too, so it would conflict every few days. While it was being written, the ledger's `Command` gained four variants. |
 | The last release, from Git | No release yet speaks version 4, and CI may have no history. `KESTREL` and `KESTREL_NEXT` take such a pair once there is one. |
-| **A script that edits a copy, by the names of types and functions** | Eleven small edits, which no change to the rest has yet disturbed. |
+| **A script that edits a copy, by the names of types and functions** | About a dozen small edits. It still broke twice in its first hour, as below. |
 
 The copy has another release number, which keeps its build products apart, and shares the first build's dependencies through cargo's `build-dir`. Unoptimised, it took 270 s of CPU, or 85 s on a machine at a load of 60.
 It is built inside its test, so the pool's other tests do not wait for it. The run itself took 166 s on four cores.
@@ -43,3 +43,6 @@ Followers now check the active version in each update from Harrowgate, before th
 It exits rather than raise an alarm, because an alarm outlasts the restart that installs the new binary.
 
 The first run of the whole upgrade, with two real builds, passed all 69 checks. The guess had been that something would break.
+
+Two things then did, through other changes. One removed an import that the inserted code used, so that code now names everything in full. The other began to record past state, and relies on one function making every write outside a transaction.
+The stand-in's rule wrote elsewhere, and both rpc nodes stopped at the first block of the new version. A real rule could have done the same, so [Changing a format](../docs/formats.md) now says where such a write goes.

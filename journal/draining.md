@@ -1,0 +1,62 @@
+# Draining
+
+**The problem.** A node exited at SIGTERM, as it would in a crash. A model that tested release 0.3.0 from outside restarted every node in turn, and wallets waited 13 s over the floor. The provers alone cost 11 s, and all other roles 1.2 s.
+Five hosts that rebooted in turn cost 9 and 14 s. A prover was ready again at once, so an operator who waited for `/ready` killed both copies of a proof within its 15 s.
+
+## The design
+
+Every role already had a way to be replaced when it fails, which waits for a timeout. A drain uses that same way, and only removes the wait, so it adds nothing that safety rests on.
+Each part of a node takes a named *hold*, and the process exits when none is left. The names are what `status` prints. The signal's own thread keeps the time limit, since the others may be stuck.
+
+| Role | Built | Not built, and why |
+| --- | --- | --- |
+| Raft's leader | It stops taking writes, waits for those in flight, and says in its probes that it resigns. Followers desert it, as they would a slow leader. | openraft's transfer of leadership would be a second kind of election, beside the policy that orders candidates by speed and by whether they vouch. Deserting alone would leave the writes in flight in doubt, and the old leader with the longest log. |
+| The lead builder | Its answer to the standby's ping says that it drains, and it ranks itself one place later. It stays until another has extended the list. | Exiting at once is nearly as good, as the table below shows, but not if the standby is still catching up. |
+| Prover | It refuses new jobs. It finishes its own, unless a prover that stays has the same blocks and is as far. | Moving a proof would start it from zero. Always finishing is simpler, but keeps a host for up to a proof's time in vain: in one run of 18 drains the median took 0.16 s. |
+| Verifier | Its standby starts at once, and it confirms until that has caught up. | A standby's own patience is 1.25 to 5.4 s, and at a high rate its start does not fit in a proof's time. |
+| Public ports | A notice, and then each connection ends between two requests. | Closing once traffic has stopped would guess wrong at a quiet node. `Connection: close` from the start would cost a balancer a handshake for each request. Closing idle connections at once races with the next request, and viem does not repeat a send. |
+
+## What each gains by itself
+
+Twelve small clusters ran side by side on an idle 32-core AMD EPYC, once each. Each had 200 payments a second, half from stock wallets behind a balancer, 1 s blocks, and one 6 s proof a block.
+In each, one role's leader was killed, or got SIGTERM, and came back 14 s later. With no fault to speak of, the worst window is about 0.13 s over the floor, and the slowest acceptance about 0.16 s.
+
+| Role | What shows it | Killed | Drained |
+| --- | --- | --- | --- |
+| Prover | The worst window, over the floor | 5.74 s | 0.13 s |
+| rpc | Stock wallets' calls that failed | 316 | 0 |
+| Log | The slowest acceptance | 0.43 s | 0.16 s |
+| Ledger | The slowest answer to a bank | 0.40 s | 0.09 s |
+| Builder | The worst window | 0.13 s | 0.12 s |
+| Verifier | The worst window | 0.13 s | 0.12 s |
+
+So with a small state, the builder's and the verifier's drains gain nothing: a standby is in time anyway. They are kept for a large state, where a verifier's drain waited up to 6.4 s for its twin. Nobody has timed a kill there for comparison.
+A resignation took 40 to 50 ms at 25,000 transactions a second, from the last write taken to the successor's first entry. What the last checkpoint saves was not measured apart.
+
+## Mistakes
+
+- **A prover left its job to a later copy.** It compared the other's progress when that answered with its own when it had asked. On a busy machine the call took 0.43 s, which hid that the copy had started 0.45 s later.
+  Two of 88 blocks lost half a second. The first guess was a shortage of provers, but every block had found one within 80 ms. It now compares with its own progress when the answer comes.
+- **Ready was not caught up.** A builder or a verifier was ready once it had reached the log's end as of its own start. Under load it is behind again by then, and `ok-to-stop` would have let the lead go. It must now come within 2 s of the hold list. This was found by reading.
+- **Ready is not yet in the balancer.** With two rpc nodes, a balancer that adds more slowly than it drops would be left with neither. `ok-to-stop` now waits out the notice for the one that has returned. This too was found by reading, since the bench's balancer does both at the first check.
+- **`is_ready` has two meanings.** An rpc node that is not ready takes itself for behind, and ends its subscriptions all at once. So a drain fails only `/ready`, and not that.
+
+## When the next host may go
+
+The least condition is that a quorum and one node of each role stay. With five replicas that lets a second host go while the first still reboots, which leaves no slack. So the command waits for every other node, and the operator names those that are gone, as for an activation.
+
+## Where a return's time goes
+
+At 25,000 transactions a second, with 4,000,000 wallets, and with every node on one machine that used about 26 of its 32 cores:
+
+| Role | Loading its checkpoint | Ready after |
+| --- | --- | --- |
+| Builder | 5.3 and 8.1 s | 16.7 and 22.8 s |
+| rpc | 6.7 and 9.8 s | 15.5 and 19.4 s |
+| Verifier | 7.8 and 8.9 s | 12.8 and 25.2 s |
+| Ledger | | 6.6 s at most |
+| Log | | 2.6 s at most |
+
+A follower must execute the blocks in flight, its time away and its time loading, while the load goes on. Nothing here made that faster, apart from the last checkpoint. A quicker load would gain twice.
+
+A starting node's public port is bound but accepts nothing, so a client with no balancer waits there until its own timeout. Refusing would send it elsewhere at once, but would fail the calls that now merely wait through a short restart of a lone node. That is left as it was.
