@@ -20,7 +20,7 @@ pub use self::window::{Fill, Window};
 use self::{lane::Lane, rate::Rate};
 use crate::Caller;
 
-/// How long the gate, and each connection that it turned away, count as overloaded after that.
+/// How long the gate, and each caller that it turned away, count as overloaded after that.
 pub const SHEDDING_LASTS: Duration = Duration::from_secs(2);
 /// This many groups of a request get in together or not at all. A request is answered whole, so if
 /// each got a little in, all that are shed would wait for that, and their callers would send again.
@@ -34,7 +34,8 @@ const LONGEST_SERVICE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
 pub struct GateShape {
-    /// How long work may queue between the gate and the end of its ticket.
+    /// How long work may queue between the gate and the end of its ticket. While the gate is
+    /// shedding it allows half of that, since the queue then stands and does not just peak.
     pub delay: Duration,
     /// How long a request may wait for room, while the gate is not shedding.
     pub patience: Duration,
@@ -96,7 +97,7 @@ impl Gate {
     pub fn arrive(&self, units: usize) -> Visit<'_> {
         let (caller, mut state, now) = (Caller::current(), self.state.lock(), Instant::now());
         state.offered.add(units, now);
-        state.lane.note(&caller, units, now);
+        state.lane.note(&caller, |it| _ = it.offered.add(units, now));
         let until = if is_recent(state.shed_at, now) { now } else { now + state.shape.patience };
         Visit { gate: self, caller, until }
     }
@@ -127,21 +128,27 @@ impl Visit<'_> {
         tickets
     }
 
-    /// Notes that some of this request was turned away.
-    pub fn note_shed(&self) {
-        let now = Some(Instant::now());
-        self.gate.state.lock().shed_at = now;
-        self.caller.connection.at_gate.lock().shed_at = now;
+    /// Notes that some of this request was turned away. Returns the [distance](Ticket::note_service).
+    pub fn note_shed(&self) -> Duration {
+        let (mut state, now) = (self.gate.state.lock(), Some(Instant::now()));
+        state.shed_at = now;
+        state.lane.note(&self.caller, |it| it.shed_at = now);
+        state.service()
     }
 
     /// Whether this request's connection has lately been turned away.
-    pub fn is_crowded(&self) -> bool {
+    pub fn is_connection_crowded(&self) -> bool {
         is_recent(self.caller.connection.at_gate.lock().shed_at, Instant::now())
+    }
+
+    /// The same for any connection of its client.
+    pub fn is_client_crowded(&self) -> bool {
+        is_recent(self.gate.state.lock().lane.client(self.caller.client).shed_at, Instant::now())
     }
 }
 
-/// What the gate knows of a connection.
-#[derive(Default)]
+/// What the gate knows of a client or a connection.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Visitor {
     offered: Rate,
     shed_at: Option<Instant>,
@@ -169,14 +176,19 @@ impl State {
         count
     }
 
+    fn service(&self) -> Duration {
+        self.quickest.0.into_iter().flatten().min().unwrap_or_default()
+    }
+
     fn room(&mut self, room_ahead: usize, now: Instant) -> usize {
         let inside = (self.entered - self.left) as usize;
         let free = self.shape.capacity.saturating_sub(inside);
         if self.offered.per_s(now) <= self.shape.light_per_s {
             return free;
         }
-        let service = self.quickest.0.into_iter().flatten().min().unwrap_or_default();
-        let own = self.window.fill(self.shape.delay + service, is_recent(self.shed_at, now), now);
+        let (service, is_shedding) = (self.service(), is_recent(self.shed_at, now));
+        let delay = self.shape.delay / if is_shedding { 2 } else { 1 };
+        let own = self.window.fill(delay + service, is_shedding, now);
         // What is inside will join the queue ahead, apart from what the distance always keeps on its way.
         let on_its_way = (self.admitted.per_s(now) * service.as_secs_f64()) as usize;
         free.min(own.room()).min(room_ahead.saturating_sub(inside.saturating_sub(on_its_way)))

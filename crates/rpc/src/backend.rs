@@ -123,9 +123,9 @@ impl Backend {
         self.parts.load.room(Instant::now())
     }
 
-    /// Tells it that sends are being turned away.
-    pub fn note_shed(&self) {
-        self.parts.load.note_shed(Instant::now());
+    /// Tells it that sends are being turned away, by a node whose appends take `distance`.
+    pub fn note_shed(&self, distance: Duration) {
+        self.parts.load.note_shed(distance, Instant::now());
     }
 
     /// Where Harrowgate's head ends in the log, as last heard.

@@ -39,6 +39,9 @@ pub const SENDS: GateShape = GateShape {
 };
 /// How long a record may wait in the log to be executed, before sends are held back.
 pub const EXECUTION_DELAY: Duration = Duration::from_millis(800);
+/// The same while sends are being shed, when the queue stands at its limit. Sites that are far apart
+/// get more, up to the above.
+pub const SHEDDING_EXECUTION_DELAY: Duration = Duration::from_millis(500);
 /// A request's rejected sends past the first few are answered at this rate, which the whole node
 /// shares. No answer waits past [`SEND_TIME`] for that.
 pub const FREE_REJECTIONS: usize = 64;

@@ -13,7 +13,10 @@ use kestrel_protocol::Position;
 use parking_lot::Mutex;
 
 use crate::{
-    backlog::Backlog, follow::progress::Progress, health::PipelineHealth, limits::EXECUTION_DELAY,
+    backlog::Backlog,
+    follow::progress::Progress,
+    health::PipelineHealth,
+    limits::{EXECUTION_DELAY, SHEDDING_EXECUTION_DELAY},
     read::index::TxIndex,
 };
 
@@ -51,6 +54,8 @@ struct State {
     executed: Option<(Position, Instant)>,
     peers: Peers,
     shed_at: Option<Instant>,
+    /// A round trip to the log, as the front last gave it. A record takes about two to be executed.
+    distance: Duration,
 }
 
 /// How this node stands, taken alone.
@@ -79,8 +84,9 @@ impl Load {
         }
     }
 
-    pub fn note_shed(&self, now: Instant) {
-        self.state.lock().shed_at = Some(now);
+    pub fn note_shed(&self, distance: Duration, now: Instant) {
+        let state = &mut *self.state.lock();
+        (state.shed_at, state.distance) = (Some(now), distance);
     }
 
     /// Whether admission is turning sends away, or would.
@@ -117,7 +123,12 @@ impl Load {
         let is_outage = reading.awaits_holds && now.saturating_duration_since(since) > OUTAGE;
         let served = if is_outage { progress.applied() } else { executed };
         state.execution.note(progress.log_end().0, served.0, now.into());
-        let execution = state.execution.fill(EXECUTION_DELAY, state.is_shedding(now), now.into());
+        let is_shedding = state.is_shedding(now);
+        let delay = match is_shedding {
+            true => EXECUTION_DELAY.min(SHEDDING_EXECUTION_DELAY + 2 * state.distance),
+            false => EXECUTION_DELAY,
+        };
+        let execution = state.execution.fill(delay, is_shedding, now.into());
         Strain {
             queues: Some([execution, reading.overdue(params)]),
             closure: reading.closure(params, progress.lag(now), progress.has_read_past_lag()),

@@ -30,11 +30,11 @@ use std::{
 
 use alloy_primitives::Bytes;
 use futures::{StreamExt, future::join_all, stream};
-use kestrel_admission::{Caller, Gate, Permit, Ticket, Visit};
+use kestrel_admission::{Caller, Gate, Permit, Ticket};
 use kestrel_crypto::keccak_each;
 use kestrel_net::Group;
 use kestrel_protocol::TxHash;
-use tokio::time::timeout_at;
+use tokio::time::{timeout, timeout_at};
 
 use self::{
     append::Appender,
@@ -58,6 +58,8 @@ const GROUP: usize = 64;
 const QUEUED_GROUPS: usize = 2 * SENDS.capacity;
 /// A node that keeps up has read the settled log within this, and needs no search of it.
 const SHORTEST_READING: Duration = Duration::from_millis(300);
+/// How long the repeats of a caller that is being shed may wait to be told so.
+const CROWDED_TIME: Duration = Duration::from_millis(200);
 const CROWDED: &str = "too many sends are waiting";
 const UNJUDGED: &str = "it may have to be rejected, which takes long";
 
@@ -110,6 +112,9 @@ impl Admission {
     async fn send_in_groups(&self, raws: &[Bytes], arrived: Instant) -> Vec<Result<TxHash>> {
         let units = Vec::from_iter(raws.chunks(GROUP).map(units_of));
         let visit = &self.gate.arrive(units.iter().sum());
+        // A lone send holds up nobody, so others at a flood's address still get every answer.
+        let is_crowded =
+            visit.is_connection_crowded() || (raws.len() > 1 && visit.is_client_crowded());
         let tickets = stream::unfold(&units[..], |rest| async move {
             self.backend.room().ok().filter(|_| !rest.is_empty())?;
             let tickets = visit.enter(rest, || self.backend.room().unwrap_or(0)).await;
@@ -121,12 +126,11 @@ impl Admission {
         let in_turn = stream::unfold(groups, |mut groups| async move {
             let (raws, ticket) = groups.next().await?;
             let turn = self.checker.wait_for_turn(units_of(raws), arrived + CHECK_QUEUE_TIME);
-            Some((self.send_group(raws, visit, (ticket, turn.await?), arrived), groups))
+            Some((self.send_group(raws, is_crowded, (ticket, turn.await?), arrived), groups))
         });
         let mut answers = in_turn.buffered(QUEUED_GROUPS).boxed().concat().await;
         if let shed @ [_, ..] = &raws[answers.len()..] {
-            visit.note_shed();
-            self.backend.note_shed();
+            self.backend.note_shed(visit.note_shed());
             let why = self.backend.room().err().unwrap_or(CROWDED);
             answers.extend(keccak_each(shed).into_iter().map(|it| Err(Error::Overloaded(it, why))));
         }
@@ -137,7 +141,7 @@ impl Admission {
     async fn send_group(
         &self,
         raws: &[Bytes],
-        visit: &Visit<'_>,
+        is_crowded: bool,
         (ticket, turn): (Ticket, Permit),
         arrived: Instant,
     ) -> Vec<Result<TxHash>> {
@@ -145,7 +149,7 @@ impl Admission {
         let deciding = async {
             checked = self.checker.check(raws, turn).await;
             let mut cases = Vec::from_iter(checked.iter_mut().flatten().flatten());
-            self.decide(&mut cases, ticket, visit.is_crowded(), arrived).await;
+            self.decide(&mut cases, ticket, is_crowded, arrived).await;
         };
         timeout_at((arrived + SEND_TIME).into(), deciding).await.ok();
         let Some(cases) = checked else { return all_in_doubt(raws) };
@@ -165,14 +169,22 @@ impl Admission {
         if cases.iter().all(|case| case.verdict == Verdict::Accepted) {
             return;
         }
-        // A batch is answered whole. If one slow answer held it up, its wallets would all send again.
-        for case in among(cases, |it| it.may_be_rejected()).into_iter().filter(|_| is_crowded) {
-            case.verdict = Verdict::Shed(UNJUDGED);
+        if is_crowded {
+            // A batch is answered whole. If one slow answer held it up, all would be sent again.
+            for case in among(cases, Verdict::may_be_rejected) {
+                case.verdict = Verdict::Shed(UNJUDGED);
+            }
+            timeout(CROWDED_TIME, Box::pin(self.confirm_known(cases, arrived))).await.ok();
+            return;
         }
         let counted = Box::pin(self.backend.judge.admit_afresh(cases)).await;
         self.appender.append(cases, counted, None, arrived + SEND_TIME).await;
         Box::pin(self.confirm_rejections(cases, arrived)).await;
-        Box::pin(self.backend.judge.confirm_known(cases)).await;
+        Box::pin(self.confirm_known(cases, arrived)).await;
+    }
+
+    async fn confirm_known(&self, cases: &mut [&mut Case], arrived: Instant) {
+        self.backend.judge.confirm_known(cases).await;
         for case in among(cases, |it| matches!(it, Verdict::Known(Status::Finalized(_)))) {
             if self.retries.count(Caller::current().client, case.tx.record.hash, arrived) {
                 case.verdict = Verdict::Accepted;

@@ -8,7 +8,7 @@ use std::{collections::HashMap, time::Duration};
 
 use tokio::time::Instant;
 
-use super::rate::Rate;
+use super::Visitor;
 use crate::{Caller, Client};
 
 /// The lane carries this share of all that the gate lets in. It is below 1, so a gate that stays
@@ -28,8 +28,8 @@ const CLIENTS_KEPT: usize = 32_768;
 pub struct Lane {
     /// From 0 to 1, as it stood at that time.
     level: (f64, Instant),
-    clients: HashMap<Client, Rate>,
-    earlier_clients: HashMap<Client, Rate>,
+    clients: HashMap<Client, Visitor>,
+    earlier_clients: HashMap<Client, Visitor>,
 }
 
 impl Lane {
@@ -37,21 +37,24 @@ impl Lane {
         Self { level: (1.0, now), clients: HashMap::new(), earlier_clients: HashMap::new() }
     }
 
-    /// Notes what a caller asks for.
-    pub fn note(&mut self, caller: &Caller, units: usize, now: Instant) {
+    /// Changes what is known of a caller's client, and of its connection.
+    pub fn note(&mut self, caller: &Caller, change: impl Fn(&mut Visitor)) {
         if self.clients.len() == CLIENTS_KEPT {
             self.earlier_clients = std::mem::take(&mut self.clients);
         }
         let earlier = || self.earlier_clients.remove(&caller.client).unwrap_or_default();
-        self.clients.entry(caller.client).or_insert_with(earlier).add(units, now);
-        caller.connection.at_gate.lock().offered.add(units, now);
+        change(self.clients.entry(caller.client).or_insert_with(earlier));
+        change(&mut caller.connection.at_gate.lock());
+    }
+
+    pub fn client(&self, client: Client) -> Visitor {
+        let known = self.clients.get(&client).or_else(|| self.earlier_clients.get(&client));
+        known.copied().unwrap_or_default()
     }
 
     /// The level below which a caller may not take, from 0 to 1.
     fn rank(&self, caller: &Caller, now: Instant) -> f64 {
-        let client =
-            self.clients.get(&caller.client).or_else(|| self.earlier_clients.get(&caller.client));
-        let client = client.map_or(0.0, |rate| rate.per_s(now));
+        let client = self.client(caller.client).offered.per_s(now);
         let connection = caller.connection.at_gate.lock().offered.per_s(now);
         let scaled = |per_s: f64| ((1.0 + per_s).log2() / DOUBLINGS).min(1.0);
         (CLIENT_WEIGHT * scaled(client) + scaled(connection)) / (CLIENT_WEIGHT + 1.0)

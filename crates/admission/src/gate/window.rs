@@ -16,7 +16,7 @@ const STANDING: Duration = Duration::from_millis(100);
 /// A pause in the service should not shrink the window at once, so the best rate fades this slowly.
 const PEAK_MEMORY: Duration = Duration::from_secs(10);
 /// This much may always wait.
-const LEAST_LIMIT: usize = 1_024;
+const LEAST_LIMIT: usize = 512;
 const MARK_SPACING: Duration = Duration::from_millis(10);
 /// Past this many marks the queue is far too long, and more add nothing.
 const MOST_MARKS: usize = 1_024;

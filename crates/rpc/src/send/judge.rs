@@ -108,7 +108,7 @@ impl Judge {
     }
 
     /// Passes the screened cases that need no wait. What it returns counts them against their
-    /// senders' allowances. `is_crowded` if their connection has lately had sends shed.
+    /// senders' allowances. `is_crowded` if their caller has lately had sends shed.
     pub async fn admit(&self, cases: &mut [&mut Case], is_crowded: bool) -> Vec<LetIn> {
         self.ask_pending_block(cases).await;
         if is_crowded {

@@ -45,7 +45,7 @@ async fn a_shed_send_needs_no_signature_and_no_log_and_denies_no_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_connection_that_was_shed_waits_for_no_rejection_and_is_taken_only_in_order() {
+async fn a_batch_from_a_client_that_was_shed_waits_for_no_rejection_and_is_taken_only_in_order() {
     let (world, rpc) = World::start().await;
     let first = alice().pay(0, PAYEE, 1);
     fall_behind(&world, &rpc, &first).await;
@@ -60,15 +60,15 @@ async fn a_connection_that_was_shed_waits_for_no_rejection_and_is_taken_only_in_
     let end = world.stores().end();
     world.stores().feed_stops_at = Some(end);
     let (third, fourth) = (alice().pay(2, PAYEE, 1), alice().pay(3, PAYEE, 1));
-    rpc.send(&third).await;
+    assert_eq!(send_batch(&rpc, &[&third, &early]).await[0], Ok(json!(third.hash)));
     let answers = send_batch(&rpc, &[&early, &unfunded, &fourth]).await;
     assert!(is_shed(&answers[0], &early) && is_shed(&answers[1], &unfunded), "{answers:?}");
     assert_eq!(answers[2], Ok(json!(fourth.hash)));
     assert!(!world.stores().has(early.hash));
 
     world.stores().feed_stops_at = None;
-    let rpc = rpc.used_by(1);
-    assert_eq!(rpc.resend(&early).await, Ok(json!(early.hash)), "another connection may be early");
+    let rpc = rpc.used_by(2);
+    assert_eq!(rpc.resend(&early).await, Ok(json!(early.hash)), "another client may be early");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
