@@ -1,6 +1,6 @@
 //! Gathers the log's records into batches, and decodes several batches at once.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use futures::{StreamExt, stream};
 use kestrel_chain::{Decoded, Mode};
@@ -33,12 +33,13 @@ pub fn longest_gather(params: &Params) -> Duration {
     proof.mul_f64(GATHER_SHARE).min(Duration::from_millis(GATHER_MS))
 }
 
-/// A verifier's participant has confirmed every block before `checks_from`, so it checks no signature there.
+/// `missed` is what has committed without a verifier's participant, which has confirmed every block
+/// before that. So the verifier checks no signature before it.
 pub(super) async fn decode_log(
     feed: WitnessedLog,
     mode: Mode,
     gather_time: Duration,
-    checks_from: Position,
+    missed: Range<Position>,
     out: mpsc::Sender<LogInput>,
 ) {
     let batches = stream::unfold((feed, None), move |(mut feed, rest)| async move {
@@ -47,13 +48,20 @@ pub(super) async fn decode_log(
         let (batch, rest) = gather(&mut feed, rest, mode, timeout).await;
         Some((batch, (feed, rest)))
     });
+    let Range { start: checks_from, end: committed } = missed;
     let decode = move |LogBatch { first, records, end, .. }| async move {
         let is_confirmed = first.0 + records.len() as u64 <= checks_from.0;
         let mode = if is_confirmed { Mode::Speculate } else { mode };
         let (count, work) = (records.len(), move || Decoded::batch(first, records, mode));
         // Not on rayon's threads: one that took a long batch while waiting would hold up a seal.
         let few = if mode == Mode::Verify { FEW_SIGNATURES } else { FEW_RECORDS };
-        let records = if count > few { blocking(work).await } else { work() };
+        let records = match count > few {
+            true if !is_confirmed && checks_from < committed && first < committed => {
+                yielding(work).await
+            }
+            true => blocking(work).await,
+            false => work(),
+        };
         LogInput { first, records, end }
     };
     // Execution keeps at least half the cores.
@@ -62,6 +70,17 @@ pub(super) async fn decode_log(
     while let Some(input) = inputs.next().await {
         let _ = out.send(input).await;
     }
+}
+
+/// A mandate covers a verifier while it checks what it missed, so on a shared machine the nodes that
+/// payments wait for go first. A thread cannot take its priority back, so each batch gets a new one.
+async fn yielding<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let give_way = kestrel_net::threads::yielding();
+    let thread = std::thread::spawn(move || {
+        give_way();
+        work()
+    });
+    blocking(|| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).await
 }
 
 /// Returns the next batch, and what was read beyond it.

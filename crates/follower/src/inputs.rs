@@ -1,6 +1,6 @@
 //! The log and the ledger's feed, decoded on arrival and queued for the role's own loop.
 
-use std::{sync::Arc, task::Wake};
+use std::{ops::Range, sync::Arc, task::Wake};
 
 use kestrel_chain::{Block, Chain, Decoded, Mode};
 use kestrel_net::Feed;
@@ -73,14 +73,14 @@ impl Inputs {
         node: &Node,
         head: &Block,
         fate: Fate,
-        (mode, checks_from): (Mode, Position),
+        (mode, missed): (Mode, Range<Position>),
         watchdog: Watchdog,
     ) -> Self {
         let (net, params, witness) = (&node.net, &node.genesis.params, &watchdog.witness);
 
         let (decoded, log) = mpsc::channel(QUEUE);
         let feed = witness.follow_log(head.manifest.end());
-        tokio::spawn(decode_log(feed, mode, longest_gather(params), checks_from, decoded));
+        tokio::spawn(decode_log(feed, mode, longest_gather(params), missed, decoded));
 
         let (updates, ledger) = mpsc::channel(QUEUE);
         let guard = (fate == Fate::InFlight).then(|| Guard::new(&head.proposal()));

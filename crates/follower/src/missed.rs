@@ -4,7 +4,7 @@
 //! signature. That is sound only for blocks that the participant has confirmed. A verifier with an empty
 //! disk cannot know which those are, so it asks Harrowgate.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use kestrel_chain::{Block, Mode};
 use kestrel_node::Node;
@@ -60,16 +60,16 @@ pub(super) async fn fetch_snapshot(node: &Node, mode: Mode, mut wanted: Wanted) 
     None
 }
 
-/// Where a node that starts at `head` must begin to check signatures. Blocks had reached `committed`.
-pub(super) async fn first_to_check(
+/// The part of the log before `committed` whose signatures a node that starts at `head` must check.
+pub(super) async fn to_check(
     node: &Node,
     mode: Mode,
     head: &Block,
     committed: Position,
-) -> Position {
+) -> Range<Position> {
     if committed <= head.end() {
-        return committed;
+        return committed..committed;
     }
     let trust = timeout(ANSWER_WAIT, Trust::ask(node, mode)).await;
-    trust.map_or(head.end(), |trust| trust.end.min(committed))
+    trust.map_or(head.end(), |trust| trust.end.min(committed))..committed
 }

@@ -90,8 +90,7 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
             (head, store, provisional) = (block, store.without_base(), None);
         }
     }
-    let checks_from =
-        missed::first_to_check(node, options.mode, &head, watchdog.committed_end()).await;
+    let to_check = missed::to_check(node, options.mode, &head, watchdog.committed_end()).await;
     node.health.set("waitingFor", ());
     tracing::info!(number = head.header.number, position = %head.manifest.end(), "following");
 
@@ -105,7 +104,7 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
     let offer = Offer { block: head.clone(), committed, note: note.clone() };
     let last = node.health.drain().hold_last("its last checkpoint");
     let checkpoints = Checkpoints::spawn(store, offer, block_interval, last);
-    let inputs = Inputs::spawn(node, &head, fate, (options.mode, checks_from), watchdog);
+    let inputs = Inputs::spawn(node, &head, fate, (options.mode, to_check), watchdog);
     serve_once_committed(node, inputs.fate_of_start(), checkpoints.offered());
     Ok(Follower { head, note, inputs, checkpoints })
 }

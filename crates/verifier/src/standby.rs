@@ -25,6 +25,8 @@ const SHARE_TO_REST: f64 = 0.6;
 /// further to be ready, from when Harrowgate first answers.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
 const READY_WAIT: Duration = Duration::from_secs(20);
+/// While blocks commit without either, it waits for a twin that has got further within this time.
+const CATCH_UP_WAIT: Duration = Duration::from_secs(60);
 /// How many times its twin's CPU time a machine must leave idle, to have room for another verifier.
 const ROOM: f64 = 1.5;
 /// A copy of the checkpoints that stays out of date for this long has failed.
@@ -83,6 +85,8 @@ pub struct Standby {
     lag: Duration,
     threads: usize,
     twin: Option<Progress>,
+    heard_at: Duration,
+    may_have_mandate: bool,
     /// When the twin last got further in the hold list.
     advanced_at: Duration,
     ledger_since: Option<Duration>,
@@ -108,6 +112,8 @@ impl Standby {
             lag,
             threads,
             twin: None,
+            heard_at: Duration::ZERO,
+            may_have_mandate: false,
             advanced_at: Duration::ZERO,
             ledger_since: None,
             measuring: None,
@@ -125,6 +131,7 @@ impl Standby {
     }
 
     pub fn on_progress(&mut self, now: Duration, twin: Progress) {
+        self.heard_at = now;
         self.ready_at = twin.is_ready.then_some(now).or(self.ready_at);
         self.listed.retain(|(len, _)| *len > twin.answered);
         if self.twin.replace(twin).is_none_or(|old| old.answered < twin.answered) {
@@ -144,6 +151,11 @@ impl Standby {
         {
             self.listed.push_back((list_len, now));
         }
+    }
+
+    /// Takes whether any participant has ever signed a mandate.
+    pub fn on_mandates(&mut self, may_have_mandates: bool) {
+        self.may_have_mandate = may_have_mandates;
     }
 
     pub fn on_missed(&mut self, now: Duration) {
@@ -204,7 +216,12 @@ impl Standby {
                 None => now >= since + ANSWER_WAIT,
             };
             let is_needed = (has_failed && self.head.0 > 0) || now >= since + READY_WAIT;
-            return is_needed.then_some(Need::TwinDown);
+            // After an absence the twin has many blocks to check, and this one would only repeat that.
+            let is_covered = self.may_have_mandate
+                && !self.is_stalled(now)
+                && self.twin.is_some()
+                && now < (self.heard_at + patience).min(self.advanced_at + CATCH_UP_WAIT);
+            return (is_needed && !is_covered).then_some(Need::TwinDown);
         }
         if self.outdated.is_some_and(|(_, since)| now >= since + COPY_WAIT) {
             return Some(Need::NoCopy);
@@ -230,16 +247,21 @@ impl Standby {
             grace = grace.min(self.proof.saturating_sub(start + self.lag));
         }
         let longest_lag = (self.lag + patience).max(grace);
-        let is_stalled = now >= self.head.1 + 2 * self.block_interval + ASK_INTERVAL;
         if self.ready_at.is_none_or(|at| now >= at + patience) {
             Some(Need::TwinDown)
         } else if self.listed.front().is_some_and(|(_, at)| now >= *at + longest_lag) {
             Some(Need::TwinBehind)
-        } else if is_stalled && self.missed_at.is_some_and(|at| now < at + 2 * ASK_INTERVAL) {
+        } else if self.is_stalled(now)
+            && self.missed_at.is_some_and(|at| now < at + 2 * ASK_INTERVAL)
+        {
             Some(Need::Unconfirmed)
         } else {
             (!self.fits(self.start_time(), share)).then_some(Need::SlowStart)
         }
+    }
+
+    fn is_stalled(&self, now: Duration) -> bool {
+        now >= self.head.1 + 2 * self.block_interval + ASK_INTERVAL
     }
 
     /// It takes this machine to execute as fast as the twin's.

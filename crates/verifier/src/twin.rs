@@ -227,6 +227,7 @@ impl Watcher {
             position.advance(&update);
             let head = position.commit - 1;
             self.tell(|standby, now| standby.on_ledger(now, head, position.holds_len));
+            self.tell(|standby, _| standby.on_mandates(update.heartbeat.may_have_mandates));
             self.shared.note_confirmers(&update.heartbeat);
             if self.shared.is_standing_by() {
                 crate::node::report_head(&self.node, head);

@@ -22,6 +22,7 @@ struct Tick {
     head: u64,
     list_len: u64,
     is_missed: bool,
+    has_mandates: bool,
     copied: Option<Checkpointed>,
 }
 
@@ -37,6 +38,7 @@ fn healthy(tick: u64, bytes: u64) -> Tick {
         head: 1 + tick / 8,
         list_len: 100 + tick,
         is_missed: false,
+        has_mandates: false,
         copied: checkpoint,
     }
 }
@@ -52,6 +54,7 @@ fn play(bytes: u64, from: u64, fault: impl Fn(u64, &mut Tick)) -> Option<(Need, 
         standby.on_ledger(now, heard.head, heard.list_len);
         heard.twin.into_iter().for_each(|twin| standby.on_progress(now, twin));
         standby.on_copied(now, heard.copied);
+        standby.on_mandates(heard.has_mandates);
         if heard.is_missed {
             standby.on_missed(now);
         }
@@ -150,4 +153,23 @@ fn a_standby_waits_for_a_chain_that_has_yet_to_be_bootstrapped() {
 fn a_new_standby_waits_no_longer_than_any_other_for_a_twin_that_gets_nowhere() {
     let (need, after) = play(0, 0, |_, tick| tick.twin = Some(Progress::default())).unwrap();
     assert!(need == Need::TwinDown && after <= Duration::from_millis(5_400) + TICK, "{after:?}");
+}
+
+#[test]
+fn a_twin_that_catches_up_under_a_mandate_is_waited_for_unless_it_or_the_chain_stops() {
+    let woken_after_s = |fault: Fault| {
+        let woken = play(0, 0, |after, tick| {
+            // It loads its state for 10 s, and is not ready before the end.
+            (twin(tick).is_ready, twin(tick).answered) = (false, after.saturating_sub(40));
+            tick.has_mandates = true;
+            fault(after, tick);
+        });
+        woken.map(|(_, after)| after.as_secs())
+    };
+    assert_eq!(woken_after_s(|_, _| ()), None);
+    assert!(woken_after_s(|_, tick| tick.has_mandates = false).is_some_and(|s| s < 10));
+    assert!(woken_after_s(|_, tick| tick.head = 1).is_some_and(|s| s < 10));
+    let dies: Fault = |after, tick| _ = tick.twin.take_if(|_| after > 120);
+    assert!(woken_after_s(dies).is_some_and(|s| (30..40).contains(&s)));
+    assert_eq!(woken_after_s(|_, tick| twin(tick).answered = 0), Some(60));
 }
