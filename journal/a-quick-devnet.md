@@ -9,6 +9,7 @@ All figures here are from three cores of a virtual machine at a load of 40 to 10
 | --- | --- | --- |
 | One node of each role, 10 ms blocks, instant proofs | 122 ms | 1.96 |
 | The same with 2 s blocks, for the floor of the idle cost | | 0.25 |
+| 20 ms blocks, with both changes below | 30 to 39 ms | 0.19 to 0.22 |
 
 **Where the time went.** Both feeds to verifiers were paced at 50 ms or more, since a verifier has a whole proof's time. The pace is now at most a quarter of the block interval, which changes nothing at 200 ms or more.
 A verifier also took turns every quarter of a proof, which here was a timer of 1 ms and 0.06 cores. With turns that short it now executes at once.

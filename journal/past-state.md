@@ -14,7 +14,7 @@ A prototype with sorted parts of its own took 89 bytes and 1.4 to 1.8 µs a tran
 | --- | --- |
 | The fast executor's undo list | It has the values. But it has no marks between transactions, the reference executor would need the same, and it knows nothing of inner payments, which [the index of wallets](wallet-index.md) needs. It also puts work on the one thread that the chain waits for. |
 | A diff of the two tries | It gives only each block's ends, and only hashed keys. |
-| **Run each finalized block again, on plain revm** | Chosen. It takes 29 µs a transaction on a thread of low priority, and shares nothing with the pipeline. The same code serves blocks that are derived later. |
+| **Run each finalized block again, on plain revm** | Chosen. It takes 27 to 29 µs a transaction on a thread of low priority, and shares nothing with the pipeline. The same code serves blocks that are derived later. |
 
 A refused transaction leaves nothing behind, so the included ones alone give the block. Each one's gas is compared with its receipt, and debug builds compare the state root too.
 
@@ -27,7 +27,7 @@ We used the project's LSM tables, and not the prototype's parts. Parts need merg
 | A transaction, half of them token transfers | Prototype | Built |
 | --- | --- | --- |
 | Bytes, just after the load | 89 | 300 |
-| µs to store, with the index of wallets and compaction | 1.8, without those | Part of the 29, and 11 on the tables' threads |
+| µs to store, with the index of wallets and compaction | 1.8, without those | Part of those, and 10 or 11 on the tables' threads |
 
 That is from 1.1 million transactions on an optimised debug build, which also hashes each block's state again. One thread therefore records about 35,000 a second there. Parts would be the way to a third of the space.
 
@@ -39,6 +39,8 @@ Replaced values are useful only if they reach the head without a gap. Our first 
 After a wipe a second cursor does the same from an archived state. A checkpoint waits up to 5 s for the recorder, since a restart from a later block would leave a gap that only a long replay closes.
 
 No peer's copy is taken, because nothing committed vouches for a value in the middle of a block.
+
+Reads at first waited up to 3 s whenever any older block was still being derived, even if they needed none. That held up reads of the head just after a start too. They now wait only for what they need.
 
 ## Never another block's state
 
@@ -55,7 +57,7 @@ For a refused transaction we weighed an error against a trace. Tools that show a
 ## Beside anvil
 
 See [the manual](../docs/past.md#what-it-costs) for the figures. Every method first took 6 ms, on the small chain as on the large one, where anvil took 0.1 to 2 ms on the small one. None of that was the store: a read waits for a check of Harrowgate's head, and checks were 5 ms apart.
-We did not skip the check for old blocks, since it is also what stops a node from serving an undone one. A node now saves up 1,000 unused checks.
+We did not skip the check for old blocks, since it is also what stops a node from serving an undone one. A node now saves up 1,000 unused checks, and that alone brought the medians to 1.1 to 2.1 ms. What is left of the gap on a small chain is the check's own round trip.
 
 anvil did not get through 1.1 million transactions in 480 s, by when it held 5.2 GiB. Kestrel took 153 s with all its roles on the same three cores.
 
