@@ -80,11 +80,6 @@ impl<M: Machine> Proposer<M> {
         self.to_raft.push(commands, priority).await
     }
 
-    /// Whether this replica, as the leader, is about to write a routine entry.
-    pub fn is_crowded(&self) -> bool {
-        self.to_raft.is_crowded()
-    }
-
     /// Attempts through whoever leads, until one succeeds or [`PATIENCE`] runs out. Also says
     /// whether an attempt before that one was left in doubt.
     pub async fn anywhere(

@@ -3,7 +3,6 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
@@ -24,13 +23,11 @@ const MAX_BATCHES_IN_FLIGHT: usize = 128;
 /// How far apart batches start, however urgent. A command that finds the queue idle does not wait.
 const URGENT_SPACING: Duration = Duration::from_millis(1);
 
-/// A batch is crowded if it has routine commands from several requests, or this many bytes of them.
+/// A batch is crowded if it has more than one routine request, or more than this many routine bytes.
 /// The next one then waits this many times as long. A batch costs much the same whatever its size,
 /// and a lone caller, who waits for each answer, never makes a crowd.
 const CROWDED_BYTES: usize = 2 << 10;
 const CROWDED_SPREAD: u32 = 3;
-/// For this long after a crowded batch, another is expected.
-const CROWDED_FOR: Duration = Duration::from_millis(20);
 
 /// How soon a command must be in an entry, and be applied by the followers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,11 +60,7 @@ struct Request<R> {
 pub struct Queue<R> {
     requests: mpsc::UnboundedSender<Request<R>>,
     room: Arc<Semaphore>,
-    crowded_at: CrowdedAt,
 }
-
-/// When the last crowded batch left.
-type CrowdedAt = Arc<Mutex<Option<Instant>>>;
 
 impl<R: Send + 'static> Queue<R> {
     /// Starts a queue whose batches go to `send`, until the queue is dropped.
@@ -79,14 +72,8 @@ impl<R: Send + 'static> Queue<R> {
         F: Future<Output = Result<Done<R>, Error>> + Send + 'static,
     {
         let (requests, waiting) = mpsc::unbounded_channel();
-        let crowded_at = CrowdedAt::default();
-        tokio::spawn(send_batches(waiting, routine_spacing, crowded_at.clone(), send));
-        Self { requests, room: Arc::new(Semaphore::new(MAX_WAITING_BYTES)), crowded_at }
-    }
-
-    /// Whether a batch is likely to leave soon in any case.
-    pub fn is_crowded(&self) -> bool {
-        self.crowded_at.lock().is_some_and(|at| at.elapsed() < CROWDED_FOR)
+        tokio::spawn(send_batches(waiting, routine_spacing, send));
+        Self { requests, room: Arc::new(Semaphore::new(MAX_WAITING_BYTES)) }
     }
 
     /// Sends `commands` in one batch. With none, it still waits for an entry to commit.
@@ -105,7 +92,6 @@ impl<R: Send + 'static> Queue<R> {
 async fn send_batches<R: Send + 'static, F>(
     mut waiting: mpsc::UnboundedReceiver<Request<R>>,
     routine_spacing: Duration,
-    crowded_at: CrowdedAt,
     send: impl Fn(Vec<Bytes>, Priority) -> F,
 ) where
     F: Future<Output = Result<Done<R>, Error>> + Send + 'static,
@@ -128,9 +114,6 @@ async fn send_batches<R: Send + 'static, F>(
         }
         spread = if is_crowded(&requests) { CROWDED_SPREAD } else { 1 };
         last_sent = Instant::now();
-        if spread > 1 {
-            *crowded_at.lock() = Some(last_sent);
-        }
         let commands = requests.iter().flat_map(|request| request.commands.iter().cloned());
         let sent = send(commands.collect(), priority);
         tokio::spawn(async move {
@@ -143,7 +126,7 @@ async fn send_batches<R: Send + 'static, F>(
 fn is_crowded<R>(requests: &[Request<R>]) -> bool {
     let routine = || requests.iter().filter(|request| request.priority == Priority::Routine);
     let bytes: usize = routine().flat_map(|request| &request.commands).map(Bytes::len).sum();
-    routine().filter(|request| !request.commands.is_empty()).count() > 1 || bytes > CROWDED_BYTES
+    routine().count() > 1 || bytes > CROWDED_BYTES
 }
 
 /// A timer fires up to a millisecond late, so none is set for a deadline that has passed.

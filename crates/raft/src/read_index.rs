@@ -6,8 +6,6 @@
 //! covers them. Any other quorum would take a roll call, and in that rare case an empty entry is
 //! committed.
 //!
-//! While routine entries flow, a routine read waits for the next of them instead, which costs nothing.
-//!
 //! A follower asks the leader for that commit, and applies up to it.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -20,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::sleep};
 
 use crate::{
-    Error, Machine, Replica, Status,
+    Error, Machine, Status,
     evidence::HistoryCheck,
     propose::ask_leader,
     queue::{Done, Priority, Queue},
@@ -32,7 +30,6 @@ use crate::{
 
 /// A round is given this long, and beyond that for as long as the replica leads.
 const ROUND_TIME: Duration = Duration::from_secs(1);
-const ASK_SPACING: Duration = Duration::from_millis(1);
 /// How often a follower looks whether the entry has come that it knows to be committed.
 const ARRIVAL_POLL: Duration = Duration::from_millis(2);
 /// After that many looks, the leader's own news of the commit is due.
@@ -45,9 +42,7 @@ call!(ReadBallot => (Sender, Option<LeaderId>), "/raft/ReadBallot", &[Role::Log,
 
 /// Asks the leader for an entry of its own that is at or after every commit so far.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct ReadIndex {
-    pub priority: Priority,
-}
+pub struct ReadIndex;
 call!(ReadIndex => Result<LogId, Error>, "/raft/ReadIndex", &[Role::Log, Role::Ledger]);
 
 /// Its queues carry no commands. They let all the reads of a millisecond share one round.
@@ -73,34 +68,22 @@ impl Reads {
                 Ok(Done { entry: entry.ok_or(Error::NoQuorum)?, replies: vec![] })
             }
         });
-        let as_follower = Queue::start(ASK_SPACING, move |_, priority| {
+        let as_follower = Queue::start(Duration::ZERO, move |_, _| {
             let (follower, net, status) = (replica.clone(), net.clone(), status.clone());
             async move {
-                let entry = ask_leader(net, ReadIndex { priority }, status).await?;
+                let entry = ask_leader(net, ReadIndex, status).await?;
                 tokio::spawn(take_news(follower, entry));
                 Ok(Done { entry, replies: vec![] })
             }
         });
         Self { as_leader, as_follower }
     }
-}
 
-/// One attempt to find an entry at or after all that was committed before the call.
-pub async fn last_commit<M: Machine>(
-    Replica(replica): &Replica<M>,
-    is_leading: bool,
-    priority: Priority,
-) -> Result<LogId, Error> {
-    let (reads, proposer) = (&replica.reads, &replica.proposer);
-    // A round waits for no disk, so it is better while any replica is slow.
-    let is_calm = || replica.elections.with(|policy, now_ms| policy.is_calm(now_ms));
-    Ok(if !is_leading {
-        reads.as_follower.push(Vec::new(), priority).await?.entry
-    } else if priority == Priority::Routine && proposer.is_crowded() && is_calm() {
-        proposer.lead(Vec::new(), priority).await?.entry
-    } else {
-        reads.as_leader.push(Vec::new(), Priority::Urgent).await?.entry
-    })
+    /// One attempt to find an entry at or after all that was committed before the call.
+    pub async fn last_commit(&self, is_leading: bool) -> Result<LogId, Error> {
+        let queue = if is_leading { &self.as_leader } else { &self.as_follower };
+        Ok(queue.push(Vec::new(), Priority::Urgent).await?.entry)
+    }
 }
 
 /// This replica's last commit, if it leads and a majority that has rejoined then confirms that.

@@ -20,7 +20,7 @@ use crate::{
     propose::{PATIENCE, Proposer},
     queue::{Done, MAX_COMMAND_BYTES, Priority},
     quorum::QuorumTracker,
-    read_index::{Reads, last_commit},
+    read_index::Reads,
     store::disk::Disk,
     types::Types,
     wire::parcels::Carriers,
@@ -82,18 +82,8 @@ impl<M: Machine> Replica<M> {
     /// Returns once this replica has applied everything acknowledged before the call, so that the
     /// next read is linearizable. It writes nothing, unless the group is in trouble.
     pub async fn barrier(&self) -> Result<(), Error> {
-        self.catch_up(Priority::Urgent).await
-    }
-
-    /// As [`Replica::barrier`], for a reader that can wait as long as a routine command would. That
-    /// spares a busy group a round of messages.
-    pub async fn routine_barrier(&self) -> Result<(), Error> {
-        self.catch_up(Priority::Routine).await
-    }
-
-    async fn catch_up(&self, priority: Priority) -> Result<(), Error> {
         let Status { leading, in_touch, .. } = *self.0.status.borrow();
-        let read = if in_touch { last_commit(self, leading, priority).await.ok() } else { None };
+        let read = if in_touch { self.0.reads.last_commit(leading).await.ok() } else { None };
         match read {
             Some(entry) => self.until(|applied| applied.index >= entry.index).await,
             None => self.apply_an_empty_entry().await,

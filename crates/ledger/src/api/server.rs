@@ -240,7 +240,7 @@ impl Api {
         credential: Credential,
         allows: impl Fn(Party) -> bool,
     ) -> Result<Party, Error> {
-        self.replica.routine_barrier().await?;
+        self.replica.barrier().await?;
         let party = self.holder(credential)?.party;
         allows(party).then_some(party).ok_or(CommandError::Forbidden.into())
     }

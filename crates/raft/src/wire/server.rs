@@ -25,7 +25,7 @@ use crate::{
     evidence::HistoryCheck,
     identity::Gate,
     order::DiskState,
-    read_index::{ReadBallot, ReadIndex, last_commit},
+    read_index::{ReadBallot, ReadIndex},
     rejoin::{Presence, is_new_ballot},
     types::{Types, Vote},
 };
@@ -71,8 +71,8 @@ pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
         let done = server.replica.0.proposer.lead(commands, priority).await;
         Ok(done.map(|done| done.map(|reply| encoding::encode(&reply).expect("it encodes").into())))
     });
-    server.handle(|server, _, ReadIndex { priority }| async move {
-        Ok(last_commit(&server.replica, true, priority).await)
+    server.handle(|server, _, ReadIndex| async move {
+        Ok(server.replica.0.reads.last_commit(true).await)
     });
     server.handle(|server, _, ReadBallot| async move {
         let quorum = &server.replica.0.quorum;

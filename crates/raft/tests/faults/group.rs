@@ -115,12 +115,8 @@ impl Client {
 
     /// Reads from one member, and checks that it shows all that was acknowledged before.
     pub async fn try_read(&self, member: usize) -> Result<Vec<u64>, CallError> {
-        self.try_list(member, List { is_routine: false }).await
-    }
-
-    pub async fn try_list(&self, member: usize, list: List) -> Result<Vec<u64>, CallError> {
         let before = self.acknowledged.lock().clone();
-        let ids = self.net.peer(&name(member)).call(&list, ATTEMPT).await?;
+        let ids = self.net.peer(&name(member)).call(&List, ATTEMPT).await?;
         for (id, place) in before {
             assert_eq!(ids.get(place as usize), Some(&id), "log-{member} lost place {place}");
         }

@@ -20,8 +20,6 @@ const KEPT_LOG_BYTES: u64 = 1 << 20;
 
 /// Padding this large is stored as rows of the ledger's usual size, which nothing reads.
 pub const BALLAST_BYTES: usize = 1_000_000;
-/// Padding of just this size makes a command routine.
-pub const ROUTINE_BYTES: usize = 3_001;
 
 const PLACES: Table = Table("places");
 const HISTORY: Table = Table("history");
@@ -40,9 +38,7 @@ call!(Put => u64, "/test/Put", &[Role::Operator]);
 
 /// Every ID by place, linearizably.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct List {
-    pub is_routine: bool,
-}
+pub struct List;
 call!(List => Vec<u64>, "/test/List", &[Role::Operator]);
 
 /// Blocks every thread of the member's main runtime for good. Its group's thread goes on.
@@ -87,10 +83,6 @@ impl Machine for Numbering {
     fn load(slow_marker: &PathBuf, tables: &dyn ReadTables) -> Self {
         let (next, last_ms) = tables.get(COUNTERS, b"all").map_or((0, 0), |all| decode(&all));
         Self { next, last_ms, slow_marker: slow_marker.clone() }
-    }
-
-    fn is_routine(put: &Put) -> bool {
-        put.padding.len() == ROUTINE_BYTES
     }
 
     fn apply(&mut self, now_ms: u64, mut put: Put, tables: &mut dyn Tables) -> u64 {
@@ -143,10 +135,10 @@ async fn run(path: &Path) -> Result<(), Box<dyn std::error::Error>> {
         async move { Ok(this.submit(put).await?) }
     });
     let this = replica.clone();
-    node.net.handle(move |_, List { is_routine }| {
+    node.net.handle(move |_, List| {
         let this = this.clone();
         async move {
-            if is_routine { this.routine_barrier().await } else { this.barrier().await }?;
+            this.barrier().await?;
             let view = this.view();
             let ids = view.range(HISTORY, &[], None).map(|(_, put)| decode::<Put>(&put).id);
             let ids: Vec<_> = ids.collect();

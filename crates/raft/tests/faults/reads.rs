@@ -6,47 +6,25 @@ use kestrel_faults::{Fault, Syncs};
 
 use crate::{
     group::{Group, eventually, name},
-    member::{List, ROUTINE_BYTES, Seen},
+    member::Seen,
 };
 
 const ROUNDS: &str = "kestrel_raft_read_rounds_total";
 
-async fn rounds(group: &Group) -> u64 {
-    let each = (0..3).map(|member| group.counter(member, ROUNDS));
-    futures::future::join_all(each).await.into_iter().sum()
-}
-
 #[tokio::test]
 async fn every_member_shows_each_write_at_once_and_needs_no_entry_for_that() {
     let group = Group::of(3).await;
-    let before = rounds(&group).await;
+    let rounds = async || {
+        let each = (0..3).map(|member| group.counter(member, ROUNDS));
+        futures::future::join_all(each).await.into_iter().sum::<u64>()
+    };
+    let before = rounds().await;
     for member in (0..3).cycle().take(60) {
         group.client.put(1, 100).await;
         eventually("a read", async || group.client.try_read(member).await.ok()).await;
     }
     // A read that meets an election commits an entry.
-    assert!(rounds(&group).await >= before + 30);
-}
-
-#[tokio::test]
-async fn routine_reads_share_the_entries_of_a_crowd_and_still_show_each_write() {
-    let group = Group::of(3).await;
-    let crowd = async {
-        loop {
-            group.client.put(64, ROUTINE_BYTES).await;
-        }
-    };
-    let reads = async {
-        for member in (0..3).cycle().take(15) {
-            let shared = async || {
-                let before = rounds(&group).await;
-                group.client.try_list(member, List { is_routine: true }).await.ok()?;
-                (rounds(&group).await == before).then_some(())
-            };
-            eventually("a read without a round", shared).await;
-        }
-    };
-    tokio::select! { () = reads => {}, never = crowd => never }
+    assert!(rounds().await >= before + 30);
 }
 
 /// The leader goes on thinking that it leads, since its syncs have taught it to be patient. False if
