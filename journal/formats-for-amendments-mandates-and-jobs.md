@@ -1,7 +1,7 @@
 # Formats for amendments, mandates and provers' jobs
 
-**None of this is built.** Three planned features change the same few types, so their formats were settled together, to check that [the encoding](an-encoding-that-can-grow.md) has room for them.
-They are argued and not measured. Until version 4 is released they may join it. After that they need version 5.
+**Only mandates and the hold time are built.** Three planned features change the same few types, so their formats were settled together, to check that [the encoding](an-encoding-that-can-grow.md) has room for them.
+The rest is argued and not measured. Until version 4 is released they may join it. After that they need version 5.
 
 Every new command is a last variant that holds an `Extensible` struct. Every new row is `Extensible`, and absent until it is first needed.
 
@@ -28,26 +28,29 @@ An amendment needs a commit, so whatever may have to end a stall changes at Harr
 
 | What | Format |
 | --- | --- |
-| The hold time | The row `hold-time`: the operator's value, its cap, and the present doubled value. A deadline that was given is stored with its allocation, and never moves. |
+| The hold time | The row `hold-time`: the operator's value, its cap, and how often it has [doubled](slow-proofs.md). `Action::SetHoldTime` changes the first two. A deadline that was given is stored with its allocation, and never moves. |
 | The prover's key | The row `prover-keys`: each key, with the first and last block that it may prove. Two may overlap, so that proofs in flight still commit. Verifiers read the list when `keys_epoch` moves, and the audit reads it too. |
 | The ledger's key | `SignedUpdate` gains `handovers`: each later key, signed by the one before under `kestrel/ledger-key/4`. A follower with only genesis can then check a relayed update. It refuses a key once it has seen its successor in the same recovery. The file `signed-head` must then be stored as `Extensible`. |
 
 ## Mandates
 
-A participant signs `Mandate { participant, recovery, sequence, any, deputies }` under `kestrel/mandate/4`. It is frozen postcard, since it is signed. `deputies` maps names to keys, and `any = 0` ends the mandate.
-With the keys in it, a deputy whose key the operator replaces stops counting, and nothing has to be rewritten. A participant replaces its own key by signing `NewKey { participant, recovery, sequence, key }` under `kestrel/participant-key/4`, and the ledger carries that into stored mandates.
+These are built. [Mandates](mandates.md) says where and why they differ from the first plan.
+
+A participant signs `Mandate { participant, recovery, sequence, any, deputies }` under `kestrel/mandate/4`, and `NewKey { participant, recovery, sequence, key, possession }` under `kestrel/participant-key/4`.
+Both are frozen postcard, since they are signed. `deputies` maps names to keys, and `any = 0` ends the mandate. `possession` is the new key's own signature.
 
 | Where | Addition |
 | --- | --- |
-| `Command` | `SetMandate { mandate, signature }`, `ReplaceKey { new_key, signature }`, `Sealed { participant, parent, holds, block }` and `Suspend { participant }`. Signatures or the verifier's certificate authorize them, so they are not a token's `Action`. |
-| A row for each participant | `{ sequence, mandate, is_suspended, sealed }`. It outlasts the participant's removal, so that no mandate can be replayed. `sealed` has at most one entry for each block on the hold list. |
-| A record of history for each commit that used one | The mandates as they were signed, for the audit |
-| A call to the ledger | `GetMandates {}`, which builders read when `confirmers_epoch` moves |
-| `Rejection` | `Dissent { participant }` and `TooFewOwnConfirmations` |
+| `Command` | `SetMandate` and `ReplaceKey`, each a `Signed { statement, signer, signature }`; `Sealed { participant, seals }`, where a seal is `{ number, holds, block }`; and `Suspend { participant }`. Signatures or the verifier's certificate authorize them, so they are not a token's `Action`. |
+| The row `participant-NAME` | Its sequence number, mandate, suspension, last 32 changes of key, and the first block of its present absence. It outlasts the participant's removal, so that nothing can be replayed. |
+| The row `seals-NAME` | At most one seal for each block on the hold list. It is apart, since it changes with every block and a mandate is long. |
+| Records of history | Each statement as it was signed, under the confirmers' epoch that it began; and for each commit that used a mandate, the epochs of the statements on which it rested |
+| `Heartbeat` | `may_have_mandates`. Until it is true, nobody makes any of these calls. |
+| Calls to the ledger | The two statements, `RecordSeals`, `Suspend {}` and `GetMandates {}` |
+| `Rejection` | `TooFewOwnConfirmations` and `Dissent { participant }` |
 
-`Submission`, `Confirmation` and the stored `ValidationContext` do not change. A builder leaves out the absent participant's confirmation, and the ledger works out who was stood in for.
+`Submission`, `Confirmation` and the stored `ValidationContext` did not change. A builder leaves out the absent participant's confirmation, and the ledger works out who was stood in for.
 A list of them in the submission would be one more claim to check, and would need a second form of the commit's Raft entry and of its archived record.
-Each change of a mandate, and each dissent, raises `confirmers_epoch`. A restore or a forced recovery clears every mandate, and `recovery` keeps old signatures from working again.
 
 ## The table of provers' jobs
 

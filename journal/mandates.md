@@ -54,3 +54,28 @@ Going forward matters: if a deputy leaves a stolen key and the operator sets tha
 | **Wait 200 ms once, and again only after a confirmation** | One block for each absence. A verifier that refuses connections costs nothing. |
 
 A returning verifier answers "unknown" while it catches up, so an answer cannot count as presence: only a good confirmation does. It counts even if it arrives after the block has gone ahead, or a distant participant would never be waited for again.
+
+## What the simulation found
+
+Two honest participants play against all the others and the operator, for 500 steps a seed. Seeds 60 to 1,059 passed. They had 9,766 commits under a mandate, 2,548 submissions stopped by a dissent, 92 more stopped after they had been examined, 35,024 replays and 5,628 restores. In 1,060 cases a participant had missed a false block, and each found it.
+
+A run that finds nothing proves little, so a bug was planted in each of 26 rules. All were caught: 24 by the 60 quick seeds, and the two on how long a builder waits by scenarios. They were switched on one at a time in a single build, to save a build for each.
+Three are caught by only three seeds, and a seal that replaces a dissent by one. A change to the simulation's draws could lose those, so run `tests/planted-bugs/run` after one.
+
+## Measured
+
+The reference load, with 40 participants and `--deputies 20`, ran in release on 16 hardware threads of a 32-thread AMD EPYC machine without AVX-512. Another cluster was running on the other 16. Every process and the generator shared those threads.
+
+| Run | Worst window's p99, above the floor | Longest gap between commits | Turned away |
+| --- | --- | --- | --- |
+| No fault and no mandates | 0.13 s | 2.07 s | None |
+| `participants-away`: 13 away for two minutes, and back cold, twice | 0.68 and 0.69 s | 2.32 and 2.33 s | None |
+| 14 away for 20 s | 21.4 s | 23.4 s | None |
+
+With 14 away, `status` said `waiting for any 1 of participant-01, participant-03, …`.
+
+The target was 0.5 s, and it was missed. In both runs the worst window came after the return, and not during the absence. Confirming and committing never took over 200 ms.
+The verifiers used 1,030 to 1,110 s of CPU, where the run without a fault would predict about 710. The likely cause is that the standbys took their loading twins for dead, so 26 processes replayed the absence at once, at the priority of the builders.
+
+Two changes followed. A standby now waits for a twin that is getting further while blocks commit, and missed signatures are checked at a lower priority. **Neither has been measured.**
+If they do not suffice, the next step is to execute the missed blocks at a lower priority too. That needs a thread that is thrown away afterwards, since a thread cannot take its priority back.

@@ -43,3 +43,21 @@ This is the reference deployment at a quarter of its times, with 20 provers, and
 | Ten times | 2.1 | 3 | Eight times, the cap | 0.9 |
 
 The first version of that scenario sent every leg from one wallet, and showed only one lapse at ten times. One denied leg had left a gap in the nonces, so no later leg was ever held.
+
+## On real processes
+
+The script that showed the livelock, with 12.5 s proofs and a 10 s hold time, committed no block in 40 s on release 0.3.0. It now commits 32.
+
+`kestrel bench workloads/faults/proofs-slow-5x.toml` ran once, in release, on 16 hardware threads of an AMD EPYC machine. It plays the reference load, with 3,000 edits a second, while proofs take 75 s for six minutes.
+
+| | |
+| --- | --- |
+| Longest without a commit | 121 s, or 1.6 slow proofs, as in the simulation |
+| Blocks | 192 committed, and 102 discarded |
+| A wallet's wait | 115 s at the median, and 282 s at most |
+| Longest wait of a bank's edit | 143 s, and none was left unfinished. The bench does not compare each with its `closesBy`. The simulation does. |
+| Refused | 16,463 of 629,985: 4,958 legs that edits overtook during the stalls, 10,998 behind those, and the rest bad from the start |
+| Turned away | None |
+
+The livelock is gone, but the cost is still high, and most of it is avoidable. A builder takes every proof that passes 15 s for a failed prover, and gives its block to another. When all are slow that probably wastes the provers which later blocks need: the run made 3.0 proofs a block, against 2.0 without the fault.
+Those blocks then wait for two proofs, which would explain the second lapse. The table of provers' jobs should judge a prover against the others, and not against genesis.
