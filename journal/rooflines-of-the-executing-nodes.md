@@ -49,3 +49,8 @@ The profile is flat: with AVX-512 no function has a tenth of any role. So there 
 [two scalar hashes](hashes-that-were-made-twice.md) and [the compiler](a-profile-guided-build.md). Without AVX-512 it is not flat, and [lanes for AVX2](lanes-for-avx2.md) gain more than all of those together.
 
 **A wrong guess.** A fifth of each rpc node's samples were on its threads for heavy reads, which looked like a regression. They were the bench reading every balance before and after the run.
+
+## When idle
+
+An idle devnet was watched for 20 s, on an optimised debug build. An active verifier woke about 100 times a second and a standby 65, at over 0.1 ms each, and a builder 430 times. No pool spun, and no function of ours
+had 1% of a verifier's samples: the time is the wakes themselves, for the feeds' heartbeats and the twins' calls. So only fewer messages would lower it, and nothing was changed here.
