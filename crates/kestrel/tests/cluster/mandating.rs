@@ -22,6 +22,7 @@ use crate::{
     following::ONE_OF_EACH,
     forging::append,
     harness::{Devnet, Ran, eventually, kestrel, pay},
+    restoring::restore,
 };
 
 const PAYEE: Address = Address::repeat_byte(0xaa);
@@ -166,6 +167,21 @@ async fn a_participant_that_returns_cold_finds_a_forged_signature_and_suspends_i
     assert_eq!(alarm.name, "false_block");
     assert!(alarm.detail.contains(&format!("block {number},")), "{alarm}");
     until_waiting_for(&net, "participant-04 (none is ready, and its mandate is suspended)").await;
+}
+
+#[tokio::test]
+async fn a_restore_ends_every_mandate_and_a_participant_can_sign_again() {
+    let mut net = start(&["--deputies", "2"]).await;
+    run(&net, "backup monday").await.succeeded();
+    restore(&mut net).await;
+    run(&net, "operator reopen").await.succeeded();
+    assert!(participant(&net, 4, "deputies").await.succeeded().contains("has no mandate"));
+
+    net.kill("verifier-4").await;
+    until_waiting_for(&net, "a verifier of participant-04 (none is ready)").await;
+    participant(&net, 4, "deputies --any 3").await.succeeded();
+    pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    assert!(run(&net, "audit").await.succeeded().contains("stood in for participant-04"));
 }
 
 #[tokio::test]
