@@ -125,8 +125,9 @@ impl Port {
         peer: IpAddr,
         connection: &Arc<Connection>,
     ) -> Result<(), axum::BoxError> {
+        // Unboxed, each copy of the stream in this future would have room for TLS, a KiB and more.
         let stream = match &self.tls {
-            Some(tls) => Either::Left(listen::handshake(tls, stream).await?),
+            Some(tls) => Either::Left(Box::new(Box::pin(listen::handshake(tls, stream)).await?)),
             None => Either::Right(stream),
         };
         let stream = kestrel_faults::wrap(self.injector.as_ref(), Remote::Client, stream);
