@@ -10,6 +10,7 @@ use std::sync::Arc;
 use alloy_primitives::Address;
 use kestrel_chain::{CallOutput, CallRequest, PendingState, StateView};
 use kestrel_net::batcher::{Batcher, Full, Shape};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Api;
 use crate::{
@@ -21,12 +22,15 @@ use crate::{
         head_check::HeadCheck,
         pending::{Pending, PendingAccount},
     },
+    workers::quarter_of_cores,
 };
 
 /// The driver reads each batch's accounts between two turns.
 const ROUNDS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 512, slots: 2 };
 /// So that far stores, whose rounds are long, do not make a call wait for a slot too.
 const EXTRA_ROUNDS: usize = 64;
+/// A round's callers all wake together, so the first try may well fail.
+const TRIES_FOR_A_THREAD: usize = 32;
 
 /// A sender's account and the whole state, after all that any node had accepted. `None` if the head
 /// could not be checked.
@@ -39,7 +43,11 @@ enum Missed {
     Unavailable(String),
 }
 
-pub struct Rounds(Batcher<Address, Fresh>);
+pub struct Rounds {
+    batcher: Batcher<Address, Fresh>,
+    /// The request threads that may estimate at once, so that a flood leaves the others free.
+    threads: Semaphore,
+}
 
 #[derive(Clone)]
 pub struct Sources {
@@ -51,23 +59,36 @@ pub struct Sources {
 
 impl Rounds {
     pub fn spawn(sources: Sources) -> Self {
-        Self(Batcher::spawn_overtaking(ROUNDS, EXTRA_ROUNDS, move |senders: Vec<Address>| {
-            let (sources, count) = (sources.clone(), senders.len());
-            async move {
-                let missed = match sources.read(senders).await {
-                    Ok(Some((accounts, state))) => {
-                        return accounts
-                            .into_iter()
-                            .map(|it| Ok(Some((it, state.clone()))))
-                            .collect();
-                    }
-                    Ok(None) => Ok(None),
-                    Err(Error::Busy(why)) => Err(Missed::Busy(why)),
-                    Err(error) => Err(Missed::Unavailable(error.to_string())),
-                };
-                vec![missed; count]
+        let batcher =
+            Batcher::spawn_overtaking(ROUNDS, EXTRA_ROUNDS, move |senders: Vec<Address>| {
+                let (sources, count) = (sources.clone(), senders.len());
+                async move {
+                    let missed = match sources.read(senders).await {
+                        Ok(Some((accounts, state))) => {
+                            return accounts
+                                .into_iter()
+                                .map(|it| Ok(Some((it, state.clone()))))
+                                .collect();
+                        }
+                        Ok(None) => Ok(None),
+                        Err(Error::Busy(why)) => Err(Missed::Busy(why)),
+                        Err(error) => Err(Missed::Unavailable(error.to_string())),
+                    };
+                    vec![missed; count]
+                }
+            });
+        Self { batcher, threads: Semaphore::new(quarter_of_cores()) }
+    }
+
+    /// It never waits in line, where a permit would lie idle until its task was run.
+    async fn thread(&self) -> Option<SemaphorePermit<'_>> {
+        for _ in 0..TRIES_FOR_A_THREAD {
+            match self.threads.try_acquire() {
+                Ok(permit) => return Some(permit),
+                Err(_) => tokio::task::yield_now().await,
             }
-        }))
+        }
+        None
     }
 }
 
@@ -101,7 +122,7 @@ impl Api {
             return Ok(None);
         };
         let (sender, state) =
-            match self.rounds.0.submit(request.from).await.map_err(|Full| CROWDED)? {
+            match self.rounds.batcher.submit(request.from).await.map_err(|Full| CROWDED)? {
                 Ok(Some(fresh)) => fresh,
                 Ok(None) => return Ok(None),
                 Err(Missed::Busy(why)) => return Err(Error::Busy(why)),
@@ -117,6 +138,7 @@ impl Api {
         {
             return Ok(None);
         }
+        let Some(_thread) = self.rounds.thread().await else { return Ok(None) };
         let estimate = kestrel_chain::estimate_lightly(&state.env().params, &*state, request);
         Ok(estimate.map(|estimate| (account.nonce, estimate)))
     }
