@@ -15,6 +15,7 @@ from blackbox.recorder import Json, is_definite, reason_of
 # How long after a deadline, on the ledger's own clock, its effect may come.
 TICK_MS = 1000
 MOST_DOUBLINGS = 3
+SOURCE_METHODS = re.compile("Allocation|Acceptance|Deposit|returnWithdrawal")
 NOT_FOR_BANKS = ("harrowgate_getCommit", "harrowgate_listBanks", "harrowgate_getBacking")
 
 
@@ -106,9 +107,7 @@ def allocations_are_linearizable(record: Record) -> Findings:
     """Every reply about an allocation or deposit fits its statement, in real-time order."""
     reads: dict[str, list[tuple[Json, Hashable]]] = defaultdict(list)
     gets = record.answered("harrowgate_getAllocation") + record.answered("harrowgate_getDeposit")
-    for call in gets + [
-        call for call in record.applied if call["result"].get("id") in record.terms
-    ]:
+    for call in gets + [call for call in record.applied if SOURCE_METHODS.search(call["method"])]:
         seen = call["result"]
         reads[seen["id"]].append((call, (seen["state"], "owner" in seen and seen["amount"])))
     for id_, seen in reads.items():

@@ -5,14 +5,14 @@ from blackbox.recorder import is_definite, reason_of
 
 
 def a_rotated_token_stops_at_once(record: Record) -> Findings:
-    """On every replica, a token works from its rotation until the next, and never again."""
+    """On every replica, a token works from its approval until the next, and never again."""
     rotations = [call for call in record.calls["harrowgate_approve"] if "rotation" in call]
     done = HighWater((c["t"], c["rotation"]) for c in rotations if "result" in c)
     begun = HighWater((c["t0"], c["rotation"]) for c in rotations)
     for call in filter(is_definite, record.calls["harrowgate_getParty"]):
         oldest, newest = (max(0, n) for n in (done.before(call["t0"]), begun.before(call["t"])))
         if "result" in call:
-            good = oldest <= call["token"]
+            good = oldest <= call["token"] <= newest
         else:
             good = reason_of(call) == "unauthenticated" and not oldest == call["token"] == newest
         if not good:

@@ -14,6 +14,8 @@ from blackbox.recorder import Json, is_accepted
 
 Findings = Iterator[str]
 BASE_FEE, GWEI = 7, 10**9
+# Updates that have an owner, and are about no allocation or deposit.
+WITHOUT_SOURCE = ("transfer_sent", "paid_out")
 
 
 def num(quantity: str) -> int:
@@ -200,7 +202,7 @@ class Record:
         stories = defaultdict(list)
         for bank, statement in self.harrowgate["updates"].items():
             for update in statement:
-                if update.get("owner") == bank and "state" in update:
+                if update.get("owner") == bank and update["kind"] not in WITHOUT_SOURCE:
                     stories[update["id"]].append(update)
         return stories
 

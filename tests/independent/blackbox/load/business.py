@@ -48,6 +48,8 @@ class Business:
     async def move(self, method: str, bank: str, amount: str, ending: str = "approve") -> None:
         terms = {"bank": bank, "amount": amount, "reference": REFERENCE}
         if request := await self.banks.command("operator", method, **terms):
+            alone = {"commandId": f"alone {request['id']}", "id": request["id"]}
+            await self.expect("operator", "forbidden", "approve", alone)
             await self.banks.command("approver", ending, id=request["id"])
 
     async def pay_in_or_out(self) -> None:

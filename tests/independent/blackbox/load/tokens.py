@@ -21,6 +21,7 @@ class Tokens:
         params["commandId"] = f"{self.world.run}-rotation-{self.rotations}"
         request = await recorder.ask("harrowgate_rotateToken", params, party="operator")
         await self.try_token(self.rotations - 1)
+        await self.try_token(self.rotations)
         approval = {"id": request["id"], "commandId": params["commandId"]}
         await recorder.settle(
             "harrowgate_approve", approval, party="approver", rotation=self.rotations
