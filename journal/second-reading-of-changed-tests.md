@@ -64,3 +64,24 @@ At commit `5af2b862`, `tests/planted-bugs/run` caught all 23, including the seve
 With no bug planted, the simulation's 90 tests passed. The script does not check that, and would count any failure as a catch.
 
 `tests/planted-bugs/syncs` was not run. The text that each of its 25 removals looks for is still in the code.
+
+## A later reading: shedding, mandates, early results and past state
+
+A model that wrote none of these changes read each hunk that removes an assertion, a limit or a test. It read long hunks only in part, ran nothing, and did not read the changes to the search over epochs.
+
+| Change | Verdict |
+| --- | --- |
+| A full node's resend no longer has to get `already known`, nor its rejection find another node's copy | Weaker, and follows the new promise: a shed send denies nothing. |
+| Of 60,000 sends that wait for the log, 1 to 49,999 are taken | Loose. It is not tied to the stated bound. |
+| The log's rejections are paced over 40 rounds, less those that cuts have earned | The difference could reach 0, and would then pass anything. |
+| Two tests of resends append the first copy themselves | They no longer make a node's own send end in doubt. Their limits are the same. |
+| The independent check lets a bank's wait double for each earlier lapse | Weaker. It counts every lapse that could have happened, and never halves, so late in a run only a recorded `closesBy` binds tightly. The simulation and the ledger's properties check the exact deadline, and are stricter than before. |
+| The doctor skips up to six cases that a record lacks | A source of lies that stops early counts as one, however many follow it. |
+| Each block's state root is checked by running it again, in place of its deleted diff | As strict in the tests' profile. It is a debug assertion, so a release build skips it. |
+| Recovery is tested on each kind of lanes | Stricter where there are lanes. With none it passes and does not say that it skipped. |
+| A test that hangs ends after 16 minutes, not 8, and suites get a larger share of the machine | Looser, but neither is an assertion. |
+| The count of resends that get the hash, the distant node's answers, and when a flood may stop | Stricter. |
+| The crowd takes `already known` for an acceptance; the doctor's false nonce; a drill's move with `--while-stopped`; the page's wait for a trie | As strict. |
+
+Another model read the changes that came with business days. Two checks had become weaker: one chose replies by their ID, and one left out any update with no state. They now choose by method and by kind.
+It also found that nothing tried a bank's new token before its approval, or an approval by the operator. Both are now tried.
