@@ -25,3 +25,6 @@ The other sees what it would see from any poller, and does not know the head, so
 So the promise is this: being behind does not make a node fail the head for a client whose send reaches it within 1 s of that read. A node that has missed a recovery fails the read, and appends nothing.
 
 **Second reading.** [A model that wrote none of the changes](second-reading-of-changed-tests.md#the-arguments) confirmed the argument and the bound. The head that is given can be older than one that the client has read elsewhere, and a WebSocket shows no stale mark.
+
+**A head that went back.** The independent check later saw a node give 594 beside a send, and 0.13 s later give block 593 as `finalized`, both marked stale. The node had stopped counting itself behind while it still lacked the block that it had named.
+It now remembers the highest head that it has named in this way, and is behind until it has that block. It forgets that at a restart.

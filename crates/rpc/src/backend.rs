@@ -109,8 +109,8 @@ impl Backend {
     }
 
     /// For when [`Self::checked_head`] fails.
-    pub fn highest_trusted_head(&self) -> u64 {
-        self.parts.sync.highest_trusted_head()
+    pub fn name_trusted_head(&self) -> u64 {
+        self.parts.sync.name_trusted_head()
     }
 
     /// If so, any answer may rest on a block that has been undone.

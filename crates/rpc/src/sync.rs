@@ -1,7 +1,10 @@
 //! How this node stands against the rest of the cluster.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -60,6 +63,8 @@ pub struct SyncState {
     is_stranded: watch::Sender<bool>,
     /// The last head that the log's leader has named to this node.
     pub logs_head: Mutex<u64>,
+    /// The highest that a client has been told by [`Self::name_trusted_head`].
+    named_head: AtomicU64,
 }
 
 impl SyncState {
@@ -74,6 +79,7 @@ impl SyncState {
             peers_told_at: Mutex::default(),
             is_stranded: watch::Sender::new(false),
             logs_head: Mutex::default(),
+            named_head: AtomicU64::new(0),
         }
     }
 
@@ -107,14 +113,17 @@ impl SyncState {
     }
 
     fn is_behind_peers(&self) -> bool {
+        let named = PeersHead::At(self.named_head.load(Ordering::SeqCst));
         let peers_head = *self.peers_head.lock();
-        peers_head > PeersHead::At(self.blocks.head_number())
+        peers_head.max(named) > PeersHead::At(self.blocks.head_number())
     }
 
-    /// The newest head that a replica has vouched for. Builders and other rpc nodes may lie.
-    pub fn highest_trusted_head(&self) -> u64 {
+    /// The newest head that a replica has vouched for, to tell a client. Builders and other rpc nodes
+    /// may lie. This node is then behind until it has that block, so that no later read goes back.
+    pub fn name_trusted_head(&self) -> u64 {
         let logs_head = *self.logs_head.lock();
-        logs_head.max(self.progress.heartbeat().number).max(self.blocks.head_number())
+        let head = logs_head.max(self.progress.heartbeat().number).max(self.blocks.head_number());
+        self.named_head.fetch_max(head, Ordering::SeqCst).max(head)
     }
 
     /// Stricter than [`Self::harrowgate_reachable`], which outlasts an election.

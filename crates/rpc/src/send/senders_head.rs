@@ -44,6 +44,6 @@ impl SendersHead {
             sleep_until((arrived + TOGETHER).into()).await;
         }
         let takes_sends = !self.backend.has_missed_recovery();
-        (takes_sends && has_sent()).then(|| self.backend.highest_trusted_head())
+        (takes_sends && has_sent()).then(|| self.backend.name_trusted_head())
     }
 }

@@ -262,3 +262,25 @@ async fn the_head_beside_a_send_is_the_one_that_the_log_has_heard_of() {
     let (head, ()) = tokio::join!(rpc.call("eth_blockNumber", json!([])), rpc.send(&payment));
     assert_eq!(head, hex(2));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_has_named_a_head_which_it_lacks_gives_no_lower_one() {
+    let (world, rpc) = World::start().await;
+    world.stores().log_tells_head = true;
+    commit_unheard(&world);
+    rpc.wait_for("eth_syncing", json!([]), |it| it["highestBlock"] == hex(1)).await;
+    until(async || rpc.try_call("eth_blockNumber", json!([])).await.is_err()).await;
+    let payment = alice().pay(0, PAYEE, 1);
+    let (head, ()) = tokio::join!(rpc.call("eth_blockNumber", json!([])), rpc.send(&payment));
+    assert_eq!(head, hex(1));
+
+    // A node that lacks one block takes a long enough silence for an outage, and would answer again.
+    world.stores().log_tells_head = false;
+    let finalized = json!(["finalized", false]);
+    for _ in 0..20 {
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        assert_eq!(rpc.error("eth_getBlockByNumber", finalized.clone()).await["code"], -32002);
+    }
+    world.stores().ledger_is_down_for = None;
+    rpc.wait_for("eth_getBlockByNumber", finalized, |it| it["number"] == hex(1)).await;
+}
