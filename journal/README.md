@@ -31,6 +31,9 @@ The last column names the later entry that overturned a decision. Where only a p
 | [a-commit-of-64000-legs](a-commit-of-64000-legs.md) | A commit carries no legs, settles them at once, and writes their records in slices. | |
 | [gateway-table](gateway-table.md) | The gateway remembers 65,536 IDs, and Harrowgate denies any older repeat. | |
 | [what-an-estimate-reveals](what-an-estimate-reveals.md) | An estimate shows neither a balance nor a freeze, unless the owner opts in. | |
+| [slow-proofs](slow-proofs.md) | Each lapse of the holds doubles the hold time, until a block commits on time. | |
+| [texts-in-any-language](texts-in-any-language.md) | The gateway checks for exact UTF-8, and keeps its old code as a base. | |
+| [returns-refills-and-denials](returns-refills-and-denials.md) | A return is a linked deposit, a refill is the repayment put back, and refused draws are counted at the commit. | |
 
 ## The chain's rules
 
@@ -56,6 +59,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [sealing-first](sealing-first.md) | Other nodes let the lead builder seal a large block first. | [layers-and-speculation](layers-and-speculation.md) |
 | [provers-per-block](provers-per-block.md) | Prove each block twice while provers are spare. | |
 | [keeping-track-of-provers](keeping-track-of-provers.md) | Give a block its second prover as soon as one is spare, and ask silent provers what they are doing. | |
+| [mandates](mandates.md) | A participant names deputies. Seals are checked at every commit, and Harrowgate remembers each absence. | |
 
 ## Execution and state
 
@@ -73,6 +77,12 @@ The last column names the later entry that overturned a decision. Where only a p
 | [idle-cost](idle-cost.md) | Small processes use no huge pages, and genesis is built in slices. | |
 | [sender-recovery](sender-recovery.md) | An rpc node recovers eight senders at once, and falls back to the library. | |
 | [fresh-memory](fresh-memory.md) | Keep memory touched and ready, since fresh pages slowed a run's first blocks. | Touching it ahead: [layers-and-speculation](layers-and-speculation.md) |
+| [rooflines-of-the-executing-nodes](rooflines-of-the-executing-nodes.md) | What a builder, a verifier and an rpc node must cost, and where their time went. | |
+| [lanes-for-avx2](lanes-for-avx2.md) | Keccak and the curve arithmetic are generic over AVX-512 and AVX2. | |
+| [a-cheaper-trie](a-cheaper-trie.md) | An update works on 128 changes at a time. The counts of owners stay. | |
+| [hashes-that-were-made-twice](hashes-that-were-made-twice.md) | The EVM reuses the hashes that found a token's balances. | |
+| [a-cache-before-the-allocator](a-cache-before-the-allocator.md) | Each thread reuses its last small blocks. jemalloc and snmalloc were no faster. | |
+| [past-state](past-state.md) | Run each finalized block again off the pipeline, and store the value that each write replaced. | |
 
 ## Replication
 
@@ -105,6 +115,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [formats-for-amendments-mandates-and-jobs](formats-for-amendments-mandates-and-jobs.md) | Specified, and not built. | |
 | [a-second-opinion-on-the-time](a-second-opinion-on-the-time.md) | After every machine has rebooted, the time steps only if a named HTTPS server or the operator agrees. | |
 | [calls-that-can-block](calls-that-can-block.md) | Blocking calls stay off a replica's main threads, and heartbeats replace a leader that is partly frozen. | |
+| [changing-a-groups-size](changing-a-groups-size.md) | A group changes by one voter, growth is done when every voter has heard of it, and a group of fewer than three grows only if told to. | |
 
 ## The log and its followers
 
@@ -147,13 +158,13 @@ The last column names the later entry that overturned a decision. Where only a p
 | [the-send-path](the-send-path.md) | The roofline of a send and of the generator, cheaper recovery, and several generators. | |
 | [history-in-files](history-in-files.md) | An rpc node keeps a window of block files, and reads the rest from the archive against hashes that it computed itself. | |
 | [following-on-an-rpc-node](following-on-an-rpc-node.md) | Open transactions lie in log order, are checked only on demand, and reach the history through several threads. | |
-| [closing-the-door](closing-the-door.md) | Under overload, admission turns away a growing share of sends. | Resting after a rewind: [hold-list](hold-list.md) |
+| [closing-the-door](closing-the-door.md) | Under overload, admission turns away a growing share of sends. | Resting after a rewind: [hold-list](hold-list.md). The rest: [a-gate-steered-by-delay](a-gate-steered-by-delay.md) |
 | [turned-away-under-faults](turned-away-under-faults.md) | Why wallets were turned away or refused after faults, and which of that was right. | |
 | [backlog-of-resends](backlog-of-resends.md) | Banks take turns, and the newest request goes first once the line is stale. | Now part of [one-admission-layer](one-admission-layer.md) |
 | [one-party-against-the-rest](one-party-against-the-rest.md) | What one wallet or bank could take from the others for free. | Holds: [hold-list](hold-list.md). Gas budgets: [metering-work](metering-work.md). Replies and floods: [one-admission-layer](one-admission-layer.md), [refusals-as-debts](refusals-as-debts.md) |
 | [one-admission-layer](one-admission-layer.md) | One layer shares every public port between its clients. | |
 | [refusals-as-debts](refusals-as-debts.md) | A sender owes for its refused bytes, and backs off before the log stores more. | |
-| [a-fence-without-a-clock](a-fence-without-a-clock.md) | A rejection commits a mark and then a barrier, which voids abandoned appends. | |
+| [a-fence-without-a-clock](a-fence-without-a-clock.md) | A rejection commits a mark and then a barrier, which voids abandoned appends. | Its pause and spacing: [rejections-in-one-commit](rejections-in-one-commit.md) |
 | [equal-payments](equal-payments.md) | A repeat gets `already known` at any age, and only a client that keeps resending gets the hash. | |
 | [the-head-beside-a-send](the-head-beside-a-send.md) | A node that is behind holds a failing read of the head, and answers it beside a send. | |
 | [one-verdict-for-a-send](one-verdict-for-a-send.md) | A send has one verdict and one deadline, and no rejection is given unconfirmed. | |
@@ -162,6 +173,12 @@ The last column names the later entry that overturned a decision. Where only a p
 | [overrides-and-simulations](overrides-and-simulations.md) | Calls, estimates and simulations share one overlay, and Harrowgate is asked after each simulated call that makes legs. | |
 | [errors-that-clients-recognise](errors-that-clients-recognise.md) | Keep the codes, and use the words that stock clients match. | |
 | [payout-ids-need-an-underscore](payout-ids-need-an-underscore.md) | A new payout ID needs an underscore, and nothing guesses what spreadsheets do. | |
+| [a-gate-steered-by-delay](a-gate-steered-by-delay.md) | Shed a send for the cost of its hash, when the time to append or to execute would be too long. Light callers pass a full gate. | |
+| [rejections-in-one-commit](rejections-in-one-commit.md) | The fence pauses only while appends are being voided, and the leader earns its rounds. | |
+| [holding-calls-for-receipts](holding-calls-for-receipts.md) | Hold a receipt's call at a URL for wallets, and not by default, until the transaction is 25 s old. | |
+| [a-result-before-the-block](a-result-before-the-block.md) | Report the pending block's results as events, and take one back only when execution fails to repeat it. | |
+| [cost-of-a-stock-payment](cost-of-a-stock-payment.md) | Share an estimate's barriers and a block's reply, pass the router by, and keep recovering senders only when asked. | |
+| [wallet-index](wallet-index.md) | Keep whole rows of each wallet's transactions and transfers on the node's own disk, in order from block 1. | |
 
 ## Operating
 
@@ -170,7 +187,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [devnet-processes](devnet-processes.md) | How a devnet runs a thousand processes on one machine, on ports that stay free. | |
 | [audit-and-page](audit-and-page.md) | The audit counts for itself and reconciles two records, and the page stays cheap. | |
 | [slow-commands](slow-commands.md) | Which commands are slowest, and why the audit keeps its own check of signatures. | |
-| [a-second-officer](a-second-officer.md) | An approver from genesis agrees to each pay-in and pay-out, and the audit reads all statements up to one moment. | |
+| [a-second-officer](a-second-officer.md) | An approver from genesis agrees to each pay-in and pay-out, and the audit reads all statements up to one moment. | Its lost token, and upgraded chains: [appointing-an-officer](appointing-an-officer.md) |
 | [epochs](epochs.md) | The archive records each restore and forced recovery as an epoch, and a command stops only the epochs that it names. | |
 | [copies-and-late-epochs](copies-and-late-epochs.md) | A nonce in the log tells it from copies of its disks, and a forced log records where it left its parent. | |
 | [naming-what-an-epoch-replaces](naming-what-an-epoch-replaces.md) | `--replace` is optional, and a claim without it stops nobody. | |
@@ -181,6 +198,11 @@ The last column names the later entry that overturned a decision. Where only a p
 | [a-second-store](a-second-store.md) | Decay is bounded by the age of the oldest check, and mended from a second store. | |
 | [archiving-is-judged-by-progress](archiving-is-judged-by-progress.md) | Ages are computed when the status is read, so work that hangs fails. | |
 | [rebuilding-a-lost-part](rebuilding-a-lost-part.md) | An rpc node makes the same bytes again, and leaves its catalog alone. | |
+| [draining](draining.md) | On SIGTERM each role hands over through the mechanism that already replaces it when it fails, and one command says when the next host may go. | |
+| [closing-a-day](closing-a-day.md) | A close records each party's place and balance, and any replica writes a statement from those in pages. | |
+| [amounts-that-iso-cannot-write](amounts-that-iso-cannot-write.md) | Genesis can refuse fine amounts. Elsewhere camt fails, or on request books the steps between rounded balances. | |
+| [appointing-an-officer](appointing-an-officer.md) | The deployment's authority appoints an officer. Takeovers need both officers, and every privileged act is a row. | |
+| [a-quick-devnet](a-quick-devnet.md) | Run the real roles with 20 ms blocks, and let the log rest while nothing is open. | |
 
 ## Testing
 
@@ -198,6 +220,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [one-pool-of-tests](one-pool-of-tests.md) | CI runs every test and suite as one pool, each in its own namespaces. | |
 | [second-reading-of-changed-tests](second-reading-of-changed-tests.md) | What a second reader found in the tests that changed after 0.3.0, and in five arguments that a promise cannot be kept. | |
 | [virtual-time](virtual-time.md) | The nodes' tests run on a clock that leaves out waits for a busy machine. | |
+| [two-real-builds](two-real-builds.md) | CI upgrades to a second build that a script makes from this source, and compares the formats with a record of the last release. Every message travels as a struct. | |
+| [sites-in-the-bench](sites-in-the-bench.md) | The bench plays sites and their faults, and measures what a lost one costs. | |
 
 ## Measurements
 
@@ -395,6 +419,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Subscriptions at a cut-off node stayed open and silent](subscriptions-at-a-cut-off-node.md)
 - [web3.js got past logs twice](past-logs-came-twice.md)
 - [A story named a refused leg's amount and bank](a-story-named-a-refused-legs-terms.md)
+- [A sole send was called a repeat](a-sole-send-was-called-a-repeat.md)
 
 ### Banks
 
@@ -414,6 +439,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [`kestrel bank` took a mistyped address](a-mistyped-address-was-taken.md)
 - [A rotation revived a leaked token](a-rotation-revived-a-leaked-token.md)
 - [An interrupted `kestrel bank` showed no command ID](an-interrupted-change-showed-no-id.md)
+- [A restore revived a request that had been approved](a-restore-revived-a-request.md)
+- [A drill's update number got silence at the real chain](a-drills-number-got-silence.md)
+- [A return to its own payer broke a statement and the audit](a-return-to-its-own-payer.md)
 
 ### Admission and load
 
