@@ -82,6 +82,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [a-cheaper-trie](a-cheaper-trie.md) | An update works on 128 changes at a time. The counts of owners stay. | |
 | [hashes-that-were-made-twice](hashes-that-were-made-twice.md) | The EVM reuses the hashes that found a token's balances. | |
 | [a-cache-before-the-allocator](a-cache-before-the-allocator.md) | Each thread reuses its last small blocks. jemalloc and snmalloc were no faster. | |
+| [a-profile-guided-build](a-profile-guided-build.md) | A script builds with a profile. Link-time optimisation did not pay. | |
 | [past-state](past-state.md) | Run each finalized block again off the pipeline, and store the value that each write replaced. | |
 
 ## Replication
