@@ -66,13 +66,27 @@ A lone send on another connection still gets its rejection, since it holds up no
 
 **3. Ranking a caller once.** A request that waited kept the rank of its arrival. At the start of a flood that is low, so the flood emptied the lane below a modest caller's rank. The simulation found this in one run of a few.
 
-FINAL
+## The last change
+
+It extended that rule to a client's batches, gave repeats 200 ms, and shortened both queues while the node sheds: 100 ms for 200, and 500 ms for 800. These went in together.
+Each row is one run of a debug build on three cores of a busy machine, with 25,000 offered for 25 s, so the figures are rough.
+
+| | Committed | Accepted, p99 | Told, p99 | Edits, p99 | Worst window's p99 | Sends that were ever in doubt |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 11,000 | 6.55 s | 0.78 s | 0.81 s | 19.4 s | 217,236 |
+| After | 10,300 | 0.85 s | 0.88 s | 0.22 s | 18.5 s | 76,303 |
+
+The independent check passed with `calm full-node --crowd 25000 --seed 90417` on four cores. Of its sends, 9,600 were shed at the gate, 9,335 behind a missing nonce, and 323 at a full node.
 
 ## Size
 
-We expected the send path to shrink, and it hardly did. The checks of sends that were being turned away, their threads, and three budgets went. The gate is new, and lives in the admission layer.
+We expected the send path to shrink, and it hardly did. The checks of sends that were being turned away, their threads, and two budgets went. The gate is new, and lives in the admission layer.
 
-LINES
+| Lines, without tests | Before | After |
+| --- | --- | --- |
+| The rpc node's `send` | 1,720 | 1,674 |
+| Its measures of load and lag | 506 | 569 |
+| The gate | | 421 |
 
 ## Reads, edits and connections
 
