@@ -105,6 +105,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [a-late-replica](a-late-replica.md) | A replica that is later than its own best serves feeds only as a last resort. | It now compares itself with its peers: [slow-leaders](slow-leaders.md) |
 | [finding-the-leader](finding-the-leader.md) | A caller tries other replicas beside a silent leader, and knows whether its call was sent. | A budget for those calls: [health-and-hedges](health-and-hedges.md) |
 | [cost-of-an-entry](cost-of-an-entry.md) | What a Raft entry costs, and how that cost and the tail of an answer were cut. | |
+| [what-a-replica-pays-for](what-a-replica-pays-for.md) | The replicas pay for messages. Their roofline, and what wider batches and slower loops gain and cost. | |
 | [tail-of-an-answer](tail-of-an-answer.md) | The tail of an answer came from threads waking together, not from the disk. | |
 | [connections-on-the-wrong-thread](connections-on-the-wrong-thread.md) | Answers were slower than in 0.1.0 because Raft's connections had moved off its thread. | |
 | [rows-with-random-keys](rows-with-random-keys.md) | Rows with random keys gather in a buffer before they are sorted into a table. | For the log: [log-without-an-index](log-without-an-index.md) |
