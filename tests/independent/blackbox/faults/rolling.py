@@ -136,6 +136,12 @@ async def rolling_upgrade(stage: Stage) -> None:
     left_out = await drain(stage, missed)
     stage.devnet.binary = new
     await activate_while_leaders_die(stage, left_out)
+
+    # A node's status is up to a quarter of a second old. Nothing repeats the command meanwhile.
+    async def shows_a_change() -> bool:
+        return await active_version(stage) != before
+
+    await until("the activation to show in the leader's status", shows_a_change)
     stage.rule("the version after activation", await active_version(stage), before + 1)
     await refuse_to_run(stage, left_out, "on its own disk")
     wiped = [node for node in left_out if node.role != "log"]
