@@ -33,6 +33,15 @@ In each, one role's leader was killed, or got SIGTERM, and came back 14 s later.
 So with a small state, the builder's and the verifier's drains gain nothing: a standby is in time anyway. They are kept for a large state, where a verifier's drain waited up to 6.4 s for its twin. Nobody has timed a kill there for comparison.
 A resignation took 40 to 50 ms at 25,000 transactions a second, from the last write taken to the successor's first entry. What the last checkpoint saves was not measured apart.
 
+## Whole rolls
+
+[The manual](../docs/maintenance.md#what-it-costs) has the three runs. No drain in the two at the reference load reached its time limit, and the longest proof stage was 15.2 s, so no proof was lost. Resignations took 10 to 20 ms.
+Five hosts restarted in 93 s, and the upgrade's eight turns and activation took 155 s. All 110 nodes ended with a promise of version 5.
+
+Their worst windows, 0.56 and 1.20 s over the floor, miss the target of 0.5 s, and the cause is not known. They are of payments sent from 4 and from 1 s into the run, before the first drain at 20 s. But those became final after it.
+So it may be the start of two clusters of 110 processes on one machine, since sealing took up to 3 s at some point. Or it may be the first turn, in which many standbys start at once, since confirming took up to 1.1 s at some point. No run without maintenance was made beside them.
+The next measurement should start its maintenance at 60 s, on a machine of its own.
+
 ## Mistakes
 
 - **A prover left its job to a later copy.** It compared the other's progress when that answered with its own when it had asked. On a busy machine the call took 0.43 s, which hid that the copy had started 0.45 s later.
