@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{CommandError, Done, Ledger, Outcome, tables::ROOT};
 
 const ROW: &[u8] = b"hold-time";
-/// The cap is this many times the usual time, unless the operator sets it.
+/// The cap is this many times the usual time, unless the operator sets it or that is too long.
 const USUAL_CAP: u64 = 8;
 const LONGEST_MS: u64 = 86_400_000;
 /// It halves once commits have been this many times quicker than it, for as long as it lasts.
@@ -49,7 +49,8 @@ impl HoldTimer {
 
     fn times(&self, genesis_ms: u64) -> HoldTime {
         let usual_ms = self.chosen.usual_ms.unwrap_or(genesis_ms);
-        let cap_ms = self.chosen.cap_ms.unwrap_or(usual_ms.saturating_mul(USUAL_CAP));
+        let usual_cap_ms = usual_ms.saturating_mul(USUAL_CAP).min(LONGEST_MS).max(usual_ms);
+        let cap_ms = self.chosen.cap_ms.unwrap_or(usual_cap_ms);
         let present_ms = usual_ms.saturating_mul(2u64.saturating_pow(self.doublings)).min(cap_ms);
         HoldTime { present_ms, usual_ms, cap_ms }
     }

@@ -73,3 +73,10 @@ fn the_operator_sets_the_time_and_the_cap_for_later_edits_only() {
     assert_eq!(world.allocation(id).state(), State::Revoked);
     assert_eq!([(); 2].map(|()| lapse(&mut world)), [200_000, 250_000]);
 }
+
+#[test]
+fn a_cap_that_the_operator_has_not_set_is_never_over_a_day() {
+    let (mut world, day_ms) = (under_version_4(), 86_400_000);
+    set(&mut world, Some(day_ms * 3 / 4), None).unwrap();
+    assert_eq!([(); 2].map(|()| lapse(&mut world)), [day_ms * 3 / 4, day_ms]);
+}
