@@ -51,6 +51,7 @@ The EVM takes no error from a read, so the view notes the first one, and the res
 
 revm-inspectors has geth's tracers. Its own limit counts only byte buffers, and a loop of five opcodes makes millions of steps that each copy the stack, and each list all the storage seen so far. So a wrapper charges every event about its size in the reply, and stops watching at 64 MiB.
 The random tests found a crash in that wrapper: it asked the state before a transaction for code that the transaction had just made.
+A model that tested the traces found that a reverted transaction's trace listed the logs that the revert had undone, because revm-inspectors 0.44.3 drops a failed frame's logs everywhere but in the outermost frame. The wrapper now clears those too, as geth does, at the one place where every tracer's result is made.
 
 For a refused transaction we weighed an error against a trace. Tools that show a call tree want a result, so `callTracer` and the opcode list fail their outer frame with the reason. A state diff of something that never happened would be read as fact, so the other tracers give an error.
 

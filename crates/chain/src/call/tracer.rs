@@ -120,12 +120,25 @@ impl Tracer {
         let block = &before.block;
         self.trace = self.charge(code_bytes).map(|inspector| {
             let trace = inspector.get_result(place, tx, block, done, &mut before);
-            trace.expect("only a database or JavaScript could fail")
+            let mut trace = trace.expect("only a database or JavaScript could fail");
+            clear_undone_logs(&mut trace);
+            trace
         });
     }
 
     pub(super) fn take_trace(&mut self) -> Result<GethTrace, TraceError> {
         self.trace.take().ok_or(TraceError::TooLarge)
+    }
+}
+
+/// geth lists no log that a failure undid. revm-inspectors does likewise in every frame but the
+/// outermost.
+fn clear_undone_logs(trace: &mut GethTrace) {
+    match trace {
+        GethTrace::CallTracer(frame) if frame.error.is_some() => frame.logs.clear(),
+        GethTrace::Erc7562Tracer(frame) if frame.error.is_some() => frame.logs.clear(),
+        GethTrace::MuxTracer(traces) => traces.0.values_mut().for_each(clear_undone_logs),
+        _ => {}
     }
 }
 

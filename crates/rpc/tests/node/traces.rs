@@ -110,3 +110,33 @@ async fn the_deepest_calls_can_be_traced() {
         assert!(frames > 450, "{tracer} gave {frames}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_trace_lists_no_log_that_a_failure_undid() {
+    fn count_logs(frame: &Value) -> usize {
+        let calls = frame["calls"].as_array().into_iter().flatten();
+        frame["logs"].as_array().map_or(0, Vec::len) + calls.map(count_logs).sum::<usize>()
+    }
+    let (_world, rpc) = World::start().await;
+    let with_log = json!({ "withLog": true });
+    // It logs and calls itself, and that call logs and succeeds. Then the outer call ends.
+    let logging = "0x5f5fa036600857005b5f5f5f5f5f305af1";
+    let (stop, revert, invalid, out_of_gas) = ("00", "5f5ffd", "fe", "63ffffffff51");
+    for (ending, kept) in [(stop, 2), (revert, 0), (invalid, 0), (out_of_gas, 0)] {
+        let state = at(PAYEE, json!({ "code": format!("{logging}{ending}") }));
+        for (tracer, config, path, logs) in [
+            ("callTracer", &with_log, "", kept),
+            ("callTracer", &json!({ "withLog": true, "onlyTopCall": true }), "", kept / 2),
+            ("erc7562Tracer", &with_log, "", kept),
+            ("muxTracer", &json!({ "callTracer": with_log }), "/callTracer", kept),
+        ] {
+            let options =
+                json!({ "tracer": tracer, "tracerConfig": config, "stateOverrides": state });
+            let params = json!([{ "to": PAYEE, "data": "0x01" }, "latest", options]);
+            let trace = rpc.call("debug_traceCall", params).await;
+            let frame = trace.pointer(path).unwrap();
+            assert_eq!(frame["error"].is_null(), ending == stop, "{tracer}: {frame}");
+            assert_eq!(count_logs(frame), logs, "{tracer}: {frame}");
+        }
+    }
+}
