@@ -69,3 +69,11 @@ At 25,000 transactions a second, with 4,000,000 wallets, and with every node on 
 A follower must execute the blocks in flight, its time away and its time loading, while the load goes on. Nothing here made that faster, apart from the last checkpoint. A quicker load would gain twice.
 
 A starting node's public port is bound but accepts nothing, so a client with no balancer waits there until its own timeout. Refusing would send it elsewhere at once, but would fail the calls that now merely wait through a short restart of a lone node. That is left as it was.
+
+## Found from outside
+
+A model that tested the finished commands found three faults.
+
+- **`ok-to-stop` failed open.** It said yes at once for a host that was down already, but "down" only meant no answer. From a machine that reached no ops port, the runbook's loop would have restarted every host with no wait. The shortcut is gone.
+- Removed replicas that still ran kept their old lists of voters, and the union of all lists made a group of three seem five. The leader's list now counts alone.
+- At a full stop the log's leader took 51 to 58 s to exit. Its waits followed the time of an election, which grows with the silence of peers that have gone. They are now fixed when the drain begins.

@@ -19,7 +19,7 @@ pub struct Obstacles {
 
 impl Obstacles {
     /// Every node that stays must be ready, unless it is named as `gone`. Those that are ready must
-    /// be enough for the chain.
+    /// be enough for the chain. That holds even if those to stop do not answer, since they may run.
     pub fn find(
         nodes: &[NodeReport],
         stopping: &BTreeSet<String>,
@@ -30,9 +30,6 @@ impl Obstacles {
             !is_stopping(node) && (!gone.contains(&node.name) || unfitness(node).is_none())
         };
         let mut obstacles = Self::default();
-        if nodes.iter().all(|node| !is_stopping(node) || node.state == State::Down) {
-            return obstacles;
-        }
         let mut counted = Vec::new();
         for Need { what, among, least } in needs(nodes) {
             let left = among.iter().filter(|node| stays(node)).count();
@@ -177,8 +174,30 @@ mod tests {
     }
 
     #[test]
-    fn two_hosts_would_take_every_role_with_them_unless_they_are_down_already() {
+    fn a_host_that_does_not_answer_may_be_running_and_is_judged_like_any_other() {
+        let silent = |hosts: &'static str| {
+            move |name: &str, _: &Health| !name.ends_with(|host| hosts.contains(host))
+        };
+        assert!(obstacles("2", &[], silent("2")).is_empty());
+        assert!(obstacles("2", &[], silent("12")).waiting_for.contains(&"log-1 to start".into()));
+        assert!(!obstacles("2", &[], silent("123")).is_empty());
+    }
+
+    #[test]
+    fn a_removed_replica_that_still_runs_does_not_make_its_group_seem_larger() {
+        let found = obstacles("", &[], |name, health| {
+            let voters =
+                if name == "log-3" { &["log-1", "log-2", "log-3"][..] } else { &["log-1"] };
+            health.set("voters", name.starts_with("log").then_some(voters));
+            health.set("leader", name == "log-1");
+            health.set_ready(name != "log-3");
+            true
+        });
+        assert_eq!(found, Obstacles::default());
+    }
+
+    #[test]
+    fn two_hosts_would_take_every_role_with_them() {
         assert_eq!(obstacles("12", &[], |_, _| true).would_lack.len(), 6);
-        assert!(obstacles("12", &[], |name, _| name.ends_with('3')).is_empty());
     }
 }

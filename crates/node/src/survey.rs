@@ -249,7 +249,10 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
 
 /// Leaves out the newcomers, which the topology lists and no running replica knows to have a vote.
 pub fn voters(mut replicas: Vec<&NodeReport>) -> Vec<&NodeReport> {
-    let lists = replicas.iter().filter_map(|node| node.details.get("voters")?.as_array());
+    // A replica that has been removed may never hear of it, so a leader's list is the only one.
+    let is_led = replicas.iter().any(|node| node.leads());
+    let informed = replicas.iter().filter(|node| node.leads() || !is_led);
+    let lists = informed.filter_map(|node| node.details.get("voters")?.as_array());
     let names = Vec::from_iter(lists.flatten());
     if !names.is_empty() {
         replicas.retain(|node| names.iter().any(|name| **name == node.name));
