@@ -137,7 +137,7 @@ async def rolling_upgrade(stage: Stage) -> None:
     stage.devnet.binary = new
     await activate_while_leaders_die(stage, left_out)
 
-    # A node's status is up to a quarter of a second old. Nothing repeats the command meanwhile.
+    # A node's status is refreshed by a timer. Nothing repeats the command meanwhile.
     async def shows_a_change() -> bool:
         return await active_version(stage) != before
 
