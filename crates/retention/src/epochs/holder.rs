@@ -139,7 +139,10 @@ impl Report {
             other.role == timeline.role && *other != timeline && has_moved && is_recent
         };
         let problem = problem.or(reaches.iter().find(is_writing).map(|(other, _)| {
-            format!("the history {other} is still writing to this archive: stop its hosts")
+            format!(
+                "the history {other} was still writing to this archive within the last minute: \
+                 stop its hosts if they run"
+            )
         }));
         let would_ask = timeline.role == Role::Ledger
             && !past.dropped(&Vec::from_iter(heads), jumps).is_empty();
