@@ -66,3 +66,5 @@ anvil did not get through 1.1 million transactions in 480 s, by when it held 5.2
 
 We lost time on two of its own habits. Version 0.18 backfills only blocks that are over three minutes old, so on a new chain it found nothing to backfill. Moving the nodes' clocks across a restart did not age the chain, and the test pins 0.16.
 It also starts at about 20 requests a second and speeds up slowly. A handler that read each payee's balance made thousands of distinct calls, and it estimated 21 to 34 minutes. The test's handler reads the payer's, which is one call a block.
+
+A model that tested traces also saw a wiped node call a finalized transaction "not found" while it still fetched old blocks. The trace's lookup had skipped the check for a gap in the history, which receipts make.

@@ -55,3 +55,9 @@ One on virtual time [has failed](one-pool-of-tests.md#failures-by-chance-that-lo
   some hundreds of threads' states at each tick.
 - An average can hide one starved thread among others that run.
 - A thread that waits for the disk for ever stops the clock, and with it the test's own timeout. CI's limit for each test is on real time.
+
+## A failure that virtual time did not end
+
+`a_wiped_node_puts_back_the_index_and_blocks_that_its_archive_has_lost_since` failed once on two busy cores, and later once in the pool. With 48 copies on 18 cores it failed 31 times.
+A wiped node drops a checkpoint that lies past its catalog. The test stopped it before it had written another, and then hid the start of the log, so it had nothing left to start from.
+The test now has it write a checkpoint first, and passed 24 times of 24 under a like load. Running many copies at once found in two minutes what single reruns had not.

@@ -64,9 +64,12 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Json> {
     let mut args = Args::new(&params);
     let hash: TxHash = args.required("transactionHash")?;
     let options = Options::new(args.optional("options")?.unwrap_or_default())?;
-    let find = move |txs: &TxIndex| match txs.find_tx(hash)? {
-        Some(FoundTx::Final(block, index)) => Ok((block.id(), index, block.outcome(index)?)),
-        _ => Err(Error::NotFound(format!("finalized or refused transaction {hash}"))),
+    let find = move |txs: &TxIndex| {
+        let gap = txs.blocks.history_gap();
+        match txs.find_tx(hash)? {
+            Some(FoundTx::Final(block, index)) => Ok((block.id(), index, block.outcome(index)?)),
+            _ => gap.and(Err(Error::NotFound(format!("finalized or refused transaction {hash}")))),
+        }
     };
     let (block, index, outcome) = api.txs.read(find).await?;
     api.blocks.await_state(block.number - 1).await;

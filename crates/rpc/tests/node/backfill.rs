@@ -26,7 +26,9 @@ async fn missing_history_is_an_error_until_it_is_fetched_from_a_peer() {
     // The start of the log is out of reach, so the node cannot replay it.
     world.stores().hides_start = true;
     let rpc = world.launch("rpc-1").await.ready().await;
-    for method in ["kestrel_getTransactionStatus", "eth_getTransactionReceipt"] {
+    for method in
+        ["kestrel_getTransactionStatus", "eth_getTransactionReceipt", "debug_traceTransaction"]
+    {
         assert_eq!(rpc.error(method, json!([txs[0].hash])).await["code"], -32002);
         assert_eq!(rpc.error(method, json!([bob().pay(7, PAYEE, 1).hash])).await["code"], -32002);
     }
