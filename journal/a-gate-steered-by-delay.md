@@ -78,7 +78,15 @@ Each row is one run of a debug build on three cores of a busy machine, with 25,0
 
 The independent check passed with `calm full-node --crowd 25000 --seed 90417` on four cores. Of its sends, 9,600 were shed at the gate, 9,335 behind a missing nonce, and 323 at a full node.
 
-## Size
+## The result
+
+[The manual](../docs/faults.md#overload) has the final build's rows. Beside them, the build before the gate (312a109b) played the first row's workload and seed on four other cores. Offered 21,000 a second, it finalized about 3,800 where the gate committed 9,500.
+It had 750,000 sends open at the end, and its run had not finished when it was stopped after 255 s. Part of that difference is other work on the cost of a transaction, which raised what four cores take whole from 5,000 a second to 8,000.
+
+That also made the overloads milder than planned: about 2.2 and 7.3 times what was committed on four cores, and 2.4 times on 32. The earlier build had held its rate at 14 times.
+On 32 cores the generator's one thread is now the limit, so a harder test needs several generators. After the first 5 s of calm nothing was shed, though 1 to 40 sends were rejected for reasons that the generator could explain from its own history.
+
+
 
 We expected the send path to shrink, and it hardly did. The checks of sends that were being turned away, their threads, and two budgets went. The gate is new, and lives in the admission layer.
 
@@ -92,6 +100,18 @@ We expected the send path to shrink, and it hardly did. The checks of sends that
 
 Reads and edits keep -32005, which for them was always cheap. What was slow was the wait before it, of 3 to 5 s. A client that has once waited in vain now waits 200 ms.
 A shorter wait for everybody would have turned banks away in each election.
+
+One client kept 200 connections busy with batches for 12 s, beside a modest one, on four cores. These are the last 6 s of one run each. The modest client never failed, and its p99 was 29 to 42 ms.
+
+| Flood | Build | Answered with a result | `busy` | The flood's p99 |
+| --- | --- | --- | --- | --- |
+| Edits, 200 to a batch | Before | 381,314 | 114,886 | 3.0 s |
+| | After | 356,000 | 832,400 | 3.0 s |
+| Balances, 1,000 to a batch | Before | 1,936,000 | 183,000 | 5.0 s |
+| | After | 1,452,000 | 1,962,000 | 5.0 s |
+
+So this is only half a gain. The median request is now answered in 0.21 s, mostly with `busy`, but the p99 did not move, probably because requests that joined the line before the first refusal keep their long wait.
+And this flood sends again at once, so prompt refusals cost it 7% of its edits and a quarter of its reads.
 
 A full port used to close connections with subscriptions to take new ones, whose clients then came back and closed others. It now refuses the new connection. One case still evicts: if a single client has over a quarter of the port, another client's new connection takes one of its places.
 Otherwise one address could lock all others out, by subscribing on every connection.

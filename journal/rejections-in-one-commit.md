@@ -21,5 +21,13 @@ and beside real traffic a rejection never waits for its turn.
 
 **Cost.** An append that is in flight during a round without a pause is void, and takes one more round trip. Before, only a node that had been idle paid that.
 
-In one run of a debug build on a busy machine, the median acceptance took 4.3 ms and the median rejection 4.7 ms. In a stream of twelve a second they took 4.2 and 15.2 ms.
-There each acceptance is first void, since its node has been idle, and that starts the shortest pause.
+These are medians in milliseconds, from one run of each release build with three log replicas, on four cores of an idle machine. The calm rows have about ten sends, and the others 72.
+
+| | Before (312a109b) | After |
+| --- | --- | --- |
+| Accepted, when calm | 3.1 | 3.7 |
+| Rejected, when calm | 26.5 | 3.7 |
+| Accepted, beside 12 rejections a second | 3.6 | 3.7 |
+| Rejected, at 12 a second | 121.9 | 15.0 |
+
+In the stream, each acceptance is probably void at first, since its node has been idle, and that starts the shortest pause.
