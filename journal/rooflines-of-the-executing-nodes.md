@@ -54,3 +54,10 @@ The profile is flat: with AVX-512 no function has a tenth of any role. So there 
 
 An idle devnet was watched for 20 s, on an optimised debug build. An active verifier woke about 100 times a second and a standby 65, at over 0.1 ms each, and a builder 430 times. No pool spun, and no function of ours
 had 1% of a verifier's samples: the time is the wakes themselves, for the feeds' heartbeats and the twins' calls. So only fewer messages would lower it, and nothing was changed here.
+
+## The result
+
+On an idle machine without AVX-512, all 17 nodes went [from 716 to 489 µs](../docs/performance.md#cpu-at-20000-a-second), with every change since 0.3.0, those in the replicas and the rpc node included. The aim there was half, and it was missed.
+A verifier went from 53 to 29 µs, a builder from 43 to 29, and an rpc node from 105 to 65. That processor is older than the one behind the floors above. The ten replicas now take 214 of the 489, and gained least.
+
+With AVX-512 there are only two rounds of small clusters side by side on the busy machine, at 6,000 a second: 12% and 15% less than 0.3.0. So 180 µs is still far off.
