@@ -69,7 +69,7 @@ fn is_off(switch: &Option<bool>) -> bool {
     *switch != Some(true)
 }
 
-/// The JSON-RPC endpoint of an rpc or ledger node.
+/// The JSON-RPC endpoint of a front, rpc or ledger node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PublicConfig {
@@ -120,15 +120,17 @@ impl Config {
         }
         match (self.role, &self.public) {
             (Role::Operator, _) => Err("role: no node has the role `operator`"),
-            (Role::Ledger | Role::Rpc, None) => {
-                Err("public: rpc and ledger nodes need this section")
+            (role, None) if role.is_public() => {
+                Err("public: front, rpc and ledger nodes need this section")
             }
             (Role::Ledger, Some(public)) if in_clear(public) => Err(
                 "public.tls: needed when public.listen is not loopback, or banks' tokens would \
                  cross the network in clear",
             ),
-            (Role::Ledger | Role::Rpc, Some(_)) | (_, None) => Ok(()),
-            (_, Some(_)) => Err("public: only rpc and ledger nodes have this section"),
+            (role, Some(_)) if !role.is_public() => {
+                Err("public: only front, rpc and ledger nodes have this section")
+            }
+            _ => Ok(()),
         }
     }
 }

@@ -28,7 +28,7 @@ use crate::{
 
 /// On every response of a public port, so that any client can tell that the chain was restored.
 const GENERATION_HEADER: &str = "kestrel-generation";
-/// The same on an rpc node, for a forced recovery too.
+/// The same for wallets, for a forced recovery too.
 const RECOVERY_HEADER: &str = "kestrel-recovery";
 /// Each port takes at most one in this many file descriptors. The rest are for files and peers.
 const PUBLIC_DESCRIPTOR_SHARE: u64 = 2;
@@ -193,7 +193,7 @@ impl Node {
         let site = site.map_router(|router| router.merge(ops::probes(&self.health)));
         let site = site.stamped(move |headers| {
             headers.insert(GENERATION_HEADER, data.generation().into());
-            if role == Role::Rpc {
+            if role.serves_wallets() {
                 headers.insert(RECOVERY_HEADER, data.recovery().into());
             }
         });

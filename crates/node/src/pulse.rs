@@ -35,7 +35,7 @@ const WAKINGS: usize = 7;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ping {}
 call!(Ping => Pong, "/node/Ping", &[
-    Role::Ledger, Role::Log, Role::Builder, Role::Prover, Role::Verifier, Role::Rpc
+    Role::Ledger, Role::Log, Role::Builder, Role::Prover, Role::Verifier, Role::Rpc, Role::Front
 ]);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

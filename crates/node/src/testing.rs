@@ -40,7 +40,6 @@ impl TestCluster {
         let mut topology = Topology::new(Vec::new());
         let mut configs = HashMap::new();
         for &(name, role) in nodes {
-            let is_public = matches!(role, Role::Ledger | Role::Rpc);
             let config = Config {
                 version: Config::VERSION,
                 name: name.into(),
@@ -57,7 +56,7 @@ impl TestCluster {
                 past_state: None,
                 wallet_index: None,
                 rests_when_idle: None,
-                public: is_public.then(|| PublicConfig {
+                public: role.is_public().then(|| PublicConfig {
                     listen: next(),
                     tls: None,
                     limits: Default::default(),

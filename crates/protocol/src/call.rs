@@ -30,11 +30,25 @@ pub enum Role {
     Rpc,
     /// A person's command-line tool. No node has this role.
     Operator,
+    /// Serves wallets as an rpc node does, but follows nothing, and asks rpc nodes instead.
+    Front,
 }
 
 impl Role {
     /// The roles that read the log and the commit feed.
     pub const FOLLOWERS: &[Role] = &[Role::Builder, Role::Verifier, Role::Rpc, Role::Operator];
+
+    /// The roles that serve wallets, and append their transactions.
+    pub const SERVING_WALLETS: &[Role] = &[Role::Rpc, Role::Front];
+
+    pub fn serves_wallets(self) -> bool {
+        Self::SERVING_WALLETS.contains(&self)
+    }
+
+    /// Whether it has a port for JSON-RPC.
+    pub fn is_public(self) -> bool {
+        self == Self::Ledger || self.serves_wallets()
+    }
 
     /// Whether its config may have the section `[archive]`.
     pub fn uses_archive(self) -> bool {

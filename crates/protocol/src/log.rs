@@ -154,7 +154,7 @@ pub struct Append {
     /// Last, here and in the stored batch, so that a replica writes these bytes only once.
     pub txs: PackedTxs,
 }
-call!(Append => AppendReply, "/log/Append", &[Role::Rpc]);
+call!(Append => AppendReply, "/log/Append", Role::SERVING_WALLETS);
 
 impl Append {
     /// For a caller that has heard of no mark, and does not care about repeats.
@@ -220,7 +220,7 @@ pub struct SearchLog {
     pub among: Range<Position>,
     pub wanted: Vec<Fingerprint>,
 }
-call!(SearchLog => Vec<(Fingerprint, Position)>, "/log/Search", &[Role::Rpc]);
+call!(SearchLog => Vec<(Fingerprint, Position)>, "/log/Search", Role::SERVING_WALLETS);
 
 /// Asks where the replicas' own disks start. Earlier records come from the archive.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -254,8 +254,11 @@ async fn object(net: &Net, call: Object, log_forced_s: Option<u64>) -> Result<()
 
 fn accuse(net: &Net, origin: NodeTag) {
     let topology = net.topology();
-    let sender = topology.of_role(Role::Rpc).find(|rpc| NodeTag::of(&rpc.name) == origin);
-    let name = sender.map_or("an rpc node that has been removed", |rpc| &rpc.name);
+    let sender = topology
+        .nodes
+        .iter()
+        .find(|it| it.role.serves_wallets() && NodeTag::of(&it.name) == origin);
+    let name = sender.map_or("an rpc or front node that has been removed", |node| &node.name);
     net.accuse(name, "appended a transaction with a false hash or sender");
 }
 

@@ -77,7 +77,7 @@ impl RandomFaults {
             Role::Prover => processes / 3,
             // They may all be one participant's.
             Role::Verifier => (processes / self.confirmers.max(1) as usize).saturating_sub(1),
-            Role::Builder | Role::Rpc | Role::Operator => processes.saturating_sub(1),
+            Role::Builder | Role::Rpc | Role::Front | Role::Operator => processes.saturating_sub(1),
         }
     }
 }

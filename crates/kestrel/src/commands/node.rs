@@ -165,7 +165,7 @@ async fn run_role(node: Node) -> anyhow::Result<()> {
             Err(start_over()).context("cannot start over")
         }
         Role::Rpc => kestrel_rpc::run(node).await,
-        Role::Operator => anyhow::bail!("no node has the role `operator`"),
+        role @ (Role::Front | Role::Operator) => anyhow::bail!("no node has the role `{role}`"),
     }
 }
 
@@ -184,6 +184,7 @@ fn threads(config: &Config) -> io::Result<(usize, usize)> {
         // It has a whole proof's time, so it leaves a shared machine's other cores to the seals.
         Role::Verifier => (2, 8),
         Role::Rpc => (16, 8),
+        Role::Front => (16, 1),
     };
     Ok((io.min(cores), compute.min(cores)))
 }
