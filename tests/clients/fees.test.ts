@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { concat, encodeRlp, keccak256, toBeArray } from "ethers";
-import { createPublicClient, http } from "viem";
+import { concat, encodeRlp, keccak256, toBeArray, Transaction } from "ethers";
+import { createPublicClient, http, parseTransaction } from "viem";
 import { eventually, startDevnet } from "../devnet.ts";
 import { clientsOf } from "./clients.ts";
 import { MISSING_ALLOCATION, PAYEE, withdrawal } from "./fixtures.ts";
@@ -53,4 +53,17 @@ test("signing again at once on `refusing` gives a new hash", async () => {
     hashes.add(hash);
   }
   assert.equal(hashes.size, 10);
+});
+
+test("both libraries read a filled transaction of each type, and it is paid once signed", async () => {
+  const wallet = ethers();
+  for (const type of ["0x0", "0x1", "0x2"]) {
+    const request = { from: wallet.address, to: PAYEE, type };
+    const { raw } = await provider.send("eth_fillTransaction", [request]);
+    const tx = Transaction.from(raw);
+    assert.deepEqual([parseTransaction(raw).chainId, tx.chainId], [7447, 7447n]);
+    tx.signature = wallet.signingKey.sign(tx.unsignedHash);
+    const hash = await provider.send("eth_sendRawTransaction", [tx.serialized]);
+    assert.equal((await receipt(hash)).status, "0x1");
+  }
 });

@@ -37,6 +37,18 @@ struct Filled {
     tx: TxEnvelope,
 }
 
+impl From<TypedTransaction> for Filled {
+    fn from(tx: TypedTransaction) -> Self {
+        let tx = TxEnvelope::from(tx.into_signed(Signature::new(U256::ZERO, U256::ZERO, false)));
+        let raw = match &tx {
+            // Beside a signature of zeros, EIP-155 makes `v` the chain's ID itself.
+            TxEnvelope::Legacy(signed) => signed.tx().encoded_for_signing(),
+            typed => typed.encoded_2718(),
+        };
+        Self { raw: raw.into(), tx }
+    }
+}
+
 /// The fields for which it matters whether the caller named them.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -58,9 +70,7 @@ async fn fill(api: Arc<Api>, params: Params) -> Result<Filled> {
         }
         None => Box::pin(gas_and_nonce(&api, &request, nonce)).await?,
     };
-    let tx = assemble(kind, request, api.blocks.params.chain_id, nonce, gas)?;
-    let tx = TxEnvelope::from(tx.into_signed(Signature::new(U256::ZERO, U256::ZERO, false)));
-    Ok(Filled { raw: tx.encoded_2718().into(), tx })
+    Ok(assemble(kind, request, api.blocks.params.chain_id, nonce, gas)?.into())
 }
 
 async fn gas_and_nonce(api: &Api, request: &CallRequest, nonce: Option<u64>) -> Result<(u64, u64)> {

@@ -2,7 +2,7 @@
 
 use alloy_consensus::{Transaction, TxEnvelope, TypedTransaction};
 use alloy_eips::Decodable2718;
-use alloy_primitives::{Bytes, U64};
+use alloy_primitives::{Bytes, U64, keccak256};
 use serde_json::{Value, json};
 
 use crate::world::{PAYEE, Rpc, World, alice, bob, hex};
@@ -18,8 +18,11 @@ fn payment(more: Value) -> Value {
 async fn fill(rpc: &Rpc, more: Value) -> TxEnvelope {
     let filled = rpc.call(FILL, payment(more)).await;
     let raw: Bytes = serde_json::from_value(filled["raw"].clone()).unwrap();
-    let tx = TxEnvelope::decode_2718_exact(&raw).unwrap();
-    assert_eq!(json!(tx), filled["tx"]);
+    let tx: TxEnvelope = serde_json::from_value(filled["tx"].clone()).unwrap();
+    match &tx {
+        TxEnvelope::Legacy(signed) => assert_eq!(keccak256(raw), signed.signature_hash()),
+        typed => assert_eq!(&TxEnvelope::decode_2718_exact(&raw).unwrap(), typed),
+    }
     tx
 }
 
