@@ -59,6 +59,12 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
 
 /// Readies a store that is not open, if there is one.
 pub(crate) fn prepare(store: &Path) -> Result<(), Error> {
+    // fjall writes this file before the first table, and takes a folder without it for a new one.
+    let tables = store.join("keyspaces");
+    if !store.join("version").try_exists()? && tables.try_exists()? && !entries(&tables)?.is_empty()
+    {
+        return Err(Error::Damaged(format!("{} has lost its file `version`", store.display())));
+    }
     let lock = match File::open(store.join("lock")) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         lock => lock?,

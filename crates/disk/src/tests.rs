@@ -54,6 +54,16 @@ fn it_reopens_with_its_rows_and_shows_no_marks() {
 }
 
 #[test]
+fn a_store_that_has_lost_its_version_is_damaged_and_not_new() {
+    for lost in [&["version"][..], &["version", "lock"], &["version", "0.jnl"]] {
+        let folder = tempfile::tempdir().unwrap();
+        write(&open(folder.path()).unwrap(), 0..5, 10);
+        lost.iter().for_each(|name| fs::remove_file(folder.path().join(name)).unwrap());
+        assert!(matches!(open(folder.path()), Err(Error::Damaged(_))), "{lost:?}");
+    }
+}
+
+#[test]
 fn a_torn_end_loses_whole_batches_only() {
     let folder = tempfile::tempdir().unwrap();
     write(&open(folder.path()).unwrap(), 0..10, 1_000);
