@@ -24,7 +24,7 @@ pub(crate) use self::pages::count_pages;
 pub use self::{
     dispatch::when_answered,
     methods::{Answer, Json, Methods, Params, Push, SubscriptionNames, push},
-    patience::{Patience, is_patient},
+    patience::{Patience, has_room_to_wait, is_patient},
     shared::Encoded,
     socket::{PIECE_BYTES, Sink},
 };

@@ -100,9 +100,12 @@ impl Server {
             Some(refusal) => (vec![Err(refusal); calls.len()], Vec::new()),
             None => {
                 let run = async { (running.run(&calls).await, WHEN_ANSWERED.with(RefCell::take)) };
-                let is_patient = self.service.methods.patience.is_some_and(|it| it.covers(&calls))
-                    && socket.is_none_or(Socket::has_room_to_wait);
-                WHEN_ANSWERED.scope(RefCell::default(), patience::scope(is_patient, run)).await
+                let waiting = match (socket, self.service.methods.patience) {
+                    (Some(socket), _) if !socket.has_room_to_wait() => patience::Waiting::Never,
+                    (_, Some(patience)) if patience.covers(&calls) => patience::Waiting::Always,
+                    _ => patience::Waiting::IfCalledFor,
+                };
+                WHEN_ANSWERED.scope(RefCell::default(), patience::scope(waiting, run)).await
             }
         };
         if has_write && self.net.drops_reply(losable) {

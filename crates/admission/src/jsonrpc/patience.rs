@@ -10,7 +10,17 @@ use crate::Caller;
 const MOST_CALLS: usize = 128;
 
 tokio::task_local! {
-    static IS_PATIENT: bool;
+    static WAITING: Waiting;
+}
+
+/// When the calls of a request may be kept waiting.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Waiting {
+    /// Its WebSocket must keep room for other requests.
+    Never,
+    /// Only in a method whose purpose is to wait.
+    IfCalledFor,
+    Always,
 }
 
 #[derive(Clone, Copy)]
@@ -22,7 +32,12 @@ pub struct Patience {
 
 /// Whether the running call's request may be kept waiting.
 pub fn is_patient() -> bool {
-    IS_PATIENT.try_with(|it| *it).unwrap_or(false)
+    WAITING.try_get() == Ok(Waiting::Always)
+}
+
+/// Whether a method whose purpose is to wait may do so in the running call.
+pub fn has_room_to_wait() -> bool {
+    WAITING.try_get() != Ok(Waiting::Never)
 }
 
 impl Patience {
@@ -37,6 +52,6 @@ impl Patience {
     }
 }
 
-pub(super) fn scope<F: Future>(is_patient: bool, calls: F) -> impl Future<Output = F::Output> {
-    IS_PATIENT.scope(is_patient, calls)
+pub(super) fn scope<F: Future>(waiting: Waiting, calls: F) -> impl Future<Output = F::Output> {
+    WAITING.scope(waiting, calls)
 }

@@ -14,7 +14,7 @@ use std::{
 use alloy_primitives::{Bytes, U64, keccak256};
 use futures::future::join_all;
 use jsonrpsee::types::Params;
-use kestrel_admission::jsonrpc::{Answer, Encoded, Methods};
+use kestrel_admission::jsonrpc::{Answer, Encoded, Methods, has_room_to_wait};
 use kestrel_protocol::TxHash;
 use tokio::time::{Instant, timeout_at};
 
@@ -71,7 +71,9 @@ async fn answer_all(
 }
 
 async fn final_receipt(holds: &Holds, hash: TxHash) -> Option<Encoded> {
-    if let Some(unfinished) = holds.find(hash).await {
+    if has_room_to_wait()
+        && let Some(unfinished) = holds.find(hash).await
+    {
         holds.hold(hash, unfinished).await;
     }
     let call = Params::new(Some(&format!(r#"["{hash}"]"#))).into_owned();

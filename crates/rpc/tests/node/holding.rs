@@ -3,8 +3,12 @@
 use std::{pin::pin, time::Duration};
 
 use alloy_primitives::B256;
-use futures::future::join_all;
-use jsonrpsee::{core::client::ClientT, rpc_params, ws_client::WsClientBuilder};
+use futures::{StreamExt, future::join_all, poll, stream::FuturesUnordered};
+use jsonrpsee::{
+    core::{ClientError, client::ClientT},
+    rpc_params,
+    ws_client::WsClientBuilder,
+};
 use kestrel_protocol::{NodeTag, Reason, log::SignedTx};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout};
@@ -145,6 +149,31 @@ async fn held_calls_leave_a_socket_room_for_others() {
     assert_eq!(timeout(PROMPT, other).await.unwrap().unwrap(), hex(0));
     world.finalize(&rpc).await;
     assert!(receipts.await.iter().any(|it| it.as_ref().unwrap()["status"] == hex(1)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn synchronous_sends_leave_a_socket_room_for_others() {
+    let (world, rpc) = World::start().await;
+    let socket = WsClientBuilder::default().max_concurrent_requests(1_024);
+    let socket = socket.build(rpc.url.replace("http", "ws")).await.unwrap();
+    let mut sends = FuturesUnordered::new();
+    for tx in (0..300).map(|nonce| alice().pay(nonce, PAYEE, 1)) {
+        let mut send = Box::pin(socket.request::<Value, _>(SYNC, rpc_params![tx.raw, 55_000]));
+        assert!(poll!(&mut send).is_pending());
+        sends.push(send);
+        // Over the same socket, which must still answer.
+        let find = || socket.request::<Value, _>("eth_getTransactionByHash", rpc_params![tx.hash]);
+        while timeout(4 * PROMPT, find()).await.unwrap().unwrap().is_null() {}
+    }
+    world.finalize(&rpc).await;
+    let mut receipts = 0;
+    while let Some(answer) = sends.next().await {
+        match answer {
+            Err(ClientError::Call(error)) => assert_eq!(error.code(), 4),
+            receipt => receipts += usize::from(receipt.unwrap()["status"] == hex(1)),
+        }
+    }
+    assert!((120..=128).contains(&receipts), "{receipts}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
