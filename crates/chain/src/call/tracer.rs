@@ -10,11 +10,14 @@ use alloy_primitives::{
 use alloy_rpc_types_trace::geth::{GethDebugTracingOptions, GethTrace};
 use kestrel_rules::StateView;
 use revm::Inspector;
-use revm::bytecode::opcode::{SLOAD, SSTORE};
-use revm::context::{ContextTr, TxEnv, result::ResultAndState};
+use revm::bytecode::opcode::{KECCAK256, SELFDESTRUCT, SLOAD, SSTORE};
+use revm::context::{ContextTr, JournalTr, TxEnv, result::ResultAndState};
 use revm::inspector::JournalExt;
 use revm::interpreter::interpreter_types::{Jumps, MemoryTr};
-use revm::interpreter::{CallInputs, CallOutcome, CreateInputs, CreateOutcome, Interpreter};
+use revm::interpreter::{
+    CallInputs, CallOutcome, CreateInputs, CreateOutcome, InstructionResult, Interpreter,
+    InterpreterResult,
+};
 use revm_inspectors::tracing::{
     DebugInspector, DebugInspectorError, TracingInspectorConfig, TransactionContext,
 };
@@ -55,6 +58,9 @@ pub struct Tracer {
     steps_seen: u64,
     /// A step that reads or writes storage lists all its contract's slots so far.
     slots: AddressMap<HashSet<U256>>,
+    /// The contract, the heir and the balance of the last `SELFDESTRUCT` that was begun. revm
+    /// reports one only if it changes something, and geth lists them all.
+    bequest: (Address, Address, U256),
     trace: Option<GethTrace>,
 }
 
@@ -100,7 +106,29 @@ impl Tracer {
         let stack = only_if(config.record_stack_snapshots.is_full(), step.stack.len());
         let memory = only_if(config.record_memory_snapshots, step.memory.size());
         let returned = only_if(config.record_returndata_snapshots, step.return_data.0.len());
-        STEP_BYTES + stack * STACK_ITEM_BYTES + slots * SLOT_BYTES + 2 * (memory + returned)
+        let recorded =
+            STEP_BYTES + stack * STACK_ITEM_BYTES + slots * SLOT_BYTES + 2 * (memory + returned);
+        recorded.saturating_add(self.preimage_bytes(step).saturating_mul(2))
+    }
+
+    /// `erc7562Tracer` lists what each hash was asked to cover, even if it had no gas for that.
+    fn preimage_bytes(&self, step: &Interpreter) -> usize {
+        match (self.inspector.as_deref(), step.bytecode.opcode(), step.stack.peek(1)) {
+            (Some(DebugInspector::Erc7562Tracer(..)), KECCAK256, Ok(size)) => size.saturating_to(),
+            _ => 0,
+        }
+    }
+
+    /// Gives the inspector, for the end of a call or a creation.
+    fn end_frame<Context: ContextTr<Journal: JournalExt>>(
+        &mut self,
+        end: &InterpreterResult,
+    ) -> Option<&mut DebugInspector> {
+        if end.result == InstructionResult::SelfDestruct {
+            let (contract, heir, balance) = self.bequest;
+            Inspector::<Context>::selfdestruct(self.charge(FRAME_BYTES)?, contract, heir, balance);
+        }
+        self.charge(2 * end.output.len())
     }
 
     /// Ends the run of `tx` on `before`.
@@ -149,6 +177,13 @@ impl<Context: ContextTr<Journal: JournalExt>> Inspector<Context> for Tracer {
 
     #[inline]
     fn step(&mut self, interpreter: &mut Interpreter, context: &mut Context) {
+        if interpreter.bytecode.opcode() == SELFDESTRUCT
+            && let Ok(heir) = interpreter.stack.peek(0)
+        {
+            let contract = interpreter.input.target_address;
+            let balance = context.journal_ref().evm_state()[&contract].info.balance;
+            self.bequest = (contract, Address::from_word(heir.into()), balance);
+        }
         if let Some(config) = self.steps {
             let bytes = self.step_bytes(config, interpreter);
             self.charge(bytes).into_iter().for_each(|it| it.step(interpreter, context));
@@ -173,7 +208,7 @@ impl<Context: ContextTr<Journal: JournalExt>> Inspector<Context> for Tracer {
     }
 
     fn call_end(&mut self, context: &mut Context, call: &CallInputs, end: &mut CallOutcome) {
-        if let Some(inspector) = self.charge(2 * end.output().len()) {
+        if let Some(inspector) = self.end_frame::<Context>(&end.result) {
             inspector.call_end(context, call, end);
         }
     }
@@ -183,14 +218,8 @@ impl<Context: ContextTr<Journal: JournalExt>> Inspector<Context> for Tracer {
     }
 
     fn create_end(&mut self, context: &mut Context, call: &CreateInputs, end: &mut CreateOutcome) {
-        if let Some(inspector) = self.charge(2 * end.output().len()) {
+        if let Some(inspector) = self.end_frame::<Context>(&end.result) {
             inspector.create_end(context, call, end);
-        }
-    }
-
-    fn selfdestruct(&mut self, contract: Address, heir: Address, value: U256) {
-        if let Some(inspector) = self.charge(FRAME_BYTES) {
-            Inspector::<Context>::selfdestruct(inspector, contract, heir, value);
         }
     }
 }

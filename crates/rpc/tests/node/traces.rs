@@ -80,6 +80,9 @@ async fn a_trace_that_would_be_too_large_is_given_up_and_a_bad_tracer_is_named()
         ("0x5f62100000525b600656", json!({ "enableMemory": true })),
         ("0x5b5a54505f56", json!({})),
         ("0x5b5f5f621000005f60ff5afa505f56", json!({ "tracer": "callTracer" })),
+        // These fail at once, as they ask for the hash of 48 MiB, and of more than any memory holds.
+        ("0x63030000005f20", json!({ "tracer": "erc7562Tracer" })),
+        ("0x677fffffffffffffff5f20", json!({ "tracer": "erc7562Tracer" })),
     ] {
         assert_eq!(trace(code, options).await.unwrap_err()["code"], -32005, "{code}");
     }
@@ -138,5 +141,23 @@ async fn a_trace_lists_no_log_that_a_failure_undid() {
             assert_eq!(frame["error"].is_null(), ending == stop, "{tracer}: {frame}");
             assert_eq!(count_logs(frame), logs, "{tracer}: {frame}");
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_traced_self_destruct_names_its_contract_heir_and_balance() {
+    let (_world, rpc) = World::start().await;
+    for (code, heir, balance) in [
+        ("0x30ff", PAYEE, 1_000),
+        ("0x30ff", PAYEE, 0),
+        ("0x33ff", alice().address, 1_000),
+        ("0x33ff", alice().address, 0),
+    ] {
+        let state = at(PAYEE, json!({ "code": code, "balance": hex(balance) }));
+        let options = json!({ "tracer": "callTracer", "stateOverrides": state });
+        let params = json!([{ "from": alice().address, "to": PAYEE }, "latest", options]);
+        let frame = &rpc.call("debug_traceCall", params).await["calls"][0];
+        let shown = json!(["type", "from", "to", "value"].map(|field| &frame[field]));
+        assert_eq!(shown, json!(["SELFDESTRUCT", PAYEE, heir, hex(balance)]), "{code}");
     }
 }
