@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use kestrel_protocol::Role;
 use serde::Serialize;
 
-use crate::survey::{NodeReport, State, shown_confirmers, voters};
+use crate::survey::{NodeReport, State, shown_confirmers, unlisted_voters, voters};
 
 /// Why some nodes should not be stopped. With neither kind, they can be.
 #[derive(Debug, Default, PartialEq, Eq, Serialize)]
@@ -29,7 +29,7 @@ impl Obstacles {
         let stays = |node: &NodeReport| {
             !is_stopping(node) && (!gone.contains(&node.name) || unfitness(node).is_none())
         };
-        let mut obstacles = Self::default();
+        let mut obstacles = Self { waiting_for: unlisted(nodes), ..Self::default() };
         let mut counted = Vec::new();
         for Need { what, among, least } in needs(nodes) {
             let left = among.iter().filter(|node| stays(node)).count();
@@ -75,6 +75,15 @@ fn needs(nodes: &[NodeReport]) -> Vec<Need<'_>> {
         Need { among: own.collect(), what: format!("a verifier of {name}"), least: 1 }
     });
     groups.into_iter().chain(roles).chain(participants).collect()
+}
+
+/// An old list cannot say where a newer node runs, or whether it does.
+fn unlisted(nodes: &[NodeReport]) -> Vec<String> {
+    let mut participants = shown_confirmers(nodes).unwrap_or_default();
+    participants.retain(|name| nodes.iter().all(|node| node.participant.as_ref() != Some(name)));
+    let verifiers = participants.iter().map(|name| format!("a verifier of {name}"));
+    let lacking = unlisted_voters(nodes).map(|name| format!("the voter {name}")).chain(verifiers);
+    lacking.map(|what| format!("a cluster file that lists {what}")).collect()
 }
 
 /// A balancer may take longer to add a node than to drop one, and would then be left with none.
@@ -194,6 +203,21 @@ mod tests {
             true
         });
         assert_eq!(found, Obstacles::default());
+    }
+
+    #[test]
+    fn no_host_may_stop_by_a_list_that_lacks_a_voter_or_a_participant() {
+        let found = obstacles("3", &[], |name, health| {
+            health.set("leader", name.ends_with('1'));
+            match name {
+                "log-1" => health.set("voters", ["log-1", "log-2", "log-3", "log-4"]),
+                "ledger-1" => health.set("confirmers", ["alder", "birch"]),
+                _ => {}
+            }
+            true
+        });
+        let lacking = ["the voter log-4", "a verifier of birch"];
+        assert_eq!(found.waiting_for, lacking.map(|it| format!("a cluster file that lists {it}")));
     }
 
     #[test]

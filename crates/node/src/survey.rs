@@ -148,14 +148,6 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
                 by_peer.entry((peer, "out of reach")).or_insert(why);
             }
         }
-        let voters = node.details.get("voters").and_then(Value::as_array).filter(|_| node.leads());
-        for voter in voters.into_iter().flatten().map(text) {
-            if nodes.iter().all(|listed| listed.name != voter) {
-                others.push(format!(
-                    "{voter} has a vote but is not in the topology: run `kestrel replica replace`"
-                ));
-            }
-        }
         let keys = [
             "olderLedger",
             "olderLog",
@@ -172,7 +164,20 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
         .into_iter();
         others.extend(keys.filter_map(|key| node.detail(key)).map(str::to_owned));
     }
+    others.extend(unlisted_voters(nodes).map(|voter| {
+        format!(
+            "{voter} has a vote but is not in the topology: run `kestrel replica replace`, unless \
+             it was added after this list of nodes was made"
+        )
+    }));
     by_peer.into_values().chain(others).collect()
+}
+
+/// The replicas that have a vote, as their leader says, and are not among `nodes`.
+pub(crate) fn unlisted_voters(nodes: &[NodeReport]) -> impl Iterator<Item = &str> {
+    let leaders = nodes.iter().filter(|node| node.leads());
+    let voters = leaders.filter_map(|node| node.details.get("voters")?.as_array()).flatten();
+    voters.filter_map(Value::as_str).filter(|voter| nodes.iter().all(|node| node.name != *voter))
 }
 
 /// Why a group does not start, if none of its running replicas is a member of it.

@@ -50,14 +50,14 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let client = Client::new(Cluster::read(&args.cluster)?)?;
-    let stopping = nodes_named(&client.cluster, &args.names, "HOST")?;
-    let gone = nodes_named(&client.cluster, &args.gone, "--gone")?;
     let (began, mut said) = (Instant::now(), Vec::new());
-    let obstacles = loop {
+    let (stopping, obstacles) = loop {
+        let client = Client::new(Cluster::read(&args.cluster)?)?;
+        let stopping = nodes_named(&client.cluster, &args.names, "HOST")?;
+        let gone = nodes_named(&client.cluster, &args.gone, "--gone")?;
         let found = Obstacles::find(&client.node_reports().await, &stopping, &gone);
         if found.is_empty() || !found.would_lack.is_empty() || began.elapsed() >= args.timeout {
-            break found;
+            break (stopping, found);
         }
         if said != found.waiting_for {
             said = found.waiting_for;
