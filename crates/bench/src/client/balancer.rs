@@ -24,20 +24,19 @@ use reqwest::Url;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpSocket,
+    sync::Notify,
     time::{sleep, timeout},
 };
 use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
 
 use super::Api;
+use crate::workload::StockWallets;
 
-const CHECK_GAP: Duration = Duration::from_secs(1);
-const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Balancer {
     nodes: Vec<Node>,
-    /// With more than one, wallets share connections over HTTP/2.
-    wallets_per_connection: usize,
+    settings: StockWallets,
     http: reqwest::Client,
     turn: AtomicUsize,
     connections: AtomicU32,
@@ -48,6 +47,7 @@ struct Node {
     address: SocketAddr,
     tls: Option<(TlsConnector, ServerName<'static>)>,
     is_ready: AtomicBool,
+    calls_ended: Notify,
     /// Free places on open connections.
     spare: Mutex<Vec<Sender>>,
     /// Those who would share a connection wait for one to open, and do not each open another.
@@ -66,29 +66,44 @@ pub struct Place {
 }
 
 impl Balancer {
-    pub fn new(api: &Api, wallets_per_connection: usize) -> anyhow::Result<Self> {
+    pub fn new(api: &Api, settings: StockWallets) -> anyhow::Result<Self> {
         let node = |text: &String| {
             let url = Url::parse(text)?;
             let address = *url.socket_addrs(|| None)?.first().context("it has no address")?;
             let name = url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_owned();
             let name = ServerName::try_from(name)?;
             let tls = (url.scheme() == "https").then(|| (Arc::new(api.tls.clone()).into(), name));
-            let (spare, opening) = Default::default();
-            anyhow::Ok(Node { url, address, tls, is_ready: true.into(), spare, opening })
+            let (calls_ended, spare, opening) = Default::default();
+            anyhow::Ok(Node {
+                url,
+                address,
+                tls,
+                is_ready: true.into(),
+                calls_ended,
+                spare,
+                opening,
+            })
         };
         let nodes = api.cluster.rpc.iter().map(|url| node(url).with_context(|| url.clone()));
         let (nodes, http) = (nodes.collect::<anyhow::Result<_>>()?, api.http.clone());
-        Ok(Self { nodes, wallets_per_connection, http, turn: 0.into(), connections: 0.into() })
+        Ok(Self { nodes, settings, http, turn: 0.into(), connections: 0.into() })
     }
 
     /// One failed check takes a node out, and one that passes puts it back.
     pub async fn check_health(self: Arc<Self>) {
+        let StockWallets { check_interval_ms, check_timeout_ms, ends_calls, .. } = self.settings;
+        let [gap, limit] =
+            [check_interval_ms, check_timeout_ms].map(|ms| Duration::from_millis(ms.into()));
         let watch = async |node: &Node| {
             let url = node.url.join("/ready").expect("it is a path");
             loop {
-                let reply = self.http.get(url.clone()).timeout(CHECK_TIMEOUT).send().await;
+                let reply = self.http.get(url.clone()).timeout(limit).send().await;
+                let is_silent = reply.as_ref().is_err_and(reqwest::Error::is_timeout);
                 node.is_ready.store(reply.is_ok_and(|it| it.status().is_success()), Relaxed);
-                sleep(CHECK_GAP).await;
+                if is_silent && ends_calls {
+                    node.calls_ended.notify_waiters();
+                }
+                sleep(gap).await;
             }
         };
         join_all(Vec::from_iter(self.nodes.iter().map(&watch))).await;
@@ -128,7 +143,7 @@ impl Balancer {
     }
 
     async fn sender(&self, node: &Node, reuses: bool) -> io::Result<Sender> {
-        let is_shared = self.wallets_per_connection > 1;
+        let is_shared = self.settings.wallets_per_connection > 1;
         let spare = || std::iter::from_fn(|| node.spare.lock().pop()).find(|it| !it.is_closed());
         if let Some(sender) = (reuses || is_shared).then(spare).flatten() {
             return Ok(sender);
@@ -165,7 +180,7 @@ impl Balancer {
         node: &Node,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     ) -> hyper::Result<Sender> {
-        if self.wallets_per_connection == 1 {
+        if self.settings.wallets_per_connection == 1 {
             let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
             tokio::spawn(connection);
             return Ok(Sender::Own(sender));
@@ -173,12 +188,27 @@ impl Balancer {
         let (sender, connection) =
             http2::handshake(TokioExecutor::new(), TokioIo::new(stream)).await?;
         tokio::spawn(connection);
-        let others = (1..self.wallets_per_connection).map(|_| Sender::Shared(sender.clone()));
+        let others =
+            (1..self.settings.wallets_per_connection).map(|_| Sender::Shared(sender.clone()));
         node.spare.lock().extend(others);
         Ok(Sender::Shared(sender))
     }
 
+    /// `None` if the connection broke, or the balancer ended the call.
     pub async fn post(
+        &self,
+        place: &mut Place,
+        path: &'static str,
+        body: String,
+    ) -> Option<Response<Incoming>> {
+        let ended = self.nodes[place.node].calls_ended.notified();
+        tokio::select! {
+            response = self.request(place, path, body) => response.ok(),
+            () = ended, if self.settings.ends_calls => None,
+        }
+    }
+
+    async fn request(
         &self,
         place: &mut Place,
         path: &'static str,

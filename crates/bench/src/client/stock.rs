@@ -124,7 +124,7 @@ impl StockClient {
         let place = self.balancer.place(self.place.take(), !self.is_wallet).await;
         let place = self.place.insert(place.or(Err(Failure::Unsent))?);
         let path = if self.is_wallet { "/wallet" } else { "/" };
-        let response = self.balancer.post(place, path, body).await.or(Err(Failure::Broken))?;
+        let response = self.balancer.post(place, path, body).await.ok_or(Failure::Broken)?;
         let (head, body) = response.into_parts();
         let text = body.collect().await.or(Err(Failure::Broken))?.to_bytes();
         self.traffic.bytes += text.len() as u64;

@@ -26,6 +26,8 @@ pub enum FaultError {
     TooFew { at_s: f64, kind: String, wanted: usize, found: usize },
     #[error("the fault at {at_s} s found no {role} leader under no other fault")]
     NoLeader { at_s: f64, role: Role },
+    #[error("the fault at {at_s} s found no site with both groups' leaders and the lead builder")]
+    LeadersApart { at_s: f64 },
     #[error("the workload has an upgrade, so name the new binary with --upgrade-to")]
     NoUpgrade,
     #[error("the maintenance cannot go on: {0}")]

@@ -33,6 +33,8 @@ const PROMISE_POLL: Duration = Duration::from_millis(1);
 pub struct Operator {
     pub steps: Vec<Maintenance>,
     pub processes: Vec<Arc<Process>>,
+    /// One for each process.
+    pub sites: Vec<String>,
     pub cluster_file: PathBuf,
     /// The binary that the cluster started with, and the one to upgrade to.
     pub old_exe: PathBuf,
@@ -92,10 +94,11 @@ impl Operator {
         if step.task == Task::Activate {
             return Vec::new();
         }
-        let picked = self.processes.iter().filter(|it| step.roles.contains(&it.node.role));
-        let numbers = turn_numbers(picked.clone().map(|process| &process.node), step.turns);
+        let placed = self.processes.iter().zip(&self.sites);
+        let picked = placed.filter(|(it, _)| step.roles.contains(&it.node.role));
+        let numbers = turn_numbers(picked.clone().map(|(it, site)| (&it.node, site)), step.turns);
         let mut turns = BTreeMap::<_, Vec<_>>::new();
-        for (process, number) in picked.zip(numbers) {
+        for ((process, _), number) in picked.zip(numbers) {
             turns.entry(number).or_default().push(&**process);
         }
         let count = (turns.len() as f64 * step.share).ceil() as usize;
@@ -196,11 +199,15 @@ fn obstacles(reports: &[NodeReport], turn: &[&Process]) -> Obstacles {
 }
 
 /// The turn of each node. A count of turns keeps apart the nodes that stand in for each other.
-fn turn_numbers<'a>(nodes: impl Iterator<Item = &'a ClusterNode>, turns: Turns) -> Vec<usize> {
-    let (mut hosts, mut next) = (BTreeMap::new(), BTreeMap::new());
-    let number = |(place, node): (usize, &'a ClusterNode)| match turns {
+fn turn_numbers<'a>(
+    nodes: impl Iterator<Item = (&'a ClusterNode, &'a String)>,
+    turns: Turns,
+) -> Vec<usize> {
+    let (mut firsts, mut next) = (BTreeMap::new(), BTreeMap::new());
+    let number = |(place, (node, site)): (usize, (&'a ClusterNode, _))| match turns {
         Turns::Node => place,
-        Turns::Host => *hosts.entry(&node.host).or_insert(place),
+        Turns::Host => *firsts.entry(&node.host).or_insert(place),
+        Turns::Site => *firsts.entry(site).or_insert(place),
         Turns::Count(count) => {
             let first = if node.participant.is_some() { place } else { 0 };
             let next = next.entry((node.role, &node.participant)).or_insert(first);

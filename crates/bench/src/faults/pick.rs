@@ -78,7 +78,7 @@ impl Roster {
         let (at_s, role) = (fault.at.as_secs_f64(), fault.role);
         let mut picked = self.units(fault);
         match fault.pick {
-            Pick::Leader => {
+            Pick::Leader | Pick::Leaders => {
                 let leader = leader.ok_or(FaultError::NoLeader { at_s, role })?;
                 picked.retain(|unit| unit.contains(&leader));
             }
@@ -91,7 +91,7 @@ impl Roster {
             picked.retain(|unit| leader.is_none_or(|leader| !unit.contains(&leader)));
         }
         let wanted = match fault.pick {
-            Pick::Leader | Pick::Any => 1,
+            Pick::Leader | Pick::Leaders | Pick::Any => 1,
             Pick::Count(count) => count as usize,
             Pick::All => picked.len().max(1),
         };

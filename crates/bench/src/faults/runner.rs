@@ -35,6 +35,7 @@ use crate::workload::{Fault, Maintenance, Pick, Sites};
 
 /// How long a fault waits for an election to produce the leader that it is to hit.
 const ELECTION_LIMIT: Duration = Duration::from_secs(5);
+const LEADER_POLL: Duration = Duration::from_millis(20);
 
 pub struct Setup {
     pub cluster_file: PathBuf,
@@ -75,7 +76,9 @@ impl Runner {
         let mut faults = setup.faults;
         faults.extend(setup.random.iter().flat_map(|random| random.schedule(&roles)));
         // Among faults that strike together, `any` must not take the leader from the one that names it.
-        faults.sort_by_key(|fault| (pick_time(fault), fault.pick != Pick::Leader));
+        faults.sort_by_key(|fault| {
+            (pick_time(fault), !matches!(fault.pick, Pick::Leader | Pick::Leaders))
+        });
         if needs_injector(&faults) || setup.sites.are_apart() {
             try_join_all(processes.iter().map(|process| process.require_injector())).await?;
         }
@@ -87,6 +90,7 @@ impl Runner {
         let operator = Operator {
             steps: setup.maintenance,
             processes: processes.clone(),
+            sites: places.iter().map(|place| place.site.clone()).collect(),
             cluster_file: setup.cluster_file,
             old_exe: setup.kestrel_exe,
             new_exe: setup.upgrade_to,
@@ -145,9 +149,10 @@ impl Runner {
             sleep_until(start + pick_time(&together[0])).await;
             let mut picks = Vec::new();
             for fault in together {
-                let leader = match needs_leader(fault) {
-                    true => self.leader(fault.role, &roster.free(fault)).await,
-                    false => None,
+                let leader = match fault.pick {
+                    Pick::Leaders => Some(self.leader_among_leaders(fault, &roster).await?),
+                    _ if needs_leader(fault) => self.leader(fault.role, &roster.free(fault)).await,
+                    _ => None,
                 };
                 picks.push((fault.clone(), roster.pick(fault, leader)?));
             }
@@ -159,6 +164,27 @@ impl Runner {
             }
         }
         Ok(())
+    }
+
+    /// The log's leader, once the ledger's leader and the lead builder are at its site.
+    async fn leader_among_leaders(
+        &self,
+        fault: &Fault,
+        roster: &Roster,
+    ) -> Result<usize, FaultError> {
+        let deadline = Instant::now() + ELECTION_LIMIT;
+        let free = [Role::Log, Role::Ledger, Role::Builder]
+            .map(|role| (role, roster.free(&Fault { role, ..fault.clone() })));
+        while Instant::now() < deadline {
+            let asking = Vec::from_iter(free.iter().map(|(role, free)| self.leader(*role, free)));
+            if let [Some(log), Some(ledger), Some(builder)] = join_all(asking).await[..]
+                && [ledger, builder].iter().all(|it| self.places[*it].site == self.places[log].site)
+            {
+                return Ok(log);
+            }
+            sleep(LEADER_POLL).await;
+        }
+        Err(FaultError::LeadersApart { at_s: fault.at.as_secs_f64() })
     }
 
     async fn leader(&self, role: Role, candidates: &[usize]) -> Option<usize> {
@@ -173,7 +199,7 @@ impl Runner {
             if leader.is_some() || candidates.is_empty() || Instant::now() >= deadline {
                 return leader;
             }
-            sleep(Duration::from_millis(20)).await;
+            sleep(LEADER_POLL).await;
         }
     }
 }

@@ -77,8 +77,7 @@ impl Stock {
     pub fn start(api: &Api, workload: &Workload) -> anyhow::Result<Self> {
         let cores = std::thread::available_parallelism()?.get();
         let threads = kestrel_net::threads::pool("stock", (cores / 4).max(2))?;
-        let sharing = workload.stock.wallets_per_connection as usize;
-        let (balancer, mut tasks) = (Arc::new(Balancer::new(api, sharing)?), JoinSet::new());
+        let (balancer, mut tasks) = (Arc::new(Balancer::new(api, workload.stock)?), JoinSet::new());
         tasks.spawn(balancer.clone().check_health());
         let ((news, heard), kind) = (mpsc::channel(), workload.stock.client);
         let common = Common { balancer, kind, clock: api.clock, signer: Signer::default(), news };

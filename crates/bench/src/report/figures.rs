@@ -14,14 +14,14 @@ use super::{
     commits::{self, FaultFigures},
     edits::{self, EditFigures},
     refusals::{self, Class, Refusal},
-    spread::worst_window,
-    stages::{self, Stage},
+    spread::{WINDOW_S, worst_window},
+    stages::{self, SlowPayment, Stage},
     stock::WalletFigures,
 };
 use crate::{
     check::Violation,
     faults::Event,
-    history::{Excuse, Fate, History, Payment, Time, Tx},
+    history::{Block, Excuse, Fate, History, Payment, Time, Tx},
     usage::Usage,
     workload::Workload,
 };
@@ -109,6 +109,7 @@ pub struct Figures {
     pub worst_window_p99_s: f64,
     /// From the start of the phase or run.
     pub worst_window_start_s: usize,
+    pub slow_payment: Option<SlowPayment>,
     pub accept_p99_s: f64,
     pub result_p99_s: f64,
     pub refusing_p99_s: f64,
@@ -237,6 +238,11 @@ impl Facts<'_> {
             by_second[last_second.min((tx.scheduled - sent.start).as_secs() as usize)].push(wait);
         }
         let (worst_window_start_s, worst_window_p99_s) = worst_window(&by_second);
+        let [from, to] =
+            [0, WINDOW_S].map(|it| Duration::from_secs((worst_window_start_s + it) as u64));
+        let with_blocks =
+            txs().filter_map(|(tx, fate)| Some((tx, self.block(fate)?, self.wait(tx, fate)?)));
+        let slow_payment = SlowPayment::find(with_blocks, sent.start, from..to);
         let all: Spread = by_second.into_iter().flatten().collect();
         let spread = |is_wanted: &dyn Fn(&Tx) -> bool| -> Spread {
             waits().filter(|(tx, _)| is_wanted(tx)).map(|(_, wait)| wait).collect()
@@ -286,6 +292,7 @@ impl Facts<'_> {
             not_accepted,
             worst_window_p99_s,
             worst_window_start_s,
+            slow_payment,
             legs,
             payments: spread(&|tx| !is_call(tx) && !is_deferred(tx)),
             calls: spread(&is_call),
@@ -328,9 +335,12 @@ impl Facts<'_> {
     /// From the scheduled send to final, for a finalized transaction. A stock wallet knows that only
     /// from its receipt.
     fn wait(&self, tx: &Tx, fate: &Fate) -> Option<Duration> {
+        Some(*self.receipts.get(&tx.hash).unwrap_or(&self.block(fate)?.seen) - tx.scheduled)
+    }
+
+    fn block(&self, fate: &Fate) -> Option<&Block> {
         let Fate::Finalized { block, .. } = *fate else { return None };
-        let seen = self.receipts.get(&tx.hash).unwrap_or(&self.history.blocks[block as usize].seen);
-        Some(*seen - tx.scheduled)
+        Some(&self.history.blocks[block as usize])
     }
 
     fn refusal_figures<'r>(&self, refusals: impl Iterator<Item = &'r Refusal>) -> RefusalFigures {

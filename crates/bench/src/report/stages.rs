@@ -1,5 +1,7 @@
 //! Where a finalized transaction's wait goes.
 
+use std::{ops::Range, time::Duration};
+
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -21,6 +23,37 @@ pub struct Stage {
     pub stage: &'static str,
     #[serde(flatten)]
     pub time: Spread,
+}
+
+/// Where the wait of the payment at a window's p99 went.
+#[derive(Clone, Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct SlowPayment {
+    pub block: u64,
+    /// From the start of the phase or run.
+    pub scheduled_s: f64,
+    pub stages_s: [f64; STAGES.len()],
+}
+
+impl SlowPayment {
+    /// Each payment comes with its block and its wait. `window` counts from `start`.
+    pub fn find<'a>(
+        payments: impl Iterator<Item = (&'a Tx, &'a Block, Duration)>,
+        start: Time,
+        window: Range<Duration>,
+    ) -> Option<Self> {
+        let mut payments =
+            Vec::from_iter(payments.filter(|it| window.contains(&(it.0.scheduled - start))));
+        let rank = (payments.len() * 99).div_ceil(100).checked_sub(1)?;
+        let (tx, block, wait) = *payments.select_nth_unstable_by_key(rank, |it| it.2).1;
+        let mut moments = moments(tx, block)?;
+        moments[STAGES.len()] = tx.scheduled + wait;
+        Some(Self {
+            block: block.number,
+            scheduled_s: (tx.scheduled - start).as_secs_f64(),
+            stages_s: std::array::from_fn(|at| (moments[at + 1] - moments[at]).as_secs_f64()),
+        })
+    }
 }
 
 /// The moments between stages, if all are known. They never go back, so the stages add up.

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::Spread;
 use crate::{
-    history::{Found, History, Traffic},
+    history::{Found, History, Time, Traffic},
     workload::{StockWallets, Workload},
 };
 
@@ -23,6 +23,8 @@ pub struct WalletFigures {
     pub bytes_per_payment: f64,
     /// Of stock wallets and readers together.
     pub failed_calls: usize,
+    /// From a payment's scheduled time until its wallet has connected, filled it and had it accepted.
+    pub prepare_and_send: Spread,
     pub balance_reads: Spread,
     pub receipt_reads: Spread,
 }
@@ -39,7 +41,11 @@ impl WalletFigures {
                 reads.filter(|it| matches!(it.found, Found::Balance(..)) == are_of_balances);
             wanted.map(|read| read.answered - read.scheduled).collect()
         };
+        let sent = history.stock_payments.iter().map(|it| history.tx(it.tx));
+        let accepted = sent
+            .filter_map(|tx| Some(tx.accepted_at().filter(|at| *at < Time::MAX)? - tx.scheduled));
         Self {
+            prepare_and_send: accepted.collect(),
             batched: history.txs.len() - history.stock_payments_begun,
             stock: history.stock_payments_begun,
             kind: workload.stock,
@@ -56,7 +62,7 @@ impl Display for WalletFigures {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         write!(f, "Wallets: {} transactions in the generator's own batches", self.batched)?;
         if self.stock > 0 {
-            let StockWallets { client, wallets_per_connection } = self.kind;
+            let StockWallets { client, wallets_per_connection, .. } = self.kind;
             write!(
                 f,
                 ", and {} from stock wallets ({client}, {wallets_per_connection} to a connection) \

@@ -34,6 +34,9 @@ impl Report {
         writeln!(f, "{}", self.wallets)?;
         heading(f, "From the scheduled send")?;
         row(f, "to accepted", &self.run.accept)?;
+        if self.wallets.prepare_and_send.count > 0 {
+            row(f, "to accepted, stock wallets", &self.wallets.prepare_and_send)?;
+        }
         row(f, "to `result`, of a sample", &self.run.result)?;
         row(f, "to final", &Spread { count: finalized, p50_s, p99_s, max_s, mean_s: 0.0 })?;
         row(f, "to final, legs only", &self.run.legs)?;
@@ -110,6 +113,21 @@ impl Report {
                 phase.unexplained_refusals
             )
         })
+    }
+
+    fn slow_payments(&self, f: &mut Formatter) -> Result {
+        writeln!(f, "\nThe payment at each worst p99, in ms")?;
+        writeln!(
+            f,
+            "Phase  at s   block  generator  accepted       cut    sealed    proved     final      told"
+        )?;
+        for (number, phase) in (1..).zip(&self.phases) {
+            let Some(slow) = &phase.slow_payment else { continue };
+            write!(f, "{number:>5}{:>6.1}{:>8} ", slow.scheduled_s, slow.block)?;
+            slow.stages_s.iter().try_for_each(|seconds| write!(f, "{:>10.0}", seconds * 1e3))?;
+            writeln!(f)?;
+        }
+        Ok(())
     }
 
     fn cluster(&self, f: &mut Formatter) -> Result {
@@ -193,6 +211,7 @@ impl Display for Report {
         self.bursts(f)?;
         self.phases(f)?;
         if self.checked {
+            self.slow_payments(f)?;
             self.edits(f)?;
             self.cluster(f)?;
         }

@@ -67,6 +67,8 @@ pub enum Unit {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pick {
     Leader,
+    /// The site that has both groups' leaders and the lead builder.
+    Leaders,
     Any,
     All,
     /// At least 1.
@@ -159,6 +161,7 @@ impl Kind for Selector {
     fn read(&self, value: &Value) -> Option<Pick> {
         match value.as_str() {
             Some("leader") => Some(Pick::Leader),
+            Some("leaders") => Some(Pick::Leaders),
             Some("any") => Some(Pick::Any),
             Some("all") => Some(Pick::All),
             _ => Integer(1..=u32::MAX).read(value).map(Pick::Count),
@@ -166,7 +169,7 @@ impl Kind for Selector {
     }
 
     fn expected(&self) -> String {
-        r#""leader", "any", "all" or a count of at least 1"#.into()
+        r#""leader", "leaders", "any", "all" or a count of at least 1"#.into()
     }
 }
 
@@ -249,6 +252,9 @@ impl Fault {
             }
             Action::Compete if self.pick == Pick::Leader => {
                 Some(("pick", r#"cannot be "leader" for "compete""#))
+            }
+            _ if self.unit != Unit::Site && self.pick == Pick::Leaders => {
+                Some(("pick", r#"can be "leaders" only for "site""#))
             }
             _ if self.unit == Unit::Participant && self.pick == Pick::Leader => {
                 Some(("pick", r#"cannot be "leader" for "participant""#))

@@ -26,6 +26,7 @@ pub enum Task {
 pub enum Turns {
     Host,
     Node,
+    Site,
     /// As if the nodes were spread over this many hosts.
     Count(u32),
 }
@@ -53,13 +54,14 @@ impl Kind for Grouping {
     fn read(&self, value: &Value) -> Option<Turns> {
         match value.as_str() {
             Some("host") => Some(Turns::Host),
+            Some("site") => Some(Turns::Site),
             Some("node") => Some(Turns::Node),
             _ => Integer(1..=u32::MAX).read(value).map(Turns::Count),
         }
     }
 
     fn expected(&self) -> String {
-        r#""host", "node" or a count of at least 1"#.into()
+        r#""host", "site", "node" or a count of at least 1"#.into()
     }
 }
 

@@ -1,9 +1,9 @@
-//! The `[stock]` keys: how the wallets of `stock_share` call.
+//! The `[stock]` keys: how the wallets of `stock_share` call, and what their balancer does.
 
 use serde::Serialize;
 use strum::{Display, EnumString, VariantArray};
 
-use super::section::{Integer, Name, Parsed, Section};
+use super::section::{Flag, Integer, Name, Parsed, Section};
 
 /// A node allows an HTTP/2 connection this many requests at once.
 const MOST_PER_CONNECTION: u32 = 200;
@@ -23,6 +23,11 @@ pub enum StockClientKind {
 pub struct StockWallets {
     pub client: StockClientKind,
     pub wallets_per_connection: u32,
+    /// The balancer's pause between two checks of a node.
+    pub check_interval_ms: u32,
+    pub check_timeout_ms: u32,
+    /// Whether the balancer fails the calls in flight at a node that has not answered its check.
+    pub ends_calls: bool,
 }
 
 impl StockWallets {
@@ -31,6 +36,9 @@ impl StockWallets {
         let stock = Self {
             client: keys.get("client", Name::ANY, StockClientKind::Viem)?,
             wallets_per_connection: keys.get("wallets_per_connection", sharing, 1)?,
+            check_interval_ms: keys.get("check_interval_ms", Integer(10..=60_000), 1_000)?,
+            check_timeout_ms: keys.get("check_timeout_ms", Integer(10..=60_000), 2_000)?,
+            ends_calls: keys.get("ends_calls", Flag, false)?,
         };
         keys.finish(stock)
     }
