@@ -23,6 +23,7 @@ mod changes;
 pub mod encoding;
 pub mod gateway;
 pub mod genesis;
+pub mod hashes;
 pub mod holds;
 pub mod judge;
 mod keys;

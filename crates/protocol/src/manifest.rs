@@ -1,5 +1,7 @@
 //! What a node needs, besides the log and the parent, to derive a committed block.
 
+use std::borrow::Cow;
+
 use alloy_primitives::{B256, keccak256};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -41,6 +43,10 @@ pub struct ManifestV2 {
     /// Burnt base fees that are still owed to the operator, which are less than one gwei.
     #[serde(with = "alloy_serde::quantity")]
     pub unpaid_fees: u64,
+    /// A [running digest](crate::hashes) of the hashes of all outcomes since protocol version 4. While
+    /// it is zero, the manifest is encoded and hashed as earlier versions did.
+    #[serde(skip)]
+    pub hashes: B256,
 }
 
 impl Manifest {
@@ -49,7 +55,11 @@ impl Manifest {
             Self::V1(manifest) => manifest.hash(),
             Self::V2(manifest) => {
                 let labelled = ("kestrel/manifest/2", manifest);
-                keccak256(postcard::to_stdvec(&labelled).expect("a manifest can be encoded"))
+                let mut bytes = postcard::to_stdvec(&labelled).expect("a manifest can be encoded");
+                if !manifest.hashes.is_zero() {
+                    bytes.extend(manifest.hashes);
+                }
+                keccak256(bytes)
             }
         }
     }
@@ -81,38 +91,78 @@ impl Manifest {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "Manifest")]
-#[allow(clippy::large_enum_variant, reason = "it mirrors `Manifest`")]
-enum Tagged {
-    V1(v1::Manifest),
-    V2(ManifestV2),
+enum Tagged<'a> {
+    V1(Cow<'a, v1::Manifest>),
+    V2(Cow<'a, ManifestV2>),
+    WithHashes(Cow<'a, ManifestV2>, B256),
 }
 
 /// In JSON a manifest is a plain object, whose fields tell its version.
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "Manifest", untagged, expecting = "expected a manifest of version 1 or 2")]
+#[serde(untagged, deny_unknown_fields, expecting = "expected a manifest of version 1 or 2")]
 #[allow(clippy::large_enum_variant, reason = "it mirrors `Manifest`")]
-enum Untagged {
-    V1(v1::Manifest),
-    V2(ManifestV2),
+enum Untagged<'a> {
+    V1(Cow<'a, v1::Manifest>),
+    V2 {
+        #[serde(flatten)]
+        rest: Cow<'a, ManifestV2>,
+        #[serde(default, skip_serializing_if = "B256::is_zero")]
+        hashes: B256,
+    },
 }
 
 impl Serialize for Manifest {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        if to.is_human_readable() {
-            Untagged::serialize(self, to)
-        } else {
-            Tagged::serialize(self, to)
+        use Cow::Borrowed;
+        match (self, to.is_human_readable()) {
+            (Self::V1(it), true) => Untagged::V1(Borrowed(it)).serialize(to),
+            (Self::V2(it), true) => {
+                Untagged::V2 { rest: Borrowed(it), hashes: it.hashes }.serialize(to)
+            }
+            (Self::V1(it), false) => Tagged::V1(Borrowed(it)).serialize(to),
+            (Self::V2(it), false) if it.hashes.is_zero() => Tagged::V2(Borrowed(it)).serialize(to),
+            (Self::V2(it), false) => Tagged::WithHashes(Borrowed(it), it.hashes).serialize(to),
         }
     }
 }
 
 impl<'de> Deserialize<'de> for Manifest {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        if from.is_human_readable() {
-            Untagged::deserialize(from)
-        } else {
-            Tagged::deserialize(from)
+        let tagged = match from.is_human_readable() {
+            true => match Untagged::deserialize(from)? {
+                Untagged::V1(it) => Tagged::V1(it),
+                Untagged::V2 { rest, hashes } => Tagged::WithHashes(rest, hashes),
+            },
+            false => Tagged::deserialize(from)?,
+        };
+        Ok(match tagged {
+            Tagged::V1(it) => Self::V1(it.into_owned()),
+            Tagged::V2(it) => Self::V2(it.into_owned()),
+            Tagged::WithHashes(rest, hashes) => {
+                Self::V2(ManifestV2 { hashes, ..rest.into_owned() })
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hashes_survive_each_encoding_and_are_left_out_while_zero() {
+        let [old, new] = [0, 1].map(|byte| {
+            Manifest::V2(ManifestV2 { hashes: B256::repeat_byte(byte), ..Default::default() })
+        });
+        assert_ne!(old.hash(), new.hash());
+        for manifest in [&old, &new] {
+            let bytes = postcard::to_stdvec(manifest).unwrap();
+            assert_eq!(&postcard::from_bytes::<Manifest>(&bytes).unwrap(), manifest);
+            let mut json = serde_json::to_value(manifest).unwrap();
+            assert_eq!(&Manifest::deserialize(&json).unwrap(), manifest);
+            assert_eq!(json["hashes"].is_null(), *manifest == old);
+            json["hash"] = 1.into();
+            assert!(Manifest::deserialize(&json).is_err());
         }
     }
 }

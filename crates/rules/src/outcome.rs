@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use alloy_eips::eip4895::Withdrawal;
 use alloy_primitives::{Address, B256, Bloom, Log};
+use kestrel_protocol::hashes::{self, BlockDigest};
 use kestrel_protocol::holds::HoldEntry;
 use kestrel_protocol::result::{self, DeniedLegs, Grounds};
 use kestrel_protocol::{Answer, Manifest, ManifestV2, Position, Question, Reason, TxLegs, VERSION};
@@ -117,6 +118,7 @@ impl Outcome {
             refusals: refusals_root(&self.body.refusals),
             carried: self.cross_block.digest(&self.env),
             unpaid_fees: self.end.unpaid_fees,
+            hashes: self.hashes(parent.v2().map_or(B256::ZERO, |parent| parent.hashes)),
             ..ManifestV2::default()
         };
         for (question, answer) in &self.body.entries {
@@ -130,6 +132,14 @@ impl Outcome {
             manifest.holds = manifest.holds.then(&HoldEntry::new(question, answer.clone()));
         }
         manifest
+    }
+
+    fn hashes(&self, parent_hashes: B256) -> B256 {
+        if self.env.version < hashes::FIRST_VERSION {
+            return B256::ZERO;
+        }
+        let refused = self.body.refusals.iter().map(|refusal| refusal.tx.hash);
+        BlockDigest::of(self.body.txs.iter().map(|tx| tx.hash).chain(refused)).after(parent_hashes)
     }
 
     fn log_hash(&self, parent_log: B256) -> B256 {

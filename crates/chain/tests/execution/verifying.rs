@@ -73,7 +73,7 @@ fn a_skipped_or_reordered_transaction_is_caught() {
 fn every_part_of_a_manifest_is_checked() {
     let (chain, block) = honest();
     const FROZEN: Denial = Denial { leg: 0, reason: Reason::BankFrozen };
-    let changes: [fn(&mut ManifestV2); 12] = [
+    let changes: [fn(&mut ManifestV2); 13] = [
         |manifest| manifest.version = 1,
         |manifest| manifest.denials[0].1 = FROZEN,
         |manifest| manifest.denials.swap(0, 1),
@@ -86,6 +86,7 @@ fn every_part_of_a_manifest_is_checked() {
         |manifest| manifest.refusals[0] ^= 1,
         |manifest| manifest.carried[0] ^= 1,
         |manifest| manifest.unpaid_fees += 1,
+        |manifest| manifest.hashes[0] ^= 1,
     ];
     for (index, change) in changes.into_iter().enumerate() {
         assert_eq!(error_with(&chain, &block, change), DeriveError::WrongManifest, "{index}");
