@@ -21,6 +21,7 @@ mod devnet;
 pub mod faults;
 mod flood;
 pub mod history;
+mod machine;
 mod peer;
 mod play;
 pub mod report;

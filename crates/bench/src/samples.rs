@@ -6,15 +6,42 @@ use std::{
     path::Path,
 };
 
-use kestrel_node::cluster::ClusterNode;
+use futures::{StreamExt, stream};
+use kestrel_node::{Status, cluster::ClusterNode};
 use serde::Serialize;
+
+use crate::{
+    client::Api,
+    machine::pss_mib,
+    usage::{AT_ONCE, TIMEOUT},
+};
 
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Sample {
     pub at_s: f64,
     pub rss_mib_by_role: BTreeMap<String, f64>,
+    pub pss_mib_by_role: BTreeMap<String, f64>,
     pub disk_mib_by_role: BTreeMap<String, f64>,
+}
+
+/// The PSS of each role's processes, of those that are on this machine.
+pub async fn pss_mib_by_role(api: &Api) -> BTreeMap<String, f64> {
+    let status = async |node: &ClusterNode| {
+        let request = api.http.get(format!("{}/status", node.ops)).timeout(TIMEOUT);
+        request.send().await.ok()?.json::<Status>().await.ok()
+    };
+    let local = api.cluster.nodes.iter().filter(|node| node.data_dir.is_dir());
+    let statuses: Vec<_> =
+        stream::iter(Vec::from_iter(local.map(status))).buffered(AT_ONCE).collect().await;
+    kestrel_net::blocking(move || {
+        let mut mib = BTreeMap::<String, f64>::new();
+        for Status { role, pid, .. } in statuses.into_iter().flatten() {
+            *mib.entry(role.to_string()).or_default() += pss_mib(pid).unwrap_or(0.0);
+        }
+        mib
+    })
+    .await
 }
 
 /// The room that each role's data folders take, of those that are on this machine. It may block.

@@ -19,13 +19,14 @@ use serde_json::json;
 
 use crate::{
     client::Api,
-    samples::{Sample, disk_mib_by_role},
+    machine::Machine,
+    samples::{Sample, disk_mib_by_role, pss_mib_by_role},
 };
 
 /// The name under which this process is listed beside the roles.
 const GENERATOR: &str = "generator";
-const TIMEOUT: Duration = Duration::from_secs(1);
-const AT_ONCE: usize = 32;
+pub const TIMEOUT: Duration = Duration::from_secs(1);
+pub const AT_ONCE: usize = 32;
 /// Rounds are spaced so that a large cluster sees no more requests than this.
 const NODES_PER_S: u32 = 100;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
@@ -33,6 +34,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, Default, Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Usage {
+    /// The generator's, which is also the nodes' unless the cluster is elsewhere.
+    pub machine: Machine,
     pub processes: usize,
     /// The participants whose every verifier ran only the reference executor and library cryptography.
     pub reference_participants: Vec<String>,
@@ -40,6 +43,8 @@ pub struct Usage {
     pub cpu_seconds_by_role: BTreeMap<String, f64>,
     /// Summed over each role's processes, at the round when that sum was highest.
     pub peak_rss_mib_by_role: BTreeMap<String, f64>,
+    /// The same for PSS, from the samples, which cover only the nodes on this machine.
+    pub peak_pss_mib_by_role: BTreeMap<String, f64>,
     /// The most that any one process of each role had.
     pub largest_rss_mib_by_role: BTreeMap<String, f64>,
     /// The longest that a restarted process of each role took until a round found it ready.
@@ -153,7 +158,8 @@ impl Meter {
         if at >= SAMPLE_INTERVAL * self.samples.len() as u32 {
             let (nodes, rss_mib_by_role) = (nodes.clone(), rss_mib.clone());
             let disk_mib_by_role = kestrel_net::blocking(move || disk_mib_by_role(&nodes)).await;
-            self.samples.push(Sample { at_s: at.as_secs_f64(), rss_mib_by_role, disk_mib_by_role });
+            let (at_s, pss_mib_by_role) = (at.as_secs_f64(), pss_mib_by_role(&self.api).await);
+            self.samples.push(Sample { at_s, rss_mib_by_role, pss_mib_by_role, disk_mib_by_role });
         }
         for (role, now) in rss_mib {
             raise(&mut self.peak_rss_mib, &role, now.round());
@@ -191,7 +197,13 @@ impl Meter {
             }
         }
         participants.retain(|_, are_all_reference| *are_all_reference);
+        let mut peak_pss_mib_by_role = BTreeMap::new();
+        for (role, mib) in self.samples.iter().flat_map(|sample| &sample.pss_mib_by_role) {
+            raise(&mut peak_pss_mib_by_role, role, mib.round());
+        }
         Usage {
+            machine: Machine::this(),
+            peak_pss_mib_by_role,
             processes: self.cpu.len(),
             reference_participants: participants.into_keys().collect(),
             blocks_discarded: most(0).unwrap_or(0),

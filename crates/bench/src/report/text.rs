@@ -150,13 +150,19 @@ impl Report {
             usage.elections.iter().map(|(group, count)| format!("{count} in the {group}"));
         writeln!(f, "Elections: {}", elections.collect::<Vec<_>>().join(", "))?;
         let title = format!("{} processes", usage.processes);
-        writeln!(f, "\n{title:<20}{:>10}{:>16}{:>12}", "CPU s", "µs a finalized", "peak MiB")?;
+        writeln!(
+            f,
+            "\n{title:<20}{:>10}{:>16}{:>12}{:>12}",
+            "CPU s", "µs a finalized", "peak MiB", "as PSS"
+        )?;
         for (role, cpu_s) in &usage.cpu_seconds_by_role {
             let each_us = cpu_s * 1e6 / self.run.finalized.max(1) as f64;
             let mib = usage.peak_rss_mib_by_role.get(role).unwrap_or(&0.0);
-            writeln!(f, "  {role:<18}{cpu_s:>10.1}{each_us:>16.1}{mib:>12.0}")?;
+            let pss = usage.peak_pss_mib_by_role.get(role).map(|mib| format!("{mib:>12.0}"));
+            let pss = pss.unwrap_or_default();
+            writeln!(f, "  {role:<18}{cpu_s:>10.1}{each_us:>16.1}{mib:>12.0}{pss}")?;
         }
-        Ok(())
+        writeln!(f, "This machine has {}.", usage.machine)
     }
 
     fn remarks(&self, f: &mut Formatter) -> Result {
