@@ -125,10 +125,15 @@ impl Report {
         let heads = past.heads(*timeline);
         let (flag, number) = (past.replace_flag(&heads), past.epochs.number_of(*timeline));
         let problem = is_contested.then(|| {
+            let cause = match past.epochs.lost_marks.range(number + 1..).next() {
+                Some(later) => format!(
+                    "the archive has lost the mark of epoch {later}, which may have replaced"
+                ),
+                None => "another cluster has written to this archive beside".into(),
+            };
             format!(
-                "another cluster has written to this archive beside epoch {number}, so a restore \
-                 would need --history. If this one is the chain, run `kestrel bootstrap {flag}`, \
-                 which stops the other"
+                "{cause} epoch {number}, so a restore would need --history. If this one is the \
+                 chain, run `kestrel bootstrap {flag}`, which stops the other"
             )
         });
         // Hosts of releases up to 0.3.0 neither contest an epoch nor stop for one.

@@ -81,10 +81,17 @@ impl Epochs {
         (last.cause == Cause::Declared && !holds.contains(&last.nonce)).then_some(last.number)
     }
 
-    /// No leader stops for an epoch whose mark is lost, so what it named has to be named again.
     pub(super) fn replacing(&self, timeline: Timeline) -> Option<&Epoch> {
-        let mut binding = self.used().filter(|it| !self.lost_marks.contains(&it.number));
-        binding.rfind(|it| it.replaces.contains(&timeline))
+        self.used().rfind(|it| it.replaces.contains(&timeline))
+    }
+
+    /// A later epoch that has taken the place of `timeline` if it was used, and whose mark is lost.
+    pub(super) fn perhaps_replacing(&self, timeline: Timeline) -> Option<&Epoch> {
+        let later = self.lost_marks.range(self.number_of(timeline)..);
+        later.filter_map(|number| self.records.get(number)).find(|it| {
+            it.replaces.contains(&timeline)
+                || it.timeline(timeline.role).is_some_and(|other| other != timeline)
+        })
     }
 }
 
@@ -97,6 +104,7 @@ pub struct Past {
 
 impl Past {
     /// An epoch whose mark is lost counts as used if a history has run that no other epoch begins.
+    /// No leader stops for it, so what it replaced has to be named again.
     pub fn new(mut epochs: Epochs, extents: Extents) -> Self {
         let has_run = |epoch: &&Epoch| {
             let is_own = |it| epochs.all().all(|by| by == *epoch || !by.begins.contains(it));
@@ -105,7 +113,10 @@ impl Past {
         };
         let unmarked = epochs.lost_marks.iter().filter_map(|number| epochs.records.get(number));
         let used = Vec::from_iter(unmarked.filter(has_run).map(|it| (it.number, Mark::Used)));
-        epochs.marks.extend(used);
+        for (number, mark) in used {
+            epochs.marks.insert(number, mark);
+            epochs.records.entry(number).and_modify(|epoch| epoch.replaces.clear());
+        }
         Self { epochs, extents }
     }
 

@@ -90,7 +90,8 @@ impl Tenure {
         if let Some(later) = later.filter(|it| !epochs.contested.contains(&it.number)) {
             store::contest(store, later).await?;
         }
-        let is_contested = later.is_some() || epochs.contested.contains(&number);
+        let is_contested = later.or(epochs.perhaps_replacing(timeline)).is_some()
+            || epochs.contested.contains(&number);
         Ok(if is_contested { Standing::Contested(number) } else { Standing::Chain(number) })
     }
 

@@ -124,10 +124,18 @@ async fn an_epoch_whose_mark_is_damaged_counts_if_its_history_has_run() {
     confirm(&store, &epoch).await.unwrap();
     store.store("2.mark", "{".into()).await.unwrap();
 
-    let new = old.clone().into_iter().chain(both(1, 50).map(|it| (it, extent))).collect();
-    for (extents, chain) in [(old, both(0, 0)), (new, both(1, 50))] {
+    let mut new =
+        Extents::from_iter(old.clone().into_iter().chain(both(1, 50).map(|it| (it, extent))));
+    for (extents, chain) in [(old, both(0, 0)), (new.clone(), both(1, 50))] {
         let past = Past::new(read(&store).await.unwrap(), extents);
         assert_eq!(past.chain(&[]).unwrap().ledgers[0], chain[0].lineage);
         assert_eq!(past.check_nothing_dropped(&chain, &[]), Ok(()));
     }
+
+    // The old hosts cannot tell that they were replaced. They say so, and what they take is kept.
+    let (own, unread) = (Own::new(both(0, 0)[0]), async { Ok(Extents::new()) });
+    assert_eq!(Tenure::default().look(&store, &own, unread, 0).await, Ok(Standing::Contested(1)));
+    new.insert(own.timeline, Extent { reach: Reach { index: 9, time_ms: 9000 }, ..extent });
+    let past = Past::new(read(&store).await.unwrap(), new);
+    assert!(past.check_nothing_dropped(&both(1, 50), &[]).is_err());
 }
