@@ -196,6 +196,18 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot use a time source, so a power cut may need an operator. See `kestrel status`."
 
+      - alert: CertificateExpiring
+        expr: kestrel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "A certificate of {{ $labels.node }} expires within 30 days. See `kestrel certificates renew`."
+
+      - alert: CertificateNearlyExpired
+        expr: kestrel_certificate_expiry_timestamp_seconds - time() < 3 * 86400
+        labels: { severity: page }
+        annotations:
+          summary: "A certificate of {{ $labels.node }} expires within 3 days. See `kestrel certificates renew`."
+
       - alert: MarkLost
         expr: increase(kestrel_raft_marks_deleted_total[1h]) > 0 or kestrel_raft_mark_kept == 0
         labels: { severity: ticket }

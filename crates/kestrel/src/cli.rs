@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::commands::{
-    archive, audit, backup, bench, bootstrap, devnet,
+    archive, audit, backup, bench, bootstrap, certificates, devnet,
     harrowgate::{bank, operator},
     init, node, ok_to_stop, participant, replica, status,
 };
@@ -38,6 +38,7 @@ enum Command {
     Audit(audit::Args),
     Bench(bench::Args),
     Init(init::Args),
+    Certificates(certificates::Args),
     Node(node::Args),
     Bootstrap(bootstrap::Args),
     Replica(replica::Args),
@@ -68,6 +69,7 @@ impl Cli {
             Command::Backup(args) => block_on(backup::backup(args)).map(succeeded),
             Command::Restore(args) => backup::restore(args).map(succeeded),
             Command::Init(args) => block_on(init::run(args)).map(succeeded),
+            Command::Certificates(args) => block_on(certificates::run(args)).map(succeeded),
             Command::Node(args) => node::run(args),
         }
     }

@@ -134,7 +134,7 @@ impl Report {
             stalled: pipeline.stalled || !missing.is_empty(),
             waiting_for: if missing.is_empty() { pipeline.waiting_for } else { missing.join("; ") },
             unrestorable: !unarchived.is_empty()
-                || ["archiveTailProblem", "epochProblem", "historyDamaged"]
+                || ["archiveTailProblem", "epochProblem", "historyDamaged", "certificateProblem"]
                     .iter()
                     .any(|key| nodes.iter().any(|node| node.details.contains_key(*key))),
             open_transactions: pipeline.head.is_some().then_some(pipeline.open_transactions),

@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use anyhow::{Context, anyhow, ensure};
 use kestrel_net::{Net, Topology, files};
-use kestrel_node::config::{Config, Keys};
+use kestrel_node::{
+    certificates::read_identity,
+    config::{Config, Keys},
+};
 use kestrel_protocol::{
     Call, PublicKey, Role, SecretKey,
     ledger::{GetConfirmers, GetHead, Recovery},
@@ -43,7 +46,7 @@ impl Signer {
             ring: KeyRing::load(keys_dir, &participant, &genesis)?,
             participant: participant.name,
             is_reference: config.reference.unwrap_or(false),
-            net: Net::client(&keys.identity, Topology::read(&config.topology)?)?,
+            net: Net::client(&read_identity(&config.keys)?, Topology::read(&config.topology)?)?,
             chain_id: genesis.params.chain_id,
         })
     }

@@ -3,15 +3,20 @@
 use std::{
     fs,
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
-    path::Path,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
 };
 
 use kestrel_faults::timed_as_sync;
 use kestrel_protocol::{Genesis, VERSION};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::sync::watch;
 
 use crate::SetupError;
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Who may read a file.
 #[derive(Clone, Copy)]
@@ -62,6 +67,36 @@ pub fn check_version(path: &Path, found: u32, known: u32) -> Result<(), SetupErr
     } else {
         Err(SetupError::Version { path: path.into(), found, known })
     }
+}
+
+/// What `read` gives now, and again whenever one of `paths` changes. A later failure is logged, and
+/// leaves the last good value.
+pub fn watch<T: Send + Sync + 'static>(
+    paths: Vec<PathBuf>,
+    read: impl Fn() -> Result<T, SetupError> + Send + 'static,
+) -> Result<watch::Receiver<Arc<T>>, SetupError> {
+    // Unlike the time of modification, no copy keeps this time, and a change of owner moves it.
+    let stamp =
+        |path: &PathBuf| path.metadata().map(|it| (it.ctime(), it.ctime_nsec(), it.len())).ok();
+    let mut seen = Vec::from_iter(paths.iter().map(stamp));
+    let (sender, receiver) = watch::channel(Arc::new(read()?));
+    // On a thread of its own, since the files' disk or mount may hang.
+    let reload = move || {
+        while !sender.is_closed() {
+            std::thread::sleep(RELOAD_INTERVAL);
+            let before = std::mem::replace(&mut seen, paths.iter().map(stamp).collect());
+            match (before != seen).then(&read) {
+                Some(Ok(value)) => {
+                    tracing::info!(file = %paths[0].display(), "reloaded");
+                    sender.send_replace(Arc::new(value));
+                }
+                Some(Err(error)) => tracing::error!(%error, "keeping what the file held before"),
+                None => {}
+            }
+        }
+    };
+    std::thread::Builder::new().name("reload".into()).spawn(reload).map_err(SetupError::Thread)?;
+    Ok(receiver)
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize, access: Access) -> Result<(), SetupError> {

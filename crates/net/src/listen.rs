@@ -17,7 +17,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-use crate::SetupError;
+use crate::{SetupError, tls::Admitted};
 
 /// Connections on one port that have shown a certificate. Further ones are closed.
 const MAX_CONNECTIONS: usize = 16_384;
@@ -46,8 +46,8 @@ pub fn bind(address: SocketAddr, key: &'static str) -> Result<TcpListener, Setup
 /// Serves each connection that passes the handshake in its own task, for ever.
 pub(crate) async fn accept<F>(
     listener: TcpListener,
-    tls: TlsAcceptor,
-    serve: impl Fn(TlsStream<TcpStream>, SocketAddr) -> F,
+    mut credentials: Admitted,
+    serve: impl Fn(TlsStream<TcpStream>, SocketAddr, Admitted) -> F,
 ) -> !
 where
     F: Future<Output: Send> + Send + 'static,
@@ -57,40 +57,41 @@ where
     loop {
         let limit = handshake_limit();
         tokio::select! {
-            biased;
-            Some(ended) = handshakes.join_next_with_id() => {
-                // One that was dropped to make room has been forgotten already.
-                let Ok((task, (shaken, remote))) = ended else { continue };
-                strangers.forget(remote, task);
-                match (shaken, slots.clone().try_acquire_owned()) {
-                    (Ok(stream), Ok(slot)) => {
-                        let connection = serve(stream, remote);
-                        tokio::spawn(async move {
-                            connection.await;
-                            drop(slot);
-                        });
+                    biased;
+                    Some(ended) = handshakes.join_next_with_id() => {
+                        // One that was dropped to make room has been forgotten already.
+                        let Ok((task, (shaken, remote, admitted))) = ended else { continue };
+                        strangers.forget(remote, task);
+                        match (shaken, slots.clone().try_acquire_owned()) {
+                            (Ok(stream), Ok(slot)) => {
+                                let connection = serve(stream, remote, admitted);
+                                tokio::spawn(async move {
+                                    connection.await;
+                                    drop(slot);
+                                });
+                            }
+                            (Ok(_), Err(_)) => tracing::warn!(%remote, "too many nodes are connected"),
+                            (Err(error), _) => tracing::debug!(%remote, %error, "a handshake failed"),
+                        }
                     }
-                    (Ok(_), Err(_)) => tracing::warn!(%remote, "too many nodes are connected"),
-                    (Err(error), _) => tracing::debug!(%remote, %error, "a handshake failed"),
+                    // A handshake that is dropped has its descriptor until it is joined.
+                    accepted = listener.accept(), if handshakes.len() <= limit => match accepted {
+                        Ok((stream, remote)) => {
+                            // This fails only on a socket that is already dead, which the handshake will find.
+                            let (_, tls) = (stream.set_nodelay(true), credentials.borrow_and_update().acceptor.clone());
+        let admitted = credentials.clone();
+                            let shaking = async move { (handshake(&tls, stream).await, remote, admitted) };
+                            strangers.add(remote, handshakes.spawn(shaking));
+                            if handshakes.len() > limit {
+                                strangers.drop_one();
+                            }
+                        }
+                        Err(error) => {
+                            tracing::warn!(%error, "cannot accept a connection");
+                            tokio::time::sleep(Duration::from_millis(100)).await;
+                        }
+                    },
                 }
-            }
-            // A handshake that is dropped has its descriptor until it is joined.
-            accepted = listener.accept(), if handshakes.len() <= limit => match accepted {
-                Ok((stream, remote)) => {
-                    // This fails only on a socket that is already dead, which the handshake will find.
-                    let (_, tls) = (stream.set_nodelay(true), tls.clone());
-                    let shaking = async move { (handshake(&tls, stream).await, remote) };
-                    strangers.add(remote, handshakes.spawn(shaking));
-                    if handshakes.len() > limit {
-                        strangers.drop_one();
-                    }
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
-            },
-        }
     }
 }
 

@@ -20,13 +20,16 @@ use kestrel_protocol::{
 };
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
-use tokio_rustls::TlsConnector;
 use tokio_util::sync::CancellationToken;
 use tonic::metadata::AsciiMetadataValue;
 
 use crate::{
-    CallError, Caller, Encoded, Feed, Group, Peer, SetupError, Topology, contact::Contact,
-    server::Routes, signatures::Signatures, suspects::Offence, tls::Identity, versions::Refusals,
+    CallError, Caller, Encoded, Feed, Group, Peer, SetupError, Topology,
+    contact::Contact,
+    server::Routes,
+    suspects::Offence,
+    tls::{self, Certificate, Credentials, Identity},
+    versions::Refusals,
 };
 
 /// Serves and makes calls under one identity. Clones share connections and handlers.
@@ -42,10 +45,10 @@ pub struct Net {
 pub(crate) struct Link {
     pub name: String,
     pub topology: watch::Receiver<Arc<Topology>>,
-    pub connector: TlsConnector,
+    pub role: Role,
+    pub credentials: watch::Sender<Arc<Credentials>>,
     pub injector: Option<Injector>,
     pub closed: CancellationToken,
-    pub signatures: Signatures,
     pub suspects: Mutex<HashMap<String, Offence>>,
     pub refusals: Refusals,
     pub contact: Mutex<Contact>,
@@ -81,15 +84,14 @@ impl Net {
         topology: watch::Receiver<Arc<Topology>>,
         injector: Option<Injector>,
     ) -> Result<Self, SetupError> {
-        let (name, _) = identity.subject()?;
-        let connector = identity.connector()?;
+        let (name, role) = identity.subject()?;
         let link = Arc::new(Link {
             name,
             topology,
-            connector,
+            role,
+            credentials: watch::Sender::new(Credentials::new(identity)?),
             injector,
             closed: CancellationToken::new(),
-            signatures: Signatures::new(identity)?,
             suspects: Mutex::default(),
             refusals: Refusals::default(),
             contact: Mutex::default(),
@@ -108,18 +110,27 @@ impl Net {
     }
 
     /// Serves calls on `listener`. Calls from and to nodes of `group`'s role run on its thread.
-    pub fn listen(
-        &self,
-        identity: &Identity,
-        listener: TcpListener,
-        group: Option<(Role, Handle)>,
-    ) -> Result<(), SetupError> {
+    pub fn listen(&self, listener: TcpListener, group: Option<(Role, Handle)>) {
         if let Some(group) = &group {
             self.link.group_thread.get_or_init(|| group.clone());
         }
-        let server = crate::server::serve(self.clone(), listener, identity.acceptor()?, group);
-        self.spawn(server);
-        Ok(())
+        self.spawn(crate::server::serve(self.clone(), listener, group));
+    }
+
+    /// Uses `identity` from now on. A connection stays open unless that would not admit its other end.
+    pub fn renew(&self, identity: &Identity) -> Result<Certificate, SetupError> {
+        let (name, role) = identity.subject()?;
+        if (&name, role) != (&self.link.name, self.link.role) {
+            return Err(tls::bad(format!("the certificate is for the {role} {name}")));
+        }
+        let credentials = Credentials::new(identity)?;
+        credentials.signatures.check(&tls::parse(&identity.certificate, &identity.key)?.0)?;
+        self.link.credentials.send_replace(credentials);
+        Certificate::from_pem(&identity.certificate)
+    }
+
+    pub(crate) fn credentials(&self) -> Arc<Credentials> {
+        self.link.credentials.borrow().clone()
     }
 
     /// Runs `task` until it ends or this end is [closed](Self::close).
@@ -235,18 +246,18 @@ impl Net {
 
     /// Signs an encoded batch of the log as this node, so that relays can pass it on.
     pub fn sign_batch(&self, encoded: Bytes, sent_ms: u64) -> SignedBatch {
-        let signature = self.link.signatures.sign(&SignedBatch::message(sent_ms, &encoded));
+        let signature = self.sign(&SignedBatch::message(sent_ms, &encoded));
         SignedBatch { encoded: encoded.into(), sent_ms, signature }
     }
 
     /// `message` must start with a label, so that it can stand for nothing else that the key signs.
     pub fn sign(&self, message: &[u8]) -> NodeSignature {
-        self.link.signatures.sign(message)
+        self.credentials().signatures.sign(message)
     }
 
     /// The name and role for which this deployment's authority issued the key that signed `message`.
     pub fn signer(&self, message: &[u8], signed: &NodeSignature) -> Option<(String, Role)> {
-        self.link.signatures.signer(message, signed)
+        self.credentials().signatures.signer(message, signed).ok()
     }
 
     /// Follows the log from where `start` says, until the feed is dropped.

@@ -440,21 +440,27 @@ async fn dial(
     let stream = TcpStream::from_std(unfinished.or(attempt).await?)?;
     stream.set_nodelay(true)?;
     let server_name = ServerName::try_from(name.to_string())?;
+    let admitted = link.credentials.subscribe();
+    let connector = admitted.borrow().connector.clone();
     let handshake = match is_bulk {
-        true => link.connector.with_alpn(vec![BULK.to_vec()]).connect(server_name, stream),
-        false => link.connector.connect(server_name, stream),
+        true => connector.with_alpn(vec![BULK.to_vec()]).connect(server_name, stream),
+        false => connector.connect(server_name, stream),
     };
     let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    let distrusted = crate::tls::until_distrusted(admitted, stream.get_ref().1);
+    let closed = link.closed.child_token();
     let stream = kestrel_faults::wrap(injector, remote, stream);
     let heard = Progress::default();
     let timer = PingTimer(heard.clone());
+    let open = closed.clone().drop_guard();
     let stream = InspectReader::new(stream, move |bytes: &[u8]| {
+        let _until_the_socket_is_dropped = &open;
         if !bytes.is_empty() {
             heard.note(bytes.len());
             reach.lock().unanswered_since = None;
         }
     });
-    let (sender, connection) = http2::Builder::new(Tasks(link.closed.clone()))
+    let (sender, connection) = http2::Builder::new(Tasks(closed.clone()))
         .timer(timer)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -464,6 +470,10 @@ async fn dial(
         .handshake(TokioIo::new(stream))
         .await?;
     tokio::spawn(connection);
+    tokio::spawn(async move {
+        closed.run_until_cancelled(distrusted).await;
+        closed.cancel();
+    });
     Ok(sender)
 }
 

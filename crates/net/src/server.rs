@@ -13,7 +13,7 @@ use tokio::{
     runtime::Handle,
     sync::Notify,
 };
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_rustls::server::TlsStream;
 use tokio_util::{io::InspectReader, task::AbortOnDropHandle};
 use tonic::{Status, body::Body, server::Grpc};
 
@@ -166,17 +166,16 @@ impl Routes {
 }
 
 /// Callers with the role in `group` are served on its thread.
-pub(crate) async fn serve(
-    net: Net,
-    listener: TcpListener,
-    acceptor: TlsAcceptor,
-    group: Option<(Role, Handle)>,
-) {
-    listen::accept(listener, acceptor, |stream, remote| {
+pub(crate) async fn serve(net: Net, listener: TcpListener, group: Option<(Role, Handle)>) {
+    listen::accept(listener, net.link.credentials.subscribe(), |stream, remote, admitted| {
+        let distrusted = tls::until_distrusted(admitted, stream.get_ref().1);
         let connection = serve_connection(net.clone(), stream, group.clone());
         net.link.closed.clone().run_until_cancelled_owned(async move {
-            if let Err(error) = connection.await {
-                tracing::debug!(%remote, %error, "connection ended");
+            tokio::select! {
+                ended = connection => if let Err(error) = ended {
+                    tracing::debug!(%remote, %error, "connection ended");
+                },
+                () = distrusted => {}
             }
         })
     })

@@ -16,7 +16,15 @@ use webpki::EndEntityCert;
 
 use crate::{SetupError, tls};
 
+/// Why a signature is not taken.
+pub(crate) enum Untrusted {
+    Forged,
+    /// Its certificate may have been good until it expired, or its authority was retired.
+    Outdated,
+}
+
 pub(crate) struct Signatures {
+    deployment: Option<String>,
     certificates: Vec<Bytes>,
     key: Box<dyn Signer>,
     authority: Arc<dyn ClientCertVerifier>,
@@ -34,6 +42,7 @@ impl Signatures {
         let key = provider.key_provider.load_private_key(key).map_err(tls::bad)?;
         let key = key.choose_scheme(&algorithms.supported_schemes());
         Ok(Self {
+            deployment: tls::Certificate::from_pem(&identity.certificate)?.deployment,
             certificates: chain.iter().map(|der| Bytes::copy_from_slice(der)).collect(),
             key: key.ok_or_else(|| tls::bad("the key is of an unsupported kind"))?,
             authority: identity.caller_verifier()?,
@@ -51,21 +60,46 @@ impl Signatures {
         }
     }
 
-    /// The name and role of the node of this deployment that signed `message`, if one did.
-    pub fn signer(&self, message: &[u8], signed: &NodeSignature) -> Option<(String, Role)> {
+    /// Fails unless a trusted authority issued this chain of certificates, and it has not expired.
+    pub fn check(&self, chain: &[CertificateDer]) -> Result<(), SetupError> {
+        let (own, issuers) =
+            chain.split_first().ok_or_else(|| tls::bad("there is no certificate"))?;
+        self.authority.verify_client_cert(own, issuers, UnixTime::now()).map(drop).map_err(tls::bad)
+    }
+
+    /// The name and role of the node of this deployment that signed `message`.
+    pub fn signer(
+        &self,
+        message: &[u8],
+        signed: &NodeSignature,
+    ) -> Result<(String, Role), Untrusted> {
         let chain: Vec<_> =
             signed.certificates.iter().map(|der| CertificateDer::from_slice(der)).collect();
-        let (own, issuers) = chain.split_first()?;
-        let scheme = SignatureScheme::from(signed.scheme);
-        let (_, algorithms) = self.algorithms.mapping.iter().find(|(known, _)| *known == scheme)?;
-        let key = EndEntityCert::try_from(own).ok()?;
-        key.verify_signature(*algorithms.first()?, message, &signed.signature).ok()?;
-
+        let own = chain.first().filter(|own| self.is_signed_by(own, message, signed));
+        let own = own.ok_or(Untrusted::Forged)?;
         let mut last = self.last_checked.lock();
-        if last.as_ref().is_none_or(|(checked, _)| checked[..] != own[..]) {
-            self.authority.verify_client_cert(own, issuers, UnixTime::now()).ok()?;
-            *last = Some((Bytes::copy_from_slice(own), tls::subject(own)?));
+        if let Some((_, subject)) = last.as_ref().filter(|(checked, _)| checked[..] == own[..]) {
+            return Ok(subject.clone());
         }
-        last.as_ref().map(|(_, subject)| subject.clone())
+        if self.check(&chain).is_err() {
+            let is_ours =
+                tls::Certificate::from_der(own).is_ok_and(|it| it.deployment == self.deployment);
+            return Err(if is_ours { Untrusted::Outdated } else { Untrusted::Forged });
+        }
+        let subject = tls::subject(own).ok_or(Untrusted::Forged)?;
+        Ok(last.insert((Bytes::copy_from_slice(own), subject)).1.clone())
+    }
+
+    fn is_signed_by(
+        &self,
+        certificate: &CertificateDer,
+        message: &[u8],
+        signed: &NodeSignature,
+    ) -> bool {
+        let scheme = SignatureScheme::from(signed.scheme);
+        let known = self.algorithms.mapping.iter().find(|(known, _)| *known == scheme);
+        let Some((_, [algorithm, ..])) = known else { return false };
+        EndEntityCert::try_from(certificate)
+            .is_ok_and(|key| key.verify_signature(*algorithm, message, &signed.signature).is_ok())
     }
 }

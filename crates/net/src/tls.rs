@@ -1,98 +1,93 @@
-//! The deployment's certificate authority, and the identities that it issues.
+//! The identities by which nodes know each other.
 //!
 //! A certificate's common name and first DNS name are the node's name, and its organisational unit
 //! is the role. Callers check the name of the node that they dialled, not its address.
 
-use std::{path::PathBuf, sync::Arc};
+mod authority;
+mod certificate;
+mod public;
+
+use std::{sync::Arc, time::Duration};
 
 use kestrel_protocol::Role;
-use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
-};
+use rcgen::{KeyPair, PublicKeyData};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio_rustls::{
     TlsAcceptor, TlsConnector,
     rustls::{
-        self, ClientConfig, RootCertStore, ServerConfig,
+        self, ClientConfig, CommonState, RootCertStore, ServerConfig,
         crypto::CryptoProvider,
         pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
         server::{WebPkiClientVerifier, danger::ClientCertVerifier},
     },
 };
 
-use crate::{SetupError, files};
+pub use self::{
+    authority::{Authority, Subject},
+    certificate::Certificate,
+    public::{PublicTls, TlsFiles},
+};
+use crate::{SetupError, signatures::Signatures};
 
-/// A PEM certificate chain and its key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct TlsFiles {
-    pub certificate: PathBuf,
-    pub key: PathBuf,
-}
+/// Of a new certificate, unless the operator says otherwise.
+pub const LIFETIME: Duration = Duration::from_hours(365 * 24);
+/// A certificate with less than this left is due for renewal.
+pub const RENEWAL_NOTICE: Duration = Duration::from_hours(30 * 24);
 
-const AUTHORITY_NAME: &str = "Kestrel deployment authority";
-
-/// Issues identities. Whoever holds it can add any node, so no node does.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Authority {
-    pub certificate: String,
-    key: String,
-}
-
-/// A certificate, its key, and the authority to trust, all as PEM.
-#[derive(Clone, Serialize, Deserialize)]
+/// A certificate, its key, and the authorities to trust, all as PEM.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Identity {
+    /// There are two while one replaces the other.
     pub authority: String,
     pub certificate: String,
+    /// Empty in the operator's files if a participant keeps it.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub key: String,
 }
 
-impl Authority {
-    pub fn generate() -> Result<Self, SetupError> {
-        let mut params = CertificateParams::default();
-        params.distinguished_name.push(DnType::CommonName, AUTHORITY_NAME);
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate()?;
-        Ok(Self { certificate: params.self_signed(&key)?.pem(), key: key.serialize_pem() })
-    }
+/// An identity, ready for use.
+pub(crate) struct Credentials {
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
+    pub signatures: Signatures,
+}
 
-    /// A node's or an operator's identity.
-    pub fn issue(&self, name: &str, role: Role) -> Result<Identity, SetupError> {
-        let mut params = CertificateParams::new([name.to_owned()])?;
-        params.distinguished_name.push(DnType::OrganizationalUnitName, role.to_string());
-        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
-        self.sign(name, params)
+impl Credentials {
+    pub fn new(identity: &Identity) -> Result<Arc<Self>, SetupError> {
+        Ok(Arc::new(Self {
+            connector: identity.connector()?,
+            acceptor: identity.acceptor()?,
+            signatures: Signatures::new(identity)?,
+        }))
     }
+}
 
-    /// A certificate for a public endpoint at a DNS name or IP address. It has no role.
-    pub fn issue_public(&self, address: &str) -> Result<Identity, SetupError> {
-        self.sign(address, CertificateParams::new([address.to_owned()])?)
-    }
+/// A node's credentials, last seen as they were when a connection began its handshake.
+pub(crate) type Admitted = watch::Receiver<Arc<Credentials>>;
 
-    fn sign(&self, name: &str, mut params: CertificateParams) -> Result<Identity, SetupError> {
-        params.distinguished_name.push(DnType::CommonName, name);
-        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
-        params.use_authority_key_identifier_extension = true;
-        let issuer = Issuer::from_ca_cert_pem(&self.certificate, KeyPair::from_pem(&self.key)?)?;
-        let key = KeyPair::generate()?;
-        Ok(Identity {
-            authority: self.certificate.clone(),
-            certificate: params.signed_by(&key, &issuer)?.pem(),
-            key: key.serialize_pem(),
-        })
+/// Returns once `credentials` change to ones that would not admit the other end of `connection`.
+pub(crate) fn until_distrusted(
+    mut credentials: Admitted,
+    connection: &CommonState,
+) -> impl Future<Output = ()> + use<> {
+    let chain = connection.peer_certificates().unwrap_or_default().to_vec();
+    async move {
+        while credentials.changed().await.is_ok() {
+            if credentials.borrow().signatures.check(&chain).is_err() {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 }
 
 impl Identity {
     /// The name and role in the certificate.
     pub fn subject(&self) -> Result<(String, Role), SetupError> {
-        let certificate =
-            CertificateDer::from_pem_slice(self.certificate.as_bytes()).map_err(bad)?;
-        subject(&certificate).ok_or_else(|| bad("the certificate names no node and role"))
+        let first = parse_chain(&self.certificate)?.first().and_then(subject);
+        first.ok_or_else(|| bad("the certificate names no node and role"))
     }
 
     pub(crate) fn connector(&self) -> Result<TlsConnector, SetupError> {
@@ -100,7 +95,7 @@ impl Identity {
         let mut config = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(bad)?
-            .with_root_certificates(self.roots()?)
+            .with_root_certificates(roots(&self.authority)?)
             .with_client_auth_cert(chain, key)
             .map_err(bad)?;
         config.alpn_protocols = vec![b"h2".to_vec()];
@@ -120,52 +115,58 @@ impl Identity {
     }
 
     pub(crate) fn caller_verifier(&self) -> Result<Arc<dyn ClientCertVerifier>, SetupError> {
-        WebPkiClientVerifier::builder_with_provider(self.roots()?, provider()).build().map_err(bad)
-    }
-
-    fn roots(&self) -> Result<Arc<RootCertStore>, SetupError> {
-        let mut roots = RootCertStore::empty();
-        let authority = CertificateDer::from_pem_slice(self.authority.as_bytes()).map_err(bad)?;
-        roots.add(authority).map_err(bad)?;
-        Ok(Arc::new(roots))
-    }
-}
-
-/// TLS for a public endpoint, which asks its clients for no certificate.
-pub fn public_acceptor(paths: &TlsFiles) -> Result<TlsAcceptor, SetupError> {
-    let (certificate, key) = (files::read_text(&paths.certificate)?, files::read_text(&paths.key)?);
-    let config = parse(&certificate, &key).and_then(|(chain, key)| {
-        ServerConfig::builder_with_provider(provider())
-            .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+        WebPkiClientVerifier::builder_with_provider(roots(&self.authority)?, provider())
+            .build()
             .map_err(bad)
-    });
-    Ok(Arc::new(config.map_err(|error| SetupError::file(&paths.certificate, error))?).into())
+    }
 }
 
-/// The name in a PEM certificate, if it says that a deployment's authority issued it.
-pub fn issued_for(certificate: &str) -> Option<String> {
-    let certificate = CertificateDer::from_pem_slice(certificate.as_bytes()).ok()?;
-    let (_, certificate) = x509_parser::parse_x509_certificate(&certificate).ok()?;
-    let [issuer, subject] = [certificate.issuer(), certificate.subject()]
-        .map(|name| name.iter_common_name().next()?.as_str().ok());
-    subject.filter(|_| issuer == Some(AUTHORITY_NAME)).map(str::to_owned)
+/// Trusts each authority in `pem`.
+pub fn roots(pem: &str) -> Result<Arc<RootCertStore>, SetupError> {
+    let mut roots = RootCertStore::empty();
+    parse_chain(pem)?.into_iter().try_for_each(|it| roots.add(it)).map_err(bad)?;
+    Ok(Arc::new(roots))
+}
+
+/// A private key as PEM.
+pub fn generate_key() -> Result<String, SetupError> {
+    Ok(KeyPair::generate()?.serialize_pem())
+}
+
+/// Of a private key in PEM, as in [`Certificate::public_key`].
+pub fn public_half(key: &str) -> Result<Vec<u8>, SetupError> {
+    Ok(KeyPair::from_pem(key)?.subject_public_key_info())
+}
+
+/// Whichever of the private keys in `pem` has this public half.
+pub fn find_key(pem: &str, public_key: &[u8]) -> Result<Option<String>, SetupError> {
+    for key in PrivateKeyDer::pem_slice_iter(pem.as_bytes()) {
+        let key = KeyPair::try_from(&key.map_err(bad)?)?;
+        if key.subject_public_key_info() == public_key {
+            return Ok(Some(key.serialize_pem()));
+        }
+    }
+    Ok(None)
+}
+
+pub fn is_public_key(der: &[u8]) -> bool {
+    rcgen::SubjectPublicKeyInfo::from_der(der).is_ok()
 }
 
 pub(crate) fn subject(certificate: &CertificateDer<'_>) -> Option<(String, Role)> {
-    let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
-    let subject = certificate.subject();
-    let name = subject.iter_common_name().next()?.as_str().ok()?;
-    let role = subject.iter_organizational_unit().next()?.as_str().ok()?;
-    Some((name.to_owned(), role.parse().ok()?))
+    let Subject { name, role } = Certificate::from_der(certificate).ok()?.subject;
+    Some((name, role?))
+}
+
+fn parse_chain(pem: &str) -> Result<Vec<CertificateDer<'static>>, SetupError> {
+    CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>().map_err(bad)
 }
 
 pub(crate) fn parse(
     chain: &str,
     key: &str,
 ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), SetupError> {
-    let chain = CertificateDer::pem_slice_iter(chain.as_bytes()).collect::<Result<_, _>>();
-    Ok((chain.map_err(bad)?, PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(bad)?))
+    Ok((parse_chain(chain)?, PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(bad)?))
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds far faster")]

@@ -4,7 +4,6 @@ use std::{
     collections::{BTreeSet, HashSet},
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use kestrel_protocol::Role;
@@ -12,8 +11,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::{SetupError, files};
-
-const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The contents of `topology.json`. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,29 +124,5 @@ impl Topology {
 
 /// Reads the file, and again whenever it changes. A bad edit is logged and leaves the last good one.
 pub fn watch(path: PathBuf) -> Result<watch::Receiver<Arc<Topology>>, SetupError> {
-    let modified = |path: &Path| path.metadata().and_then(|m| Ok((m.modified()?, m.len()))).ok();
-    let mut seen = modified(&path);
-    let (sender, receiver) = watch::channel(Arc::new(Topology::read(&path)?));
-    // On a thread of its own, since the file's disk or mount may hang.
-    let reload = move || {
-        while !sender.is_closed() {
-            std::thread::sleep(RELOAD_INTERVAL);
-            let now = modified(&path);
-            if std::mem::replace(&mut seen, now) == now {
-                continue;
-            }
-            match Topology::read(&path) {
-                Ok(topology) => {
-                    tracing::info!(nodes = topology.nodes.len(), "topology reloaded");
-                    sender.send_replace(Arc::new(topology));
-                }
-                Err(error) => tracing::error!(%error, "keeping the previous topology"),
-            }
-        }
-    };
-    std::thread::Builder::new()
-        .name("topology".into())
-        .spawn(reload)
-        .map_err(SetupError::Thread)?;
-    Ok(receiver)
+    files::watch(vec![path.clone()], move || Topology::read(&path))
 }

@@ -124,6 +124,22 @@ async fn only_the_named_roles_of_this_deployment_get_through() {
 }
 
 #[tokio::test]
+async fn a_caller_leaves_a_node_whose_authority_it_has_stopped_trusting() {
+    let rig = Rig::start().await;
+    let is_answered = async || rig.rpc.peer("log-0").call(&Echo::default(), LONG).await.is_ok();
+    assert!(is_answered().await);
+    let only_new = rig.cluster.authority.successor().unwrap().issue("rpc", Role::Rpc).unwrap();
+    let mut both = only_new.clone();
+    both.authority += &rig.cluster.authority.certificate;
+    // The replica would admit no new connection, so this is still the first.
+    for (identity, is_open) in [(both, true), (only_new, false)] {
+        rig.rpc.renew(&identity).unwrap();
+        sleep(SHORT).await;
+        assert_eq!(is_answered().await, is_open);
+    }
+}
+
+#[tokio::test]
 async fn a_node_at_anothers_address_is_not_believed() {
     let mut rig = Rig::start().await;
     rig.cluster.topology.nodes[1].address = rig.cluster.topology.nodes[0].address.clone();

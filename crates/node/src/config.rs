@@ -185,5 +185,7 @@ pub struct Secrets {
 #[serde(deny_unknown_fields)]
 pub struct Participant {
     pub name: String,
-    pub key: SecretKey,
+    /// `None` if the participant has made all its keys itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<SecretKey>,
 }

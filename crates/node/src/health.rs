@@ -211,6 +211,8 @@ impl Health {
     /// | `timeProblem` | log, ledger | why its group does not take the time from its wall clocks |
     /// | `timeSourceProblem` | log, ledger | a time source that cannot be read, or is wrong |
     /// | `markProblem` | log, ledger | that its mark was deleted, or cannot be kept |
+    /// | `certificates` | any | which it has [in use](crate::certificates::InUse) |
+    /// | `certificateProblem` | any | that one of them is due for renewal |
     /// | `outputProblem` | any | that its standard error takes no lines |
     /// | `generation` | any | the generation of its data folder |
     /// | `identity` | log, ledger | its group and generation, once it has them |

@@ -32,6 +32,7 @@ pub mod activation;
 mod alarm;
 pub mod archive;
 mod behind;
+pub mod certificates;
 pub mod cluster;
 pub mod config;
 pub mod data_dir;

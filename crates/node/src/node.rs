@@ -20,7 +20,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Health, Secrets,
+    Health, Secrets, certificates,
     config::{Config, Keys, genesis_digest},
     data_dir::{self, DataIdentity},
     drain, minimum_version, ops, pulse,
@@ -116,8 +116,11 @@ impl Node {
 
         let calls = listen::bind(config.listen, "listen")?;
         let ops = listen::bind(config.ops_listen, "ops_listen")?;
-        let public = config.public.as_ref().filter(|_| serves).map(|public| {
-            let tls = public.tls.as_ref().map(tls::public_acceptor).transpose()?;
+        let public = config.public.as_ref().filter(|_| serves);
+        let public_tls =
+            public.and_then(|it| it.tls.clone()).map(tls::PublicTls::watch).transpose()?;
+        let public = public.map(|public| {
+            let tls = public_tls.as_ref().map(tls::PublicTls::acceptor).transpose()?;
             Ok::<_, SetupError>(PublicListener {
                 listener: listen::bind(public.listen, "public.listen")?,
                 tls,
@@ -128,12 +131,14 @@ impl Node {
         let limits = (Settings::default(), OPS_DESCRIPTOR_SHARE);
         let (router, never) = (ops::router(&health), CancellationToken::new());
         let ops = kestrel_admission::serve((ops, None), router.into(), limits, None, never);
-        let net = Net::new(&keys.identity, topology, injector)?;
+        let identity = certificates::read_identity(&config.keys)?;
+        let net = Net::new(&identity, topology, injector)?;
+        certificates::follow((&net, &health), (&config.keys, identity.clone()), public_tls)?;
         let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
         minimum_version::serve(&net, &config.data_dir);
         if serves {
-            net.listen(&keys.identity, calls, group_thread.clone().map(|thread| (role, thread)))?;
+            net.listen(calls, group_thread.clone().map(|thread| (role, thread)));
         }
         // A replica converts its folder later, once its role has checked its own settings.
         if group_thread.is_none() || !data.is_stored() {
@@ -153,7 +158,7 @@ impl Node {
             genesis: Arc::new(genesis),
             genesis_dir: config.genesis.parent().unwrap_or(Path::new("")).to_owned(),
             keys_dir: config.keys.parent().unwrap_or(Path::new("")).to_owned(),
-            own_secret: keccak256(["kestrel/own-secret/2", &keys.identity.key].concat()).0,
+            own_secret: keccak256(["kestrel/own-secret/2", &identity.key].concat()).0,
             secrets: keys.secrets,
             provers_per_block: config.provers_per_block.unwrap_or(2),
             is_reference: config.reference.unwrap_or(false),

@@ -158,6 +158,7 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
             "timeProblem",
             "timeSourceProblem",
             "markProblem",
+            "certificateProblem",
             "outputProblem",
             "forcingProblem",
         ]

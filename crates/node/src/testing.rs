@@ -24,7 +24,7 @@ use crate::{
 /// A deployment's files in a folder, from which nodes can be opened, closed and opened again.
 pub struct TestCluster {
     dir: PathBuf,
-    authority: Authority,
+    pub authority: Authority,
     configs: HashMap<String, Config>,
     pub topology: Topology,
     _ports: Ports,

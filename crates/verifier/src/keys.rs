@@ -23,9 +23,12 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Has the verifier sign with whichever of the participant's keys Harrowgate names. The result is false
 /// until Harrowgate has answered, and whenever it names a key that this node lacks.
-pub fn follow(node: &Node, shared: Arc<Shared>) -> anyhow::Result<watch::Receiver<bool>> {
-    let participant = node.secrets.participant.clone().context("a verifier needs a participant")?;
-    let ring = KeyRing::load(&node.keys_dir, &participant, &node.genesis)?;
+pub fn follow(
+    node: &Node,
+    participant: Participant,
+    ring: KeyRing,
+    shared: Arc<Shared>,
+) -> watch::Receiver<bool> {
     node.health.set("keys", Vec::from_iter(ring.keys.iter().map(SecretKey::public)));
     let (can_confirm, result) = watch::channel(false);
     let (ledger, health) = (node.net.group(Role::Ledger), node.health.clone());
@@ -48,7 +51,7 @@ pub fn follow(node: &Node, shared: Arc<Shared>) -> anyhow::Result<watch::Receive
             version.changed().await.expect("`shared` holds the sender");
         }
     });
-    Ok(result)
+    result
 }
 
 /// The seeds in `participant.keys`, and the one from `keys.json`.
@@ -65,7 +68,15 @@ impl KeyRing {
         participant: &Participant,
         genesis: &Genesis,
     ) -> anyhow::Result<Self> {
-        let (mut ring, given) = (Self::read(keys_dir.join(FILE))?, participant.key.clone());
+        let mut ring = Self::read(keys_dir)?;
+        let Some(given) = participant.key.clone() else {
+            let (path, name) = (ring.path.display(), &participant.name);
+            anyhow::ensure!(
+                !ring.keys.is_empty(),
+                "{path} is missing or empty: {name} keeps its own keys, so copy that file here"
+            );
+            return Ok(ring);
+        };
         if ring.find(&given.public()).is_some() {
             return Ok(ring);
         }
@@ -77,7 +88,9 @@ impl KeyRing {
         Ok(ring)
     }
 
-    fn read(path: PathBuf) -> anyhow::Result<Self> {
+    /// Only what the file in this folder holds, if there is one.
+    pub fn read(keys_dir: &Path) -> anyhow::Result<Self> {
+        let path = keys_dir.join(FILE);
         let exists = path.try_exists().with_context(|| path.display().to_string())?;
         let text = if exists { files::read_text(&path)? } else { String::new() };
         let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty());
@@ -103,6 +116,11 @@ impl KeyRing {
         self.keys.iter().find(|key| key.public() == *public)
     }
 
+    /// A ring that was [loaded](Self::load) has one.
+    pub(crate) fn first(&self) -> SecretKey {
+        self.keys[0].clone()
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }
@@ -126,7 +144,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join(FILE);
         std::os::unix::fs::symlink(FILE, &path).unwrap();
-        let participant = Participant { name: "one".into(), key: B256::repeat_byte(1).into() };
+        let participant =
+            Participant { name: "one".into(), key: Some(B256::repeat_byte(1).into()) };
         let genesis = kestrel_node::testing::empty_genesis().0;
         let loaded = KeyRing::load(folder.path(), &participant, &genesis);
         assert!(path.is_symlink(), "the file was replaced");

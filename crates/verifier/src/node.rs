@@ -74,15 +74,17 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     }
     node.health.set("reference", node.is_reference.then_some(true));
     metrics::gauge!("kestrel_verifier_reference").set(u8::from(node.is_reference));
+    let ring = crate::KeyRing::load(&node.keys_dir, &participant, &node.genesis)?;
+    let key = participant.key.clone().unwrap_or_else(|| ring.first());
     let shared = Arc::new(Shared {
-        verifier: RwLock::new(Verifier::new(participant.name, participant.key)),
+        verifier: RwLock::new(Verifier::new(participant.name.clone(), key)),
         progress: Mutex::default(),
         confirmers_version: watch::Sender::new(Heartbeat::default().confirmers_version()),
         log_forced_s: watch::Sender::new(None),
         is_missed: AtomicBool::new(false),
         is_standing_by: AtomicBool::new(true),
     });
-    let has_key = crate::keys::follow(&node, shared.clone())?;
+    let has_key = crate::keys::follow(&node, participant, ring, shared.clone());
     let (told, asked) = (shared.clone(), shared.clone());
     node.net.spawn(follow_log_recoveries(node.clone(), move |unix_s| told.note_log_forced(unix_s)));
     node.net.handle(move |_, call: Confirm| {

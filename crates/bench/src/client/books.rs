@@ -9,10 +9,7 @@ use kestrel_node::cluster::{Bank, Cluster};
 use kestrel_protocol::{BlockHash, Submission, TxHash, apps, gateway, payout};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
-use tokio_rustls::rustls::{
-    ClientConfig, RootCertStore,
-    pki_types::{CertificateDer, pem::PemObject},
-};
+use tokio_rustls::rustls::ClientConfig;
 
 use super::{
     CallError, Endpoints, balances,
@@ -54,8 +51,7 @@ pub fn sample<T>(items: Vec<T>, limit: usize) -> impl Iterator<Item = T> {
 
 impl Api {
     pub fn new(cluster: Cluster, clock: Clock) -> anyhow::Result<Self> {
-        let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_slice(cluster.authority.as_bytes())?)?;
+        let roots = kestrel_net::tls::roots(&cluster.authority)?;
         let tls = ClientConfig::builder_with_provider(kestrel_net::tls::provider())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)

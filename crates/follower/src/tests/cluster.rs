@@ -85,7 +85,7 @@ impl Cluster {
 
     pub async fn open(&self, name: &str) -> Node {
         let participant =
-            Some(Participant { name: "participant-01".into(), key: testing::prover_key() });
+            Some(Participant { name: "participant-01".into(), key: Some(testing::prover_key()) });
         self.nodes.open(name, Secrets { participant, ..Secrets::default() }, None).await
     }
 

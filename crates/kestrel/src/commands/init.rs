@@ -146,7 +146,8 @@ fn for_publishing(mut cluster: Cluster, earlier: Option<Cluster>) -> Cluster {
     for path in [&mut cluster.genesis, &mut cluster.topology, &mut cluster.operator_keys] {
         *path = path.file_name().unwrap_or_default().into();
     }
-    match earlier.filter(|earlier| earlier.authority == cluster.authority) {
+    let issuer = cluster.authority.split("-----END").next().unwrap_or_default();
+    match earlier.filter(|earlier| earlier.authority.contains(issuer)) {
         Some(Cluster { operator_token, builder_token, banks, .. }) => {
             Cluster { operator_token, builder_token, banks, ..cluster }
         }

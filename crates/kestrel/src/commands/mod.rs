@@ -5,6 +5,7 @@ pub mod audit;
 pub mod backup;
 pub mod bench;
 pub mod bootstrap;
+pub mod certificates;
 mod cluster_arg;
 pub mod devnet;
 pub mod harrowgate;

@@ -1,19 +1,27 @@
 //! `kestrel participant`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use alloy_primitives::B256;
-use anstream::{eprintln, println};
+use anstream::{eprintln, print, println};
 use anyhow::{Context, ensure};
-use kestrel_node::survey;
+use kestrel_net::{
+    files::{self, Access},
+    tls,
+};
+use kestrel_node::{certificates::OWN_KEYS_FILE, survey};
 use kestrel_protocol::PublicKey;
+use kestrel_verifier::KeyRing;
 use serde_json::json;
 
-use crate::signer::{Roll, Signer};
+use crate::{
+    deploy::{participants::OwnKeys, random_key},
+    signer::{Roll, Signer},
+};
 
 /// What a confirming participant signs for itself: its deputies, and its next key
 ///
-/// Each command takes the config of one of the participant's verifiers, which need not be running.
+/// Most commands take the config of one of the participant's verifiers, which need not be running.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -50,6 +58,14 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Make all of a participant's keys on its own machine, and print their public halves for the operator
+    MakeKeys {
+        /// The participant's name in the operator's description
+        name: String,
+        /// Where to keep the private keys. Any that are there already stay
+        #[arg(long, default_value = ".")]
+        dir: PathBuf,
+    },
     /// Make a key, add its seed to participant.keys, and print its public half
     NewKey(Own),
     /// Have Harrowgate know the participant by a key from `new-key`. Its mandate stays
@@ -78,9 +94,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             }
             show(&signer.participant, &signer.roll().await?, json);
         }
+        Command::MakeKeys { name, dir } => make_keys(&name, &dir)?,
         Command::NewKey(own) => {
             let mut ring = Signer::open(&own.config)?.ring;
-            let key = B256::from(ring.add(B256::from(rand::random::<[u8; 32]>()).into())?);
+            let key = B256::from(ring.add(random_key().into())?);
             println!("{key}");
             eprintln!(
                 "note: copy {} to this participant's other verifiers, restart each in turn, and then \
@@ -92,6 +109,22 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             use_key(&Signer::open(&own.config)?, key, unchecked).await?;
         }
     }
+    Ok(())
+}
+
+fn make_keys(name: &str, dir: &Path) -> anyhow::Result<()> {
+    let (mut ring, path) = (KeyRing::read(dir)?, dir.join(OWN_KEYS_FILE));
+    let earlier = path.try_exists()?.then(|| files::read_text(&path)).transpose()?;
+    let (key, tls_key) = (ring.add(random_key().into())?, tls::generate_key()?);
+    let own = OwnKeys { key, tls_key: tls::public_half(&tls_key)?.into() };
+    files::write(&path, (tls_key + &earlier.unwrap_or_default()).as_bytes(), Access::Owner)?;
+    print!("{}", toml::to_string(&json!({ "participant": { name: own } }))?);
+    eprintln!(
+        "note: give the operator these lines. Keep {} and {} secret, and put both beside the \
+         keys.json of each of your verifiers",
+        ring.path().display(),
+        path.display()
+    );
     Ok(())
 }
 

@@ -1,23 +1,23 @@
 //! From a few choices to a chain's keys and genesis.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::SystemTime,
-};
+use std::{collections::BTreeMap, time::SystemTime};
 
 use alloy_primitives::{Address, B256, U256, hex, utils::parse_ether};
 use anyhow::{Context, bail, ensure};
 use kestrel_ledger::rules::token_hash;
 use kestrel_net::tls::Authority;
 use kestrel_protocol::{
-    Genesis, Params, SecretKey,
+    Genesis, Params, PublicKey, SecretKey,
     genesis::{BulkWallets, COIN, GenesisAccount, LegPolicy},
     money::{Currency, Decimals},
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use super::{Banks, Millis, MillisRange, banks::USUAL_CASH, contract::ContractSpec};
+use super::{
+    Banks, Millis, MillisRange, Placement, banks::USUAL_CASH, contract::ContractSpec,
+    participants::OwnKeys,
+};
 use crate::wallet;
 
 const DEV_ACCOUNT_COINS: u128 = 10_000;
@@ -84,12 +84,23 @@ pub struct ChainSecrets {
     pub version: u32,
     /// What genesis was made from.
     pub chain: ChainSpec,
+    /// The one that issues certificates.
     pub authority: Authority,
+    /// One that is trusted already, and is about to take over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_authority: Option<Authority>,
+    /// The certificate of one that has been replaced, and is still trusted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former_authority: Option<String>,
     /// The Ethereum key of the account that receives fees.
     pub operator_key: B256,
     pub ledger_key: SecretKey,
     pub prover_key: SecretKey,
+    /// The signing keys that `init` made.
     pub participants: BTreeMap<String, SecretKey>,
+    /// The latest that each participant has given of those that it made itself.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub own_keys: BTreeMap<String, OwnKeys>,
     pub tokens: OpeningTokens,
 }
 
@@ -244,7 +255,7 @@ pub fn random_key() -> B256 {
 impl ChainSecrets {
     pub const VERSION: u32 = 1;
 
-    pub fn generate(chain: ChainSpec, participants: &BTreeSet<String>) -> anyhow::Result<Self> {
+    pub fn generate(chain: ChainSpec, nodes: &[Placement]) -> anyhow::Result<Self> {
         let token = || hex::encode(random_key());
         let banks = chain
             .banks
@@ -253,19 +264,46 @@ impl ChainSecrets {
             .map(|name| (name, token()))
             .collect();
         let approver = if chain.single_officer { String::new() } else { token() };
-        Ok(Self {
+        let mut secrets = Self {
             version: Self::VERSION,
             chain,
             authority: Authority::generate()?,
+            next_authority: None,
+            former_authority: None,
             operator_key: random_key(),
             ledger_key: random_key().into(),
             prover_key: random_key().into(),
-            participants: participants
-                .iter()
-                .map(|name| (name.clone(), random_key().into()))
-                .collect(),
+            participants: BTreeMap::new(),
+            own_keys: BTreeMap::new(),
             tokens: OpeningTokens { operator: token(), builder: token(), approver, banks },
-        })
+        };
+        secrets.admit_participants(nodes);
+        Ok(secrets)
+    }
+
+    /// Notes the keys that these nodes' participants have made, and makes one for any that has none.
+    pub(super) fn admit_participants(&mut self, nodes: &[Placement]) {
+        for node in nodes {
+            let Some(name) = node.participant.clone() else { continue };
+            self.own_keys.extend(node.own_keys.clone().map(|own| (name.clone(), own)));
+            if !self.own_keys.contains_key(&name) {
+                self.participants.entry(name).or_insert_with(|| random_key().into());
+            }
+        }
+    }
+
+    /// Each participant's signing key, as far as the operator's files know it.
+    pub(super) fn participants_keys(&self) -> BTreeMap<String, PublicKey> {
+        let made = self.participants.iter().map(|(name, key)| (name.clone(), key.public()));
+        made.chain(self.own_keys.iter().map(|(name, own)| (name.clone(), own.key))).collect()
+    }
+
+    /// The authorities that nodes and clients should trust, as PEM.
+    pub(super) fn trusted(&self) -> String {
+        let next = self.next_authority.iter().map(|it| &it.certificate);
+        let all =
+            [&self.authority.certificate].into_iter().chain(next).chain(&self.former_authority);
+        all.map(String::as_str).collect()
     }
 
     /// Genesis, and the addresses of its bulk wallets.
@@ -287,11 +325,7 @@ impl ChainSecrets {
             version: kestrel_protocol::VERSION,
             hash: B256::ZERO,
             params,
-            confirmers: self
-                .participants
-                .iter()
-                .map(|(name, key)| (name.clone(), key.public()))
-                .collect(),
+            confirmers: self.participants_keys(),
             banks: chain.banks.opening(&chain.bank_cash)?,
             single_officer: chain.single_officer,
             currency: chain.currency,

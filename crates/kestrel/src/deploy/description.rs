@@ -28,6 +28,8 @@ pub struct Description {
     provers_per_block: Option<u8>,
     /// Without it, each verifier keeps what its own config says.
     reference_participants: Option<Vec<String>>,
+    #[serde(default, rename = "participant")]
+    own_keys: BTreeMap<String, super::participants::OwnKeys>,
     archive: Option<kestrel_archive::Settings>,
     pub time: Option<TimeSources>,
     #[serde(rename = "host")]
@@ -145,6 +147,7 @@ impl Description {
             let is_known = self.hosts.iter().any(|host| host.verifiers.contains(name));
             ensure!(is_known, "reference_participants: no host has {name:?} among its verifiers");
         }
+        self.check_own_keys()?;
         let mut names = HashSet::new();
         for (index, host) in self.hosts.iter().enumerate() {
             host.check().with_context(|| format!("[[host]] number {}", index + 1))?;
@@ -160,6 +163,24 @@ impl Description {
             ensure!(present, "{role}s: no host has one, and the chain needs at least one");
         }
         self.check_sites(is_new)
+    }
+
+    fn check_own_keys(&self) -> anyhow::Result<()> {
+        for (name, own) in &self.own_keys {
+            let is_known = self.hosts.iter().any(|host| host.verifiers.contains(name));
+            ensure!(is_known, "[participant.{name}]: no host has it among its verifiers");
+            ensure!(
+                kestrel_net::tls::is_public_key(&own.tls_key),
+                "[participant.{name}] tls_key: is not one that `kestrel participant make-keys` prints"
+            );
+            let mut others = self.own_keys.iter().filter(|(other, _)| *other != name);
+            if let Some((twin, _)) =
+                others.find(|(_, it)| it.key == own.key || it.tls_key == own.tls_key)
+            {
+                anyhow::bail!("[participant.{name}]: {twin} has the same key");
+            }
+        }
+        Ok(())
     }
 
     /// One site under two names would hide that it has most of a group's replicas.
@@ -246,6 +267,7 @@ impl Description {
                 provers_per_block: self.provers_per_block.filter(|_| role == Role::Builder),
                 reference: (self.reference_participants.as_ref().zip(participant.as_ref()))
                     .map(|(listed, name)| listed.contains(name)),
+                own_keys: participant.as_ref().and_then(|name| self.own_keys.get(name)).cloned(),
                 past_state: host.past_state.filter(|_| role == Role::Rpc),
                 wallet_index: host.wallet_index.filter(|_| role == Role::Rpc),
                 rests_when_idle: None,

@@ -2,7 +2,7 @@
 //! are added later, and those would then disagree with the chain.
 
 use anyhow::{bail, ensure};
-use kestrel_net::NodeInfo;
+use kestrel_net::{NodeInfo, tls::Certificate};
 use kestrel_node::config::Keys;
 use kestrel_protocol::Genesis;
 
@@ -24,7 +24,7 @@ pub(super) fn check(
     }
     for name in folder.nodes()?.into_iter().filter_map(|node| node.participant) {
         ensure!(
-            secrets.participants.contains_key(&name),
+            secrets.participants.contains_key(&name) || secrets.own_keys.contains_key(&name),
             "it has no key for {name}, so it is an old copy: put the latest one back"
         );
     }
@@ -38,7 +38,7 @@ pub fn unused_keys(folder: &Folder) -> anyhow::Result<Vec<String>> {
     let unused = |(node, keys): (NodeInfo, Keys)| {
         let held =
             keys.secrets.participant.filter(|it| !genesis.confirmers.contains_key(&it.name))?;
-        (secrets.participants.get(&held.name)?.public() != held.key.public()).then(|| {
+        (secrets.participants.get(&held.name)?.public() != held.key?.public()).then(|| {
             format!(
                 "{} keeps the key in its keys.json, which is not the one that secrets.json has for {}",
                 node.name, held.name
@@ -88,7 +88,12 @@ fn differs_from_genesis(secrets: &ChainSecrets, genesis: &Genesis) -> Option<Str
 }
 
 fn differs_from_node(secrets: &ChainSecrets, keys: &Keys) -> Option<&'static str> {
-    if keys.identity.authority != secrets.authority.certificate {
+    // Every step of a change of authority leaves the one that issues among those trusted before.
+    let issuer = |pem: &str| Some(Certificate::from_pem(pem).ok()?.authority);
+    let trusted = Certificate::all_from_pem(&secrets.trusted()).unwrap_or_default();
+    let is_trusted =
+        trusted.into_iter().any(|it| Some(it.authority) == issuer(&keys.identity.certificate));
+    if !is_trusted || !keys.identity.authority.contains(&secrets.authority.certificate) {
         return Some("authority");
     }
     (*keys.secrets.token_hashes.as_ref()? != secrets.tokens.hashes()).then_some("tokens")

@@ -10,7 +10,6 @@
 //! ```
 
 use std::{
-    collections::BTreeSet,
     fs::{self, File},
     net::{IpAddr, SocketAddr},
     num::NonZeroUsize,
@@ -35,14 +34,16 @@ use rayon::prelude::*;
 
 use super::{
     bootstrap::Record,
-    chain::{ChainSecrets, ChainSpec, random_key},
+    certificates::{Issuing, PUBLIC_CERTIFICATE, PUBLIC_KEY},
+    chain::{ChainSecrets, ChainSpec},
     edited_secrets, node_files,
+    participants::OwnKeys,
 };
 
-const SECRETS: &str = "secrets.json";
+pub(super) const SECRETS: &str = "secrets.json";
 const GENESIS: &str = "genesis.json";
 pub(super) const TOPOLOGY: &str = "topology.json";
-const OPERATOR_KEYS: &str = "operator.keys.json";
+pub(super) const OPERATOR_KEYS: &str = "operator.keys.json";
 const FIRST_OPERATOR: &str = "operator";
 
 /// Where a node runs.
@@ -70,6 +71,7 @@ pub struct Placement {
     pub name: String,
     pub role: Role,
     pub participant: Option<String>,
+    pub own_keys: Option<OwnKeys>,
     pub at: Site,
     pub port: u16,
     pub ops_port: u16,
@@ -103,7 +105,7 @@ impl Placement {
         let listen = |port| SocketAddr::new(self.at.listen, port);
         let tls = self
             .public_tls
-            .then(|| TlsFiles { certificate: "public.pem".into(), key: "public.key".into() });
+            .then(|| TlsFiles { certificate: PUBLIC_CERTIFICATE.into(), key: PUBLIC_KEY.into() });
         Config {
             version: Config::VERSION,
             name: self.name.clone(),
@@ -197,17 +199,14 @@ impl Folder {
 
     /// Makes the chain if the folder has none, and gives it exactly these nodes.
     pub fn lay_out(&self, chain: &ChainSpec, nodes: &[Placement]) -> anyhow::Result<Cluster> {
-        let participants = nodes.iter().filter_map(|node| node.participant.clone()).collect();
         if !self.has_chain() {
-            self.create_chain(chain, &participants)?;
+            self.create_chain(chain, nodes)?;
         }
         let (mut secrets, genesis) = self.read_chain()?;
         chain.check_unchanged(&secrets.chain).with_context(|| self.path.display().to_string())?;
         edited_secrets::check(self, &secrets, &genesis)
             .with_context(|| self.path.join(SECRETS).display().to_string())?;
-        for name in participants {
-            secrets.participants.entry(name).or_insert_with(|| random_key().into());
-        }
+        secrets.admit_participants(nodes);
         files::write_json(&self.path.join(SECRETS), &secrets, Access::Owner)?;
 
         let genesis_digest = genesis_digest(&self.path.join(GENESIS))?;
@@ -221,6 +220,7 @@ impl Folder {
         topology.removed.extend(before.into_iter().map(|node| node.name));
         topology.removed.retain(|name| nodes.iter().all(|node| node.name != *name));
         files::write_json(&self.path.join(TOPOLOGY), &topology, Access::Everyone)?;
+        self.update_certificates(&Issuing::new(&secrets, None)?)?;
         Ok(self.cluster(secrets, genesis, topology))
     }
 
@@ -291,11 +291,7 @@ impl Folder {
         Ok((secrets, files::read_genesis(&path.join(GENESIS))?))
     }
 
-    fn create_chain(
-        &self,
-        chain: &ChainSpec,
-        participants: &BTreeSet<String>,
-    ) -> anyhow::Result<()> {
+    fn create_chain(&self, chain: &ChainSpec, nodes: &[Placement]) -> anyhow::Result<()> {
         let file = |name| self.path.join(name);
         let folder = self.path.display();
         for name in [SECRETS, OPERATOR_KEYS, TOPOLOGY, "nodes"] {
@@ -305,10 +301,8 @@ impl Folder {
                  put {GENESIS} back, or use another folder"
             );
         }
-        let secrets = ChainSecrets::generate(chain.clone(), participants)?;
+        let secrets = ChainSecrets::generate(chain.clone(), nodes)?;
         let (genesis, wallets) = secrets.genesis()?;
-        let authority = secrets.authority.certificate.as_bytes();
-        files::write(&file("authority.pem"), authority, Access::Everyone)?;
         if !wallets.is_empty() {
             let bytes: Vec<u8> = wallets.iter().flat_map(|address| address.0).collect();
             files::write(&file(BulkWallets::FILE), &bytes, Access::Everyone)?;
@@ -323,6 +317,7 @@ impl Folder {
     }
 
     fn cluster(&self, secrets: ChainSecrets, genesis: Genesis, topology: Topology) -> Cluster {
+        let authority = secrets.trusted();
         let urls = |role| topology.of_role(role).filter_map(|node| node.url.clone()).collect();
         let mut banks: Vec<_> =
             secrets.tokens.banks.into_iter().map(|(name, token)| Bank { name, token }).collect();
@@ -354,7 +349,7 @@ impl Folder {
             builder_token: secrets.tokens.builder,
             banks,
             nodes: nodes.collect(),
-            authority: secrets.authority.certificate,
+            authority,
             genesis: self.path.join(GENESIS),
             topology: self.path.join(TOPOLOGY),
             operator_keys: self.path.join(OPERATOR_KEYS),

@@ -4,6 +4,7 @@ mod appointment;
 pub mod archive_url;
 mod banks;
 pub mod bootstrap;
+pub mod certificates;
 mod chain;
 mod contract;
 mod description;
@@ -17,7 +18,7 @@ mod timing;
 pub mod voters;
 
 pub use banks::Banks;
-pub use chain::ChainSpec;
+pub use chain::{ChainSpec, random_key};
 pub use description::Description;
 pub use folder::{Folder, Placement, Site};
 pub use timing::{Millis, MillisRange};

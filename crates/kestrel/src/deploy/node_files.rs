@@ -1,4 +1,4 @@
-//! One node's folder: its keys, its public certificate and its config. No key is ever replaced,
+//! One node's folder: its keys, its public certificate and its config. No key is replaced here,
 //! except that of a public certificate which `init` made for an address that has since changed.
 
 use std::{fs, path::Path};
@@ -7,7 +7,7 @@ use alloy_primitives::B256;
 use anyhow::{bail, ensure};
 use kestrel_net::{
     files::{self, Access},
-    tls::{self, Authority, TlsFiles},
+    tls::{self, TlsFiles},
 };
 use kestrel_node::{
     Participant, Secrets,
@@ -15,7 +15,11 @@ use kestrel_node::{
 };
 use kestrel_protocol::Role;
 
-use super::{Folder, Placement, chain::ChainSecrets};
+use super::{
+    Folder, Placement,
+    certificates::{Issuing, issued_public},
+    chain::ChainSecrets,
+};
 
 pub(super) fn write(
     dir: &Path,
@@ -33,14 +37,14 @@ pub(super) fn write(
             participant: node
                 .participant
                 .clone()
-                .map(|name| Participant { key: chain.participants[&name].clone(), name }),
+                .map(|name| Participant { key: chain.participants.get(&name).cloned(), name }),
         };
         let identity = chain.authority.issue(&node.name, node.role)?;
         let keys = Keys { version: Keys::VERSION, genesis_digest, identity, secrets };
         files::write_json(&dir.join(&config.keys), &keys, Access::Owner)?;
     }
     if let Some(tls) = config.public.as_ref().and_then(|public| public.tls.as_ref()) {
-        write_public_certificate(dir, tls, &chain.authority, &node.at.address)?;
+        write_public_certificate(dir, tls, &Issuing::new(chain, None)?, &node.at.address)?;
     }
 
     let path = dir.join("config.toml");
@@ -90,25 +94,22 @@ pub fn check_archives(folder: &Folder, nodes: &[Placement]) -> anyhow::Result<()
 fn write_public_certificate(
     dir: &Path,
     paths: &TlsFiles,
-    authority: &Authority,
+    issuing: &Issuing,
     address: &str,
 ) -> anyhow::Result<()> {
     let (certificate, key) = (dir.join(&paths.certificate), dir.join(&paths.key));
     if certificate.exists() {
-        match tls::issued_for(&files::read_text(&certificate)?) {
+        match issued_public(&certificate)? {
             // It is the operator's own.
             None => return Ok(()),
-            Some(name) if name == address && key.exists() => return Ok(()),
+            Some(held) if held.subject.name == address && key.exists() => return Ok(()),
             Some(_) if key.exists() => fs::rename(&key, key.with_added_extension("old"))?,
             Some(_) => {}
         }
     }
     let (shown, missing) = (key.display(), certificate.display());
     ensure!(!key.exists(), "{shown} has no {missing}: put that back, or move the key aside");
-    let identity = authority.issue_public(address)?;
-    // In this order, an interrupted run leaves something that the next one can tell for its own.
-    files::write(&certificate, identity.certificate.as_bytes(), Access::Everyone)?;
-    Ok(files::write(&key, identity.key.as_bytes(), Access::Owner)?)
+    issuing.write_public(&TlsFiles { certificate, key }, address, &tls::generate_key()?)
 }
 
 /// Addresses come from the layout. Paths are the operator's to change, and stay as they are.

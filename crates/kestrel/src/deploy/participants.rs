@@ -1,17 +1,28 @@
-//! What `kestrel init` says of the participants that came after genesis.
+//! What `kestrel init` knows of the participants' keys, and says of those that came after genesis.
 //!
 //! Only Harrowgate knows whether one confirms, and with which key. If that is the participant's own,
 //! advice to register the one that `init` made would let the operator confirm in its name.
 
-use alloy_primitives::B256;
-use kestrel_protocol::{Role, SecretKey, ledger::GetConfirmers};
+use alloy_primitives::{B256, Bytes};
+use kestrel_protocol::{PublicKey, Role, ledger::GetConfirmers};
+use serde::{Deserialize, Serialize};
 
 use super::{Folder, voters::ASK_LIMIT};
+
+/// The public halves of the keys that a participant has made itself: a description's `[participant.NAME]`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OwnKeys {
+    /// For confirming blocks.
+    pub key: PublicKey,
+    /// For its verifiers' certificates.
+    pub tls_key: Bytes,
+}
 
 /// A sentence for each such participant that has a verifier and may still need to be registered.
 pub async fn to_register(folder: &Folder) -> anyhow::Result<Vec<String>> {
     let ((secrets, genesis), nodes) = (folder.read_chain()?, folder.nodes()?);
-    let mut later = secrets.participants;
+    let mut later = secrets.participants_keys();
     later.retain(|name, _| {
         !genesis.confirmers.contains_key(name)
             && nodes.iter().any(|node| node.participant.as_ref() == Some(name))
@@ -21,8 +32,8 @@ pub async fn to_register(folder: &Folder) -> anyhow::Result<Vec<String>> {
     }
     let confirmers =
         folder.operator_net()?.group(Role::Ledger).call(&GetConfirmers, ASK_LIMIT).await;
-    let advice = |(name, key): (String, SecretKey)| {
-        let key = B256::from(key.public());
+    let advice = |(name, key): (String, PublicKey)| {
+        let key = B256::from(key);
         match &confirmers {
             Ok(confirmers) if confirmers.contains_key(&name) => None,
             Ok(_) => {

@@ -78,6 +78,7 @@ fn nodes(settings: &Settings) -> anyhow::Result<Vec<Placement>> {
             _ => None,
         };
         Placement {
+            own_keys: None,
             name: format!("{role}-{}", index + 1),
             role,
             participant: (role == Role::Verifier).then(|| format!("participant-{participant:02}")),

@@ -7,6 +7,7 @@ mod backing_up;
 mod banking;
 mod benchmarking;
 mod bootstrapping;
+mod certifying;
 mod closing_days;
 mod confirming_time;
 mod contract_legs;

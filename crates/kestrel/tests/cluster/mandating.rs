@@ -132,7 +132,7 @@ async fn collude_over(net: &Devnet, forged: &SignedTx) -> u64 {
         }
         let confirmations = colluders
             .iter()
-            .map(|it| Confirmation::sign(genesis.params.chain_id, block.hash(), &it.name, &it.key));
+            .map(|it| Confirmation::sign(genesis.params.chain_id, block.hash(), &it.name, it.key.as_ref().unwrap()));
         let submission = Submission {
             header: block.header.clone(),
             manifest: block.manifest.clone(),

@@ -66,6 +66,10 @@ pub enum BadBatch {
     Unsigned,
     #[error("sent a batch from {0}, which is no replica of the log in this node's topology")]
     UnlistedSigner(String),
+    #[error(
+        "sent a batch under a certificate that has expired, or whose authority this node lacks"
+    )]
+    OutdatedSigner,
     #[error("serves generation {found} of the chain, and this node follows generation {wanted}")]
     OtherGeneration { found: u64, wanted: u64 },
 }
@@ -112,8 +116,11 @@ impl Followed for FollowLog {
         (): &(),
     ) -> Checked<Timed<LogBatch>> {
         let message = SignedBatch::message(signed.sent_ms, &signed.encoded);
-        let signer = net.link.signatures.signer(&message, &signed.signature);
-        let Some((name, Role::Log)) = signer else { return Err(BadBatch::Unsigned) };
+        let name = match net.credentials().signatures.signer(&message, &signed.signature) {
+            Ok((name, Role::Log)) => name,
+            Err(crate::signatures::Untrusted::Outdated) => return Err(BadBatch::OutdatedSigner),
+            _ => return Err(BadBatch::Unsigned),
+        };
         if net.topology().node(&name).is_none_or(|node| node.role != Role::Log) {
             return Err(BadBatch::UnlistedSigner(name));
         }

@@ -66,7 +66,7 @@ async fn a_caller_of_version_1_reaches_no_handler_and_is_told_why() {
     let address = listener.local_addr().unwrap();
     let net = Net::new(&log, watch::channel(Arc::new(topology)).1, None).unwrap();
     net.handle(|_, GetLogEnd| async { Ok(Position(0)) });
-    net.listen(&log, listener, None).unwrap();
+    net.listen(listener, None);
 
     let stream = TcpStream::connect(address).await.unwrap();
     let stream = rpc.connector().unwrap().connect("log-1".try_into().unwrap(), stream).await;

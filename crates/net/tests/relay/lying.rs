@@ -23,7 +23,7 @@ use crate::cluster::{Cluster, Reached, cuts, eventually, sign, update};
 const LIAR: &str = "rpc-0";
 
 async fn open_follower(cluster: &Cluster) -> Node {
-    let participant = Participant { name: "participant-01".into(), key: B256::ZERO.into() };
+    let participant = Participant { name: "participant-01".into(), key: Some(B256::ZERO.into()) };
     let secrets = Secrets { participant: Some(participant), ..Secrets::default() };
     let follower = cluster.nodes.open(&cluster.verifiers[0], secrets, None).await;
     follower.net.follow_only(0);
@@ -90,6 +90,15 @@ async fn records_signed_by_a_relay_or_by_another_deployments_log_are_not_taken()
         let lie = move |request: &FollowSignedLog| sign(&signer, &censored(request));
         assert_named(follower_after(&cluster, lie).await).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn records_signed_under_a_retired_authority_are_not_taken_and_accuse_nobody() {
+    let cluster = Cluster::start().await;
+    let retired = cluster.nodes.authority.successor().unwrap().issue("log", Role::Log).unwrap();
+    let signer = Net::client(&retired, cluster.nodes.topology.clone()).unwrap();
+    let old = move |request: &FollowSignedLog| sign(&signer, &censored(request));
+    assert!(follower_after(&cluster, old).await.net.accused().is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread")]
