@@ -115,7 +115,7 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
         history::mend::mend(&node, blocks, &upkeep),
         recording,
         waking,
-        history::report(&upkeep, &blocks.past, &node.health),
+        history::report(&upkeep, blocks, &node),
         doubts::settle(txs, doubts).map(Ok),
         serving,
     )?;

@@ -130,9 +130,14 @@ async fn collude_over(net: &Devnet, forged: &SignedTx) -> u64 {
         if block.txs.iter().any(|tx| tx.hash == forged.hash) {
             false_at = Some(block.header.number);
         }
-        let confirmations = colluders
-            .iter()
-            .map(|it| Confirmation::sign(genesis.params.chain_id, block.hash(), &it.name, it.key.as_ref().unwrap()));
+        let confirmations = colluders.iter().map(|it| {
+            Confirmation::sign(
+                genesis.params.chain_id,
+                block.hash(),
+                &it.name,
+                it.key.as_ref().unwrap(),
+            )
+        });
         let submission = Submission {
             header: block.header.clone(),
             manifest: block.manifest.clone(),

@@ -14,12 +14,12 @@ use std::sync::Arc;
 use anyhow::Context;
 use kestrel_history::{History, Key, Setup, Upkeep};
 use kestrel_net::blocking;
-use kestrel_node::{Health, Node};
+use kestrel_node::Node;
 use kestrel_protocol::{Leg, Role, result::Outcome};
 
 use crate::{
     follow::driver::TICK,
-    read::{legs::legs_of, past::Past},
+    read::{blocks::Blocks, legs::legs_of},
 };
 
 /// Opens the history, and starts its work in the background.
@@ -52,9 +52,16 @@ fn leg_keys(chain_id: u64, outcome: &Outcome) -> Vec<Key> {
 }
 
 /// Keeps `kestrel status` told of what is wrong with the history or the archive.
-pub async fn report(upkeep: &Upkeep, past: &Past, health: &Health) -> anyhow::Result<()> {
+pub async fn report(upkeep: &Upkeep, blocks: &Blocks, node: &Node) -> anyhow::Result<()> {
+    let Node { name, health, .. } = node;
     loop {
-        let problem = upkeep.problem().or(past.now().problem);
+        let recorded = blocks.past.now();
+        let is_behind = recorded.is_behind(&blocks.view());
+        metrics::gauge!("kestrel_rpc_history_failing", "task" => "past_behind")
+            .set(u8::from(is_behind));
+        let behind = is_behind
+            .then(|| format!("{name} has recorded the past only up to block {}", recorded.newest));
+        let problem = upkeep.problem().or(recorded.problem).or(behind);
         health.set("historyDamaged", upkeep.has_found_damage().then_some(true));
         health.set("archiveProblem", problem);
         tokio::time::sleep(10 * TICK).await;

@@ -33,6 +33,13 @@ pub struct Recorded {
     pub problem: Option<String>,
 }
 
+impl Recorded {
+    /// Whether blocks have left memory unrecorded, so that no stored state can be reached from there.
+    pub fn is_behind(&self, view: &View) -> bool {
+        (self.state.is_some() || self.wallets.is_some()) && self.newest < view.oldest_number()
+    }
+}
+
 #[derive(Default)]
 pub struct Past(pub watch::Sender<Recorded>);
 
@@ -116,6 +123,9 @@ fn missing_state(recorded: &Recorded, view: &View, moment: Moment) -> Error {
         Recorded { keeps_state: true, state_from: 1.., .. } => format!(
             "is not at this node, which is still rebuilding its past state; the oldest that can be \
              read so far is {oldest}"
+        ),
+        Recorded { keeps_state: true, newest, .. } if recorded.is_behind(view) => format!(
+            "cannot be read yet, since this node has recorded its past state only up to block {newest}"
         ),
         Recorded { keeps_state: true, .. } => {
             format!("is no longer kept; the oldest that can be read is {oldest}")

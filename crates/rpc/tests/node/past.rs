@@ -5,6 +5,7 @@ use std::fs;
 use alloy_primitives::TxKind;
 use kestrel_archive::{Location, Settings};
 use kestrel_chain::testing::{self, unsigned};
+use kestrel_faults::{Fault, Injector, Syncs};
 use serde_json::{Value, json};
 
 use crate::{
@@ -239,6 +240,30 @@ async fn a_store_that_cannot_be_made_stops_no_block_and_is_reported_and_catches_
     assert!(balance_at(&rpc, 2).await.unwrap_err().starts_with("missing trie node"));
 
     fs::remove_file(obstacle).unwrap();
+    until_balance(&rpc, 2, 2).await;
+    until(async || !is_reported()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recorder_that_is_stuck_is_reported_and_no_state_is_said_to_be_gone() {
+    let (world, injector) = (World::new(testing::params()).await, Injector::default());
+    let rpc = keeping(&world, None).await;
+    pay_in_each_block(&world, 5 + PAST_MEMORY as u64, 1);
+    until(async || rpc.call("eth_blockNumber", json!([])).await == hex(5 + PAST_MEMORY as u64))
+        .await;
+    until_balance(&rpc, 2, 2).await;
+    let (folder, record) =
+        (rpc.node.data_dir.join("history/past-state"), tempfile::tempdir().unwrap());
+    let _machine = injector.catch_syncs(&folder, record.path()).unwrap();
+    let stuck = injector.inject(Fault::StuckSync { only: Syncs::default() });
+    let is_reported = || rpc.node.health.status().details.contains_key("archiveProblem");
+    until(async || {
+        pay_in_each_block(&world, 5, 1);
+        balance_at(&rpc, 2).await.is_err() && is_reported()
+    })
+    .await;
+    assert!(balance_at(&rpc, 2).await.unwrap_err().contains("cannot be read yet"));
+    drop(stuck);
     until_balance(&rpc, 2, 2).await;
     until(async || !is_reported()).await;
 }
