@@ -47,7 +47,7 @@ impl Caller {
         self.connection.id
     }
 
-    pub(crate) fn scope<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
+    pub(crate) fn scope<F: Future>(self, work: F) -> impl Future<Output = F::Output> + use<F> {
         CALLER.scope(self, work)
     }
 }

@@ -9,7 +9,9 @@ mod http;
 mod methods;
 mod pages;
 mod patience;
+mod relayed;
 mod shared;
+mod sink;
 mod socket;
 mod wire;
 
@@ -22,11 +24,13 @@ use kestrel_net::Net;
 
 pub(crate) use self::pages::count_pages;
 pub use self::{
-    dispatch::when_answered,
+    dispatch::{Effect, gathering_effects, when_answered},
     methods::{Answer, Json, Methods, Params, Push, SubscriptionNames, push},
     patience::{Patience, has_room_to_wait, is_patient},
+    relayed::RelayedConnection,
     shared::Encoded,
-    socket::{PIECE_BYTES, Sink},
+    sink::{PIECE_BYTES, Sink, Unsent},
+    wire::no_such_method,
 };
 use crate::{
     Budget, Caller, Client, Reserve, Settings, Shape, Site,
@@ -82,7 +86,7 @@ impl Service {
             service: self,
             net: net.clone(),
             requests: bytes("requests", mebibytes(settings.requests_mib), reserve),
-            replies: bytes("replies", mebibytes(settings.replies_mib), reserve),
+            replies: reply_budget("replies", settings),
             stall: seconds(settings.stall_seconds),
             idle: seconds(settings.idle_seconds),
         };
@@ -92,6 +96,11 @@ impl Service {
         let other = move |Extension(caller), request| serve_other(caller, request);
         Site::from(Router::new().fallback(other)).with_calls(serve)
     }
+}
+
+/// The memory for replies and notifications that have yet to be taken.
+pub fn reply_budget(name: &'static str, settings: &Settings) -> Budget {
+    bytes(name, mebibytes(settings.replies_mib), Reserve::for_each(ALLOWANCE_BYTES))
 }
 
 /// The memory for what subscriptions and filters watch. A port's methods take from it.

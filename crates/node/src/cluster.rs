@@ -27,6 +27,7 @@ pub struct Cluster {
     pub block_interval_ms: u64,
     pub proof_ms: (u64, u64),
     pub confirmers: Vec<String>,
+    /// The URLs for wallets: those of the fronts, or of the rpc nodes if there is no front.
     pub rpc: Vec<String>,
     pub ledger: Vec<String>,
     pub operator_token: String,

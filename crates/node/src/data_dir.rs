@@ -83,6 +83,11 @@ impl DataIdentity {
         *known_s = unix_s.max(*known_s);
     }
 
+    /// For a front, which hears only the whole number.
+    pub fn note_recovery(&self, recovery: u64) {
+        self.note_forced(Role::Ledger, recovery);
+    }
+
     /// Writes the identity file if it is missing, or converts one of an earlier release.
     pub(crate) fn store(&self) -> Result<(), SetupError> {
         self.stored.lock().store(&self.path)

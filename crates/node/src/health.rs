@@ -193,7 +193,7 @@ impl Health {
     /// | Key | From | Value |
     /// | --- | --- | --- |
     /// | `leader` | log, ledger | whether this replica leads now |
-    /// | `head` | ledger, builder, verifier, rpc | the committed block number |
+    /// | `head` | ledger, builder, verifier, rpc, front | the committed block number |
     /// | `version`, `protocolVersion` | any | its release, and the newest protocol version that it knows |
     /// | `incompatible` | any | the nodes that share no protocol version with it, each with a message |
     /// | `outOfReach` | any | the leaders, as it last knew them, that do not answer it, each with its role |
@@ -228,7 +228,8 @@ impl Health {
     /// | `inFlight` | builder | the number of uncommitted blocks on its preferred chain |
     /// | `oldestOpenMs` | builder | the log's timestamp on the oldest transaction past the head |
     /// | `draining` | any | what its drain waits for, as a list of phrases |
-    /// | `inBalancer` | ledger, rpc | false until its port has been open for a drain's notice, and then true if `/ready` has been asked |
+    /// | `rpcNodes`, `asks` | front | how fit each rpc node is that it has a session with, and those that it asks |
+    /// | `inBalancer` | ledger, rpc, front | false until its port has been open for a drain's notice, and then true if `/ready` has been asked |
     /// | `waitingFor` | any | a short phrase, such as "a free prover" |
     pub fn set(&self, key: &str, value: impl Serialize) {
         let value = serde_json::to_value(value).unwrap_or_default();

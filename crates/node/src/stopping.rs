@@ -41,7 +41,8 @@ impl Obstacles {
         let awaited = counted.into_iter().filter(|node| stays(node));
         let sentence = |node: &NodeReport| Some(format!("{} {}", node.name, unfitness(node)?));
         obstacles.waiting_for.extend(awaited.filter_map(sentence));
-        obstacles.waiting_for.extend(awaited_balancer(nodes, is_stopping));
+        let balancer = |role: &Role| awaited_balancer(nodes, *role, is_stopping);
+        obstacles.waiting_for.extend(Role::SERVING_WALLETS.iter().filter_map(balancer));
         obstacles
     }
 
@@ -63,8 +64,12 @@ fn needs(nodes: &[NodeReport]) -> Vec<Need<'_>> {
         let among = voters(of(role).collect());
         Need { what: format!("a quorum of {group}"), least: among.len() / 2 + 1, among }
     });
-    let roles =
-        [(Role::Builder, "a builder"), (Role::Prover, "a prover"), (Role::Rpc, "an rpc node")];
+    let roles = [
+        (Role::Builder, "a builder"),
+        (Role::Prover, "a prover"),
+        (Role::Rpc, "an rpc node"),
+        (Role::Front, "a front"),
+    ];
     let roles =
         roles.map(|(role, what)| Need { what: what.into(), among: of(role).collect(), least: 1 });
     // Until Harrowgate's leader says who confirms, any participant may.
@@ -89,9 +94,10 @@ fn unlisted(nodes: &[NodeReport]) -> Vec<String> {
 /// A balancer may take longer to add a node than to drop one, and would then be left with none.
 fn awaited_balancer(
     nodes: &[NodeReport],
+    role: Role,
     is_stopping: impl Fn(&NodeReport) -> bool,
 ) -> Option<String> {
-    let ready = nodes.iter().filter(|node| node.role == Role::Rpc && node.is_ready());
+    let ready = nodes.iter().filter(|node| node.role == role && node.is_ready());
     let (leaving, staying): (Vec<_>, Vec<_>) = ready.partition(|node| is_stopping(node));
     let is_in = |node: &&NodeReport| node.details.get("inBalancer") == Some(&true.into());
     let is_new = |node: &&&NodeReport| node.details.get("inBalancer") == Some(&false.into());

@@ -24,9 +24,13 @@ mod subscriptions;
 mod traces;
 mod wallets;
 
-use std::{collections::HashMap, future::Future, sync::Arc};
+use std::{
+    collections::HashMap,
+    future::{Future, ready},
+    sync::Arc,
+};
 
-use alloy_primitives::{Address, U64, hex::FromHex};
+use alloy_primitives::{Address, hex::FromHex};
 use futures::{FutureExt, future::join_all};
 use jsonrpsee::types::Params as RawParams;
 use kestrel_admission::{
@@ -40,9 +44,15 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::{filters::Filters, memo::Memo};
-pub use self::{params::Args, simulate::Flaw};
+pub use self::{
+    filters::{POLL, lives_at},
+    kestrel::STATUS,
+    params::Args,
+    simulate::Flaw,
+    subscriptions::SUBSCRIPTIONS,
+};
 use crate::{
-    backend::{Answers, Backend, ReadMethod},
+    backend::{Answers, Local},
     error::{Error, Result},
     follow::syncing,
     limits,
@@ -65,27 +75,49 @@ use crate::{
 };
 
 /// Starts what answers from the chain.
-pub fn spawn(parts: &Parts, node: &Node) -> (Backend, Feeds) {
+pub fn spawn(parts: &Parts, node: &Node) -> Local {
     let api = Arc::new(Api::spawn(parts, node));
     api.load_filters();
-    let reads = Methods::all(api.clone(), &node.net);
     let Api { barrier, pending_reads, head_check, .. } = &*api;
-    let judge =
-        Judge::spawn(parts.clone(), barrier.clone(), pending_reads.clone(), head_check.clone());
-    (Backend::new(judge, reads, parts.clone(), barrier.clone(), head_check.clone()), Feeds(api))
+    let log = node.net.group(Role::Log);
+    let judge = Judge::spawn(
+        parts.clone(),
+        barrier.clone(),
+        pending_reads.clone(),
+        head_check.clone(),
+        log,
+    );
+    let reads = Reads { table: Methods::all(api.clone(), &node.net), api: api.clone() };
+    Local { judge, reads, parts: parts.clone(), barrier: barrier.clone() }
 }
 
-/// Subscriptions and filters. Unlike a read, they must know what reaches their client.
-pub struct Feeds(Arc<Api>);
+type ReadMethod = Box<dyn Fn(Vec<RawParams>) -> Answers + Send + Sync>;
 
-impl Feeds {
-    pub fn attach(&self, table: &mut jsonrpc::Methods) {
-        subscriptions::attach(&self.0, table);
-        filters::attach(self.0.clone(), table);
+/// Every read, filter and subscription.
+pub struct Reads {
+    table: HashMap<&'static str, ReadMethod>,
+    api: Arc<Api>,
+}
+
+impl Reads {
+    pub fn answer(&self, method: &str, calls: Vec<RawParams>) -> Answers {
+        match self.table.get(method) {
+            Some(answer) => answer(calls),
+            None => ready(vec![Err(jsonrpc::no_such_method(method)); calls.len()]).boxed(),
+        }
+    }
+
+    pub fn subscribe(&self, method: &str, params: &Params) -> Answer<jsonrpc::Push> {
+        subscriptions::start(self.api.clone(), method, params)
+    }
+
+    /// Its client may never see this poll's changes, so no later poll may seem to follow on from them.
+    pub fn end_filter(&self, poll: &Params) {
+        filters::filter_id(poll).map(|id| self.api.filters.end(id)).ok();
     }
 
     pub async fn keep_filters(&self) -> ! {
-        self.0.filters.keep_spare().await
+        self.api.filters.keep_spare().await
     }
 }
 
@@ -178,11 +210,6 @@ struct Methods {
 impl Methods {
     fn all(api: Arc<Api>, net: &Net) -> HashMap<&'static str, ReadMethod> {
         let mut methods = Self { table: Default::default(), api };
-        methods.add_plain("eth_chainId", |api| U64::from(api.blocks.params.chain_id));
-        methods.add_plain("net_version", |api| api.blocks.params.chain_id.to_string());
-        methods.add_plain("net_listening", |_| true);
-        methods
-            .add_plain("web3_clientVersion", |_| concat!("kestrel/v", env!("CARGO_PKG_VERSION")));
         methods.add_plain("eth_syncing", |api| syncing::report(&api.blocks, &api.sync));
         methods.add_plain("eth_coinbase", |api| api.blocks.params.operator);
         methods.add_plain("eth_accounts", |_| Vec::<Address>::new());
@@ -243,7 +270,7 @@ impl Methods {
             let ask = |params: RawParams| method(api.clone(), params.into_owned());
             join_all(calls.into_iter().map(ask)).boxed()
         };
-        self.table.insert(name, ReadMethod { answer: Box::new(answer_all), is_brief: false });
+        self.table.insert(name, Box::new(answer_all));
     }
 
     /// Adds a method of one parameter that gets all its calls in a request at once. Status
@@ -262,7 +289,7 @@ impl Methods {
         let answer_all = move |calls: Vec<RawParams>| {
             answer_hex_calls(&calls, field, |good| method(api.clone(), good))
         };
-        self.table.insert(name, ReadMethod { answer: Box::new(answer_all), is_brief: true });
+        self.table.insert(name, Box::new(answer_all));
     }
 
     /// Adds a method that takes no parameters, cannot fail, and does not wait for Harrowgate.
@@ -270,7 +297,7 @@ impl Methods {
     where
         Reply: Serialize + Send + 'static,
     {
-        self.add_unchecked(name, move |api, _| std::future::ready(Ok(method(&api))));
+        self.add_unchecked(name, move |api, _| ready(Ok(method(&api))));
     }
 }
 

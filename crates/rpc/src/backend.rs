@@ -1,41 +1,40 @@
 //! All that a [front](crate::front) asks of a node that executes the chain.
 //!
+//! An rpc node is its own backend, which is [`Local`]. A front node's is [`Remote`], and has a session
+//! with each rpc node, whose [`server`] answers from that node's `Local`.
+//!
 //! Every question about transactions or state takes a batch of plain data and gives one back: sends
-//! as cases for the [`Judge`], and reads as their JSON. No block or state passes through here.
+//! as cases for a judge, and reads as their JSON. No block or state passes through here. Each question
+//! is complete in itself, so one that an rpc node leaves unanswered can be put to another.
+
+mod local;
+mod remote;
+pub mod server;
+mod wire;
 
 use std::{
-    collections::HashMap,
+    borrow::Cow,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use futures::future::BoxFuture;
-use jsonrpsee::types::Params;
-use kestrel_admission::jsonrpc::{Answer, Encoded};
+use kestrel_admission::jsonrpc::{Answer, Encoded, Params, Push};
 use kestrel_protocol::{Position, TxHash};
+use serde::{Deserialize, Serialize};
 
-use crate::{
-    error::Result,
-    limits::FIND_TIME,
-    parts::Parts,
-    read::{barrier::LogBarrier, head_check::HeadCheck, open::OpenTx},
-    send::judge::Judge,
-    sync::Freshness,
-};
+pub use self::{local::Local, remote::Remote};
+use crate::send::{case::Case, judge::Step};
 
 /// One answer for each call, in their order.
 pub type Answers = BoxFuture<'static, Vec<Answer<Encoded>>>;
-type Answerer = Box<dyn Fn(Vec<Params>) -> Answers + Send + Sync>;
 
-pub struct ReadMethod {
-    pub answer: Answerer,
-    /// Whether its answers are small, so that all of a request's calls may be asked at once.
-    /// Otherwise they are asked only while the reply has room.
-    pub is_brief: bool,
-}
+/// Counts sends against their senders' allowances. It is dropped once they have been
+/// [appended](Backend::note_appended), or never will be.
+pub type Counted = Arc<dyn Send + Sync>;
 
 /// An accepted transaction that has no final outcome.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Unfinished {
     /// No block that ends before this can end it.
     pub position: Position,
@@ -44,108 +43,54 @@ pub struct Unfinished {
     pub head_number: u64,
 }
 
-pub struct Backend {
-    pub judge: Arc<Judge>,
-    reads: HashMap<&'static str, ReadMethod>,
-    parts: Parts,
-    barrier: Arc<LogBarrier>,
-    head_check: Arc<HeadCheck>,
-}
+pub trait Backend: Send + Sync {
+    /// Runs calls of one method for the current caller, and marks its reply if they are stale.
+    fn read(&self, method: &str, calls: Vec<jsonrpsee::types::Params>) -> Answers;
 
-impl Backend {
-    pub fn new(
-        judge: Judge,
-        reads: HashMap<&'static str, ReadMethod>,
-        parts: Parts,
-        barrier: Arc<LogBarrier>,
-        head_check: Arc<HeadCheck>,
-    ) -> Self {
-        Self { judge: judge.into(), reads, parts, barrier, head_check }
-    }
+    /// Tells it that a client will never see the answer to this poll of a filter.
+    fn note_withheld(&self, poll: &Params);
 
-    /// Each method that [`Self::read`] takes, and whether it [is brief](ReadMethod::is_brief).
-    pub fn read_methods(&self) -> impl Iterator<Item = (&'static str, bool)> {
-        self.reads.iter().map(|(name, method)| (*name, method.is_brief))
-    }
+    fn subscribe(&self, method: &str, params: Params) -> BoxFuture<'static, Answer<Push>>;
 
-    pub fn read(&self, method: &'static str, calls: Vec<Params>) -> Answers {
-        (self.reads[method].answer)(calls)
-    }
-
-    /// The head's number, which never goes back from one node to another.
-    pub async fn checked_head(&self) -> Result<u64> {
-        self.head_check.before_read().await?;
-        Ok(self.parts.blocks.head_number())
-    }
+    /// The head's number, for when `eth_blockNumber` fails beside a send.
+    fn name_trusted_head(&self) -> BoxFuture<'_, u64>;
 
     /// The head's number and its end in the log, once it is past `number`.
-    pub async fn head_after(&self, number: u64) -> (u64, Position) {
-        let mut views = self.parts.blocks.views.subscribe();
-        let view = views.wait_for(|view| view.head_number() > number).await;
-        let view = view.expect("`self` holds the sender");
-        (view.head_number(), view.head().block.manifest.end())
-    }
+    fn head_after(&self, number: u64) -> BoxFuture<'_, (u64, Position)>;
 
-    /// It is only a hint for how long to wait, so what cannot be told soon is `None`.
-    pub async fn find_unfinished(&self, hashes: &[TxHash]) -> Vec<Option<Unfinished>> {
-        let Parts { blocks, txs, sync, .. } = &self.parts;
-        // A wallet asks as soon as its send is answered, which can be before this node has read it.
-        if hashes.iter().any(|hash| txs.open.read(*hash, |_| ()).is_none()) {
-            Box::pin(tokio::time::timeout(FIND_TIME, self.barrier.read_log())).await.ok();
-        }
-        txs.vet_hashes(hashes);
-        let (head_number, now_ms) = (blocks.head_number(), sync.progress.unix_ms());
-        let unfinished = |open: &OpenTx| {
-            let age = Duration::from_millis(now_ms.saturating_sub(open.tx.timestamp_ms));
-            let position = open.tx.position;
-            open.may_be_unfinished(head_number).then_some(Unfinished { position, age, head_number })
-        };
-        hashes.iter().map(|hash| txs.open.read(*hash, unfinished)?).collect()
-    }
+    /// Looks at a head no older than the last from [`Self::head_after`]. It is only a hint for how
+    /// long to wait, so what cannot be told soon is `None`.
+    fn find_unfinished(&self, hash: TxHash) -> BoxFuture<'_, Option<Unfinished>>;
 
-    /// Returns while this node has been behind for so long that clients should go elsewhere.
-    pub async fn until_stranded(&self) {
-        self.parts.sync.until_stranded().await;
-    }
+    /// Returns while it has been behind for so long that clients should go elsewhere.
+    fn until_stranded(&self) -> BoxFuture<'_, ()>;
 
-    /// For when [`Self::checked_head`] fails.
-    pub fn name_trusted_head(&self) -> u64 {
-        self.parts.sync.name_trusted_head()
-    }
+    /// If not, it is out of reach, or any verdict may rest on a block that has been undone.
+    fn can_judge(&self) -> bool;
 
-    /// If so, any answer may rest on a block that has been undone.
-    pub fn has_missed_recovery(&self) -> bool {
-        self.parts.sync.freshness() == Freshness::MissedRecovery
-    }
+    /// The parameters that a new transaction must meet.
+    fn params(&self) -> Arc<kestrel_protocol::Params>;
+
+    /// Begins [`Step::Admit`], as far as that can be done on the thread that checked the signatures.
+    fn screen(&self, cases: &mut [&mut Case]);
+
+    /// Refines the cases' verdicts, as far as it gets by `deadline`.
+    fn judge<'a>(
+        &'a self,
+        step: Step,
+        cases: Vec<&'a mut Case>,
+        deadline: Instant,
+    ) -> BoxFuture<'a, Option<Counted>>;
 
     /// How many more transactions the chain can take without delay, or why it takes none at all.
-    pub fn room(&self) -> Result<usize, &'static str> {
-        self.parts.load.room(Instant::now())
-    }
+    fn room(&self) -> Result<usize, Cow<'static, str>>;
 
     /// Tells it that sends are being turned away, by a node whose appends take `distance`.
-    pub fn note_shed(&self, distance: Duration) {
-        self.parts.load.note_shed(distance, Instant::now());
-    }
+    fn note_shed(&self, distance: Duration);
 
     /// Where Harrowgate's head ends in the log, as last heard.
-    pub fn committed_end(&self) -> Position {
-        self.parts.sync.progress.heartbeat().end
-    }
-
-    /// See [`LogBarrier::settled_end`].
-    pub async fn settled_end(&self) -> Result<Position> {
-        self.barrier.settled_end().await
-    }
+    fn committed_end(&self) -> Position;
 
     /// Tells it that the log has records up to `end`.
-    pub fn note_appended(&self, end: Position) {
-        self.parts.sync.progress.heard_log(end, Instant::now());
-    }
-
-    /// Waits up to `patience` to have read the log to `end`, and says how far it has.
-    pub async fn read_towards(&self, end: Position, patience: Duration) -> Position {
-        self.parts.sync.progress.read_to(end, patience).await;
-        self.parts.sync.progress.read()
-    }
+    fn note_appended(&self, end: Position);
 }

@@ -1,24 +1,29 @@
 //! The errors that clients see, with their JSON-RPC codes.
 
+use std::borrow::Cow;
+
 use alloy_primitives::Bytes;
 use alloy_sol_types::{Revert, SolError};
 use jsonrpsee::types::{ErrorObject, ErrorObjectOwned};
 use kestrel_chain::{BadOverride, CallError, PriceFloor};
 use kestrel_history::HistoryError;
 use kestrel_protocol::{Denial, TxHash};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{api::Flaw, status::Cause};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// The code with which a node says that it cannot tell.
+pub const UNAVAILABLE: i32 = -32002;
 const OVERLOADED: &str = "in doubt: overloaded; send the same bytes again later: ";
 
 /// Why admission does not accept a transaction.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct Rejection {
-    pub reason: &'static str,
+    pub reason: Cow<'static, str>,
     /// Clients match on Ethereum's usual wording, so this starts with it where there is one.
     pub message: String,
 }
@@ -30,7 +35,7 @@ impl Rejection {
              to nonce {} it must pay more than {}",
             floor.nonce, floor.price
         );
-        Self { reason: "price_floor", message }
+        Self { reason: "price_floor".into(), message }
     }
 }
 
@@ -72,7 +77,7 @@ pub enum Error {
     NotFinal(TxHash),
     /// This call added nothing to the log. Nobody has looked for a copy from another call.
     #[error("{OVERLOADED}{1}")]
-    Overloaded(TxHash, &'static str),
+    Overloaded(TxHash, Cow<'static, str>),
     #[error("busy: {0}; try again shortly")]
     Busy(&'static str),
     #[error("limit exceeded: {0}")]
@@ -140,7 +145,7 @@ impl Error {
             Self::Call(_) | Self::LegDenied(_) | Self::NoFilter => -32000,
             Self::NotFound(_) | Self::NoBlock | Self::LostFilter | Self::UndoneFilter => -32001,
             Self::History(error) if error.is_local() => -32603,
-            Self::Unavailable(_) | Self::History(_) => -32002,
+            Self::Unavailable(_) | Self::History(_) => UNAVAILABLE,
             Self::Rejected(_) | Self::AlreadyRefused(_) => -32003,
             Self::Busy(_) | Self::Limit(_) => -32005,
             Self::InDoubt(_)
@@ -189,7 +194,7 @@ impl From<Error> for ErrorObjectOwned {
     fn from(error: Error) -> Self {
         match error {
             // An overloaded node gives little else, so this one skips the formatter and the JSON value.
-            Error::Overloaded(hash, why) => {
+            Error::Overloaded(hash, ref why) => {
                 ErrorObject::owned(error.code(), [OVERLOADED, why].concat(), Some(hash))
             }
             _ => ErrorObject::owned(error.code(), error.to_string(), error.data()),

@@ -1,5 +1,6 @@
-//! The half of an rpc node that faces wallets. It holds their connections, checks signatures and
-//! appends to the log. It follows nothing, and asks a [`Backend`] for whatever depends on the chain.
+//! What faces wallets: half of an rpc node, and all of a front node. It holds their connections, checks
+//! signatures and appends to the log. It follows nothing, and asks a [`Backend`] for whatever depends
+//! on the chain.
 
 use std::{sync::Arc, time::Instant};
 
@@ -11,16 +12,15 @@ use axum::{
 use futures::FutureExt;
 use kestrel_admission::{
     Budget, Responding, Site,
-    jsonrpc::{Methods, Service},
+    jsonrpc::{Answer, Encoded, Methods, Params, Service},
 };
-use kestrel_net::Group;
 use kestrel_node::Node;
+use kestrel_protocol::Role;
 use tower_http::cors::CorsLayer;
 
 use crate::{
-    api::{answer, answer_hex_calls},
-    backend::Backend,
-    error::Result,
+    api::{POLL, STATUS, SUBSCRIPTIONS, answer, answer_hex_calls},
+    backend::{Backend, Remote},
     hold::{Holds, RECEIPT, WALLET_URL, add_sync_send},
     limits, page,
     read::head_check::noting_staleness,
@@ -28,8 +28,33 @@ use crate::{
 };
 
 const SEND: &str = "eth_sendRawTransaction";
+const BLOCK_NUMBER: &str = "eth_blockNumber";
 
-pub fn site(methods: Methods, node: &Node) -> Site {
+/// Runs a front node until it fails.
+pub async fn run(node: Node) -> anyhow::Result<()> {
+    let backend = Arc::new(Remote::new(&node));
+    let serving = async {
+        tokio::select! {
+            () = backend.until_current() => {}
+            never = node.turn_clients_away() => never,
+        }
+        serve(&node, backend.clone())?.await;
+        Ok(())
+    };
+    tokio::try_join!(backend.run(), serving).map(drop)
+}
+
+/// Opens the public port. What it returns must be polled for as long as that is served.
+pub fn serve(
+    node: &Node,
+    backend: Arc<dyn Backend>,
+) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    let holds = Arc::new(Holds::new(backend.clone(), node.health.drain().clone()));
+    node.serve_public(site(methods(backend, &holds, node), node))?;
+    Ok(async move { holds.run().await })
+}
+
+fn site(methods: Methods, node: &Node) -> Site {
     let service = Service { methods, limits: limits::SERVER, tokens: None, losable: SEND };
     let site = service.site(&node.limits, &node.net);
     // The node holds no keys and takes no cookies, so a page from any origin may call it.
@@ -51,9 +76,8 @@ fn with_headers(responding: Responding) -> Responding {
     })
 }
 
-/// Every method but the subscriptions.
-pub fn methods(backend: Arc<Backend>, holds: &Arc<Holds>, log: Group) -> Methods {
-    let admission = Arc::new(Admission::spawn(backend.clone(), log));
+fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Methods {
+    let admission = Arc::new(Admission::spawn(backend.clone(), node.net.group(Role::Log)));
     let (mut table, sends) = (Methods::default(), admission.clone());
     // A send passes a gate of its own, since `busy` would promise that the log has no copy.
     table.add_grouped(SEND, move |calls| {
@@ -62,6 +86,7 @@ pub fn methods(backend: Arc<Backend>, holds: &Arc<Holds>, log: Group) -> Methods
     });
     add_sync_send(&mut table, admission.clone(), holds.clone());
     table.budget(Budget::new(limits::CALLS));
+    add_constants(&mut table, node.genesis.params.chain_id);
     add_reads(&mut table, &backend);
     let holds = holds.clone();
     table.add(RECEIPT, move |call| {
@@ -69,30 +94,52 @@ pub fn methods(backend: Arc<Backend>, holds: &Arc<Holds>, log: Group) -> Methods
         async move { holds.receipt(call).await }
     });
     table.patience = Some(WALLET_URL);
-    table.add("eth_blockNumber", move |_| {
-        block_number(backend.clone(), admission.clone()).map(answer)
-    });
+    table.add(BLOCK_NUMBER, move |call| block_number(backend.clone(), admission.clone(), call));
     table
 }
 
-fn add_reads(table: &mut Methods, backend: &Arc<Backend>) {
-    for (name, is_brief) in backend.read_methods().filter(|(name, _)| *name != RECEIPT) {
-        let backend = backend.clone();
-        match is_brief {
-            true => table.add_grouped(name, move |calls| backend.read(name, calls.to_vec())),
-            false => table.add(name, move |call| {
-                backend.read(name, vec![call]).map(|mut answers| answers.remove(0))
-            }),
-        }
+fn add_constants(table: &mut Methods, chain_id: u64) {
+    for (name, constant) in [
+        ("eth_chainId", answer(Ok(U64::from(chain_id)))),
+        ("net_version", answer(Ok(chain_id.to_string()))),
+        ("net_listening", answer(Ok(true))),
+        ("web3_clientVersion", answer(Ok(concat!("kestrel/v", env!("CARGO_PKG_VERSION"))))),
+    ] {
+        table.add(name, move |_| std::future::ready(constant.clone()));
     }
-    // web3.py would call a busy node's answer a revert.
-    ["eth_call", "eth_estimateGas"].into_iter().for_each(|name| table.omit_busy_data(name));
 }
 
-async fn block_number(backend: Arc<Backend>, admission: Arc<Admission>) -> Result<U64> {
+/// Any method that is not named here goes to the backend too, so a new one needs no new front.
+fn add_reads(table: &mut Methods, backend: &Arc<dyn Backend>) {
+    let reader = backend.clone();
+    let read = move |name: &str, call| reader.read(name, vec![call]).map(|mut it| it.remove(0));
+    for name in ["eth_call", "eth_estimateGas", POLL] {
+        let read = read.clone();
+        table.add(name, move |call| read(name, call));
+    }
+    table.add_others(read);
+    // web3.py would call a busy node's answer a revert.
+    ["eth_call", "eth_estimateGas"].into_iter().for_each(|name| table.omit_busy_data(name));
+    let (filters, statuses) = (backend.clone(), backend.clone());
+    table.if_withheld(POLL, move |poll| filters.note_withheld(poll));
+    // These answers are small, so a request's calls need not wait to see that its reply has room.
+    table.add_grouped(STATUS, move |calls| statuses.read(STATUS, calls.to_vec()));
+    for names in SUBSCRIPTIONS {
+        let backend = backend.clone();
+        table.add_subscription(names, move |params| backend.subscribe(names.subscribe, params));
+    }
+}
+
+async fn block_number(
+    backend: Arc<dyn Backend>,
+    admission: Arc<Admission>,
+    call: Params,
+) -> Answer<Encoded> {
     let arrived = Instant::now();
-    Ok(U64::from(match backend.checked_head().await {
-        Ok(number) => number,
-        Err(error) => admission.senders_head.for_read(arrived).await.ok_or(error)?,
-    }))
+    match backend.read(BLOCK_NUMBER, vec![call]).await.remove(0) {
+        Err(error) => {
+            answer(Ok(U64::from(admission.senders_head.for_read(arrived).await.ok_or(error)?)))
+        }
+        number => number,
+    }
 }

@@ -35,7 +35,7 @@ pub const RECEIPT: &str = "eth_getTransactionReceipt";
 pub const WALLET_URL: Patience = Patience { path: "/wallet", methods: &[RECEIPT, "eth_chainId"] };
 
 pub struct Holds {
-    backend: Arc<Backend>,
+    backend: Arc<dyn Backend>,
     room: Budget,
     waiting: Mutex<Waiting>,
     drain: Drain,
@@ -50,7 +50,7 @@ struct Waiting {
 }
 
 impl Holds {
-    pub fn new(backend: Arc<Backend>, drain: Drain) -> Self {
+    pub fn new(backend: Arc<dyn Backend>, drain: Drain) -> Self {
         Self { backend, room: Budget::new(HELD_CALLS), waiting: Mutex::default(), drain }
     }
 
@@ -75,16 +75,12 @@ impl Holds {
             && let Ok(hash) = Args::only_hex(&call, "transactionHash")
         {
             let arrived = Instant::now();
-            if let Some(unfinished) = self.find(hash).await {
+            if let Some(unfinished) = self.backend.find_unfinished(hash).await {
                 let deadline = arrived + hold_time(unfinished.age);
                 timeout_at(deadline, self.hold(hash, unfinished)).await.ok();
             }
         }
         self.backend.read(RECEIPT, vec![call]).await.remove(0)
-    }
-
-    async fn find(&self, hash: TxHash) -> Option<Unfinished> {
-        self.backend.find_unfinished(&[hash]).await.remove(0)
     }
 
     /// Returns once the transaction is final, or its caller would do better to ask elsewhere.
@@ -99,7 +95,7 @@ impl Holds {
                 if let Some(passed) = self.once_passed(unfinished) {
                     passed.cancelled().await;
                 }
-                found = self.find(hash).await;
+                found = self.backend.find_unfinished(hash).await;
             }
         };
         tokio::select! {

@@ -1,6 +1,7 @@
 //! Ethereum JSON-RPC for wallets.
 //!
-//! `node.rs` shows how the parts fit together.
+//! `node.rs` shows how the parts of an rpc node fit together. A front node runs only `front.rs`, and
+//! trusts rpc nodes for the rest: see `backend.rs`. It stores nothing but the chain's generation.
 //!
 //! # Invariants
 //!
@@ -46,5 +47,6 @@ mod sync;
 mod watchers;
 mod workers;
 
+pub use front::run as run_front;
 pub use history::backfill::{FetchBlock, Page};
 pub use node::run;

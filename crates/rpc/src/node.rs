@@ -20,11 +20,11 @@ use kestrel_chain::{Chain, Mode};
 use kestrel_follower::{Follower, Options};
 use kestrel_history::HistoryError;
 use kestrel_node::{Node, resting};
-use kestrel_protocol::Role;
 use tokio::sync::oneshot;
 
 use crate::{
     api,
+    backend::server,
     follow::{
         arrivals::Arrivals,
         doubts,
@@ -35,7 +35,6 @@ use crate::{
     },
     front,
     history::{self, backfill, committed, recorder, writer},
-    hold::Holds,
     parts::Parts,
     read::pending,
     send::backoff::SavedDebts,
@@ -80,15 +79,12 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
     let serving = async {
         // If the driver stops first, its own error is the one to report.
         if ready.await.is_ok() {
-            let (backend, feeds) = api::spawn(&parts, &node);
-            let backend = Arc::new(backend);
-            let holds = Arc::new(Holds::new(backend.clone(), node.health.drain().clone()));
-            let mut methods = front::methods(backend, &holds, node.net.group(Role::Log));
-            feeds.attach(&mut methods);
-            node.serve_public(front::site(methods, &node))?;
+            let backend = Arc::new(api::spawn(&parts, &node));
+            let front = front::serve(&node, backend.clone())?;
+            server::serve(&node, backend.clone());
             tokio::select! {
-                never = holds.run() => never,
-                never = feeds.keep_filters() => never,
+                () = front => {}
+                never = backend.reads.keep_filters() => never,
                 never = syncing::watch(blocks, sync, load, &node.health) => never,
                 never = peer_heads::watch(blocks, sync, &node.net) => never,
                 never = shedding::watch(load, sync, &node.net, &node.health) => never,

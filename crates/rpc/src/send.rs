@@ -12,12 +12,12 @@
 mod append;
 pub mod backoff;
 mod call_size;
-mod case;
+pub mod case;
 mod check;
 mod checker;
 pub mod judge;
 mod pace;
-mod recent;
+pub mod recent;
 mod retries;
 mod search;
 mod senders_head;
@@ -29,63 +29,57 @@ use std::{
 };
 
 use alloy_primitives::Bytes;
-use futures::{StreamExt, future::join_all, stream};
+use futures::{StreamExt, stream};
 use kestrel_admission::{Caller, Gate, Permit, Ticket};
 use kestrel_crypto::keccak_each;
 use kestrel_net::Group;
 use kestrel_protocol::TxHash;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::timeout_at;
 
 use self::{
     append::Appender,
-    case::{Case, Verdict, among},
+    case::{Case, Fate, Verdict, among},
     checker::Checker,
+    judge::Step,
     pace::Pace,
     retries::Retries,
-    search::LogSearch,
     senders_head::SendersHead,
 };
 use crate::{
-    backend::Backend,
+    backend::{Backend, Counted},
     error::{Error, Result},
-    limits::{CATCH_UP_TIME, CHECK_QUEUE_TIME, SEND_TIME, SEND_UNIT_BYTES, SENDS},
-    status::Status,
+    limits::{CHECK_QUEUE_TIME, SEND_TIME, SEND_UNIT_BYTES, SENDS},
 };
 
 /// The most sends in a group.
 const GROUP: usize = 64;
 /// Each group holds a unit of [`SENDS`] or more. One that found these queues full would be in doubt.
 const QUEUED_GROUPS: usize = 2 * SENDS.capacity;
-/// A node that keeps up has read the settled log within this, and needs no search of it.
-const SHORTEST_READING: Duration = Duration::from_millis(300);
 /// How long the repeats of a caller that is being shed may wait to be told so.
 const CROWDED_TIME: Duration = Duration::from_millis(200);
 const CROWDED: &str = "too many sends are waiting";
 const UNJUDGED: &str = "it may have to be rejected, which takes long";
 
 pub struct Admission {
-    backend: Arc<Backend>,
+    backend: Arc<dyn Backend>,
     gate: Gate,
     pub senders_head: SendersHead,
     retries: Retries,
     pace: Pace,
     checker: Checker,
     appender: Appender,
-    search: Arc<LogSearch>,
 }
 
 impl Admission {
-    pub fn spawn(backend: Arc<Backend>, log: Group) -> Self {
-        let search = Arc::new(LogSearch::spawn(log.clone()));
+    pub fn spawn(backend: Arc<dyn Backend>, log: Group) -> Self {
         Self {
             gate: Gate::new(SENDS),
             senders_head: SendersHead::new(backend.clone()),
             retries: Retries::default(),
             pace: Pace::new(),
-            checker: Checker::spawn(backend.judge.clone()),
-            appender: Appender::spawn(backend.clone(), log, search.clone()),
+            checker: Checker::spawn(backend.clone()),
+            appender: Appender::spawn(backend.clone(), log),
             backend,
-            search,
         }
     }
 
@@ -93,10 +87,9 @@ impl Admission {
     pub async fn send_all(&self, raws: Vec<Bytes>) -> Vec<Result<TxHash>> {
         let arrived = Instant::now();
         self.senders_head.note_send();
-        let can_tell = || !self.backend.has_missed_recovery();
-        let answers = if can_tell()
+        let answers = if self.backend.can_judge()
             && let answers = self.send_in_groups(&raws, arrived).await
-            && can_tell()
+            && self.backend.can_judge()
         {
             answers
         } else {
@@ -131,8 +124,10 @@ impl Admission {
         let mut answers = in_turn.buffered(QUEUED_GROUPS).boxed().concat().await;
         if let shed @ [_, ..] = &raws[answers.len()..] {
             self.backend.note_shed(visit.note_shed());
-            let why = self.backend.room().err().unwrap_or(CROWDED);
-            answers.extend(keccak_each(shed).into_iter().map(|it| Err(Error::Overloaded(it, why))));
+            let why = self.backend.room().err().unwrap_or(CROWDED.into());
+            answers.extend(
+                keccak_each(shed).into_iter().map(|it| Err(Error::Overloaded(it, why.clone()))),
+            );
         }
         answers
     }
@@ -164,51 +159,40 @@ impl Admission {
         is_crowded: bool,
         arrived: Instant,
     ) {
-        let counted = self.backend.judge.admit(cases, is_crowded).await;
-        self.appender.append(cases, counted, Some(ticket), arrived + SEND_TIME).await;
+        let deadline = arrived + SEND_TIME;
+        let counted = self.judge(Step::Admit { is_crowded }, cases, deadline).await;
+        self.appender.append(cases, counted, Some(ticket), deadline).await;
         if cases.iter().all(|case| case.verdict == Verdict::Accepted) {
             return;
         }
         if is_crowded {
             // A batch is answered whole. If one slow answer held it up, all would be sent again.
             for case in among(cases, Verdict::may_be_rejected) {
-                case.verdict = Verdict::Shed(UNJUDGED);
+                case.verdict = Verdict::Shed(UNJUDGED.into());
             }
-            timeout(CROWDED_TIME, Box::pin(self.confirm_known(cases, arrived))).await.ok();
-            return;
+            return self.confirm(cases, arrived, Instant::now() + CROWDED_TIME).await;
         }
-        let counted = Box::pin(self.backend.judge.admit_afresh(cases)).await;
-        self.appender.append(cases, counted, None, arrived + SEND_TIME).await;
-        Box::pin(self.confirm_rejections(cases, arrived)).await;
-        Box::pin(self.confirm_known(cases, arrived)).await;
+        let counted = self.judge(Step::AdmitAfresh, cases, deadline).await;
+        self.appender.append(cases, counted, None, deadline).await;
+        self.confirm(cases, arrived, deadline).await;
     }
 
-    async fn confirm_known(&self, cases: &mut [&mut Case], arrived: Instant) {
-        self.backend.judge.confirm_known(cases).await;
-        for case in among(cases, |it| matches!(it, Verdict::Known(Status::Finalized(_)))) {
+    async fn judge(
+        &self,
+        step: Step,
+        cases: &mut [&mut Case],
+        deadline: Instant,
+    ) -> Option<Counted> {
+        let cases = Some(among(cases, |it| step.concerns(it))).filter(|it| !it.is_empty())?;
+        self.backend.judge(step, cases, deadline).await
+    }
+
+    async fn confirm(&self, cases: &mut [&mut Case], arrived: Instant, deadline: Instant) {
+        self.judge(Step::Confirm, cases, deadline).await;
+        for case in among(cases, |it| *it == Verdict::Known(Fate::Finalized)) {
             if self.retries.count(Caller::current().client, case.tx.record.hash, arrived) {
                 case.verdict = Verdict::Accepted;
             }
-        }
-    }
-
-    /// Confirms each rejection if the log has no copy and will take none. A copy may be the very
-    /// thing that took its nonce, and may have passed limits that have changed since.
-    async fn confirm_rejections(&self, cases: &mut [&mut Case], arrived: Instant) {
-        let mut denied = among(cases, Verdict::is_rejection);
-        if denied.is_empty() {
-            return;
-        }
-        let Ok(end) = self.backend.settled_end().await else {
-            return self.backend.judge.find_copies(&mut denied).await;
-        };
-        let patience = CATCH_UP_TIME.saturating_sub(arrived.elapsed()).max(SHORTEST_READING);
-        let unread = self.backend.read_towards(end, patience).await..end;
-        let searches = denied.iter().map(|case| self.search.has(&case.tx, unread.clone()));
-        let found = join_all(Vec::from_iter(searches)).await;
-        self.backend.judge.find_copies(&mut denied).await;
-        for (case, found) in denied.into_iter().zip(found) {
-            case.is_confirmed = case.verdict.is_rejection() && found == Some(false);
         }
     }
 }
@@ -224,14 +208,14 @@ fn units_of(raws: &[Bytes]) -> usize {
 fn count_failures(answers: &[Result<TxHash>]) {
     let reasons =
         answers.iter().filter_map(|answer| answer.as_ref().err()).map(|error| match error {
-            Error::Rejected(rejection) => rejection.reason,
+            Error::Rejected(rejection) => &*rejection.reason,
             Error::AlreadyRefused(_) => "refused",
             Error::Repeat(_) | Error::AlreadyRefusing { .. } => "already_known",
             Error::Overloaded(..) => "overloaded",
             _ => "in_doubt",
         });
     for run in reasons.collect::<Vec<_>>().chunk_by(|a, b| a == b) {
-        metrics::counter!("kestrel_rpc_sends_failed_total", "reason" => run[0])
+        metrics::counter!("kestrel_rpc_sends_failed_total", "reason" => run[0].to_owned())
             .increment(run.len() as u64);
     }
 }

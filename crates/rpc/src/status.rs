@@ -54,7 +54,7 @@ pub struct Cause {
 }
 
 /// Which of a transaction's legs cannot settle, and who called the gateway for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeniedLeg {
     #[serde(with = "alloy_serde::quantity")]
     pub index: u32,

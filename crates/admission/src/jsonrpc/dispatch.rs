@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use jsonrpsee::types::{ErrorCode, ErrorObject, ErrorObjectOwned, error::OVERSIZED_RESPONSE_CODE};
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
@@ -30,14 +30,21 @@ type Answer = super::Answer<Encoded>;
 /// A reply this small is never withheld, so a write always gets its own answer.
 const SMALL_REPLY_BYTES: usize = 1_024;
 
+pub type Effect = Box<dyn FnOnce() + Send>;
+
 tokio::task_local! {
-    static WHEN_ANSWERED: RefCell<Vec<Box<dyn FnOnce() + Send>>>;
+    static WHEN_ANSWERED: RefCell<Vec<Effect>>;
 }
 
 /// Has `effect` run once every call of the present request has its answer. If the client hangs up
 /// before that, it is dropped.
 pub fn when_answered(effect: impl FnOnce() + Send + 'static) {
     WHEN_ANSWERED.with(|effects| effects.borrow_mut().push(Box::new(effect)));
+}
+
+/// Runs calls, and returns what they want done [once they are answered](when_answered).
+pub fn gathering_effects<F: Future>(calls: F) -> impl Future<Output = (F::Output, Vec<Effect>)> {
+    WHEN_ANSWERED.scope(RefCell::default(), calls.map(|it| (it, WHEN_ANSWERED.with(RefCell::take))))
 }
 
 #[derive(Default)]
@@ -99,13 +106,12 @@ impl Server {
         let (answers, effects) = match refusal {
             Some(refusal) => (vec![Err(refusal); calls.len()], Vec::new()),
             None => {
-                let run = async { (running.run(&calls).await, WHEN_ANSWERED.with(RefCell::take)) };
                 let waiting = match (socket, self.service.methods.patience) {
                     (Some(socket), _) if !socket.has_room_to_wait() => patience::Waiting::Never,
                     (_, Some(patience)) if patience.covers(&calls) => patience::Waiting::Always,
                     _ => patience::Waiting::IfCalledFor,
                 };
-                WHEN_ANSWERED.scope(RefCell::default(), patience::scope(waiting, run)).await
+                gathering_effects(patience::scope(waiting, running.run(&calls))).await
             }
         };
         if has_write && self.net.drops_reply(losable) {
@@ -222,6 +228,9 @@ impl Running<'_> {
         let params = call.params().into_owned();
         let answer = match (&method.kind, self.socket) {
             (Kind::Single(call), _) => call(params).await,
+            (Kind::Other(other), _) => {
+                other(call.method.as_deref().unwrap_or_default(), params).await
+            }
             (Kind::Subscribe(names, open), Some(socket)) => {
                 let opened = open(params).await;
                 opened.and_then(|push| socket.accept(*names, push)).map(|accepted| {
@@ -270,7 +279,7 @@ impl Running<'_> {
                 made.batch.iter_mut().for_each(|batch| batch.add(bytes));
                 return answer;
             }
-            wire::over_limit("too many replies are waiting to be read; ask again shortly")
+            wire::too_many_replies()
         } else if self.is_batch {
             wire::over_limit(format!("the replies of one batch may total {} MiB", limit >> 20))
         } else {

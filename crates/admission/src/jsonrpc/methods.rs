@@ -21,6 +21,7 @@ type Handler<T> = Box<dyn Fn(Params) -> BoxFuture<'static, T> + Send + Sync>;
 type GroupHandler = Box<
     dyn Fn(&[jsonrpsee::types::Params]) -> BoxFuture<'static, Vec<Answer<Encoded>>> + Send + Sync,
 >;
+type OtherHandler = Box<dyn Fn(&str, Params) -> BoxFuture<'static, Answer<Encoded>> + Send + Sync>;
 type Amends = Box<dyn Fn(&Params) -> Option<ErrorObjectOwned> + Send + Sync>;
 
 #[derive(Clone, Copy)]
@@ -43,6 +44,7 @@ where
 #[derive(Default)]
 pub struct Methods {
     by_name: HashMap<&'static str, Method>,
+    others: Option<Method>,
     pub(super) budgets: Vec<Budget>,
     budget: Option<usize>,
     pub patience: Option<Patience>,
@@ -59,6 +61,7 @@ pub(super) struct Method {
 pub(super) enum Kind {
     Single(Handler<Answer<Encoded>>),
     Grouped(GroupHandler),
+    Other(OtherHandler),
     Subscribe(SubscriptionNames, Handler<Result<Push, ErrorObjectOwned>>),
     Unsubscribe,
 }
@@ -94,6 +97,15 @@ impl Methods {
     ) {
         let encoded = |all: Vec<Answer<R>>| all.into_iter().map(|it| it.map(R::into)).collect();
         self.insert(name, Kind::Grouped(Box::new(move |calls| method(calls).map(encoded).boxed())));
+    }
+
+    /// Gives `answer` every call of a method that has not been added, with that method's name.
+    pub fn add_others<F: Future<Output = Answer<Encoded>> + Send + 'static>(
+        &mut self,
+        answer: impl Fn(&str, Params) -> F + Send + Sync + 'static,
+    ) {
+        let kind = Kind::Other(Box::new(move |name, params| answer(name, params).boxed()));
+        self.others = Some(self.method(kind));
     }
 
     pub fn add_subscription<F>(
@@ -132,7 +144,7 @@ impl Methods {
     }
 
     pub(super) fn of(&self, call: &Call) -> Option<&Method> {
-        self.by_name.get(call.method.as_deref()?)
+        self.by_name.get(call.method.as_deref()?).or(self.others.as_ref())
     }
 
     pub(super) fn reword(&self, call: &Call, answer: Answer<Encoded>) -> Answer<Encoded> {
@@ -145,11 +157,12 @@ impl Methods {
         })
     }
 
+    fn method(&self, kind: Kind) -> Method {
+        Method { kind, budget: self.budget, amends: None, omits_busy_data: false }
+    }
+
     fn insert(&mut self, name: &'static str, kind: Kind) {
-        let earlier = self.by_name.insert(
-            name,
-            Method { kind, budget: self.budget, amends: None, omits_busy_data: false },
-        );
+        let earlier = self.by_name.insert(name, self.method(kind));
         assert!(earlier.is_none(), "{name} is added twice");
     }
 }

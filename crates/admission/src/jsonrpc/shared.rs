@@ -27,6 +27,7 @@ pub enum Encoded {
 }
 
 pub struct SharedJson {
+    id: u128,
     text: String,
     deflated: OnceCell<(Bytes, Crc)>,
 }
@@ -44,7 +45,15 @@ impl Encoded {
             return Self::Own(json);
         }
         let text = Box::<str>::from(json).into();
-        Self::Shared(Arc::new(SharedJson { text, deflated: OnceCell::new() }))
+        Self::Shared(Arc::new(SharedJson { id: rand::random(), text, deflated: OnceCell::new() }))
+    }
+
+    /// What tells a shared result from every other, of any process.
+    pub fn shared_id(&self) -> Option<u128> {
+        match self {
+            Self::Own(_) => None,
+            Self::Shared(shared) => Some(shared.id),
+        }
     }
 
     pub fn get(&self) -> &str {

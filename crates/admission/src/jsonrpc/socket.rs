@@ -11,7 +11,7 @@ use http::StatusCode;
 use hyper_util::rt::TokioIo;
 use jsonrpsee::types::{ErrorObjectOwned, error::reject_too_many_subscriptions};
 use parking_lot::Mutex;
-use serde_json::{json, value::to_raw_value};
+use serde_json::value::to_raw_value;
 use soketto::base::OpCode;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter},
@@ -24,14 +24,11 @@ use super::{
     Json, Push, Server, SubscriptionNames,
     body::{Body, Unread},
     frames::{self, Incoming, Reader},
+    sink::{Outlet, Sink, Unsent},
     wire,
 };
-use crate::{Caller, Permit};
+use crate::Caller;
 
-/// What a subscription may render in one [turn](Sink::turn).
-pub const PIECE_BYTES: usize = 128 << 10;
-/// A notification waits while this much of others is still to be written.
-const NOTIFICATION_BYTES: usize = 256 << 10;
 /// Well inside the 60 s after which common balancers close a silent connection.
 const PING_INTERVAL: Duration = Duration::from_secs(20);
 /// How often a dismissed socket looks for a moment with no request in progress, and for how long.
@@ -49,11 +46,10 @@ const CLOSE_BYTES: usize = 125;
 pub(super) struct Socket {
     server: Arc<Server>,
     caller: Caller,
-    /// Each frame holds one of the permits below, and those are its bound.
+    /// Each frame holds a place among the requests or in the outlet, and those are its bound.
     outbox: mpsc::UnboundedSender<Frame>,
     requests: Arc<Semaphore>,
-    notification_bytes: Arc<Semaphore>,
-    rendering: tokio::sync::Mutex<()>,
+    outlet: Arc<Outlet>,
     subscriptions: Mutex<HashMap<String, CancellationToken>>,
 }
 
@@ -65,13 +61,6 @@ pub struct Accepted {
     names: SubscriptionNames,
     push: Push,
     ended: CancellationToken,
-}
-
-/// One subscription's way into its WebSocket.
-pub struct Sink {
-    socket: Arc<Socket>,
-    /// A notification's text, up to its last key.
-    start: String,
 }
 
 pub fn upgrade(
@@ -89,12 +78,11 @@ pub fn upgrade(
         server.identify(&mut caller, token).await;
         let ((outbox, frames), limits) = (mpsc::unbounded_channel(), server.service.limits);
         let socket = Arc::new(Socket {
+            outlet: Outlet::new(server.replies.clone()),
             server,
             caller: caller.clone(),
             outbox,
             requests: Arc::new(Semaphore::new(limits.socket_requests)),
-            notification_bytes: Arc::new(Semaphore::new(NOTIFICATION_BYTES)),
-            rendering: Default::default(),
             subscriptions: Mutex::default(),
         });
         let (reading, writing) = tokio::io::split(TokioIo::new(stream));
@@ -245,15 +233,27 @@ impl Socket {
         let method = names.notification;
         let start =
             format!(r#"{{"jsonrpc":"2.0","method":"{method}","params":{{"subscription":"{id}","#);
-        let sink = || Sink { socket: self.clone(), start: start.clone() };
-        match ended.run_until_cancelled(push(sink())).await {
+        let sink = |key| self.clone().sink(format!(r#"{start}"{key}":"#));
+        match ended.run_until_cancelled(push(sink("result"))).await {
             Some(Err(reason)) if names.can_notify_error => {
-                sink().notify("error", &json!(reason).to_string()).await;
+                sink("error").send(to_raw_value(&reason).expect("it is a string")).await;
             }
             Some(Err(reason)) => self.close(TRY_AGAIN_LATER, &reason),
             _ => {}
         }
         self.unsubscribe(&id);
+    }
+
+    /// `start` is a notification's text up to its message.
+    fn sink(self: Arc<Self>, start: String) -> Sink {
+        self.outlet.clone().sink(move |message, Unsent { counted, place }| {
+            let text = [&start, message.get(), "}}"].concat().into_bytes();
+            self.queue(Frame(
+                OpCode::Text,
+                vec![wire::counted(text, Vec::from_iter(counted))],
+                place,
+            ));
+        })
     }
 
     /// Runs `work` as `caller`, until its socket closes.
@@ -276,37 +276,5 @@ impl Socket {
 impl Accepted {
     pub fn id(&self) -> Json {
         to_raw_value(&self.id).expect("it is a string")
-    }
-}
-
-impl Sink {
-    /// Waits until the socket has room. A client that stops reading is disconnected, which ends
-    /// the subscription.
-    pub async fn send(&self, message: Json) {
-        self.notify("result", message.get()).await;
-    }
-
-    /// Leave to make large messages, until it is dropped. A socket's subscriptions take turns, and
-    /// [`PIECE_BYTES`] are budgeted first, so that messages never pile up before they are counted.
-    pub async fn turn(&self) -> (tokio::sync::MutexGuard<'_, ()>, Permit) {
-        let (turn, replies) = (self.socket.rendering.lock().await, &self.socket.server.replies);
-        let room = match replies.take_from_hoarders(PIECE_BYTES, false) {
-            Ok(room) => room,
-            Err(_) => replies.take_patiently(PIECE_BYTES).await,
-        };
-        (turn, room)
-    }
-
-    async fn notify(&self, key: &str, value: &str) {
-        let (socket, bytes) = (&self.socket, self.start.len() + value.len());
-        let counted = socket.server.replies.take_from_hoarders(bytes, true);
-        let room = socket.notification_bytes.clone();
-        let room = room.acquire_many_owned(bytes.min(NOTIFICATION_BYTES) as u32).await;
-        let text = [&self.start, "\"", key, "\":", value, "}}"].concat().into_bytes();
-        socket.queue(Frame(
-            OpCode::Text,
-            vec![wire::counted(text, Vec::from_iter(counted))],
-            room.ok(),
-        ));
     }
 }

@@ -249,6 +249,10 @@ pub fn over_limit(limit: impl fmt::Display) -> ErrorObjectOwned {
     ErrorObject::owned(LIMIT_EXCEEDED, format!("limit exceeded: {limit}"), None::<()>)
 }
 
+pub fn too_many_replies() -> ErrorObjectOwned {
+    over_limit("too many replies are waiting to be read; ask again shortly")
+}
+
 /// In geth's words, which ethers knows.
 pub fn no_such_method(name: &str) -> ErrorObjectOwned {
     let message = format!("the method {name:.64} does not exist/is not available");

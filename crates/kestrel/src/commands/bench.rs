@@ -97,6 +97,9 @@ struct Shape {
     /// Ethereum JSON-RPC nodes
     #[arg(long, value_name = "N")]
     rpcs: Option<u16>,
+    /// Nodes that serve wallets for the rpc nodes; with any, the wallets use only those
+    #[arg(long, value_name = "N")]
+    fronts: Option<u16>,
     /// With 2, each block is proved twice while provers are spare
     #[arg(long, value_name = "N")]
     provers_per_block: Option<u16>,
@@ -133,6 +136,7 @@ impl Shape {
             ("provers", self.provers),
             ("verifiers", self.verifiers),
             ("rpcs", self.rpcs),
+            ("fronts", self.fronts),
             ("provers-per-block", self.provers_per_block),
             ("reference-participants", self.reference_participants.or(Some(0))),
             ("deputies", self.deputies),

@@ -165,7 +165,8 @@ async fn run_role(node: Node) -> anyhow::Result<()> {
             Err(start_over()).context("cannot start over")
         }
         Role::Rpc => kestrel_rpc::run(node).await,
-        role @ (Role::Front | Role::Operator) => anyhow::bail!("no node has the role `{role}`"),
+        Role::Front => kestrel_rpc::run_front(node).await,
+        Role::Operator => anyhow::bail!("no node has the role `operator`"),
     }
 }
 

@@ -53,6 +53,7 @@ struct Host {
     builders: u16,
     provers: u16,
     rpcs: u16,
+    fronts: u16,
     /// For its rpc nodes. Without these, each keeps what its own config says.
     past_state: Option<bool>,
     wallet_index: Option<bool>,
@@ -89,6 +90,7 @@ impl Host {
             (Role::Ledger, self.ledgers),
             (Role::Log, self.logs),
             (Role::Builder, self.builders),
+            (Role::Front, self.fronts),
             (Role::Rpc, self.rpcs),
             (Role::Prover, self.provers),
         ]
@@ -260,7 +262,7 @@ impl Description {
             placements.push(Placement {
                 public_tls: match role {
                     Role::Ledger => !at.listen.is_loopback(),
-                    _ => role == Role::Rpc && host.rpc_tls,
+                    _ => role.serves_wallets() && host.rpc_tls,
                 },
                 public_port: public.first().copied(),
                 threads: host.threads,
@@ -332,7 +334,7 @@ fn unused_name(folder: &Folder, taken: &[String], role: Role, last: &mut usize) 
 /// Ports for calls and for ops, and a public one if the role has one.
 fn free_ports(host: &Host, role: Role, used: &mut BTreeSet<u16>) -> anyhow::Result<Vec<u16>> {
     let public = match role {
-        Role::Rpc => Some(RPC_PORT),
+        Role::Rpc | Role::Front => Some(RPC_PORT),
         Role::Ledger => Some(LEDGER_PORT),
         _ => None,
     };

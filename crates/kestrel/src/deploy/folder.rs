@@ -343,7 +343,7 @@ impl Folder {
             block_interval_ms: genesis.params.block_interval_ms,
             proof_ms: genesis.params.proof_ms,
             confirmers: genesis.confirmers.into_keys().collect(),
-            rpc: urls(Role::Rpc),
+            rpc: urls(topology.of_role(Role::Front).next().map_or(Role::Rpc, |front| front.role)),
             ledger: urls(Role::Ledger),
             operator_token: secrets.tokens.operator,
             builder_token: secrets.tokens.builder,

@@ -19,7 +19,8 @@ pub fn check(
     nodes: &[Placement],
     allowed: bool,
 ) -> anyhow::Result<Vec<String>> {
-    let is_open = nodes.iter().any(|node| node.role == Role::Rpc && !node.at.listen.is_loopback());
+    let is_open =
+        nodes.iter().any(|node| node.role.serves_wallets() && !node.at.listen.is_loopback());
     let nodes: Vec<_> = nodes.iter().map(Placement::info).collect();
     let (mut refused, known) = (of_addresses(chain, &nodes)?, of_addresses(chain, before)?);
     let mut warnings: Vec<_> = refused.extract_if(.., |it| known.contains(it)).collect();

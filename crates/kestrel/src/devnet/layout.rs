@@ -21,7 +21,7 @@ pub fn place(
     before: &[NodeInfo],
 ) -> anyhow::Result<(Vec<Placement>, Option<Ports>)> {
     let mut nodes = nodes(settings)?;
-    let count = nodes.iter().map(|node| 2 + usize::from(is_public(node.role))).sum();
+    let count = nodes.iter().map(|node| 2 + usize::from(node.role.is_public())).sum();
     let (ports, claim) = if settings.base_port == 0 {
         // A resumed devnet keeps its endpoints if it can.
         let old: Vec<u16> = before.iter().flat_map(NodeInfo::ports).collect();
@@ -35,13 +35,9 @@ pub fn place(
     let mut next = || ports.next().context("too few ports");
     for node in &mut nodes {
         (node.port, node.ops_port) = (next()?, next()?);
-        node.public_port = is_public(node.role).then(&mut next).transpose()?;
+        node.public_port = node.role.is_public().then(&mut next).transpose()?;
     }
     Ok((nodes, claim))
-}
-
-fn is_public(role: Role) -> bool {
-    matches!(role, Role::Ledger | Role::Rpc)
 }
 
 fn nodes(settings: &Settings) -> anyhow::Result<Vec<Placement>> {
@@ -53,6 +49,7 @@ fn nodes(settings: &Settings) -> anyhow::Result<Vec<Placement>> {
         (Role::Prover, settings.provers()),
         (Role::Verifier, verifiers),
         (Role::Rpc, settings.rpcs.into()),
+        (Role::Front, settings.fronts().into()),
     ];
     let total: usize = counts.iter().map(|(_, count)| count).sum();
     ensure!(
@@ -75,6 +72,9 @@ fn nodes(settings: &Settings) -> anyhow::Result<Vec<Placement>> {
                 NonZeroUsize::new(share.max(cores / usize::from(settings.builders).max(4)))
             }
             Role::Rpc => NonZeroUsize::new(share.max(cores / usize::from(settings.rpcs).max(4))),
+            Role::Front => {
+                NonZeroUsize::new((cores / usize::from(settings.fronts()).max(4)).max(2))
+            }
             _ => None,
         };
         Placement {
@@ -122,14 +122,17 @@ fn host(settings: &Settings, role: Role, index: usize) -> Site {
     }
 }
 
-/// rpc nodes from the base port, ledgers from 100 above it, and the rest from 200 above it.
+/// Fronts and then rpc nodes from the base port, ledgers from 100 above it, and the rest from 200 above it.
 fn fixed_ports(settings: &Settings, nodes: &[Placement]) -> anyhow::Result<Vec<u16>> {
     let base = u32::from(settings.base_port);
-    let first_ledger = base + u32::from(settings.rpcs).max(100);
-    let (mut rpc, mut ledger, mut other) = (base.., first_ledger.., first_ledger + 100..);
+    let first_rpc = base + u32::from(settings.fronts());
+    let first_ledger = (first_rpc + u32::from(settings.rpcs)).max(base + 100);
+    let (mut front, mut rpc) = (base.., first_rpc..);
+    let (mut ledger, mut other) = (first_ledger.., first_ledger + 100..);
     let mut ports = Vec::new();
     for node in nodes {
         let public = match node.role {
+            Role::Front => front.next(),
             Role::Rpc => rpc.next(),
             Role::Ledger => ledger.next(),
             _ => None,

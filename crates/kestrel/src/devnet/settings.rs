@@ -25,7 +25,7 @@ pub struct Flags {
     /// transaction is open it makes a block only every 2s.
     #[arg(long)]
     quick: bool,
-    /// The first rpc node's port; ledgers start 100 above it. 0 picks free ports [default: 8545]
+    /// The first port for wallets; ledgers start 100 above it. 0 picks free ports [default: 8545]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
 
@@ -47,6 +47,9 @@ pub struct Flags {
     /// Ethereum JSON-RPC nodes [default: 2]
     #[arg(long, value_name = "N", help_heading = "Nodes", value_parser = value_parser!(u16).range(1..))]
     rpcs: Option<u16>,
+    /// Nodes that serve wallets for the rpc nodes, and follow nothing [default: 0]
+    #[arg(long, value_name = "N", help_heading = "Nodes")]
+    fronts: Option<u16>,
     /// With 2, each block is proved twice while provers are spare [default: 2]
     #[arg(long, value_name = "N", help_heading = "Nodes", value_parser = value_parser!(u8).range(1..=2))]
     provers_per_block: Option<u8>,
@@ -125,6 +128,8 @@ pub struct Settings {
     pub provers: Option<u16>,
     pub verifiers: u16,
     pub rpcs: u16,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    fronts: Option<u16>,
     pub provers_per_block: u8,
     pub confirmers: u16,
     #[serde(default = "usual_reference_participants")]
@@ -242,6 +247,10 @@ impl Settings {
         self.provers.map_or(enough, usize::from)
     }
 
+    pub fn fronts(&self) -> u16 {
+        self.fronts.unwrap_or(0)
+    }
+
     fn quick() -> Self {
         let (usual, instant) = (Self::usual(1), MillisRange(Millis(0), Millis(0)));
         Self {
@@ -274,6 +283,7 @@ impl Settings {
             provers: None,
             verifiers: 2,
             rpcs: 2,
+            fronts: None,
             provers_per_block: 2,
             confirmers: 3,
             reference_participants: usual_reference_participants(),
@@ -310,6 +320,7 @@ impl Settings {
             provers: flags.provers.or(self.provers),
             verifiers: flags.verifiers.unwrap_or(self.verifiers),
             rpcs: flags.rpcs.unwrap_or(self.rpcs),
+            fronts: flags.fronts.or(self.fronts).filter(|count| *count > 0),
             provers_per_block: flags.provers_per_block.unwrap_or(self.provers_per_block),
             confirmers: flags.confirmers.unwrap_or(self.confirmers),
             reference_participants: flags

@@ -19,6 +19,7 @@ mod flooding;
 mod following;
 mod forcing;
 mod forging;
+mod fronting;
 mod halting;
 mod harness;
 mod hosts;

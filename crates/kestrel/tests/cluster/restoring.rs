@@ -49,7 +49,7 @@ pub async fn restore(net: &mut Devnet) {
     stalled_saying(net.home(), ".kestrel", "`kestrel operator reopen`").await;
 }
 
-async fn assert_generation(net: &Devnet, generation: u64) {
+pub async fn assert_generation(net: &Devnet, generation: u64) {
     let (cluster, wanted) = (&net.client.cluster, json!(U64::from(generation)));
     let head = ask(&net.client, &cluster.operator_token, "harrowgate_getHead", json!({})).await;
     assert_eq!(head.unwrap()["generation"], wanted);

@@ -28,6 +28,7 @@ const RECEIPTS_ADVICE: &str = "get its hashes from eth_getBlockByNumber, then ca
      eth_getTransactionReceipt for them in batches";
 
 pub fn register(methods: &mut Methods) {
+    methods.add("eth_blockNumber", async |api, _| Ok(U64::from(api.blocks.head_number())));
     methods.add_encoded("eth_getBlockByNumber", |api, params| block(api, params, by_number));
     methods.add_encoded("eth_getBlockByHash", |api, params| block(api, params, by_hash));
     methods

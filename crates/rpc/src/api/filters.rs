@@ -12,10 +12,7 @@ use std::{
 
 use alloy_primitives::{U128, keccak256, map::HashMap};
 use alloy_rpc_types_eth::Filter;
-use kestrel_admission::{
-    Caller, Client, Permit,
-    jsonrpc::{self, when_answered},
-};
+use kestrel_admission::{Caller, Client, Permit, jsonrpc::when_answered};
 use kestrel_net::Net;
 use kestrel_node::{Node, data_dir::DataIdentity};
 use kestrel_protocol::Role;
@@ -33,6 +30,8 @@ use crate::{
     sync::Freshness,
     watchers::{Interest, Watch},
 };
+
+pub const POLL: &str = "eth_getFilterChanges";
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A poll begins no further old block after this. viem gives up on a call after 10 s.
@@ -53,7 +52,7 @@ pub fn register(methods: &mut Methods) {
         let recovery = api.sync.data.recovery();
         Ok(api.filters.end(id).then(|| api.filters.note_replaceable(id, recovery)).is_some())
     });
-    methods.add_unchecked("eth_getFilterChanges", poll);
+    methods.add_unchecked(POLL, poll);
     methods.add("eth_getFilterLogs", |api, params| async move {
         let polled = api.filters.get(&params)?;
         api.work(move |blocks: &Blocks| match &polled.terms.logs {
@@ -64,11 +63,14 @@ pub fn register(methods: &mut Methods) {
     });
 }
 
-pub fn attach(api: Arc<Api>, table: &mut jsonrpc::Methods) {
-    table.if_withheld("eth_getFilterChanges", move |params| {
-        // The client never sees these changes, so no later poll may seem to follow on from them.
-        filter_id(params).map(|id| api.filters.end(id)).ok();
-    });
+/// For a call that names a filter, what tells whether that lives at a node.
+pub fn lives_at(
+    method: &str,
+    params: &jsonrpsee::types::Params,
+) -> Option<impl Fn(&str) -> bool + use<>> {
+    [POLL, "eth_getFilterLogs", "eth_uninstallFilter"].contains(&method).then_some(())?;
+    let id = filter_id(params).ok()?;
+    Some(move |node: &str| id::is_of(node, id))
 }
 
 pub struct Filters {
@@ -269,7 +271,7 @@ impl Filters {
     }
 
     /// Returns whether it was installed.
-    fn end(&self, id: U128) -> bool {
+    pub(super) fn end(&self, id: U128) -> bool {
         let removed = self.installed.lock().remove(&id);
         let removed = removed.inspect(|it| self.note_end(id, &it.filter.cursor.lock()));
         removed.map(Installed::discard).is_some()
@@ -293,7 +295,7 @@ impl Installed {
     }
 }
 
-fn filter_id(params: &Params) -> Result<U128> {
+pub(super) fn filter_id(params: &jsonrpsee::types::Params) -> Result<U128> {
     Args::new(params).required("filterId")
 }
 
@@ -320,13 +322,31 @@ async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
         api.filters.end(filter.terms.id);
         return Err(api.filters.missing(filter.terms.id));
     };
-    let has_given = from.has_given || changes.get() != "[]";
-    let recovery = outlasted.unwrap_or(from.recovery);
-    when_answered(move || {
-        filter.cursor.lock().move_to(Place { next, has_given, recovery });
-        drop(turn);
-    });
+    let has_changes = changes.get() != "[]";
+    has_changes.then(|| filter.cursor.lock().put_in_doubt());
+    let (has_given, recovery) = (from.has_given || has_changes, outlasted.unwrap_or(from.recovery));
+    let poll = Poll { filter, place: from, _turn: turn };
+    when_answered(move || poll.end_at(Place { next, has_given, recovery }));
     Ok(changes)
+}
+
+/// A poll whose answer is on its way. Dropping it leaves its filter at `place`.
+struct Poll {
+    filter: Arc<Polled>,
+    place: Place,
+    _turn: tokio::sync::OwnedMutexGuard<()>,
+}
+
+impl Poll {
+    fn end_at(mut self, place: Place) {
+        self.place = place;
+    }
+}
+
+impl Drop for Poll {
+    fn drop(&mut self) {
+        self.filter.cursor.lock().move_to(self.place);
+    }
 }
 
 impl Polled {

@@ -20,8 +20,10 @@ use crate::{
     sync::SyncState,
 };
 
+pub const STATUS: &str = "kestrel_getTransactionStatus";
+
 pub fn register(methods: &mut Methods) {
-    methods.add_grouped("kestrel_getTransactionStatus", "transactionHash", transaction_statuses);
+    methods.add_grouped(STATUS, "transactionHash", transaction_statuses);
     methods.add("kestrel_getBlockStatus", block_status);
     methods.add_plain("kestrel_getPipeline", pipeline);
     methods.add_plain("kestrel_getGeneration", |api| U64::from(api.sync.generation));

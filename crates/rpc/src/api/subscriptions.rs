@@ -14,7 +14,7 @@ use std::{future::pending, ops::RangeInclusive, pin::pin, sync::Arc};
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
 use futures::{FutureExt, future::select};
-use kestrel_admission::jsonrpc::{self, Push, Sink, SubscriptionNames};
+use kestrel_admission::jsonrpc::{self, Answer, Push, Sink, SubscriptionNames};
 use kestrel_history::Summary;
 use serde::Deserialize;
 
@@ -39,15 +39,7 @@ const KESTREL: SubscriptionNames = SubscriptionNames {
     unsubscribe: "kestrel_unsubscribe",
     can_notify_error: true,
 };
-
-pub fn attach(api: &Arc<Api>, table: &mut jsonrpc::Methods) {
-    for (names, open) in [(ETH, open_eth as Open), (KESTREL, open_kestrel)] {
-        let api = api.clone();
-        table.add_subscription(names, move |params| {
-            std::future::ready(start(api.clone(), &params, open).map_err(Into::into))
-        });
-    }
-}
+pub const SUBSCRIPTIONS: [SubscriptionNames; 2] = [ETH, KESTREL];
 
 enum Subscription {
     Heads { from: u64 },
@@ -56,8 +48,6 @@ enum Subscription {
     Arrivals(Watch),
     Statuses(Watch),
 }
-
-type Open = fn(&Api, &mut Args) -> Result<Subscription>;
 
 fn open_eth(Api { blocks, watchers, .. }: &Api, args: &mut Args) -> Result<Subscription> {
     let from = blocks.head_number() + 1;
@@ -116,10 +106,11 @@ fn check_replay(field: &'static str, blocks: u64, most: u64) -> Result<()> {
     Ok(())
 }
 
-fn start(api: Arc<Api>, params: &Params, open: Open) -> Result<Push> {
+pub(super) fn start(api: Arc<Api>, method: &str, params: &Params) -> Answer<Push> {
     if api.sync.is_stranded() {
-        return Err(left_behind());
+        return Err(left_behind().into());
     }
+    let open = if method == ETH.subscribe { open_eth } else { open_kestrel };
     let subscription = open(&api, &mut Args::new(params))?;
     let room = api.room_to_watch(match &subscription {
         Subscription::Logs { filter, .. } => logs::terms(filter).sum(),

@@ -58,9 +58,12 @@ pub fn report(blocks: &Blocks, sync: &SyncState) -> Value {
         return false.into();
     }
     let head = blocks.head_number();
-    json!({
-        "startingBlock": U64::from(blocks.started_from),
-        "currentBlock": U64::from(head),
-        "highestBlock": U64::from(highest_committed(sync).map_or(head, |highest| highest.max(head))),
-    })
+    let highest = highest_committed(sync).map_or(head, |highest| highest.max(head));
+    progress([blocks.started_from, head, highest])
+}
+
+/// The same for a node that is not in service, from its starting, current and highest block.
+pub fn progress(numbers: [u64; 3]) -> Value {
+    let [starting, current, highest] = numbers.map(U64::from);
+    json!({ "startingBlock": starting, "currentBlock": current, "highestBlock": highest })
 }

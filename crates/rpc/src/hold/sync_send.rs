@@ -72,7 +72,7 @@ async fn answer_all(
 
 async fn final_receipt(holds: &Holds, hash: TxHash) -> Option<Encoded> {
     if has_room_to_wait()
-        && let Some(unfinished) = holds.find(hash).await
+        && let Some(unfinished) = holds.backend.find_unfinished(hash).await
     {
         holds.hold(hash, unfinished).await;
     }

@@ -28,13 +28,12 @@ use tokio::time::timeout;
 
 use super::{
     QUEUED_GROUPS,
-    backoff::LetIn,
     call_size::CallSize,
-    case::{Case, Verdict, among},
+    case::{Case, Fate, Verdict, among},
     in_groups,
     search::LogSearch,
 };
-use crate::{backend::Backend, limits::CATCH_UP_TIME, status::Status};
+use crate::backend::{Backend, Counted};
 
 /// Up to 1,024 groups leave for the log together.
 const SHAPE: Shape = Shape { queue: QUEUED_GROUPS, batch: 1_024, slots: 4 };
@@ -46,14 +45,14 @@ const LOG_IS_FULL: &str = "the log's backlog is at its limit";
 
 pub struct Appender {
     groups: Batcher<Vec<Request>, Vec<Reply>>,
-    search: Arc<LogSearch>,
+    search: LogSearch,
 }
 
 struct Request {
     tx: SignedTx,
     unread_from: Position,
     deadline: Instant,
-    counted: Option<Arc<Vec<LetIn>>>,
+    _counted: Option<Counted>,
     /// It is dropped before the send is answered.
     unanswered: Weak<()>,
 }
@@ -74,7 +73,7 @@ struct Attempt {
 /// The calls to the log's leader.
 struct Link {
     log: Group,
-    backend: Arc<Backend>,
+    backend: Arc<dyn Backend>,
     next_id: AtomicU32,
     heard: Mutex<FenceMark>,
     round_trip_ms: AtomicU32,
@@ -82,7 +81,8 @@ struct Link {
 }
 
 impl Appender {
-    pub fn spawn(backend: Arc<Backend>, log: Group, search: Arc<LogSearch>) -> Self {
+    pub fn spawn(backend: Arc<dyn Backend>, log: Group) -> Self {
+        let search = LogSearch::spawn(log.clone());
         let (next_id, (heard, round_trip_ms, call_size)) =
             (rand::random::<u32>().into(), Default::default());
         let link = Link { log, backend, next_id, heard, round_trip_ms, call_size };
@@ -94,11 +94,11 @@ impl Appender {
         Self { groups, search }
     }
 
-    /// Appends the cases that pass. `counted` stays with them until they show among the open ones.
+    /// Appends the cases that pass. `counted` stays with them until the log has answered.
     pub async fn append(
         &self,
         cases: &mut [&mut Case],
-        counted: Vec<LetIn>,
+        counted: Option<Counted>,
         ticket: Option<Ticket>,
         deadline: Instant,
     ) {
@@ -106,12 +106,12 @@ impl Appender {
         if passing.is_empty() {
             return;
         }
-        let (unanswered, counted) = (Arc::new(()), Arc::new(counted));
+        let unanswered = Arc::new(());
         let request = |case: &&mut Case| Request {
             tx: case.tx.to_signed(),
             unread_from: case.unread_from,
             deadline,
-            counted: (!counted.is_empty()).then(|| counted.clone()),
+            _counted: counted.clone(),
             unanswered: Arc::downgrade(&unanswered),
         };
         let requests = passing.iter().map(request).collect();
@@ -135,7 +135,7 @@ impl Appender {
     async fn look_back(&self, case: &mut Case, searched_from: Position) {
         case.verdict = match self.search.has(&case.tx, case.unread_from..searched_from).await {
             Some(false) => Verdict::Accepted,
-            Some(true) => Verdict::Known(Status::Accepted),
+            Some(true) => Verdict::Known(Fate::Open),
             None => Verdict::InDoubt,
         };
     }
@@ -166,33 +166,21 @@ impl Link {
             Some(Appended::At(first, repeats)) => {
                 let end = Position(first.0 + sent.len() as u64);
                 self.backend.note_appended(end);
-                self.count_until_read(requests, end);
                 sent.iter()
                     .for_each(|at| replies[*at] = (Verdict::Accepted, repeats.searched_from));
                 for index in repeats.found {
                     replies[sent[usize::from(index)]].0 = match may_find_itself {
                         true => Verdict::InDoubt,
-                        false => Verdict::Known(Status::Accepted),
+                        false => Verdict::Known(Fate::Open),
                     };
                 }
             }
             Some(Appended::Busy) => {
-                sent.iter().for_each(|at| replies[*at].0 = Verdict::Shed(LOG_IS_FULL));
+                sent.iter().for_each(|at| replies[*at].0 = Verdict::Shed(LOG_IS_FULL.into()));
             }
             None => {}
         }
         replies
-    }
-
-    fn count_until_read(&self, requests: &[Request], end: Position) {
-        let counted = Vec::from_iter(requests.iter().filter_map(|request| request.counted.clone()));
-        if !counted.is_empty() {
-            let backend = self.backend.clone();
-            tokio::spawn(async move {
-                backend.read_towards(end, CATCH_UP_TIME).await;
-                drop(counted);
-            });
-        }
     }
 
     /// Tries again while a barrier voids the call.

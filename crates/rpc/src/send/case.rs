@@ -1,15 +1,21 @@
 //! One send on its way, and the answer that it has earned so far.
 
-use alloy_primitives::{B512, Bytes, U256};
+use std::borrow::Cow;
+
+use alloy_primitives::{B512, Bytes, U64, U256};
 use kestrel_chain::{Admitted, Tx, ValidationError, admit_all, identify_all};
-use kestrel_protocol::{NodeTag, Params, Position, TxHash, log::SignedTx};
+use kestrel_protocol::{
+    NodeTag, Params, Position, Reason, TxHash, encoding::packed, log::SignedTx,
+};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     error::{Error, Rejection, Result},
-    status::Status,
+    status::{Cause, DeniedLeg, Status},
 };
 
 /// A transaction whose sender has been recovered.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Candidate {
     /// As execution will see it, but for its place in the log.
     pub record: Tx,
@@ -20,7 +26,9 @@ pub struct Candidate {
     pub sealed_nonce: u64,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Case {
+    #[serde(with = "packed")]
     pub tx: Candidate,
     pub verdict: Verdict,
     /// The judge has looked for a copy before this position.
@@ -30,7 +38,7 @@ pub struct Case {
     pub is_confirmed: bool,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     /// It may have ended in a block that is not in memory.
     Old,
@@ -43,14 +51,47 @@ pub enum Verdict {
     /// This send put the first copy in the log, or ends a long run of retries.
     Accepted,
     /// The log has a copy from another send.
-    Known(Status),
+    Known(Fate),
     Rejected(Rejection),
     /// It is not appended, for this reason. That says nothing about other copies.
-    Shed(&'static str),
+    Shed(Cow<'static, str>),
     InDoubt,
 }
 
+/// What has become of another copy, as far as a resend's answer depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    Open,
+    Refusing(#[serde(with = "WholeCause")] Cause),
+    Finalized,
+    Refused(#[serde(with = "WholeCause")] Cause),
+}
+
+/// A client's form leaves a field out, which only JSON allows.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Cause")]
+struct WholeCause {
+    reason: Reason,
+    next_nonce: U64,
+    leg: Option<DeniedLeg>,
+}
+
+impl From<Status> for Verdict {
+    fn from(of_copy: Status) -> Self {
+        Self::Known(match of_copy {
+            Status::Refusing(cause) => Fate::Refusing(cause),
+            Status::Finalized(_) => Fate::Finalized,
+            Status::Refused(_, cause) => Fate::Refused(cause),
+            _ => Fate::Open,
+        })
+    }
+}
+
 impl Verdict {
+    pub fn has_open_copy(&self) -> bool {
+        matches!(self, Self::Known(Fate::Open | Fate::Refusing(_)))
+    }
+
     pub fn is_rejection(&self) -> bool {
         matches!(self, Self::Rejected(_))
     }
@@ -79,7 +120,7 @@ impl Case {
         let mut identified = identify_all(flawed.map(|(raw, _)| raw).collect()).into_iter();
         let open = |admitted: Result<Admitted, ValidationError>| {
             admitted.map(|tx| Self::new(tx, Verdict::InDoubt)).or_else(|flaw| {
-                let rejection = Rejection { reason: flaw.code(), message: flaw.to_string() };
+                let rejection = Rejection { reason: flaw.code().into(), message: flaw.to_string() };
                 match may_have_passed(&flaw).then(|| identified.next()?).flatten() {
                     Some(tx) => Ok(Self::new(tx, Verdict::Rejected(rejection))),
                     None => Err(rejection),
@@ -102,13 +143,9 @@ impl Case {
         let hash = self.tx.record.hash;
         Err(match (self.verdict, self.is_confirmed) {
             (Verdict::Accepted, _) => return Ok(hash),
-            (Verdict::Known(Status::Refused(_, cause)), _) => Error::AlreadyRefused(cause),
-            (Verdict::Known(Status::Refusing(cause)), true) => {
-                Error::AlreadyRefusing { hash, cause }
-            }
-            (Verdict::Known(Status::Finalized(_)), _) | (Verdict::Known(_), true) => {
-                Error::Repeat(hash)
-            }
+            (Verdict::Known(Fate::Refused(cause)), _) => Error::AlreadyRefused(cause),
+            (Verdict::Known(Fate::Refusing(cause)), true) => Error::AlreadyRefusing { hash, cause },
+            (Verdict::Known(Fate::Finalized), _) | (Verdict::Known(_), true) => Error::Repeat(hash),
             (Verdict::Rejected(rejection), true) => rejection.into(),
             (Verdict::Shed(why), _) => Error::Overloaded(hash, why),
             _ => Error::InDoubt(hash),
@@ -135,6 +172,9 @@ fn may_have_passed(flaw: &ValidationError) -> bool {
 }
 
 /// The cases that a step concerns.
-pub fn among<'a>(cases: &'a mut [&mut Case], is_wanted: fn(&Verdict) -> bool) -> Vec<&'a mut Case> {
+pub fn among<'a>(
+    cases: &'a mut [&mut Case],
+    is_wanted: impl Fn(&Verdict) -> bool,
+) -> Vec<&'a mut Case> {
     cases.iter_mut().map(|case| &mut **case).filter(|case| is_wanted(&case.verdict)).collect()
 }

@@ -69,7 +69,7 @@ impl Candidate {
                  transactions to be final, or send a plain transfer with {TRANSFER_GAS} gas at its \
                  next nonce, which is always taken and earns room for more"
                 );
-                Rejection { reason: "sender_backoff", message }
+                Rejection { reason: "sender_backoff".into(), message }
             },
         )
     }
@@ -114,7 +114,7 @@ impl Candidate {
         } else {
             return Ok(());
         };
-        Err(Rejection { reason, message })
+        Err(Rejection { reason: reason.into(), message })
     }
 }
 

@@ -15,8 +15,10 @@ use alloy_primitives::Bytes;
 use kestrel_admission::{Budget, Permit, Reserve};
 use kestrel_net::batcher::{Batcher, Shape};
 
-use super::{GROUP, QUEUED_GROUPS, case::Case, in_groups, judge::Judge};
-use crate::{error::Rejection, limits::CHECK_QUEUE_TIME, workers::quarter_of_cores};
+use super::{GROUP, QUEUED_GROUPS, case::Case, in_groups};
+use crate::{
+    backend::Backend, error::Rejection, limits::CHECK_QUEUE_TIME, workers::quarter_of_cores,
+};
 
 /// The most groups that one thread checks at once.
 const BATCH: usize = 8;
@@ -27,7 +29,7 @@ const FEW_BYTES: usize = 4_096;
 type Check = Result<Case, Rejection>;
 
 pub struct Checker {
-    judge: Arc<Judge>,
+    backend: Arc<dyn Backend>,
     /// Sends whose signatures are being checked. The rest wait here, where callers take turns.
     turns: Budget,
     groups: Batcher<Vec<Bytes>, Vec<Check>>,
@@ -37,9 +39,9 @@ pub struct Checker {
 struct InCheck<'a>(&'a AtomicUsize);
 
 impl Checker {
-    pub fn spawn(judge: Arc<Judge>) -> Self {
+    pub fn spawn(backend: Arc<dyn Backend>) -> Self {
         let shape = Shape { queue: QUEUED_GROUPS, batch: BATCH, slots: 2 * quarter_of_cores() };
-        let (checking, at_once) = (judge.clone(), shape.slots * BATCH * GROUP);
+        let (checking, at_once) = (backend.clone(), shape.slots * BATCH * GROUP);
         let turns = Budget::new(kestrel_admission::Shape {
             name: "checks",
             capacity: at_once,
@@ -49,9 +51,9 @@ impl Checker {
         });
         let groups = Batcher::spawn_blocking(shape, move |groups| {
             let (raws, regroup) = in_groups(groups);
-            regroup(check_all(&checking, raws))
+            regroup(check_all(&*checking, raws))
         });
-        Self { judge, turns, groups, groups_in_check: 0.into() }
+        Self { backend, turns, groups, groups_in_check: 0.into() }
     }
 
     pub async fn wait_for_turn(&self, units: usize, until: Instant) -> Option<Permit> {
@@ -63,15 +65,15 @@ impl Checker {
         let _in_check = InCheck(&self.groups_in_check);
         let bytes = || raws.iter().map(|raw| raw.len()).sum::<usize>();
         if is_idle && raws.len() <= FEW_SENDS && bytes() <= FEW_BYTES {
-            return Some(check_all(&self.judge, raws.to_vec()));
+            return Some(check_all(&*self.backend, raws.to_vec()));
         }
         self.groups.submit_holding(raws.to_vec(), turn).await.ok()
     }
 }
 
-fn check_all(judge: &Judge, raws: Vec<Bytes>) -> Vec<Check> {
-    let mut checks = Case::open_all(&judge.params(), raws);
-    judge.screen(&mut Vec::from_iter(checks.iter_mut().flatten()));
+fn check_all(backend: &dyn Backend, raws: Vec<Bytes>) -> Vec<Check> {
+    let mut checks = Case::open_all(&backend.params(), raws);
+    backend.screen(&mut Vec::from_iter(checks.iter_mut().flatten()));
     checks
 }
 

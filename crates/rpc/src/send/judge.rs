@@ -1,7 +1,7 @@
 //! Everything about a send that needs an executed chain.
 //!
 //! Each question takes a batch of cases, which are plain data, and refines their verdicts. A judge
-//! writes nothing to the log.
+//! appends nothing to the log.
 
 use std::{
     sync::Arc,
@@ -12,9 +12,13 @@ use alloy_primitives::Address;
 use futures::future::join_all;
 use kestrel_chain::Tx;
 use kestrel_history::Reach;
-use kestrel_net::batcher::{Batcher, Shape};
+use kestrel_net::{
+    Group,
+    batcher::{Batcher, Shape},
+};
 use kestrel_protocol::{Params, Position};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::{
     GROUP,
@@ -22,10 +26,12 @@ use super::{
     case::{Candidate, Case, Verdict, among},
     check::NONCE_PENDING,
     recent::Recent,
+    search::LogSearch,
     unfunded::Unfunded,
 };
 use crate::{
-    error::{Error, Rejection, Result},
+    error::{Error, Result},
+    limits::{CATCH_UP_TIME, SEND_TIME},
     parts::Parts,
     read::{
         barrier::LogBarrier,
@@ -45,7 +51,30 @@ const PENDING_TIMEOUT: Duration = Duration::from_millis(5);
 /// Looks at the history for sends whose nonce is spent. One worker's turn for each would cost more
 /// than the looks, and keep whole batches waiting. Those that do not fit here do take such turns.
 const SEARCHES: Shape = Shape { queue: 1_024, batch: 1_024, slots: 1 };
+/// A node that keeps up has read the settled log within this, and needs no search of it.
+const SHORTEST_READING: Duration = Duration::from_millis(300);
 const EARLY: &str = "this sender's earlier nonces must come first";
+
+/// One question for a judge. None relies on which node answered the one before.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Step {
+    /// Passes the screened cases that need no wait. `is_crowded` if their caller has lately had sends shed.
+    Admit { is_crowded: bool },
+    /// Judges the cases that the first step left, against everything that any node has accepted.
+    AdmitAfresh,
+    /// Makes sure of each rejection, and of what has become of each open copy.
+    Confirm,
+}
+
+impl Step {
+    pub fn concerns(self, verdict: &Verdict) -> bool {
+        match self {
+            Self::Admit { .. } => true,
+            Self::AdmitAfresh => matches!(verdict, Verdict::Old | Verdict::Suspect),
+            Self::Confirm => verdict.is_rejection() || verdict.has_open_copy(),
+        }
+    }
+}
 
 pub struct Judge {
     parts: Parts,
@@ -56,6 +85,7 @@ pub struct Judge {
     /// Each sender's last nonce that was in order, which this node may have yet to read from the log.
     in_order: Mutex<Recent<Address, u64>>,
     searches: Batcher<Tx, Result<Option<Status>>>,
+    log: LogSearch,
 }
 
 impl Judge {
@@ -64,13 +94,15 @@ impl Judge {
         barrier: Arc<LogBarrier>,
         pending_reads: Arc<PendingReads>,
         head_check: Arc<HeadCheck>,
+        log: Group,
     ) -> Self {
         let index = parts.txs.clone();
         let searches = Batcher::spawn_blocking(SEARCHES, move |txs: Vec<Tx>| {
             reach::with(Reach::Disk, || txs.iter().map(|tx| status_of_copy(&index, tx)).collect())
         });
         let (unfunded, in_order) = (Unfunded::new(Instant::now()), Mutex::default());
-        Self { parts, barrier, pending_reads, head_check, unfunded, in_order, searches }
+        let log = LogSearch::spawn(log);
+        Self { parts, barrier, pending_reads, head_check, unfunded, in_order, searches, log }
     }
 
     /// The parameters that a new transaction must meet.
@@ -98,7 +130,7 @@ impl Judge {
             let may_be_known = txs.open.read(record.hash, |_| ()).is_some()
                 || may_have_ended(tip, record, account.nonce);
             case.verdict = match if may_be_known { status_of_copy(txs, record) } else { Ok(None) } {
-                Ok(Some(status)) => Verdict::Known(status),
+                Ok(Some(status)) => status.into(),
                 _ if case.verdict.is_rejection() => continue,
                 Ok(None) => case.tx.at_tip(&self.parts, tip, account),
                 Err(_) => Verdict::Old,
@@ -107,9 +139,20 @@ impl Judge {
         view.head_number()
     }
 
-    /// Passes the screened cases that need no wait. What it returns counts them against their
-    /// senders' allowances. `is_crowded` if their caller has lately had sends shed.
-    pub async fn admit(&self, cases: &mut [&mut Case], is_crowded: bool) -> Vec<LetIn> {
+    /// What it returns counts the cases that pass against their senders' allowances.
+    pub async fn take(&self, step: Step, cases: &mut [&mut Case], deadline: Instant) -> Vec<LetIn> {
+        match step {
+            Step::Admit { is_crowded } => self.admit(cases, is_crowded).await,
+            Step::AdmitAfresh => Box::pin(self.admit_afresh(cases)).await,
+            Step::Confirm => {
+                Box::pin(self.confirm_rejections(cases, deadline)).await;
+                Box::pin(self.confirm_known(cases)).await;
+                Vec::new()
+            }
+        }
+    }
+
+    async fn admit(&self, cases: &mut [&mut Case], is_crowded: bool) -> Vec<LetIn> {
         self.ask_pending_block(cases).await;
         if is_crowded {
             self.hold_back_early(cases);
@@ -148,14 +191,13 @@ impl Judge {
             if follows || !case.tx.leaves_a_gap(&self.parts) {
                 in_order.insert(sender, nonce);
             } else {
-                case.verdict = Verdict::Shed(EARLY);
+                case.verdict = Verdict::Shed(EARLY.into());
             }
         }
     }
 
-    /// As [`Self::admit`] for the cases that it left, against everything that any node has accepted.
-    pub async fn admit_afresh(&self, cases: &mut [&mut Case]) -> Vec<LetIn> {
-        let is_left = |it: &Verdict| matches!(it, Verdict::Old | Verdict::Suspect);
+    async fn admit_afresh(&self, cases: &mut [&mut Case]) -> Vec<LetIn> {
+        let is_left = |it: &Verdict| Step::AdmitAfresh.concerns(it);
         // A node that cannot read the log still knows the outcomes in its history.
         self.find_copies(&mut among(cases, |it| *it == Verdict::Old)).await;
         if among(cases, is_left).is_empty() {
@@ -183,7 +225,7 @@ impl Judge {
         let read_account = || self.pending_reads.account(tx.record.sender, end);
         let mut account = read_account().await?;
         // A commit that this node lacks may have made that nonce final.
-        if let Err(Rejection { reason: NONCE_PENDING, .. }) = tx.against(&self.parts, &account) {
+        if tx.against(&self.parts, &account).is_err_and(|it| it.reason == NONCE_PENDING) {
             self.head_check.before_read().await?;
             account = read_account().await?;
         }
@@ -197,12 +239,12 @@ impl Judge {
 
     /// Looks for copies in all that this node has read. If a block that it cannot read may have ended
     /// one, the send is in doubt.
-    pub async fn find_copies(&self, cases: &mut [&mut Case]) {
+    async fn find_copies(&self, cases: &mut [&mut Case]) {
         let searches = cases.iter().map(|case| self.find_copy(&case.tx.record));
         let found = join_all(Vec::from_iter(searches)).await;
         for (case, found) in cases.iter_mut().zip(found) {
             if let Some(found) = found.transpose() {
-                case.verdict = found.map_or(Verdict::InDoubt, Verdict::Known);
+                case.verdict = found.map_or(Verdict::InDoubt, Verdict::from);
             }
         }
     }
@@ -221,10 +263,32 @@ impl Judge {
         }
     }
 
+    /// Confirms each rejection if the log has no copy and will take none. A copy may be the very
+    /// thing that took its nonce, and may have passed limits that have changed since.
+    async fn confirm_rejections(&self, cases: &mut [&mut Case], deadline: Instant) {
+        let mut denied = among(cases, Verdict::is_rejection);
+        if denied.is_empty() {
+            return;
+        }
+        let Ok(end) = self.barrier.settled_end().await else {
+            return self.find_copies(&mut denied).await;
+        };
+        let progress = &self.parts.sync.progress;
+        let time_left = deadline.saturating_duration_since(Instant::now());
+        let patience = time_left.saturating_sub(SEND_TIME - CATCH_UP_TIME).max(SHORTEST_READING);
+        progress.read_to(end, patience).await;
+        let unread = progress.read()..end;
+        let searches = denied.iter().map(|case| self.log.has(&case.tx, unread.clone()));
+        let found = join_all(Vec::from_iter(searches)).await;
+        self.find_copies(&mut denied).await;
+        for (case, found) in denied.into_iter().zip(found) {
+            case.is_confirmed = case.verdict.is_rejection() && found == Some(false);
+        }
+    }
+
     /// Confirms the status of each open copy, once no block that this node lacks can have ended it.
-    pub async fn confirm_known(&self, cases: &mut [&mut Case]) {
-        let mut open =
-            among(cases, |it| matches!(it, Verdict::Known(it) if !it.stage().is_final()));
+    async fn confirm_known(&self, cases: &mut [&mut Case]) {
+        let mut open = among(cases, Verdict::has_open_copy);
         if open.is_empty() {
             return;
         }

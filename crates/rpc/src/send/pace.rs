@@ -29,8 +29,9 @@ impl Pace {
 
     /// Returns when a request may have its answers. Each comes with its send's length.
     pub async fn wait_after<T>(&self, answers: &[Result<T>], bytes: impl Iterator<Item = usize>) {
-        let rejected = bytes.zip(answers).filter(|(_, it)| {
-            matches!(it, Err(Error::Rejected(_) | Error::Overloaded(_, UNJUDGED)))
+        let rejected = bytes.zip(answers).filter(|(_, it)| match it {
+            Err(Error::Overloaded(_, why)) => why == UNJUDGED,
+            answer => matches!(answer, Err(Error::Rejected(_))),
         });
         let units = rejected.map(|(bytes, _)| bytes.div_ceil(SEND_UNIT_BYTES).max(1));
         let count = units.sum::<usize>().saturating_sub(FREE_REJECTIONS) as u32;
@@ -50,7 +51,7 @@ mod tests {
     use crate::error::Rejection;
 
     fn answers(accepted: usize, rejected: usize) -> Vec<Result<()>> {
-        let rejection = || Err(Rejection { reason: "", message: String::new() }.into());
+        let rejection = || Err(Rejection { reason: "".into(), message: String::new() }.into());
         let accepted = std::iter::repeat_with(|| Ok(())).take(accepted);
         accepted.chain(std::iter::repeat_with(rejection).take(rejected)).collect()
     }

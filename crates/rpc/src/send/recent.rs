@@ -2,23 +2,21 @@
 
 use std::{collections::HashMap, hash::Hash};
 
-/// A table keeps at least the last this many keys that were written, and at most twice as many.
-const KEPT: usize = 32_768;
-
-pub struct Recent<K, V> {
+/// It keeps at least the last `KEPT` keys that were written, and at most twice as many.
+pub struct Recent<K, V, const KEPT: usize = 32_768> {
     newer: HashMap<K, V>,
     older: HashMap<K, V>,
 }
 
-impl<K, V> Default for Recent<K, V> {
+impl<K, V, const KEPT: usize> Default for Recent<K, V, KEPT> {
     fn default() -> Self {
         Self { newer: HashMap::new(), older: HashMap::new() }
     }
 }
 
-impl<K: Eq + Hash, V: Copy> Recent<K, V> {
+impl<K: Eq + Hash, V: Clone, const KEPT: usize> Recent<K, V, KEPT> {
     pub fn get(&self, key: &K) -> Option<V> {
-        self.newer.get(key).or_else(|| self.older.get(key)).copied()
+        self.newer.get(key).or_else(|| self.older.get(key)).cloned()
     }
 
     pub fn insert(&mut self, key: K, value: V) {
@@ -36,7 +34,8 @@ mod tests {
 
     #[test]
     fn the_last_keys_keep_their_last_values_and_old_ones_are_dropped() {
-        let mut recent = Recent::default();
+        const KEPT: usize = 32_768;
+        let mut recent = Recent::<_, _>::default();
         (0..2 * KEPT).for_each(|key| recent.insert(key, 0));
         recent.insert(KEPT, 1);
         assert_eq!([0, KEPT, KEPT + 1].map(|key| recent.get(&key)), [None, Some(1), Some(0)]);

@@ -21,13 +21,13 @@ use crate::backend::Backend;
 const TOGETHER: Duration = Duration::from_secs(1);
 
 pub struct SendersHead {
-    backend: Arc<Backend>,
+    backend: Arc<dyn Backend>,
     /// When each client last sent.
     senders: Mutex<Recent<Client, Instant>>,
 }
 
 impl SendersHead {
-    pub(super) fn new(backend: Arc<Backend>) -> Self {
+    pub(super) fn new(backend: Arc<dyn Backend>) -> Self {
         Self { backend, senders: Mutex::default() }
     }
 
@@ -43,7 +43,7 @@ impl SendersHead {
         if !has_sent() {
             sleep_until((arrived + TOGETHER).into()).await;
         }
-        let takes_sends = !self.backend.has_missed_recovery();
-        (takes_sends && has_sent()).then(|| self.backend.name_trusted_head())
+        (self.backend.can_judge() && has_sent()).then_some(())?;
+        Some(self.backend.name_trusted_head().await)
     }
 }

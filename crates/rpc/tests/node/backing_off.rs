@@ -9,7 +9,7 @@ use crate::world::{PAYEE, Rpc, World, alice, bob, request, withdrawal};
 
 const QUOTA: u32 = 100;
 
-async fn start() -> (World, Rpc) {
+pub async fn start() -> (World, Rpc) {
     let mut params = testing::params();
     params.limits.sender_open = QUOTA;
     World::with(params).await
@@ -21,7 +21,7 @@ async fn settle(world: &World, rpc: &Rpc) {
 }
 
 /// It counts as ten transactions.
-fn bulky(nonce: u64, serial: u8) -> SignedTx {
+pub fn bulky(nonce: u64, serial: u8) -> SignedTx {
     alice().sign(testing::unsigned(nonce, PAYEE.into(), 0, vec![serial; 4_700]))
 }
 

@@ -28,12 +28,12 @@ async fn at_wallet_url(rpc: &Rpc, body: Value) -> Value {
     request.send().await.unwrap().json().await.unwrap()
 }
 
-async fn held_receipt(rpc: &Rpc, tx: &SignedTx) -> Value {
+pub async fn held_receipt(rpc: &Rpc, tx: &SignedTx) -> Value {
     let reply = at_wallet_url(rpc, request(0, RECEIPT, json!([tx.hash]))).await;
     reply.get("result").unwrap_or_else(|| panic!("{reply}")).clone()
 }
 
-async fn assert_waits(call: impl Future<Output: std::fmt::Debug>) {
+pub async fn assert_waits(call: impl Future<Output: std::fmt::Debug>) {
     timeout(PROMPT, call).await.expect_err("it was not held");
 }
 

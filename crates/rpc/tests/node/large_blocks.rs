@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::world::{PAYEE, World, alice, bob, request};
 
 /// Makes about 40,000 empty logs, which are 15 MB of JSON.
-fn many_logs(wallet: Wallet, nonce: u64) -> SignedTx {
+pub fn many_logs(wallet: Wallet, nonce: u64) -> SignedTx {
     // JUMPDEST PUSH0 PUSH0 LOG0 PUSH2 1000 GAS GT PUSH0 JUMPI
     let code = hex!("5b 5f 5f a0 6103e8 5a 11 5f 57").to_vec();
     let mut tx = testing::unsigned(nonce, TxKind::Create, 0, code);

@@ -16,6 +16,7 @@ mod doubting;
 mod estimating;
 mod filling;
 mod filtering;
+mod fronts;
 mod holding;
 mod known_issues;
 mod large_blocks;

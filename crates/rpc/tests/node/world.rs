@@ -73,6 +73,8 @@ impl World {
             ("rpc-1", Role::Rpc),
             ("rpc-2", Role::Rpc),
             ("rpc-3", Role::Rpc),
+            ("front-1", Role::Front),
+            ("front-2", Role::Front),
         ];
         let cluster = TestCluster::new(folder.path(), genesis, &nodes);
         let stores = Arc::new(Mutex::new(Stores::new(block)));
@@ -110,9 +112,20 @@ impl World {
         self.run(self.open(name).await)
     }
 
+    /// A front that has heard from this many rpc nodes, and has a fault injector.
+    pub async fn front(&self, name: &str, rpc_nodes: usize) -> Rpc {
+        let node = self.cluster.open(name, Secrets::default(), Some(Default::default())).await;
+        let front = self.run(node).ready().await;
+        until(async || front.detail("rpcNodes").as_object().unwrap().len() == rpc_nodes).await;
+        front
+    }
+
     pub fn run(&self, node: Node) -> Rpc {
         let url = self.cluster.topology.node(&node.name).unwrap().url.clone().unwrap();
-        let running = tokio::spawn(kestrel_rpc::run(node.clone()));
+        let running = match node.role {
+            Role::Front => tokio::spawn(kestrel_rpc::run_front(node.clone())),
+            _ => tokio::spawn(kestrel_rpc::run(node.clone())),
+        };
         Rpc { node, url, running, http: reqwest::Client::new() }
     }
 
@@ -156,6 +169,10 @@ impl Rpc {
             ended = &mut self.running => panic!("the node stopped: {ended:?}"),
             () = until(async || health.is_ready()) => self,
         }
+    }
+
+    pub fn detail(&self, key: &str) -> Value {
+        self.node.health.status().details.remove(key).unwrap_or_default()
     }
 
     /// Makes its HTTP calls from the loopback address that ends with `number`.

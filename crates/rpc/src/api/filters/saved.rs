@@ -53,6 +53,7 @@ pub struct Cursor {
     place: Place,
     /// Its file's path, up to the place.
     stem: Option<PathBuf>,
+    is_in_doubt: bool,
 }
 
 impl Folder {
@@ -86,7 +87,7 @@ impl Folder {
         let stem = self.0.join(format!("{:#x}", terms.id));
         let written = fs::write(file(&stem, place), serde_json::to_vec(terms)?);
         written.inspect_err(|_| _ = fs::remove_file(file(&stem, place)))?;
-        Ok(Cursor { place, stem: Some(stem) })
+        Ok(Cursor { place, stem: Some(stem), is_in_doubt: false })
     }
 
     /// It deletes what it cannot read.
@@ -99,7 +100,7 @@ impl Folder {
                 recovery: parts.next()?.parse().ok()?,
             };
             let terms = serde_json::from_slice(&fs::read(path).ok()?).ok()?;
-            Some((terms, Cursor { place, stem: Some(path.with_extension("")) }))
+            Some((terms, Cursor { place, stem: Some(path.with_extension("")), is_in_doubt: false }))
         };
         fs::read_dir(&self.0).into_iter().flatten().flatten().filter_map(move |entry| {
             read(&entry.path()).or_else(|| fs::remove_file(entry.path()).ok().and(None))
@@ -119,7 +120,7 @@ fn file(stem: &Path, Place { next, has_given, recovery }: Place) -> PathBuf {
 impl Cursor {
     /// One that ends with the process.
     pub fn unsaved(place: Place) -> Self {
-        Self { place, stem: None }
+        Self { place, stem: None, is_in_doubt: false }
     }
 
     pub fn is_saved(&self) -> bool {
@@ -131,19 +132,34 @@ impl Cursor {
     }
 
     pub fn move_to(&mut self, place: Place) {
-        if let Some(stem) = self.stem.as_ref().filter(|_| place != self.place)
-            && let Err(error) = fs::rename(file(stem, self.place), file(stem, place))
+        self.rename(place, false);
+    }
+
+    /// Until it next moves, its client may or may not have been given more. A restart then ends it.
+    pub fn put_in_doubt(&mut self) {
+        self.rename(self.place, true);
+    }
+
+    fn rename(&mut self, place: Place, is_in_doubt: bool) {
+        let before = self.file();
+        (self.place, self.is_in_doubt) = (place, is_in_doubt);
+        if let Some((before, after)) = before.zip(self.file()).filter(|(a, b)| a != b)
+            && let Err(error) = fs::rename(&before, after)
         {
             tracing::warn!(%error, "a filter may not outlast a restart");
-            self.delete_file();
+            fs::remove_file(before).ok();
+            self.stem = None;
         }
-        self.place = place;
+    }
+
+    fn file(&self) -> Option<PathBuf> {
+        let stem = self.stem.as_ref()?;
+        Some(if self.is_in_doubt { stem.with_extension("unknown") } else { file(stem, self.place) })
     }
 
     pub fn delete_file(&mut self) {
-        if let Some(stem) = self.stem.take() {
-            fs::remove_file(file(&stem, self.place)).ok();
-        }
+        self.file().map(fs::remove_file);
+        self.stem = None;
     }
 }
 

@@ -21,6 +21,7 @@ const ROLES = {
   prover: "Provers",
   verifier: "Verifiers",
   rpc: "RPC",
+  front: "Fronts",
 };
 const BEHIND = "This node lacks blocks that Harrowgate has committed. Try another rpc node.";
 const ALONE = "This node reaches no other, so it cannot tell whether the chain is running.";
@@ -118,12 +119,10 @@ export function figures(pipeline, { timeline, floorMs }) {
 /** @param {Overview} overview */
 export function nodes({ health }) {
   if (!health) return empty("Asking the nodes…");
-  const rows = Object.entries(ROLES).map(([role, title]) =>
-    roleRow(
-      title,
-      health.nodes.filter((node) => node.role === role),
-    ),
-  );
+  const rows = Object.entries(ROLES).flatMap(([role, title]) => {
+    const group = health.nodes.filter((node) => node.role === role);
+    return role === "front" && group.length === 0 ? [] : [roleRow(title, group)];
+  });
   return html("table", {}, ...rows);
 }
 

@@ -1,0 +1,151 @@
+//! The backend of a node that executes the chain itself.
+
+use std::{
+    borrow::Cow,
+    future::ready,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures::{FutureExt, future::BoxFuture};
+use kestrel_admission::jsonrpc::{Answer, Params, Push};
+use kestrel_protocol::{Position, TxHash};
+use tokio::{
+    runtime::Handle,
+    time::{timeout, timeout_at},
+};
+
+use super::{Answers, Backend, Counted, Unfinished};
+use crate::{
+    api::Reads,
+    follow::progress::Progress,
+    limits::{CATCH_UP_TIME, FIND_TIME},
+    parts::Parts,
+    read::{barrier::LogBarrier, open::OpenTx},
+    send::{
+        backoff::LetIn,
+        case::Case,
+        judge::{Judge, Step},
+    },
+    sync::Freshness,
+};
+
+pub struct Local {
+    pub judge: Judge,
+    pub reads: Reads,
+    pub parts: Parts,
+    pub barrier: Arc<LogBarrier>,
+}
+
+impl Backend for Local {
+    fn read(&self, method: &str, calls: Vec<jsonrpsee::types::Params>) -> Answers {
+        self.reads.answer(method, calls)
+    }
+
+    fn note_withheld(&self, poll: &Params) {
+        self.reads.end_filter(poll);
+    }
+
+    fn subscribe(&self, method: &str, params: Params) -> BoxFuture<'static, Answer<Push>> {
+        ready(self.reads.subscribe(method, &params)).boxed()
+    }
+
+    fn name_trusted_head(&self) -> BoxFuture<'_, u64> {
+        ready(self.parts.sync.name_trusted_head()).boxed()
+    }
+
+    fn head_after(&self, number: u64) -> BoxFuture<'_, (u64, Position)> {
+        Box::pin(async move {
+            let mut views = self.parts.blocks.views.subscribe();
+            let view = views.wait_for(|view| view.head_number() > number).await;
+            let view = view.expect("`self` holds the sender");
+            (view.head_number(), view.head().block.manifest.end())
+        })
+    }
+
+    fn find_unfinished(&self, hash: TxHash) -> BoxFuture<'_, Option<Unfinished>> {
+        let Parts { blocks, txs, sync, .. } = &self.parts;
+        Box::pin(async move {
+            // A wallet asks as soon as its send is answered, which can be before this node has read it.
+            if txs.open.read(hash, |_| ()).is_none() {
+                Box::pin(timeout(FIND_TIME, self.barrier.read_log())).await.ok();
+            }
+            txs.vet_hashes(&[hash]);
+            let (head_number, now_ms) = (blocks.head_number(), sync.progress.unix_ms());
+            txs.open.read(hash, |open: &OpenTx| {
+                let age = Duration::from_millis(now_ms.saturating_sub(open.tx.timestamp_ms));
+                let position = open.tx.position;
+                open.may_be_unfinished(head_number).then_some(Unfinished {
+                    position,
+                    age,
+                    head_number,
+                })
+            })?
+        })
+    }
+
+    fn until_stranded(&self) -> BoxFuture<'_, ()> {
+        self.parts.sync.until_stranded().boxed()
+    }
+
+    fn can_judge(&self) -> bool {
+        self.parts.sync.freshness() != Freshness::MissedRecovery
+    }
+
+    fn params(&self) -> Arc<kestrel_protocol::Params> {
+        self.judge.params()
+    }
+
+    fn screen(&self, cases: &mut [&mut Case]) {
+        self.judge.screen(cases);
+    }
+
+    fn judge<'a>(
+        &'a self,
+        step: Step,
+        mut cases: Vec<&'a mut Case>,
+        deadline: Instant,
+    ) -> BoxFuture<'a, Option<Counted>> {
+        Box::pin(async move {
+            let judging = self.judge.take(step, &mut cases, deadline);
+            let sends = timeout_at(deadline.into(), judging).await.ok()?;
+            (!sends.is_empty()).then(|| {
+                let (progress, runtime) = (self.parts.sync.progress.clone(), Handle::current());
+                Arc::new(UntilRead { sends, progress, runtime }) as Counted
+            })
+        })
+    }
+
+    fn room(&self) -> Result<usize, Cow<'static, str>> {
+        Ok(self.parts.load.room(Instant::now())?)
+    }
+
+    fn note_shed(&self, distance: Duration) {
+        self.parts.load.note_shed(distance, Instant::now());
+    }
+
+    fn committed_end(&self) -> Position {
+        self.parts.sync.progress.heartbeat().end
+    }
+
+    fn note_appended(&self, end: Position) {
+        self.parts.sync.progress.heard_log(end, Instant::now());
+    }
+}
+
+/// Goes on counting sends after it is dropped, until they show among the open transactions.
+struct UntilRead {
+    sends: Vec<LetIn>,
+    progress: Arc<Progress>,
+    runtime: Handle,
+}
+
+impl Drop for UntilRead {
+    fn drop(&mut self) {
+        let (sends, progress) = (std::mem::take(&mut self.sends), self.progress.clone());
+        self.runtime.spawn(async move {
+            progress.read_to(progress.log_end(), CATCH_UP_TIME).await;
+            drop(sends);
+        });
+    }
+}

@@ -1,0 +1,314 @@
+//! The backend of a front node, which asks rpc nodes.
+
+mod nodes;
+mod reading;
+mod session;
+mod upkeep;
+
+use std::{
+    borrow::Cow,
+    collections::BTreeMap,
+    future::ready,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
+    time::{Duration, Instant},
+};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
+use kestrel_admission::{
+    Caller,
+    jsonrpc::{Answer, Params, Push},
+};
+use kestrel_net::Net;
+use kestrel_node::{Health, Node, data_dir::DataIdentity};
+use kestrel_protocol::{Position, TxHash};
+use parking_lot::{Mutex, RwLock};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout_at},
+};
+
+use self::{
+    nodes::{Nodes, RpcNode},
+    reading::SharedResults,
+    session::{Question, Session},
+};
+use super::{
+    Answers, Backend, Counted, Unfinished,
+    wire::{Fitness, Told, Topic},
+};
+use crate::{
+    api::{POLL, answer, lives_at},
+    follow::syncing,
+    read::head_check::{mark_stale, noting_staleness},
+    send::{case::Case, judge::Step},
+};
+
+/// How many nodes a question is put to, one after another, before it fails.
+const ATTEMPTS: usize = 4;
+const CHECK_AGAIN_AFTER: Duration = Duration::from_millis(20);
+/// A judge stops this long and a round trip before a deadline, so that what it has found is in time.
+const RETURN_TIME: Duration = Duration::from_millis(50);
+
+pub struct Remote(Arc<Shared>);
+
+struct Shared {
+    net: Net,
+    health: Health,
+    data: DataIdentity,
+    genesis_params: Arc<kestrel_protocol::Params>,
+    nodes: RwLock<Nodes>,
+    shared_results: SharedResults,
+    /// The newest head that any node has named, and its end in the log.
+    head: watch::Sender<(u64, Position)>,
+    /// No client has been shown a later head. An answer from an earlier one is not given even as stale.
+    shown_head: AtomicU64,
+    has_checked_head: AtomicBool,
+    newest_generation: watch::Sender<u64>,
+    is_stranded: watch::Sender<bool>,
+    hears_log_until: Mutex<Instant>,
+    /// The end of the latest append.
+    appended: Arc<AtomicU64>,
+    judged_at: Mutex<Option<Instant>>,
+    /// When a send was last shed, and the distance to the log.
+    shed: Mutex<Option<(Instant, Duration)>>,
+}
+
+impl Remote {
+    pub fn new(node: &Node) -> Self {
+        Self(Arc::new(Shared {
+            net: node.net.clone(),
+            health: node.health.clone(),
+            data: node.data.clone(),
+            genesis_params: node.genesis.params.clone().into(),
+            nodes: RwLock::default(),
+            shared_results: SharedResults::default(),
+            head: watch::Sender::default(),
+            shown_head: AtomicU64::default(),
+            has_checked_head: false.into(),
+            newest_generation: watch::Sender::default(),
+            is_stranded: watch::Sender::new(true),
+            hears_log_until: Instant::now().into(),
+            appended: Arc::default(),
+            judged_at: Mutex::default(),
+            shed: Mutex::default(),
+        }))
+    }
+
+    /// Keeps in touch with the rpc nodes. Once they show that the chain was restored, it has the node
+    /// start over, as a follower does.
+    pub async fn run(&self) -> anyhow::Result<()> {
+        let (Self(shared), mut newest) = (self, self.0.newest_generation.subscribe());
+        let restored = newest.wait_for(|newest| *newest > shared.data.generation());
+        tokio::select! {
+            never = shared.keep_sessions() => never,
+            never = shared.watch_log() => never,
+            never = shared.report() => never,
+            generation = restored.map(|it| it.map(|it| *it)) => shared.data.leave_for(generation?)?,
+        }
+        std::future::pending().await
+    }
+
+    /// Returns once it has heard of every block that it can have shown before it started.
+    pub async fn until_current(&self) {
+        loop {
+            let (head, is_stale) =
+                noting_staleness(self.read("eth_blockNumber", vec![Params::new(None)])).await;
+            if head[0].is_ok() && !is_stale {
+                return self.0.has_checked_head.store(true, SeqCst);
+            }
+            sleep(CHECK_AGAIN_AFTER).await;
+        }
+    }
+}
+
+impl Shared {
+    /// Tries `first` if there is one, and then whichever node `key` picks by then.
+    async fn with_failover<T, Attempt: Future<Output = Option<T>>>(
+        &self,
+        mut first: Option<Arc<Session>>,
+        key: u64,
+        attempt: impl Fn(Arc<Session>) -> Attempt,
+    ) -> Option<T> {
+        for _ in 0..ATTEMPTS {
+            let session = first.take().or_else(|| self.nodes.read().pick(key).cloned())?;
+            if let Some(answer) = attempt(session).await {
+                return Some(answer);
+            }
+            metrics::counter!("kestrel_front_unanswered_total").increment(1);
+        }
+        None
+    }
+
+    async fn ask(&self, key: u64, topic: Topic) -> Option<(Told, Question)> {
+        let topic = &Arc::new(topic);
+        let attempt = |session: Arc<Session>| async move {
+            let mut question = session.ask(topic.clone()).await;
+            Some((question.next().await?, question))
+        };
+        self.with_failover(None, key, attempt).await
+    }
+
+    /// The node of the filter that a call names.
+    fn owner(&self, method: &str, call: &jsonrpsee::types::Params) -> Option<Arc<Session>> {
+        let (lives_at, nodes) = (lives_at(method, call)?, self.nodes.read());
+        nodes.all().map(|node| &node.session).find(|it| lives_at(&it.name)).cloned()
+    }
+
+    /// Returns the question if that counts any of the cases. With no answer, they stay as they were.
+    async fn judge(
+        &self,
+        step: Step,
+        mut cases: Vec<&mut Case>,
+        within: Duration,
+    ) -> Option<Question> {
+        let copies = cases.iter().map(|case| Case::clone(case)).collect();
+        let topic = Topic::Judge { step, cases: copies, within };
+        let (Told::Judged { rulings }, question) = self.ask(key_of(cases[0]), topic).await? else {
+            return None;
+        };
+        cases.iter_mut().zip(rulings).for_each(|(case, ruling)| ruling.apply(case));
+        question.is_open().then_some(question)
+    }
+}
+
+/// Sends are dealt out by their senders, so that one node counts what each sender has on its way.
+fn key_of(case: &Case) -> u64 {
+    u64::from_le_bytes(*case.tx.record.sender.first_chunk().expect("an address has 20 bytes"))
+}
+
+fn text_of(params: &jsonrpsee::types::Params) -> Option<String> {
+    params.as_str().map(Into::into)
+}
+
+impl Backend for Remote {
+    fn read(&self, method: &str, calls: Vec<jsonrpsee::types::Params>) -> Answers {
+        let shared = self.0.clone();
+        // Balancers ask this of the front itself.
+        if method == "eth_syncing" && !shared.health.is_in_service() {
+            let head = shared.head.borrow().0;
+            return ready(vec![answer(Ok(syncing::progress([head; 3]))); calls.len()]).boxed();
+        }
+        let (owner, count) =
+            (calls.first().and_then(|call| shared.owner(method, call)), calls.len());
+        let topic =
+            Topic::Read { method: method.into(), calls: calls.iter().map(text_of).collect() };
+        Box::pin(async move { shared.read(topic, count, owner).await })
+    }
+
+    fn note_withheld(&self, poll: &Params) {
+        // If its session has ended, the node has ended the filter by itself.
+        if let Some(owner) = self.0.owner(POLL, poll) {
+            owner.ask_at_once(Topic::Withheld { poll: text_of(poll) }.into(), None);
+        }
+    }
+
+    fn subscribe(&self, method: &str, params: Params) -> BoxFuture<'static, Answer<Push>> {
+        let topic = Topic::Subscribe { method: method.into(), params: text_of(&params) };
+        let shared = self.0.clone();
+        Box::pin(async move { shared.subscribe(topic).await })
+    }
+
+    fn name_trusted_head(&self) -> BoxFuture<'_, u64> {
+        Box::pin(async {
+            mark_stale();
+            let number =
+                match self.0.ask(Caller::current().connection_id(), Topic::TrustedHead).await {
+                    Some((Told::TrustedHead { number }, _)) => number,
+                    _ => 0,
+                };
+            self.0.shown_head.fetch_max(number, SeqCst).max(number)
+        })
+    }
+
+    fn head_after(&self, number: u64) -> BoxFuture<'_, (u64, Position)> {
+        Box::pin(async move {
+            *self
+                .0
+                .head
+                .subscribe()
+                .wait_for(|head| head.0 > number)
+                .await
+                .expect("`self` holds the sender")
+        })
+    }
+
+    fn find_unfinished(&self, hash: TxHash) -> BoxFuture<'_, Option<Unfinished>> {
+        let topic = Topic::Unfinished { hash, number: self.0.head.borrow().0 };
+        Box::pin(async {
+            match self.0.ask(Caller::current().connection_id(), topic).await? {
+                (Told::Unfinished { found }, _) => found,
+                _ => None,
+            }
+        })
+    }
+
+    fn until_stranded(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async { drop(self.0.is_stranded.subscribe().wait_for(|it| *it).await) })
+    }
+
+    fn can_judge(&self) -> bool {
+        self.0.nodes.read().all().any(|node| node.condition.fitness < Fitness::MissedRecovery)
+    }
+
+    fn params(&self) -> Arc<kestrel_protocol::Params> {
+        // With no node, nothing is judged, so these decide only what no amendment can change.
+        let nodes = self.0.nodes.read();
+        nodes.chosen().next().map_or(&self.0.genesis_params, |node| &node.condition.params).clone()
+    }
+
+    fn screen(&self, _: &mut [&mut Case]) {}
+
+    fn judge<'a>(
+        &'a self,
+        step: Step,
+        cases: Vec<&'a mut Case>,
+        deadline: Instant,
+    ) -> BoxFuture<'a, Option<Counted>> {
+        let (nodes, now, mut by_node) =
+            (self.0.nodes.read(), Instant::now(), BTreeMap::<_, Vec<_>>::new());
+        *self.0.judged_at.lock() = Some(now);
+        for case in cases {
+            by_node.entry(nodes.place_of(key_of(case))).or_default().push(case);
+        }
+        let round_trip = nodes.chosen().map(RpcNode::round_trip).max().unwrap_or_default();
+        let within = deadline.saturating_duration_since(now + round_trip + RETURN_TIME);
+        let judging =
+            Vec::from_iter(by_node.into_values().map(|cases| self.0.judge(step, cases, within)));
+        Box::pin(async move {
+            let counted = timeout_at(deadline.into(), join_all(judging)).await.ok()?;
+            counted.iter().any(Option::is_some).then(|| Arc::new(counted) as Counted)
+        })
+    }
+
+    fn room(&self) -> Result<usize, Cow<'static, str>> {
+        // A node that falls behind by itself has less room than the chain.
+        let nodes = self.0.nodes.read();
+        let most =
+            nodes.chosen().map(|node| &node.condition.room).max_by_key(|room| room.as_ref().ok());
+        Ok(most.cloned().unwrap_or(Ok(usize::MAX))?)
+    }
+
+    fn note_shed(&self, distance: Duration) {
+        *self.0.shed.lock() = Some((Instant::now(), distance));
+    }
+
+    fn committed_end(&self) -> Position {
+        self.0
+            .nodes
+            .read()
+            .chosen()
+            .map(|node| node.condition.committed_end)
+            .max()
+            .unwrap_or_default()
+    }
+
+    fn note_appended(&self, end: Position) {
+        self.0.appended.fetch_max(end.0, SeqCst);
+    }
+}

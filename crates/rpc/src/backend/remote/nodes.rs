@@ -1,0 +1,124 @@
+//! What a front knows of each rpc node, and which of them it asks.
+//!
+//! Every node can answer any question, and makes sure by itself that the answer is current. So the
+//! choice decides only how soon an answer comes.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use super::session::Session;
+use crate::backend::wire::{Condition, Fitness};
+
+/// A node is [silent](Fitness::Silent) once it has not told its condition for this long, and for two
+/// round trips.
+pub const SILENCE: Duration = Duration::from_millis(400);
+/// A round trip is the quickest of this many, so that it shows distance and not a queue.
+const ROUND_TRIPS: usize = 10;
+/// A node is near if its round trip is within this of twice the shortest.
+const NEAR: Duration = Duration::from_millis(10);
+
+pub struct RpcNode {
+    pub session: Arc<Session>,
+    pub condition: Condition,
+    heard_at: Instant,
+    round_trips: VecDeque<Duration>,
+}
+
+/// The rpc nodes with which a session is open.
+#[derive(Default)]
+pub struct Nodes {
+    by_name: BTreeMap<String, RpcNode>,
+    /// The nearest of the fittest, in the same order at every front.
+    chosen: Vec<Arc<Session>>,
+}
+
+impl RpcNode {
+    pub fn round_trip(&self) -> Duration {
+        self.round_trips.iter().copied().min().unwrap_or_default()
+    }
+
+    fn is_silent(&self, silence: Duration) -> bool {
+        self.heard_at.elapsed() > silence + 2 * self.round_trip()
+    }
+
+    pub fn fitness(&self, silence: Duration) -> Fitness {
+        self.condition.fitness.max(if self.is_silent(silence) {
+            Fitness::Silent
+        } else {
+            Fitness::Fit
+        })
+    }
+
+    fn keeps_more_than(&self, other: &Self) -> bool {
+        let (own, other) = (&self.condition, &other.condition);
+        (own.keeps_past_state && !other.keeps_past_state)
+            || (own.keeps_wallet_index && !other.keeps_wallet_index)
+    }
+}
+
+impl Nodes {
+    pub fn note(&mut self, session: &Arc<Session>, condition: Condition, took: Duration) {
+        let known = self.by_name.remove(&session.name);
+        let mut round_trips = known.map(|it| it.round_trips).unwrap_or_default();
+        round_trips.truncate(ROUND_TRIPS - 1);
+        round_trips.push_front(took);
+        let node =
+            RpcNode { session: session.clone(), condition, heard_at: Instant::now(), round_trips };
+        self.by_name.insert(session.name.clone(), node);
+        self.choose();
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        self.by_name.remove(name);
+        self.choose();
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &RpcNode> {
+        self.by_name.values()
+    }
+
+    pub fn chosen(&self) -> impl Iterator<Item = &RpcNode> {
+        self.chosen.iter().map(|session| &self.by_name[&session.name])
+    }
+
+    /// How fit the fittest node is, if one counts as silent after `silence`.
+    pub fn fitness(&self, silence: Duration) -> Option<Fitness> {
+        self.all().map(|node| node.fitness(silence)).min()
+    }
+
+    /// Equal keys get the same node, for as long as the same nodes are chosen.
+    pub fn pick(&self, key: u64) -> Option<&Arc<Session>> {
+        self.chosen.get(self.place_of(key))
+    }
+
+    pub fn place_of(&self, key: u64) -> usize {
+        (key % self.chosen.len().max(1) as u64) as usize
+    }
+
+    /// A node that may be able to tell what the one `asked` could not.
+    pub fn better_than(&self, asked: &str) -> impl Iterator<Item = &Arc<Session>> {
+        let asked = self.by_name.get(asked);
+        let is_better = move |node: &&RpcNode| {
+            let fitness = node.fitness(SILENCE);
+            fitness < Fitness::Silent
+                && asked.is_none_or(|it| fitness < it.fitness(SILENCE) || node.keeps_more_than(it))
+        };
+        self.all().filter(is_better).map(|node| &node.session)
+    }
+
+    fn choose(&mut self) {
+        let ranked = Vec::from_iter(self.all().map(|node| (node.fitness(SILENCE), node)));
+        let best = ranked.iter().map(|(fitness, node)| (*fitness, node.round_trip())).min();
+        let (chosen, others): (Vec<_>, Vec<_>) = ranked.into_iter().partition(|(fitness, node)| {
+            best.is_some_and(|(best, nearest)| {
+                *fitness == best && node.round_trip() <= 2 * nearest + NEAR
+            })
+        });
+        let silent = others.iter().filter(|(_, node)| node.is_silent(SILENCE));
+        silent.for_each(|(_, node)| node.session.give_up_unanswered());
+        self.chosen = chosen.into_iter().map(|(_, node)| node.session.clone()).collect();
+    }
+}

@@ -1,0 +1,172 @@
+//! Reads and subscriptions that a front passes on.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
+
+use futures::FutureExt;
+use kestrel_admission::{
+    Caller,
+    jsonrpc::{self, Answer, Encoded, Json, Push, Sink, when_answered},
+};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use super::{
+    Shared,
+    session::{Question, Session},
+};
+use crate::{
+    backend::wire::{Told, Topic, json_of},
+    error::{Error, UNAVAILABLE},
+    read::head_check::{left_behind, mark_stale},
+};
+
+/// The shared results that are kept: the newest blocks, as each of a few rpc nodes gives them.
+const SHARED_RESULTS: usize = 64;
+const SHARED_BYTES: usize = 128 << 20;
+/// A subscription says what it has taken whenever it has no more, or after this many messages.
+const TAKEN_AT_ONCE: usize = 256;
+
+type Read = Vec<Answer<Encoded>>;
+
+/// Results that many clients ask for, so that each is fetched once, and compressed once. An rpc node
+/// still says for each call which of them answers it.
+#[derive(Default)]
+pub struct SharedResults(Mutex<VecDeque<(u128, Arc<OnceCell<Encoded>>)>>);
+
+impl SharedResults {
+    fn place_of(&self, id: u128) -> Arc<OnceCell<Encoded>> {
+        let mut kept = self.0.lock();
+        if let Some((_, place)) = kept.iter().find(|(other, _)| *other == id) {
+            return place.clone();
+        }
+        let mut bytes = 0;
+        kept.truncate(SHARED_RESULTS - 1);
+        kept.retain(|(_, place)| {
+            bytes += place.get().map_or(0, |result| result.get().len());
+            bytes <= SHARED_BYTES
+        });
+        kept.push_front((id, Arc::default()));
+        kept[0].1.clone()
+    }
+}
+
+impl Shared {
+    /// `owner` is the node at which the calls' filter lives.
+    pub(super) async fn read(
+        &self,
+        topic: Topic,
+        calls: usize,
+        owner: Option<Arc<Session>>,
+    ) -> Read {
+        let (topic, key) = (&Arc::new(topic), Caller::current().connection_id());
+        let read_at = |session| self.read_at(session, topic.clone());
+        let is_pinned = owner.is_some();
+        let Some((mut answers, mut asked)) = self.with_failover(owner, key, read_at).await else {
+            return vec![Err(no_rpc_node().into()); calls];
+        };
+        // That node may have just fallen behind, or may not keep what was asked for.
+        let mut tried = Vec::new();
+        while !is_pinned
+            && answers.iter().any(|it| it.as_ref().is_err_and(|error| error.code() == UNAVAILABLE))
+            && let Some(better) = self.better_than(&asked, &mut tried)
+            && let Some(again) = Box::pin(read_at(better)).await
+        {
+            (answers, asked) = again;
+        }
+        answers
+    }
+
+    fn better_than(&self, asked: &Session, tried: &mut Vec<String>) -> Option<Arc<Session>> {
+        tried.push(asked.name.clone());
+        self.nodes.read().better_than(&asked.name).find(|it| !tried.contains(&it.name)).cloned()
+    }
+
+    async fn read_at(
+        &self,
+        session: Arc<Session>,
+        topic: Arc<Topic>,
+    ) -> Option<(Read, Arc<Session>)> {
+        let shown = self.shown_head.load(SeqCst);
+        let mut question = session.ask(topic).await;
+        let (answers, stale_head): (Read, _) = match question.next().await? {
+            Told::Read { answers, stale_head } => {
+                (answers.into_iter().map(|it| Ok(json_of(it?)?.into())).collect(), stale_head)
+            }
+            Told::Long { shared_id: None, stale_head } => {
+                (vec![Ok(assemble(&mut question).await?.into())], stale_head)
+            }
+            Told::Long { shared_id: Some(id), stale_head } => {
+                let fetch = assemble(&mut question).map(|json| json.map(Encoded::shared).ok_or(()));
+                let place = self.shared_results.place_of(id);
+                (vec![Ok(place.get_or_try_init(|| fetch).await.ok()?.clone())], stale_head)
+            }
+            _ => return None,
+        };
+        if let Some(head) = stale_head {
+            mark_stale();
+            if head < shown {
+                return Some((vec![Err(left_behind().into()); answers.len()], session));
+            }
+        }
+        if question.is_open() {
+            when_answered(|| question.end_as_delivered());
+        }
+        Some((answers, session))
+    }
+
+    pub(super) async fn subscribe(&self, topic: Topic) -> Answer<Push> {
+        let topic = &Arc::new(topic);
+        let open = |session: Arc<Session>| async move {
+            let mut question = session.ask(topic.clone()).await;
+            let Told::Subscribed { failure } = question.next().await? else { return None };
+            Some(failure.map_or(Ok(question), Err))
+        };
+        let opened = self.with_failover(None, Caller::current().connection_id(), open).await;
+        let question = opened.ok_or_else(no_rpc_node)??;
+        Ok(jsonrpc::push(async |sink| Err(pass_on(question, sink).await)))
+    }
+}
+
+async fn assemble(question: &mut Question) -> Option<Json> {
+    let mut whole = Vec::new();
+    loop {
+        question.note_taken(1);
+        match question.next().await? {
+            Told::Piece { text } => whole.extend_from_slice(&text),
+            Told::Read { answers, .. } if answers.is_empty() => {
+                return json_of(String::from_utf8(whole).ok()?).ok();
+            }
+            _ => return None,
+        }
+    }
+}
+
+/// Returns why the subscription has ended.
+async fn pass_on(mut question: Question, sink: Sink) -> String {
+    let mut taken = 0;
+    loop {
+        let mut next = question.next().now_or_never();
+        if taken > 0 && (next.is_none() || taken == TAKEN_AT_ONCE) {
+            question.note_taken(std::mem::take(&mut taken));
+        }
+        if next.is_none() {
+            next = Some(question.next().await);
+        }
+        match next.flatten() {
+            Some(Told::Pushed { message }) => match json_of(message) {
+                Ok(message) => sink.send(message).await,
+                Err(error) => return error.message().into(),
+            },
+            Some(Told::Ended { reason }) => return reason,
+            _ => return "the rpc node behind this subscription has gone; subscribe again".into(),
+        }
+        taken += 1;
+    }
+}
+
+fn no_rpc_node() -> Error {
+    Error::Unavailable("cannot tell: this node is cut off from every rpc node; ask another".into())
+}

@@ -1,0 +1,184 @@
+//! A front's end of its session with one rpc node.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use futures::{
+    StreamExt,
+    channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded},
+};
+use kestrel_admission::Caller;
+use kestrel_net::{CallError, Peer, Replies};
+use kestrel_protocol::Position;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use crate::backend::wire::{Ask, Asked, FromFront, Replied, ToFront, Told, Topic, gather};
+
+const OPENING_TIME: Duration = Duration::from_secs(3);
+/// Larger questions take turns to wait in the outbox, with no more than [`QUEUED_BYTES`] between
+/// them, so that small ones never wait behind many.
+const SMALL_BYTES: usize = 32 << 10;
+const QUEUED_BYTES: usize = 1 << 20;
+
+pub struct Session {
+    pub name: String,
+    /// The front's budgets bound the questions, and each has only a few items here.
+    outbox: mpsc::UnboundedSender<(Asked, Option<OwnedSemaphorePermit>)>,
+    queued_bytes: Arc<Semaphore>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    last_id: u64,
+    open: HashMap<u64, Asker>,
+    has_ended: bool,
+}
+
+struct Asker {
+    /// The rpc node bounds what it sends ahead.
+    inbox: UnboundedSender<Told>,
+    /// Whether it waits for a first answer, which another node could give as well.
+    can_move: bool,
+}
+
+/// An open question. Dropping it tells the rpc node that no client will see more of its answer.
+pub struct Question {
+    pub session: Arc<Session>,
+    id: u64,
+    inbox: UnboundedReceiver<Told>,
+    has_reached_client: bool,
+}
+
+impl Session {
+    /// `appended` is the end of this front's latest append.
+    pub async fn open(
+        peer: Peer,
+        appended: Arc<AtomicU64>,
+    ) -> Result<(Arc<Self>, Replies<ToFront>), CallError> {
+        let ((outbox, queue), name) = (mpsc::unbounded_channel(), peer.name().to_owned());
+        let queued_bytes = Arc::new(Semaphore::new(QUEUED_BYTES));
+        let session = Arc::new(Self { name, outbox, queued_bytes, state: Mutex::default() });
+        let weak = Arc::downgrade(&session);
+        let open = move || weak.upgrade().map_or(0, |it| it.state.lock().open.len());
+        let bytes_of = |(asked, _): &(Asked, _)| match &asked.ask {
+            Ask::Open { topic, .. } => topic.bytes(),
+            _ => 0,
+        };
+        // An append from before the session may be one that a recovery of the log has undone.
+        let mut told = appended.load(SeqCst);
+        let counters = ["kestrel_front_messages_total", "kestrel_front_message_items_total"];
+        let [messages, all_items] = counters.map(|name| metrics::counter!(name));
+        let messages = gather(queue, bytes_of, open).map(move |items| {
+            messages.increment(1);
+            all_items.increment(items.len() as u64);
+            let end = appended.load(SeqCst);
+            let appended = (std::mem::replace(&mut told, end) != end).then_some(Position(end));
+            FromFront { appended, items: items.into_iter().map(|(asked, _)| asked).collect() }
+        });
+        Ok((session, peer.for_bulk().duplex(messages, OPENING_TIME).await?))
+    }
+
+    /// Asks in the name of the current caller.
+    pub async fn ask(self: &Arc<Self>, topic: Arc<Topic>) -> Question {
+        let place = match topic.bytes() {
+            ..=SMALL_BYTES => None,
+            bytes => {
+                let turn =
+                    self.queued_bytes.clone().acquire_many_owned(bytes.min(QUEUED_BYTES) as u32);
+                turn.await.ok()
+            }
+        };
+        self.ask_at_once(topic, place)
+    }
+
+    pub fn ask_at_once(
+        self: &Arc<Self>,
+        topic: Arc<Topic>,
+        place: Option<OwnedSemaphorePermit>,
+    ) -> Question {
+        let (caller, (sender, inbox)) = (Caller::current(), unbounded());
+        let can_move = !matches!(*topic, Topic::Condition { .. } | Topic::HeadAfter { .. });
+        let id = {
+            let state = &mut *self.state.lock();
+            state.last_id += 1;
+            if !state.has_ended {
+                state.open.insert(state.last_id, Asker { inbox: sender, can_move });
+            }
+            state.last_id
+        };
+        let ask = Ask::Open { client: caller.client, connection: caller.connection_id(), topic };
+        self.outbox.send((Asked { id, ask }, place)).ok();
+        Question { session: self.clone(), id, inbox, has_reached_client: false }
+    }
+
+    pub fn deliver(&self, items: Vec<Replied>) {
+        for Replied { id, told, is_last } in items {
+            let inbox = {
+                let open = &mut self.state.lock().open;
+                match is_last {
+                    true => open.remove(&id).map(|asker| asker.inbox),
+                    false => open.get_mut(&id).map(|asker| {
+                        asker.can_move = false;
+                        asker.inbox.clone()
+                    }),
+                }
+            };
+            inbox.map(|inbox| inbox.unbounded_send(told));
+        }
+    }
+
+    /// Gives up the questions that have no answer yet, so that they are put to another node.
+    pub fn give_up_unanswered(&self) {
+        let state = self.state.lock();
+        state.open.values().filter(|asker| asker.can_move).for_each(|it| it.inbox.close_channel());
+    }
+
+    pub fn end(&self) {
+        let mut state = self.state.lock();
+        state.has_ended = true;
+        state.open.clear();
+        self.queued_bytes.close();
+    }
+
+    fn send(&self, id: u64, ask: Ask) {
+        // It fails only once the session has ended.
+        self.outbox.send((Asked { id, ask }, None)).ok();
+    }
+}
+
+impl Question {
+    /// `None` if the rpc node has gone, or has been given up.
+    pub async fn next(&mut self) -> Option<Told> {
+        self.inbox.next().await.filter(|told| !matches!(told, Told::Nothing))
+    }
+
+    pub fn note_taken(&self, count: usize) {
+        self.session.send(self.id, Ask::Took { count });
+    }
+
+    /// Whether the rpc node keeps something until this is dropped.
+    pub fn is_open(&self) -> bool {
+        self.session.state.lock().open.contains_key(&self.id)
+    }
+
+    pub fn end_as_delivered(mut self) {
+        self.has_reached_client = true;
+    }
+}
+
+impl Drop for Question {
+    fn drop(&mut self) {
+        let asker = self.session.state.lock().open.remove(&self.id);
+        if asker.is_some() {
+            self.session.send(self.id, Ask::End { has_reached_client: self.has_reached_client });
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Answers one question of a front from this node's own backend.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use jsonrpsee::types::Params;
+use kestrel_admission::jsonrpc::{Answer, Encoded, RelayedConnection, gathering_effects};
+use kestrel_protocol::TxHash;
+use tokio::time::timeout;
+
+use super::{
+    Server,
+    exchange::{Ended, Exchange},
+};
+use crate::{
+    backend::{
+        Backend, Unfinished,
+        wire::{Ruling, Told, Topic, text_of},
+    },
+    error::Error,
+    limits::{FIND_TIME, SEND_TIME},
+    read::head_check::noting_staleness,
+    send::{case::Case, judge::Step},
+};
+
+/// A longer result goes in pieces.
+const SHORT_BYTES: usize = 16 << 10;
+const PIECE_BYTES: usize = 256 << 10;
+/// How long a front may keep a question open after its answer. It outlasts a batch with a held call.
+const LONGEST_KEPT: Duration = Duration::from_secs(70);
+const UNREAD: Error = Error::Busy("too many replies are waiting to be read");
+
+pub struct Question {
+    pub server: Arc<Server>,
+    pub front: Arc<str>,
+    pub connection: RelayedConnection,
+    pub exchange: Exchange,
+}
+
+/// What is left to do once an answer has reached its client or has not, or nobody can tell.
+type Aftermath = Box<dyn FnOnce(Option<bool>) + Send>;
+
+impl Question {
+    pub async fn answer(self, topic: Topic, mut ended: Ended) {
+        let is_for_a_client = !matches!(topic, Topic::Condition { .. } | Topic::HeadAfter { .. });
+        let _serving = is_for_a_client.then(|| self.server.serving.clone());
+        let (told, aftermath) = tokio::select! {
+            biased;
+            _ = &mut ended => return,
+            answer = self.work_out(topic) => answer,
+        };
+        let Some(aftermath) = aftermath else { return self.exchange.tell_last(told) };
+        self.exchange.tell(told);
+        aftermath(timeout(LONGEST_KEPT, ended).await.ok().and_then(Result::ok));
+        self.exchange.tell_last(Told::Nothing);
+    }
+
+    async fn work_out(&self, topic: Topic) -> (Told, Option<Aftermath>) {
+        let backend = &self.server.backend;
+        let told = match topic {
+            Topic::Judge { step, cases, within } => return self.judge(step, cases, within).await,
+            Topic::Read { method, calls } => return self.read(&method, calls).await,
+            Topic::Subscribe { method, params } => Box::pin(self.push(&method, params)).await,
+            Topic::Unfinished { hash, number } => {
+                Told::Unfinished { found: self.find(hash, number).await }
+            }
+            Topic::TrustedHead => Told::TrustedHead { number: backend.name_trusted_head().await },
+            Topic::HeadAfter { number } => {
+                let (number, end) = backend.head_after(number).await;
+                Told::Head { number, end }
+            }
+            Topic::Condition { is_sending, shed_at_distance } => {
+                shed_at_distance.inspect(|distance| backend.note_shed(*distance));
+                Told::Condition(self.server.condition(&self.front, is_sending).into())
+            }
+            Topic::Withheld { poll } => {
+                backend.note_withheld(&params_of(&poll).into_owned());
+                Told::Nothing
+            }
+        };
+        (told, None)
+    }
+
+    async fn find(&self, hash: TxHash, head_number: u64) -> Option<Unfinished> {
+        let backend = &self.server.backend;
+        if backend.parts.blocks.head_number() < head_number {
+            timeout(FIND_TIME, backend.head_after(head_number - 1)).await.ok()?;
+        }
+        backend.find_unfinished(hash).await
+    }
+
+    async fn judge(
+        &self,
+        step: Step,
+        mut cases: Vec<Case>,
+        within: Duration,
+    ) -> (Told, Option<Aftermath>) {
+        let (backend, mut judged) = (&self.server.backend, Vec::from_iter(&mut cases));
+        if matches!(step, Step::Admit { .. }) {
+            backend.screen(&mut judged);
+        }
+        let counted = backend.judge(step, judged, Instant::now() + within.min(SEND_TIME)).await;
+        if !backend.can_judge() {
+            return (Told::Nothing, None);
+        }
+        let rulings = cases.into_iter().map(Ruling::on).collect();
+        (Told::Judged { rulings }, counted.map(|it| Box::new(|_| drop(it)) as Aftermath))
+    }
+
+    async fn read(&self, method: &str, calls: Vec<Option<String>>) -> (Told, Option<Aftermath>) {
+        let backend = &self.server.backend;
+        let head = backend.parts.blocks.head_number();
+        let reading = backend.read(method, calls.iter().map(params_of).collect());
+        let ((mut answers, is_stale), effects) = gathering_effects(noting_staleness(reading)).await;
+        let stale_head = is_stale.then_some(head);
+        let has_changes = answers.iter().flatten().any(|result| result.get() != "[]");
+        if let [Ok(result)] = &answers[..]
+            && (result.shared_id().is_some() || result.get().len() > SHORT_BYTES)
+        {
+            if let Err(error) = Box::pin(self.tell_in_pieces(result, stale_head)).await {
+                return (Told::Read { answers: vec![Err(error.into())], stale_head }, None);
+            }
+            answers.clear();
+        }
+        let answers = answers.into_iter().map(|it| it.map(text_of).map_err(Into::into)).collect();
+        let aftermath = (!effects.is_empty()).then(|| {
+            let backend = backend.clone();
+            Box::new(move |has_reached_client| match has_reached_client {
+                Some(true) => effects.into_iter().for_each(|effect| effect()),
+                Some(false) => {}
+                None if !has_changes => {}
+                // The filter's next poll might repeat these changes, or else skip them.
+                None => calls
+                    .iter()
+                    .for_each(|poll| backend.note_withheld(&params_of(poll).into_owned())),
+            }) as Aftermath
+        });
+        (Told::Read { answers, stale_head }, aftermath)
+    }
+
+    async fn tell_in_pieces(&self, result: &Encoded, stale_head: Option<u64>) -> Answer<()> {
+        let (text, shared_id) = (result.get().as_bytes(), result.shared_id());
+        // A shared result is in memory anyway, and each front takes it only once.
+        let _counted =
+            shared_id.is_none().then(|| self.connection.count_reply(text.len())).transpose()?;
+        let telling = async {
+            self.exchange.tell_and_wait(Told::Long { shared_id, stale_head }).await;
+            for piece in text.chunks(PIECE_BYTES) {
+                self.exchange
+                    .tell_and_wait(Told::Piece { text: Bytes::copy_from_slice(piece) })
+                    .await;
+                self.connection.note_taken(piece.len());
+            }
+        };
+        tokio::select! {
+            () = telling => Ok(()),
+            () = self.connection.closed() => Err(UNREAD.into()),
+        }
+    }
+
+    async fn push(&self, method: &str, params: Option<String>) -> Told {
+        let push =
+            match self.server.backend.subscribe(method, params_of(&params).into_owned()).await {
+                Ok(push) => push,
+                Err(error) => return Told::Subscribed { failure: Some(error.into()) },
+            };
+        self.exchange.tell(Told::Subscribed { failure: None });
+        let exchange = self.exchange.clone();
+        let sink = self.connection.sink(move |message, unsent| {
+            exchange.tell_holding(Told::Pushed { message: text_of(message.into()) }, unsent);
+        });
+        let ended = tokio::select! {
+            ended = push(sink) => ended,
+            () = self.connection.closed() => Err(UNREAD.to_string()),
+        };
+        ended.err().map_or(Told::Nothing, |reason| Told::Ended { reason })
+    }
+}
+
+fn params_of(text: &Option<String>) -> Params<'_> {
+    Params::new(text.as_deref())
+}

@@ -1,0 +1,142 @@
+//! A front whose rpc nodes fail, fall behind or are out of its reach.
+
+use std::pin::pin;
+
+use futures::future::join_all;
+use kestrel_faults::{Fault, Injected};
+use serde_json::json;
+
+use super::start;
+use crate::{
+    cut_off::commit_unheard,
+    filtering::{commit_log, reach},
+    holding::{assert_waits, held_receipt},
+    world::{PAYEE, Rpc, World, alice, bob, hex, is_in_doubt, request, until},
+};
+
+fn cut(front: &Rpc, peers: &[&str]) -> Injected {
+    let peers = peers.iter().map(|name| name.to_string()).collect();
+    front.node.net.injector().unwrap().inject(Fault::Cut { peers })
+}
+
+/// The head as several new connections see it, so that each rpc node is asked.
+async fn heads(front: &Rpc) -> Vec<(serde_json::Value, bool)> {
+    let ask = async |_| {
+        let asking = reqwest::Client::new().post(&front.url);
+        let reply = asking.json(&request(0, "eth_blockNumber", json!([]))).send().await.unwrap();
+        let is_stale = reply.headers().contains_key("kestrel-stale");
+        (reply.json::<serde_json::Value>().await.unwrap()["result"].take(), is_stale)
+    };
+    join_all((0..4).map(ask)).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_call_fails_when_one_rpc_node_falls_silent_or_stops() {
+    let (world, [_first, second], front) = start().await;
+    let paid = alice().pay(0, PAYEE, 1);
+    front.send(&paid).await;
+    let mut receipt = pin!(held_receipt(&front, &paid));
+    assert_waits(&mut receipt).await;
+
+    let silence = cut(&front, &["rpc-1"]);
+    let more = [alice().pay(1, PAYEE, 1), bob().pay(0, PAYEE, 1)];
+    let (seen, _) = tokio::join!(heads(&front), join_all(more.iter().map(|tx| front.send(tx))));
+    assert_eq!(seen, vec![(hex(0), false); 4]);
+    assert_eq!(front.detail("rpcNodes")["rpc-2"], "fit");
+    drop(silence);
+    until(async || front.detail("rpcNodes")["rpc-1"] == "fit").await;
+
+    second.stop().await;
+    world.finalize(&front).await;
+    assert_eq!(receipt.await["status"], hex(1));
+    assert!(front.node.health.is_ready());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_head_is_marked_until_the_front_has_left_the_node_that_gives_it() {
+    let (world, _nodes, front) = start().await;
+    commit_unheard(&world);
+    for (head, is_stale) in heads(&front).await {
+        assert!(head == hex(1) || is_stale, "{head}");
+    }
+    until(async || front.detail("asks") == json!(["rpc-2"])).await;
+    assert_eq!(heads(&front).await, vec![(hex(1), false); 4]);
+
+    world.stores().ledger_is_down_for = None;
+    until(async || front.detail("rpcNodes")["rpc-1"] == "fit").await;
+    world.stores().ledger_is_down = true;
+    assert!(heads(&front).await.iter().all(|(_, is_stale)| *is_stale));
+    assert!(front.node.health.is_ready(), "Harrowgate's outage is no fault of the front");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn not_even_a_stale_answer_takes_back_a_block_that_the_front_has_shown() {
+    let (world, _first) = World::start().await;
+    let second = world.launch("rpc-2").await.ready().await;
+    let front = world.front("front-1", 2).await;
+    commit_unheard(&world);
+    until(async || front.detail("head") == 1).await;
+    // To rpc-1, Harrowgate now seems to be away for all.
+    second.stop().await;
+    assert_eq!(front.error("eth_getBlockByNumber", json!(["latest"])).await["code"], -32002);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_front_with_no_rpc_node_tells_nothing_and_sends_its_clients_elsewhere() {
+    let (world, _nodes, front) = start().await;
+    let mut pushes = front.subscribe("eth", json!(["newHeads"])).await;
+    let isolation = cut(&front, &["rpc-1", "rpc-2"]);
+    until(async || !front.node.health.is_ready()).await;
+    pushes.end().await;
+    until(async || front.detail("rpcNodes") == json!({})).await;
+    let payment = alice().pay(0, PAYEE, 1);
+    assert!(is_in_doubt(&front.try_send(&payment).await) && !world.stores().has(payment.hash));
+    assert_eq!(
+        front.error("eth_getTransactionReceipt", json!([payment.hash])).await["code"],
+        -32002
+    );
+    assert_eq!(front.call("eth_syncing", json!([])).await["currentBlock"], hex(0));
+    drop(isolation);
+    front.ready().await.send(&payment).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_front_that_alone_has_lost_the_log_is_not_ready() {
+    let (_world, _nodes, front) = start().await;
+    let isolation = cut(&front, &["log-1"]);
+    until(async || front.detail("waitingFor") == "the log" && !front.node.health.is_ready()).await;
+    drop(isolation);
+    front.ready().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_filter_ends_if_its_node_cannot_tell_whether_a_poll_was_answered() {
+    for is_restarted in [false, true] {
+        let (world, mut rpc) = World::start().await;
+        let front = world.front("front-1", 1).await;
+        let filter = front.call("eth_newFilter", json!([{}])).await;
+        commit_log(&world, 1);
+        reach(&front, 1).await;
+        // The send keeps the poll's answer at the front until the rpc node has gone.
+        let send = request(1, "eth_sendRawTransactionSync", json!([bob().pay(0, PAYEE, 1).raw]));
+        let batch = json!([request(0, "eth_getFilterChanges", json!([filter])), send]);
+        let mut answers = pin!(front.post(batch.to_string()));
+        assert_waits(&mut answers).await;
+        let isolation = cut(&front, &["rpc-1"]);
+        if is_restarted {
+            rpc.stop().await;
+            rpc = world.launch("rpc-1").await.ready().await;
+        }
+        until(async || front.detail("rpcNodes") == json!({})).await;
+        assert_eq!(answers.await[0]["result"][0]["blockNumber"], hex(1));
+        drop(isolation);
+        until(async || match rpc.try_call("eth_getFilterChanges", json!([filter])).await {
+            Ok(changes) => {
+                assert_eq!(changes, json!([]), "the log came twice");
+                false
+            }
+            Err(error) => error["code"] == -32001,
+        })
+        .await;
+    }
+}
