@@ -69,7 +69,7 @@ def updates(house: House, bank: str, kind: str) -> list[Any]:
 
 
 def serve_a_customer(house: House, sponsor: Wallet) -> None:
-    """A new bank funds a new wallet, which pays, is refused twice, and gets its payment back."""
+    """A new bank funds a new wallet, which pays, is refused, is paid back and is blocked."""
     house.run(f"operator add-bank {shlex.quote(ELM)} --new-token-file elm.token")
     with_two_officers(house, f"pay-in {shlex.quote(ELM)} 1000")
     customer = Wallet()
@@ -91,7 +91,21 @@ def serve_a_customer(house: House, sponsor: Wallet) -> None:
     expect(customer.outcome(house, "0", "claim", back["id"], wei("12.5"))[1], "finalized", "back")
     [told] = updates(house, AS_ELM, "return_claimed")
     expect((told["id"], told["returnOf"]), (back["id"], paid["leg"]), "the link")
+    block(house, sponsor, customer, source)
     house.run(f"{AS_ELM} revoke {source} --wait")
+
+
+def block(house: House, sponsor: Wallet, customer: Wallet, source: str) -> None:
+    """Once it is blocked, the wallet cannot pay, and no relayer can claim a deposit for it."""
+    first = house.json(f"operator block-wallet {customer.address}")["blockNumber"]
+    wait_for("the block", lambda: house.rpc("eth_getBlockByNumber", first, False))
+    balance = house.rpc("eth_getBalance", customer.address, "latest")
+    deposit = house.json(f"{AS_ELM} deposit 5 --wallet {customer.address}")
+    claim: list[Any] = ["claimFor", deposit["id"], wei("5"), customer.address]
+    expect(sponsor.outcome(house, "0", *claim)[1], "wallet_blocked", "a claim for it")
+    expect(customer.rejection(house, "1", *withdrawal(source)), "wallet_blocked", "its payment")
+    expect(house.rpc("eth_getBalance", customer.address, "latest"), balance, "its balance")
+    house.run(f"{AS_ELM} cancel-deposit {deposit['id']}")
 
 
 def close(house: House, days: list[Any], with_failover: bool) -> None:

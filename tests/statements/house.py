@@ -123,6 +123,14 @@ class Wallet:
                 raise
         return hash_
 
+    def rejection(self, house: House, coins: str, function: str, *args: Any) -> str:
+        """Why the transaction was not accepted."""
+        try:
+            self.send(house, coins, function, *args)
+        except RuntimeError as error:
+            return "".join(re.findall(r"'reason': '(\w+)'", str(error)))
+        return "accepted"
+
     def outcome(self, house: House, coins: str, function: str, *args: Any) -> tuple[str, str]:
         """The hash, and `finalized` or why the transaction was refused."""
         hash_ = self.send(house, coins, function, *args)

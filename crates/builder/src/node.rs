@@ -6,8 +6,8 @@ mod drain;
 mod fingerprints;
 mod prover;
 pub mod rival;
-mod slowed;
 mod stages;
+mod stand_in;
 
 pub use builder::run_builder;
 pub use prover::run_prover;

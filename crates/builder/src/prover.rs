@@ -1,11 +1,11 @@
 //! A prover: one job at a time, through a [`ProofSystem`].
 
 use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
 
 use kestrel_chain::MAX_DEPTH;
 use kestrel_protocol::log::ControlRecord;
 use kestrel_protocol::proving::{Proofs, Prove, Proving, Work};
+use kestrel_protocol::terms::ProverTerms;
 use kestrel_protocol::{BlockHash, BlockHeader, Params, Proof, SecretKey};
 
 /// How many finished jobs a prover keeps for builders that ask late.
@@ -25,35 +25,41 @@ pub trait ProofSystem: Send + Sync + 'static {
 /// The stand-in: it waits, then signs. It proves nothing about execution; verifiers do that.
 pub struct StandIn {
     chain_id: u64,
-    latency_ms: (u64, u64),
+    /// The key of genesis.
     key: SecretKey,
+    /// In the order of their blocks, and never empty.
+    terms: Vec<ProverTerms>,
 }
 
 impl StandIn {
     pub fn new(params: &Params, key: SecretKey) -> Self {
-        Self { chain_id: params.chain_id, latency_ms: params.proof_ms, key }
+        let terms = vec![ProverTerms { first_block: 0, proof_ms: params.proof_ms, salt: None }];
+        Self { chain_id: params.chain_id, key, terms }
+    }
+
+    /// Takes Harrowgate's answer.
+    pub fn set_terms(&mut self, terms: Vec<ProverTerms>) {
+        self.terms = terms;
+    }
+
+    fn terms_of(&self, block: &BlockHeader) -> &ProverTerms {
+        self.terms.iter().rfind(|it| it.first_block <= block.number).unwrap_or(&self.terms[0])
     }
 
     /// It depends on the job's last block alone, so racing provers wins nothing.
-    pub fn latency_ms(&self, block: BlockHash) -> u64 {
-        let (least, most) = self.latency_ms;
-        let draw = u64::from_be_bytes(*block.last_chunk().expect("a hash has 32 bytes"));
+    pub fn latency_ms(&self, block: &BlockHeader) -> u64 {
+        let (least, most) = self.terms_of(block).proof_ms;
+        let draw = u64::from_be_bytes(*block.hash().last_chunk().expect("a hash has 32 bytes"));
         least + draw % (most - least + 1)
     }
 
     pub fn sign(&self, header: &BlockHeader) -> Proof {
-        Proof::sign(self.chain_id, header.parent_hash, header.hash(), &self.key)
+        let key = self.key.derive(self.terms_of(header).salt);
+        Proof::sign(self.chain_id, header.parent_hash, header.hash(), &key)
     }
 
     pub(crate) fn sign_all(&self, job: &Prove) -> Proofs {
         job.headers().map(|header| (header.hash(), self.sign(header))).collect()
-    }
-}
-
-impl ProofSystem for StandIn {
-    async fn prove(&self, job: &Prove) -> Proofs {
-        tokio::time::sleep(Duration::from_millis(self.latency_ms(job.header.hash()))).await;
-        self.sign_all(job)
     }
 }
 

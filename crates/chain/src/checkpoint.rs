@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use alloy_primitives::B256;
 use kestrel_protocol::{BlockHash, Manifest, Params, Position, Proposal};
-use kestrel_rules::{Ancestors, BlockEnv, CrossBlockState, TombstoneChanges, v1};
+use kestrel_rules::{Ancestors, BlockEnv, CrossBlockState, TombstoneChanges, blocked, v1};
 use kestrel_state::State;
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +84,7 @@ impl Block {
             params: params.unwrap_or_else(|| Arc::new(genesis_params.clone())),
             timestamp: header.timestamp,
             ancestors: Ancestors::new(header.number, ancestors.into()),
+            blocked: blocked::Index::read(|slot| state.storage(&blocked::ADDRESS, slot)),
         };
         let (is_sound, cross_block) = match manifest {
             Manifest::V1(it) => {

@@ -75,6 +75,7 @@ pub fn genesis_block(genesis: &Genesis, wallets: &[Address]) -> Result<Block, Ge
         params: Arc::new(params.clone()),
         timestamp: params.created_ms / 1000,
         ancestors: Ancestors::default(),
+        blocked: Default::default(),
     };
     let cross_block = CrossBlockState::default();
     let (carried, refusals) = (cross_block.digest(&env), refusals_root(&[]));

@@ -46,7 +46,7 @@ pub use kestrel_rules::meter;
 pub use kestrel_rules::validate::{ValidationError, max_cost};
 pub use kestrel_rules::{
     AccountView, Ancestors, Answers, BlockEnv, Boundary, Chunked, PriceFloor, Receipt, Refusal,
-    StateView, Step, Stop, TombstoneChanges, Tx, block_timestamp, block_work, next_cut_ms,
+    StateView, Step, Stop, TombstoneChanges, Tx, block_timestamp, block_work, blocked, next_cut_ms,
 };
 pub use pending::PendingBlock;
 pub use roots::{receipts_root, transactions_root};

@@ -106,7 +106,7 @@ fn transfer(
         return Ok(None);
     }
     let creates_account = payee == AccountView::default() && !tx.value().is_zero();
-    let mut executed = Executed::payment(creates_account);
+    let mut executed = Executed::payment(to, tx.value(), creates_account);
     let fee = U256::from(price) * U256::from(TRANSFER_GAS);
     payer.nonce += 1;
     payer.balance -= tx.value() + fee;

@@ -5,8 +5,9 @@ use std::{ops::Range, time::Duration};
 use futures::{StreamExt, stream};
 use kestrel_chain::{Decoded, Mode};
 use kestrel_net::blocking;
+use kestrel_node::Node;
 use kestrel_protocol::log::{Entry, LogBatch, Record, SignedTx};
-use kestrel_protocol::{Params, Position};
+use kestrel_protocol::{Position, terms::Timing};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
@@ -28,8 +29,8 @@ const GATHER_MS: u64 = 750;
 const GATHER_SHARE: f64 = 0.15;
 
 /// The longest that a verifier holds a record back before it checks the signature.
-pub fn longest_gather(params: &Params) -> Duration {
-    let proof = Duration::from_millis(params.proof_ms.0);
+pub fn longest_gather(timing: Timing) -> Duration {
+    let proof = Duration::from_millis(timing.proof_ms.0);
     proof.mul_f64(GATHER_SHARE).min(Duration::from_millis(GATHER_MS))
 }
 
@@ -38,15 +39,17 @@ pub fn longest_gather(params: &Params) -> Duration {
 pub(super) async fn decode_log(
     feed: WitnessedLog,
     mode: Mode,
-    gather_time: Duration,
+    node: Node,
     missed: Range<Position>,
     out: mpsc::Sender<LogInput>,
 ) {
-    let batches = stream::unfold((feed, None), move |(mut feed, rest)| async move {
+    let batches = stream::unfold((feed, None), move |(mut feed, rest)| {
         // Drawn afresh, so that verifiers which share a machine do not all take its cores at once.
-        let timeout = gather_time.mul_f64(rand::random_range(0.5..1.0));
-        let (batch, rest) = gather(&mut feed, rest, mode, timeout).await;
-        Some((batch, (feed, rest)))
+        let timeout = longest_gather(node.timing()).mul_f64(rand::random_range(0.5..1.0));
+        async move {
+            let (batch, rest) = gather(&mut feed, rest, mode, timeout).await;
+            Some((batch, (feed, rest)))
+        }
     });
     let Range { start: checks_from, end: committed } = missed;
     let decode = move |LogBatch { first, records, end, .. }| async move {

@@ -9,7 +9,7 @@ use kestrel_protocol::Position;
 use kestrel_protocol::ledger::{FollowLedger, LedgerUpdate};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-use super::decode::{decode_log, longest_gather};
+use super::decode::decode_log;
 use super::provisional::{Fate, Guard};
 use super::replay::upgrade;
 use super::signed_head::Keeper;
@@ -76,11 +76,11 @@ impl Inputs {
         (mode, missed): (Mode, Range<Position>),
         watchdog: Watchdog,
     ) -> Self {
-        let (net, params, witness) = (&node.net, &node.genesis.params, &watchdog.witness);
+        let (net, params, witness) = (&node.net, &head.params, &watchdog.witness);
 
         let (decoded, log) = mpsc::channel(QUEUE);
         let feed = witness.follow_log(head.manifest.end());
-        tokio::spawn(decode_log(feed, mode, longest_gather(params), missed, decoded));
+        tokio::spawn(decode_log(feed, mode, node.clone(), missed, decoded));
 
         let (updates, ledger) = mpsc::channel(QUEUE);
         let guard = (fate == Fate::InFlight).then(|| Guard::new(&head.proposal()));

@@ -28,7 +28,10 @@ pub fn show_signed_head(node: &Node) {
     let params = &node.genesis.params;
     // The file is never synced, so it may be missing or torn.
     let kept = std::fs::read(path(node)).ok().and_then(|it| postcard::from_bytes(&it).ok());
-    let is_whole = |kept: &SignedUpdate| kept.open(params.chain_id, &params.ledger_key).is_some();
+    let is_whole = |kept: &SignedUpdate| {
+        let key = kept.claims().map(|(_, key)| key.unwrap_or(params.ledger_key.into()));
+        key.is_some_and(|key| kept.is_signed_by(params.chain_id, key))
+    };
     if let Some(kept) = kept.filter(is_whole) {
         let asker = node.clone();
         node.net.spawn(async move { ask(&asker, Role::Ledger, &ShowSignedHead(kept)).await });

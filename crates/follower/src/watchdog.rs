@@ -278,6 +278,7 @@ impl Witness {
                     return;
                 }
                 self.node.net.note_end(Role::Ledger, head.number + 1);
+                self.node.net.note_terms(&head);
                 let mut read = self.read.lock();
                 read.committed_end = read.committed_end.max(head.end);
                 found.send_modify(|targets| _ = targets.ledger.get_or_insert(head));

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use alloy_primitives::B256;
 use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_protocol::{
     Denial, Submission,
@@ -12,6 +13,7 @@ use kestrel_protocol::{
         CheckArchived, CheckLegs, GetConfirmers, GetHead, GetReview, GetSettledAt, NoteLogRecovery,
         Reopen, ShowSignedHead, Verdict,
     },
+    parameter::Parameter,
 };
 use kestrel_raft::{Error, ReadTables, Replica};
 use metrics::counter;
@@ -21,8 +23,8 @@ use crate::{
     participants::participant_of,
     reader::Reader,
     rules::{
-        Command, GenesisConfig, Ledger, extension_size, has_only_new_ids, read_context,
-        read_settled_ids, read_settlement,
+        Command, Ledger, extension_size, has_only_new_ids, read_context, read_settled_ids,
+        read_settlement,
     },
 };
 
@@ -31,14 +33,8 @@ const FEW_LEGS: usize = 32;
 /// An extension of this size is worth a wait to save replicating it twice.
 const MANY_LEGS: usize = 256;
 
-pub fn serve(
-    net: &Net,
-    replica: &Replica<Ledger>,
-    genesis_config: &Arc<GenesisConfig>,
-    reader: &Arc<Reader>,
-) {
-    let (replica, genesis_config) = (replica.clone(), genesis_config.clone());
-    let server = Server { replica, genesis_config, extending: Arc::default() };
+pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>) {
+    let server = Server { replica: replica.clone(), extending: Arc::default() };
     let this = server.clone();
     net.handle(move |caller: Caller, call: ExtendHolds| this.clone().extend(caller, call));
     let (this, asked) = (server.clone(), net.clone());
@@ -69,13 +65,11 @@ pub fn serve(
     });
     let (this, reader) = (server.clone(), reader.clone());
     net.handle(move |_: Caller, submission: Submission| {
-        let (Server { replica, genesis_config, .. }, reader) = (this.clone(), reader.clone());
+        let (Server { replica, .. }, reader) = (this.clone(), reader.clone());
         async move {
-            commit(&replica, &reader, genesis_config, submission).await.map_err(|failure| {
-                match failure {
-                    NoVerdict::Group(error) => error.into(),
-                    NoVerdict::Archive(error) => CallError::Unavailable(error.to_string()),
-                }
+            commit(&replica, &reader, submission).await.map_err(|failure| match failure {
+                NoVerdict::Group(error) => error.into(),
+                NoVerdict::Archive(error) => CallError::Unavailable(error.to_string()),
             })
         }
     });
@@ -112,7 +106,6 @@ pub fn serve(
 #[derive(Clone)]
 struct Server {
     replica: Replica<Ledger>,
-    genesis_config: Arc<GenesisConfig>,
     /// Held for each large extension until it has been applied.
     extending: Arc<Mutex<()>>,
 }
@@ -131,12 +124,18 @@ impl Server {
     }
 
     async fn check_head(self, caller: Caller, call: ShowSignedHead) -> Result<(), CallError> {
-        let params = self.genesis_config.params();
-        let Some(update) = call.0.open(params.chain_id, &params.ledger_key) else {
+        let params = self.clone().read(|it, _| it.schedule().newest().params.clone()).await?;
+        let (chain_id, own) = (params.chain_id, params.ledger_key);
+        let claimed = call.0.claims().map(|(it, key)| (it.heartbeat, key.unwrap_or(own.into())));
+        let Some((signed, key)) = claimed.filter(|it| call.0.is_signed_by(chain_id, it.1)) else {
             return Err(CallError::Invalid("Harrowgate has not signed this update".into()));
         };
-        let signed = update.heartbeat;
-        if !self.clone().read(|ledger, tables| ledger.has_silently_lost(&signed, tables)).await? {
+        // A key that has been replaced proves nothing, since it may have been stolen.
+        let handover = signed.terms.and_then(|terms| terms.handover);
+        let is_own =
+            key == B256::from(own) || handover.is_some_and(|it| it.is_from(chain_id, key, &own));
+        if !is_own || !self.replica.read(|ledger, tables| ledger.has_silently_lost(&signed, tables))
+        {
             return Ok(());
         }
         let (witness, number) = (&*caller.name, signed.number);
@@ -206,7 +205,7 @@ impl Server {
     }
 
     async fn check_legs(self, CheckLegs(legs): CheckLegs) -> Result<Option<Denial>, CallError> {
-        let most = self.genesis_config.params().limits.tx_legs;
+        let most = *Parameter::TxLegs.range().end();
         if legs.len() > most as usize {
             return Err(CallError::Invalid(format!("a transaction may make {most} legs")));
         }
@@ -226,24 +225,23 @@ pub enum NoVerdict {
 pub async fn commit(
     replica: &Replica<Ledger>,
     reader: &Reader,
-    genesis_config: Arc<GenesisConfig>,
     submission: Submission,
 ) -> Result<Verdict, NoVerdict> {
     let (header, submission) = (submission.header.clone(), Arc::new(submission));
     let examine = async || -> Result<_, NoVerdict> {
         let number = header.number;
-        let next = replica.read(|ledger, tables| {
-            (!ledger.has_committed(&header, tables)).then(|| ledger.context())
+        let (next, params) = replica.read(|ledger, tables| {
+            let next = (!ledger.has_committed(&header, tables)).then(|| ledger.context());
+            (next, ledger.params_to_examine(number, tables))
         });
         let context = match next {
             Some(context) => context,
             None => (reader.read(None, move |tables| read_context(number, tables)).await?)
                 .expect("each commit has a context"),
         };
-        let (replica, genesis_config, submission) =
-            (replica.clone(), genesis_config.clone(), submission.clone());
+        let (replica, submission) = (replica.clone(), submission.clone());
         let examine = move || {
-            let examined = context.examine(genesis_config.params(), &submission)?;
+            let examined = context.examine(&params, &submission)?;
             replica.read(|ledger, tables| {
                 let is_new = !ledger.has_committed(&submission.header, tables);
                 is_new.then(|| ledger.admit(examined, &submission.legs, tables)).transpose()

@@ -9,7 +9,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use futures::stream;
 use kestrel_net::{CallError, Caller, Encoded, HEARTBEAT_INTERVAL, Net, blocking};
 use kestrel_protocol::{
-    Params, Role, SecretKey,
+    Role, SecretKey,
     judge::{FollowSources, SourceBatch},
     ledger::{FollowLedger, Heartbeat, LedgerUpdate, SignedUpdate},
 };
@@ -17,10 +17,11 @@ use kestrel_raft::Replica;
 use parking_lot::Mutex;
 use tokio::{
     sync::{OnceCell, watch},
-    time::{Instant, MissedTickBehavior, interval, sleep_until, timeout},
+    time::{Instant, Interval, MissedTickBehavior, interval, sleep_until, timeout},
 };
 
 use crate::rules::{Ledger, MAX_ENTRIES_PER_UPDATE, SourceFeed, add_commits};
+use crate::service_keys::ServiceKeys;
 
 /// Builders are sent the sources once this many have changed, or this long after the last time. Their
 /// wrong predictions grow with the changes that they lack, and the cost with the messages.
@@ -45,22 +46,19 @@ struct Shared {
 struct Publisher {
     replica: Replica<Ledger>,
     chain_id: u64,
-    key: SecretKey,
+    keys: Arc<ServiceKeys>,
 }
 
-pub async fn serve(net: &Net, replica: &Replica<Ledger>, params: &Params, key: SecretKey) -> ! {
-    let (chain_id, for_verifiers) =
-        (params.chain_id, Duration::from_millis(params.verifier_feed_ms()));
+pub async fn serve(net: &Net, replica: &Replica<Ledger>, keys: Arc<ServiceKeys>) -> ! {
+    let (chain_id, for_verifiers) = replica.read(|it, _| (it.params().chain_id, verifier_gap(it)));
     let [prompt, paced] = [(); 2].map(|()| watch::Sender::new(Round::default()));
     let sources_version = watch::Sender::new(0);
-    let publisher = Arc::new(Publisher { replica: replica.clone(), chain_id, key });
+    let publisher = Arc::new(Publisher { replica: replica.clone(), chain_id, keys });
     serve_updates(net, publisher, prompt.subscribe(), paced.subscribe());
     serve_sources(net, replica.clone(), sources_version.subscribe());
 
     let mut applied = replica.applied();
-    let [mut beat, mut pace] = [HEARTBEAT_INTERVAL, for_verifiers].map(interval);
-    beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let [mut beat, mut pace] = [HEARTBEAT_INTERVAL, for_verifiers].map(ticks);
     let (mut sent, mut rounds) = (None, prompt.subscribe());
     let (mut sources_due, mut has_unsent_sources) = (Instant::now(), false);
     loop {
@@ -75,6 +73,9 @@ pub async fn serve(net: &Net, replica: &Replica<Ledger>, params: &Params, key: S
             }
         };
         let (news, version, edits_wait) = replica.read(|ledger, _| {
+            if pace.period() != verifier_gap(ledger) {
+                pace = ticks(verifier_gap(ledger));
+            }
             let news = (Heartbeat { time_ms: 0, ..ledger.heartbeat() }, ledger.holds_tip());
             (news, ledger.sources_version(), ledger.do_edits_wait())
         });
@@ -89,6 +90,16 @@ pub async fn serve(net: &Net, replica: &Replica<Ledger>, params: &Params, key: S
             (sources_due, has_unsent_sources) = (now + SOURCES_INTERVAL, false);
         }
     }
+}
+
+fn verifier_gap(ledger: &Ledger) -> Duration {
+    Duration::from_millis(ledger.schedule().newest().params.timing().verifier_feed_ms())
+}
+
+fn ticks(period: Duration) -> Interval {
+    let mut ticks = interval(period);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
 }
 
 /// A heartbeat says that Harrowgate is alive, so only a replica that knows it may send one.
@@ -150,25 +161,29 @@ impl Publisher {
             let is_small = position.commit > ledger.record().number
                 && position.holds_epoch == epoch
                 && tip.len <= position.holds_len.saturating_add(FEW_ITEMS as u64);
-            is_small.then(|| ledger.holds_update(&position))
+            is_small.then(|| self.read(ledger, &position))
         });
-        if let Some(update) = small {
-            return self.sign(position, update);
+        if let Some((update, key)) = small {
+            return self.sign(position, update, &key);
         }
         blocking(move || {
-            let update = self.replica.read(|ledger, _| ledger.holds_update(&position));
-            self.sign(position, add_commits(update, &position, &self.replica.view()))
+            let (update, key) = self.replica.read(|ledger, _| self.read(ledger, &position));
+            self.sign(position, add_commits(update, &position, &self.replica.view()), &key)
         })
         .await
     }
 
-    fn sign(&self, position: FollowLedger, update: LedgerUpdate) -> Shared {
+    fn read(&self, ledger: &Ledger, position: &FollowLedger) -> (LedgerUpdate, SecretKey) {
+        (ledger.holds_update(position), self.keys.signing_key(ledger))
+    }
+
+    fn sign(&self, position: FollowLedger, update: LedgerUpdate, key: &SecretKey) -> Shared {
         let mut next = position;
         let follows = next.advance(&update);
         assert!(follows, "an update starts where its follower stands");
         let has_more = next.commit <= update.heartbeat.number
             || update.holds.entries.len() == MAX_ENTRIES_PER_UPDATE;
-        let update = Encoded::new(&SignedUpdate::sign(self.chain_id, &update, &self.key));
+        let update = Encoded::new(&SignedUpdate::sign(self.chain_id, &update, key));
         Shared { update, next, has_more }
     }
 }

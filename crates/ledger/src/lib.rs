@@ -32,6 +32,7 @@ mod participants;
 mod reader;
 mod retention;
 pub mod rules;
+mod service_keys;
 pub mod statement;
 
 pub use node::run;

@@ -16,6 +16,7 @@ use crate::{
     reader::Reader,
     retention::{LedgerOwner, migrate},
     rules::{Command, GenesisConfig, HoldTime, Ledger},
+    service_keys::ServiceKeys,
 };
 
 /// Ledger time moves only with commands, so an idle leader adds one this often. It is how late a
@@ -29,6 +30,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// Runs a replica of Harrowgate until it has to stop.
 pub async fn run(node: Node) -> anyhow::Result<()> {
     let key = node.secrets.ledger_key.clone().context("a ledger node needs secrets.ledgerKey")?;
+    let keys = Arc::new(ServiceKeys::new(key));
     let tokens =
         node.secrets.token_hashes.as_ref().context("a ledger node needs secrets.tokenHashes")?;
     let genesis_config =
@@ -38,13 +40,14 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let replica = Replica::<Ledger>::start(&node, genesis_config.clone()).await?;
     let reader = Arc::new(Reader::new(replica.clone(), reads.map(|(archive, _)| archive)));
 
-    calls::serve(&node.net, &replica, &genesis_config, &reader);
+    calls::serve(&node.net, &replica, &reader);
+    keys.clone().serve(&node.net, replica.clone());
     participants::serve(&node.net, &replica);
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
         let banks = threads::pool("banks", BANK_THREADS)?;
         let _inside = banks.enter();
-        node.serve_public(api::router(&node, &replica, &genesis_config, reader))?;
+        node.serve_public(api::router(&node, &replica, &genesis_config, reader, keys.clone()))?;
     }
     let retain = async {
         if let Some((archive, window)) = uploads.filter(|_| !node.is_drill()) {
@@ -62,7 +65,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     tokio::select! {
         (never, ()) = join(retain, migrate(&replica)) => never,
         fatal = replica.failed() => Err(fatal.into()),
-        never = feed::serve(&node.net, &replica, &node.genesis.params, key) => never,
+        never = feed::serve(&node.net, &replica, keys) => never,
         never = keep_time(&replica) => never,
         never = report(&replica, &node.health) => never,
     }
@@ -132,7 +135,7 @@ fn report_hold_time(HoldTime { present_ms, usual_ms, cap_ms }: HoldTime, health:
     let note = (present_ms > usual_ms).then(|| {
         format!(
             "Holds have lapsed, so an edit may now wait {present} s and not {usual} s. The cap is {cap} s; \
-             see `kestrel operator hold-time`"
+             see `kestrel operator amend --help`"
         )
     });
     health.set("holdTimeNote", note);

@@ -7,6 +7,7 @@ use kestrel_protocol::{
     batch::PackedTxs,
     encoding::Extensible,
     log::{Append, ControlRecord, FenceMark, MAX_FORGED},
+    terms::LogTerms,
     v1::ControlRecord as V1ControlRecord,
 };
 use kestrel_retention::{Segment, Step, epochs::Declare};
@@ -51,6 +52,8 @@ pub enum Request {
     Activate(Extensible<Activate>),
     /// Tells this log from copies of its disks.
     Declare(Extensible<Declare>),
+    /// The operator has amended these at Harrowgate.
+    SetTerms(Extensible<LogTerms>),
 }
 
 /// An append that is void once the log's clock has passed `by_ms`.

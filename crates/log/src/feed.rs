@@ -36,7 +36,6 @@ pub(crate) struct Feed {
     reader: Arc<Reader>,
     status: watch::Receiver<Status>,
     generation: u64,
-    relaxed_gap: Duration,
     /// The position up to which each stream's followers have been told to read.
     prompt: watch::Sender<Position>,
     relaxed: watch::Sender<Position>,
@@ -48,10 +47,9 @@ impl Feed {
         reader: Arc<Reader>,
         status: watch::Receiver<Status>,
         generation: u64,
-        relaxed_gap: Duration,
     ) -> Self {
         let (prompt, relaxed) = Default::default();
-        Self { tail, reader, status, generation, relaxed_gap, prompt, relaxed }
+        Self { tail, reader, status, generation, prompt, relaxed }
     }
 
     pub fn status(&self) -> watch::Ref<'_, Status> {
@@ -77,11 +75,15 @@ impl Feed {
         }
     }
 
+    fn relaxed_gap(&self) -> Duration {
+        Duration::from_millis(self.tail.progress().borrow().verifier_feed_ms)
+    }
+
     async fn pace_relaxed(&self) {
         loop {
             let (end, began) = (self.release(&self.relaxed).await, Instant::now());
-            while began.elapsed() < self.relaxed_gap {
-                sleep(SHORTEST_RELAXED_GAP.min(self.relaxed_gap)).await;
+            while began.elapsed() < self.relaxed_gap() {
+                sleep(SHORTEST_RELAXED_GAP.min(self.relaxed_gap())).await;
                 if self.tail.end().0 >= end.0 + RELAXED_RECORDS {
                     break;
                 }
@@ -107,7 +109,7 @@ impl Feed {
         let (stream, heartbeat) = match role {
             // Just after the gap, so that a heartbeat is sent only when no records are.
             Role::Verifier => {
-                (&self.relaxed, HEARTBEAT.max(self.relaxed_gap + SHORTEST_RELAXED_GAP / 2))
+                (&self.relaxed, HEARTBEAT.max(self.relaxed_gap() + SHORTEST_RELAXED_GAP / 2))
             }
             _ => (&self.prompt, HEARTBEAT),
         };

@@ -7,7 +7,9 @@ use kestrel_protocol::{
     NodeTag, Params, Position,
     activation::KnownVersion,
     batch::{Batch, PackedTxs},
+    encoding::Extensible,
     log::{Append, Appended, Entry, LogBatch, Record},
+    terms::LogTerms,
 };
 use kestrel_raft::{Machine, MemoryTables, ReadTables, Table, Tables, decode, encode};
 use kestrel_retention::{Archived, SEGMENT_LIST, SEGMENTS, expand};
@@ -40,6 +42,8 @@ const RECENT_KEY: &[u8] = b"recent";
 const FENCE_KEY: &[u8] = b"fence";
 /// The active protocol version, from the first activation on.
 const VERSION_KEY: &[u8] = b"version";
+/// The [`LogTerms`], once they have been amended.
+const TERMS_KEY: &[u8] = b"terms";
 
 /// Payments, token transfers and withdrawals together average less than this.
 const ORDINARY_TX_BYTES: u64 = 256;
@@ -75,7 +79,9 @@ struct Marks {
 
 /// Everything that grows with the log is in the tables.
 pub struct Log {
+    /// Those of genesis, for what never changes.
     params: Params,
+    terms: LogTerms,
     marks: Marks,
     v1_cuts: v1::Cuts,
     /// This and the next are `None` until the first command of version 2.
@@ -106,7 +112,9 @@ impl Machine for Log {
     fn load(config: &Config, tables: &dyn ReadTables) -> Self {
         let (marks, v1_cuts) =
             tables.get(STATE, MARKS_KEY).map(|row| decode(&row)).unwrap_or_default();
+        let amended = tables.get(STATE, TERMS_KEY).map(|row| *decode::<Extensible<LogTerms>>(&row));
         let log = Self {
+            terms: amended.unwrap_or(config.params.log_terms()),
             params: config.params.clone(),
             marks,
             v1_cuts,
@@ -234,6 +242,10 @@ impl Log {
             Request::Retain(step) => drop(segments.progress.apply(step, tables)),
             Request::Activate(call) => self.activate(call.version, tables),
             Request::Declare(call) => Ancestry::declare(call.nonce, tables),
+            Request::SetTerms(terms) => {
+                self.terms = *terms;
+                tables.put(STATE, TERMS_KEY, encode(&terms));
+            }
             Request::Migrate => segments.migrate(tables),
             Request::Expand(entries) => expand(&entries, tables),
         }
@@ -268,6 +280,10 @@ impl Log {
             self.activated = Some(version);
             tables.put(STATE, VERSION_KEY, encode(&version));
         }
+    }
+
+    pub fn terms(&self) -> LogTerms {
+        self.terms
     }
 
     /// The last protocol version that was activated, if any has been since genesis.
@@ -310,7 +326,7 @@ impl Log {
             // The bytes of a batch count until the head has passed all of it.
             self.marks.settled = Mark { position: settled, tx_bytes: batch.tx_bytes_before };
         }
-        !is_full(&self.params, self.marks.settled, self.marks.end)
+        !is_full(self.terms, self.marks.settled, self.marks.end)
     }
 
     /// Whether `txs` are large, and the backlog has all the room that such transactions get. So limits
@@ -345,7 +361,7 @@ impl Log {
             Command::V1Append(call, _) if now_ms <= call.by_ms => {
                 applying.append(
                     &call.txs,
-                    |writer| is_full(params, settled, end_of(writer)),
+                    |writer| is_full(self.terms, settled, end_of(writer)),
                     tables,
                 );
             }
@@ -369,6 +385,7 @@ impl Log {
             backlog_records: self.backlog.0,
             backlog_bytes: self.backlog.1,
             fence: self.fence,
+            verifier_feed_ms: self.terms.timing.verifier_feed_ms(),
         }
     }
 }
@@ -413,9 +430,9 @@ fn backlog(settled: Mark, end: Mark) -> (u64, u64) {
     (end.position.0 - settled.position.0, end.tx_bytes - settled.tx_bytes)
 }
 
-fn is_full(params: &Params, settled: Mark, end: Mark) -> bool {
+fn is_full(terms: LogTerms, settled: Mark, end: Mark) -> bool {
     let (records, bytes) = backlog(settled, end);
-    records >= params.limits.backlog_records || bytes >= params.limits.backlog_bytes
+    records >= terms.backlog_records || bytes >= terms.backlog_bytes
 }
 
 #[cfg(test)]

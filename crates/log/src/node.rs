@@ -45,8 +45,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let tables: ViewTables = Arc::new(move || Box::new(log.view()));
     let reader = Arc::new(Reader::new(tables, archive.clone().map(|(archive, _)| archive)));
     let generation = replica.identity().generation;
-    let gap = Duration::from_millis(node.genesis.params.verifier_feed_ms());
-    let feed = Arc::new(Feed::new(tail.clone(), reader.clone(), replica.status(), generation, gap));
+    let feed = Arc::new(Feed::new(tail.clone(), reader.clone(), replica.status(), generation));
     serve_calls(&node.net, &replica, &tail, &reader);
     serve_followers(&node.net, &replica, &feed);
     let rest = node.rests_when_idle.then(|| Rest::new(&node.net, &replica, tail.progress()));

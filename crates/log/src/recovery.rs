@@ -1,5 +1,6 @@
 //! Telling Harrowgate which history the log has, so that no block commits over lost records. The
-//! leader also passes on the head that it reads, to rpc nodes that reach nobody else.
+//! leader also passes on the head that it reads, to rpc nodes that reach nobody else, and takes
+//! the log's limits from it.
 
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use kestrel_protocol::{
 use kestrel_raft::Replica;
 use tokio::time::sleep;
 
-use crate::Log;
+use crate::{Command, Log, Request};
 
 /// Harrowgate builds nothing after its own recovery until the log has reported, so the leader looks
 /// this often.
@@ -33,8 +34,14 @@ async fn report(net: &Net, replica: &Replica<Log>, heard: &Heard) -> Result<(), 
     let ledger = net.group(Role::Ledger);
     let head = ledger.call(&GetHead, CALL_LIMIT).await?;
     heard.note(head);
-    let is_news = || head.log_forced_s != Some(replica.forced_s());
-    if head.generation != replica.identity().generation || !is_news() {
+    if head.generation != replica.identity().generation {
+        return Ok(());
+    }
+    // Whatever a late copy of this sets is put right by the next.
+    if let Some(new) = head.terms.filter(|new| new.log != replica.read(|log, _| log.terms())) {
+        replica.propose(Command::V2(Request::SetTerms(new.log.into()))).await?;
+    }
+    if head.log_forced_s == Some(replica.forced_s()) {
         return Ok(());
     }
     // A leader that has been deposed, or has yet to apply its own recovery, must not speak for the log.

@@ -29,6 +29,7 @@ pub(crate) struct Progress {
     pub backlog_records: u64,
     pub backlog_bytes: u64,
     pub fence: Fence,
+    pub verifier_feed_ms: u64,
 }
 
 /// The machine only writes to this, so it changes no reply.

@@ -46,6 +46,7 @@ mod server;
 mod signatures;
 mod stripes;
 mod suspects;
+mod terms;
 pub mod threads;
 pub mod tls;
 pub mod topology;

@@ -57,6 +57,7 @@ pub(crate) struct Link {
     pub leader: Mutex<Option<HeaderValue>>,
     /// The only generation of the chain that this node's feeds take, once it has chosen one.
     pub generation: OnceLock<u64>,
+    pub terms: Mutex<Option<kestrel_protocol::terms::Terms>>,
     pub group: OnceLock<AsciiMetadataValue>,
     /// This replica's role, and the thread for its connections with the others that have it.
     pub group_thread: OnceLock<(Role, Handle)>,
@@ -98,6 +99,7 @@ impl Net {
             slow_bytes: AtomicU64::default(),
             leader: Mutex::default(),
             generation: OnceLock::new(),
+            terms: Mutex::default(),
             group: OnceLock::new(),
             group_thread: OnceLock::new(),
         });

@@ -167,7 +167,7 @@ pub fn genesis_digest(path: &Path) -> Result<B256, SetupError> {
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct Secrets {
-    /// A ledger's, for signing denials.
+    /// A ledger's key at genesis. Those of later rotations are derived from it, as a prover's are.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ledger_key: Option<SecretKey>,
     /// A ledger's: the hash of each party's token at genesis, by the party's name.

@@ -13,7 +13,7 @@ use kestrel_admission::Settings;
 use kestrel_archive::Archive;
 use kestrel_faults::Injector;
 use kestrel_net::{Net, SetupError, files, listen, threads, tls, topology};
-use kestrel_protocol::{Genesis, Role};
+use kestrel_protocol::{Genesis, Role, terms::Timing};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle};
 use tokio_rustls::TlsAcceptor;
@@ -85,6 +85,11 @@ impl Node {
     /// A drill reads the chain's archive, but must never write to it.
     pub fn is_drill(&self) -> bool {
         self.data.generation() == Self::DRILL_GENERATION
+    }
+
+    /// The block interval and the proof time, as Harrowgate last gave them.
+    pub fn timing(&self) -> Timing {
+        self.net.terms().map_or_else(|| self.genesis.params.timing(), |terms| terms.log.timing)
     }
 
     /// Opens the node and starts its ops endpoints and its server for calls. The data folder stays

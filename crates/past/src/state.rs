@@ -207,7 +207,8 @@ impl PastState {
             let rules = rules.filter(|rules: &Rules| rules.version > 1);
             let Rules { timestamp, version, params } = rules.ok_or(PastError::Lacking)?;
             let ancestors = Ancestors::new(number, Arc::default());
-            let env = BlockEnv { version, params, timestamp, ancestors };
+            let env =
+                BlockEnv { version, params, timestamp, ancestors, blocked: Default::default() };
             let view = PastView::new(rows, env, next, base);
             let found = read(&view);
             view.finish().map(|()| found)

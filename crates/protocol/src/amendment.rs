@@ -3,8 +3,9 @@
 //! The hold list and manifests hash an amendment, so its encoding is frozen for each protocol version.
 //! It starts with that version, which says what follows.
 
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 
+use alloy_primitives::Address;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::Params;
@@ -16,12 +17,15 @@ pub struct Amendment {
     pub params: Arc<Params>,
     /// It is the default before [`Recoveries::FIRST_VERSION`].
     pub recoveries: Recoveries,
+    /// The wallets that it blocks (true) and unblocks. It has none before that version either.
+    pub wallets: Arc<BTreeMap<Address, bool>>,
 }
 
 impl Amendment {
     /// An amendment on a chain that has never been restored or recovered by force.
     pub fn new(version: u32, params: impl Into<Arc<Params>>) -> Self {
-        Self { version, params: params.into(), recoveries: Recoveries::default() }
+        let (recoveries, wallets) = Default::default();
+        Self { version, params: params.into(), recoveries, wallets }
     }
 
     /// Names these recoveries, if its version can.
@@ -56,15 +60,17 @@ struct Json {
     params: Arc<Params>,
     #[serde(default, skip_serializing_if = "Recoveries::is_default")]
     recoveries: Recoveries,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    wallets: Arc<BTreeMap<Address, bool>>,
 }
 
 impl Serialize for Amendment {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Self { version, params, recoveries } = self;
+        let Self { version, params, recoveries, wallets } = self;
         match *version {
             _ if to.is_human_readable() => Json::serialize(self, to),
             ..Recoveries::FIRST_VERSION => (version, params).serialize(to),
-            _ => (version, params, recoveries).serialize(to),
+            _ => (version, params, recoveries, wallets).serialize(to),
         }
     }
 }
@@ -74,7 +80,7 @@ impl<'de> Deserialize<'de> for Amendment {
         if from.is_human_readable() {
             Json::deserialize(from)
         } else {
-            from.deserialize_tuple(3, ByVersion)
+            from.deserialize_tuple(4, ByVersion)
         }
     }
 }
@@ -92,17 +98,20 @@ impl<'de> de::Visitor<'de> for ByVersion {
         let missing = <A::Error as de::Error>::missing_field;
         let version = fields.next_element()?.ok_or_else(|| missing("version"))?;
         let params = fields.next_element()?.ok_or_else(|| missing("params"))?;
-        let recoveries = match version {
-            ..Recoveries::FIRST_VERSION => Recoveries::default(),
-            _ => fields.next_element()?.ok_or_else(|| missing("recoveries"))?,
+        let (recoveries, wallets) = match version {
+            ..Recoveries::FIRST_VERSION => Default::default(),
+            _ => (
+                fields.next_element()?.ok_or_else(|| missing("recoveries"))?,
+                fields.next_element()?.ok_or_else(|| missing("wallets"))?,
+            ),
         };
-        Ok(Amendment { version, params, recoveries })
+        Ok(Amendment { version, params, recoveries, wallets })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use alloy_primitives::{Address, B256};
+    use alloy_primitives::B256;
 
     use super::*;
     use crate::{SecretKey, encoding};
@@ -115,11 +124,11 @@ mod tests {
 
     /// The fixtures of earlier releases pin the bytes of the parameters.
     #[test]
-    fn only_version_4_adds_the_recoveries_to_the_bytes_that_are_hashed() {
+    fn only_version_4_adds_recoveries_and_wallets_to_the_bytes_that_are_hashed() {
         let params = postcard::to_stdvec(&amendment(3).params).unwrap();
         let hashed = |version| postcard::to_stdvec(&amendment(version)).unwrap();
         assert_eq!(hashed(3), [&[3], &params[..]].concat());
-        assert_eq!(hashed(4), [&[4], &params[..], &[1, 2, 3]].concat());
+        assert_eq!(hashed(4), [&[4], &params[..], &[1, 2, 3, 0]].concat());
     }
 
     #[test]

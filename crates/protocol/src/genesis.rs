@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Amount, BlockHash, PublicKey,
     money::{Currency, Decimals},
+    terms::{LogTerms, Timing},
 };
 
 /// One coin, in base units.
@@ -107,7 +108,7 @@ pub struct Params {
     pub created_ms: u64,
     /// Receives every fee.
     pub operator: Address,
-    /// Signs denials.
+    /// Signs Harrowgate's updates, and under protocol version 1 its denials.
     pub ledger_key: PublicKey,
     /// Signs the stand-in's proofs.
     pub prover_key: PublicKey,
@@ -116,7 +117,7 @@ pub struct Params {
     pub proof_ms: (u64, u64),
     /// The least that a transaction pays for a unit of gas.
     pub min_gas_price: u64,
-    /// How long a hold lasts unless it is renewed: the longest that a bank's edit waits.
+    /// The longest that a bank's edit waits, until the operator sets another time at Harrowgate.
     pub hold_ms: u64,
     /// How long an early nonce is queued.
     pub carry_ms: u64,
@@ -143,14 +144,18 @@ impl Params {
         }
     }
 
-    /// The least time from send to final that holds for every transaction.
-    pub fn floor_ms(&self) -> u64 {
-        self.block_interval_ms + self.proof_ms.1
+    pub fn timing(&self) -> Timing {
+        Timing { block_interval_ms: self.block_interval_ms, proof_ms: self.proof_ms }
     }
 
-    /// How often a feed sends to verifiers. They are many, and none is needed before a block has been proved.
-    pub fn verifier_feed_ms(&self) -> u64 {
-        (self.proof_ms.0 / 50).clamp(50, 200).min(self.block_interval_ms.div_ceil(4))
+    /// See [`Timing::floor_ms`].
+    pub fn floor_ms(&self) -> u64 {
+        self.timing().floor_ms()
+    }
+
+    pub fn log_terms(&self) -> LogTerms {
+        let Limits { backlog_records, backlog_bytes, .. } = self.limits;
+        LogTerms { timing: self.timing(), backlog_records, backlog_bytes }
     }
 }
 

@@ -17,6 +17,17 @@ impl SecretKey {
         PublicKey(self.0.verifying_key())
     }
 
+    /// The key after a rotation that drew `salt`, if this is the key of genesis. It takes both to
+    /// make it, so no secret has to reach a node's files when a key changes.
+    pub fn derive(&self, salt: Option<B256>) -> Self {
+        salt.map_or_else(|| self.clone(), |salt| self.mix("kestrel/rotated-key/4", salt).into())
+    }
+
+    /// A secret that only this key's holder can make from `salt`, and which says nothing of the key.
+    pub fn mix(&self, purpose: &str, salt: B256) -> B256 {
+        blake3::derive_key(purpose, &[self.0.to_bytes(), salt.0].concat()).into()
+    }
+
     pub(crate) fn sign(&self, digest: B256) -> Signature {
         self.0.sign(digest.as_slice()).to_bytes().into()
     }

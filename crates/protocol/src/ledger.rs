@@ -6,6 +6,7 @@ use alloy_primitives::{B256, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::holds::HoldUpdate;
+use crate::terms::Terms;
 use crate::{
     BlockHash, HoldPoint, NodeTag, Position, Proposal, PublicKey, Reason, Recoveries, Role,
     SecretKey, Signature, Submission, attest, call, encoding,
@@ -186,10 +187,16 @@ impl SignedUpdate {
         Self { signature: ledger.sign(Self::digest(chain_id, &encoded)), encoded: encoded.into() }
     }
 
-    /// The update, if Harrowgate signed it.
-    pub fn open(&self, chain_id: u64, ledger: &PublicKey) -> Option<LedgerUpdate> {
-        let is_signed = ledger.signed(Self::digest(chain_id, &self.encoded), &self.signature);
-        is_signed.then(|| encoding::decode(&self.encoded).ok())?
+    /// The update, and the key that it says signed it. Nothing has been checked.
+    pub fn claims(&self) -> Option<(LedgerUpdate, Option<B256>)> {
+        let update: LedgerUpdate = encoding::decode(&self.encoded).ok()?;
+        let key = update.heartbeat.terms.map(|terms| terms.ledger_key);
+        Some((update, key))
+    }
+
+    pub fn is_signed_by(&self, chain_id: u64, key: B256) -> bool {
+        let digest = Self::digest(chain_id, &self.encoded);
+        PublicKey::try_from(key).is_ok_and(|key| key.signed(digest, &self.signature))
     }
 
     fn digest(chain_id: u64, encoded: &[u8]) -> B256 {
@@ -228,6 +235,9 @@ pub struct Heartbeat {
     /// Whether any participant has ever signed a mandate or a key. Until then nobody asks about them.
     #[serde(default)]
     pub may_have_mandates: bool,
+    /// `None` only in the default, which stands for no heartbeat.
+    #[serde(default)]
+    pub terms: Option<Terms>,
 }
 
 /// Differs whenever the confirming participants may. The epoch alone can repeat after a recovery.

@@ -33,10 +33,12 @@ pub mod log;
 pub mod mandates;
 mod manifest;
 pub mod money;
+pub mod parameter;
 pub mod payout;
 pub mod proving;
 mod reason;
 pub mod result;
+pub mod terms;
 pub mod tx;
 pub mod v1;
 

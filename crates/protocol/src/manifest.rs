@@ -82,6 +82,10 @@ impl Manifest {
         self.v2().map_or_else(HoldPoint::default, |manifest| manifest.holds)
     }
 
+    pub fn amendment(&self) -> Option<&Amendment> {
+        self.v2()?.amendment.as_ref()
+    }
+
     pub fn v2(&self) -> Option<&ManifestV2> {
         match self {
             Self::V1(_) => None,

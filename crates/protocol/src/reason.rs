@@ -52,6 +52,12 @@ pub enum Reason {
 
     /// Harrowgate gives this one too.
     AmountTooPrecise,
+
+    WalletBlocked,
+    /// These three are admission's rules, which an amendment can tighten after a send was accepted.
+    Underpriced,
+    Oversized,
+    GasCap,
 }
 
 impl Reason {
@@ -97,6 +103,12 @@ impl Reason {
             Self::DeferredTooLong => {
                 "The transaction was deferred as heavy, and its turn did not come in time; sign again."
             }
+            Self::WalletBlocked => {
+                "The operator has blocked a wallet that sends this, authorizes it, or would pay or be paid by it."
+            }
+            Self::Underpriced => "The minimum gas price has risen; sign again at today's price.",
+            Self::Oversized => "The transaction has more bytes than the chain now allows.",
+            Self::GasCap => "The transaction names more gas than the chain now allows.",
             Self::CashBurnt => "A SELFDESTRUCT would burn cash, or force it on the gateway.",
         }
     }

@@ -211,7 +211,7 @@ impl Methods {
     fn all(api: Arc<Api>, net: &Net) -> HashMap<&'static str, ReadMethod> {
         let mut methods = Self { table: Default::default(), api };
         methods.add_plain("eth_syncing", |api| syncing::report(&api.blocks, &api.sync));
-        methods.add_plain("eth_coinbase", |api| api.blocks.params.operator);
+        methods.add_plain("eth_coinbase", |api| api.blocks.params().operator);
         methods.add_plain("eth_accounts", |_| Vec::<Address>::new());
         blocks::register(&mut methods);
         state::register(&mut methods);

@@ -116,7 +116,7 @@ impl Load {
             return Strain::default();
         }
         let (reading, progress) = (self.pipeline.lock().reading, &self.progress);
-        let (params, state) = (&self.txs.blocks.params, &mut *self.state.lock());
+        let (params, state) = (&self.txs.blocks.params(), &mut *self.state.lock());
         let executed = progress.executed();
         let since = state.executed.filter(|(at, _)| *at == executed).map_or(now, |it| it.1);
         state.executed = Some((executed, since));

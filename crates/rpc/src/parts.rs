@@ -37,7 +37,7 @@ impl Parts {
         pending: Pending,
         doubts: mpsc::Sender<Arc<Tx>>,
     ) -> Result<Self, HistoryError> {
-        let blocks = Arc::new(Blocks::new(node.genesis.params.clone().into(), head, history)?);
+        let blocks = Arc::new(Blocks::new(head, history)?);
         let backoff = Arc::new(Backoff::new(Instant::now()));
         let txs = Arc::new(TxIndex::new(blocks.clone(), doubts, backoff.clone()));
         let sync = Arc::new(SyncState::new(blocks.clone(), node.data.clone()));

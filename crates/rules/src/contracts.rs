@@ -18,7 +18,7 @@ pub fn gateway_code(version: u32) -> Bytes {
 }
 
 /// What a block writes before its first transaction, if its parent has an earlier protocol version.
-/// Apart from the operator's payout, the rules make no other write outside a transaction.
+/// The only other writes outside a transaction are the operator's payout and [blocked](crate::blocked) wallets.
 pub fn installed_by_upgrade(
     parent_version: u32,
     env: &BlockEnv,

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use kestrel_protocol::genesis::BASE_FEE;
 use kestrel_protocol::{BlockHash, Params};
 
-use crate::Fork;
+use crate::{Fork, blocked};
 
 /// How far back `BLOCKHASH` reaches.
 const ANCESTORS: usize = 256;
@@ -18,6 +18,8 @@ pub struct BlockEnv {
     /// In Unix seconds.
     pub timestamp: u64,
     pub ancestors: Ancestors,
+    /// For executing the block and its children. A past state has none, so calls read the storage.
+    pub blocked: blocked::Index,
 }
 
 impl BlockEnv {

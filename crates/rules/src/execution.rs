@@ -18,7 +18,7 @@ use crate::cross_block::Edit;
 use crate::meter::Work;
 use crate::{
     BlockEnv, Body, Chunked, CrossBlockState, Executor, Outcome, Step, Tx, block_timestamp,
-    next_cut_ms,
+    blocked, next_cut_ms,
 };
 use rewind::{Asked, Mark};
 use transactions::Ran;
@@ -234,14 +234,16 @@ impl<E: Executor> Execution<E> {
             }
             (self.env.version, self.env.params) = (version, params);
         }
+        let blocks_wallets = amendment.as_ref().and_then(|amendment| {
+            self.env.blocked.amend(&amendment.wallets, self.executor.account(blocked::ADDRESS))
+        });
         self.add_entry(question, Answer::End { end_ms, amendment }, Vec::new());
         self.progress.end_ms = Some(end_ms);
         self.env.timestamp = block_timestamp(&self.env.params, self.start.timestamp, end_ms);
         self.executor.enter(&self.env);
         let account = |address| self.executor.account(address);
-        if let Some(changes) = installed_by_upgrade(self.start_env.version, &self.env, account) {
-            self.executor.install(changes);
-        }
+        let upgrade = installed_by_upgrade(self.start_env.version, &self.env, account);
+        upgrade.into_iter().chain(blocks_wallets).for_each(|it| self.executor.install(it));
         Ok(end_ms)
     }
 

@@ -6,6 +6,7 @@ use kestrel_protocol::{Changes, Leg, LegKind, Params, Position, Reason, gateway}
 use revm::context::result::ExecutionResult;
 use revm::state::Account;
 
+use crate::blocked::Parties;
 use crate::meter::{self, Work};
 use crate::{AccountView, BlockEnv, Step, Tx, validate};
 
@@ -91,13 +92,15 @@ pub struct Executed {
     pub(crate) authorities: Vec<(Address, u64)>,
     /// Whether the sender's nonce rose by more than the transaction's own.
     pub(crate) spent_further_nonces: bool,
+    pub(crate) parties: Parties,
 }
 
 impl Executed {
     /// A payment between two accounts with no code. The caller records each balance that it changed.
-    pub fn payment(creates_account: bool) -> Self {
+    pub fn payment(to: Address, value: U256, creates_account: bool) -> Self {
         let work = meter::payment(creates_account);
-        Self { success: true, gas_used: crate::evm::TRANSFER_GAS, work, ..Self::default() }
+        let parties = if value.is_zero() { Parties::new() } else { Parties::from_buf([to]) };
+        Self { success: true, gas_used: crate::evm::TRANSFER_GAS, work, parties, ..Self::default() }
     }
 
     /// revm's result. The caller records each account that it touched.

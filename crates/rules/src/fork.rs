@@ -43,6 +43,9 @@ pub enum Fork {
     /// The gateway takes a payment's texts in UTF-8, and not only in ASCII. The first block with this
     /// fork replaces its code, before any transaction.
     TextsInUtf8,
+    /// A transaction that is outside a limit which can be amended is refused by that limit's name, and
+    /// at its sender's next nonce it takes the later ones with it. Before, it got `invalid_transaction`.
+    LimitsHaveReasons,
 }
 
 impl Fork {
@@ -62,6 +65,7 @@ impl Fork {
             Self::OutagesAreExcused
             | Self::RefusalIsNoGap
             | Self::StandardContracts
+            | Self::LimitsHaveReasons
             | Self::TextsInUtf8 => 4,
         }
     }

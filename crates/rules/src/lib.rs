@@ -19,8 +19,10 @@
 //!   are a valid Ethereum block.
 //! - Balances and the unpaid fees always sum to `TOTAL_SUPPLY`, and the gateway's balance moves
 //!   only by legs.
+//! - No included transaction is from a [blocked] wallet, carries its authorization, or moves its coin.
 //! - A rewound execution is the execution that never went further.
 
+pub mod blocked;
 mod budgets;
 mod chunked;
 pub mod contracts;

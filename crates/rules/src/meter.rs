@@ -19,6 +19,7 @@ use revm::Database;
 use revm::bytecode::opcode::{EXTCODECOPY, EXTCODESIZE, SLOAD, SSTORE};
 use revm::context::TxEnv;
 use revm::context::result::{EVMError, HaltReason};
+use revm::context_interface::{either::Either, transaction::AuthorizationTr};
 use revm::handler::{
     EvmTr, FrameInitOrResult, FrameResult, Handler, ItemOrResult, post_execution, pre_execution,
 };
@@ -27,6 +28,7 @@ use revm::interpreter::interpreter_types::{Jumps, LoopControl};
 use revm::interpreter::{FrameInput, Gas, InstructionResult};
 use revm::state::EvmState;
 
+use crate::blocked::{Parties, payers_and_payees};
 use crate::evm::Evm;
 use crate::{Executed, NotExecuted};
 use weights::Operands;
@@ -56,10 +58,14 @@ pub fn run<DB: Database<Error = Infallible>>(
     tip: Tip,
 ) -> Result<Executed, NotExecuted> {
     let (left, accounts, code) = (Cell::new(limit), Cell::new(1), RefCell::default());
-    let (instructions, database) = Default::default();
-    let mut meter = Meter { left, instructions, accounts, code, tip, database };
+    let (instructions, parties, database) = Default::default();
+    let mut meter = Meter { left, instructions, accounts, code, parties, tip, database };
     match meter.run(evm) {
-        Ok(result) => Ok(Executed::new(result, limit - meter.left.get())),
+        Ok(result) => {
+            let mut executed = Executed::new(result, limit - meter.left.get());
+            executed.parties = meter.parties.into_inner();
+            Ok(executed)
+        }
         Err(EVMError::Custom(message)) if message.is_empty() => Err(NotExecuted::OverLimit),
         Err(_) => Err(NotExecuted::Rejected),
     }
@@ -84,6 +90,7 @@ struct Meter<DB> {
     accounts: Cell<usize>,
     /// The hashes of the code that has been loaded, and its total length.
     code: RefCell<(B256Set, u64)>,
+    parties: RefCell<Parties>,
     tip: Tip,
     database: std::marker::PhantomData<DB>,
 }
@@ -96,6 +103,13 @@ impl<DB: Database<Error = Infallible>> Handler for Meter<DB> {
     /// This is the first step after validation, and comes before authorizations are recovered.
     fn load_accounts(&self, evm: &mut Evm<DB>) -> Result<(), Error> {
         self.charge(lists(&evm.ctx.tx))?;
+        // Even one that revm would skip counts. It is handed on recovered, so none is recovered twice.
+        for authorization in &mut evm.ctx.tx.authorization_list {
+            if let Either::Left(signed) = authorization {
+                *authorization = Either::Right(signed.clone().into_recovered());
+            }
+            self.parties.borrow_mut().extend(authorization.authority());
+        }
         pre_execution::load_accounts(evm)
     }
 
@@ -108,7 +122,10 @@ impl<DB: Database<Error = Infallible>> Handler for Meter<DB> {
                 let is_first = evm.frame_stack.index().is_none();
                 let last = if is_first { Some(result) } else { evm.frame_return_result(result)? };
                 if let Some(result) = last {
-                    self.charge(writes(&evm.ctx.journaled_state.inner.state))?;
+                    let (journal, sender) = (&evm.ctx.journaled_state.inner, evm.ctx.tx.caller);
+                    self.charge(writes(&journal.state))?;
+                    let others = payers_and_payees(&journal.journal).filter(|it| *it != sender);
+                    self.parties.borrow_mut().extend(others);
                     return Ok(result);
                 }
             }

@@ -18,7 +18,7 @@ use kestrel_protocol::ledger::{ConfirmersVersion, Heartbeat};
 use kestrel_protocol::log::CheckLog;
 use kestrel_protocol::mandates::RecordSeals;
 use kestrel_protocol::proving::Confirm;
-use kestrel_protocol::{NodeTag, Params, Position, Role};
+use kestrel_protocol::{NodeTag, Position, Role, terms::Timing};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
@@ -93,11 +93,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         ready(Ok(verifier.confirm(&call)))
     });
 
-    let params = &node.genesis.params;
-    let lag = turn_period(params) + longest_gather(params);
-    let standby = Standby::new(params, lag, rayon::current_num_threads());
-    let saves_tip = standby.is_possible();
-    let watcher = Watcher::new(&node, &shared, standby);
+    let watcher = Watcher::new(&node, &shared, new_standby(node.timing()));
     metrics::gauge!("kestrel_verifier_standby").set(1);
     let need = watcher.stand_by(&has_key).await;
     tracing::info!("verifying, because {need}");
@@ -109,7 +105,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let replaced = async move { crate::drain::until_replaced(&own, &verifying).await };
     node.net.spawn(node.health.drain().hand_over("its twin to catch up", replaced));
     let (health, started) = (node.health.clone(), shared.clone());
-    let proof = Duration::from_millis(params.proof_ms.0);
+    let proof = Duration::from_millis(node.timing().proof_ms.0);
     node.net.spawn(async move {
         // A standby that was ready stays so while it catches up, until its twin's verdicts run out.
         tokio::time::sleep(proof / 2).await;
@@ -118,7 +114,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         }
     });
     tokio::select! {
-        ended = verify(node, shared, has_key, saves_tip) => ended,
+        ended = verify(node, shared, has_key) => ended,
         () = watcher.until_spare() => {
             tracing::info!("the twin is well again; standing by");
             Ok(())
@@ -126,12 +122,19 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     }
 }
 
-/// With `saves_tip`, its checkpoints are of blocks in flight, so that a start need not execute those.
+fn new_standby(timing: Timing) -> Standby {
+    Standby::new(timing, lag(timing), rayon::current_num_threads())
+}
+
+/// The longest that a verifier which keeps up leaves a record unexecuted.
+pub(crate) fn lag(timing: Timing) -> Duration {
+    turn_period(timing) + longest_gather(timing)
+}
+
 async fn verify(
     node: Node,
     shared: Arc<Shared>,
     has_key: watch::Receiver<bool>,
-    saves_tip: bool,
 ) -> anyhow::Result<()> {
     // It has a whole proof's time, so on a shared machine a builder's heavy work goes first.
     kestrel_chain::set_up_long_thread(kestrel_net::threads::yielding());
@@ -139,7 +142,7 @@ async fn verify(
     let follower = kestrel_follower::start(&node, options).await?;
     let regret = provisional::watch(&node, &shared, &follower, has_key.clone());
     tokio::select! {
-        ended = derive(node.clone(), shared.clone(), follower, has_key, saves_tip) => ended,
+        ended = derive(node.clone(), shared.clone(), follower, has_key) => ended,
         why = regret => {
             tracing::warn!("starting again from a committed block, because {why}");
             Ok(kestrel_follower::discard_provisional(&node)?)
@@ -152,13 +155,11 @@ async fn derive(
     shared: Arc<Shared>,
     Follower { head, mut inputs, checkpoints, .. }: Follower,
     has_key: watch::Receiver<bool>,
-    saves_tip: bool,
 ) -> anyhow::Result<()> {
     let executor = if node.is_reference { ExecutorKind::Reference } else { ExecutorKind::Fast };
     let mut chain = Chain::with(head, ChainOptions { executor, keeps_receipts: false });
     inputs.watch_seals(&mut chain);
     let (mut turns, mut reporter, started) = (turns(&node), Reporter::default(), Instant::now());
-    let takes_turns = turn_period(&node.genesis.params) > SHORTEST_TURN;
     on_own_thread(async move {
         let (mut has_turn, mut is_ready, mut effort) = (false, false, Effort::new());
         let mut chase = Chase::default();
@@ -171,6 +172,11 @@ async fn derive(
             if let Some(call) = recorder.lock().due(now_ms, &chain) {
                 tokio::spawn(record(node.net.clone(), call, recorder.clone(), started));
             }
+            let timing = node.timing();
+            if turns.period() != turn_period(timing) {
+                turns = self::turns(&node);
+            }
+            let takes_turns = turns.period() > SHORTEST_TURN;
             // A commit is applied at once, since the log waits behind it.
             has_turn |= !takes_turns || !chain.has_capacity() || !inputs.has_caught_up(&chain);
             has_turn &= chain.is_busy();
@@ -206,7 +212,8 @@ async fn derive(
                 verifier.learn(&chain);
                 verifier.vouch_for(inputs.log_forced_s());
             }
-            if saves_tip {
+            // A checkpoint of the blocks in flight spares a standby executing those.
+            if new_standby(timing).is_possible() {
                 provisional::offer(&chain, &shared, &checkpoints);
             }
             if inputs.has_caught_up(&chain) {
@@ -268,7 +275,7 @@ fn accuse(net: &Net, origin: NodeTag) {
 /// verifiers take turns, rather than all rush a shared machine at once.
 fn turns(node: &Node) -> Interval {
     let topology = node.net.topology();
-    let period_ms = turn_period(&node.genesis.params).as_millis() as u64;
+    let period_ms = turn_period(node.timing()).as_millis() as u64;
     let verifiers = topology.of_role(Role::Verifier).count().max(1) as u64;
     let phase_ms = period_ms * topology.rank(&node.name).unwrap_or(0) as u64 / verifiers;
     let unix_ms = kestrel_net::unix_ms();
@@ -279,7 +286,7 @@ fn turns(node: &Node) -> Interval {
     turns
 }
 
-fn turn_period(params: &Params) -> Duration {
-    let period_ms = params.block_interval_ms.min(params.proof_ms.0 / 4);
+fn turn_period(timing: Timing) -> Duration {
+    let period_ms = timing.block_interval_ms.min(timing.proof_ms.0 / 4);
     Duration::from_millis(period_ms).clamp(SHORTEST_TURN, LONGEST_TURN)
 }

@@ -41,7 +41,7 @@ pub fn watch(
 ) -> impl Future<Output = &'static str> + use<> {
     shared.verifier.write().take(postcard::from_bytes(&follower.note).unwrap_or_default());
     let mut fate = follower.inputs.fate_of_start();
-    let limit = Duration::from_millis(FLOORS * node.genesis.params.floor_ms());
+    let limit = Duration::from_millis(FLOORS * follower.head.params.floor_ms());
     let lacks = until_verdicts_lack(node.clone(), shared.clone(), follower.head.clone(), has_key);
     async move {
         let settled = async { fate.wait_for(|fate| *fate != Fate::InFlight).await.map(|it| *it) };

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kestrel_protocol::Params;
+use kestrel_protocol::terms::Timing;
 use serde::{Deserialize, Serialize};
 
 /// The least that a twin is given, beyond its usual lag, before it counts as failed.
@@ -105,10 +105,10 @@ pub struct Standby {
 }
 
 impl Standby {
-    pub fn new(params: &Params, lag: Duration, threads: usize) -> Self {
+    pub fn new(timing: Timing, lag: Duration, threads: usize) -> Self {
         Self {
-            proof: Duration::from_millis(params.proof_ms.0),
-            block_interval: Duration::from_millis(params.block_interval_ms),
+            proof: Duration::from_millis(timing.proof_ms.0),
+            block_interval: Duration::from_millis(timing.block_interval_ms),
             lag,
             threads,
             twin: None,
@@ -123,6 +123,11 @@ impl Standby {
             missed_at: None,
             outdated: None,
         }
+    }
+
+    /// The operator can amend the proof time.
+    pub fn on_timing(&mut self, timing: Timing, lag: Duration) {
+        (self.proof, self.lag) = (Duration::from_millis(timing.proof_ms.0), lag);
     }
 
     /// False if proofs are so short that even the smallest state would not start in time.

@@ -26,6 +26,8 @@ pub const SILENCE: Duration = Duration::from_secs(3);
 const ROOM_WINDOW: Duration = Duration::from_secs(20);
 /// A verifier stands by again once its twin has been well for this many proofs.
 const PROOFS_TO_REST: u32 = 4;
+/// How often a verifier looks whether proofs have become long enough for it to stand by.
+const TIMING_CHECK: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FollowTwin;
@@ -128,10 +130,10 @@ impl Watcher {
 
     /// For a verifier that has started: returns once it could stand by again.
     pub async fn until_spare(&self) {
-        if !self.tell(|standby, _| standby.is_possible()) {
-            return pending().await;
+        while !self.could_stand_by() {
+            sleep(TIMING_CHECK).await;
         }
-        let rest = PROOFS_TO_REST * Duration::from_millis(self.node.genesis.params.proof_ms.0);
+        let rest = || PROOFS_TO_REST * Duration::from_millis(self.node.timing().proof_ms.0);
         loop {
             self.until_twin_is_not(None).await;
             let Some(twin) = self.twin() else { continue };
@@ -141,7 +143,7 @@ impl Watcher {
             let mut since = None;
             let decide = self.each_tick(|standby, now| {
                 since = standby.could_rest(now).then(|| since.unwrap_or((now, own())));
-                since.filter(|(at, saved)| now >= *at + rest && own() != *saved).map(drop)
+                since.filter(|(at, saved)| now >= *at + rest() && own() != *saved).map(drop)
             });
             tokio::select! {
                 () = decide => return,
@@ -166,8 +168,14 @@ impl Watcher {
         }
     }
 
+    fn could_stand_by(&self) -> bool {
+        self.tell(|standby, _| standby.is_possible())
+    }
+
     fn tell<T>(&self, tell: impl FnOnce(&mut Standby, Duration) -> T) -> T {
         let (standby, now) = &mut *self.standby.lock();
+        let timing = self.node.timing();
+        standby.on_timing(timing, crate::node::lag(timing));
         tell(standby, *now)
     }
 
@@ -218,6 +226,7 @@ impl Watcher {
                 Err(_) => sleep(TICK).await,
             }
         };
+        net.note_terms(&head);
         self.tell(|standby, now| standby.on_ledger(now, head.number, head.holds.len));
         let mut position =
             FollowLedger { commit: head.number + 1, holds_epoch: 0, holds_len: head.holds.len };

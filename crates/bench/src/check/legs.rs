@@ -86,5 +86,9 @@ fn blames_a_leg(reason: Reason) -> bool {
             | DeferredTooLong
             | PriceFloor
             | InvalidTransaction
+            | WalletBlocked
+            | Underpriced
+            | Oversized
+            | GasCap
     )
 }

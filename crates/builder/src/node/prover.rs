@@ -14,7 +14,7 @@ use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{sleep, timeout};
 
 use super::drain;
-use super::slowed::Slowed;
+use super::stand_in::LiveStandIn;
 use crate::{ProofSystem, Prover, StandIn};
 
 /// How long a control record is tried for. Builders also ask provers directly, so a lost control
@@ -35,11 +35,9 @@ struct Workshop<P> {
 
 pub async fn run_prover(node: Node) -> anyhow::Result<()> {
     let key = node.secrets.prover_key.clone().context("a prover needs the prover key")?;
-    let stand_in = StandIn::new(&node.genesis.params, key);
-    match node.net.injector().cloned() {
-        Some(injector) => serve(node, Slowed { stand_in, injector }).await,
-        None => serve(node, stand_in).await,
-    }
+    let stand_in = StandIn::new(&node.genesis.params, key.clone());
+    let system = LiveStandIn::serve(&node.net, stand_in, key);
+    serve(node, system).await
 }
 
 async fn serve(node: Node, system: impl ProofSystem) -> anyhow::Result<()> {

@@ -5,7 +5,7 @@ use alloy_primitives::{Address, B256, Bytes, Log, U256};
 use alloy_sol_types::SolEvent;
 use kestrel_executor::View;
 use kestrel_protocol::Changes;
-use kestrel_rules::{AccountView, StateView, contracts::installed_by_upgrade, v1};
+use kestrel_rules::{AccountView, StateView, blocked, contracts::installed_by_upgrade, v1};
 use kestrel_state::State;
 use revm::context::Transaction;
 use revm::state::EvmState;
@@ -62,7 +62,11 @@ fn open(parent: &Block, block: &Block) -> (State, Vec<Changes>) {
     let (old, new) = (parent.env.version, block.env.version);
     let leaving_v1 = (old == v1::VERSION && new > old).then(|| v1::upgrade_changes(parent));
     let installed = installed_by_upgrade(old, &block.env, |address| parent.account(address));
-    let all = Vec::from_iter(leaving_v1.into_iter().chain(installed));
+    let amendment = block.manifest.amendment();
+    let wallets = amendment.and_then(|amendment| {
+        parent.env.blocked.clone().amend(&amendment.wallets, parent.account(blocked::ADDRESS))
+    });
+    let all = Vec::from_iter(leaving_v1.into_iter().chain(installed).chain(wallets));
     (all.iter().fold(parent.state.clone(), |state, changes| state.apply(changes)), all)
 }
 

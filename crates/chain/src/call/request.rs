@@ -10,7 +10,7 @@ use alloy_eips::{
     },
 };
 use alloy_primitives::{Address, Bytes, Signature, U256, map::AddressMap};
-use kestrel_protocol::{Params, genesis::BASE_FEE};
+use kestrel_protocol::{Params, Reason, genesis::BASE_FEE};
 use kestrel_rules::{StateView, validate};
 
 use super::{CallError, Overrides};
@@ -62,6 +62,9 @@ impl CallRequest {
 
     /// Applies admission's rules to the longest transaction that signing this could give.
     pub(super) fn validate(&self, params: &Params, view: &dyn StateView) -> Result<(), CallError> {
+        if kestrel_rules::blocked::is_blocked(view, self.from) {
+            return Err(CallError::Refused(Reason::WalletBlocked));
+        }
         let enough = u128::from(params.min_gas_price + BASE_FEE);
         let is_free = self.max_fee == 0 && self.tip == 0;
         let (max_fee_per_gas, max_priority_fee_per_gas) =

@@ -23,6 +23,15 @@ fn payment(from: Address, to: Address, value: U256) -> Option<Log> {
 }
 
 impl Transfers {
+    /// Whoever paid coin to another, or was paid.
+    pub fn payers_and_payees(&self) -> impl Iterator<Item = Address> {
+        let payments = self.logs.iter().filter_map(|log| match *log.topics() {
+            [_, from, to] if log.address == COIN && from != to => Some([from, to]),
+            _ => None,
+        });
+        payments.flatten().map(Address::from_word)
+    }
+
     fn end_frame(&mut self, has_succeeded: bool, payment: Option<Log>) {
         let start = self.starts.pop().expect("a frame that ends has started");
         if !has_succeeded {

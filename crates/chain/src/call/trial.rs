@@ -4,10 +4,11 @@ use std::convert::Infallible;
 
 use alloy_primitives::{Address, B256, Log, U256, keccak256};
 use kestrel_protocol::{Params, Reason};
+use kestrel_rules::blocked::is_blocked;
 use kestrel_rules::{AccountView, Executed, StateView, evm, legs, validate::ValidationError};
 use revm::context::result::{EVMError, ExecutionResult, HaltReason, InvalidTransaction};
 use revm::context::{Evm, Transaction, TxEnv};
-use revm::context_interface::{TransactionType, either::Either};
+use revm::context_interface::{TransactionType, either::Either, transaction::AuthorizationTr};
 use revm::handler::{EthFrame, MainnetContext, instructions::EthInstructions};
 use revm::interpreter::interpreter::EthInterpreter;
 use revm::state::{AccountInfo, Bytecode, EvmState};
@@ -207,9 +208,19 @@ impl<'a> Trial<'a> {
             if done.result.is_success() {
                 logs = done.result.logs().to_vec();
             }
+            self.check_wallets(&transfers)?;
             self.judge(done.result, &state)
         });
         Run { result, gas_used, gas_before_refunds, effects, logs, transfers, state, loan }
+    }
+
+    /// A call that only reads may come from anybody, so the sender is checked with the rules of a send.
+    fn check_wallets(&self, transfers: &Transfers) -> Result<(), CallError> {
+        let authorities = self.tx.authorization_list.iter().filter_map(|it| it.authority());
+        match transfers.payers_and_payees().chain(authorities).any(|it| is_blocked(self.view, it)) {
+            true => Err(CallError::Refused(Reason::WalletBlocked)),
+            false => Ok(()),
+        }
     }
 
     /// Why a run could not start.

@@ -154,6 +154,6 @@ fn what_validation_should_have_stopped_is_refused_as_invalid() {
     let free = chain.send(alice.sign(free));
     assert_eq!(
         refused(&chain.block()),
-        [garbage.hash, free.hash].map(|tx| (tx, Reason::InvalidTransaction))
+        [(garbage.hash, Reason::InvalidTransaction), (free.hash, Reason::Underpriced)]
     );
 }

@@ -1,5 +1,6 @@
 //! Execution, as a builder, a verifier and admission use it.
 
+mod blocking;
 mod calls;
 mod carrying;
 mod checkpoints;

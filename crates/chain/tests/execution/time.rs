@@ -110,11 +110,11 @@ fn an_amendment_holds_from_its_block_on_and_through_a_checkpoint() {
     assert_eq!(undone.params(), &chain.params);
 
     let block = chain.commit(amend(&chain, VERSION, &dearer).1.seal());
-    assert_eq!(refused(&block), [(first.hash, Reason::InvalidTransaction)]);
+    assert_eq!(refused(&block), [(first.hash, Reason::Underpriced)]);
     let restored = Block::from_checkpoint(&chain.params, block.checkpoint(), block.state.clone());
     chain.head = Arc::new(restored.unwrap());
     let second = chain.send(alice.pay(0, bob.address, 2));
-    assert_eq!(refused(&chain.block()), [(second.hash, Reason::InvalidTransaction)]);
+    assert_eq!(refused(&chain.block()), [(second.hash, Reason::Underpriced)]);
 
     // Once the price falls again, what was refused for it still never runs.
     chain.send(first);

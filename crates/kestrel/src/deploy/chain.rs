@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::SystemTime};
 
 use alloy_primitives::{Address, B256, U256, hex, utils::parse_ether};
 use anyhow::{Context, bail, ensure};
+use kestrel_chain::blocked;
 use kestrel_ledger::rules::token_hash;
 use kestrel_net::tls::Authority;
 use kestrel_protocol::{
@@ -15,7 +16,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::{
-    Banks, Millis, MillisRange, Placement, banks::USUAL_CASH, contract::ContractSpec,
+    Banks, LimitSpec, Millis, MillisRange, Placement, banks::USUAL_CASH, contract::ContractSpec,
     participants::OwnKeys,
 };
 use crate::wallet;
@@ -25,7 +26,7 @@ const DEV_WALLET_COINS: u128 = 1_000_000;
 const MAX_WALLETS: u64 = 100_000_000;
 const SHORTEST_BLOCK: Millis = Millis(10);
 
-/// The choices that go into genesis, and so can never change: the `[chain]` of a description.
+/// The choices that go into genesis: the `[chain]` of a description.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ChainSpec {
@@ -33,6 +34,11 @@ pub struct ChainSpec {
     pub block_time: Millis,
     pub proof_latency: MillisRange,
     pub hold_time: Millis,
+    /// In wei.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_gas_price: Option<u64>,
+    #[serde(skip_serializing_if = "LimitSpec::is_empty")]
+    pub limits: LimitSpec,
     pub leg_policy: LegPolicy,
     /// See [`Genesis::single_officer`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -63,6 +69,8 @@ impl Default for ChainSpec {
             block_time: Millis(2_000),
             proof_latency: MillisRange(Millis(15_000), Millis(15_000)),
             hold_time: Millis(60_000),
+            min_gas_price: None,
+            limits: LimitSpec::default(),
             leg_policy: LegPolicy::Hold,
             single_officer: false,
             currency: None,
@@ -143,6 +151,8 @@ impl ChainSpec {
              would lapse under their proofs",
             self.hold_time
         );
+        let any_key = SecretKey::from(B256::ZERO).public();
+        self.with_limits(&Params::new(Address::ZERO, any_key, any_key))?;
         ensure!(self.dev_wallets <= MAX_WALLETS, "dev_wallets: must be at most {MAX_WALLETS}");
         for (name, cash) in self.banks.opening(&self.bank_cash)? {
             self.check_places(cash).with_context(|| format!("the opening cash of {name}"))?;
@@ -152,9 +162,18 @@ impl ChainSpec {
             checked.with_context(|| format!("accounts.{address}"))?;
         }
         for (address, contract) in &self.contracts {
+            ensure!(*address != blocked::ADDRESS, "contracts.{address}: it lists blocked wallets");
             contract.account(*address).with_context(|| format!("contracts.{address}"))?;
         }
         Ok(())
+    }
+
+    /// Gives `params` the price and the limits that this names.
+    pub(super) fn with_limits(&self, params: &Params) -> anyhow::Result<Params> {
+        params.amended(&self.limits.values(self.min_gas_price)).or_else(|wrong| {
+            let key = serde_json::to_value(wrong.parameter)?;
+            bail!("{}: {wrong}", key.as_str().unwrap_or_default())
+        })
     }
 
     fn check_places(&self, amount: U256) -> anyhow::Result<()> {
@@ -207,13 +226,22 @@ impl ChainSpec {
             "single_officer is {} in this chain's genesis, and cannot change",
             existing.single_officer
         );
+        let advice = |key: &str| match key {
+            "proof_latency" | "hold_time" | "min_gas_price" | "limits" => {
+                " there. Leave it as it was, and use `kestrel operator amend`"
+            }
+            _ => "",
+        };
         let (asked, existing) = (toml::Table::try_from(self)?, toml::Table::try_from(existing)?);
         match existing.iter().find(|(key, value)| asked.get(*key) != Some(value)) {
             Some((key, value)) => {
-                bail!("{key} is {value} in this chain's genesis, and cannot change")
+                bail!("{key} is {value} in this chain's genesis, and cannot change{}", advice(key))
             }
             None => match asked.keys().find(|key| !existing.contains_key(*key)) {
-                Some(key) => bail!("{key} is not in this chain's genesis, and cannot be added"),
+                Some(key) => bail!(
+                    "{key} is not in this chain's genesis, and cannot be added{}",
+                    advice(key)
+                ),
                 None => Ok(()),
             },
         }
@@ -324,7 +352,7 @@ impl ChainSecrets {
         let mut genesis = Genesis {
             version: kestrel_protocol::VERSION,
             hash: B256::ZERO,
-            params,
+            params: chain.with_limits(&params)?,
             confirmers: self.participants_keys(),
             banks: chain.banks.opening(&chain.bank_cash)?,
             single_officer: chain.single_officer,

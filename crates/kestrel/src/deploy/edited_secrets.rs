@@ -73,6 +73,7 @@ fn differs_from_genesis(secrets: &ChainSecrets, genesis: &Genesis) -> Option<Str
             (chain.proof_latency.0.0, chain.proof_latency.1.0) == params.proof_ms,
         ),
         ("chain.hold_time", chain.hold_time.0 == params.hold_ms),
+        ("chain.limits", chain.with_limits(params).is_ok_and(|named| named == *params)),
         ("chain.banks", chain.banks.count() == genesis.banks.len()),
         ("chain.single_officer", chain.single_officer == genesis.single_officer),
         ("chain.currency", chain.currency == genesis.currency),

@@ -100,6 +100,9 @@ pub struct Flags {
     /// The longest that a bank's edit waits for a leg in flight [default: 60s]
     #[arg(long, value_name = "TIME", help_heading = GENESIS)]
     hold_time: Option<Millis>,
+    /// The least that a transaction pays for a unit of gas [default: 1000000000]
+    #[arg(long, value_name = "WEI", help_heading = GENESIS)]
+    min_gas_price: Option<u64>,
     /// hold reserves legs before proving; rebuild and budget are for comparison [default: hold]
     #[arg(long, value_name = "hold|rebuild|budget", help_heading = GENESIS)]
     leg_policy: Option<LegPolicy>,
@@ -306,6 +309,7 @@ impl Settings {
                 dev_wallets: flags.wallets.unwrap_or(self.chain.dev_wallets),
                 block_time: flags.block_time.unwrap_or(self.chain.block_time),
                 proof_latency: flags.proof_latency.unwrap_or(self.chain.proof_latency),
+                min_gas_price: flags.min_gas_price.or(self.chain.min_gas_price),
                 hold_time: flags.hold_time.unwrap_or(self.chain.hold_time),
                 leg_policy: flags.leg_policy.unwrap_or(self.chain.leg_policy),
                 currency: flags.currency.or(self.chain.currency),

@@ -113,10 +113,11 @@ async fn the_operator_freezes_a_bank_changes_confirmers_and_rotates_a_token() {
     assert_eq!(json(&devnet, "operator confirmers --block 1").await, listed);
     run(&devnet, "operator confirmers --block 999999").await.failed_naming(&["--block"]);
     assert_eq!(json(&devnet, "operator bars").await, Value::Array(Vec::new()));
-    assert_eq!(field(&run(&devnet, "operator hold-time").await.succeeded(), "cap"), "480s");
-    let capped = run(&devnet, "operator hold-time --usual 90s --cap 100s").await.succeeded();
+    assert_eq!(field(&run(&devnet, "operator params").await.succeeded(), "cap"), "480s");
+    let capped =
+        run(&devnet, "operator amend --hold-time 90s --hold-time-cap 100s").await.succeeded();
     assert_eq!((field(&capped, "present"), field(&capped, "cap")), ("90s", "100s"));
-    run(&devnet, "operator hold-time --cap 80s").await.failed_naming(&["hold_time_over_cap"]);
+    run(&devnet, "operator amend --hold-time-cap 80s").await.failed_naming(&["hold_time_over_cap"]);
     run(&devnet, "operator lift-bar builder-1").await.failed_naming(&["not_barred"]);
 
     run(&devnet, "operator rotate-token bank-01 --new-token-file token").await.succeeded();

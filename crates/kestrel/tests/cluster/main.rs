@@ -1,6 +1,7 @@
 //! Tests on clusters of real processes, one module for each thing that a user does.
 
 mod activating;
+mod amending;
 mod archiving;
 mod auditing;
 mod backing_up;

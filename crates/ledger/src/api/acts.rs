@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{
+    amendments,
     fields::Fields,
     limits::ACTS_PER_PAGE,
     methods::Change,
@@ -89,6 +90,13 @@ fn call(action: &Action, registry: &Registry) -> (Change, Value) {
             let [usual, cap] = [new.usual_ms, new.cap_ms].map(|ms| ms.map(Quantity::from));
             (Change::SetHoldTime, json!({ "usualMs": usual, "capMs": cap }))
         }
+        Action::Amend(new) => (Change::Amend, amendments::amendment_call(new)),
+        Action::SetBlocked(change) => {
+            let method =
+                if change.is_blocked { Change::BlockWallet } else { Change::UnblockWallet };
+            (method, json!({ "wallet": change.wallet }))
+        }
+        Action::RotateKey(rotation) => (Change::RotateKey, amendments::key(rotation.public())),
         Action::CloseDay(day) => (Change::CloseDay, json!({ "day": day.date.to_string() })),
         Action::SetCurrency(new) => (Change::SetCurrency, json!({ "currency": new.currency })),
         Action::AppointOfficer(new) => (Change::AppointOfficer, token(new.officer, new.token_hash)),

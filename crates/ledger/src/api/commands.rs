@@ -4,7 +4,7 @@ use alloy_primitives::B256;
 use jsonrpsee::types::Params;
 use kestrel_protocol::{PublicKey, Role, encoding::Extensible, log::NodeSignature};
 
-use super::{error::Error, fields::Fields, methods::Change, server::Api};
+use super::{amendments, error::Error, fields::Fields, methods::Change, server::Api};
 use crate::rules::{
     Action, Appointment, DayToClose, Drawer, Edit, Expiry, NewBank, NewCurrency, NewHoldTime,
     NewReader, NewToken, Party, Payment, ReaderName, ReferencedDeposit, Registry, Request,
@@ -26,6 +26,7 @@ impl Api {
             Change::AppointOfficer => self.appointment(&mut fields, registry)?,
             // Boxed, so that no other write carries the state of its reads.
             Change::ReturnWithdrawal => Box::pin(self.returning(party, &mut fields)).await?,
+            Change::RotateKey => Box::pin(self.rotation(&mut fields)).await?,
             _ => action(method, &mut fields, registry)?,
         };
         fields.finish().map(|()| (command_id, action))
@@ -100,6 +101,9 @@ fn action(method: Change, fields: &mut Fields, registry: &Registry) -> Result<Ac
             let cap_ms = fields.optional("capMs", Fields::number)?;
             Action::SetHoldTime(NewHoldTime { usual_ms, cap_ms }.into())
         }
+        Change::Amend => amendments::amendment(fields)?,
+        Change::BlockWallet => amendments::blocking(fields, true)?,
+        Change::UnblockWallet => amendments::blocking(fields, false)?,
         Change::CloseDay => Action::CloseDay(DayToClose { date: fields.parsed("day")? }.into()),
         Change::SetCurrency => {
             Action::SetCurrency(NewCurrency { currency: fields.parsed("currency")? }.into())
@@ -111,7 +115,9 @@ fn action(method: Change, fields: &mut Fields, registry: &Registry) -> Result<Ac
         Change::RemoveReadToken => {
             Action::RemoveReader(ReaderName { name: fields.text("name")? }.into())
         }
-        Change::AppointOfficer | Change::ReturnWithdrawal => unreachable!("these need the replica"),
+        Change::AppointOfficer | Change::ReturnWithdrawal | Change::RotateKey => {
+            unreachable!("these need the replica")
+        }
         Change::RotateOwnToken => {
             Action::RotateOwnToken(NewToken { hash: fields.hash("tokenHash")? }.into())
         }

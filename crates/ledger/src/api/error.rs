@@ -46,6 +46,10 @@ pub enum Error {
     Archive(#[from] kestrel_archive::Error),
     #[error(transparent)]
     Activation(#[from] activation::Error),
+    #[error(
+        "over half of the provers must be running to make their new key; send this again once they are"
+    )]
+    ProversMissing,
 }
 
 impl Error {
@@ -109,6 +113,11 @@ impl From<Error> for ErrorObjectOwned {
                     CommandError::RequestMissing
                     | CommandError::WithdrawalMissing
                     | CommandError::AlreadyReturned => (-32000, Some("id")),
+                    CommandError::OutOfRange(value) => (-32000, Some(value.parameter.into())),
+                    CommandError::WalletNotBlocked | CommandError::WalletNeeded => {
+                        (-32000, Some("wallet"))
+                    }
+                    CommandError::BadFeeAccount => (-32000, Some("address")),
                     CommandError::ReadTokenMissing => (-32000, Some("name")),
                     _ => (-32000, None),
                 };
@@ -116,7 +125,7 @@ impl From<Error> for ErrorObjectOwned {
             }
             Error::Busy => (-32005, "busy", None),
             Error::OverShare => (-32005, "over_share", None),
-            Error::Unavailable(_) => (-32010, "unavailable", None),
+            Error::Unavailable(_) | Error::ProversMissing => (-32010, "unavailable", None),
             Error::Archive(_) => (-32010, "archive_unavailable", None),
             Error::Activation(error) => match error {
                 activation::Error::UnknownNode(_) => (-32602, "invalid_params", Some("gone")),

@@ -88,3 +88,5 @@ pub const SUBSCRIPTIONS: Shape = Shape {
     reserve: Reserve::NONE,
     longest_wait: Duration::ZERO,
 };
+
+pub const WALLETS_PER_PAGE: usize = 1_000;

@@ -28,12 +28,18 @@ pub enum Read {
     ListReadTokens,
     ListActs,
     GetHoldTime,
+    GetParams,
+    ListBlockedWallets,
 }
 
 impl Read {
     pub fn allows(self, party: Party) -> bool {
         match self {
-            Self::GetHead | Self::GetParty | Self::GetHoldTime => true,
+            Self::GetHead
+            | Self::GetParty
+            | Self::GetHoldTime
+            | Self::GetParams
+            | Self::ListBlockedWallets => true,
             Self::GetConfirmers | Self::GetCommit | Self::GetBacking => {
                 matches!(party, Party::Operator | Party::Builder)
             }
@@ -85,6 +91,10 @@ pub enum Change {
     AddReadToken,
     RemoveReadToken,
     ReturnWithdrawal,
+    Amend,
+    BlockWallet,
+    UnblockWallet,
+    RotateKey,
 }
 
 impl Change {
@@ -117,6 +127,10 @@ impl Change {
             | Self::RetireBank
             | Self::CloseDay
             | Self::SetHoldTime
+            | Self::Amend
+            | Self::BlockWallet
+            | Self::UnblockWallet
+            | Self::RotateKey
             | Self::SetCurrency
             | Self::PayIn
             | Self::PayOut => party == Party::Operator,

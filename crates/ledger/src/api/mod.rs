@@ -2,6 +2,7 @@
 
 mod activation;
 mod acts;
+mod amendments;
 mod commands;
 mod deposits;
 mod error;

@@ -52,6 +52,8 @@ impl Api {
             Read::ListActs => self.list_acts(fields).await,
             Read::ListDeposits => self.list_deposits(party, fields).await,
             Read::GetHoldTime => self.summary(fields, |it| views::hold_time(it.hold_time())),
+            Read::GetParams => self.summary(fields, super::amendments::params),
+            Read::ListBlockedWallets => self.list_blocked(fields).await,
             Read::GetConfirmers => self.get_confirmers(fields).await,
             Read::GetBacking => self.summary(fields, |ledger| {
                 let number = Quantity::from(ledger.record().number);

@@ -34,6 +34,7 @@ use super::{
 use crate::{
     reader::{Reader, Turns},
     rules::{CommandError, GenesisConfig, Ledger, Party, Registry, token_hash},
+    service_keys::ServiceKeys,
 };
 
 const TOKEN_MEMORY: Duration = Duration::from_millis(100);
@@ -56,6 +57,7 @@ pub struct Api {
     pub net: Net,
     pub replica: Replica<Ledger>,
     pub genesis_config: Arc<GenesisConfig>,
+    pub keys: Arc<ServiceKeys>,
     pub writer: Writer,
     /// Tokens that were valid a moment ago, and when.
     recent_tokens: Mutex<B256Map<(Holder, Instant)>>,
@@ -73,11 +75,13 @@ pub fn router(
     replica: &Replica<Ledger>,
     genesis_config: &Arc<GenesisConfig>,
     reader: Arc<Reader>,
+    keys: Arc<ServiceKeys>,
 ) -> kestrel_admission::Site {
     let api = Arc::new(Api {
         net: net.clone(),
         replica: replica.clone(),
         genesis_config: genesis_config.clone(),
+        keys,
         writer: Writer::spawn(
             net,
             replica,

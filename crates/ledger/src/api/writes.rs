@@ -10,6 +10,7 @@ use kestrel_protocol::{
 use serde_json::{json, value::RawValue};
 
 use super::{
+    amendments,
     error::Error,
     fields::Fields,
     methods::Change,
@@ -113,9 +114,7 @@ impl Api {
         let submission = parsing.await?;
         self.still_admits(credential, Party::Builder)?;
 
-        let verdict =
-            calls::commit(&self.replica, &self.reader, self.genesis_config.clone(), submission)
-                .await?;
+        let verdict = calls::commit(&self.replica, &self.reader, submission).await?;
         Ok(render(&match verdict {
             Verdict::Committed => json!({ "outcome": "committed" }),
             Verdict::Rejected(rejection) => {
@@ -153,6 +152,15 @@ pub fn result(done: Done, registry: &Registry) -> Box<RawValue> {
             render(&json!({ "day": day, "blockNumber": block, "closedAt": time }))
         }
         Done::HoldTime(times) => render(&views::hold_time(times)),
+        Done::Amended { first_block } => {
+            render(&json!({ "blockNumber": Quantity::from(first_block) }))
+        }
+        Done::Wallet(row) => render(&amendments::wallet(row)),
+        Done::KeyRotated { key, first_block } => {
+            let mut view = amendments::key(key);
+            view["blockNumber"] = json!(Quantity::from(first_block));
+            render(&view)
+        }
         Done::Currency(currency) => render(&json!({ "currency": currency })),
         Done::BankAdded(bank) | Done::BankRetired(bank) => {
             render(&json!({ "bank": registry.name(Party::Bank(bank)) }))

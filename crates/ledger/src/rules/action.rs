@@ -5,8 +5,9 @@ use kestrel_protocol::{Amount, PublicKey, encoding::Extensible};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Appointment, BankId, DayToClose, Drawer, Edit, NewBank, NewCurrency, NewHoldTime, NewReader,
-    NewToken, Party, Payment, ReaderName, ReferencedDeposit, Request, Retirement, Return,
+    Appointment, BankId, Blocking, DayToClose, Drawer, Edit, NewBank, NewCurrency, NewHoldTime,
+    NewParams, NewReader, NewToken, Party, Payment, ReaderName, ReferencedDeposit, Request,
+    Retirement, Return, Rotation,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +46,9 @@ pub enum Action {
     CreateReferencedDeposit(Extensible<ReferencedDeposit>),
     Return(Extensible<Return>),
     SetHoldTime(Extensible<NewHoldTime>),
+    Amend(Extensible<NewParams>),
+    SetBlocked(Extensible<Blocking>),
+    RotateKey(Box<Extensible<Rotation>>),
 }
 
 impl Action {
@@ -69,6 +73,9 @@ impl Action {
             | Self::CancelRequest(_)
             | Self::CloseDay(_)
             | Self::SetHoldTime(_)
+            | Self::Amend(_)
+            | Self::SetBlocked(_)
+            | Self::RotateKey(_)
             | Self::SetCurrency(_)
             | Self::AppointOfficer(_)
             | Self::AddReader(_)
@@ -102,6 +109,9 @@ impl Action {
             | Self::RotateOwnToken(_)
             | Self::CloseDay(_)
             | Self::SetHoldTime(_)
+            | Self::Amend(_)
+            | Self::SetBlocked(_)
+            | Self::RotateKey(_)
             | Self::SetCurrency(_)
             | Self::AppointOfficer(_)
             | Self::AddReader(_)

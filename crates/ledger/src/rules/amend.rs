@@ -1,13 +1,22 @@
-//! Which protocol version is active, and when a block opens with an amendment.
+//! Which protocol version is active, how the operator changes parameters, and when a block opens with an amendment.
 //!
 //! A command activates a version, so the entries that an earlier release wrote apply as they did. The
 //! next block that opens then carries the amendment, and the blocks before it commit as they are.
 
-use kestrel_protocol::{Amendment, Answer, Manifest, Recoveries};
-
+use kestrel_protocol::{Amendment, Answer, Manifest, Params, Recoveries, parameter::NewValues};
 use kestrel_raft::Tables;
+use serde::{Deserialize, Serialize};
 
-use super::{Deed, Ledger, hold_list::Listed};
+use super::{
+    CommandError, Deed, Done, Edition, Ledger, NewHoldTime, Outcome, Schedule, hold_list::Listed,
+};
+
+/// What the operator changes in one command. Longer proofs may need a longer hold time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewParams {
+    pub values: NewValues,
+    pub hold_time: NewHoldTime,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Versions {
@@ -33,7 +42,7 @@ impl Versions {
 
     pub fn move_head(&mut self, manifest: &Manifest) {
         self.head = manifest.version().max(2);
-        if let Some(amendment) = manifest.v2().and_then(|it| it.amendment.as_ref()) {
+        if let Some(amendment) = manifest.amendment() {
             self.head_recoveries = amendment.recoveries;
         }
     }
@@ -65,15 +74,49 @@ impl Ledger {
         }
     }
 
-    /// What the next block to open starts with. It follows from the head and the list, so an amendment
-    /// that is cut back is issued again.
+    pub fn schedule(&self) -> &Schedule {
+        &self.schedule
+    }
+
+    /// The number of the next block to open.
+    pub(super) fn next_block(&self) -> u64 {
+        self.head.number + self.list.blocks() as u64 + 1
+    }
+
+    /// Those of the last block on the list, which judge its questions.
+    pub(super) fn listed_params(&self) -> &Params {
+        &self.schedule.at(self.next_block() - 1).params
+    }
+
+    pub(super) fn open_edition(&mut self) -> Result<&mut Edition, CommandError> {
+        self.schedule.open(self.next_block())
+    }
+
+    pub(super) fn amend(&mut self, new: &NewParams, tables: &mut dyn Tables) -> Outcome {
+        let params = self.schedule.newest().params.amended(&new.values);
+        let params = params.map_err(CommandError::OutOfRange)?;
+        let timer = self.hold_timer_after(new.hold_time, params.floor_ms())?;
+        let edition = self.open_edition()?;
+        edition.params = params.into();
+        let first_block = edition.first_block;
+        self.store_hold_timer(timer, tables);
+        Ok(Done::Amended { first_block })
+    }
+
+    /// What the next block to open starts with. It follows from the schedule, the head and the list,
+    /// so an amendment that is cut back is issued again.
     pub(super) fn due_amendment(&self) -> Option<Amendment> {
         let Versions { active, head, head_recoveries, .. } = self.versions;
-        let under = |version| Amendment::new(version, self.params().clone());
+        let Edition { first_block, params, wallets, .. } = self.schedule.at(self.next_block());
+        let under = |version| Amendment::new(version, params.clone());
         let wanted = under(active).after(self.heartbeat().recoveries());
+        if *first_block == self.next_block() {
+            return Some(Amendment { wallets: wallets.clone(), ..wanted });
+        }
+        let is_old = |it: &Amendment| (it.version, it.recoveries) != (active, wanted.recoveries);
         // The list can be long, so it is searched only while the head is out of date.
-        let is_due = wanted != under(head).after(head_recoveries)
-            && self.list.range(0..u64::MAX).filter_map(amendment_in).last() != Some(&wanted);
+        let is_due = is_old(&under(head).after(head_recoveries))
+            && self.list.range(0..u64::MAX).filter_map(amendment_in).last().is_none_or(is_old);
         is_due.then_some(wanted)
     }
 }

@@ -225,7 +225,8 @@ impl Ledger {
         tables: &mut dyn Tables,
     ) -> Verdict {
         let context = self.context_for(&submission.header, tables);
-        let examined = context.examine(self.params(), &submission);
+        let examined =
+            context.examine(&self.params_to_examine(submission.header.number, tables), &submission);
         if examined.is_ok() && self.has_committed(&submission.header, tables) {
             return Verdict::Committed;
         }

@@ -231,6 +231,7 @@ impl Ledger {
         let (hash, end) = (submission.header.hash(), submission.manifest.end());
         self.head = ChainRecord { number, hash, end, running_hash: *running_hash };
         self.versions.move_head(&submission.manifest);
+        self.move_schedule(number, tables);
         self.has_lapsed_early = false;
         self.relax_hold_time(&submission.manifest, tables);
         self.book.changes.record(None);

@@ -49,7 +49,8 @@ impl Ledger {
     pub(super) fn lapse_holds_early(&mut self, tables: &mut dyn Tables) {
         if !self.has_lapsed_early {
             let epoch = self.list.root.epoch;
-            self.lapse_holds_within(self.params().floor_ms(), tables);
+            let floor_ms = self.schedule.at(self.head.number + 1).params.floor_ms();
+            self.lapse_holds_within(floor_ms, tables);
             self.has_lapsed_early = self.is_active(3) && self.list.root.epoch > epoch;
         }
     }

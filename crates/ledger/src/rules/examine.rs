@@ -54,10 +54,12 @@ pub struct Examined {
 }
 
 impl ValidationContext {
+    /// `params` are the parent's. A block commits only with the amendment that the hold list has.
     pub fn examine(&self, params: &Params, submission: &Submission) -> Result<Examined, Rejection> {
         let Submission { header, manifest, proof, confirmations, gateway_proof, legs } = submission;
         self.check_link(submission)?;
-        let amended = manifest.v2().and_then(|it| it.amendment.as_ref()).map(|it| it.version);
+        let amended = manifest.amendment().map(|it| it.version);
+        let params = manifest.amendment().map_or(params, |it| &it.params);
         if header.extra_data[..] != manifest.hash()[..]
             || manifest.end() < self.parent.end
             || self.version.is_some_and(|version| amended.unwrap_or(version) != manifest.version())

@@ -146,7 +146,7 @@ impl Ledger {
     /// Only a commit makes room, so the head's child must always fit. Its denied entries are
     /// bounded by nothing but the log's backlog.
     fn list_is_full(&self) -> bool {
-        let limits = &self.params().limits;
+        let limits = &self.schedule.at(self.head.number + 1).params.limits;
         let first_block = if self.list.blocks() > 1 { 0 } else { limits.backlog_records as usize };
         let room = FULL_BLOCKS_IN_LIST * limits.block_legs as usize;
         self.list.size() >= room.saturating_add(first_block)
@@ -155,7 +155,7 @@ impl Ledger {
     /// The end of the block whose first record has this timestamp. A rebuilt block keeps the lost
     /// one's end, and so its time, because what executes may depend on both.
     fn name_end(&mut self, timestamp_ms: u64, wanted_ms: u64) -> Result<u64, Stopped> {
-        let params = self.params();
+        let params = self.listed_params();
         let earliest_ms = if self.fences_by_time() { self.earliest_end_ms() } else { 0 };
         // Verifiers check the record's timestamp, so a block commits only with a time that had come.
         // Nobody may have checked the question that a kept end answered.
@@ -186,7 +186,7 @@ impl Ledger {
             let details = leg.details.as_ref().map(|d| d.reference.len() + d.beneficiary.len());
             leg.recipient.len() <= MAX_RECIPIENT_BYTES && details <= Some(MAX_DETAILS_BYTES)
         };
-        let most = self.params().limits.tx_legs as usize;
+        let most = self.listed_params().limits.tx_legs as usize;
         (1..=most).contains(&legs.len()) && legs.iter().all(fits)
     }
 

@@ -32,6 +32,7 @@ impl Ledger {
             protocol_version: self.child_version(),
             active_version: self.versions.active,
             may_have_mandates: !self.standings.by_name.is_empty(),
+            terms: Some(self.schedule.terms(self.next_block())),
             first_v2_block: self.is_active(2).then_some(self.versions.first_v2_block),
         }
     }

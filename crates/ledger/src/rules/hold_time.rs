@@ -84,17 +84,30 @@ impl Ledger {
     }
 
     pub(super) fn set_hold_time(&mut self, new: NewHoldTime, tables: &mut dyn Tables) -> Outcome {
+        let timer = self.hold_timer_after(new, self.schedule.newest().params.floor_ms())?;
+        self.store_hold_timer(timer, tables);
+        Ok(Done::HoldTime(self.hold_time()))
+    }
+
+    /// Checks a change that leaves blocks with a finality time of `floor_ms`.
+    pub(super) fn hold_timer_after(
+        &self,
+        new: NewHoldTime,
+        floor_ms: u64,
+    ) -> Result<HoldTimer, CommandError> {
         let old = self.hold_timer.chosen;
         let (usual_ms, cap_ms) = (new.usual_ms.or(old.usual_ms), new.cap_ms.or(old.cap_ms));
         let timer = HoldTimer { chosen: NewHoldTime { usual_ms, cap_ms }, ..self.hold_timer };
-        let (times, least_ms) = (timer.times(self.params().hold_ms), 2 * self.params().floor_ms());
-        if new.usual_ms.is_some_and(|usual_ms| usual_ms < least_ms) {
-            return Err(CommandError::HoldTimeTooShort { least_ms });
+        let (times, least_ms) = (timer.times(self.params().hold_ms), 2 * floor_ms);
+        let is_tighter =
+            new.usual_ms.is_some() || floor_ms > self.schedule.newest().params.floor_ms();
+        if is_tighter && times.usual_ms < least_ms {
+            Err(CommandError::HoldTimeTooShort { least_ms })
         } else if times.usual_ms > times.cap_ms || new.usual_ms.max(new.cap_ms) > Some(LONGEST_MS) {
-            return Err(CommandError::HoldTimeOverCap);
+            Err(CommandError::HoldTimeOverCap)
+        } else {
+            Ok(timer)
         }
-        self.store_hold_timer(timer, tables);
-        Ok(Done::HoldTime(times))
     }
 
     fn set_doublings(&mut self, doublings: u32, tables: &mut dyn Tables) {
@@ -102,7 +115,7 @@ impl Ledger {
         self.store_hold_timer(timer, tables);
     }
 
-    fn store_hold_timer(&mut self, timer: HoldTimer, tables: &mut dyn Tables) {
+    pub(super) fn store_hold_timer(&mut self, timer: HoldTimer, tables: &mut dyn Tables) {
         self.hold_timer = timer;
         tables.put(ROOT, ROW, encode(&Extensible::from(timer)));
     }

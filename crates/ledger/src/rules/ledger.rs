@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     About, Allocation, BankId, Bar, ChainRecord, Entry, GenesisConfig, Kind, Migration, Party,
-    Registry, Reply, SettledLeg, Update, Waiting,
+    Registry, Reply, Schedule, SettledLeg, Update, Waiting,
     amend::Versions,
     book::Book,
     edit_wait::EditWait,
@@ -82,6 +82,7 @@ pub struct Ledger {
     pub(super) genesis_config: Arc<GenesisConfig>,
     pub(super) now_ms: u64,
     pub(super) versions: Versions,
+    pub(super) schedule: Schedule,
 
     // The parties.
     pub(super) registry: Arc<Registry>,
@@ -186,6 +187,7 @@ impl Ledger {
             genesis_config: genesis_config.clone(),
             now_ms: genesis_config.params.created_ms,
             versions: Versions::opening(genesis_config.version),
+            schedule: Schedule::opening(&genesis_config.params),
             registry: genesis_config.registry.clone(),
             retired: BTreeSet::new(),
             tokens: genesis_config.tokens.clone(),
@@ -216,9 +218,9 @@ impl Ledger {
         }
     }
 
-    /// The parameters in force. Every rule reads them here.
+    /// The head's parameters.
     pub fn params(&self) -> &Params {
-        &self.genesis_config.params
+        &self.schedule.head().params
     }
 
     pub(super) fn record_history(&mut self, key: Key, value: &[u8], tables: &mut dyn Tables) {

@@ -14,13 +14,14 @@
 //! | `requests`, `acts` | what waits for the second officer, and the record of privileged acts |
 //! | `days` | business days, and the currency |
 //! | `restores`, `log_recovery` | going on after either group has lost history |
-//! | `amend` | the active protocol version, and amendments |
+//! | `amend`, `schedule`, `blocked`, `rotation` | the active protocol version, and amendments of parameters, wallets and keys |
 //! | `v1`, `policies` | the last entries and the tables of protocol version 1, and the policies kept for comparison |
 
 mod action;
 mod acts;
 mod allocation;
 mod amend;
+mod blocked;
 mod blocks;
 mod book;
 mod closed;
@@ -53,6 +54,8 @@ mod readers;
 mod registry;
 mod requests;
 mod restores;
+mod rotation;
+mod schedule;
 mod screening;
 mod settled;
 mod sources;
@@ -67,6 +70,8 @@ mod writes;
 pub use action::{Action, Expiry};
 pub use acts::{Act, Deed, read_acts};
 pub use allocation::{Allocation, Closure, Drawer, Payee, State};
+pub use amend::NewParams;
+pub use blocked::{Blocking, WalletRow, read_blocked};
 pub use blocks::{read_context, read_proposal, read_settled_ids, read_submission};
 pub use book::{Listed, SHARDS};
 pub use command::{Command, Entry, Reply, Sealed, Suspension};
@@ -92,6 +97,8 @@ pub use readers::{NewReader, ReaderName};
 pub use registry::{BankId, NewBank, Party, Registry, Retirement};
 pub use requests::{Request, Stage, Takeover, Waiting};
 pub use restores::{LAST_GENERATION, NUMBERS_PER_GENERATION, Numbering, Undone};
+pub use rotation::{Rotation, ServiceKey};
+pub use schedule::{Edition, Schedule};
 pub use screening::{Screened, has_only_new_ids};
 pub use settled::{Settlement, read_parties, read_settlement};
 pub use sources::SourceFeed;

@@ -5,13 +5,15 @@ use kestrel_protocol::{
     Amount,
     gateway::MAX_RECIPIENT_BYTES,
     money::{Currency, Decimals},
+    parameter::OutOfRange,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Allocation, BankId, Date, HoldTime, Memo, Movement, Party, Stage, Takeover,
-    readers::MAX_READERS, registry::MAX_BANKS, requests::MAX_REQUESTS,
-    tokens::OWN_ROTATIONS_PER_DAY, writes::MAX_CONFIRMERS,
+    Allocation, BankId, Date, HoldTime, Memo, Movement, Party, ServiceKey, Stage, Takeover,
+    WalletRow, blocked::MAX_BLOCKED, readers::MAX_READERS, registry::MAX_BANKS,
+    requests::MAX_REQUESTS, schedule::MAX_WAITING, tokens::OWN_ROTATIONS_PER_DAY,
+    writes::MAX_CONFIRMERS,
 };
 
 /// The result of a command that took effect.
@@ -37,6 +39,14 @@ pub enum Done {
     Reader(String),
     Deposit(B256, Allocation, Box<Memo>),
     HoldTime(HoldTime),
+    Amended {
+        first_block: u64,
+    },
+    Wallet(WalletRow),
+    KeyRotated {
+        key: ServiceKey,
+        first_block: u64,
+    },
 }
 
 impl Done {
@@ -56,6 +66,9 @@ impl Done {
             | Self::DayClosed { .. }
             | Self::Currency(_)
             | Self::HoldTime(_)
+            | Self::Amended { .. }
+            | Self::Wallet(_)
+            | Self::KeyRotated { .. }
             | Self::Reader(_)
             | Self::Confirmers(_)
             | Self::BarLifted(_) => None,
@@ -196,6 +209,20 @@ pub enum CommandError {
     HoldTimeTooShort { least_ms: u64 },
     #[error("the usual hold time must be at most the cap, and neither can be over a day")]
     HoldTimeOverCap,
+    #[error("{parameter}: {0}", parameter = .0.parameter)]
+    OutOfRange(OutOfRange),
+    #[error("amendments of {MAX_WAITING} blocks are waiting; try again once one has committed")]
+    TooManyAmendments,
+    #[error("this wallet has never been blocked")]
+    WalletNotBlocked,
+    #[error("{MAX_BLOCKED} different wallets have been blocked already")]
+    TooManyBlocked,
+    #[error(
+        "every withdrawal pays the gateway, and every transaction the account for fees, so neither can be blocked"
+    )]
+    WalletNeeded,
+    #[error("fees cannot go to the gateway, the zero address or a blocked wallet")]
+    BadFeeAccount,
 }
 
 pub type Outcome = Result<Done, CommandError>;

@@ -156,6 +156,7 @@ impl Ledger {
         }
         self.read_standings(tables);
         self.hold_timer = HoldTimer::read(tables);
+        self.schedule.read(tables);
     }
 
     pub(super) fn write_rows(&mut self, tables: &mut dyn Tables) {
@@ -175,6 +176,7 @@ impl Ledger {
             let active = active.try_into().expect("only a known version is activated");
             let row = Extensible::from(VersionsRow { active, head_recoveries });
             tables.put(ROOT, VERSIONS_ROW, encode(&row));
+            self.schedule.store(tables);
         }
     }
 

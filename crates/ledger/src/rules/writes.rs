@@ -115,6 +115,9 @@ impl Ledger {
             | Action::Approve(_)
             | Action::CloseDay(_)
             | Action::SetHoldTime(_)
+            | Action::Amend(_)
+            | Action::SetBlocked(_)
+            | Action::RotateKey(_)
             | Action::SetCurrency(_)
             | Action::AppointOfficer(_)
             | Action::CancelRequest(_) => Err(CommandError::Forbidden),
@@ -164,6 +167,9 @@ impl Ledger {
             Action::PayOut(terms) => self.order(Route::PayOut, terms, write.token_hash, tables),
             Action::CancelRequest(request) => self.cancel_request(request.id, write.party, tables),
             Action::SetHoldTime(new) => self.set_hold_time(**new, tables),
+            Action::Amend(new) => self.amend(new, tables),
+            Action::SetBlocked(change) => self.set_blocked(**change, tables),
+            Action::RotateKey(rotation) => self.rotate_key(rotation, tables),
             Action::CloseDay(day) => self.close_day(day.date, tables),
             Action::SetCurrency(new) => self.set_currency(new.currency, tables),
             Action::AppointOfficer(new) => self.appoint(new, tables),

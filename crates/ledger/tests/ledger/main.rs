@@ -3,6 +3,7 @@
 use kestrel_virtual_time as _;
 
 mod access;
+mod amending;
 mod archiving;
 mod bad_input;
 mod blocks;

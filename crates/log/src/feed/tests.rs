@@ -27,8 +27,7 @@ impl Served {
         let disk = log.clone();
         let tables: ViewTables = Arc::new(move || Box::new(disk.lock().tables.clone()));
         let reader = Arc::new(Reader::new(tables, None));
-        let gap = Duration::from_millis(200);
-        let feed = Arc::new(Feed::new(log.lock().config.tail.clone(), reader, watched, 0, gap));
+        let feed = Arc::new(Feed::new(log.lock().config.tail.clone(), reader, watched, 0));
         let paced = feed.clone();
         tokio::spawn(async move { paced.pace().await });
         Self { log, feed, status }

@@ -70,6 +70,8 @@ pub enum BadBatch {
         "sent a batch under a certificate that has expired, or whose authority this node lacks"
     )]
     OutdatedSigner,
+    #[error("sent an update under another key than Harrowgate last named to this node")]
+    OtherKey,
     #[error("serves generation {found} of the chain, and this node follows generation {wanted}")]
     OtherGeneration { found: u64, wanted: u64 },
 }
@@ -168,14 +170,15 @@ impl Followed for FollowSources {
 #[derive(Clone, Copy, Debug)]
 pub struct LedgerKey {
     chain_id: u64,
-    key: PublicKey,
+    /// The key to trust until a replica has named one.
+    first: PublicKey,
     block_interval: Duration,
 }
 
 impl From<&Params> for LedgerKey {
     fn from(params: &Params) -> Self {
         let block_interval = Duration::from_millis(params.block_interval_ms);
-        Self { chain_id: params.chain_id, key: params.ledger_key, block_interval }
+        Self { chain_id: params.chain_id, first: params.ledger_key, block_interval }
     }
 }
 
@@ -204,19 +207,12 @@ impl Followed for FollowLedger {
         net: &Net,
         key: &LedgerKey,
     ) -> Checked<Timed<Self::Batch>> {
-        let mut update = signed.open(key.chain_id, &key.key).ok_or(BadBatch::Unsigned)?;
-        check_generation(net, update.heartbeat.generation)?;
-        let (needed, holds) = (self.commit, &update.holds);
-        let repeats = update.commits.first().is_some_and(|it| it.header.number < needed)
-            || (!holds.entries.is_empty()
-                && (holds.epoch, holds.after.len) < (self.holds_epoch, self.holds_len));
-        if !self.advance(&update) {
-            return Err(BadBatch::OutOfOrder);
+        let (update, named) = signed.claims().ok_or(BadBatch::Unsigned)?;
+        if !signed.is_signed_by(key.chain_id, named.unwrap_or(key.first.into())) {
+            return Err(BadBatch::Unsigned);
         }
-        update.commits.retain(|commit| commit.header.number >= needed);
-        net.link.contact.lock().saw_hold_list(self.holds_len, key.block_interval);
-        let time_ms = Some(if repeats { STANDSTILL } else { update.heartbeat.time_ms });
-        Ok((VerifiedUpdate { update, signed }, time_ms))
+        net.note_terms(&update.heartbeat);
+        pass_update(self, VerifiedUpdate { update, signed }, net, key)
     }
 
     fn accept_relayed(
@@ -225,6 +221,36 @@ impl Followed for FollowLedger {
         net: &Net,
         key: &LedgerKey,
     ) -> Checked<Timed<Self::Batch>> {
-        self.accept(signed, net, key)
+        let (update, named) = signed.claims().ok_or(BadBatch::Unsigned)?;
+        let trusted = net.terms().map_or(key.first.into(), |terms| terms.ledger_key);
+        if named.is_some_and(|named| named != trusted) {
+            net.ask_for_terms();
+            return Err(BadBatch::OtherKey);
+        } else if !signed.is_signed_by(key.chain_id, trusted) {
+            return Err(BadBatch::Unsigned);
+        }
+        let passed = pass_update(self, VerifiedUpdate { update, signed }, net, key)?;
+        passed.0.update.heartbeat.terms.inspect(|terms| net.note_relayed_terms(*terms));
+        Ok(passed)
     }
+}
+
+fn pass_update(
+    follower: &mut FollowLedger,
+    VerifiedUpdate { mut update, signed }: VerifiedUpdate,
+    net: &Net,
+    key: &LedgerKey,
+) -> Checked<Timed<VerifiedUpdate>> {
+    check_generation(net, update.heartbeat.generation)?;
+    let (needed, holds) = (follower.commit, &update.holds);
+    let repeats = update.commits.first().is_some_and(|it| it.header.number < needed)
+        || (!holds.entries.is_empty()
+            && (holds.epoch, holds.after.len) < (follower.holds_epoch, follower.holds_len));
+    if !follower.advance(&update) {
+        return Err(BadBatch::OutOfOrder);
+    }
+    update.commits.retain(|commit| commit.header.number >= needed);
+    net.link.contact.lock().saw_hold_list(follower.holds_len, key.block_interval);
+    let time_ms = Some(if repeats { STANDSTILL } else { update.heartbeat.time_ms });
+    Ok((VerifiedUpdate { update, signed }, time_ms))
 }

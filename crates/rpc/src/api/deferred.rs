@@ -153,7 +153,7 @@ impl Api {
     }
 
     fn deadline_for_deferred(&self) -> Instant {
-        let interval = Duration::from_millis(self.blocks.params.block_interval_ms);
+        let interval = Duration::from_millis(self.blocks.params().block_interval_ms);
         Instant::now() + CUTS * interval + EXECUTION_TIME
     }
 }

@@ -30,7 +30,7 @@ pub fn register(methods: &mut Methods) {
 }
 
 fn minimum(blocks: &Blocks) -> u128 {
-    blocks.view().tip().block.params.min_gas_price.into()
+    blocks.params().min_gas_price.into()
 }
 
 pub fn suggested_tip(blocks: &Blocks) -> u128 {

@@ -70,7 +70,7 @@ async fn fill(api: Arc<Api>, params: Params) -> Result<Filled> {
         }
         None => Box::pin(gas_and_nonce(&api, &request, nonce)).await?,
     };
-    Ok(assemble(kind, request, api.blocks.params.chain_id, nonce, gas)?.into())
+    Ok(assemble(kind, request, api.blocks.chain_id, nonce, gas)?.into())
 }
 
 async fn gas_and_nonce(api: &Api, request: &CallRequest, nonce: Option<u64>) -> Result<(u64, u64)> {

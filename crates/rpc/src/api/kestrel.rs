@@ -101,7 +101,7 @@ fn pipeline(api: &Api) -> Value {
         "harrowgateReachable": reading.harrowgate_reachable,
         "logReachable": reading.log_reachable,
         "busy": load.is_busy(Instant::now()),
-        "stalled": reading.is_stalled(&blocks.params),
+        "stalled": reading.is_stalled(&blocks.params()),
         "waitingFor": reading.waiting_for(),
     })
 }

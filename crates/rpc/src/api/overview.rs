@@ -20,8 +20,8 @@ pub fn register(methods: &mut Methods, net: &Net) {
         let read = move |blocks: &Blocks| {
             Ok(json!({
                 "node": name,
-                "chainId": blocks.params.chain_id,
-                "floorMs": blocks.params.floor_ms(),
+                "chainId": blocks.chain_id,
+                "floorMs": blocks.params().floor_ms(),
                 "timeline": timeline.lock().render(blocks, &sync.progress),
                 "health": health,
                 "isBehind": syncing::lacks_blocks(blocks, &sync),

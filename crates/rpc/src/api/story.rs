@@ -157,7 +157,7 @@ impl Api {
 impl Story {
     fn read(txs: &TxIndex, hash: TxHash, status: Status) -> Result<Self> {
         let void = || Error::Unavailable("the record has proved to be forged; ask again".into());
-        let chain_id = txs.blocks.params.chain_id;
+        let chain_id = txs.blocks.chain_id;
         Ok(match txs.find_tx(hash)?.ok_or_else(void)? {
             FoundTx::Open(open) => Self {
                 hash,

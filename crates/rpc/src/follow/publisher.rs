@@ -33,10 +33,11 @@ pub struct Publisher {
 impl Publisher {
     /// Runs until the driver or the writer stops, and leaves it to that one to report why.
     pub fn run(mut self, turns: Receiver<Turn>) {
-        let Parts { sync, load, pending, .. } = &self.parts;
+        let Parts { blocks, sync, load, pending, .. } = &self.parts;
         let mut tracker = Tracker::new(&self.parts);
         let (mut exported_at, mut caught_up_at) = (Instant::now(), None);
         for turn in turns {
+            sync.progress.heartbeat().terms.inspect(|terms| blocks.note_terms(*terms));
             for block in tracker.apply(&turn) {
                 let evicted = tracker.evict(self.writer.written_below());
                 if self.writer.write(block, evicted).is_err() {
@@ -75,6 +76,6 @@ impl Publisher {
         metrics::gauge!("kestrel_rpc_open_transactions").set(txs.open.count() as f64);
         metrics::gauge!("kestrel_rpc_lag_seconds").set(sync.progress.lag(now));
         metrics::gauge!("kestrel_rpc_busy").set(u8::from(load.is_busy(now)));
-        metrics::gauge!("kestrel_rpc_stalled").set(u8::from(reading.is_stalled(&blocks.params)));
+        metrics::gauge!("kestrel_rpc_stalled").set(u8::from(reading.is_stalled(&blocks.params())));
     }
 }

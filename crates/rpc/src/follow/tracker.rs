@@ -278,7 +278,7 @@ impl Tracker {
         let refusing: usize =
             self.view.in_flight.iter().map(|live| live.block.refusals.len()).sum();
         self.backoff.watch(refusing as u64 + self.txs.open.extra_weight());
-        let is_idle = self.txs.open.is_empty() && !reading.is_stalled(&self.blocks.params);
+        let is_idle = self.txs.open.is_empty() && !reading.is_stalled(&self.blocks.params());
         let reading = Reading { is_idle, ..reading };
         self.load.pipeline.lock().reading = reading;
         if std::mem::replace(&mut self.harrowgate_reachable, reading.harrowgate_reachable)

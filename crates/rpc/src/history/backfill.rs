@@ -151,7 +151,7 @@ async fn fill_gap(
 /// Clients mostly ask about recent blocks, so a long gap is begun from its end, as far as peers help.
 async fn fetch_window(node: &Node, blocks: &Arc<Blocks>) -> anyhow::Result<()> {
     let window = node.archive.as_ref().map(|it| it.retain).unwrap_or_default().0;
-    let count = window.as_millis() as u64 / blocks.params.block_interval_ms;
+    let count = window.as_millis() as u64 / blocks.params().block_interval_ms;
     let (oldest, mut last) = (blocks.started_from.saturating_sub(count), blocks.started_from);
     while last >= oldest && last >= blocks.history.complete_below() + SPAN {
         let first = last - last % SPAN;
@@ -175,7 +175,7 @@ async fn fetch_all(
     numbers: RangeInclusive<u64>,
 ) -> anyhow::Result<Option<u64>> {
     let start = FollowLedger { commit: *numbers.start(), holds_epoch: 0, holds_len: 0 };
-    let mut feed = node.net.ledger_feed(start, &blocks.params);
+    let mut feed = node.net.ledger_feed(start, &blocks.params());
     let mut turn = rand::random::<u16>().into();
     loop {
         let update = feed.next().await.update;
@@ -232,7 +232,7 @@ async fn take_from(
     blocks: &Blocks,
     commit: &Proposal,
 ) -> Option<(Summary, Vec<Outcome>)> {
-    let fetched = fetch(net, peer, commit, &blocks.params.limits).await?;
+    let fetched = fetch(net, peer, commit, &blocks.params().limits).await?;
     let (commit, number) = (commit.clone(), commit.header.number);
     let checked = blocking(move || {
         let result = fetched?;
@@ -250,7 +250,9 @@ async fn fetch(
     limits: &Limits,
 ) -> Option<Result<BlockResult, Forgery>> {
     // A block can refuse all that the log may hold. A byte of logs, or of legs, costs over 4 gas.
-    let most_bytes = limits.backlog_bytes + limits.block_bytes + commit.header.gas_used / 4;
+    // The limits may have been lowered since that block.
+    let room = |limits: &Limits| limits.backlog_bytes + limits.block_bytes;
+    let most_bytes = room(limits).max(room(&Limits::default())) + commit.header.gas_used / 4;
     let (number, mut outcomes, mut bytes) = (commit.header.number, Vec::new(), 0);
     let source = net.peer(peer);
     loop {
@@ -298,7 +300,7 @@ pub(super) async fn replay_start(
     first: u64,
 ) -> anyhow::Result<Arc<Block>> {
     let archived = match first.checked_sub(1) {
-        Some(before @ 1..) => archived_state(&node.net, &blocks.params, before).await,
+        Some(before @ 1..) => archived_state(&node.net, &blocks.params(), before).await,
         _ => None,
     };
     let (genesis, folder) = (node.genesis.clone(), node.genesis_dir.clone());

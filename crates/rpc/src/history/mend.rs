@@ -67,7 +67,7 @@ impl Work {
     /// Takes blocks from other rpc nodes, for as long as one of them has the next.
     async fn fetch(&mut self, node: &Node, blocks: &Blocks) -> Result<(), HistoryError> {
         let start = FollowLedger { commit: self.left.start, holds_epoch: 0, holds_len: 0 };
-        let (mut feed, mut turn) = (node.net.ledger_feed(start, &blocks.params), 0);
+        let (mut feed, mut turn) = (node.net.ledger_feed(start, &blocks.params()), 0);
         loop {
             for commit in feed.next().await.update.commits {
                 if commit.manifest.v2().is_none() || commit.header.number != self.left.start {

@@ -4,12 +4,13 @@
 //! first and can miss nothing.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use kestrel_admission::Budget;
 use kestrel_chain::Block;
 use kestrel_history::{History, HistoryError, Key, Match, Place, Times};
-use kestrel_protocol::{BlockHash, Params, result::Outcome};
+use kestrel_protocol::{BlockHash, Params, result::Outcome, terms::Terms};
 use tokio::sync::watch;
 
 use crate::{
@@ -27,7 +28,9 @@ use crate::{
 };
 
 pub struct Blocks {
-    pub params: Arc<Params>,
+    pub chain_id: u64,
+    /// The highest minimum price that Harrowgate has named for a block that is yet to open.
+    coming_price: AtomicU64,
     /// The number of the block from which this run started. Memory has its state but not its body.
     pub started_from: u64,
     pub views: watch::Sender<Arc<View>>,
@@ -48,18 +51,15 @@ pub fn number_of(view: &View, tag: BlockNumberOrTag) -> u64 {
 }
 
 impl Blocks {
-    pub fn new(
-        params: Arc<Params>,
-        head: Arc<Block>,
-        history: Arc<History>,
-    ) -> Result<Self, HistoryError> {
-        let started_from = head.header.number;
+    pub fn new(head: Arc<Block>, history: Arc<History>) -> Result<Self, HistoryError> {
+        let (started_from, chain_id) = (head.header.number, head.params.chain_id);
         let live = LiveBlock::new(head, BlockStage::Proved, Times::default());
         if started_from == 0 {
             writer::store(&history, &live)?;
         }
         Ok(Self {
-            params,
+            chain_id,
+            coming_price: 0.into(),
             started_from,
             views: watch::Sender::new(Arc::new(View::new(live))),
             history,
@@ -71,6 +71,21 @@ impl Blocks {
 
     pub fn view(&self) -> Arc<View> {
         self.views.borrow().clone()
+    }
+
+    /// The parameters that a new transaction must meet. They are the tip's, but a rise of the price
+    /// holds at once, since execution would refuse what was accepted under it.
+    pub fn params(&self) -> Arc<Params> {
+        let mut params = self.views.borrow().tip().block.params.clone();
+        let coming = self.coming_price.load(Relaxed);
+        if coming > params.min_gas_price {
+            Arc::make_mut(&mut params).min_gas_price = coming;
+        }
+        params
+    }
+
+    pub fn note_terms(&self, terms: Terms) {
+        self.coming_price.store(terms.min_gas_price, Relaxed);
     }
 
     pub fn head_number(&self) -> u64 {

@@ -96,7 +96,7 @@ impl TxIndex {
 
     fn has_leg_as(&self, id: LegId, outcome: &Outcome, has_settled: bool) -> bool {
         let has_run = outcome.ending.executed().is_some_and(|ran| ran.success);
-        has_run == has_settled && has_leg(&legs_of(self.blocks.params.chain_id, outcome), id)
+        has_run == has_settled && has_leg(&legs_of(self.blocks.chain_id, outcome), id)
     }
 
     /// The transaction of leg `id`, given the one that has made it in the pending block. A leg moves
@@ -160,7 +160,7 @@ impl TxIndex {
         let candidates: Vec<_> = self.open.read_all(candidate).flatten().collect();
         let mut askers = Vec::new();
         for open in candidates {
-            if has_leg(&open.legs(self.blocks.params.chain_id), id)
+            if has_leg(&open.legs(self.blocks.chain_id), id)
                 && matches!(self.first(open.tx.hash)?, Some(First::Open(_)))
             {
                 askers.push((open.tx.position, open.ending().is_none(), open.tx.hash));

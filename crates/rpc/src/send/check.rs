@@ -1,6 +1,7 @@
-//! The rules of admission that need state: nonce, funds, price floor, quota and allowance.
+//! The rules of admission that need state: nonce, blocking, funds, price floor, quota and allowance.
 
 use kestrel_chain::{AccountView, Block, StateView, Tx};
+use kestrel_protocol::Reason;
 
 use super::{
     backoff::{Applicant, LetIn},
@@ -30,8 +31,9 @@ impl Candidate {
             && self.record.nonce == pending.account.nonce
             && self.max_cost <= pending.account.balance;
         let open = parts.txs.open.sender(self.record.sender).filter(|_| !is_always_taken);
-        self.against_sender(parts, pending, open)?;
-        let floor = floor_over(&parts.blocks.view().tip().block, &self.record);
+        let view = parts.blocks.view();
+        self.against_sender(parts, &view.tip().block, pending, open)?;
+        let floor = floor_over(&view.tip().block, &self.record);
         floor.map_or(Ok(()), |floor| Err(Rejection::under(floor)))
     }
 
@@ -62,7 +64,7 @@ impl Candidate {
         let (sender, units) = (record.sender, weight(record));
         let applicant = Applicant { sender, units, sealed_nonce: *sealed_nonce, must_pay };
         let open = || parts.txs.open.sender(sender).map_or(0, |sender| sender.open);
-        parts.backoff.let_in(&applicant, parts.blocks.params.limits.sender_open, open).ok_or_else(
+        parts.backoff.let_in(&applicant, parts.blocks.params().limits.sender_open, open).ok_or_else(
             || {
                 let message = format!(
                     "this sender has too much refused or open for what it has paid; wait for its \
@@ -84,8 +86,12 @@ impl Candidate {
                     && sender.most_spent().saturating_add(self.max_cost) <= account.balance)
         };
         let has_nonce = |sender| parts.txs.open.latest_nonce(&sender) == Some(self.record.nonce);
-        match self.against_sender(parts, &PendingAccount { account, ..Default::default() }, sender)
-        {
+        match self.against_sender(
+            parts,
+            tip,
+            &PendingAccount { account, ..Default::default() },
+            sender,
+        ) {
             Err(_) => Verdict::Suspect,
             Ok(()) if floor_over(tip, &self.record).is_some() => Verdict::Suspect,
             Ok(()) if sender.is_none_or(is_clear_of) => Verdict::Passes,
@@ -97,14 +103,17 @@ impl Candidate {
     fn against_sender(
         &self,
         parts: &Parts,
+        tip: &Block,
         PendingAccount { account, is_partial, deferred_from, .. }: &PendingAccount,
         sender: Option<Sender>,
     ) -> Result<()> {
         let (nonce, max_cost) = (&self.record.nonce, &self.max_cost);
-        let quota = parts.blocks.params.limits.sender_open;
+        let quota = tip.params.limits.sender_open;
         let (reason, message) = if *nonce < account.nonce {
             let finalized = parts.blocks.view().head().block.account(self.record.sender);
             taken_nonce(*nonce, finalized.nonce, account.nonce)
+        } else if tip.env().blocked.has(&self.record.sender) {
+            (Reason::WalletBlocked.code(), "the chain's operator has blocked this sender".into())
         } else if *max_cost > account.balance && !is_partial && deferred_from.is_none() {
             let figures = format!("have {} want {max_cost}", account.balance);
             ("insufficient_funds", format!("insufficient funds for gas * price + value: {figures}"))

@@ -107,7 +107,7 @@ impl Judge {
 
     /// The parameters that a new transaction must meet.
     pub fn params(&self) -> Arc<Params> {
-        self.parts.blocks.view().tip().block.params.clone()
+        self.parts.blocks.params()
     }
 
     /// Gives first verdicts from memory, so that no send waits for another's look at the history.

@@ -10,6 +10,7 @@ use super::{Answers, Execution, Stop};
 use crate::budgets::Funding;
 use crate::cross_block::Edit;
 use crate::meter::{Work, weights};
+use crate::validate::{self, ValidationError};
 use crate::{Executed, Executor, Fork, NotExecuted, Refusal, Tx, legs};
 
 /// A transaction that ran, and stays if Harrowgate holds its legs.
@@ -19,6 +20,7 @@ pub(super) struct Ran {
 }
 
 /// Reaching a verdict changes nothing but the hold list, so execution can stop between any two.
+#[allow(clippy::large_enum_variant, reason = "nearly every verdict is the large one")]
 pub(super) enum Verdict {
     Include(Executed, Option<TxLegs>),
     Queue {
@@ -83,11 +85,7 @@ impl<E: Executor> Execution<E> {
         }
         if let Some(verdict) = self.judge_without_running(tx, funding) {
             let is_valid = tx.validated(&self.env).is_ok();
-            return Ok(if is_valid {
-                verdict
-            } else {
-                Verdict::Refuse(Reason::InvalidTransaction)
-            });
+            return Ok(if is_valid { verdict } else { self.judge_malformed(tx) });
         }
         // Its bytes do not count against the limit, since deferring it would only read them twice.
         let limit = self.limit(tx.sender, funding);
@@ -98,7 +96,7 @@ impl<E: Executor> Execution<E> {
         };
         let mut executed = match result {
             Ok(executed) => executed,
-            Err(NotExecuted::Malformed) => return Ok(Verdict::Refuse(Reason::InvalidTransaction)),
+            Err(NotExecuted::Malformed) => return Ok(self.judge_malformed(tx)),
             Err(NotExecuted::Unfunded) => return Ok(Verdict::unrun(Reason::InsufficientFunds)),
             Err(NotExecuted::Rejected) => return Ok(Verdict::unrun(Reason::InvalidTransaction)),
             Err(NotExecuted::OverLimit) => return Ok(Verdict::Defer { wasted_work: limit }),
@@ -108,13 +106,38 @@ impl<E: Executor> Execution<E> {
         }
         let legs = legs::from_logs(&executed.logs);
         executed.work += legs.len() as Work * weights::LEG;
-        if let Err(reason) = executed.check(&self.env.params, self.env.base_fee(), &legs) {
+        if executed.parties.iter().any(|party| self.env.blocked.has(party)) {
+            Ok(Verdict::wasting(Reason::WalletBlocked, &executed))
+        } else if let Err(reason) = executed.check(&self.env.params, self.env.base_fee(), &legs) {
             Ok(Verdict::wasting(reason, &executed))
         } else if legs.is_empty() {
             Ok(Verdict::Include(executed, None))
         } else {
             self.ask(Ran { executed, question: self.question(tx, legs) }, answers)
         }
+    }
+
+    fn judge_malformed(&self, tx: &Tx) -> Verdict {
+        let flaw = validate::check(self.env.version, &self.env.params, &tx.raw).err();
+        let reason = match flaw.filter(|_| self.env.has(Fork::LimitsHaveReasons)) {
+            Some(ValidationError::Underpriced { .. }) => Reason::Underpriced,
+            Some(ValidationError::Oversized { .. }) => Reason::Oversized,
+            Some(ValidationError::GasCap { .. }) => Reason::GasCap,
+            _ => return Verdict::Refuse(Reason::InvalidTransaction),
+        };
+        // It may be a copy of one that ran under the old limit.
+        match tx.nonce < self.nonce(tx.sender) {
+            true => Verdict::Refuse(Reason::NonceUsed),
+            false => self.refusal_unrun(tx, reason),
+        }
+    }
+
+    /// Its sender's later transactions fall with it at once, unless another waits to take its nonce.
+    fn refusal_unrun(&self, tx: &Tx, reason: Reason) -> Verdict {
+        let has_rival = self.first_free_nonce(tx.sender) > tx.nonce
+            && !self.cross_block.queue.has(tx.sender, tx.hash);
+        let is_next = tx.nonce == self.nonce(tx.sender);
+        if is_next && !has_rival { Verdict::unrun(reason) } else { Verdict::Refuse(reason) }
     }
 
     fn limit(&self, sender: Address, funding: Funding) -> Work {
@@ -131,7 +154,9 @@ impl<E: Executor> Execution<E> {
         let next_nonce = self.nonce(tx.sender);
         if tx.nonce < next_nonce {
             Some(Verdict::Refuse(Reason::NonceUsed))
-        } else if tx.nonce > next_nonce && self.is_blocked(tx, next_nonce) {
+        } else if self.env.blocked.has(&tx.sender) {
+            Some(self.refusal_unrun(tx, Reason::WalletBlocked))
+        } else if tx.nonce > next_nonce && self.is_behind_refusal(tx, next_nonce) {
             Some(Verdict::Refuse(Reason::EarlierTransactionRefused))
         } else if tx.nonce > next_nonce {
             Some(Verdict::Queue { ready: false })
@@ -253,7 +278,7 @@ impl<E: Executor> Execution<E> {
     }
 
     /// Whether the sender was refused at `next_nonce`, and nothing has taken that nonce since.
-    fn is_blocked(&self, tx: &Tx, next_nonce: u64) -> bool {
+    fn is_behind_refusal(&self, tx: &Tx, next_nonce: u64) -> bool {
         // A transaction that waits for its turn, or for room in a block, has taken its nonce.
         self.cross_block.blocked.get(&tx.sender) == Some(&next_nonce)
             && !(self.env.has(Fork::WaitingRetryUnblocks)

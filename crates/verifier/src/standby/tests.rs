@@ -1,5 +1,3 @@
-use kestrel_chain::testing;
-
 use super::*;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -9,11 +7,7 @@ const PROOF: Duration = Duration::from_secs(15);
 
 fn standby(proof: Duration) -> Standby {
     let ms = proof.as_millis() as u64;
-    Standby::new(
-        &Params { proof_ms: (ms, ms), block_interval_ms: 2_000, ..testing::params() },
-        LAG,
-        8,
-    )
+    Standby::new(Timing { proof_ms: (ms, ms), block_interval_ms: 2_000 }, LAG, 8)
 }
 
 /// What the standby hears in one tick.

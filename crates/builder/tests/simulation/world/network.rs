@@ -275,7 +275,7 @@ impl World {
             }
             Request::Prove { prover, call } => {
                 let block = call.header.hash();
-                let done_ms = now_ms + self.stand_in.latency_ms(block);
+                let done_ms = now_ms + self.stand_in.latency_ms(&call.header);
                 let done_ms = done_ms + self.node(&prover).extra_proof_ms;
                 let Process::Prover(machine, job) = self.reach(&prover)? else { return None };
                 let (answer, is_new) = machine.order(now_ms, &caller, &call);

@@ -1,13 +1,15 @@
 //! The commands that speak to Harrowgate's JSON-RPC: `kestrel bank` and `kestrel operator`.
 
 mod access;
+mod amend;
 pub mod bank;
+mod blocking;
 mod coins;
 mod confirmer;
 pub mod credentials;
 mod days;
-mod hold_time;
 pub mod operator;
 mod output;
+mod rotate_key;
 mod session;
 mod updates;

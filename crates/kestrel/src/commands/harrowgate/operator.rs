@@ -16,9 +16,11 @@ use serde_json::{Value, json};
 
 use super::{
     access::{self, NewToken, ReadOnly},
+    amend,
     bank::BALANCE,
+    blocking::Blocking,
     coins::Coins,
-    confirmer, days, hold_time,
+    confirmer, days, rotate_key,
     session::{Options, Session},
     updates,
 };
@@ -30,7 +32,7 @@ const REQUEST: &[&str] =
     &["id", "kind", "owner", "recipient", "amount", "reference", "party", "tokenHash", "state"];
 const ACT: &[&str] = &["seq", "time", "by", "act", "refusal", "params"];
 
-/// The operator's business on Harrowgate: banks, cash, days, freezes, confirming participants, bars and tokens
+/// The operator's business on Harrowgate: banks, cash, days, freezes, confirming participants, bars, tokens, parameters and keys
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -39,6 +41,7 @@ Examples:
   kestrel operator pay-in elm 5000
   kestrel operator close-day 2030-01-31
   kestrel operator freeze bank-07
+  kestrel operator amend --min-gas-price 2000000000
   kestrel operator remove-confirmer participant-03
   kestrel operator rotate-token bank-07 --new-token-file bank-07.token")]
 pub struct Args {
@@ -93,8 +96,15 @@ enum Command {
     },
     /// Name the currency of the days that close from now on, such as EUR, if genesis names none. It cannot change
     SetCurrency { currency: Currency },
-    /// Show or set how long a bank's edit may wait for legs in flight
-    HoldTime(hold_time::Args),
+    /// Show the price, limits, times and keys in force, and the changes that have yet to commit
+    Params,
+    /// Change the price, limits or times, from the block that the reply names
+    Amend(Box<amend::Args>),
+    #[command(flatten)]
+    Blocking(Blocking),
+    /// Replace the key that signs Harrowgate's updates, the one that signs proofs, or the account for fees.
+    /// No node needs a restart or a new file
+    RotateKey(rotate_key::Args),
     /// Show the backing account, which equals the cash that circulates on Kestrel
     Backing,
     /// Stop a bank's edits and every leg that needs it. Blocks in flight with such legs are rebuilt
@@ -218,7 +228,10 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
         Command::Statement { day, bank, form } => {
             days::statement(&session, bank, day, form).await?
         }
-        Command::HoldTime(args) => hold_time::run(&session, args).await?,
+        Command::Params => amend::show(&session).await?,
+        Command::Amend(args) => amend::run(&session, *args).await?,
+        Command::Blocking(command) => command.run(&session).await?,
+        Command::RotateKey(args) => rotate_key::run(&session, args).await?,
         Command::SetCurrency { currency } => {
             let reply = session.write("setCurrency", json!({ "currency": currency })).await?;
             output.record(&reply, &["currency"])?;

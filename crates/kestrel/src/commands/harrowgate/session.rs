@@ -45,7 +45,9 @@ pub struct Session {
     rpc: JsonRpc,
     urls: Vec<String>,
     token: String,
-    command_id: String,
+    /// The folder of cluster.json, unless `--url` takes its place.
+    pub folder: Option<PathBuf>,
+    pub command_id: String,
     /// Whether the user has yet to see that ID.
     is_id_new: bool,
     pub output: Output,
@@ -65,7 +67,9 @@ impl Session {
         listed_token: impl FnOnce(&Cluster) -> anyhow::Result<String>,
     ) -> anyhow::Result<Self> {
         let given = options.credentials.token()?;
-        let (urls, authority, token) = if let Some(cluster) = options.cluster()? {
+        let cluster = options.cluster()?;
+        let folder = cluster.as_ref().map(|cluster| cluster.folder().to_owned());
+        let (urls, authority, token) = if let Some(cluster) = cluster {
             let token = match given {
                 Some(token) => token,
                 None => parse_token(&listed_token(&cluster)?)
@@ -81,6 +85,7 @@ impl Session {
             rpc: JsonRpc::new(Some(options.credentials.authorities(&authority)?.as_bytes()))?,
             urls,
             token,
+            folder,
             is_id_new: options.command_id.is_none(),
             command_id: options.command_id.unwrap_or_else(crate::client::new_command_id),
             output: Output { json: options.json },

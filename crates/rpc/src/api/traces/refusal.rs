@@ -32,8 +32,8 @@ pub fn trace(
         Some(GethDebugTracerType::BuiltInTracer(CallTracer)) => outer_frame(outcome).into(),
         Some(_) => return Err(refused),
     };
-    let has_run =
-        cause.leg.is_some() || matches!(cause.reason, Reason::CashBurnt | Reason::TooManyLegs);
+    let has_run = cause.leg.is_some()
+        || matches!(cause.reason, Reason::CashBurnt | Reason::TooManyLegs | Reason::WalletBlocked);
     match outcome.ending.included_before().filter(|_| has_run).map(run_at) {
         None => mark(unrun, refused),
         Some(Ok(trace)) => mark(trace, refused),

@@ -1,0 +1,85 @@
+//! What Harrowgate tells the roles that cannot read the parameters from a block of their own.
+
+use alloy_primitives::B256;
+use serde::{Deserialize, Serialize};
+
+use crate::{PublicKey, Role, SecretKey, Signature, attest, call};
+
+/// The part of the parameters by which nodes pace themselves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timing {
+    pub block_interval_ms: u64,
+    pub proof_ms: (u64, u64),
+}
+
+impl Timing {
+    /// The least time from send to final that holds for every transaction.
+    pub fn floor_ms(self) -> u64 {
+        self.block_interval_ms + self.proof_ms.1
+    }
+
+    /// How often a feed sends to verifiers. They are many, and none is needed before a block has been proved.
+    pub fn verifier_feed_ms(self) -> u64 {
+        (self.proof_ms.0 / 50).clamp(50, 200).min(self.block_interval_ms.div_ceil(4))
+    }
+}
+
+/// All that the log needs of the parameters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogTerms {
+    pub timing: Timing,
+    pub backlog_records: u64,
+    pub backlog_bytes: u64,
+}
+
+/// Every heartbeat has these. They decide no block, so they follow the operator's last amendment at
+/// once, before it commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    pub log: LogTerms,
+    /// The highest minimum price in any block that has yet to open.
+    pub min_gas_price: u64,
+    /// The public key that signs Harrowgate's updates.
+    pub ledger_key: B256,
+    /// `None` for the key of genesis.
+    pub handover: Option<Handover>,
+}
+
+/// A ledger key's signature on its successor. A ledger that has lost a rotation with its disks can
+/// tell by this that it did sign a later head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover(Signature);
+
+impl Handover {
+    pub fn sign(chain_id: u64, next: B256, last: &SecretKey) -> Self {
+        Self(last.sign(Self::digest(chain_id, next)))
+    }
+
+    pub fn is_from(&self, chain_id: u64, next: B256, last: &PublicKey) -> bool {
+        last.signed(Self::digest(chain_id, next), &self.0)
+    }
+
+    fn digest(chain_id: u64, next: B256) -> B256 {
+        attest::digest("kestrel/ledger-key/4", chain_id, &[next.as_slice()])
+    }
+}
+
+/// Reads, linearizably, how to prove each block past the head. The reply is in the order of the blocks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetProverTerms {}
+call!(GetProverTerms => Vec<ProverTerms>, "/ledger/GetProverTerms", &[Role::Prover]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProverTerms {
+    pub first_block: u64,
+    pub proof_ms: (u64, u64),
+    /// What the key is [derived](SecretKey::derive) with.
+    pub salt: Option<B256>,
+}
+
+/// Asks a prover for the public half of the key that it derives with this salt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeriveProverKey {
+    pub salt: B256,
+}
+call!(DeriveProverKey => PublicKey, "/prover/DeriveKey", &[Role::Ledger]);

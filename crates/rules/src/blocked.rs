@@ -1,0 +1,91 @@
+//! The wallets that the operator has blocked.
+//!
+//! They are the storage of one account, so the state root covers them, and checkpoints, rewinds and
+//! past state need nothing new. Only an amendment writes there, before its block's first transaction.
+//!
+//! | Slot | Value |
+//! | --- | --- |
+//! | A wallet's address | 1 while it is blocked, and 2 once it has been unblocked |
+//! | 2^160 | How many wallets have such a value |
+//! | 2^160 + n | The nth of them, counted from 1 |
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use alloy_primitives::{Address, U256, address, map::AddressMap};
+use kestrel_protocol::Changes;
+use revm::context::JournalEntry;
+use smallvec::SmallVec;
+
+use crate::{AccountView, StateView};
+
+pub const ADDRESS: Address = address!("0xb10cced000000000000000000000000000007447");
+const COUNT_SLOT: U256 = U256::from_limbs([0, 0, 1 << 32, 0]);
+const BLOCKED: U256 = U256::ONE;
+const UNBLOCKED: U256 = U256::from_limbs([2, 0, 0, 0]);
+
+fn word(wallet: Address) -> U256 {
+    wallet.into_word().into()
+}
+
+/// Reads the storage, so it is right for past states and for overrides too.
+pub fn is_blocked(view: &dyn StateView, wallet: Address) -> bool {
+    view.storage(ADDRESS, word(wallet)) == BLOCKED
+}
+
+/// A copy of that storage, which spares execution two hashes and two walks of a trie for each payment.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Index(Arc<AddressMap<bool>>);
+
+impl Index {
+    /// `storage` reads a slot of [`ADDRESS`].
+    pub fn read(storage: impl Fn(&U256) -> U256) -> Self {
+        let entry = |nth: u64| {
+            let wallet = storage(&(COUNT_SLOT + U256::from(nth)));
+            (Address::from_word(wallet.into()), storage(&wallet) == BLOCKED)
+        };
+        Self(Arc::new((1..=storage(&COUNT_SLOT).to()).map(entry).collect()))
+    }
+
+    #[inline]
+    pub fn has(&self, wallet: &Address) -> bool {
+        self.0.get(wallet) == Some(&true)
+    }
+
+    /// Takes an amendment's wallets, and returns the writes that keep the storage the same.
+    /// `account` is that of [`ADDRESS`].
+    pub fn amend(
+        &mut self,
+        wallets: &BTreeMap<Address, bool>,
+        account: AccountView,
+    ) -> Option<Changes> {
+        wallets.first_key_value()?;
+        let (all, mut storage) = (Arc::make_mut(&mut self.0), Vec::new());
+        for (&wallet, &is_blocked) in wallets {
+            storage.push((word(wallet), if is_blocked { BLOCKED } else { UNBLOCKED }));
+            if all.insert(wallet, is_blocked).is_none() {
+                storage.push((COUNT_SLOT + U256::from(all.len()), word(wallet)));
+            }
+        }
+        storage.push((COUNT_SLOT, U256::from(all.len())));
+        // Ethereum deletes an account that has no nonce, balance or code.
+        let change = AccountView { nonce: 1, ..account }.as_change(storage);
+        Some(Changes { accounts: vec![(ADDRESS, change)], code: Vec::new() })
+    }
+}
+
+/// Those besides its sender whose authorization a transaction carries, or whose coin it moves.
+pub(crate) type Parties = SmallVec<[Address; 1]>;
+
+/// Who paid and who was paid. Balances would not show coin that only passed through an account.
+/// revm's journal does, and has dropped whatever was reverted.
+pub(crate) fn payers_and_payees(journal: &[JournalEntry]) -> impl Iterator<Item = Address> {
+    let payments = journal.iter().filter_map(|entry| match *entry {
+        JournalEntry::BalanceTransfer { from, to, balance }
+        | JournalEntry::AccountDestroyed {
+            address: from, target: to, had_balance: balance, ..
+        } => (!balance.is_zero() && from != to).then_some([from, to]),
+        _ => None,
+    });
+    payments.flatten()
+}
