@@ -2,6 +2,7 @@
 //! WALLETS CHANGED_LEAVES`. Each wallet has an account and a slot in one token. Linux only.
 
 use std::hint::black_box;
+use std::io::sink;
 use std::time::Instant;
 
 use alloy_primitives::{Address, U256, keccak256};
@@ -32,8 +33,16 @@ fn usage() -> (f64, f64) {
     ((field(14) + field(15)) * 10.0, field(24) / 256.0)
 }
 
-fn token(slots: impl Iterator<Item = usize>, value: U256) -> (Address, Option<AccountChange>) {
-    let storage = slots.map(|slot| (U256::from(slot), value)).collect();
+/// It is exact only with `MIMALLOC_PURGE_DELAY=0`, which slows the rest.
+fn print_growth(each: &str, before_mib: f64, count: usize) {
+    println!("  {:.0} bytes {each}", (usage().1 - before_mib) * 1_048_576.0 / count as f64);
+}
+
+fn token<'a>(
+    owners: impl Iterator<Item = &'a Address>,
+    value: U256,
+) -> (Address, Option<AccountChange>) {
+    let storage = owners.map(|owner| (owner.into_word().into(), value)).collect();
     (TOKEN, Some(AccountChange { storage, ..Default::default() }))
 }
 
@@ -42,8 +51,7 @@ fn random_block(wallets: &[Address], leaves: usize, rng: &mut StdRng) -> Changes
     let change = Some(AccountChange { nonce: 1, balance, ..Default::default() });
     let mut accounts: Vec<_> =
         wallets.choose_multiple(rng, leaves / 2).map(|&wallet| (wallet, change.clone())).collect();
-    accounts
-        .push(token(rand::seq::index::sample(rng, wallets.len(), leaves / 2).into_iter(), balance));
+    accounts.push(token(wallets.choose_multiple(rng, leaves / 2), balance));
     Changes { accounts, code: vec![] }
 }
 
@@ -55,15 +63,23 @@ fn main() {
     let wallets: Vec<_> =
         (0..count).map(|i| Address::from_word(keccak256(i.to_be_bytes()))).collect();
 
+    let before = usage().1;
     let mut versions = vec![measure("genesis", 1, || {
-        let token = Changes { accounts: vec![token(0..count, rich)], code: vec![] };
-        empty.apply(&token).with_wallets(&wallets, rich)
+        let token = Changes { accounts: vec![token([].iter(), rich)], code: vec![] };
+        let slots_of = |owners: &[Address]| owners.iter().map(|it| it.into_word()).collect();
+        empty
+            .apply(&token)
+            .with_slots(&TOKEN, &wallets, slots_of, rich)
+            .with_wallets(&wallets, rich)
     })];
+    print_growth("a wallet", before, count);
     let blocks: Vec<_> = (0..VERSIONS).map(|_| random_block(&wallets, leaves, rng)).collect();
+    let before = usage().1;
     measure("apply, keeping 12 versions", VERSIONS, || {
         blocks.iter().for_each(|block| versions.push(versions.last().unwrap().apply(block)));
     });
-    for _ in 0..3 {
+    print_growth("a changed leaf", before, VERSIONS * leaves);
+    for _ in 0..2 {
         measure("apply, and free the oldest", VERSIONS, || {
             for block in &blocks {
                 versions.push(versions.last().unwrap().apply(block));
@@ -71,7 +87,7 @@ fn main() {
             }
         });
     }
-    let (state, parent) = (&versions[VERSIONS], &versions[VERSIONS - 1]);
+    let state = &versions[VERSIONS];
     let picks: Vec<_> = (0..1_000_000).map(|_| *wallets.choose(rng).unwrap()).collect();
     measure("1,000,000 account reads", 1, || {
         picks.iter().filter_map(|w| black_box(state.account(w))).count()
@@ -81,23 +97,23 @@ fn main() {
         picks.chunks(512).for_each(|wallets| drop(black_box(state.wallets(wallets))));
     });
 
-    for (name, base) in [("delta", parent), ("image", &empty)] {
-        let mut bytes = Vec::new();
-        measure(&format!("write {name}"), 1, || state.write_delta(base, &mut bytes).unwrap());
-        let name = format!("read {name} ({} KiB)", bytes.len() >> 10);
-        std::mem::forget(measure(&name, 1, || base.read_delta(bytes.as_slice()).unwrap()));
+    let deltas = measure("write a delta", VERSIONS, || {
+        Vec::from_iter(versions.windows(2).map(|pair| {
+            let mut bytes = Vec::new();
+            pair[1].write_delta(&pair[0], &mut bytes).map(|()| bytes).unwrap()
+        }))
+    });
+    let deltas = || deltas.iter().map(Vec::as_slice);
+    let first = versions.swap_remove(0);
+    measure("read 12 deltas", 1, || first.read_deltas(deltas().map(Ok)).unwrap());
+    measure("write an image, one thread", 1, || first.write_delta(&empty, sink()).unwrap());
+    measure("write an image", 1, || first.write_image(sink()).unwrap());
+    let mut image = Vec::with_capacity(100 * count);
+    first.write_image(&mut image).unwrap();
+    for (name, count) in [("read the image", 0), ("read it with 12 deltas", VERSIONS)] {
+        let files = [&image[..]].into_iter().chain(deltas().take(count));
+        std::mem::forget(measure(name, 1, || empty.read_deltas(files.map(Ok)).unwrap()));
     }
-    let deltas = Vec::from_iter(versions.windows(2).map(|pair| {
-        let mut bytes = Vec::new();
-        pair[1].write_delta(&pair[0], &mut bytes).map(|()| bytes).unwrap()
-    }));
-    measure("read 12 deltas, one by one", 1, || {
-        let read = |state: State, bytes: &Vec<u8>| state.read_delta(bytes.as_slice()).unwrap();
-        deltas.iter().fold(versions[0].clone(), read)
-    });
-    measure("read 12 deltas together", 1, || {
-        versions[0].read_deltas(deltas.iter().map(|bytes| Ok(bytes.as_slice()))).unwrap()
-    });
     let txs = vec![[7u8; 150]; 100_000];
     measure("root of 100,000 transactions", 10, || {
         (0..10).for_each(|_| _ = ordered_root(&txs, |tx, out| out.extend_from_slice(tx)));

@@ -10,11 +10,11 @@ use kestrel_crypto::keccak_each;
 use rayon::prelude::*;
 
 use crate::account::{AccountLeaf, Storage, storage_of};
+use crate::node::Value;
 use crate::state::{State, Version};
-use crate::trie::{PARALLEL_CHANGES, order};
+use crate::trie::{PARALLEL_CHANGES, Trie, order};
 
-/// Keys go in in their order, so one update's nodes are hardly touched by the next.
-const KEYS_PER_UPDATE: usize = 1 << 16;
+const KEYS_PER_UPDATE: usize = 1 << 13;
 
 impl State {
     /// The state in which each of `wallets` is a new account holding `balance`.
@@ -22,9 +22,7 @@ impl State {
     pub fn with_wallets(&self, wallets: &[Address], balance: U256) -> Self {
         let wallet = AccountLeaf::new(0, balance, KECCAK256_EMPTY, Storage::default());
         let keys = sorted_keys(wallets, |some| keccak_each(some));
-        let accounts = keys.chunks(KEYS_PER_UPDATE).fold(self.0.accounts.clone(), |trie, keys| {
-            trie.update(&paired(keys, ()), |_, ()| Some(wallet.clone()))
-        });
+        let accounts = filled(&self.0.accounts, &keys, Some(wallet));
         Self(Arc::new(Version { accounts, code: self.0.code.clone() }))
     }
 
@@ -40,8 +38,8 @@ impl State {
     ) -> Self {
         let keys = sorted_keys(owners, |some| keccak_each(slots_of(some)));
         let accounts = self.0.accounts.update(&[(keccak256(contract), ())], |old, ()| {
-            let write = |storage: Storage, keys| storage.write(&paired(keys, value));
-            let storage = keys.chunks(KEYS_PER_UPDATE).fold(storage_of(old), write);
+            let value = Some(value).filter(|value| !value.is_zero());
+            let storage = Storage(filled(&storage_of(old).0, &keys, value));
             old.map(|old| AccountLeaf::new(old.nonce, old.balance, old.code_hash(), storage))
         });
         Self(Arc::new(Version { accounts, code: self.0.code.clone() }))
@@ -60,6 +58,12 @@ fn sorted_keys(
     keys
 }
 
-fn paired<T: Copy>(keys: &[B256], value: T) -> Vec<(B256, T)> {
-    keys.iter().map(|key| (*key, value)).collect()
+/// Each run of keys goes into its own copy of `trie`, and the copies are spliced together.
+fn filled<V: Value>(trie: &Trie<V>, keys: &[B256], value: Option<V>) -> Trie<V> {
+    let copies = keys.par_chunks(KEYS_PER_UPDATE).map(|keys| {
+        let changes = Vec::from_iter(keys.iter().map(|key| (*key, ())));
+        (&keys[0], trie.update(&changes, |_, ()| value.clone()))
+    });
+    let spliced = copies.reduce_with(|(first, low), (key, high)| (first, low.spliced(key, &high)));
+    spliced.map_or_else(|| trie.clone(), |(_, all)| all)
 }

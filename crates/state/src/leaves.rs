@@ -111,6 +111,17 @@ pub(crate) fn rewrite<V: Value, C>(
     all.into_node(start)
 }
 
+/// The node over values that are in order. It is yet to go through [`Node::hash_new`].
+pub(crate) fn gather<'a, V: Value + 'a>(
+    start: usize,
+    values: impl Iterator<Item = (&'a B256, Stored<'a, V>)>,
+) -> Option<Node<V>> {
+    let mut buffer = Vec::new();
+    let mut all = Gathered::new(&mut buffer);
+    values.for_each(|value| all.keep(value));
+    all.into_node(start)
+}
+
 /// The branch over two or more values. Its children are hashed, and it is not.
 fn fork<V: Value>(start: usize, values: &[(B256, V)]) -> Option<Node<V>> {
     let depth = shared_nibbles(&values[0].0.0, &values[values.len() - 1].0.0);

@@ -18,10 +18,12 @@ mod bulk;
 mod delta;
 mod diff;
 mod encoding;
+mod in_order;
 mod leaves;
 mod node;
 mod ordered;
 mod reaper;
+mod span;
 mod state;
 mod trie;
 #[cfg(test)]
@@ -33,4 +35,5 @@ pub use kestrel_protocol::{AccountChange, Changes};
 pub use node::prefetch;
 pub use ordered::{RUN, RunHasher, RunRoot, ordered_root, ordered_root_around, sorted_root};
 pub use reaper::free_later;
+pub use span::{SPAN_BYTES, Span};
 pub use state::State;

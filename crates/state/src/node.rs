@@ -271,6 +271,11 @@ impl<V: Value> Node<V> {
         if let Self::Bucket { bucket, .. } = self { Some(Leaves(&bucket.slice)) } else { None }
     }
 
+    /// What a bucket's leaves take. This does not touch them.
+    pub fn packed_bytes(&self) -> Option<usize> {
+        if let Self::Bucket { bytes, .. } = self { Some(usize::from(*bytes)) } else { None }
+    }
+
     /// Whether both point at the same memory, which this does not touch.
     pub fn is(&self, other: &Self) -> bool {
         match (self, other) {
@@ -281,7 +286,7 @@ impl<V: Value> Node<V> {
         }
     }
 
-    /// A key below this node, which therefore spells the path to it.
+    /// The lowest key below this node, which also spells the path to it.
     pub fn any_key(&self) -> &B256 {
         match self {
             Self::Leaf { leaf, .. } => &leaf.key,

@@ -27,6 +27,14 @@ impl<V> Default for Trie<V> {
 }
 
 impl<V: Value> Trie<V> {
+    pub fn with_top(top: Option<Node<V>>) -> Self {
+        Self(top)
+    }
+
+    pub fn top(&self) -> Option<&Node<V>> {
+        self.0.as_ref()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_none()
     }

@@ -192,6 +192,44 @@ fn bulk_wallets_and_a_large_token_survive_a_stream_of_many_frames() {
     assert!(delta(&next, &state).len() < 1_000, "a delta holds only what changed");
 }
 
+/// Each delta has several frames, which end at other places than the others' do, often inside a contract.
+#[test]
+fn an_image_and_long_deltas_are_read_together_though_large_contracts_come_and_go() {
+    for rng in &mut Vec::from_iter((0..6).map(StdRng::seed_from_u64)) {
+        let mut states = vec![State::default()];
+        for _ in 0..6 {
+            let mut changes = random_changes(rng, 60_001, 12_000);
+            for contract in (1..4).map(address) {
+                let count = *[0, 1, 8_192, 20_000].choose(rng).unwrap();
+                let slot = |_| (U256::from(rng.random_range(0..60_000)), word(rng));
+                let storage = (0..count).map(slot).collect();
+                let change = AccountChange { nonce: rng.random(), storage, ..Default::default() };
+                changes.accounts.push((contract, rng.random_ratio(3, 4).then_some(change)));
+            }
+            states.push(states[states.len() - 1].apply(&changes));
+        }
+        let mut files = vec![Vec::new()];
+        states[2].write_image(&mut files[0]).unwrap();
+        assert!(states[2].spans().len() > 2);
+        files.extend(states[2..].windows(2).map(|pair| delta(&pair[1], &pair[0])));
+        for (base, files) in [(0, &files[..1]), (0, &files[..]), (2, &files[1..])] {
+            let read = states[base].read_deltas(files.iter().map(|it| Ok(it.as_slice()))).unwrap();
+            assert_eq!(read.root(), states[if files.len() == 1 { 2 } else { 6 }].root());
+        }
+    }
+}
+
+/// The account is then repeated, with no slots, at the start of the next frame.
+#[test]
+fn a_contract_whose_slots_just_fill_a_frame_is_read_whole() {
+    let storage = (0..1 << 16).map(|slot| (U256::from(slot), U256::ONE)).collect();
+    let accounts = vec![(address(0), Some(AccountChange { storage, ..Default::default() }))];
+    let (empty, changes) = (State::default(), Changes { accounts, code: vec![] });
+    let state = empty.apply(&changes);
+    assert_eq!(empty.read_delta(delta(&state, &empty).as_slice()).unwrap().root(), state.root());
+    assert!(state.encode_span(&Default::default()).is_err(), "a peer may not ask for all at once");
+}
+
 #[test]
 fn a_damaged_stream_is_refused_or_harmless() {
     let (empty, rng) = (State::default(), &mut StdRng::seed_from_u64(1));
