@@ -15,6 +15,7 @@
 //!
 //! None: a run lives in memory. A cluster that it started ends with it.
 
+mod census;
 pub mod check;
 mod client;
 mod devnet;
@@ -32,5 +33,6 @@ mod usage;
 pub mod workload;
 
 pub use flood::{Abuse, Counts, Flood};
+pub use play::dev_addresses;
 pub use run::{Options, Target, run};
 pub use share::Share;

@@ -24,6 +24,7 @@ use tokio::{
 };
 
 use crate::{
+    census,
     check::check,
     client::{Api, CallError, feeds},
     devnet::Devnet,
@@ -216,15 +217,8 @@ async fn open_books(api: &Api, workload: &Workload, apart: Apart) -> anyhow::Res
         let code: Bytes = api.rpc.read(None, "eth_getCode", json!([address, "latest"])).await?;
         ensure!(!code.is_empty(), "the cluster has no development {name}");
     }
-    let (mut opening, current, reports) = api.books(&wallets).await?;
+    let ((mut opening, current, reports), nonces) = census::opening(api, &wallets).await?;
     api.pin_to_statements(&mut opening.banks).await?;
-    // Every transaction pays the operator, so until then no nonce has been used.
-    let nonces =
-        if opening.operator == 0 && current.rpc.nonces(&[api.cluster.operator]).await? == [0] {
-            vec![0; wallets.len()]
-        } else {
-            current.rpc.nonces(&wallets).await?
-        };
     let setting = Setting { first_wallet, other_banks, ..current.setting().await? };
     Ok(History { setting, wallets: wallets.into(), nonces, opening, reports, ..History::default() })
 }
@@ -349,7 +343,8 @@ fn close_books(
 ) -> anyhow::Result<()> {
     let before = player.answers();
     let hashes: Vec<_> = sample.iter().map(|&tx| player.history.tx(tx).hash).collect();
-    let (reader, wallets) = (api.clone(), player.history.wallets.clone());
+    let (reader, read) = (api.clone(), census::closing(&player.history));
+    let wallets = Vec::from_iter(read.iter().map(|wallet| player.history.wallets[*wallet]));
     let task = tokio::spawn(async move {
         let (books, listed) =
             tokio::try_join!(reader.books(&wallets), reader.allocations(is_shared))?;
@@ -375,7 +370,7 @@ fn close_books(
     });
     player.history.listed = listed.collect();
     player.history.read_at_rest = caught_up && player.answers() == before;
-    player.history.closing = closing;
+    player.history.closing = census::completed(closing, &read, &player.history.opening);
     player.history.reports.extend(reports);
     player.history.receipts = sample.into_iter().zip(receipts).collect();
     Ok(())

@@ -129,7 +129,7 @@ fn opening_state(genesis: &Genesis, wallets: &[Address]) -> Result<State, Genesi
         }
     }
 
-    let listed = changes.accounts.iter().map(|(address, _)| address);
+    let listed = changes.accounts.par_iter().map(|(address, _)| address);
     if let Some(twice) = first_repeat(listed.chain(wallets)) {
         return Err(GenesisError::Duplicate(twice));
     }
@@ -145,14 +145,16 @@ fn opening_state(genesis: &Genesis, wallets: &[Address]) -> Result<State, Genesi
 }
 
 /// Sorts only the last bytes of each, which nearly always differ.
-fn first_repeat<'a>(addresses: impl Iterator<Item = &'a Address> + Clone) -> Option<Address> {
+fn first_repeat<'a>(
+    addresses: impl ParallelIterator<Item = &'a Address> + Clone,
+) -> Option<Address> {
     let end = |address: &Address| u64::from_le_bytes(*address.last_chunk().expect("20 bytes"));
-    let mut ends = Vec::from_iter(addresses.clone().map(end));
+    let mut ends = Vec::from_par_iter(addresses.clone().map(end));
     ends.par_sort_unstable();
     let shared = Vec::from_iter(ends.windows(2).filter(|two| two[0] == two[1]).map(|two| two[0]));
     let mut seen = BTreeSet::new();
-    addresses
-        .filter(|it| shared.binary_search(&end(it)).is_ok())
+    Vec::from_par_iter(addresses.filter(|it| shared.binary_search(&end(it)).is_ok()))
+        .into_iter()
         .find(|it| !seen.insert(*it))
         .copied()
 }

@@ -6,11 +6,13 @@
 //! - A processor without the vector instructions runs library code instead. So does a process that
 //!   has called [`use_only_libraries`].
 
+mod addresses;
 mod choice;
 mod keccak;
 mod recovery;
 mod signatures;
 
+pub use addresses::addresses_of_known_keys;
 pub use choice::use_only_libraries;
 pub use keccak::{Messages, keccak_each};
 pub use recovery::{Signed, recover_key, recover_keys};

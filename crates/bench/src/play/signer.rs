@@ -11,7 +11,7 @@ use alloy_consensus::{SignableTransaction, TxEip1559, transaction::RlpEcdsaEncod
 use alloy_primitives::{Address, B256, Signature, U256, keccak256};
 use ark_ff::{BigInt, Field, PrimeField};
 use ark_secp256k1::Fr;
-use kestrel_crypto::{Messages, keccak_each};
+use kestrel_crypto::{Messages, addresses_of_known_keys, keccak_each};
 use kestrel_protocol::genesis::BulkWallets;
 use rayon::prelude::*;
 
@@ -46,7 +46,14 @@ pub fn dev_address(wallet: u64) -> Address {
 
 /// The addresses of these development wallets.
 pub fn dev_addresses(wallets: std::ops::Range<u32>) -> Vec<Address> {
-    wallets.into_par_iter().map(|wallet| dev_address(wallet.into())).collect()
+    const AT_ONCE: usize = 1024;
+    let mut addresses = Vec::from_par_iter(rayon::iter::repeat_n(Address::ZERO, wallets.len()));
+    let firsts = wallets.into_par_iter().step_by(AT_ONCE);
+    addresses.par_chunks_mut(AT_ONCE).zip(firsts).for_each(|(some, first)| {
+        let seeds = (u64::from(first)..).take(some.len()).map(BulkWallets::dev_key_seed);
+        some.copy_from_slice(&addresses_of_known_keys(&keccak_each(seeds)));
+    });
+    addresses
 }
 
 impl Default for Signer {

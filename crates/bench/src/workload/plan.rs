@@ -250,7 +250,7 @@ impl Population {
     fn read(mut keys: Section) -> Parsed<Self> {
         let lifetime = Duration::from_secs(600)..=Duration::from_secs(3600);
         let population = Self {
-            wallets: keys.get("wallets", Integer(1..=100_000_000), 400_000)?,
+            wallets: keys.get("wallets", Integer(1..=250_000_000), 400_000)?,
             banks: keys.get("banks", Integer(1..=1000), 40)?,
             bank_zipf: keys.get("bank_zipf", ZIPF, 1.0)?,
             allocations: keys.get("allocations", Integer(0..=100_000_000), 200_000)?,

@@ -12,7 +12,6 @@ use kestrel_protocol::{
     genesis::{BulkWallets, COIN, GenesisAccount, LegPolicy},
     money::{Currency, Decimals},
 };
-use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::{
@@ -23,7 +22,7 @@ use crate::wallet;
 
 const DEV_ACCOUNT_COINS: u128 = 10_000;
 const DEV_WALLET_COINS: u128 = 1_000_000;
-const MAX_WALLETS: u64 = 100_000_000;
+const MAX_WALLETS: u64 = 250_000_000;
 const SHORTEST_BLOCK: Millis = Millis(10);
 
 /// The choices that go into genesis: the `[chain]` of a description.
@@ -361,10 +360,7 @@ impl ChainSecrets {
             accounts: self.accounts()?,
             wallets: (count > 0).then_some(BulkWallets { count, balance, token_balance: balance }),
         };
-        let wallets = (0..count)
-            .into_par_iter()
-            .map(|index| wallet::address_of(BulkWallets::dev_key(index)))
-            .collect::<anyhow::Result<Vec<_>>>()?;
+        let wallets = kestrel_bench::dev_addresses(0..count.try_into()?);
         genesis.hash = kestrel_chain::genesis_block(&genesis, &wallets)?.header.hash();
         Ok((genesis, wallets))
     }

@@ -304,8 +304,8 @@ impl Folder {
         let secrets = ChainSecrets::generate(chain.clone(), nodes)?;
         let (genesis, wallets) = secrets.genesis()?;
         if !wallets.is_empty() {
-            let bytes: Vec<u8> = wallets.iter().flat_map(|address| address.0).collect();
-            files::write(&file(BulkWallets::FILE), &bytes, Access::Everyone)?;
+            let bytes: Vec<[u8; 20]> = wallets.into_iter().map(Into::into).collect();
+            files::write(&file(BulkWallets::FILE), bytes.as_flattened(), Access::Everyone)?;
         }
         if !chain.single_officer {
             let token = format!("{}\n", secrets.tokens.approver);
