@@ -223,7 +223,10 @@ impl MultipartUpload for Upload {
         let (file, offset) = (self.file.clone(), self.bytes);
         self.bytes += data.content_length() as u64;
         let write = move || {
-            file.ok_or(ErrorKind::BrokenPipe)?.as_file().write_all_at(&Bytes::from(data), offset)
+            let file = file.ok_or(ErrorKind::BrokenPipe)?;
+            file.as_file().write_all_at(&Bytes::from(data), offset)?;
+            // One sync of gigabytes at the end would hold up every other sync on this disk.
+            file.as_file().sync_data()
         };
         blocking(write).boxed()
     }

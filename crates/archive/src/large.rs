@@ -14,6 +14,8 @@ use crate::{
 
 /// The size of each part of an upload but the last. S3 takes none below 5 MiB.
 pub const PART_BYTES: usize = 8 << 20;
+/// One request to S3 brings under 100 MB/s.
+const PARTS_AHEAD: usize = 4;
 
 impl Archive {
     /// Stores an object durably, reads it back, and returns its size. Whatever had that name stays
@@ -72,18 +74,19 @@ impl Archive {
         self.call_once(name, |_, _| async { step.await.map_err(unavailable) }).await
     }
 
-    /// An object's bytes, which the caller must check. Each part is fetched when it is asked for.
+    /// An object's bytes, which the caller must check. A few parts are fetched ahead.
     pub async fn read_parts(
         &self,
         name: &str,
     ) -> Result<impl Stream<Item = Result<Bytes, Error>> + Send + use<>, Error> {
         let (size, archive, name) = (self.size(name).await?, self.clone(), name.to_owned());
         let starts = stream::iter((0..size).step_by(PART_BYTES).map(Ok));
-        Ok(starts.and_then(move |start| {
+        let parts = starts.map_ok(move |start| {
             let (archive, name) = (archive.clone(), name.clone());
             let range = start..size.min(start + PART_BYTES as u64);
             async move { archive.fetch_range(&name, range, Some).await }
-        }))
+        });
+        Ok(parts.try_buffered(PARTS_AHEAD))
     }
 
     /// An object's first `len` bytes, which the caller must check, if there is one with that many.

@@ -60,9 +60,11 @@ pub(super) struct Summary {
     pub note: Bytes,
 }
 
-/// Writes a block with its whole state.
-pub fn write_snapshot(block: &Block, out: impl Write) -> io::Result<()> {
-    write(block, None, Bytes::new(), out)
+/// Writes a block with its whole state, on one thread. Every node writes the same bytes.
+pub fn write_snapshot(block: &Block, mut out: impl Write) -> io::Result<()> {
+    write_summary(block, None, Bytes::new(), &mut out)?;
+    block.state.write_delta(&State::default(), &mut out)?;
+    out.flush()
 }
 
 /// Reads what [`write_snapshot`] wrote, and checks it against its own header. `params` are those of genesis.
@@ -76,6 +78,20 @@ pub(super) fn write(
     note: Bytes,
     mut out: impl Write,
 ) -> io::Result<()> {
+    write_summary(block, base, note, &mut out)?;
+    match base {
+        Some(base) => block.state.write_delta(&base.state, &mut out)?,
+        None => block.state.write_image(&mut out)?,
+    }
+    out.flush()
+}
+
+pub(super) fn write_summary(
+    block: &Block,
+    base: Option<&Base>,
+    note: Bytes,
+    mut out: impl Write,
+) -> io::Result<()> {
     let (mut checkpoint, before) = (block.checkpoint(), base.map(|base| &base.checkpoint));
     let tombstones = before.map(|before| checkpoint.take_tombstones(before)).unwrap_or_default();
     let summary = Summary { base: before.map(hash_of), checkpoint, tombstones, note };
@@ -83,9 +99,7 @@ pub(super) fn write(
     let len = u32::try_from(summary.len()).map_err(io::Error::other)?;
     let front = [&MAGIC[..], &VERSION.to_le_bytes(), &len.to_le_bytes(), &summary].concat();
     out.write_all(&front)?;
-    out.write_all(keccak256(&front).as_slice())?;
-    block.state.write_delta(&state_of(base), &mut out)?;
-    out.flush()
+    out.write_all(keccak256(&front).as_slice())
 }
 
 impl Summary {

@@ -34,6 +34,7 @@ use kestrel_virtual_time as _;
 mod chase;
 mod checkpoints;
 mod committed;
+mod cores;
 mod decode;
 mod format;
 mod inputs;

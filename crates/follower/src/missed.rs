@@ -12,7 +12,8 @@ use kestrel_protocol::mandates::{Absence, GetMandates, Mandates};
 use kestrel_protocol::{Position, Role};
 use tokio::time::timeout;
 
-use crate::snapshot::{self, Wanted};
+use crate::cores::Cores;
+use crate::snapshot::{self, Reader, Wanted};
 use crate::watchdog::{ask, ledger_head};
 
 /// A verifier that has no answer by then checks every signature that it replays.
@@ -46,11 +47,17 @@ impl Trust {
 }
 
 /// A snapshot that skips no block which this node has to check.
-pub(super) async fn fetch_snapshot(node: &Node, mode: Mode, mut wanted: Wanted) -> Option<Block> {
+pub(super) async fn fetch_snapshot(
+    node: &Node,
+    cores: &Cores,
+    mode: Mode,
+    mut wanted: Wanted,
+) -> Option<Block> {
+    let reader = Reader { net: &node.net, params: &node.genesis.params, cores };
     let mut trust = Trust::ask(node, mode).await;
     while trust.end >= wanted.earliest_archived {
         wanted.from_peer.latest_number = wanted.from_peer.latest_number.min(trust.number);
-        let block = snapshot::fetch(&node.net, &node.genesis.params, &wanted).await?;
+        let block = snapshot::fetch(reader, &wanted).await?;
         // An absence may have begun while the snapshot was on its way.
         trust = Trust::ask(node, mode).await;
         if block.header.number <= trust.number {

@@ -4,11 +4,15 @@
 //! everything else is checked against the header. A peer that fails a check is named.
 //!
 //! Followers `serve` their newest block. The log's replicas, which alone need keys to the archive,
-//! `upload` one now and then to one of its `slots`, and serve those. A starting node `fetch`es either.
+//! `upload` one now and then to one of its `slots`, and serve those. A starting node `fetch`es either,
+//! and takes the `spans` of a large one from several peers.
 
 mod fetch;
+mod pace;
+mod read;
 mod serve;
 mod slots;
+mod spans;
 mod upload;
 
 use std::time::Duration;
@@ -22,19 +26,22 @@ use tokio::time::timeout;
 
 pub use fetch::archived_state;
 pub(super) use fetch::{Wanted, fetch};
+pub(super) use read::Reader;
 pub(super) use serve::serve;
 #[cfg(test)]
 pub(super) use slots::{ListArchived, Slots};
+#[cfg(test)]
+pub(super) use spans::GetSpan;
 pub use upload::archive_states;
 #[cfg(test)]
 pub(super) use upload::upload;
 
-/// A node sends one snapshot at a time, no faster than this.
-const BYTES_PER_S: f64 = 64e6;
 const PART_BYTES: usize = 256 << 10;
 /// Either end gives up after the other has done nothing for this long.
 const STALL: Duration = Duration::from_secs(10);
 const OPEN_LIMIT: Duration = Duration::from_secs(1);
+/// A replica ends its own calls to the archive, and pings show if it is dead or frozen.
+const LONGEST_ARCHIVE_LIMIT: Duration = Duration::from_secs(20 * 60);
 
 /// Asks for the peer's newest committed block, if it is within these bounds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +51,11 @@ pub(super) struct GetSnapshot {
     pub latest_number: u64,
 }
 call!(GetSnapshot => Part, "/follower/Snapshot", Role::FOLLOWERS);
+
+/// The same, but a large state may come as an [outline](Part::Outline).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct GetOutline(GetSnapshot);
+call!(GetOutline => Part, "/follower/Outline", Role::FOLLOWERS);
 
 /// Asks for a block that is yet to be committed, so that several followers send the same one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,6 +70,8 @@ pub(super) enum Part {
     /// The only part: the peer has a snapshot, and is sending it to another node.
     Busy,
     Snapshot(Bytes),
+    /// It stands for the bytes of its spans.
+    Outline(spans::Outline),
 }
 
 impl GetSnapshot {

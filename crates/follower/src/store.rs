@@ -7,6 +7,8 @@
 //! The chain may end with *provisional* files, whose blocks were in flight. Each is renamed once its
 //! block is committed, and removed if that is lost, after which the next file is a snapshot. A provisional snapshot replaces nothing yet.
 
+mod load;
+
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -20,14 +22,9 @@ use kestrel_net::SetupError;
 use kestrel_node::Node;
 use kestrel_protocol::{BlockHash, Params, Proposal};
 
-use super::format::{self, Base, FormatError, Summary, VERSION};
+use super::format::{self, Base, Summary};
 use super::{Saved, StartError};
 
-/// A new snapshot is written when the deltas reach this share of the last, give or take a third so
-/// that nodes do not all write theirs at once. Less would shorten a start, and write more.
-const DELTA_SHARE: f64 = 1.0;
-/// A smaller snapshot counts as this large: so few deltas are quick to read.
-const LEAST_SNAPSHOT_BYTES: u64 = 128 << 20;
 const MAX_DELTAS: u64 = 512;
 /// Writes are synced in pieces of this size, so that no other sync on the disk waits behind more.
 pub(super) const SYNC_BYTES: u64 = 4 << 20;
@@ -36,6 +33,12 @@ const SNAPSHOT: &str = "image";
 const DELTA: &str = "delta";
 pub(super) const PROVISIONAL: &str = ".provisional";
 
+/// A new snapshot is written when the deltas reach this size, give or take a third so that nodes do
+/// not all write theirs at once. Less would write more, and more would need a larger disk.
+fn delta_budget(snapshot_bytes: u64) -> u64 {
+    snapshot_bytes.clamp(128 << 20, 1 << 30).max(snapshot_bytes / 3)
+}
+
 pub(super) fn folder(node: &Node) -> PathBuf {
     node.data_dir.join("checkpoints")
 }
@@ -43,6 +46,10 @@ pub(super) fn folder(node: &Node) -> PathBuf {
 pub(super) fn is_checkpoint(name: &str) -> bool {
     !name.contains('/')
         && [SNAPSHOT, DELTA].iter().any(|kind| number(Path::new(name), kind).is_some())
+}
+
+pub(super) fn has_checkpoint(folder: &Path) -> bool {
+    list(folder).map_or(true, |files| files.iter().any(|path| is_checkpoint(&name(path))))
 }
 
 pub(super) struct Store {
@@ -112,39 +119,14 @@ impl Store {
     ) -> Result<(Self, Block), StartError> {
         fs::create_dir_all(&folder).map_err(SetupError::io(&folder))?;
         let files = list(&folder).map_err(SetupError::io(&folder))?;
-        let numbered = |kind: &'static str| {
-            files
-                .iter()
-                .filter_map(move |path| Some((number(path, kind).filter(|n| *n <= latest)?, path)))
-        };
+        let (head, used) = load::newest(&files, params, latest, genesis)?;
         let mut store = Self::new(folder.clone());
-        let mut used = Vec::new();
-        let mut snapshot = None;
-        for (_, path) in numbered(SNAPSHOT).rev() {
-            if let Some((block, bytes)) = read(path, params, None)? {
-                (snapshot, store.last.snapshot_bytes) = (Some(block), bytes);
-                used.push(path);
-                break;
+        for path in &used {
+            let bytes = path.metadata().map_err(SetupError::io(path))?.len();
+            match number(path, SNAPSHOT) {
+                Some(_) => store.last.snapshot_bytes = bytes,
+                None => store.last.count_delta(bytes),
             }
-        }
-        let mut head = snapshot.map_or_else(genesis, Ok)?;
-        let first = head.header.number;
-        let deltas = numbered(DELTA).filter(|(number, _)| *number > first);
-        let deltas: Vec<_> = deltas.map(|(_, path)| path).collect();
-        if let Ok(Some(block)) = read_together(&head, params, &deltas) {
-            head = block;
-            used.extend(&deltas);
-        } else {
-            // Some may be damaged, or not follow the one before.
-            for &path in &deltas {
-                if let Some((block, _)) = read(path, params, Some(&Base::from(&head)))? {
-                    head = block;
-                    used.push(path);
-                }
-            }
-        }
-        for path in deltas.iter().filter(|path| used.contains(path)) {
-            store.last.count_delta(path.metadata().map_err(SetupError::io(path))?.len());
         }
         for path in used.iter().filter(|path| is_provisional(path)) {
             let header = summary(path).map_err(SetupError::io(path))?.proposal().header.clone();
@@ -152,8 +134,11 @@ impl Store {
             store.provisional.push_back(Provisional { path, number, hash });
         }
         // What a provisional snapshot is to replace stays until then.
-        let kept_before =
-            store.provisional.front().filter(|it| it.number == first).map(|it| &it.path);
+        let kept_before = store
+            .provisional
+            .front()
+            .map(|it| &it.path)
+            .filter(|it| number(it, SNAPSHOT).is_some());
         let is_kept = |path: &&PathBuf| {
             used.contains(path) || Some(*path) < kept_before && is_checkpoint(&name(path))
         };
@@ -171,11 +156,12 @@ impl Store {
         Ok((store, head))
     }
 
-    fn new(folder: PathBuf) -> Self {
+    /// For a node that starts from a block which did not come from here.
+    pub fn new(folder: PathBuf) -> Self {
         Self { folder, last: Last::new(), provisional: VecDeque::new() }
     }
 
-    /// For a node that starts from a block which did not come from here.
+    #[cfg(test)]
     pub fn without_base(self) -> Self {
         Self::new(self.folder)
     }
@@ -186,10 +172,6 @@ impl Store {
             self.last.snapshot_bytes = bytes;
         }
         self
-    }
-
-    pub fn snapshot_bytes(&self) -> u64 {
-        self.last.snapshot_bytes
     }
 
     /// What a start would reach and read.
@@ -216,7 +198,7 @@ impl Store {
         if self.saved().is_some_and(|saved| saved.number >= number) {
             return Ok(());
         }
-        let budget = last.snapshot_bytes.max(LEAST_SNAPSHOT_BYTES) as f64 * DELTA_SHARE;
+        let budget = delta_budget(last.snapshot_bytes) as f64;
         let spent =
             f64::max(last.delta_bytes as f64 / budget, last.deltas as f64 / MAX_DELTAS as f64);
         let base = last.base.as_ref().filter(|_| spent < last.jitter);
@@ -315,47 +297,6 @@ fn number(path: &Path, kind: &str) -> Option<u64> {
         .strip_suffix('.')?
         .parse()
         .ok()
-}
-
-/// The block that all of `deltas` lead to. It is much faster than reading one at a time, but an
-/// error does not say which of them are good.
-fn read_together(
-    base: &Block,
-    params: &Params,
-    deltas: &[&PathBuf],
-) -> Result<Option<Block>, FormatError> {
-    let mut last = base.checkpoint();
-    let state = base.state.read_deltas(deltas.iter().map(|path| {
-        let mut input = BufReader::new(File::open(path)?);
-        let next = Summary::read(&mut input).and_then(|it| it.checkpoint_after(Some(&last)));
-        last = next.map_err(io::Error::other)?;
-        Ok(input)
-    }))?;
-    Ok((!deltas.is_empty()).then(|| Block::from_checkpoint(params, last, state)).transpose()?)
-}
-
-/// A file's block and size, or `None` if it is of no use. Another release's file is an error.
-fn read(
-    path: &Path,
-    params: &Params,
-    base: Option<&Base>,
-) -> Result<Option<(Block, u64)>, SetupError> {
-    let read = || {
-        let mut input = BufReader::new(File::open(path)?);
-        let block = Summary::read(&mut input)?.read_block(params, base, &mut input)?;
-        Ok((block, input.get_ref().metadata()?.len()))
-    };
-    match read() {
-        Ok(found) => Ok(Some(found)),
-        Err(FormatError::UnknownVersion(found)) => {
-            Err(SetupError::Version { path: path.into(), found, known: VERSION })
-        }
-        Err(error) => {
-            tracing::warn!(path = %path.display(), %error, "discarding a checkpoint");
-            metrics::counter!("kestrel_checkpoints_discarded_total").increment(1);
-            Ok(None)
-        }
-    }
 }
 
 struct SyncingWriter<'a> {

@@ -4,13 +4,14 @@ mod archiving;
 mod cluster;
 mod evidence;
 mod mirroring;
+mod spans;
 mod starting;
 mod store;
 mod upgrading;
 
 use std::sync::Arc;
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, keccak256};
 use kestrel_chain::testing::{self, Log, Wallet};
 use kestrel_chain::{Block, Step, Upgrade};
 use kestrel_protocol::Genesis;
@@ -28,8 +29,13 @@ impl History {
     /// Blocks 1 to 6, each with a payment, a token payment and a queued transaction. Block 2 also
     /// spans `idle_cuts` more records.
     fn new(idle_cuts: u64) -> Self {
+        Self::with_more_wallets(idle_cuts, 0)
+    }
+
+    fn with_more_wallets(idle_cuts: u64, more: u32) -> Self {
         let [a, b, c] = [0, 1, 2].map(Wallet::new);
-        let wallets = vec![a.address, b.address, c.address];
+        let mut wallets = vec![a.address, b.address, c.address];
+        wallets.extend((0..more).map(|index| Address::from_word(keccak256(index.to_be_bytes()))));
         let (genesis, block) = testing::genesis(testing::params(), &wallets);
         let (mut log, mut blocks) = (Log::default(), vec![block]);
         for nonce in 0..6 {

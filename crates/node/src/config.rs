@@ -80,6 +80,11 @@ pub struct PublicConfig {
 }
 
 impl Config {
+    /// The most threads that any of the node's pools may have.
+    pub fn cores(&self) -> usize {
+        self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
+    }
+
     pub const VERSION: u32 = 1;
 
     pub fn read(path: &Path) -> Result<Self, SetupError> {

@@ -56,6 +56,8 @@ pub struct Node {
     pub provers_per_block: u8,
     /// Whether it runs only the reference executor and library cryptography.
     pub is_reference: bool,
+    /// See [`Config::cores`].
+    pub cores: usize,
     pub keeps_past_state: bool,
     pub keeps_wallet_index: bool,
     pub rests_when_idle: bool,
@@ -166,6 +168,7 @@ impl Node {
             own_secret: keccak256(["kestrel/own-secret/2", &identity.key].concat()).0,
             secrets: keys.secrets,
             provers_per_block: config.provers_per_block.unwrap_or(2),
+            cores: config.cores(),
             is_reference: config.reference.unwrap_or(false),
             keeps_past_state: config.past_state.unwrap_or(false),
             rests_when_idle: config.rests_when_idle.unwrap_or(false),

@@ -1,8 +1,8 @@
 //! Sending a follower's own state, from memory.
 
+use std::future::ready;
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
@@ -11,7 +11,9 @@ use kestrel_net::{CallError, Net};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::{AwaitSnapshot, BYTES_PER_S, GetSnapshot, PART_BYTES, Part, STALL};
+use super::pace::Pacer;
+use super::spans::{LEAST_SPANS, Lender, Outline};
+use super::{AwaitSnapshot, GetOutline, GetSnapshot, PART_BYTES, Part, STALL};
 use crate::checkpoints::Offered;
 use crate::format;
 
@@ -22,19 +24,21 @@ pub(crate) fn serve(net: &Net, generation: u64, offered: Offered) {
     };
 
     let (own_turn, blocks) = (turn.clone(), offered.clone());
-    net.handle_stream(move |_, wanted: GetSnapshot| {
-        let (block, turn) = (blocks.newest(), own_turn.clone());
-        async move {
-            let number = block.header.number;
-            if wanted.generation != generation || !wanted.accepts(number, block.end()) {
-                return Err(elsewhere(number));
-            }
-            Ok(match turn.try_acquire_owned() {
-                Ok(turn) => parts(block, turn).boxed(),
-                Err(_) => stream::iter([Ok(Part::Busy)]).boxed(),
-            })
+    let newest = move |wanted: GetSnapshot, lender: Option<Lender>| {
+        // Nodes that start together can then share the block.
+        let block = lender.as_ref().and_then(Lender::just_lent).unwrap_or_else(|| blocks.newest());
+        let number = block.header.number;
+        if wanted.generation != generation || !wanted.accepts(number, block.end()) {
+            return ready(Err(elsewhere(number)));
         }
-    });
+        ready(Ok(match own_turn.clone().try_acquire_owned() {
+            Ok(turn) => parts(turn, move |out| send(&block, lender, out)).boxed(),
+            Err(_) => stream::iter([Ok(Part::Busy)]).boxed(),
+        }))
+    };
+    let (whole, lender) = (newest.clone(), Lender::serve(net, offered.clone()));
+    net.handle_stream(move |_, wanted| whole(wanted, None));
+    net.handle_stream(move |_, GetOutline(wanted)| newest(wanted, Some(lender.clone())));
 
     net.handle_stream(move |_, wanted: AwaitSnapshot| {
         let (block, turn) = (offered.coming(wanted.number), turn.clone());
@@ -46,7 +50,9 @@ pub(crate) fn serve(net: &Net, generation: u64, offered: Offered) {
             // A starting peer may have the turn until then, and comes first.
             Ok(stream::once(block).flat_map(move |block| {
                 match (block, turn.clone().try_acquire_owned()) {
-                    (Some(block), Ok(turn)) => parts(block, turn).boxed(),
+                    (Some(block), Ok(turn)) => {
+                        parts(turn, move |out| format::write_snapshot(&block, out)).boxed()
+                    }
                     _ => stream::iter([Ok(Part::Busy)]).boxed(),
                 }
             }))
@@ -54,16 +60,26 @@ pub(crate) fn serve(net: &Net, generation: u64, offered: Offered) {
     });
 }
 
+/// Sends an outline of a large state if `lender` can keep it, and otherwise all of it.
+fn send(block: &Arc<Block>, lender: Option<Lender>, mut out: PacedWriter) -> io::Result<()> {
+    let spans = lender.as_ref().map(|_| block.state.spans()).unwrap_or_default();
+    if spans.len() < LEAST_SPANS || !lender.is_some_and(|lender| lender.keep(block)) {
+        return format::write_snapshot(block, out);
+    }
+    format::write_summary(block, None, Bytes::new(), &mut out)?;
+    let outline = Part::Outline(Outline { block: block.hash(), spans });
+    block.state.write_around(&Default::default(), &mut out, |out| out.send(outline))
+}
+
 fn parts(
-    block: Arc<Block>,
     turn: OwnedSemaphorePermit,
+    write: impl FnOnce(PacedWriter) -> io::Result<()> + Send + 'static,
 ) -> impl Stream<Item = Result<Part, CallError>> {
     let (sender, mut parts) = mpsc::channel(4);
-    let out = PacedWriter { sender, runtime: Handle::current(), next_at: Instant::now() };
+    let out = PacedWriter { sender, runtime: Handle::current(), pacer: Pacer::new() };
     let written = tokio::task::spawn_blocking(move || {
         let _turn = turn;
-        format::write_snapshot(&block, out)
-            .inspect_err(|error| tracing::info!(%error, "a peer stopped reading a snapshot"))
+        write(out).inspect_err(|error| tracing::info!(%error, "a peer stopped reading a snapshot"))
     });
     // Only a whole snapshot ends well.
     let failure = stream::once(written).filter_map(async |written| {
@@ -76,20 +92,21 @@ fn parts(
 struct PacedWriter {
     sender: mpsc::Sender<Part>,
     runtime: Handle,
-    next_at: Instant,
+    pacer: Pacer,
+}
+
+impl PacedWriter {
+    fn send(&self, part: Part) -> io::Result<()> {
+        let sent = self.runtime.block_on(self.sender.send_timeout(part, STALL));
+        sent.map_err(|error| io::Error::other(error.to_string()))
+    }
 }
 
 impl Write for PacedWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        /// The sender may make up for this much time spent walking the state.
-        const CREDIT: Duration = Duration::from_millis(100);
         let bytes = &bytes[..bytes.len().min(PART_BYTES)];
-        std::thread::sleep(self.next_at.saturating_duration_since(Instant::now()));
-        let cost = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S);
-        self.next_at = self.next_at.max(Instant::now() - CREDIT) + cost;
-
-        let send = self.sender.send_timeout(Part::Snapshot(Bytes::copy_from_slice(bytes)), STALL);
-        self.runtime.block_on(send).map_err(|error| io::Error::other(error.to_string()))?;
+        std::thread::sleep(self.pacer.delay(bytes.len()));
+        self.send(Part::Snapshot(Bytes::copy_from_slice(bytes)))?;
         metrics::counter!("kestrel_snapshot_sent_bytes_total").increment(bytes.len() as u64);
         Ok(bytes.len())
     }

@@ -8,7 +8,6 @@
 
 use std::future::ready;
 use std::sync::Arc;
-use std::time::Duration;
 
 use alloy_primitives::keccak256;
 use bytes::{Buf, BufMut, Bytes};
@@ -22,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use super::{BYTES_PER_S, PART_BYTES, Part};
+use super::{PART_BYTES, Part, pace::Pacer};
 
 /// The last is replaced about once a year, at one upload a minute.
 const SLOTS: u32 = 20;
@@ -126,15 +125,20 @@ impl Slots {
 fn paced(
     object: impl Stream<Item = Result<Bytes, Error>>,
 ) -> impl Stream<Item = Result<Part, CallError>> {
-    let mut skipped = Label::BYTES;
+    let (mut skipped, mut pacer) = (Label::BYTES, Pacer::new());
     let split = move |bytes: Bytes| {
         let starts = (std::mem::take(&mut skipped)..bytes.len()).step_by(PART_BYTES);
         let part = move |start| bytes.slice(start..bytes.len().min(start + PART_BYTES));
         ready(Ok(stream::iter(starts.map(part).map(Ok))))
     };
-    object.map_err(unavailable).and_then(split).try_flatten().and_then(async |bytes| {
-        sleep(Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S)).await;
-        Ok(Part::Snapshot(bytes))
+    object.map_err(unavailable).and_then(split).try_flatten().and_then(move |bytes: Bytes| {
+        let delay = pacer.delay(bytes.len());
+        async move {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            Ok(Part::Snapshot(bytes))
+        }
     })
 }
 

@@ -32,6 +32,8 @@ const DUE_RECORDS: u64 = 1_000_000;
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The least time between two uploads.
 const REST: Duration = Duration::from_secs(60);
+/// After a large one the rest is longer, so that uploads average no more than this.
+const MEAN_BYTES_PER_S: u64 = 8_000_000;
 /// An attempt fails whenever one of its sources is busy or restarts, so only a run of them is reported.
 const FAILURES_TO_REPORT: u32 = 3;
 /// The block that is asked for is about this far off, so that no source has passed it yet.
@@ -93,7 +95,7 @@ enum Progress {
 struct Uploader {
     node: Node,
     slots: Slots,
-    /// The last upload that this replica has seen, and when it first did.
+    /// The last upload that this replica has seen, and when the rest after it ends.
     newest: Option<(Label, Instant)>,
     is_cut_off: Arc<AtomicBool>,
 }
@@ -141,14 +143,19 @@ impl Uploader {
         let is_current = |label: &Label| head.is_none_or(|it| label.generation == it.generation);
         let newest = self.newest.filter(|(label, _)| is_current(label));
         let end = newest.map_or(0, |(label, _)| label.end.0);
-        newest.is_none_or(|(_, seen)| seen.elapsed() >= REST)
+        newest.is_none_or(|(_, rested)| rested <= Instant::now())
             && (end < log_start.0 || head.is_some_and(|head| end + DUE_RECORDS <= head.end.0))
     }
 
     async fn look(&mut self) -> Result<(), kestrel_archive::Error> {
         let newest = self.slots.list().await?.into_iter().max_by_key(|label| label.sequence);
         if newest != self.newest.map(|(label, _)| label) {
-            self.newest = newest.map(|label| (label, Instant::now()));
+            let size = match newest {
+                Some(label) => self.slots.0.find(&label.name()).await?,
+                None => None,
+            };
+            let rest = REST.max(Duration::from_secs(size.unwrap_or(0) / MEAN_BYTES_PER_S));
+            self.newest = newest.map(|label| (label, Instant::now() + rest));
         }
         Ok(())
     }

@@ -3,7 +3,6 @@
 use std::{
     backtrace::{Backtrace, BacktraceStatus},
     io::{self, IsTerminal},
-    num::NonZeroUsize,
     os::unix::process::CommandExt,
     path::PathBuf,
     process::Command,
@@ -67,7 +66,7 @@ fn run_to_end(args: Args) -> anyhow::Result<()> {
     }
     let injector = faults::injector(&args.config, &config)?;
 
-    let (io_threads, compute_threads) = threads(&config)?;
+    let (io_threads, compute_threads) = threads(&config);
     rayon::ThreadPoolBuilder::new()
         .num_threads(compute_threads)
         .thread_name(|i| format!("compute-{i}"))
@@ -171,11 +170,8 @@ async fn run_role(node: Node) -> anyhow::Result<()> {
 }
 
 /// The sizes of the pool for sockets and of the pool for signatures and hashing.
-fn threads(config: &Config) -> io::Result<(usize, usize)> {
-    let cores = config
-        .threads
-        .map_or_else(std::thread::available_parallelism, Ok)
-        .map(NonZeroUsize::get)?;
+fn threads(config: &Config) -> (usize, usize) {
+    let cores = config.cores();
     let (io, compute) = match config.role {
         Role::Prover | Role::Operator => (1, 1),
         Role::Log => (4, 4),
@@ -187,7 +183,7 @@ fn threads(config: &Config) -> io::Result<(usize, usize)> {
         Role::Rpc => (16, 8),
         Role::Front => (16, 1),
     };
-    Ok((io.min(cores), compute.min(cores)))
+    (io.min(cores), compute.min(cores))
 }
 
 fn start_logging() -> anyhow::Result<()> {
