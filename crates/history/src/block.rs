@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     HistoryError, Key, MoreKeys, Place, Reach, Summary, Times,
     error::Result,
-    keys::Entry,
+    keys::{DIGESTED, Entry},
     storage::{Object, Page, Storage, block_name, hash, open_local, read_local, read_range},
     tree::{KEY_BYTES, key_of},
 };
@@ -100,9 +100,10 @@ impl Encoded {
         let mut head =
             postcard::to_stdvec(&Summary { times: Times::default(), ..summary.clone() })?;
         let (mut chunk, mut seen) = (Vec::new(), 0);
+        let mark = if summary.is_digested { DIGESTED } else { 0 };
         for outcome in outcomes {
             let place = Place { number, index: seen };
-            entries.push(Key::tx(outcome.hash).entry(place));
+            entries.push(Key::tx(outcome.hash).entry(place) | mark);
             entries.extend(more_keys(&outcome).into_iter().map(|key| key.entry(place)));
             chunk = postcard::to_extend(&(outcome.sender, &outcome.raw, &outcome.ending), chunk)?;
             seen += 1;

@@ -9,6 +9,15 @@ const INDEX_BITS: u32 = 28;
 /// A key's 8 bytes and a place's, in that order. Entries sort by key, and then best first.
 pub(crate) type Entry = u128;
 
+/// The highest bit of the index marks the entry of a transaction that its block's manifest
+/// [commits to](kestrel_protocol::hashes). No block has so many outcomes as to need that bit.
+pub(crate) const DIGESTED: Entry = 1 << (INDEX_BITS - 1);
+
+/// A marked entry's key and block. One whose place is inverted seems to be in a block past any chain's end.
+pub(crate) fn digested(entry: Entry) -> Option<(u64, u64)> {
+    (entry & DIGESTED != 0).then_some(((entry >> 64) as u64, entry as u64 >> INDEX_BITS))
+}
+
 /// Where an outcome lies: its block, and its index among that block's outcomes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place {
@@ -60,14 +69,14 @@ impl Key {
     }
 
     pub(crate) fn entry(self, Place { number, index }: Place) -> Entry {
-        assert!(index >> INDEX_BITS == 0 && number >> (64 - INDEX_BITS) == 0);
+        assert!(Entry::from(index) < DIGESTED && number >> (64 - INDEX_BITS) == 0);
         self.least_entry() | Entry::from(self.order(number << INDEX_BITS | u64::from(index)))
     }
 
     /// The place in `entry`, if that is one of this key's.
     pub(crate) fn place(self, entry: Entry) -> Option<Place> {
         let value = self.order(entry as u64);
-        let (number, index) = (value >> INDEX_BITS, (value % (1 << INDEX_BITS)) as u32);
+        let (number, index) = (value >> INDEX_BITS, (value % DIGESTED as u64) as u32);
         ((entry >> 64) as u64 == self.prefix).then_some(Place { number, index })
     }
 

@@ -20,6 +20,7 @@
 //! indexes the blocks that no part covers.
 
 mod block;
+mod borrowed;
 mod catalog;
 mod error;
 mod find;

@@ -28,7 +28,7 @@ pub struct Part {
     pub(crate) last_timestamp: u64,
     /// A hash of what it was made from, which determines every byte of it.
     pub(crate) id: Hash,
-    keys: Root,
+    pub(crate) keys: Root,
     records: Root,
     /// Its last object, which holds its [`Outline`].
     pub(crate) outline: Page,
@@ -86,7 +86,7 @@ impl Part {
     ) -> Result<Self> {
         let last = &parts[parts.len() - 1];
         let entries = |leaf: Result<Bytes>| Ok(leaf?.chunks(KEY_BYTES).map(key_of).collect());
-        let keys = parts.iter().map(|part| part.tree(storage, part.keys, KEY_BYTES, reach));
+        let keys = parts.iter().map(|part| part.keys(storage, reach));
         let records = parts.iter().map(|part| part.records(storage, reach));
         let inputs = Inputs {
             blocks: parts[0].blocks.start..last.blocks.end,
@@ -131,6 +131,14 @@ impl Part {
         Tree { storage, locate: move |pack| self.object(storage, pack), root, width, reach }
     }
 
+    pub(crate) fn keys<'a>(
+        &'a self,
+        storage: &'a Storage,
+        reach: Reach,
+    ) -> Tree<'a, impl Fn(u32) -> Object> {
+        self.tree(storage, self.keys, KEY_BYTES, reach)
+    }
+
     fn records<'a>(
         &'a self,
         storage: &'a Storage,
@@ -146,7 +154,7 @@ impl Part {
         least: Entry,
         reach: Reach,
     ) -> Result<Option<Entry>> {
-        let found = self.tree(storage, self.keys, KEY_BYTES, reach).ceiling(least).await?;
+        let found = self.keys(storage, reach).ceiling(least).await?;
         Ok(found.map(|record| key_of(&record)))
     }
 

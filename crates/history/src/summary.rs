@@ -19,6 +19,10 @@ pub struct Summary {
     pub size_bytes: u64,
     pub times: Times,
     pub payout: Option<Payout>,
+    /// Whether its manifest has a [digest](kestrel_protocol::hashes) of its hashes. That is stored only
+    /// as marks in the index, so it is false in a summary that has been read back.
+    #[serde(skip)]
+    pub is_digested: bool,
 }
 
 impl Summary {

@@ -1,4 +1,5 @@
 mod archiving;
+mod borrowing;
 mod disks;
 
 use std::{
@@ -79,6 +80,7 @@ fn summary(number: u64, refused: u32) -> Summary {
         size_bytes: 0,
         times: Times::default(),
         payout: None,
+        is_digested: false,
     }
 }
 

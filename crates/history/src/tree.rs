@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    HistoryError,
     error::Result,
     storage::{Object, Page, Reach, Storage},
 };
@@ -22,7 +23,7 @@ const SCANNED_PAGES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Root {
-    page: Page,
+    pub page: Page,
     /// 0 if it is a leaf.
     height: u8,
 }
@@ -119,12 +120,16 @@ pub(crate) struct Tree<'a, Locate> {
 }
 
 impl<Locate: Fn(u32) -> Object> Tree<'_, Locate> {
+    fn width_at(&self, height: u8) -> usize {
+        if height == 0 { self.width } else { INNER_BYTES }
+    }
+
     /// The first record whose key is `least` or more.
     pub async fn ceiling(&self, least: u128) -> Result<Option<Bytes>> {
         let Root { mut page, mut height } = self.root;
         loop {
             let bytes = self.storage.page((self.locate)(page.pack), page, self.reach).await?;
-            let width = if height == 0 { self.width } else { INNER_BYTES };
+            let width = self.width_at(height);
             let Some(record) = ceiling_in(&bytes, width, least) else { return Ok(None) };
             if height == 0 {
                 return Ok(Some(bytes.slice_ref(record)));
@@ -133,7 +138,7 @@ impl<Locate: Fn(u32) -> Object> Tree<'_, Locate> {
         }
     }
 
-    /// Every leaf, in order. It passes the cache by.
+    /// Every leaf, in order. It passes the cache by, and the tree may be another node's.
     pub fn leaves(self) -> impl Iterator<Item = Result<Bytes>> {
         let (mut unread, mut read) = (vec![self.root], Vec::new());
         std::iter::from_fn(move || {
@@ -147,7 +152,13 @@ impl<Locate: Fn(u32) -> Object> Tree<'_, Locate> {
                 }) {
                     run.push(next.page);
                 }
-                let reading = self.storage.pages((self.locate)(page.pack), run, self.reach);
+                let (object, width) = ((self.locate)(page.pack), self.width_at(height));
+                let is_whole =
+                    |len: usize| (1..=PAGE_BYTES).contains(&len) && len.is_multiple_of(width);
+                if !run.iter().all(|page| is_whole(page.len as usize)) {
+                    return Some(Err(HistoryError::Damaged(object.name)));
+                }
+                let reading = self.storage.pages(object, run, self.reach);
                 match self.reach.wait(reading) {
                     Err(error) => return Some(Err(error)),
                     Ok(leaves) if height == 0 => read.extend(leaves.into_iter().rev()),

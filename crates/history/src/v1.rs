@@ -68,7 +68,16 @@ impl History {
             if self.contains(number) {
                 continue;
             }
-            let summary = Summary { header, end, included, refused, size_bytes, times, payout };
+            let summary = Summary {
+                header,
+                end,
+                included,
+                refused,
+                size_bytes,
+                times,
+                payout,
+                is_digested: false,
+            };
             let mut outcomes = Vec::new();
             for chunk in 0..summary.outcomes().div_ceil(CHUNK) {
                 let key = [&number.to_be_bytes()[..], &chunk.to_be_bytes()].concat();

@@ -48,5 +48,8 @@ mod watchers;
 mod workers;
 
 pub use front::run as run_front;
-pub use history::backfill::{FetchBlock, Page};
+pub use history::{
+    backfill::{FetchBlock, Page},
+    borrow::ListParts,
+};
 pub use node::run;

@@ -8,6 +8,7 @@
 //! refusals have no root, are derived here from the log.
 
 use std::{
+    future::pending,
     ops::RangeInclusive,
     sync::{
         Arc,
@@ -16,10 +17,11 @@ use std::{
     time::Duration,
 };
 
+use futures::{FutureExt, future::join_all};
 use kestrel_chain::Block;
 use kestrel_follower::{Replay, archived_state, load_genesis};
-use kestrel_history::{HistoryError, Reach, Summary, Times};
-use kestrel_net::{CallError, Caller, Net, blocking};
+use kestrel_history::{HistoryError, Reach, Summary, Times, rlp_length};
+use kestrel_net::{CallError, Caller, Net, NodeInfo, blocking};
 use kestrel_node::Node;
 use kestrel_protocol::{
     Position, Proposal, Role, call,
@@ -32,6 +34,7 @@ use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    borrow,
     recall::recall,
     verify::{Forgery, verify},
     writer::store,
@@ -51,6 +54,9 @@ const PAGE_BYTES: usize = 1 << 20;
 const FETCH_TIME: Duration = Duration::from_secs(10);
 /// A call lasts while it moves, but a peer is not trusted to end its page.
 const PAGE_TIME: Duration = Duration::from_secs(60);
+/// How many peers are asked for block 0, and how long they get.
+const GENESIS_PEERS: usize = 8;
+const GENESIS_TIME: Duration = Duration::from_secs(2);
 /// The pause after a round in which no peer had the next block.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// After this many such rounds the node derives the blocks itself.
@@ -74,6 +80,7 @@ pub struct Page {
 }
 
 pub fn serve(net: &Net, blocks: Arc<Blocks>) {
+    borrow::serve(net, blocks.history.clone());
     net.handle(move |_: Caller, request: FetchBlock| {
         let blocks = blocks.clone();
         async move {
@@ -116,7 +123,10 @@ pub async fn fill(node: &Node, blocks: &Arc<Blocks>) -> anyhow::Result<()> {
     let recalling = recall(node, &blocks.history).await;
     let has_recalled = AtomicBool::new(false);
     let recalling = async { recalling.await.map(|()| has_recalled.store(true, Relaxed)) };
-    tokio::try_join!(biased; recalling, fill_gap(node, blocks, &has_recalled)).map(drop)
+    let filling =
+        async { tokio::try_join!(biased; recalling, fill_gap(node, blocks, &has_recalled)) };
+    let covering = borrow::cover_gap(node, blocks).then(|()| pending());
+    tokio::select! { biased; filled = filling => filled.map(drop), never = covering => never }
 }
 
 async fn fill_gap(
@@ -128,7 +138,7 @@ async fn fill_gap(
     while blocks.history_gap().is_err() {
         let number = blocks.history.complete_below();
         let derive_to = match number {
-            0 => Some(0),
+            0 => fetch_genesis(node, blocks).await?,
             _ => fetch_all(node, blocks, number..=blocks.started_from).await?,
         };
         let Some(last) = derive_to else { continue };
@@ -166,6 +176,32 @@ async fn fetch_window(node: &Node, blocks: &Arc<Blocks>) -> anyhow::Result<()> {
 fn report_missing(blocks: &Blocks) {
     let missing = (blocks.started_from + 1).saturating_sub(blocks.history.complete_below());
     metrics::gauge!("kestrel_rpc_history_missing_blocks").set(missing as f64);
+}
+
+/// As [`fetch_all`], for block 0. It has only a header, and deriving that takes a second state.
+async fn fetch_genesis(node: &Node, blocks: &Blocks) -> anyhow::Result<Option<u64>> {
+    let topology = node.net.topology();
+    let ask = async |peer: &NodeInfo| {
+        let (peer, request) = (node.net.peer(&peer.name), FetchBlock { number: 0, first: 0 });
+        let page = tokio::time::timeout(GENESIS_TIME, peer.call(&request, GENESIS_TIME)).await;
+        Some(page.ok()?.ok()?.result.header).filter(|header| header.hash() == node.genesis.hash)
+    };
+    let peers = topology.of_role(Role::Rpc).filter(|it| it.name != node.name);
+    let headers = join_all(Vec::from_iter(peers.take(GENESIS_PEERS).map(ask))).await;
+    let Some(header) = headers.into_iter().flatten().next() else { return Ok(Some(0)) };
+    let summary = Summary {
+        size_bytes: rlp_length(&header, std::iter::empty(), None),
+        header,
+        end: Position(0),
+        included: 0,
+        refused: 0,
+        times: Times::default(),
+        payout: None,
+        is_digested: false,
+    };
+    let history = blocks.history.clone();
+    blocking(move || history.put(&summary, std::iter::empty())).await?;
+    Ok(None)
 }
 
 /// Fetches those of `numbers` that are missing. If it must stop, it says how far to derive instead.

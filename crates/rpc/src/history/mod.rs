@@ -2,6 +2,7 @@
 //! that it has missed.
 
 pub mod backfill;
+pub mod borrow;
 pub mod committed;
 pub mod mend;
 mod recall;

@@ -5,7 +5,7 @@ use alloy_eips::eip4895::Withdrawal;
 use alloy_primitives::{keccak256, logs_bloom};
 use kestrel_history::{Summary, Times, rlp_length};
 use kestrel_protocol::{
-    Proposal,
+    Proposal, hashes,
     result::{BlockResult, Executed, Outcome, refusals_root},
 };
 use kestrel_state::ordered_root;
@@ -72,6 +72,7 @@ pub fn verify(result: &BlockResult, committed: &Proposal) -> Result<Summary, For
         size_bytes: rlp_length(header, included.iter().map(|(tx, _)| &tx.raw[..]), *payout),
         times: Times::default(),
         payout: *payout,
+        is_digested: committed.manifest.version() >= hashes::FIRST_VERSION,
     })
 }
 

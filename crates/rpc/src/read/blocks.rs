@@ -3,14 +3,14 @@
 //! A finalized block leaves memory only after the history has it, so every search looks in memory
 //! first and can miss nothing.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use kestrel_admission::Budget;
 use kestrel_chain::Block;
-use kestrel_history::{History, HistoryError, Key, Match, Place, Times};
-use kestrel_protocol::{BlockHash, Params, result::Outcome, terms::Terms};
+use kestrel_history::{History, HistoryError, Key, Match, Part, Place, Times};
+use kestrel_protocol::{BlockHash, Params, TxHash, result::Outcome, terms::Terms};
 use tokio::sync::watch;
 
 use crate::{
@@ -35,6 +35,8 @@ pub struct Blocks {
     pub started_from: u64,
     pub views: watch::Sender<Arc<View>>,
     pub history: Arc<History>,
+    /// Parts of other nodes' indexes that have been checked to have every hash in this node's gap.
+    pub borrowed: OnceLock<Vec<Part>>,
     pub past: Past,
     /// Where a read waits for the disk.
     pub workers: Workers,
@@ -63,6 +65,7 @@ impl Blocks {
             started_from,
             views: watch::Sender::new(Arc::new(View::new(live))),
             history,
+            borrowed: OnceLock::new(),
             past: Past::default(),
             workers: Workers::new(),
             archive_reads: Budget::new(ARCHIVE_READS),
@@ -160,6 +163,16 @@ impl Blocks {
                 Ok::<_, Error>(if is_it { Match::Best(number) } else { Match::No })
             });
         found?.map_or(gap.map(|()| None), |number| Ok(Some(number)))
+    }
+
+    /// As [`Self::history_gap`], and also to be called before the search. What it returns fails only if
+    /// a block in the gap may have this transaction, and may wait for the archive to see.
+    pub fn gap_for(&self, hash: TxHash) -> impl FnOnce() -> Result<()> {
+        let (gap, borrowed) = (self.history_gap(), self.borrowed.get());
+        move || match borrowed.filter(|_| gap.is_err()) {
+            Some(parts) if !self.history.may_have(parts, hash, reach::current())? => Ok(()),
+            _ => gap,
+        }
     }
 
     /// Fails if some finalized block is neither in memory nor in the history, so that finding

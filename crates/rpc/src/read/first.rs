@@ -58,7 +58,7 @@ impl TxIndex {
     /// states in memory show how far back it can have ended, and only so far is the history searched.
     pub fn first_copy(&self, tx: &Tx) -> Result<Option<First>> {
         // An entry is closed only after the head has passed it, so the head is read second.
-        let (gap, open) = (self.blocks.history_gap(), self.open.read(tx.hash, Clone::clone));
+        let (gap, open) = (self.blocks.gap_for(tx.hash), self.open.read(tx.hash, Clone::clone));
         let view = self.blocks.view();
         let may_end_by = |block: &Block| may_have_ended(block, tx, block.account(tx.sender).nonce);
         let oldest = view.finalized(view.oldest_number()).unwrap_or(view.head());
@@ -71,7 +71,7 @@ impl TxIndex {
             // A forged record says nothing of the blocks that this node lacks.
             let is_forged = |it: &First| matches!(it, First::Open(it) if it.tx.sender != tx.sender);
             let first = self.first(tx.hash)?.filter(|first| !is_forged(first));
-            first.map_or(gap.map(|()| None), |first| Ok(Some(first)))
+            first.map_or_else(|| gap().map(|()| None), |first| Ok(Some(first)))
         }
     }
 

@@ -168,6 +168,7 @@ impl LiveBlock {
             size_bytes: self.layout().size_bytes,
             times: *self.times.lock(),
             payout: self.payout(),
+            is_digested: self.block.manifest.version() >= kestrel_protocol::hashes::FIRST_VERSION,
         }
     }
 

@@ -187,8 +187,11 @@ impl Statuses {
         render: fn(FoundTx) -> Result<T>,
     ) -> Result<Option<T>> {
         let look = move |txs: &TxIndex| {
-            let gap = txs.blocks.history_gap();
-            txs.find_tx(hash)?.map_or(gap.map(|()| None), |found| render(found).map(Some))
+            let gap = txs.blocks.gap_for(hash);
+            match txs.find_tx(hash)? {
+                Some(found) => render(found).map(Some),
+                None => gap().map(|()| None),
+            }
         };
         match self.txs.read(look).await {
             Ok(found) if found.is_some() || !even_if_open => Ok(found),
@@ -202,7 +205,7 @@ impl Statuses {
 }
 
 fn look_up(txs: &TxIndex, hash: TxHash) -> Result<Option<(Status, First)>> {
-    let (head_number, gap) = (txs.blocks.head_number(), txs.blocks.history_gap());
-    let Some(first) = txs.first(hash)? else { return gap.map(|()| None) };
+    let (head_number, gap) = (txs.blocks.head_number(), txs.blocks.gap_for(hash));
+    let Some(first) = txs.first(hash)? else { return gap().map(|()| None) };
     Ok(Some((txs.status_of(&first, head_number)?, first)))
 }

@@ -1,0 +1,96 @@
+//! Lets a new node say that a hash is unknown long before it has every block.
+//!
+//! It asks another rpc node which parts its index has, reads them in the archive, and checks them
+//! against the digests in Harrowgate's commits. That takes 16 bytes and no signature for each
+//! transaction. Blocks before protocol version 4 have no digest, so it waits until it has those itself.
+
+use std::{future::ready, sync::Arc, time::Duration};
+
+use alloy_primitives::B256;
+use futures::{StreamExt, stream};
+use kestrel_follower::{commits, ledger_head};
+use kestrel_history::{History, Part};
+use kestrel_net::Net;
+use kestrel_node::Node;
+use kestrel_protocol::{Manifest, Role, call, hashes};
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::read::blocks::Blocks;
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const LIST_TIME: Duration = Duration::from_secs(10);
+/// An index has up to seven parts of its largest size.
+const PARTS_AT_ONCE: usize = 8;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListParts {}
+call!(ListParts => Vec<Part>, "/rpc/ListParts", &[Role::Rpc]);
+
+pub fn serve(net: &Net, history: Arc<History>) {
+    net.handle(move |_, ListParts {}| ready(Ok(history.archived_parts())));
+}
+
+/// Returns once the history has no gap, or checked parts cover it.
+pub async fn cover_gap(node: &Node, blocks: &Blocks) {
+    let (mut parts, mut covered_below) = (Vec::new(), 1);
+    while node.archive.is_some() && blocks.history_gap().is_err() {
+        let mut rest = covered_below.max(blocks.history.complete_below())..=blocks.started_from;
+        let Some(first) = rest.find(|number| !blocks.history.contains(*number)) else {
+            tracing::info!(parts = parts.len(), "this node can now tell that a hash is unknown");
+            blocks.borrowed.get_or_init(|| parts);
+            return;
+        };
+        let more = borrow_from(node, &blocks.history, first).await.unwrap_or_default();
+        match more.last() {
+            Some(last) => covered_below = last.blocks.end,
+            None => sleep(RETRY_AFTER).await,
+        }
+        parts.extend(more);
+    }
+}
+
+/// Some peer's checked parts, which cover the blocks from `first` on for as far as they go.
+async fn borrow_from(node: &Node, history: &Arc<History>, first: u64) -> Option<Vec<Part>> {
+    manifest_of(node, first).await.filter(|it| it.version() >= hashes::FIRST_VERSION)?;
+    let (net, topology) = (&node.net, node.net.topology());
+    let peers = topology.of_role(Role::Rpc).map(|it| &it.name);
+    let peer = peers.filter(|it| **it != node.name && !net.shuns(it)).choose(&mut rand::rng())?;
+    let mut parts =
+        timeout(LIST_TIME, net.peer(peer).call(&ListParts {}, LIST_TIME)).await.ok()?.ok()?;
+    let (head, mut next) = (ledger_head(node).await.number, first);
+    parts.retain(|Part { blocks, .. }| {
+        let follows = blocks.contains(&next) && blocks.end <= head + 1;
+        follows.then(|| next = blocks.end).is_some()
+    });
+    let checks = Vec::from_iter(parts.into_iter().map(|part| checked(node, history, peer, part)));
+    let checks = stream::iter(checks).buffered(PARTS_AT_ONCE);
+    Some(checks.take_while(|part| ready(part.is_some())).filter_map(ready).collect().await)
+}
+
+/// `None` unless the part has every transaction of its blocks that a digest covers.
+async fn checked(node: &Node, history: &Arc<History>, peer: &str, part: Part) -> Option<Part> {
+    // The peer may have yet to learn that a restore has undone its blocks.
+    let last = commits(node, part.blocks.end - 1).next().await;
+    let after = digest_in(Some(last.filter(|it| it.header.hash() == part.last_hash)?.manifest));
+    let before = digest_in(manifest_of(node, part.blocks.start.saturating_sub(1)).await);
+    let (this, read) = (history.clone(), part.clone());
+    let found = history.on_archive_thread(move || this.digest_after(&read, before)).await.flatten();
+    let found =
+        found.inspect_err(|error| tracing::warn!(peer, %error, "cannot read a peer's index"));
+    if found.ok()? != Some(after) {
+        node.net.accuse(peer, format!("has a false index of blocks {:?}", part.blocks));
+        return None;
+    }
+    Some(part)
+}
+
+/// Block 0 is no commit.
+async fn manifest_of(node: &Node, number: u64) -> Option<Manifest> {
+    Some(commits(node, Some(number).filter(|it| *it > 0)?).next().await?.manifest)
+}
+
+fn digest_in(manifest: Option<Manifest>) -> B256 {
+    manifest.as_ref().and_then(Manifest::v2).map_or(B256::ZERO, |it| it.hashes)
+}

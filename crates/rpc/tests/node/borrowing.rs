@@ -1,0 +1,79 @@
+//! A new node uses another's index until it has the old blocks itself.
+
+use std::{
+    future::{pending, ready},
+    time::Duration,
+};
+
+use kestrel_chain::testing;
+use kestrel_net::{CallError, Caller};
+use kestrel_protocol::log::SignedTx;
+use kestrel_rpc::{FetchBlock, ListParts, Page};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::{
+    archived::launch,
+    restarting::some_history,
+    world::{PAYEE, Rpc, World, alice, bob, until},
+};
+
+const LOOKUPS: [&str; 3] =
+    ["eth_getTransactionReceipt", "eth_getTransactionByHash", "kestrel_getTransactionStatus"];
+
+/// A chain of 24 blocks, the peer that has them, and three transactions that ended in them. The old
+/// blocks will take as long to reach `rpc-1` as those of a long chain would.
+async fn long_chain(archive: &TempDir) -> (World, Rpc, [SignedTx; 3]) {
+    let world = World::new(testing::params()).await;
+    let rpc = world.launch("rpc-1").await.ready().await;
+    let txs = some_history(&world, &rpc).await;
+    let peer = launch(&world, "rpc-2", archive.path()).await;
+    while world.finalize(&rpc).await.header.number < 22 {}
+    world.lose_history(rpc).await;
+    // Its turn to upload comes only some blocks later.
+    while world.finalize(&peer).await.header.number < 30 {}
+    peer.node.net.handle(|_: Caller, _: FetchBlock| pending::<Result<Page, CallError>>());
+    world.stores().hides_start = true;
+    (world, peer, txs)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_node_says_that_a_hash_is_unknown_before_it_has_checked_every_block() {
+    let archive = TempDir::new().unwrap();
+    let (world, _peer, txs) = long_chain(&archive).await;
+    let rpc = launch(&world, "rpc-1", archive.path()).await;
+    for method in LOOKUPS {
+        rpc.wait_for(method, json!([bob().pay(7, PAYEE, 1).hash]), Value::is_null).await;
+        for tx in &txs {
+            assert_eq!(rpc.error(method, json!([tx.hash])).await["code"], -32002, "{method}");
+        }
+    }
+    let error = rpc.try_send(&alice().pay(0, PAYEE, 9)).await.unwrap_err();
+    assert_eq!(error["data"]["reason"], "nonce_too_low");
+    assert_eq!(rpc.try_send(&txs[0]).await.unwrap_err()["code"], -32010);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_peer_whose_index_leaves_out_payments_is_named_and_causes_no_false_null() {
+    let archive = TempDir::new().unwrap();
+    let (world, peer, txs) = long_chain(&archive).await;
+    let (source, limit) = (world.open("rpc-3").await.net, Duration::from_secs(60));
+    let list = async || source.peer("rpc-2").call(&ListParts {}, limit).await.unwrap_or_default();
+    until(async || list().await.len() > 2).await;
+    let mut stretched = list().await.remove(2);
+    stretched.blocks.start = 0;
+    // A part's folder is named for its blocks.
+    let index = archive.path().join(format!("{:x}/history/index", peer.node.genesis.hash));
+    for name in index.read_dir().unwrap().map(|it| it.unwrap().file_name().into_string().unwrap()) {
+        if let Some(rest) = name.strip_prefix("000000000016") {
+            std::os::unix::fs::symlink(&name, index.join(format!("000000000000{rest}"))).unwrap();
+        }
+    }
+    peer.node.net.handle(move |_: Caller, ListParts {}| ready(Ok(vec![stretched.clone()])));
+
+    let rpc = launch(&world, "rpc-1", archive.path()).await;
+    until(async || rpc.node.net.accused().contains_key("rpc-2")).await;
+    for method in LOOKUPS {
+        assert_eq!(rpc.error(method, json!([txs[0].hash])).await["code"], -32002, "{method}");
+    }
+}
