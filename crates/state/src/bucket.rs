@@ -1,15 +1,21 @@
 //! A few neighbouring leaves, packed into one run of bytes.
 //!
-//! A bucket keeps no hash but its top one, so a change hashes all of it again. That costs less than
-//! fetching each neighbour's hash from a node of its own, and takes a third of the memory.
+//! A small bucket keeps no hash but its top one, so a change hashes all of it again. That costs less than
+//! fetching each neighbour's hash from a node of its own, and takes a third of the memory. A larger one
+//! also keeps, after its leaves, the hash of each *group*: two or more leaves under one slot of its top branch.
 
 use alloy_primitives::B256;
 
 use crate::encoding::{Path, Reference, encode_branch, nibble, shared_nibbles};
-use crate::node::{KEY_NIBBLES, Value};
+use crate::node::{KEY_NIBBLES, Mask, Value};
 
-/// Among evenly spread keys, a bucket then has about four on average.
-pub(crate) const MOST_LEAVES: usize = 12;
+/// A fuller bucket splits into 16. Each costs as much memory as two leaves, so they must get about
+/// three each. See `journal/buckets-that-split-later.md`.
+pub(crate) const MOST_LEAVES: usize = 48;
+/// A bucket with no more leaves than this keeps no hashes of groups.
+const SMALL: usize = 8;
+/// A group's slot and its reference.
+const GROUP_BYTES: usize = 1 + Reference::BYTES;
 
 /// Leaves in the order of their keys: each a key, a byte for the packed value's length, and that value.
 #[derive(Clone, Copy)]
@@ -29,7 +35,7 @@ impl<'a> Iterator for Leaves<'a> {
 
 impl Leaves<'_> {
     /// How many nibbles all the keys share.
-    pub fn depth(mut self) -> usize {
+    fn depth(mut self) -> usize {
         let (first, _) = self.next().expect("a bucket is never empty");
         self.last().map_or(KEY_NIBBLES, |(last, _)| shared_nibbles(&first.0, &last.0))
     }
@@ -42,6 +48,53 @@ pub(crate) fn push(key: &B256, packed: &[u8], bucket: &mut Vec<u8>) {
     bucket.extend_from_slice(packed);
 }
 
+/// What a bucket keeps of its groups. A reference is blank until it has been hashed.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Groups<'a> {
+    /// That of the bucket's top branch.
+    pub depth: usize,
+    pub bytes: &'a [u8],
+}
+
+impl Groups<'_> {
+    #[inline]
+    fn get(&self, slot: usize) -> Reference {
+        let mut groups = self.bytes.as_chunks::<GROUP_BYTES>().0.iter();
+        let group = groups.find(|group| usize::from(group[0]) == slot);
+        group.map_or(Reference::BLANK, |[_, reference @ ..]| Reference::from_bytes(reference))
+    }
+
+    pub fn set(bytes: &mut [u8], slot: usize, reference: Reference) {
+        let mut groups = bytes.as_chunks_mut::<GROUP_BYTES>().0.iter_mut();
+        let group = groups.find(|group| usize::from(group[0]) == slot).expect("it has each group");
+        group[1..].copy_from_slice(&reference.to_bytes());
+    }
+
+    /// Appends the groups of a new bucket, which is this one's with other values for the `changed`
+    /// keys. Returns its depth.
+    pub fn carry_over<'k>(
+        &self,
+        changed: impl Iterator<Item = &'k B256>,
+        bucket: &mut Vec<u8>,
+    ) -> usize {
+        let depth = Leaves(bucket).depth();
+        let (mut count, mut used, mut shared) = (0, 0, Mask(0));
+        for (key, _) in Leaves(bucket) {
+            let slot = 1 << nibble(&key.0, depth.min(KEY_NIBBLES - 1));
+            (count, shared.0, used) = (count + 1, shared.0 | used & slot, used | slot);
+        }
+        if count > SMALL {
+            let changed = Mask(changed.fold(0, |mask, key| mask | 1 << nibble(&key.0, depth)));
+            for slot in shared {
+                let is_same = depth == self.depth && !changed.has(slot);
+                bucket.push(slot as u8);
+                bucket.extend(if is_same { self.get(slot) } else { Reference::BLANK }.to_bytes());
+            }
+        }
+        depth
+    }
+}
+
 /// A leaf of a bucket, or the branch over several.
 struct Part<'a> {
     key: &'a B256,
@@ -51,6 +104,8 @@ struct Part<'a> {
     /// The nibble just below the branch at which it forks from the next part, or 0 if it is the last.
     joins_at: u8,
     is_joined: bool,
+    /// The bucket's index, and where its groups start, if it keeps them.
+    keeps: Option<(u32, u8)>,
 }
 
 /// Where part `last` starts, if it is the one after `before`.
@@ -58,35 +113,56 @@ fn place(before: Option<&Part>, last: &Part) -> usize {
     before.map_or(0, |part| part.joins_at).max(last.joins_at).max(last.start).into()
 }
 
-/// The reference to each bucket from the nibble at which it starts. All are hashed together.
-pub(crate) fn references<V: Value>(buckets: &[(usize, Leaves)]) -> Vec<Reference> {
-    let (mut parts, mut values) = (Vec::<Part>::new(), Vec::new());
-    parts.reserve(buckets.len() * MOST_LEAVES / 2);
-    values.reserve(parts.capacity());
-    for &(start, leaves) in buckets {
-        for (index, (key, packed)) in leaves.enumerate() {
-            if let Some(before) = parts.last_mut().filter(|_| index > 0) {
+/// A group that has been hashed: its bucket's index, its slot and its reference.
+type Hashed = (usize, usize, Reference);
+
+/// The reference to each bucket from the nibble at which it starts, and to each group that it keeps
+/// and that was blank. All are hashed together.
+pub(crate) fn references<V: Value>(
+    buckets: &[(usize, Leaves, Groups)],
+) -> (Vec<Reference>, Vec<Hashed>) {
+    let mut parts = Vec::<Part>::with_capacity(buckets.len() * SMALL);
+    let (mut values, mut hashed) = (Vec::with_capacity(parts.capacity()), Vec::new());
+    for (index, &(start, leaves, groups)) in (0..).zip(buckets) {
+        let keeps = (!groups.bytes.is_empty()).then_some((index, groups.depth as u8 + 1));
+        let (first, mut known_slot) = (parts.len(), None);
+        for (key, packed) in leaves {
+            let slot = keeps.map(|_| nibble(&key.0, groups.depth));
+            if slot.is_some() && slot == known_slot {
+                continue;
+            }
+            if let Some(before) = parts[first..].last_mut() {
                 before.joins_at = 1 + shared_nibbles(&before.key.0, &key.0) as u8;
             }
-            let (reference, start) = (Reference::BLANK, start as u8);
-            parts.push(Part { key, reference, start, joins_at: 0, is_joined: false });
-            values.push(packed);
+            let reference = slot.map_or(Reference::BLANK, |slot| groups.get(slot));
+            match reference.is_blank() {
+                true => values.push((parts.len(), packed)),
+                false => known_slot = slot,
+            }
+            parts.push(Part {
+                key,
+                reference,
+                start: start as u8,
+                joins_at: 0,
+                is_joined: false,
+                keeps,
+            });
         }
     }
-    let leaves = Reference::to_each(0..parts.len(), |at, out| {
+    let leaves = Reference::to_each(&values, |&(at, packed), out| {
         let nibbles = place(parts[..at].last(), &parts[at])..KEY_NIBBLES;
         let path = Path { key: &parts[at].key.0, nibbles };
-        V::with_packed_bytes(values[at], |bytes| path.encode_leaf(bytes, out));
+        V::with_packed_bytes(packed, |bytes| path.encode_leaf(bytes, out));
     });
-    parts.iter_mut().zip(leaves).for_each(|(part, own)| part.reference = own);
+    values.iter().zip(leaves).for_each(|((at, _), own)| parts[*at].reference = own);
     while parts.len() > buckets.len() {
-        join_deepest(&mut parts);
+        join_deepest(&mut parts, &mut hashed);
     }
-    parts.into_iter().map(|part| part.reference).collect()
+    (parts.into_iter().map(|part| part.reference).collect(), hashed)
 }
 
 /// Replaces with one part each run that makes a branch with no unmade branch below it.
-fn join_deepest(parts: &mut Vec<Part>) {
+fn join_deepest(parts: &mut Vec<Part>, hashed: &mut Vec<Hashed>) {
     let (mut runs, mut before) = (Vec::new(), 0);
     for (first, joins_at) in parts.iter().map(|part| part.joins_at).enumerate() {
         if joins_at > std::mem::replace(&mut before, joins_at) {
@@ -102,7 +178,11 @@ fn join_deepest(parts: &mut Vec<Part>) {
     });
     for ((first, last), own) in runs.into_iter().zip(branches) {
         let nibbles = place(parts[..first].last(), &parts[last])..depth(&parts[first]);
-        parts[last].reference = own.behind(&Path { key: &parts[last].key.0, nibbles });
+        let (Part { key, reference, keeps, .. }, start) = (&mut parts[last], nibbles.start);
+        *reference = own.behind(&Path { key: &key.0, nibbles });
+        if let Some((bucket, _)) = keeps.filter(|(_, at)| usize::from(*at) == start) {
+            hashed.push((bucket as usize, nibble(&key.0, start - 1), *reference));
+        }
         parts[first..last].iter_mut().for_each(|part| part.is_joined = true);
     }
     parts.retain(|part| !part.is_joined);

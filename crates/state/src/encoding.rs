@@ -47,6 +47,16 @@ impl Reference {
     /// Stands in until a new node is hashed.
     pub const BLANK: Self = Self { bytes: [0; 32], length: 0 };
 
+    pub const BYTES: usize = 33;
+
+    pub fn from_bytes([bytes @ .., length]: &[u8; Self::BYTES]) -> Self {
+        Self { bytes: *bytes, length: *length }
+    }
+
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        B256::new(self.bytes).concat_const([self.length].into()).0
+    }
+
     /// The reference to the node that `encode` writes.
     pub fn to(encode: impl FnOnce(&mut Vec<u8>)) -> Self {
         thread_local!(static BUFFER: std::cell::Cell<Vec<u8>> = const { std::cell::Cell::new(Vec::new()) });

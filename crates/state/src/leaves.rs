@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use alloy_primitives::B256;
 
-use crate::bucket::{self, Leaves, MOST_LEAVES};
+use crate::bucket::{self, Groups, Leaves, MOST_LEAVES};
 use crate::encoding::{nibble, runs, shared_nibbles};
 use crate::node::{Mask, Node, Value};
 use crate::trie::order;
@@ -34,12 +34,9 @@ impl<'a, V: Value> Stored<'a, V> {
 
 /// The node's own values, in order. A branch has none.
 pub(crate) fn of<V: Value>(node: Option<&Node<V>>) -> impl Iterator<Item = (&B256, Stored<'_, V>)> {
-    let (leaf, packed) = match node {
-        Some(Node::Leaf { leaf, .. }) => (Some(leaf), &[][..]),
-        Some(Node::Bucket { bucket, .. }) => (None, &bucket.slice),
-        Some(Node::Branch { .. }) | None => (None, &[][..]),
-    };
-    let packed = Leaves(packed).map(|(key, packed)| (key, Stored::Packed(packed)));
+    let leaf = if let Some(Node::Leaf { leaf, .. }) = node { Some(leaf) } else { None };
+    let packed = node.and_then(Node::packed).unwrap_or(Leaves(&[]));
+    let packed = packed.map(|(key, packed)| (key, Stored::Packed(packed)));
     packed.chain(leaf.map(|leaf| (&leaf.key, Stored::Whole(&leaf.value))))
 }
 
@@ -75,10 +72,23 @@ impl<'a, V: Value> Gathered<'a, V> {
     }
 
     /// The node is yet to go through [`Node::hash_new`].
-    fn into_node(mut self, start: usize) -> Option<Node<V>> {
+    fn into_node(self, start: usize) -> Option<Node<V>> {
+        self.in_place_of(start, Groups::default(), std::iter::empty())
+    }
+
+    /// The same, where only the `changed` keys differ from a bucket with the groups `old`.
+    fn in_place_of<'k>(
+        mut self,
+        start: usize,
+        old: Groups,
+        changed: impl Iterator<Item = &'k B256>,
+    ) -> Option<Node<V>> {
         match (self.count, self.whole.len()) {
             (0, _) => None,
-            (..=MOST_LEAVES, 0) => Some(Node::bucket(start, self.packed)),
+            (..=MOST_LEAVES, 0) => {
+                let (bytes, depth) = (self.packed.len(), old.carry_over(changed, self.packed));
+                Some(Node::bucket(start, depth, bytes, self.packed))
+            }
             (1, 1) => self.whole.pop().map(|(key, value)| Node::leaf(start, key, value)),
             _ => {
                 let unpacked = Leaves(self.packed).map(|(key, it)| (*key, V::unpack(it)));
@@ -97,6 +107,7 @@ pub(crate) fn rewrite<V: Value, C>(
     change: &impl Fn(Option<&V>, &C) -> Option<V>,
     buffer: &mut Vec<u8>,
 ) -> Option<Node<V>> {
+    let groups = old.map(Node::groups).unwrap_or_default();
     let (mut old, mut all) = (of(old).peekable(), Gathered::new(buffer));
     for (key, how) in changes {
         while let Some(lower) = old.next_if(|(own, _)| order(own) < order(key)) {
@@ -108,7 +119,7 @@ pub(crate) fn rewrite<V: Value, C>(
         }
     }
     old.for_each(|higher| all.keep(higher));
-    all.into_node(start)
+    all.in_place_of(start, groups, changes.iter().map(|(key, _)| key))
 }
 
 /// The node over values that are in order. It is yet to go through [`Node::hash_new`].

@@ -9,7 +9,7 @@
 use alloy_primitives::{B256, Bytes};
 use triomphe::{Arc, ThinArc};
 
-use crate::bucket::{self, Leaves};
+use crate::bucket::{self, Groups, Leaves};
 use crate::encoding::{Path, Reference, encode_branch, nibble};
 
 /// Nibbles in a key.
@@ -18,6 +18,8 @@ pub(crate) const KEY_NIBBLES: usize = 64;
 /// The bytes before a branch's children or a bucket's leaves: its count of owners, its reference and its length. Only
 /// prefetching relies on it.
 const BRANCH_HEAD: usize = size_of::<(usize, Reference, usize)>();
+
+const UNSHARED: &str = "a node is hashed before it is shared";
 
 /// What a trie stores.
 pub(crate) trait Value: Clone + Send + Sync {
@@ -170,11 +172,10 @@ impl<V: Value> Node<V> {
         Self::Leaf { start: start as u8, leaf }
     }
 
-    /// The same for a bucket.
-    pub fn bucket(start: usize, leaves: &[u8]) -> Self {
-        let (depth, bytes) = (Leaves(leaves).depth() as u8, leaves.len() as u16);
-        let bucket = ThinArc::from_header_and_slice(Reference::BLANK, leaves);
-        Self::Bucket { start: start as u8, depth, bytes, bucket }
+    /// The same for a bucket, whose leaves are the first `bytes` of `contents`.
+    pub fn bucket(start: usize, depth: usize, bytes: usize, contents: &[u8]) -> Self {
+        let bucket = ThinArc::from_header_and_slice(Reference::BLANK, contents);
+        Self::Bucket { start: start as u8, depth: depth as u8, bytes: bytes as u16, bucket }
     }
 
     /// The node at `start` whose children, one for each slot of `mask`, differ at nibble `depth`.
@@ -195,9 +196,10 @@ impl<V: Value> Node<V> {
     /// Hashes together those that were just made. Their children must have been hashed.
     pub fn hash_new(nodes: &mut [Option<Self>]) {
         let new = nodes.iter_mut().flatten().filter(|node| node.reference().is_blank());
-        let (buckets, others): (Vec<_>, Vec<_>) = new.partition(|node| node.packed().is_some());
-        let packed = buckets.iter().filter_map(|node| Some((node.start(), node.packed()?)));
-        let references = bucket::references::<V>(&Vec::from_iter(packed));
+        let (mut buckets, others): (Vec<_>, Vec<_>) = new.partition(|node| node.packed().is_some());
+        let packed = buckets.iter().filter_map(|it| Some((it.start(), it.packed()?, it.groups())));
+        let (references, groups) = bucket::references::<V>(&Vec::from_iter(packed));
+        groups.into_iter().for_each(|(index, slot, it)| buckets[index].set_group(slot, it));
         buckets.into_iter().zip(references).for_each(|(node, it)| node.set_reference(it));
         let references = Reference::to_each(&others, |node, out| node.encode(out));
         for (node, own) in others.into_iter().zip(references) {
@@ -205,8 +207,15 @@ impl<V: Value> Node<V> {
         }
     }
 
+    fn set_group(&mut self, slot: usize, reference: Reference) {
+        let Self::Bucket { bytes, bucket, .. } = self else { return };
+        bucket.with_arc_mut(|bucket| {
+            let contents = Arc::get_mut(bucket).expect(UNSHARED).slice_mut();
+            Groups::set(&mut contents[usize::from(*bytes)..], slot, reference);
+        });
+    }
+
     fn set_reference(&mut self, reference: Reference) {
-        const UNSHARED: &str = "a node is hashed before it is shared";
         fn set<T>(node: &mut ThinArc<Reference, T>, reference: Reference) {
             node.with_arc_mut(|node| *Arc::get_mut(node).expect(UNSHARED).header_mut() = reference);
         }
@@ -227,7 +236,9 @@ impl<V: Value> Node<V> {
     fn moved_to(&self, start: usize) -> Self {
         let mut moved = [match self {
             Self::Leaf { leaf, .. } => Some(Self::leaf(start, leaf.key, leaf.value.clone())),
-            Self::Bucket { bucket, .. } => Some(Self::bucket(start, &bucket.slice)),
+            Self::Bucket { bytes, bucket, .. } => {
+                Some(Self::bucket(start, self.depth(), usize::from(*bytes), &bucket.slice))
+            }
             Self::Branch { mask, branch, .. } => {
                 Self::join(start, self.depth(), Mask(*mask), branch.slice.iter().cloned())
             }
@@ -267,8 +278,15 @@ impl<V: Value> Node<V> {
         !self.is_branch() && self.depth() < KEY_NIBBLES
     }
 
-    fn packed(&self) -> Option<Leaves<'_>> {
-        if let Self::Bucket { bucket, .. } = self { Some(Leaves(&bucket.slice)) } else { None }
+    pub fn packed(&self) -> Option<Leaves<'_>> {
+        let Self::Bucket { bytes, bucket, .. } = self else { return None };
+        Some(Leaves(&bucket.slice[..usize::from(*bytes)]))
+    }
+
+    /// Only a bucket has any.
+    pub fn groups(&self) -> Groups<'_> {
+        let Self::Bucket { bytes, bucket, .. } = self else { return Groups::default() };
+        Groups { depth: self.depth(), bytes: &bucket.slice[usize::from(*bytes)..] }
     }
 
     /// What a bucket's leaves take. This does not touch them.
