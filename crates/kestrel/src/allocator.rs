@@ -30,6 +30,22 @@ pub(crate) fn keep_freed_memory(role: Option<Role>) {
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, delay_ms) }
 }
 
+/// Hands back the memory of a state that has been dropped, once that has been freed in the background.
+/// The allocator does so only while it is in use, so a process that goes on to idle would keep gigabytes.
+pub(crate) fn give_back_freed_state() {
+    struct Last;
+    impl Drop for Last {
+        #[allow(unsafe_code)]
+        fn drop(&mut self) {
+            // SAFETY: any thread may collect its own pages between two calls of the allocator.
+            let collect = || unsafe { libmimalloc_sys::mi_collect(true) };
+            rayon::broadcast(|_| collect());
+            collect();
+        }
+    }
+    kestrel_state::free_later(Last);
+}
+
 /// mimalloc, whose threads reuse the small blocks that they freed last, and give up their empty pages
 /// by the clock.
 ///

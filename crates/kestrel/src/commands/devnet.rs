@@ -67,6 +67,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     println!("{verb} chain in {}", folder.path.display());
     settings.save(&folder)?;
     let mut cluster = folder.lay_out(&settings.chain, &nodes)?;
+    crate::allocator::give_back_freed_state();
     // The file's presence says that the cluster is ready.
     if folder.cluster_file().exists() {
         std::fs::remove_file(folder.cluster_file())?;
