@@ -44,7 +44,7 @@ pub async fn run<M: Machine>(
     min_kept_bytes: u64,
 ) -> Result<(), Fatal> {
     loop {
-        tokio::time::sleep(INTERVAL).await;
+        kestrel_net::next_tick(INTERVAL).await;
         // A flush locks its table for several syncs.
         let applier = replica.0.applier.clone();
         let tables_bytes = blocking(move || {
