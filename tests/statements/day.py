@@ -16,7 +16,7 @@ from typing import Any
 from devnet import wait_for
 from documents import Statement, expect, read_all
 from eth_abi.abi import decode
-from house import GATEWAY, House, Wallet, deploy, wei
+from house import GATEWAY, House, Wallet, audit, deploy, wei
 from web3 import Web3
 
 # Its name is too long for an account's ID in camt, and none of it may be taken for markup.
@@ -192,18 +192,6 @@ def check_books(house: House, days: list[Any]) -> None:
     link = [returned[key] for key in ("counterparty", "reason", "returnOf", "currency")]
     expect(link, [ELM, "AC04", books[0][ELM].entries[3]["id"], "EUR"], "the return")
     print(f"The statements of {len(days)} days agree with the chain's {legs} legs.")
-
-
-def audit(house: House) -> None:
-    """It exits with 2 while it cannot read some node's records, which is no verdict."""
-    runs: list[tuple[int, str, str]] = []
-
-    def has_verdict() -> bool:
-        runs.append(house.attempt("audit"))
-        return runs[-1][0] != 2
-
-    wait_for("an audit", has_verdict)
-    expect(runs[-1][0], 0, runs[-1][1])
 
 
 def main(home: Path) -> None:

@@ -82,6 +82,20 @@ class House(Commands):
         process.kill()
         process.wait()
 
+    def kill_all(self) -> None:
+        for name in list(self.processes):
+            self.kill(name)
+
+    def start_all(self) -> None:
+        for node in self.cluster["nodes"]:
+            self.start_node(node)
+        self.run("bootstrap")
+        self.until_ready()
+
+    def until_ready(self) -> None:
+        nodes = self.cluster["nodes"]
+        wait_for("every node", lambda: all(self.status(node).get("ready") for node in nodes))
+
     def status(self, node: Any) -> Any:
         with suppress(requests.RequestException):
             return requests.get(f"{node['ops']}/status", timeout=10).json()
@@ -142,6 +156,19 @@ class Wallet:
         return hash_, status().get("reason", "finalized")
 
 
+def audit(house: House) -> None:
+    """It exits with 2 while it cannot read some node's records, which is no verdict."""
+    runs: list[tuple[int, str, str]] = []
+
+    def has_verdict() -> bool:
+        runs.append(house.attempt("audit"))
+        return runs[-1][0] != 2
+
+    wait_for("an audit", has_verdict)
+    if runs[-1][0]:
+        raise AssertionError(runs[-1][1])
+
+
 def on_loopback(example: str, funded: list[Wallet]) -> str:
     """The example with a currency and quick blocks, and one prover for each host."""
     accounts = "".join(f'"{wallet.address}" = "100000"\n' for wallet in funded)
@@ -166,12 +193,7 @@ def deploy(home: Path, funded: list[Wallet]) -> Iterator[House]:
     subprocess.run([PROGRAM, "init", "hosts.toml"], cwd=home, check=True)
     house = House(home / "deployment")
     try:
-        for node in house.cluster["nodes"]:
-            house.start_node(node)
-        house.run("bootstrap")
-        nodes = house.cluster["nodes"]
-        wait_for("every node", lambda: all(house.status(node).get("ready") for node in nodes))
+        house.start_all()
         yield house
     finally:
-        for name in list(house.processes):
-            house.kill(name)
+        house.kill_all()

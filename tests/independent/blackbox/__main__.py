@@ -77,6 +77,7 @@ async def play(args: argparse.Namespace, devnet: Devnet, recorder: Recorder) -> 
     session.rotate_tokens_of(recorder.cluster["banks"][BANKS]["name"])
     recorder.tokens["approver"] = await appoint_approver(devnet)
     session.more_clients += Business(session.world, session.banks).clients()
+    session.more_clients += session.amendments.clients()
 
     async def faults() -> None:
         for name in args.scenarios:
@@ -110,6 +111,10 @@ async def record_devnet(args: argparse.Namespace, folder: Path) -> None:
         devnet.stop()
 
 
+def wait_for_end_of_input() -> None:
+    sys.stdin.read()
+
+
 async def record_cluster(args: argparse.Namespace) -> None:
     recorder = Recorder(json.loads(args.cluster.read_text()), args.record, args.seed)
     session = session_for(args, recorder)
@@ -117,7 +122,10 @@ async def record_cluster(args: argparse.Namespace) -> None:
         await session.prepare()
         await session.wallets[0].finalize(session.first_withdrawals())
         print("The load has started.", flush=True)
-        await session.play(asyncio.sleep(args.seconds), args.pace)
+        if args.until_input_ends:
+            await session.play(asyncio.to_thread(wait_for_end_of_input), args.pace)
+        else:
+            await session.play(asyncio.sleep(args.seconds), args.pace)
         await session.finish()
     except* StallError as stalls:
         recorder.write("note", what="stall", why=repr(stalls)[:2000])
@@ -142,6 +150,7 @@ def arguments() -> argparse.Namespace:
     )
     record.add_argument("--proof", default="5s..20s", help="how long its proofs take")
     record.set_defaults(skew_ms=OUTSIDE_SKEW_MS)
+    record.add_argument("--until-input-ends", action="store_true", help="in place of --seconds")
     record.add_argument("cluster", type=Path, help="its cluster.json")
     record.add_argument("record", type=Path, help="the file to write")
     for command, hold_s, interval_ms in ((run, 8, 400), (record, 60, 2000)):

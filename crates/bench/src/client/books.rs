@@ -1,5 +1,6 @@
 //! The reads before and after the load: both ledgers' books, and the records to compare with.
 
+use std::collections::BTreeSet;
 use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::{Address, B256, U64, U128, U256};
@@ -75,6 +76,23 @@ impl Api {
         })
     }
 
+    /// The account of genesis, and each one that a rotation has named.
+    async fn fee_accounts(&self) -> Read<BTreeSet<Address>> {
+        let (mut accounts, mut cursor) = (BTreeSet::from([self.cluster.operator]), json!("0x0"));
+        // The generator also measures releases that have no record of acts.
+        let present: Address = self.rpc.read(None, "eth_coinbase", json!([])).await?;
+        while present != self.cluster.operator && !cursor.is_null() {
+            let mut page: Value =
+                self.as_operator("harrowgate_listActs", json!({ "cursor": cursor })).await?;
+            let acts = page["acts"].as_array().into_iter().flatten();
+            accounts.extend(
+                acts.filter_map(|act| Address::deserialize(&act["result"]["address"]).ok()),
+            );
+            cursor = page["cursor"].take();
+        }
+        Ok(accounts)
+    }
+
     async fn as_operator<T: DeserializeOwned>(
         &self,
         method: &'static str,
@@ -102,12 +120,16 @@ impl Api {
         let backing: Value = self.as_operator("harrowgate_getBacking", json!({})).await?;
         let backing = U128::deserialize(&backing["balance"])
             .map_err(|error| CallError::Garbled(format!("the backing account: {error}")))?;
+        let mut fees = self.unpaid_fees(number).await?;
+        for account in self.fee_accounts().await? {
+            fees += balance(account).await?;
+        }
         let books = Books {
             number,
             hash,
             wallets: balances::read(rpc, self.cluster.token.unwrap_or_default(), wallets).await?,
             gateway: balance(self.cluster.gateway).await?,
-            operator: balance(self.cluster.operator).await? + self.unpaid_fees(number).await?,
+            operator: fees,
             running_hash: rpc.read::<B256>(None, "eth_getStorageAt", slot).await?,
             payouts: rpc.read::<U256>(None, "eth_getStorageAt", counter).await?.saturating_to(),
             apps: current.apps().await?,

@@ -6,6 +6,7 @@
 //!
 //! `KESTREL_SEEDS=0..10000 cargo test -p kestrel-builder --test simulation seeds` runs a range.
 
+mod amendments;
 mod business;
 mod clients;
 mod coalition;
@@ -91,6 +92,14 @@ fn seeds_keep_every_promise_and_every_statement_while_a_clearing_house_does_its_
     let seen = std::collections::BTreeSet::from_iter(runs.into_iter().flatten().flatten());
     let missing = Vec::from_iter(business::KINDS.into_iter().filter(|kind| !seen.contains(kind)));
     assert!(missing.is_empty() || is_chosen, "no party was ever told {missing:?}");
+}
+
+/// Only every fourth seed is played.
+#[test]
+fn seeds_keep_every_promise_while_the_operator_amends_the_rules() {
+    let (runs, is_chosen) = run_seeds(|seed| seed.is_multiple_of(4).then(|| amendments::run(seed)));
+    let seen = std::collections::BTreeSet::from_iter(runs.into_iter().flatten().flatten());
+    assert!(amendments::REASONS.iter().all(|it| seen.contains(it)) || is_chosen, "only {seen:?}");
 }
 
 /// Each of these once failed. A seed tells another story whenever a node sends one message more.

@@ -27,7 +27,7 @@ def blocks_are_well_formed(record: Record) -> Findings:
             "hash": "0x" + keccak(hexstr=commit["submission"]["header"]).hex(),
             "parentHash": commit["parentHash"],
             "baseFeePerGas": hex(BASE_FEE),
-            "miner": record.opening["operator"],
+            "miner": record.rules_at(num(block["number"]))["operator"],
             "gasUsed": hex(sum(num(receipt["gasUsed"]) for receipt in own)),
         }
         if block | wanted != block:

@@ -23,10 +23,10 @@ def cash_of(banks: Iterable[Json]) -> int:
     return sum(num(bank["free"]) + num(bank["allocated"]) for bank in banks)
 
 
-def payments_of(record: Record, tx: Json) -> list[tuple[str, int]]:
+def payments_of(record: Record, tx: Json, operator: str) -> list[tuple[str, int]]:
     """Whom an included transaction's sender pays, and how much."""
     gas = num(record.kestrel["receipts"][tx["hash"]]["gasUsed"])
-    payments = [(record.opening["operator"], gas * tip_of(tx)), (UNPAID, gas * BASE_FEE)]
+    payments = [(operator, gas * tip_of(tx)), (UNPAID, gas * BASE_FEE)]
     if record.succeeded(tx) and tx["legs"]:
         payments.append((record.opening["gateway"], -net_deposits(tx["legs"])))
     elif record.succeeded(tx) and tx["to"]:
@@ -38,11 +38,12 @@ def steps(record: Record) -> Iterator[tuple[int, Json, list[tuple[str, int]]]]:
     """Each block's transactions, then its withdrawal as `None`, with their changes to balances."""
     for block in record.kestrel["blocks"]:
         number = num(block["number"])
+        operator = record.rules_at(number)["operator"]
         for tx in map(record.signed.__getitem__, block["transactions"]):
-            payments = payments_of(record, tx)
+            payments = payments_of(record, tx, operator)
             yield number, tx, [(tx["sender"], -sum(cash for _, cash in payments)), *payments]
         if paid := sum(GWEI * num(withdrawal["amount"]) for withdrawal in block["withdrawals"]):
-            yield number, None, [(record.opening["operator"], paid)]
+            yield number, None, [(operator, paid)]
 
 
 def balance_history(record: Record) -> dict[str, list[tuple[int, int]]]:
@@ -60,7 +61,8 @@ def burnt_fees_reach_the_operator(record: Record) -> Findings:
     unpaid = num(record.opening["unpaidFees"])
     for block, commit in zip(record.kestrel["blocks"], record.harrowgate["commits"], strict=True):
         gwei, unpaid = divmod(unpaid + BASE_FEE * num(block["gasUsed"]), GWEI)
-        wanted = [(block["number"], record.opening["operator"], hex(gwei))] if gwei else []
+        operator = record.rules_at(num(block["number"]))["operator"]
+        wanted = [(block["number"], operator, hex(gwei))] if gwei else []
         paid = [(w["index"], w["address"], w["amount"]) for w in block["withdrawals"]]
         left = num(commit["submission"]["manifest"]["unpaidFees"])
         if (paid, left) != (wanted, unpaid):
@@ -96,7 +98,7 @@ def wallets_reconcile(record: Record) -> Findings:
     blocks = {num(block["number"]): block for block in record.kestrel["blocks"]}
     for number, tx, changes in steps(record):
         if not tx:
-            accounts[opening["operator"]][0] += changes[0][1]
+            accounts[changes[0][0]][0] += changes[0][1]
             continue
         receipt, sender = record.kestrel["receipts"][tx["hash"]], accounts[tx["sender"]]
         if tx["nonce"] != sender[1]:

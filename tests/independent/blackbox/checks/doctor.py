@@ -9,6 +9,7 @@ from types import TracebackType
 from typing import ClassVar
 
 from blackbox.checks import (
+    amendments,
     banks,
     batches,
     blocks,
@@ -444,7 +445,7 @@ def report(path: Path) -> bool:
     sources += [lies_about_cash, lies_about_banks, lies_about_the_operator]
     sources += [lies_about_batches, lies_about_drafts, lies_about_pending, lies_about_state]
     sources += [lies_about_holds, lies_about_time_and_sends, lies_about_readers, lies_about_results]
-    sources += [business_lies.lies]
+    sources += [business_lies.lies, amendments.lies]
     lies: list[Lie] = []
     for source in sources:
         with IfPresent():

@@ -16,6 +16,7 @@ Findings = Iterator[str]
 BASE_FEE, GWEI = 7, 10**9
 # Updates that have an owner, and are about no allocation or deposit.
 WITHOUT_SOURCE = ("transfer_sent", "paid_out")
+CHANGES = ("amend", "blockWallet", "unblockWallet", "rotateKey")
 
 
 def num(quantity: str) -> int:
@@ -25,6 +26,18 @@ def num(quantity: str) -> int:
 def tip_of(tx: Json) -> int:
     """What the operator gets for each gas. The load's fee caps never bind."""
     return int(tx["price"]) - (BASE_FEE if tx["type"] < 2 else 0)
+
+
+def rules_in(act: Json) -> dict[str, Json]:
+    """What one change sets: parameters by their names in a manifest, and wallets by address."""
+    result = act["result"]
+    if "wallet" in result:
+        return {result["wallet"]: result["blocked"]}
+    if "address" in result:
+        return {"operator": result["address"]}
+    if "publicKey" in result:
+        return {f"{result['key']}Key": result["publicKey"]}
+    return {name: num(value) for name, value in act["params"].items() if name == "minGasPrice"}
 
 
 def load(path: Path) -> list[Json]:
@@ -105,6 +118,24 @@ class Record:
     @property
     def harrowgate(self) -> Json:
         return self.closing["ledger"]
+
+    @cached_property
+    def changes(self) -> list[Json]:
+        """The acts that amended the chain, since genesis."""
+        acts = self.lines["acts"][0]["acts"]
+        changes = [act for act in acts if act["act"] in CHANGES and "result" in act]
+        return sorted(changes, key=lambda act: num(act["result"]["blockNumber"]))
+
+    @cached_property
+    def editions(self) -> list[tuple[int, dict[str, Json]]]:
+        editions = [(0, {"operator": self.opening["operator"]})]
+        for act in self.changes:
+            editions.append((num(act["result"]["blockNumber"]), editions[-1][1] | rules_in(act)))
+        return editions
+
+    def rules_at(self, number: int) -> dict[str, Json]:
+        """The account for fees in that block, and all that has been amended up to it."""
+        return self.editions[bisect_left(self.editions, number + 1, key=lambda it: it[0]) - 1][1]
 
     @cached_property
     def hashes(self) -> dict[int, str]:

@@ -5,7 +5,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from itertools import accumulate
 
-from blackbox.checks import payouts
+from blackbox.checks import amendments, payouts
 from blackbox.checks.record import Findings, Record, num
 from blackbox.recorder import Json
 
@@ -150,6 +150,6 @@ def refusals_have_a_cause(record: Record) -> Findings:
         if "leg" in status:
             found = excuses.of_denial(tx, number, status["leg"])
         else:
-            found = excuses.of_nonce(tx, number)
+            found = excuses.of_nonce(tx, number) | amendments.broken_rules(record, tx, number)
         if status["reason"] not in found:
             yield f"{tx} was refused with {status}; the record explains only {found}"

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from blackbox.checks import (
+    amendments,
     banks,
     batches,
     blocks,
@@ -111,6 +112,7 @@ CHECKS: list[Check] = [
     operator.a_rotated_token_stops_at_once,
     operator.commands_report_the_truth,
     *business.CHECKS,
+    *amendments.CHECKS,
 ]
 
 
@@ -145,6 +147,7 @@ def describe(record: Record) -> None:
         f"{early.count(False)} of {len(early)} early results had to stand,"
         f" {len(held)} held receipts, {len(record.calls[SYNC])} synchronous sends"
     )
+    print(f"{len(record.changes)} amendments, changes of blocked wallets and rotations of keys")
     polled = record.answered("kestrel_getTransactionStatus")
     for title, words in (
         ("Outcomes", (status.get("reason", status["status"]) for status in statuses)),

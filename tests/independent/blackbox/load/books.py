@@ -154,9 +154,19 @@ async def harrowgate_books(world: World, url: str, first: Json, head: int) -> Js
     }
 
 
+async def acts(world: World) -> list[Json]:
+    found: list[Json] = []
+    cursor = "0x0"
+    while cursor:
+        page = await world.recorder.ask("harrowgate_listActs", {"cursor": cursor}, party="operator")
+        found, cursor = found + page["acts"], page["cursor"]
+    return found
+
+
 async def closing(world: World, first: Json) -> None:
     """Records the first node's books, and another's only where they differ."""
     head = await read_head(world)
+    world.recorder.write("acts", acts=await acts(world))
     for side, read in (("rpc", kestrel_books), ("ledger", harrowgate_books)):
         urls = world.recorder.cluster[side]
         books = await asyncio.gather(*(read(world, url, first, head) for url in urls))

@@ -3,12 +3,13 @@
 import asyncio
 
 from blackbox.load.aimed import CUSTOMERS
+from blackbox.load.amendments import RACERS
 from blackbox.load.spendthrifts import SPENDTHRIFTS
 from blackbox.load.wallets import WALLETS, Intent, Wallet, send_together
 from blackbox.load.world import UNIT, World
 from blackbox.recorder import now
 
-FIRST = WALLETS + SPENDTHRIFTS + CUSTOMERS
+FIRST = WALLETS + SPENDTHRIFTS + CUSTOMERS + RACERS
 CROWD = 4000
 HOT_SENDERS = 4
 BATCH = 400

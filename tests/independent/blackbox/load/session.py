@@ -8,6 +8,7 @@ from functools import partial
 
 from blackbox.load import batches, books, delegates, ethereum, forger, limits, rules, watchers
 from blackbox.load.aimed import Aimed
+from blackbox.load.amendments import Amendments
 from blackbox.load.banks import Banks
 from blackbox.load.crowd import Crowd
 from blackbox.load.refusals import Refusals
@@ -36,6 +37,7 @@ class Session:
         self.spendthrifts = Spendthrifts(self.world)
         self.banks = Banks(self.world, self.addresses)
         self.aimed = Aimed(self.world, self.banks)
+        self.amendments = Amendments(self.world, self.banks)
         self.times = times
         self.opening: Json = None
         self.stopped = asyncio.Event()
@@ -56,7 +58,7 @@ class Session:
         world, cluster = self.world, self.world.recorder.cluster
         accounts = [*self.addresses, *self.spendthrifts.addresses, *self.crowd_addresses]
         accounts += [wallet.address for wallet in self.aimed.wallets]
-        accounts += [cluster["gateway"], cluster["operator"]]
+        accounts += [cluster["gateway"], cluster["operator"], *self.amendments.addresses]
         self.opening = await books.opening(world, accounts)
         world.wallet_cash = self.opening["accounts"][self.addresses[0]][0]
         self.opening["watched"] = self.addresses[:WATCHED_WALLETS]

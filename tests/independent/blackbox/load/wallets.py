@@ -47,6 +47,8 @@ class Intent:
     slot: int | None = None
     # The arguments of a call of the payout contract, whose leg depends on its turn.
     payout: Json = None
+    # 0 draws one.
+    price: int = 0
 
 
 async def send_together(world: World, signed: list[tuple[str, str]]) -> None:
@@ -73,7 +75,7 @@ class Wallet:
 
     def sign(self, intent: Intent, nonce: int, flaw: str = "") -> tuple[str, str]:
         world = self.world
-        price = PRICE + world.random.randrange(10**6)
+        price = intent.price or PRICE + 1 + world.random.randrange(10**6)
         tx: Json = {
             "chainId": world.recorder.cluster["chainId"],
             "nonce": nonce,

@@ -52,6 +52,8 @@ pub struct HoldList {
     /// From the chain's first entry on.
     pub entries: Vec<Entry>,
     pub settled: BTreeSet<B256>,
+    /// What the operator was told that blocks would open with, by their numbers.
+    pub amendments: BTreeMap<u64, Amendment>,
     /// Set while the liar calls.
     pub is_lying: bool,
     /// Whether the log has had a forged record.
@@ -139,6 +141,9 @@ impl HoldList {
                     // Harrowgate moves the chain to the newest version with its first block.
                     let params = ledger.genesis_config().params().clone();
                     let due = self.entries.is_empty().then_some(Amendment::new(VERSION, params));
+                    let opened =
+                        self.entries.iter().filter(|it| matches!(it.answer, Answer::End { .. }));
+                    let due = self.amendments.get(&(opened.count() as u64 + 1)).cloned().or(due);
                     assert_eq!(*amendment, due, "P2: a builder changed the rules");
                     self.check_end(&question, *end_ms, ledger);
                 }
