@@ -123,7 +123,7 @@ def main(home: Path, args: argparse.Namespace) -> None:
             house.restore(backup)
             require("finalized", ending(house, *payment(house, spare, 0, 2 * GWEI)))
             audit(house)
-            print(f"The chain goes on from the backup {backup}, and its audit is clean.", flush=True)
+            print(f"Restored and audited the backup from {backup}.", flush=True)
     finally:
         house.kill_all()
 
