@@ -20,6 +20,9 @@ pub(crate) struct Contact {
     list_len: u64,
     /// How far the log and the ledger have said that their feeds reach.
     ends: [u64; 2],
+    /// Each group's time in the last batch that had one, and when either last advanced.
+    times_ms: [u64; 2],
+    pub moved_at: Option<Instant>,
 }
 
 struct LogSilence {
@@ -46,6 +49,13 @@ impl Contact {
         match group {
             Role::Log => self.log = None,
             _ => self.ledger_silent_since = None,
+        }
+    }
+
+    pub fn saw_time(&mut self, group: Role, time_ms: u64) {
+        let known_ms = &mut self.times_ms[usize::from(group != Role::Log)];
+        if std::mem::replace(known_ms, time_ms) < time_ms {
+            self.moved_at = Some(Instant::now());
         }
     }
 

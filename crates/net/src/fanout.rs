@@ -28,16 +28,19 @@ pub(crate) struct Sources {
 impl Sources {
     pub fn new(topology: &Topology, follower: &str, role: Role) -> Self {
         let me = topology.node(follower);
-        let turn = topology.rank(follower).unwrap_or(0) + me.map_or(0, |me| me.role as usize);
-        let replicas = near_first(topology.of_role(role), me, turn);
-
         let Fanout { relays, followers } = Fanout::new(topology);
         let mut neighbours =
             followers.iter().filter(|node| me.is_some_and(|me| me.site == node.site));
         let turn = neighbours.position(|node| node.name == follower);
         let mut relays = turn.map_or(Vec::new(), |turn| near_first(relays.into_iter(), me, turn));
         relays.truncate(CHOICES);
-        Self { relays, replicas }
+        Self { relays, replicas: Self::replicas(topology, follower, role) }
+    }
+
+    pub fn replicas(topology: &Topology, follower: &str, role: Role) -> Vec<String> {
+        let me = topology.node(follower);
+        let turn = topology.rank(follower).unwrap_or(0) + me.map_or(0, |me| me.role as usize);
+        near_first(topology.of_role(role), me, turn)
     }
 }
 

@@ -187,7 +187,7 @@ impl<C: Followed> Reader<C> {
                 self.lag.start_on_new_source();
             }
         }
-        self.pass_on(batch, true).await;
+        self.pass_on((batch, time_ms), true).await;
         stream
     }
 
@@ -205,8 +205,12 @@ impl<C: Followed> Reader<C> {
         })
     }
 
-    async fn pass_on(&mut self, batch: C::Batch, is_first: bool) {
-        self.net.link.contact.lock().heard(C::SOURCE);
+    async fn pass_on(&mut self, (batch, time_ms): Timed<C::Batch>, is_first: bool) {
+        {
+            let mut contact = self.net.link.contact.lock();
+            contact.heard(C::SOURCE);
+            time_ms.inspect(|time_ms| contact.saw_time(C::SOURCE, *time_ms));
+        }
         // The feed aborts this task when it drops the receiver.
         let _ = self.sender.send((batch, is_first)).await;
     }
@@ -226,7 +230,7 @@ impl<C: Followed> Reader<C> {
                 Ok(timed) => timed,
                 Err(error) => return Left::Failed(error),
             };
-            self.pass_on(batch, false).await;
+            self.pass_on((batch, time_ms), false).await;
 
             self.lag.note(waited, time_ms, self.patience.lag(source.is_relay));
             if self.lag.is_too_long() || (source.is_relay && self.is_overdue(waited)) {

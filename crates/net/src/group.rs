@@ -11,9 +11,11 @@
 //! which makes a follower of the log pass the call on too.
 
 mod hedging;
+mod nearby;
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -49,6 +51,9 @@ pub(crate) struct Experience {
     hedging: HashMap<(Role, &'static str), Hedging>,
     /// Tells the calls in flight of a new leader.
     news: watch::Sender<()>,
+    inquiries: HashMap<Role, nearby::Inquiry>,
+    /// The near replicas that get no reads, each since when.
+    avoided: HashMap<String, Instant>,
 }
 
 impl Experience {
@@ -81,6 +86,7 @@ pub struct Group {
     pub(crate) net: Net,
     pub(crate) role: Role,
     pub(crate) experience: Arc<Mutex<Experience>>,
+    pub(crate) is_for_reads: bool,
 }
 
 impl Group {
@@ -107,6 +113,9 @@ impl Group {
         let hedging =
             self.experience.lock().hedging.get(&(self.role, C::PATH)).copied().unwrap_or_default();
         let mut search = Search::new(self, request.len(), hedging.timeout(), limit);
+        let near = self.first_choice();
+        search.first.clone_from(&near);
+        let mut inquiry = pin!(self.inquire_after(hedging.delay()));
         let mut news = self.experience.lock().news.subscribe();
         let (mut attempts, mut launched) = (FuturesUnordered::new(), 0);
         loop {
@@ -131,6 +140,7 @@ impl Group {
             tokio::select! {
                 Some((name, number, sent, result)) = attempts.next() => match result {
                     Ok(reply) => {
+                        near.into_iter().filter(|near| *near != name).for_each(|near| self.avoid(near));
                         let mut experience = self.experience.lock();
                         let leader = self.net.peer(&name).named_leader().unwrap_or(name);
                         experience.follow(self.role, leader);
@@ -146,6 +156,7 @@ impl Group {
                     Err(error) => search.failed(name, error),
                 },
                 Ok(()) = news.changed(), if now < deadline => search.heard_of(self.leader()),
+                never = &mut inquiry, if now < deadline => never,
                 () = sleep_until(wake), if now < deadline || !attempts.is_empty() => {}
                 else => {
                     if search.has_timed_out {
@@ -174,6 +185,8 @@ struct Search {
     turn: usize,
     /// The leader, as this node last knew it.
     known: Option<String>,
+    /// It is asked before the `hint`.
+    first: Option<String>,
     hint: Option<String>,
     /// The leader, as this call last heard.
     named: Option<String>,
@@ -207,6 +220,7 @@ impl Search {
             turn: rand::random::<u16>().into(),
             known: group.leader(),
             hint: group.leader().filter(|name| !group.net.peer(name).is_out_of_reach()),
+            first: None,
             open: HashMap::new(),
             tried: HashSet::new(),
             launch_at: None,
@@ -239,7 +253,8 @@ impl Search {
         let is_free = |name: &String| !self.open.contains_key(name);
         // A hint may be newer than what this node knows of its reach, so it is tried once.
         let is_worth = |name: &String| Some(name) != lost_leader || !self.tried.contains(name);
-        let name = self.hint.take().filter(|it| is_free(it) && is_worth(it)).or_else(|| {
+        let hint = self.first.take().or_else(|| self.hint.take());
+        let name = hint.filter(|it| is_free(it) && is_worth(it)).or_else(|| {
             let turns = (1..=replicas.len()).map(|step| self.turn + step);
             let at = |turn: usize| replicas[turn % replicas.len()];
             let is_last = |turn: &usize| self.tried.is_empty() && is_out_of_reach(at(*turn));

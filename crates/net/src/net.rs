@@ -226,7 +226,7 @@ impl Net {
 
     /// The leader of the log or the ledger, whichever replica that is.
     pub fn group(&self, role: Role) -> Group {
-        Group { net: self.clone(), role, experience: self.experience.clone() }
+        Group { net: self.clone(), role, experience: self.experience.clone(), is_for_reads: false }
     }
 
     /// Makes every feed refuse any other generation of the chain. Only the first call counts.

@@ -201,10 +201,25 @@ impl Peer {
         let is_out = reach.unanswered_since.is_some_and(is_long);
         if is_out && reach.knocked_at.is_none_or(is_long) {
             reach.knocked_at = Some(Instant::now());
-            let peer = self.clone();
-            tokio::spawn(async move { peer.call(&Knock, KNOCK_LIMIT).await });
+            tokio::spawn(self.clone().knock());
         }
         is_out
+    }
+
+    /// Brings all that is known of the node's reach up to date, and the leader that it names.
+    pub(crate) async fn knock(self) -> Self {
+        self.call(&Knock, KNOCK_LIMIT).await.ok();
+        self
+    }
+
+    /// How long ago the node was first called since it last sent anything.
+    pub(crate) fn unanswered_for(&self) -> Duration {
+        self.reach.lock().unanswered_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// It is zero until the first knock.
+    pub(crate) fn round_trip(&self) -> Duration {
+        self.reach.lock().round_trip
     }
 
     /// Makes one attempt, which ends once nothing of the request or the reply has moved for `limit`.

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeSet, HashSet},
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use kestrel_protocol::Role;
@@ -11,6 +12,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::{SetupError, files};
+
+/// Two sites with a shorter round trip between them are not worth treating apart.
+pub const FAR: Duration = Duration::from_millis(10);
 
 /// The contents of `topology.json`. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +105,10 @@ impl Topology {
 
     pub fn node(&self, name: &str) -> Option<&NodeInfo> {
         self.nodes.iter().find(|node| node.name == name)
+    }
+
+    pub fn site(&self, name: &str) -> Option<&str> {
+        self.node(name).map(|node| node.site.as_str())
     }
 
     /// Whether the holder of a certificate with this name and role may call nodes.

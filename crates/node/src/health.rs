@@ -83,6 +83,7 @@ pub struct Health {
 struct Noticed {
     pulse: Option<Slowness>,
     is_cut_off: bool,
+    is_isolated: bool,
 }
 
 impl Health {
@@ -138,6 +139,13 @@ impl Health {
 
     pub(crate) fn set_cut_off(&self, is_cut_off: bool) {
         self.noticed.lock().is_cut_off = is_cut_off;
+    }
+
+    /// It comes sooner than being cut off, and is less sure, so it only sends new work elsewhere.
+    pub(crate) fn set_isolated(&self, is_isolated: bool) {
+        if !std::mem::replace(&mut self.noticed.lock().is_isolated, is_isolated) && is_isolated {
+            tracing::warn!("neither group's majority answers, so this node now fails /ready");
+        }
     }
 
     /// Poll this in a task that the node cannot do without, and the node [is stuck](Self::is_stuck)
@@ -269,7 +277,7 @@ impl Health {
 
     /// Whether it should be sent new work, which is what `/ready` says.
     pub fn is_in_service(&self) -> bool {
-        self.is_ready() && !self.drain.has_begun()
+        self.is_ready() && !self.drain.has_begun() && !self.noticed.lock().is_isolated
     }
 
     /// Whether it can do its job, as a node that drains still can.
@@ -280,7 +288,7 @@ impl Health {
 
     pub fn status(&self) -> Status {
         let ready = self.is_in_service();
-        let Noticed { pulse, is_cut_off } = *self.noticed.lock();
+        let Noticed { pulse, is_cut_off, is_isolated } = *self.noticed.lock();
         let mut status = self.status.lock().clone();
         for (key, (age, set_at)) in self.ages.lock().iter() {
             let age_ms = (*age + set_at.elapsed()).as_millis() as u64;
@@ -293,7 +301,7 @@ impl Health {
         let slow = (self.is_disk_stuck().then_some(Slowness::StuckDisk))
             .or(self.heartbeats.any_frozen().then_some(Slowness::Frozen))
             .or(status.slow)
-            .or(is_cut_off.then_some(Slowness::CutOff))
+            .or((is_cut_off || is_isolated).then_some(Slowness::CutOff))
             .or(pulse);
         Status { ready, slow, ..status }
     }

@@ -153,6 +153,10 @@ impl Node {
         }
         net.spawn(ops::report_peers(net.clone(), health.clone()));
         net.spawn(pulse::run(net.clone(), health.clone()));
+        if matches!(role, Role::Rpc | Role::Front | Role::Builder) {
+            let health = health.clone();
+            net.spawn(net.clone().watch_replicas(move |it| health.set_isolated(it)));
+        }
         net.spawn(async move {
             let _lock = lock;
             ops.await
