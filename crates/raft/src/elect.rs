@@ -11,7 +11,7 @@
 mod backlog;
 mod peers;
 mod policy;
-mod resign;
+pub mod resign;
 #[cfg(test)]
 mod simulation;
 pub mod standing;
@@ -68,6 +68,8 @@ pub struct Comparison {
     pub quorum_sync: Duration,
     /// It has applied all that the others have, and the next entry is large and on its way.
     pub awaits_parcels: bool,
+    /// Every other voter is at a distant site.
+    pub is_alone: bool,
 }
 
 /// The policy, on this process's clock. Clones share it.
@@ -79,13 +81,20 @@ pub struct Elections {
     holder: Arc<Mutex<Option<(MemberId, Instant)>>>,
     /// Ends a long step once the calm has.
     stirred: Arc<Notify>,
+    resigning: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Elections {
     pub fn new(me: MemberId) -> Self {
         let policy = Policy::new(Peers::new(me), rand::random());
-        let (holder, stirred) = Default::default();
-        Self { policy: Arc::new(policy.into()), started: Instant::now(), holder, stirred }
+        let (holder, stirred, resigning) = Default::default();
+        Self {
+            policy: Arc::new(policy.into()),
+            started: Instant::now(),
+            holder,
+            stirred,
+            resigning,
+        }
     }
 
     /// Until the hold ends, this replica takes no write, does not stand, and hears no other leader.
@@ -153,7 +162,12 @@ impl Elections {
             behind: Duration::from_millis(policy.peers.behind_ms()),
             quorum_sync: Duration::from_millis(policy.sync_ms()),
             awaits_parcels: policy.awaits_parcels(),
+            is_alone: policy.peers.are_all_far(),
         }
+    }
+
+    pub fn is_far(&self, voter: MemberId) -> bool {
+        self.policy.lock().peers.is_far(voter)
     }
 
     async fn try_out(self, fellow: Option<Peer>, load: u64) {
@@ -184,6 +198,7 @@ pub async fn run<M: Machine>(replica: Replica<M>, net: Net, health: Health) -> R
     let turn = Notify::new();
     tokio::select! {
         never = resign::when_draining(&replica, health.drain().hold("another leader")) => never,
+        never = resign::to_join_ledger(&replica, &net) => never,
         stopped = stand_when_due(&replica, &turn) => stopped,
         never = measure(&replica, &net, &health, &turn) => never,
         never = name_leader(&replica, &net) => never,
@@ -282,8 +297,12 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health, t
         if is_due.is_some() {
             let members =
                 replica.0.raft.server_metrics().borrow_watched().membership_config.clone();
-            let voters = members.voter_ids().filter_map(|id| members.get_node(&id));
+            let voters = members.voter_ids().filter_map(|id| members.get_node(&id)).collect_vec();
+            let topology = net.topology();
+            let site = |name: &str| Some((member_id(name), topology.site(name)?.to_owned()));
+            let sites = voters.iter().filter_map(|voter| site(&voter.name)).collect();
             let (trial, awaits_parcels) = elections.with(|policy, now_ms| {
+                policy.peers.sites = sites;
                 (policy.start_trial(rand::random::<u16>().into(), now_ms), policy.awaits_parcels())
             });
             if let Some((fellow, load)) = trial {
@@ -294,7 +313,7 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health, t
                 // A parcel that only waited would otherwise seem to move, and prolong itself.
                 net.prolong_calls_except::<Parcel>();
             }
-            let others = voters.filter(|member| member.name != net.name());
+            let others = voters.iter().filter(|member| member.name != net.name());
             probes
                 .extend(others.map(|member| {
                     elections.probe(replica.0.carriers.like_an_append(&member.name))

@@ -1,30 +1,35 @@
 //! Linearizable reads that write nothing and need no lease.
 //!
-//! The leader notes its last commit, and *then* asks every voter for its ballot. If a majority that
-//! has rejoined has voted for nobody later, no other leader had committed anything when it asked.
+//! After a read has begun, the leader notes its last commit, and every voter is asked for its ballot. If a
+//! majority that has rejoined has voted for nobody later, no other leader had committed before the read.
 //! Those are the very answers that would have committed an empty entry, so the rule in `rejoin`
 //! covers them. Any other quorum would take a roll call, and in that rare case an empty entry is
 //! committed.
 //!
-//! A follower asks the leader for that commit, and applies up to it.
+//! A follower asks the leader for that commit, and applies up to it. Far from the leader that would take
+//! two round trips, so there it asks the voters itself, at the same time. The answers may come in any
+//! order, since each only has to be later than the read's beginning.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use kestrel_net::Net;
 use kestrel_protocol::{Role, call};
-use openraft::raft::AppendEntriesRequest;
+use openraft::{async_runtime::WatchReceiver, raft::AppendEntriesRequest};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::sleep};
 
 use crate::{
     Error, Machine, Status,
+    elect::Elections,
     evidence::HistoryCheck,
     propose::ask_leader,
     queue::{Done, Priority, Queue},
+    quorum::QuorumTracker,
     rejoin::{Count, Quorum, Sender},
+    replica::Raft,
     status::deposed,
-    types::{LeaderId, LogId, MemberId, Membership, Vote},
+    types::{LeaderId, LogId, MemberId, Membership, StoredMembership, Vote},
     wire::client::CALL_LIMIT,
 };
 
@@ -45,6 +50,11 @@ call!(ReadBallot => (Sender, Option<LeaderId>), "/raft/ReadBallot", &[Role::Log,
 pub struct ReadIndex;
 call!(ReadIndex => Result<LogId, Error>, "/raft/ReadIndex", &[Role::Log, Role::Ledger]);
 
+/// Asks the leader for its last commit, unconfirmed, and for the entry that set its voters.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadCommit {}
+call!(ReadCommit => Option<(LogId, Option<LogId>)>, "/raft/ReadCommit", &[Role::Log, Role::Ledger]);
+
 /// Its queues carry no commands. They let all the reads of a millisecond share one round.
 pub struct Reads {
     as_leader: Queue<()>,
@@ -54,6 +64,7 @@ pub struct Reads {
 impl Reads {
     pub fn start<M: Machine>(
         replica: Arc<HistoryCheck<M>>,
+        elections: Elections,
         net: Net,
         status: watch::Receiver<Status>,
     ) -> Self {
@@ -70,8 +81,17 @@ impl Reads {
         });
         let as_follower = Queue::start(Duration::ZERO, move |_, _| {
             let (follower, net, status) = (replica.clone(), net.clone(), status.clone());
+            let far_leader = follower.quorum.ballot().filter(|it| elections.is_far(it.node_id));
             async move {
-                let entry = ask_leader(net, ReadIndex, status).await?;
+                let (mut changes, term) = (status.clone(), status.borrow().term);
+                let confirmed = tokio::select! {
+                    entry = async { confirmed_commit_of(far_leader?, &follower, &net).await } => entry,
+                    () = changes.wait_for(|it| it.term != term).map(drop) => None,
+                };
+                let entry = match confirmed {
+                    Some(entry) => entry,
+                    None => ask_leader(net, ReadIndex, status).await?,
+                };
                 tokio::spawn(take_news(follower, entry));
                 Ok(Done { entry, replies: vec![] })
             }
@@ -86,20 +106,51 @@ impl Reads {
     }
 }
 
-/// This replica's last commit, if it leads and a majority that has rejoined then confirms that.
-async fn confirmed_commit<M: Machine>(leader: &HistoryCheck<M>, net: &Net) -> Option<LogId> {
-    let state = leader.raft.with_raft_state(|state| {
+/// This replica's last commit and its voters, if it takes itself for the leader.
+pub async fn own_commit<M: Machine>(
+    raft: &Raft<M>,
+    quorum: &QuorumTracker,
+) -> Option<(LogId, Arc<StoredMembership>)> {
+    let state = raft.with_raft_state(|state| {
         (state.local_committed().copied(), state.membership_state.effective().clone())
     });
     let (commit, members) = state.await.ok()?;
-    let me = *leader.raft.node_id();
     // Until it has committed an entry of its own, it does not know how far earlier leaders got.
-    let commit = commit.filter(|commit| commit.leader_id.node_id == me)?;
-    let has_committed_last =
-        leader.raft.is_leader() && leader.quorum.ballot() == Some(commit.leader_id);
-    has_committed_last.then_some(())?;
+    let commit = commit.filter(|commit| commit.leader_id.node_id == *raft.node_id())?;
+    (raft.is_leader() && quorum.ballot() == Some(commit.leader_id)).then_some((commit, members))
+}
 
-    let members = members.membership();
+/// This replica's last commit, if it leads and a majority that has rejoined confirms that.
+async fn confirmed_commit<M: Machine>(leader: &HistoryCheck<M>, net: &Net) -> Option<LogId> {
+    let (commit, members) = own_commit(&leader.raft, &leader.quorum).await?;
+    confirm(leader, net, members.membership(), commit.leader_id).await.map(|()| commit)
+}
+
+/// The last commit of `leader`, which this follower asks for while it asks the voters to confirm it.
+async fn confirmed_commit_of<M: Machine>(
+    leader: LeaderId,
+    follower: &HistoryCheck<M>,
+    net: &Net,
+) -> Option<LogId> {
+    let members = follower.raft.server_metrics().borrow_watched().membership_config.clone();
+    let peer = net.peer(&members.get_node(&leader.node_id)?.name);
+    let (noted, confirmed) = tokio::join!(
+        peer.call(&ReadCommit {}, CALL_LIMIT),
+        confirm(follower, net, members.membership(), leader)
+    );
+    let ((commit, its_members), ()) = noted.ok()?.zip(confirmed)?;
+    // A majority of other voters than the leader's would prove nothing.
+    (commit.leader_id == leader && its_members == *members.log_id()).then_some(commit)
+}
+
+/// Succeeds if a majority that has rejoined has voted for nobody after `leader`.
+async fn confirm<M: Machine>(
+    asker: &HistoryCheck<M>,
+    net: &Net,
+    members: &Membership,
+    leader: LeaderId,
+) -> Option<()> {
+    let me = *asker.raft.node_id();
     let ask = |id| {
         let peer = net.peer(&members.get_node(&id)?.name);
         // A call that is dropped resets its stream, so the slower ones run to their end.
@@ -107,16 +158,17 @@ async fn confirmed_commit<M: Machine>(leader: &HistoryCheck<M>, net: &Net) -> Op
     };
     let others = members.voter_ids().filter(|id| *id != me);
     let mut asked: FuturesUnordered<_> = others.filter_map(ask).collect();
-    let mut loyal = BTreeMap::from([(me, leader.quorum.sender())]);
+    let own = Some((me, asker.quorum.sender())).filter(|_| asker.quorum.ballot() == Some(leader));
+    let mut loyal = BTreeMap::from_iter(own);
     while !is_quorum(members, &loyal) {
         if let Ok((id, Ok((sender, ballot)))) = asked.next().await?
-            && ballot == Some(commit.leader_id)
+            && ballot == Some(leader)
         {
             loyal.insert(id, sender);
         }
     }
     metrics::counter!("kestrel_raft_read_rounds_total").increment(1);
-    Some(commit)
+    Some(())
 }
 
 fn is_quorum(members: &Membership, answers: &BTreeMap<MemberId, Sender>) -> bool {

@@ -144,7 +144,8 @@ impl<M: Machine> Replica<M> {
         let history = Arc::new(HistoryCheck { raft: raft.clone(), quorum: quorum.clone(), health });
         let (reads, proposer) = {
             let _inside = thread.enter();
-            let reads = Reads::start(history.clone(), net.clone(), status.clone());
+            let reads =
+                Reads::start(history.clone(), elections.clone(), net.clone(), status.clone());
             (
                 reads,
                 Proposer::start(

@@ -44,6 +44,8 @@ pub struct Status {
     pub in_touch: bool,
     /// The way in which it is much slower than most of its peers.
     pub slow: Option<Slowness>,
+    /// Every other voter is at a distant site, so its own site's followers have no better source.
+    pub is_alone: bool,
     /// The name of the node that seems to lead.
     pub leader: Option<String>,
     /// It rises with each election that this replica starts or hears of.
@@ -59,6 +61,7 @@ impl Default for Status {
             lost_data: false,
             in_touch: false,
             slow: None,
+            is_alone: false,
             leader: None,
             term: 0,
         }
@@ -70,7 +73,9 @@ impl Status {
     pub fn drawback(&self) -> Option<&'static str> {
         match self {
             // It keeps its time for replication.
-            Self { leading: true, .. } => Some("the leader serves followers only as a last resort"),
+            Self { leading: true, is_alone: false, .. } => {
+                Some("the leader serves followers only as a last resort")
+            }
             Self { slow: Some(_), .. } => {
                 Some("this replica is late, and serves only as a last resort")
             }
@@ -110,13 +115,15 @@ impl Status {
             lost_data: own.lost_data,
             in_touch,
             slow,
+            is_alone: false,
             leader: leader.map(|member| member.name.clone()),
             term: raft.current_term,
         }
     }
 
     fn report(&self, health: &Health) {
-        let Self { leading, recovering, vouches, lost_data, in_touch, slow, leader, term } = self;
+        let Self { leading, recovering, vouches, lost_data, in_touch, slow, leader, term, .. } =
+            self;
         tracing::info!(
             leading,
             recovering,
@@ -207,7 +214,10 @@ pub async fn run<M: Machine>(
             let (own, has_time) = (replica.0.quorum.sender(), replica.0.applier.clock.is_set());
             // To a replica that is alone, or still starting, the others' silence looks like a slow link.
             let slow = slow.observe(peers.slowness.filter(|_| moving && own.has_rejoined()));
-            let now = Status::judge(&raft, own, has_time, moving, slow);
+            let now = Status {
+                is_alone: peers.is_alone,
+                ..Status::judge(&raft, own, has_time, moving, slow)
+            };
             health.set_ready(now.in_touch && peers.behind < MAX_BEHIND);
             let is_calm = now.is_steady(raft.state.is_leader()) && moved.elapsed() < CALM_WITHIN;
             if *status.borrow() != now {

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Machine, Replica,
+    elect::resign,
     queue::Priority,
     replica::Raft,
     types::{LogId, Member, MemberId, StoredMembership, Types, member_id},
@@ -109,6 +110,9 @@ pub(crate) async fn replace<M: Machine>(
     if let Some(waiting) = step.bring_in(&new).await? {
         return Ok(waiting);
     }
+    if step.hands_over_as(&old).await {
+        return Ok(Replacing::Changing);
+    }
     let staying = step.members.voter_ids().filter(|id| *id != member_id(&old));
     let voters = staying.chain([member_id(&new)]).collect();
     step.change(ChangeMembers::ReplaceAllVoters(voters)).await.map(|()| Replacing::Done)
@@ -183,6 +187,12 @@ impl<'a, M: Machine> Step<'a, M> {
         }
         let is_ready = has_caught_up(self.replica, id, self.fresh).await;
         Ok((!is_ready).then_some(Replacing::CatchingUp))
+    }
+
+    /// If this leader is the one that is `leaving`, it leaves the change to a successor. Retiring itself
+    /// would stop the group until the others had missed it.
+    pub async fn hands_over_as(&self, leaving: &str) -> bool {
+        leaving == self.net.name() && resign::hand_over(self.replica, None).await
     }
 
     pub async fn change(&self, to: ChangeMembers<MemberId, Member>) -> Result<(), CallError> {

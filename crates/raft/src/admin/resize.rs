@@ -83,6 +83,7 @@ pub(crate) async fn remove<M: Machine>(
             laggards if left - laggards.len() <= left / 2 => {
                 return Ok(Replacing::TooFew(laggards));
             }
+            _ if step.hands_over_as(&old).await => return Ok(Replacing::Changing),
             _ => ChangeMembers::RemoveVoters([id].into()),
         },
     };

@@ -1,6 +1,8 @@
 //! What the voters have measured, and what follows from it: how soon each would commit as the
 //! leader, and whether this one is slower than the rest.
 
+mod sites;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use itertools::Itertools;
@@ -53,6 +55,9 @@ pub struct Report {
     pub is_draining: bool,
     /// The ballot in which it leads, and wants to be replaced now.
     pub resigns: Option<LeaderId>,
+    /// The voter that should then stand first.
+    #[serde(default)]
+    pub successor: Option<MemberId>,
 }
 
 #[derive(Default)]
@@ -80,6 +85,8 @@ pub struct Peers {
     /// It is a voter in the last membership that it knows to be committed.
     pub votes_as_committed: bool,
     others: BTreeMap<MemberId, Peer>,
+    /// Each voter's, as the topology has it.
+    pub sites: BTreeMap<MemberId, String>,
     measured_ms: u64,
 }
 
@@ -91,6 +98,7 @@ impl Peers {
             is_voter: false,
             votes_as_committed: false,
             others: BTreeMap::new(),
+            sites: BTreeMap::new(),
             measured_ms: 0,
         }
     }
@@ -251,9 +259,9 @@ impl Peers {
         self.report(leader.node_id).resigns == Some(leader)
     }
 
-    /// Whether the voters that are not draining could elect a leader by themselves.
+    /// Whether the other voters that are not draining could elect a leader by themselves.
     pub fn others_can_go_on(&self) -> bool {
-        self.is_majority(|report| !report.is_draining)
+        self.is_majority(|report| !report.is_draining && !std::ptr::eq(report, &self.own))
     }
 
     /// Whether those that oppose `leader` could elect another by themselves.

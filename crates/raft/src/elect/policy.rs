@@ -38,11 +38,9 @@ struct Ballot {
     deserted_ms: Option<u64>,
 }
 
-/// How far a replica that drains has got with giving up the lead.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// How far a replica has got with giving up the lead.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Resignation {
-    /// It works as usual, but lets others stand first.
-    Intended,
     /// It takes no write, so that the others' logs become as long as its own.
     Settling,
     Announced,
@@ -167,14 +165,15 @@ impl Policy {
         peers.may_stand() && after_ms.into_iter().flatten().fold(turn_ms, u64::max) <= now_ms
     }
 
-    /// Those that would commit much sooner go first, and equals in the order of their IDs. Two that
-    /// stand at once cost the voters a second sync.
+    /// Those that would commit much sooner go first, and equals in [their order](Peers::succession). Two
+    /// that stand at once cost the voters a second sync.
     fn turns_ahead(&self) -> u64 {
         let (me, own_ms) = (self.peers.me, self.peers.commit_ms(self.peers.me));
         let rivals = self.peers.rivals(me).filter(|(id, _)| Some(*id) != self.leader());
+        let place = |id| self.peers.succession(id, self.leader());
         let turns = rivals.map(|(id, rival_ms)| match excess_ms(own_ms, rival_ms) {
-            _ if self.resignation.is_some() => TURNS_FOR_QUICKER,
-            0 => u64::from(id < me && excess_ms(rival_ms, own_ms) == 0),
+            _ if self.resignation.is_some() || self.peers.own.is_draining => TURNS_FOR_QUICKER,
+            0 => u64::from(place(id) < place(me) && excess_ms(rival_ms, own_ms) == 0),
             _ => TURNS_FOR_QUICKER,
         });
         turns.sum()
@@ -187,14 +186,13 @@ impl Policy {
 
 /// Giving up the lead.
 impl Policy {
-    pub fn set_resignation(&mut self, stage: Resignation) {
-        self.resignation = Some(stage);
-        self.peers.own.is_draining = true;
-        self.peers.own.resigns = self.ballot.id.filter(|_| stage == Resignation::Announced);
+    pub fn set_resignation(&mut self, stage: Option<Resignation>) {
+        self.resignation = stage;
+        self.peers.own.resigns = self.ballot.id.filter(|_| stage == Some(Resignation::Announced));
     }
 
     pub fn takes_writes(&self) -> bool {
-        self.resignation < Some(Resignation::Settling)
+        self.resignation.is_none()
     }
 
     pub fn has_leader_resigned(&self) -> bool {

@@ -16,6 +16,7 @@ use crate::types::LeaderId;
 
 const STEP_MS: u64 = 10;
 const SEEDS: u64 = 10;
+const BETWEEN_SITES_MS: u64 = 40;
 const FULL_RATE: u64 = 1_000_000;
 
 #[derive(Clone)]
@@ -92,6 +93,15 @@ impl World {
         world
     }
 
+    /// Replica `n` is at site `n % 3`, and the sites' names are in the opposite order.
+    fn at_three_sites(seed: u64) -> Self {
+        let mut world = Self::new(seed, healthy());
+        let sites = (0..5).zip(["c", "b", "a", "c", "b"].map(String::from));
+        world.replicas.iter_mut().for_each(|it| it.policy.peers.sites = sites.clone().collect());
+        world.run(5_000);
+        world
+    }
+
     fn leader(&self) -> usize {
         self.wins.last().expect("a leader has been elected").1
     }
@@ -140,7 +150,9 @@ impl World {
         let (sender, receiver) = (&self.replicas[from], &self.replicas[to]);
         let is_probe = matches!(message, Message::Probe(..) | Message::Reply(..));
         let sent_ms = if is_probe { self.now_ms } else { self.now_ms.max(sender.synced_ms) };
-        let link_ms = sender.link_ms() + receiver.link_ms();
+        let site = |id| sender.policy.peers.sites.get(&(id as u64));
+        let way_ms = if site(from) == site(to) { 0 } else { BETWEEN_SITES_MS };
+        let link_ms = sender.link_ms() + receiver.link_ms() + way_ms;
         if !sender.machine.is_dead && !receiver.machine.is_dead && !self.cuts.contains(&(from, to))
         {
             let due_ms = sent_ms + link_ms + self.random.random_range(0..most_ms);
@@ -303,11 +315,11 @@ fn a_leader_that_resigns_is_replaced_before_any_timeout_by_a_replica_that_stays(
         // Of five, the one that would stand first is draining too.
         let leaving = [leader, if size == 5 { usize::from(leader == 0) } else { leader }];
         for id in leaving {
-            world.replicas[id].policy.set_resignation(Resignation::Intended);
+            world.replicas[id].policy.peers.own.is_draining = true;
         }
         assert_eq!(world.run(1_000), [], "seed {seed}");
         assert!(world.replicas[leader].policy.peers.others_can_go_on());
-        world.replicas[leader].policy.set_resignation(Resignation::Announced);
+        world.replicas[leader].policy.set_resignation(Some(Resignation::Announced));
         match world.run(15_000)[..] {
             [(at_ms, next)] if !leaving.contains(&next) => at_ms,
             ref wins => panic!("seed {seed}: {wins:?}"),
@@ -316,6 +328,40 @@ fn a_leader_that_resigns_is_replaced_before_any_timeout_by_a_replica_that_stays(
     times_ms.sort_unstable();
     // A dead leader is not missed for 350 ms. Here the announcement waits for a probe, too.
     assert!(times_ms[times_ms.len() / 2] <= 200, "{times_ms:?}");
+}
+
+#[test]
+fn a_lost_site_is_followed_by_the_first_of_the_others_and_a_lost_leader_by_its_neighbour() {
+    let as_expected = (0..4 * SEEDS).filter(|&seed| {
+        let mut world = World::at_three_sites(seed);
+        let (leader, size) = (world.leader(), world.replicas.len());
+        let is_lost = |id: &usize| *id == leader || (seed % 4 < 2 && id % 3 == leader % 3);
+        (0..size).filter(is_lost).for_each(|id| world.replicas[id].machine.is_dead = true);
+        let sites = (0..size).filter(|id| !is_lost(id)).map(|id| id % 3);
+        let expected = sites.max_by_key(|site| (*site == leader % 3, *site));
+        matches!(world.run(15_000)[..], [(..=900, next)] if Some(next % 3) == expected)
+    });
+    // A late message lets the second in line win now and then.
+    assert!(as_expected.count() >= 34);
+}
+
+#[test]
+fn a_leader_hands_over_to_a_quick_voter_at_the_site_that_it_is_asked_to() {
+    let as_expected = (0..2 * SEEDS).filter(|&seed| {
+        let mut world = World::at_three_sites(seed);
+        let (leader, size) = (world.leader(), world.replicas.len());
+        let (site, name) = if leader % 3 == 0 { (1, "b") } else { (0, "c") };
+        for apply_ms in [100, 0] {
+            (site..size).step_by(3).for_each(|id| world.replicas[id].machine.apply_ms = apply_ms);
+            assert_eq!(world.run(2_000), []);
+            let peers = &mut world.replicas[leader].policy.peers;
+            peers.own.successor = peers.successor_at(name);
+            assert_eq!(peers.own.successor.is_some(), apply_ms == 0, "seed {seed}");
+        }
+        world.replicas[leader].policy.set_resignation(Some(Resignation::Announced));
+        matches!(world.run(15_000)[..], [(_, next)] if next % 3 == site)
+    });
+    assert!(as_expected.count() >= 17);
 }
 
 #[test]

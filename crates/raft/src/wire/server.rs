@@ -25,7 +25,7 @@ use crate::{
     evidence::HistoryCheck,
     identity::Gate,
     order::DiskState,
-    read_index::{ReadBallot, ReadIndex},
+    read_index::{ReadBallot, ReadCommit, ReadIndex, own_commit},
     rejoin::{Presence, is_new_ballot},
     types::{Types, Vote},
 };
@@ -73,6 +73,10 @@ pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
     });
     server.handle(|server, _, ReadIndex| async move {
         Ok(server.replica.0.reads.last_commit(true).await)
+    });
+    server.handle(|server, _, ReadCommit {}| async move {
+        let own = own_commit(&server.replica.0.raft, &server.replica.0.quorum).await;
+        Ok(own.map(|(commit, members)| (commit, *members.log_id())))
     });
     server.handle(|server, _, ReadBallot| async move {
         let quorum = &server.replica.0.quorum;

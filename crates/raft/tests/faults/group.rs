@@ -229,7 +229,12 @@ impl Group {
 
     /// Puts a member under a fault, through its restarts too, until [`Group::heal`].
     pub fn inject(&self, member: usize, fault: Fault) {
-        self.control(member).add("fault", &fault).unwrap();
+        self.inject_as("fault", member, &fault);
+    }
+
+    /// Under another label, the fault outlasts [`Group::heal`].
+    pub fn inject_as(&self, label: &str, member: usize, fault: &Fault) {
+        self.control(member).add(label, fault).unwrap();
         self.apply(member);
     }
 

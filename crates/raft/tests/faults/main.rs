@@ -20,5 +20,6 @@ mod quorums;
 mod reads;
 mod replacing;
 mod returning;
+mod sites;
 mod slowness;
 mod small_files;

@@ -9,7 +9,7 @@ use crate::{
     member::Seen,
 };
 
-const ROUNDS: &str = "kestrel_raft_read_rounds_total";
+pub const ROUNDS: &str = "kestrel_raft_read_rounds_total";
 
 #[tokio::test]
 async fn every_member_shows_each_write_at_once_and_needs_no_entry_for_that() {

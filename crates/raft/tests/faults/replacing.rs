@@ -218,3 +218,14 @@ async fn growth_is_done_once_every_voter_has_heard_and_no_removal_halts_the_grou
     group.resize_until(&remove(away), Replacing::Done).await;
     group.verify().await;
 }
+
+#[tokio::test]
+async fn a_leader_that_is_to_be_removed_leaves_that_to_its_successor() {
+    let group = Group::of(4).await;
+    let leader = group.leader().await;
+    let remove = Remove { old: name(leader), allow_unsafe: false };
+    let step = group.client.net.peer(&name(leader)).call(&remove, LIMIT).await;
+    assert_ne!(step, Ok(Replacing::Done));
+    group.resize_until(&remove, Replacing::Done).await;
+    assert_eq!(group.voters().await.len(), 3);
+}
