@@ -153,7 +153,9 @@ impl Api {
             Statuses::new(txs.clone(), sync.clone(), barrier.clone(), pending_reads.clone());
         let head_check =
             Arc::new(HeadCheck::spawn(blocks.clone(), sync.clone(), net.group(Role::Ledger)));
+        let forecaster = Forecaster::spawn(pending.clone(), sync.progress.clone());
         let rounds = light::Rounds::spawn(light::Sources {
+            forecaster: forecaster.clone(),
             head_check: head_check.clone(),
             barrier: barrier.clone(),
             progress: sync.progress.clone(),
@@ -169,7 +171,7 @@ impl Api {
             block_replies: Default::default(),
             head_outcomes: Memo::default(),
             statuses: statuses.into(),
-            forecaster: Forecaster::spawn(pending.clone(), sync.progress.clone()),
+            forecaster,
             barrier,
             pending_reads,
             blocks,

@@ -43,8 +43,7 @@ async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
     {
         return api.check_legs(id, estimate.legs).await.map(|()| U64::from(estimate.gas));
     }
-    api.head_check.before_read().await?;
-    Box::pin(api.estimate(request, id)).await.map(U64::from)
+    api.after_check(id, Box::pin(api.estimate(request, id))).await.map(U64::from)
 }
 
 async fn access_list(api: Arc<Api>, params: Params) -> Result<Json> {

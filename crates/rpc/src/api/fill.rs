@@ -74,7 +74,8 @@ async fn fill(api: Arc<Api>, params: Params) -> Result<Filled> {
 }
 
 async fn gas_and_nonce(api: &Api, request: &CallRequest, nonce: Option<u64>) -> Result<(u64, u64)> {
-    api.head_check.before_read().await?;
+    let is_complete = nonce.and(request.gas).is_some();
+    let id = if is_complete { BlockId::latest() } else { BlockId::pending() };
     let nonce = async {
         match nonce {
             Some(nonce) => Ok(nonce),
@@ -87,7 +88,7 @@ async fn gas_and_nonce(api: &Api, request: &CallRequest, nonce: Option<u64>) -> 
             None => api.estimate(request.clone(), BlockId::pending()).await,
         }
     };
-    tokio::try_join!(gas, nonce)
+    api.after_check(id, Box::pin(async { tokio::try_join!(gas, nonce) })).await
 }
 
 /// The transaction's type, and the request with its prices filled in.

@@ -20,7 +20,11 @@ impl Api {
     /// For legs that are made on this block.
     pub(super) fn leg_check(&self, id: BlockId) -> LegCheck {
         let is_past = matches!(id, BlockId::Hash(_) | BlockId::Number(BlockNumberOrTag::Number(_)));
-        LegCheck { ledger: self.ledger.clone(), head_check: self.head_check.clone(), is_past }
+        LegCheck {
+            ledger: self.ledger.clone().for_reads(),
+            head_check: self.head_check.clone(),
+            is_past,
+        }
     }
 }
 

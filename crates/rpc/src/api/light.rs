@@ -3,9 +3,9 @@
 //! Any estimate needs the head checked, the log's end, execution up to there and a copy of the state.
 //! Those that arrive together share one round of all that. A payment's estimate is then so little
 //! work that it is done on the request's own thread. Whatever is out of the ordinary is left to the
-//! general way, which can wait for deferred transactions, forecast, and share out heavy work.
+//! general way, which can wait for deferred transactions, and share out heavy work.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::Address;
 use kestrel_chain::{CallOutput, CallRequest, PendingState, StateView};
@@ -15,11 +15,12 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use super::Api;
 use crate::{
     error::{Error, Result},
-    follow::progress::Progress,
+    follow::progress::{Progress, within},
     limits::{CATCH_UP_TIME, QUEUED_LOOKUPS},
     read::{
         barrier::{BEHIND, CROWDED, LogBarrier},
-        head_check::HeadCheck,
+        forecaster::{Forecaster, Outlooks},
+        head_check::{HeadCheck, mark_stale},
         pending::{Pending, PendingAccount},
     },
     workers::quarter_of_cores,
@@ -29,12 +30,21 @@ use crate::{
 const ROUNDS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 512, slots: 2 };
 /// So that far stores, whose rounds are long, do not make a call wait for a slot too.
 const EXTRA_ROUNDS: usize = 64;
+/// A forecast that takes longer is left to the general way.
+const FORECAST_TIME: Duration = Duration::from_millis(300);
 /// A round's callers all wake together, so the first try may well fail.
 const TRIES_FOR_A_THREAD: usize = 32;
 
 /// A sender's account and the whole state, after all that any node had accepted. `None` if the head
 /// could not be checked.
-type Fresh = Result<Option<(PendingAccount, Arc<PendingState>)>, Missed>;
+type Fresh = Result<Option<(PendingAccount, States)>, Missed>;
+
+#[derive(Clone)]
+struct States {
+    pending: Arc<PendingState>,
+    /// If some accepted transaction waits for Harrowgate, as one nearly always does between distant sites.
+    forecast: Option<Outlooks>,
+}
 
 /// Why a round failed, for each of its callers.
 #[derive(Clone)]
@@ -55,6 +65,7 @@ pub struct Sources {
     pub barrier: Arc<LogBarrier>,
     pub progress: Arc<Progress>,
     pub pending: Arc<Pending>,
+    pub forecaster: Forecaster,
 }
 
 impl Rounds {
@@ -93,10 +104,7 @@ impl Rounds {
 }
 
 impl Sources {
-    async fn read(
-        &self,
-        senders: Vec<Address>,
-    ) -> Result<Option<(Vec<PendingAccount>, Arc<PendingState>)>> {
+    async fn read(&self, senders: Vec<Address>) -> Result<Option<(Vec<PendingAccount>, States)>> {
         let executed = async {
             let end = self.barrier.log_end().await?;
             self.progress.reach_while_moving(end, CATCH_UP_TIME).await.then_some(end).ok_or(BEHIND)
@@ -105,7 +113,15 @@ impl Sources {
         if !is_current? {
             return Ok(None);
         }
-        self.pending.accounts_and_state(senders, end?, self.progress.unix_ms()).await.map(Some)
+        let end = end?;
+        // The accounts are read after it, since a forecast lacks what execution has passed by then.
+        let forecast = match self.progress.executed() < end {
+            true => within(FORECAST_TIME, self.forecaster.outlooks()).await.and_then(Result::ok),
+            false => None,
+        };
+        let (accounts, pending) =
+            self.pending.accounts_and_state(senders, end, self.progress.unix_ms()).await?;
+        Ok(Some((accounts, States { pending, forecast })))
     }
 }
 
@@ -121,7 +137,7 @@ impl Api {
         else {
             return Ok(None);
         };
-        let (sender, state) =
+        let (sender, states) =
             match self.rounds.batcher.submit(request.from).await.map_err(|Full| CROWDED)? {
                 Ok(Some(fresh)) => fresh,
                 Ok(None) => return Ok(None),
@@ -130,8 +146,7 @@ impl Api {
             };
         let PendingAccount { account, is_partial, deferred_from, price_floor } = sender;
         let may_get_code = |address| self.txs.open.code_changes.concerns(address);
-        if is_partial
-            || deferred_from.is_some()
+        if deferred_from.is_some()
             || price_floor.is_some()
             || may_get_code(request.from)
             || may_get_code(to)
@@ -139,7 +154,25 @@ impl Api {
             return Ok(None);
         }
         let Some(_thread) = self.rounds.thread().await else { return Ok(None) };
-        let estimate = kestrel_chain::estimate_lightly(&state.env().params, &*state, request);
+        let estimate = match is_partial {
+            false => estimate_on(&states.pending, request),
+            true => states.estimate_on_forecast(request).inspect(|_| mark_stale()),
+        };
         Ok(estimate.map(|estimate| (account.nonce, estimate)))
     }
+}
+
+impl States {
+    /// The costlier of the two scenarios' estimates, if the sender is an ordinary one in both.
+    fn estimate_on_forecast(&self, request: &CallRequest) -> Option<CallOutput> {
+        let [if_held, if_denied] = self.forecast.as_ref()?.each_ref().map(|outlook| {
+            let is_ordinary = !outlook.defers(request.from) && !outlook.raises_nonce(request.from);
+            is_ordinary.then(|| estimate_on(&outlook.state, request))?
+        });
+        Some(std::cmp::max_by_key(if_denied?, if_held?, |estimate| estimate.gas))
+    }
+}
+
+fn estimate_on(state: &PendingState, request: &CallRequest) -> Option<CallOutput> {
+    kestrel_chain::estimate_lightly(&state.env().params, state, request)
 }

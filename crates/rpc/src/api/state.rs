@@ -23,6 +23,7 @@ use crate::{
     follow::progress::within,
     limits::PROOF_SLOTS,
     read::{
+        barrier::knowing_end,
         blocks::Blocks,
         head_check::mark_stale,
         pending::{PendingAccount, PendingCopy},
@@ -36,7 +37,7 @@ const POLL: Duration = Duration::from_millis(20);
 
 pub fn register(methods: &mut Methods) {
     methods.add("eth_getBalance", balance);
-    methods.add("eth_getTransactionCount", nonce);
+    methods.add_unchecked("eth_getTransactionCount", nonce);
     methods.add("eth_getCode", code);
     methods.add("eth_getStorageAt", storage);
     methods.add("eth_getProof", proof);
@@ -73,6 +74,21 @@ async fn finalized_account(blocks: &Arc<Blocks>, id: BlockId, at: Address) -> Re
 }
 
 impl Api {
+    /// Runs `reads` of a block after the check of the head. The pending block needs the log's end too,
+    /// and the two are asked for together, since each takes a round trip.
+    pub(super) async fn after_check<T>(
+        &self,
+        id: BlockId,
+        reads: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        if !id.is_pending() {
+            self.head_check.before_read().await?;
+            return reads.await;
+        }
+        let (_, end) = tokio::try_join!(self.head_check.before_read(), self.barrier.log_end())?;
+        knowing_end(end, reads).await
+    }
+
     /// Runs `read` on a worker's thread against a block's state, or the pending block's for
     /// `pending`. That fails if the node cannot catch up with the log, since its pending block may
     /// lack accepted transactions.
@@ -235,10 +251,13 @@ async fn balance(api: Arc<Api>, params: Params) -> Result<U256> {
 
 async fn nonce(api: Arc<Api>, params: Params) -> Result<U64> {
     let (address, id) = address_and_block(&params)?;
-    if id.is_pending() {
-        return api.pending_nonce(address).await.map(U64::from);
-    }
-    Ok(U64::from(finalized_account(&api.blocks, id, address).await?.nonce))
+    let read = async {
+        match id.is_pending() {
+            true => api.pending_nonce(address).await,
+            false => Ok(finalized_account(&api.blocks, id, address).await?.nonce),
+        }
+    };
+    api.after_check(id, Box::pin(read)).await.map(U64::from)
 }
 
 async fn code(api: Arc<Api>, params: Params) -> Result<Json> {

@@ -1,5 +1,5 @@
-//! Barriers for answers that depend on what other nodes have accepted. Each asks the log's leader
-//! where the log ends, and waits for this node to get that far.
+//! Barriers for answers that depend on what other nodes have accepted. Each asks the log
+//! where it ends, and waits for this node to get that far.
 
 use std::{sync::Arc, time::Instant};
 
@@ -22,6 +22,8 @@ use crate::{
 
 /// One call answers all who waited for it, so a flood of reads costs the log's leader nothing more.
 const LOG_ENDS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, slots: 2 };
+/// So that a read between distant sites waits for its own call, and hardly for a slot.
+const EXTRA_ENDS: usize = 16;
 /// So that a rejection waits for the commits of a slow log, and not for a slot too.
 const EXTRA_SETTLINGS: usize = 128;
 
@@ -29,6 +31,13 @@ pub const CROWDED: Error = Error::Busy("too many queries are waiting at this nod
 pub const BEHIND: Error = Error::Busy("this node is behind the log");
 
 type LogEnds = Batcher<(), Option<Position>>;
+
+tokio::task_local!(static KNOWN_END: Position);
+
+/// Runs the reads of a request that has found the log's `end` already, so that none asks again.
+pub async fn knowing_end<T>(end: Position, reads: impl Future<Output = T>) -> T {
+    KNOWN_END.scope(end, reads).await
+}
 
 pub struct LogBarrier {
     progress: Arc<Progress>,
@@ -39,8 +48,8 @@ pub struct LogBarrier {
 
 impl LogBarrier {
     pub fn spawn(progress: Arc<Progress>, log: Group) -> Self {
-        let log_ends =
-            Batcher::spawn(LOG_ENDS, end_asker(progress.clone(), log.clone(), GetLogEnd));
+        let asking = end_asker(progress.clone(), log.clone().for_reads(), GetLogEnd);
+        let log_ends = Batcher::spawn_overtaking(LOG_ENDS, EXTRA_ENDS, asking);
         let settling = end_asker(progress.clone(), log, SettleLog);
         let settled_ends = Batcher::spawn_overtaking(LOG_ENDS, EXTRA_SETTLINGS, settling);
         Self { progress, log_ends, settled_ends }
@@ -48,7 +57,10 @@ impl LogBarrier {
 
     /// Everything that any node has accepted so far lies before this.
     pub async fn log_end(&self) -> Result<Position> {
-        self.end_from(&self.log_ends).await
+        match KNOWN_END.try_with(|end| *end) {
+            Ok(end) => Ok(end),
+            Err(_) => self.end_from(&self.log_ends).await,
+        }
     }
 
     async fn end_from(&self, ends: &LogEnds) -> Result<Position> {

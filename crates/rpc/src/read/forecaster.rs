@@ -23,6 +23,7 @@ const IDLE_CHECK: Duration = Duration::from_secs(1);
 /// If every waiting leg is held, and if every one is denied.
 pub type Outlooks = Arc<[Outlook; 2]>;
 
+#[derive(Clone)]
 pub struct Forecaster(mpsc::Sender<oneshot::Sender<Outlooks>>);
 
 impl Forecaster {

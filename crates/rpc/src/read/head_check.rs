@@ -39,8 +39,8 @@ const SPACING: Duration = Duration::from_millis(5);
 /// waits for each check alone. They still run one at a time.
 const SAVED_SPACING: Duration = Duration::from_secs(5);
 /// A check that takes longer than this does not hold up the next. Between distant sites a read
-/// could otherwise wait for two, and be stale for it.
-const OVERLAP_AFTER: Duration = Duration::from_millis(100);
+/// would otherwise wait for two.
+const OVERLAP_AFTER: Duration = Duration::from_millis(20);
 /// The least time between two starts after a failure.
 const RETRY_SPACING: Duration = Duration::from_millis(100);
 /// After this many failures in a row, reads stop waiting until a check passes. One is too few,
@@ -102,7 +102,8 @@ impl Ended {
 impl HeadCheck {
     pub fn spawn(blocks: Arc<Blocks>, sync: Arc<SyncState>, ledger: Group) -> Self {
         let rounds = Arc::<Rounds>::default();
-        let task = tokio::spawn(run(rounds.clone(), blocks, sync.clone(), ledger)).abort_handle();
+        let task = tokio::spawn(run(rounds.clone(), blocks, sync.clone(), ledger.for_reads()))
+            .abort_handle();
         Self { sync, rounds, task }
     }
 
