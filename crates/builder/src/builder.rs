@@ -133,7 +133,9 @@ impl Builder {
     /// Every request must get exactly one reply.
     pub fn on_reply(&mut self, now_ms: u64, reply: Reply) {
         match reply {
-            Reply::Extended(answer) => self.holds.on_reply(now_ms, &mut self.chain, answer),
+            Reply::Extended(call, answer) => {
+                self.holds.on_reply(now_ms, &mut self.chain, &call, answer)
+            }
             Reply::SettledIds(answer) => self.book.on_settled(now_ms, answer),
             Reply::Proving { prover, block, answer } => {
                 let proofs = self.provers.on_answer(now_ms, &prover, block, answer);
@@ -363,13 +365,19 @@ impl Builder {
         }
     }
 
-    /// Gathers confirmations for proved blocks, and submits the first when it has enough.
+    /// Gathers confirmations for blocks that are proved or nearly so, and submits the first when it can.
     fn commit_blocks(&mut self, now_ms: u64) {
         self.committer.refresh(now_ms, &self.chain, &mut self.requests);
         for (depth, sealed) in self.chain.branch().iter().enumerate() {
-            let Some(proof) = sealed.proof else { continue };
-            let (hash, is_next) = (sealed.hash(), depth == 0);
-            if (is_next || self.turn.is_lead()) && self.turn.is_due(Task::Commit(hash)) {
+            let (hash, proof, is_next) = (sealed.hash(), sealed.proof, depth == 0);
+            if proof.is_none() {
+                if self.provers.is_proving(hash)
+                    && self.committer.is_nearly_proved(now_ms, &sealed.block)
+                    && self.turn.is_lead()
+                {
+                    self.committer.gather(now_ms, hash, proof, &mut self.requests);
+                }
+            } else if (is_next || self.turn.is_lead()) && self.turn.is_due(Task::Commit(hash)) {
                 self.committer.gather(now_ms, hash, proof, &mut self.requests);
                 let round_trip_ms = self.provers.distance.round_trip_ms();
                 if is_next

@@ -67,11 +67,10 @@ pub struct Work {
     pub is_draining: bool,
 }
 
-/// Asks a verifier to confirm a block that it has derived.
+/// Asks a verifier to confirm a block that it has derived. Its proof need not exist yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Confirm {
     pub block: BlockHash,
-    pub proof: Proof,
 }
 call!(Confirm => Result<Confirmation, Unconfirmed>, "/verifier/Confirm", &[Role::Builder]);
 
@@ -79,6 +78,4 @@ call!(Confirm => Result<Confirmation, Unconfirmed>, "/verifier/Confirm", &[Role:
 pub enum Unconfirmed {
     #[error("this verifier has not derived that block")]
     Unknown,
-    #[error("the proof is not for that block")]
-    BadProof,
 }

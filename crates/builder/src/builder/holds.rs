@@ -1,4 +1,7 @@
-//! Extending Harrowgate's hold list with the chain's predictions, one call at a time.
+//! Extending Harrowgate's hold list with the chain's predictions.
+//!
+//! Calls go one at a time, but a block's proof waits for its last. So that one does not wait for the
+//! call before it. It repeats that call's entries, and is good whichever arrives first.
 
 use std::sync::Arc;
 
@@ -15,6 +18,8 @@ const BARRED_RETRY_MS: u64 = 1_000;
 /// The longest wait for the copy after a wrong prediction. It is longer than a stagger, so a standby
 /// takes over from a lead whose feed is stuck. With no standby, the lead goes on with its old copy.
 const FRESH_COPY_MS: u64 = 700;
+/// More entries than this are not sent beside another call, since some of them would travel twice.
+const MOST_REPEATED: usize = 512;
 
 /// The list's epoch and end.
 type ListEnd = (u64, HoldPoint);
@@ -28,7 +33,10 @@ struct Awaited {
 
 #[derive(Default)]
 pub struct Holds {
-    in_flight: Option<Arc<ExtendHolds>>,
+    /// Two at most.
+    in_flight: u8,
+    /// The epoch and the length that the list will have if the last call is as predicted.
+    sent_to: Option<(u64, u64)>,
     retry: Retry,
     /// The end that Harrowgate said was stale. A call that follows another need not back off.
     stale: Option<ListEnd>,
@@ -66,7 +74,12 @@ impl Holds {
         if self.stale.take_if(|stale| *stale != (epoch, after)).is_some() {
             self.retry.succeed();
         }
-        if !self.retry.is_due(now_ms) {
+        let may_call = match self.in_flight {
+            0 => self.retry.is_due(now_ms),
+            1 => is_due && self.has_unsent_end(chain),
+            _ => false,
+        };
+        if !may_call {
             return;
         }
         let predictions = if is_due { fitting(chain.predictions()) } else { &[] };
@@ -76,17 +89,31 @@ impl Holds {
         let releases_edits = is_caught_up && self.catch_up_to.is_some();
         let may_be_barred = self.is_barred || self.answered_epoch != Some(epoch);
         if !predictions.is_empty() || releases_edits || may_be_barred {
+            self.sent_to = Some((epoch, after.len + predictions.len() as u64));
             let predictions = predictions.to_vec();
             let call = Arc::new(ExtendHolds { epoch, after, predictions, is_caught_up });
             self.retry.start(now_ms);
-            (self.in_flight, self.stale) = (Some(call.clone()), None);
+            (self.in_flight, self.stale) = (self.in_flight + 1, None);
             out.push(Request::Extend(call));
         }
     }
 
+    fn has_unsent_end(&self, chain: &Chain) -> bool {
+        chain.pending().has_ended()
+            && (1..=MOST_REPEATED).contains(&chain.predictions().len())
+            && fitting(chain.predictions()).len() == chain.predictions().len()
+            && self.sent_to != Some((chain.holds().0, chain.next_index()))
+    }
+
     /// Gives the chain Harrowgate's answers. If none came, the feed will show whether the call applied.
-    pub fn on_reply(&mut self, now_ms: u64, chain: &mut Chain, reply: Option<Extended>) {
-        let call = self.in_flight.take().expect("each request gets one reply");
+    pub fn on_reply(
+        &mut self,
+        now_ms: u64,
+        chain: &mut Chain,
+        call: &ExtendHolds,
+        reply: Option<Extended>,
+    ) {
+        self.in_flight -= 1;
         let Some(reply) = reply else { return self.retry.fail(now_ms, RETRY_MS) };
         self.answered_epoch = Some(call.epoch);
         self.is_barred = reply.stopped == Some(Stopped::Barred);
@@ -103,6 +130,7 @@ impl Holds {
                 self.retry.succeed();
             }
             Some(Stopped::WrongPrediction) => {
+                self.sent_to = None;
                 if !matches!(reply.answers.last(), Some(Answer::End { .. })) {
                     let until_ms =
                         self.awaited.map_or(now_ms + FRESH_COPY_MS, |last| last.until_ms);

@@ -76,7 +76,7 @@ pub enum Request {
 /// request may still have taken effect.
 #[derive(Clone, Debug)]
 pub enum Reply {
-    Extended(Option<Extended>),
+    Extended(Arc<ExtendHolds>, Option<Extended>),
     SettledIds(Option<SettledIds>),
     Proving {
         prover: String,
@@ -117,7 +117,7 @@ impl Request {
     /// The reply to give when no answer came.
     pub fn unanswered(&self) -> Reply {
         match self {
-            Self::Extend(_) => Reply::Extended(None),
+            Self::Extend(call) => Reply::Extended(call.clone(), None),
             Self::SettledIds(_) => Reply::SettledIds(None),
             Self::Prove { prover, call } => {
                 Reply::Proving { prover: prover.clone(), block: call.header.hash(), answer: None }

@@ -43,7 +43,7 @@ async fn call(net: &Net, request: Request, peer_limit: Duration) -> Result<Reply
                 }
                 _ => {}
             }
-            Reply::Extended(Some(reply))
+            Reply::Extended(call, Some(reply))
         }
         Request::SettledIds(call) => {
             Reply::SettledIds(Some(ledger.call(&call, GROUP_LIMIT).await?))

@@ -238,7 +238,7 @@ impl World {
         Some(match request {
             Request::Extend(call) => {
                 ledger_is_up?;
-                Reply::Extended(Some(self.extend(&caller, (*call).clone())))
+                Reply::Extended(call.clone(), Some(self.extend(&caller, (*call).clone())))
             }
             Request::Ping { builder } => {
                 self.reach(&builder)?;
