@@ -15,12 +15,18 @@ const ARRIVALS_PER_GAIN: u64 = 8;
 pub struct Backlog {
     /// When this period began, where the log ended then, and how far it was executed.
     began: (u64, Position, Position),
+    /// The list's, in this period.
+    epoch: u64,
     is_growing: bool,
 }
 
 impl Backlog {
     /// Whether, in the last whole period, the list was behind and did not catch up.
     pub fn is_growing(&mut self, now_ms: u64, rank: u64, chain: &Chain) -> bool {
+        // A list that has been cut back is behind through no fault of the lead's.
+        if std::mem::replace(&mut self.epoch, chain.holds().0) != self.epoch {
+            self.began = (now_ms, chain.log_end(), chain.executed_to());
+        }
         let (began_ms, old_end, old_executed) = self.began;
         if now_ms >= began_ms + PERIOD_MS * rank.max(1) {
             let (end, executed) = (chain.log_end(), chain.executed_to());
