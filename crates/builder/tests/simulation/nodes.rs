@@ -67,6 +67,8 @@ pub struct Node {
     pub extra_commit_ms: u64,
     /// How many requests it has made.
     pub requests: usize,
+    /// Those of them that asked Harrowgate to extend the hold list, and arrived.
+    pub hold_calls: usize,
     pub until: Until,
 }
 
@@ -84,6 +86,7 @@ impl Node {
             extra_proof_ms: 0,
             extra_commit_ms: 0,
             requests: 0,
+            hold_calls: 0,
             until: Until::default(),
         }
     }

@@ -238,6 +238,7 @@ impl World {
         Some(match request {
             Request::Extend(call) => {
                 ledger_is_up?;
+                self.node(&caller).hold_calls += 1;
                 Reply::Extended(call.clone(), Some(self.extend(&caller, (*call).clone())))
             }
             Request::Ping { builder } => {
