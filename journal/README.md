@@ -231,6 +231,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | --- | --- | --- |
 | [baseline](baseline.md) | The first complete version, against which later ones are timed. | |
 | [figures-over-time](figures-over-time.md) | Earlier figures, commit by commit. | |
+| [figures-of-releases-0-2-and-0-3](figures-of-releases-0-2-and-0-3.md) | The runs of those releases that the manual no longer carries, on one machine and on many. | |
 | [figures-of-release-0-1](figures-of-release-0-1.md) | Release 0.1.0 and the builds before it, on one machine. | |
 | [fifty-thousand-on-one-machine](fifty-thousand-on-one-machine.md) | Why 50,000 transactions a second were first missed on one machine. | The design that it proposed: [hold-list](hold-list.md) |
 | [rate-on-dedicated-machines](rate-on-dedicated-machines.md) | With a machine for each node, one executing thread limits the rate. | |
@@ -240,7 +241,7 @@ The last column names the later entry that overturned a decision. Where only a p
 
 ## Bugs
 
-Each entry says who found the bug, how it showed, its cause, the fix and its test. The README lists those that [are still open](../README.md#known-issues).
+Each entry says who found the bug, how it showed, its cause, the fix and its test. The README lists those that [are still open](../docs/limits.md#known-issues).
 
 ### Restores and recoveries
 

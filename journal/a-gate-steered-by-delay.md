@@ -80,7 +80,7 @@ The independent check passed with `calm full-node --crowd 25000 --seed 90417` on
 
 ## The result
 
-[The manual](../docs/faults.md#overload) has the final build's rows. Beside them, the build before the gate (312a109b) played the first row's workload and seed on four other cores. Offered 21,000 a second, it finalized about 3,800 where the gate committed 9,500.
+[The manual](../docs/performance.md#overload) has the final build's rows. Beside them, the build before the gate (312a109b) played the first row's workload and seed on four other cores. Offered 21,000 a second, it finalized about 3,800 where the gate committed 9,500.
 It had 750,000 sends open at the end, and its run had not finished when it was stopped after 255 s. Part of that difference is other work on the cost of a transaction, which raised what four cores take whole from 5,000 a second to 8,000.
 
 That also made the overloads milder than planned: about 2.2 and 7.3 times what was committed on four cores, and 2.4 times on 32. The earlier build had held its rate at 14 times.

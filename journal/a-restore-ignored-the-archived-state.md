@@ -1,6 +1,6 @@
 # After a restore, followers replayed from block 0 although the archive had a state
 
-**Found by** a model that tested restores from outside. [The long run](../docs/scale.md) had shown the same, with no known cause, and was not run again.
+**Found by** a model that tested restores from outside. [The long run](figures-of-releases-0-2-and-0-3.md#scale) had shown the same, with no known cause, and was not run again.
 
 **How it showed.** The archive had the state of block 118 and the head was 139, but all four followers started from block 0.
 

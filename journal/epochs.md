@@ -15,7 +15,7 @@ The first two have one cause: only the operator knows which history is meant, an
 
 ## The decision
 
-The first start, each restore and each forced recovery creates a record `epochs/N` if it is absent, and then a mark, `used` or `void`. [The manual](../docs/backups.md#epochs) has the rules.
+The first start, each restore and each forced recovery creates a record `epochs/N` if it is absent, and then a mark, `used` or `void`. [The manual](../docs/epochs.md) has the rules.
 An exhaustive model in Python came first, with three clusters, two events and one forced log. Its first draft, in which a leader stops at any later epoch and silence counts as death, broke in five ways in 333,817 states.
 With five mends it broke in none of 123,564, and leaving out any one mend brought one violation back:
 

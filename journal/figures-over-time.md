@@ -175,7 +175,7 @@ In the independent check, on one overloaded machine, seeds 1, 201, 203 to 205, 2
 `past-the-window` between two spells of `random`, `standbys`, `deposed-leaders`, `damaged-blobs` and `resends`. Seed 202 added `equal-sends` and `slow-machines`, and passed 63:
 the log's time [lagged](../docs/replication.md#time) by 0.3 s from its start, and `timestamps_keep_their_rules` allows 0.25 s.
 `one-by-one` under a crowd of 3,000 a second passed on an earlier build. `snapshots` and `old-journal` last passed before protocol
-version 2, as did the check on [five machines](../docs/scale.md#three-sites), under real partitions and power cuts.
+version 2, as did the check on [five machines](figures-of-releases-0-2-and-0-3.md#three-sites), under real partitions and power cuts.
 
 ## Earlier builds of 0.3.0
 

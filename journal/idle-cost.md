@@ -14,7 +14,7 @@ peak resident sizes, which counts the program's own 20 MiB again for each proces
 | Genesis built in slices | 16.2 | 216 |
 | Checkpoints compared with a more recent state | 15.5 | 207 |
 
-[The manual](../docs/followers.md#what-followers-cost) has the figure with the last change, which makes a verifier return freed memory after 4 s. Over the
+[The manual](figures-of-releases-0-2-and-0-3.md#what-followers-cost) has the figure with the last change, which makes a verifier return freed memory after 4 s. Over the
 full 120 s, that took the verifiers from 12.2 GiB to 9.0. It did nothing at first, because the allocator keeps the first delay that it uses, and ours was set twice.
 
 - **Huge pages** cost 80 to 180 MiB in every process that executes or stores. Each thread's heap touches a little of many of them. With them back on, a later build took 23.0 GiB against 17.5.

@@ -2,7 +2,7 @@
 
 **Problem.** A block commits only if every one of its legs still can, and banks edit allocations during the 15 s that its proof
 takes. One broken leg loses the block and every block built on it. A model said that this livelocks at Harrowgate's load, so we
-built all three policies and ran them. [Performance](../docs/performance.md#leg-policy) has the table and the plot.
+built all three policies and ran them. [Performance](figures-of-releases-0-2-and-0-3.md#leg-policy) has the table and the plot.
 
 **Rebuild** fails much sooner than the reference load. At 30 edits a second, a hundredth of it, just ten overtaken legs cost 43
 discarded blocks and doubled the median wait to 31 s. Each loss restarts the whole pipeline, and the block that replaces it takes

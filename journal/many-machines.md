@@ -1,6 +1,6 @@
 # What separate machines showed
 
-All figures were measured on rented AMD EPYC VMs joined by software tunnels. [Scale](../docs/scale.md) has the current ones.
+All figures were measured on rented AMD EPYC VMs joined by software tunnels. [Scale](figures-of-releases-0-2-and-0-3.md#scale) has the current ones.
 
 ## A lost site cost a proof time
 

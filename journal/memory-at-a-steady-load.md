@@ -74,7 +74,7 @@ Three minutes later the rpc node's threads owned 229 MiB, of which 57 were in us
 | The heaps of the log and a builder, by about 1 MiB a minute at first | Write buffers that had yet to be flushed | Unchanged: 40 MiB a table |
 | An rpc node's heap, by about 2 MiB a minute at first | Trie nodes, most likely as the gateway's 65,536 slots filled | It was level from minute 6. |
 
-[Performance](../docs/performance.md#memory-and-overload) has the run with both fixes. From minute 6 to minute 15 an rpc node went from 447 to 450 MiB. It then rose by about 30 MiB as it caught up with the archive, and was level again.
+[Performance](../docs/performance.md#memory-over-time) has the run with both fixes. From minute 6 to minute 15 an rpc node went from 447 to 450 MiB. It then rose by about 30 MiB as it caught up with the archive, and was level again.
 No run was long enough to fill a ledger replica's cache.
 
 **A first attempt** had only the first fix. The ledger's leader fell from 560 to 350 MiB, but the log's leader stayed at 160, in the pages of threads that were asleep.

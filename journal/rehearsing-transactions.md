@@ -5,7 +5,7 @@ machine: no others could be rented after the two runs that led to it. Figures ar
 
 ## Each bottleneck in turn
 
-Two runs of `9a289e9` on 15 machines ([Scale](../docs/scale.md)), with every thread's CPU sampled each second, a profile of each
+Two runs of `9a289e9` on 15 machines ([Scale](figures-of-releases-0-2-and-0-3.md#scale)), with every thread's CPU sampled each second, a profile of each
 machine, and each block's times taken from the nodes' logs.
 
 | Suspect | What showed | Verdict |

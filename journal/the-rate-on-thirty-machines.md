@@ -34,7 +34,7 @@ At 14c0740 the lead also executed 12% of its records twice, because each of 114 
 
 At 100,000 a second with 7 rpc nodes, aed89ff turned nobody away. It gave +1.24 s in a cold start with no fault, +0.97 s with both leaders cut off, +1.04 s for the lead builder, +1.66 s for an rpc node, and +1.53 s for a verifier's power loss.
 That run's final checks failed, because the bench asked about thousands of archived transactions at once and got no answer. It also showed that an rpc node which returns took committed blocks for lost. Both were fixed before
-the runs in [Scale](../docs/scale.md#faults-at-a-high-rate). There a fault adds 0.3 to 0.5 s, so the misses are mostly the 0.7 s that the load costs with no fault.
+the runs in [Scale](figures-of-releases-0-2-and-0-3.md#faults-at-a-high-rate). There a fault adds 0.3 to 0.5 s, so the misses are mostly the 0.7 s that the load costs with no fault.
 
 ## What we got wrong
 

@@ -1,5 +1,5 @@
 # Example Prometheus alerts. They expect a job named `kestrel` whose targets carry the labels in the
-# targets.json that `kestrel init` writes. docs/operations.md says what to do about each.
+# targets.json that `kestrel init` writes. docs/runbook.md says what to do about each.
 groups:
   - name: kestrel
     rules:
