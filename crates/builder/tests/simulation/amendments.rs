@@ -9,7 +9,7 @@ use alloy_primitives::{Address, B256};
 use kestrel_chain::testing::{self, Wallet};
 use kestrel_chain::{Block, StateView, Tx, blocked::is_blocked};
 use kestrel_ledger::rules::{
-    Action, Blocking, Done, NewParams, Party, Rotation, WalletRow, Write, Written,
+    Action, Blocking, Done, NewHoldTime, NewParams, Party, Rotation, WalletRow, Write, Written,
 };
 use kestrel_protocol::{Amendment, Params, Reason, VERSION, parameter::Parameter, terms::Handover};
 use rand::{Rng, seq::IndexedRandom};
@@ -36,9 +36,10 @@ pub fn run(seed: u64) -> BTreeSet<Reason> {
     run.world.is_chaotic = true;
     for _ in 0..30_000 / STEP_MS {
         run.world.run_with_load(STEP_MS);
-        match run.world.rng.random_range(0..6) {
+        match run.world.rng.random_range(0..7) {
             0..2 => run.amend(),
             2..5 => run.block_or_unblock(),
+            5 => run.set_hold_time(),
             _ => run.rotate_a_key(),
         }
         let again = run.sent.choose(&mut run.world.rng).unwrap().clone();
@@ -82,17 +83,28 @@ impl Operator {
     /// Wallets pay 10^9 wei and name 500,000 gas, so one value in four refuses them all.
     fn amend(&mut self) {
         type Field = fn(&mut Params) -> &mut u64;
-        let choices: [(_, [u64; 4], Field); 3] = [
+        let choices: [(_, [u64; 4], Field); 4] = [
             (Parameter::MinGasPrice, [7, 8, 1_000_000_000, 1_000_000_001], |it| {
                 &mut it.min_gas_price
             }),
             (Parameter::TxGas, [499_999, 1 << 22, 1 << 23, 1 << 24], |it| &mut it.limits.tx_gas),
+            (Parameter::LongestProofMs, [1_000, 3_000, 4_000, 5_000], |it| &mut it.proof_ms.1),
             (Parameter::ShortestProofMs, [0, 500, 3_000, 9_000], |it| &mut it.proof_ms.0),
         ];
         let (parameter, values, field) = *choices.choose(&mut self.world.rng).unwrap();
         let value = *values.choose(&mut self.world.rng).unwrap();
         let new = NewParams { values: [(parameter, value)].into(), ..NewParams::default() };
         self.send(Action::Amend(new.into()), |params, _| *field(params) = value);
+    }
+
+    fn set_hold_time(&mut self) {
+        let usual_ms = Some(self.world.rng.random_range(7_000..=15_000));
+        let new = NewHoldTime { usual_ms, cap_ms: None };
+        let write = self.world.new_write(Party::Operator, Action::SetHoldTime(new.into()));
+        self.sent.push(write.clone());
+        if let Written::Applied(Ok(_)) = self.world.send_write(write) {
+            self.world.promises.list.hold_ms = usual_ms;
+        }
     }
 
     /// A sender, a payee, or the contract that withdrawals pass through.

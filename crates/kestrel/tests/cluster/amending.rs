@@ -9,6 +9,9 @@ use kestrel::{
     wallet::{self, DEV_KEYS},
 };
 use kestrel_chain::blocked;
+use kestrel_faults::{Control, Fault};
+use kestrel_protocol::Role;
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::{
@@ -26,7 +29,7 @@ async fn operator(net: &Devnet, line: &str) -> Value {
 }
 
 /// Makes a change twice under one ID, and waits until every rpc node has its block.
-async fn change(net: &Devnet, line: &str) -> Value {
+pub async fn change(net: &Devnet, line: &str) -> Value {
     let line = format!("{line} --command-id {}", rand::random::<u64>());
     let reply = operator(net, &line).await;
     let first: U64 = serde_json::from_value(reply["blockNumber"].clone()).unwrap();
@@ -81,7 +84,7 @@ async fn read(client: &Client, method: &str, params: Value) -> Value {
     eventually(method, async || client.rpc(method, params.clone()).await.ok()).await
 }
 
-async fn audit(net: &Devnet) {
+pub async fn audit(net: &Devnet) {
     let audit = async || Some(net.run(&["audit"]).await).filter(|it| it.code != Some(2));
     eventually("an audit", audit).await.succeeded();
 }
@@ -174,12 +177,12 @@ async fn a_blocked_wallet_can_neither_pay_nor_be_paid_until_it_is_unblocked() {
 }
 
 /// The keys in force.
-async fn keys(net: &Devnet) -> [Value; 3] {
+pub async fn keys(net: &Devnet) -> [Value; 3] {
     let params = operator(net, "params").await;
     ["ledgerKey", "proverKey", "feeAccount"].map(|name| params[name].clone())
 }
 
-async fn rotate_all(net: &Devnet) -> [Value; 3] {
+pub async fn rotate_all(net: &Devnet) -> [Value; 3] {
     let before = keys(net).await;
     for key in ["ledger", "prover", "fees"] {
         change(net, &format!("rotate-key {key}")).await;
@@ -215,4 +218,28 @@ async fn rotated_keys_need_no_new_files_even_on_empty_disks_or_after_a_restore()
     rotate_all(&net).await;
     pay(&net.client, DEV_KEYS[0], SHOP).await;
     audit(&net).await;
+}
+
+#[tokio::test]
+async fn a_block_is_proved_again_once_its_only_prover_hears_of_the_new_key() {
+    let net = Devnet::start(&["--faults", "--provers", "1"]).await;
+    let control = Control::beside(&net.node("prover-1").config);
+    let ledgers = net.client.cluster.of_role(Role::Ledger).map(|node| &node.name);
+    control.add("test", &Fault::cut(ledgers)).unwrap();
+    // Harrowgate has the new key made first, and so must reach the prover until then.
+    net.signal("builder-1", Signal::SIGSTOP);
+    net.signal("builder-2", Signal::SIGSTOP);
+    let first = operator(&net, "rotate-key prover").await["blockNumber"].clone();
+    let first: U64 = serde_json::from_value(first).unwrap();
+    assert!(control.apply().await.unwrap());
+    net.signal("builder-1", Signal::SIGCONT);
+    net.signal("builder-2", Signal::SIGCONT);
+    let proving = async || {
+        let status = net.client.node_status(net.node("prover-1")).await?;
+        status.details.get("proving")?.as_u64().filter(|number| *number > first.to())
+    };
+    eventually("a proof under the old key", proving).await;
+    control.remove("test").unwrap();
+    assert!(control.apply().await.unwrap());
+    pay(&net.client, DEV_KEYS[0], SHOP).await;
 }

@@ -1,5 +1,6 @@
 //! With every data folder destroyed, the chain comes back from the archive alone.
 
+mod amended;
 mod choosing;
 pub mod converting;
 mod drawing;

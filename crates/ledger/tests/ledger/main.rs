@@ -31,6 +31,7 @@ mod registry;
 mod replay;
 mod restores;
 mod retention;
+mod rotating;
 mod service;
 mod sockets;
 mod statements;

@@ -172,6 +172,20 @@ fn a_backlog_of_control_records_is_followed_by_a_cut_and_ends_when_the_head_pass
 }
 
 #[test]
+fn an_amended_limit_on_the_backlog_holds_at_once_and_through_a_restart() {
+    let mut log = InMemory::before_the_first_cut(params());
+    (0..50).for_each(|_| log.publish(1, order()));
+    for backlog_records in [10, 100] {
+        let terms = LogTerms { backlog_records, ..params().log_terms() };
+        log.apply(2, Command::V2(Request::SetTerms(terms.into())));
+        for _ in 0..2 {
+            assert_eq!(log.append(2, vec![tx(1, 9)], 0) == Busy, backlog_records == 10);
+            log.restart();
+        }
+    }
+}
+
+#[test]
 fn large_transactions_fill_only_a_part_of_the_backlog_and_ordinary_ones_then_go_on() {
     let mut log = InMemory::before_the_first_cut(params());
     let mut is_taken = |raw_bytes, settled| {

@@ -1,12 +1,14 @@
 """Amendments, blocked wallets and rotated keys hold from the blocks that their replies named."""
 
+import json
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from blackbox.checks.record import CHANGES, Findings, Record, num
+from blackbox.checks.record import Findings, Record, num
 from blackbox.recorder import Json, reason_of
 
 Check = Callable[[Record], Findings]
+OFFICERS = ("operator", "approver")
 
 
 def broken_rules(record: Record, tx: Json, number: int) -> set[str]:
@@ -20,14 +22,18 @@ def broken_rules(record: Record, tx: Json, number: int) -> set[str]:
     return {reason for reason, holds in broken.items() if holds}
 
 
-def each_change_is_recorded_once(record: Record) -> Findings:
-    """The record of acts has each acknowledged change once, with its result, and no other."""
-    acts = [act for act in record.changes if ("operator", act["commandId"]) in record.commands]
-    recorded = Counter((act["commandId"], str(sorted(act["result"].items()))) for act in acts)
+def each_officers_act_is_recorded_once(record: Record) -> Findings:
+    """The record of acts has each command of an officer's once, with its author and its result."""
+    acts = [act for act in record.lines["acts"][0]["acts"] if act.get("by") in OFFICERS]
+    recorded = Counter(
+        (act["by"], act["commandId"], json.dumps(act["result"], sort_keys=True))
+        for act in acts
+        if "result" in act and (act["by"], act["commandId"]) in record.commands
+    )
     acknowledged = Counter(
-        (call["params"][0]["commandId"], str(sorted(call["result"].items())))
+        (call["party"], call["params"][0]["commandId"], json.dumps(call["result"], sort_keys=True))
         for call in record.applied
-        if call["method"].removeprefix("harrowgate_") in CHANGES
+        if call["party"] in OFFICERS
     )
     if recorded != acknowledged:
         yield f"only recorded: {recorded - acknowledged}; only answered: {acknowledged - recorded}"
@@ -63,7 +69,7 @@ def only_an_amendment_turns_a_good_send_away(record: Record) -> Findings:
 
 
 CHECKS: list[Check] = [
-    each_change_is_recorded_once,
+    each_officers_act_is_recorded_once,
     blocks_open_with_their_changes,
     amended_rules_bind_every_transaction,
     only_an_amendment_turns_a_good_send_away,
@@ -83,4 +89,4 @@ def lies(record: Record) -> Iterator[tuple[Check, Json, Json, Json]]:
         lie = {"hash": paid["hash"], "error": {"data": {"reason": "wallet_blocked"}}}
         yield only_an_amendment_turns_a_good_send_away, call, None, lie
     for act in record.changes[:1]:
-        yield each_change_is_recorded_once, line, "acts", [*line["acts"], act]
+        yield each_officers_act_is_recorded_once, line, "acts", [*line["acts"], act]

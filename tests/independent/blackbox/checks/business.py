@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterator
+from itertools import accumulate
 
 from blackbox.checks.record import Findings, Record, num
 from blackbox.recorder import Json
@@ -150,6 +151,9 @@ def statements_book_their_days(record: Record) -> Findings:
             or balances[0] + sum(signed) != balances[1]
         ):
             yield f"{which} does not lead from {balances[0]} to {balances[1]}"
+        running = [num(entry["balance"]) for entry in read["entries"]]
+        if running != list(accumulate(signed, initial=balances[0]))[1:]:
+            yield f"{which} has a wrong running balance"
         for entry in (entry for entry in read["entries"] if "blockNumber" in entry):
             named = tuple(
                 entry[key].lower() for key in ("blockNumber", "transaction", "wallet", "amount")

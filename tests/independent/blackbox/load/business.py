@@ -69,12 +69,17 @@ class Business:
         await self.banks.command("operator", "addBank", bank=name, tokenHash=self.new_token(name))
         await self.move("payIn", name, amount)
         later = f"{name}, later"
+        reader = f"{name}'s auditor"
+        await self.once(name, "addReadToken", name="auditor", tokenHash=self.new_token(reader))
         await self.once(name, "rotateOwnToken", tokenHash=self.new_token(later))
         await self.expect(name, "unauthenticated")
+        await self.expect(reader, "unauthenticated")
         await self.expect(later, None)
         await self.move("payOut", name, amount)
         retired = await self.banks.command("operator", "retireBank", bank=name)
         self.world.recorder.write("expected", got=retired, wanted={"bank": name})
+        late = {"commandId": later, "recipient": self.world.banks[0], "amount": "0x1"}
+        await self.expect(later, "bank_retired", "transfer", late)
 
     async def read_only_token(self) -> None:
         """A bank can make only 24 a day, and none while it is frozen."""
@@ -114,6 +119,20 @@ class Business:
         self.world.recorder.write("expected", got=closed and closed["day"], wanted=day)
         self.days.append(day)
 
+    async def name_the_currency(self) -> None:
+        """The first one stands."""
+        await self.banks.command("operator", "setCurrency", currency="EUR")
+        other = {"commandId": f"currency {next(self.serials)}", "currency": "CHF"}
+        await self.expect("operator", "currency_fixed", "setCurrency", other)
+
+    async def cap_the_hold_time(self) -> None:
+        """No cap here is over the default, which the check of banks' waits goes by."""
+        times = await self.world.recorder.ask("harrowgate_getHoldTime", {}, party="operator")
+        cap = hex(self.world.random.randint(7, 8) * int(times["usualMs"], 16))
+        await self.banks.command("operator", "setHoldTime", capMs=cap)
+        times = await self.world.recorder.ask("harrowgate_getHoldTime", {}, party="operator")
+        self.world.recorder.write("expected", got=times["capMs"], wanted=cap)
+
     async def read_statement(self) -> None:
         """Each page may come from another replica."""
         if not self.days:
@@ -122,6 +141,8 @@ class Business:
         bank, day = world.random.choice(world.banks), world.recent(self.days, 3)
         ask = partial(world.recorder.ask, "harrowgate_getStatement", party=bank)
         params = {"day": day, "limit": hex(world.random.choice([20, 1000]))}
+        other = world.banks[world.banks.index(bank) - 1]
+        await self.expect(other, "forbidden", "getStatement", params | {"bank": bank})
         page = await ask(params)
         entries = page["entries"]
         while page["cursor"]:
@@ -139,4 +160,6 @@ class Business:
             (self.return_one, 2.0),
             (self.close_day, 0.5),
             (self.read_statement, 2.0),
+            (self.name_the_currency, 0.2),
+            (self.cap_the_hold_time, 0.3),
         ]

@@ -7,7 +7,7 @@ use kestrel_ledger::rules::{BankId, Ledger, State};
 use kestrel_protocol::holds::{
     ExtendHolds, Extended, HoldEntry, Object, latest_end_ms, timely_end_ms,
 };
-use kestrel_protocol::{Amendment, Answer, HoldPoint, Leg, Position, Question, VERSION};
+use kestrel_protocol::{Amendment, Answer, HoldPoint, Leg, Params, Position, Question, VERSION};
 
 use super::oracle::{Earlier, could_settle, source_of};
 use super::{Count, Counts};
@@ -54,6 +54,8 @@ pub struct HoldList {
     pub settled: BTreeSet<B256>,
     /// What the operator was told that blocks would open with, by their numbers.
     pub amendments: BTreeMap<u64, Amendment>,
+    /// The usual hold time, once the operator has set it.
+    pub hold_ms: Option<u64>,
     /// Set while the liar calls.
     pub is_lying: bool,
     /// Whether the log has had a forged record.
@@ -141,9 +143,8 @@ impl HoldList {
                     // Harrowgate moves the chain to the newest version with its first block.
                     let params = ledger.genesis_config().params().clone();
                     let due = self.entries.is_empty().then_some(Amendment::new(VERSION, params));
-                    let opened =
-                        self.entries.iter().filter(|it| matches!(it.answer, Answer::End { .. }));
-                    let due = self.amendments.get(&(opened.count() as u64 + 1)).cloned().or(due);
+                    let number = self.block_at(self.entries.len()) + 1;
+                    let due = self.amendments.get(&number).cloned().or(due);
                     assert_eq!(*amendment, due, "P2: a builder changed the rules");
                     self.check_end(&question, *end_ms, ledger);
                 }
@@ -158,7 +159,8 @@ impl HoldList {
     }
 
     fn check_end(&mut self, question: &Question, end_ms: u64, ledger: &Store<Ledger>) {
-        let latest_ms = latest_end_ms(ledger.genesis_config().params(), ledger.clock.now_ms);
+        let latest_ms =
+            latest_end_ms(self.params_at(self.entries.len(), 0, ledger), ledger.clock.now_ms);
         assert!(end_ms <= latest_ms, "P4: a block was given an end that is too far away");
         let Question::Open { timestamp_ms, .. } = question else { panic!("it names an end") };
         let come_ms = ledger.clock.now_ms.max(*timestamp_ms);
@@ -190,12 +192,32 @@ impl HoldList {
         &self.entries[start..end]
     }
 
+    /// The number of the last block that opens among the list's first `len` entries.
+    fn block_at(&self, len: usize) -> u64 {
+        self.entries[..len].iter().filter(|it| matches!(it.answer, Answer::End { .. })).count()
+            as u64
+    }
+
+    /// The parameters of the block `later` blocks after that one.
+    fn params_at<'a>(&'a self, len: usize, later: u64, ledger: &'a Store<Ledger>) -> &'a Params {
+        let amended = self
+            .amendments
+            .first_key_value()
+            .and_then(|_| self.amendments.range(..=self.block_at(len) + later).next_back());
+        amended.map_or(ledger.genesis_config().params(), |(_, it)| &it.params)
+    }
+
+    fn usual_hold_ms(&self, ledger: &Store<Ledger>) -> u64 {
+        self.hold_ms.unwrap_or(ledger.genesis_config().params().hold_ms)
+    }
+
     /// A commit may shorten the hold time, and one that is on time must bring it back to the usual.
     pub fn relax(&mut self, took_ms: u64, ledger: &Store<Ledger>) {
         let (params, hold_ms) =
-            (ledger.genesis_config().params(), ledger.machine.hold_time().present_ms);
+            (self.params_at(self.head, 0, ledger), ledger.machine.hold_time().present_ms);
         let most = if took_ms <= params.floor_ms() { 0 } else { self.doublings };
-        let doublings = (0..=most).find(|doublings| params.hold_ms << doublings == hold_ms);
+        let doublings =
+            (0..=most).find(|doublings| self.usual_hold_ms(ledger) << doublings == hold_ms);
         self.doublings = doublings.expect("P8: banks wait longer than lapses explain");
     }
 
@@ -203,11 +225,11 @@ impl HoldList {
     pub fn follow(&mut self, cause: Cause, ledger: &Store<Ledger>) {
         let (epoch, tip) = ledger.machine.holds_tip();
         let now_ms = ledger.clock.now_ms;
-        let params = ledger.genesis_config().params();
+        let floor_ms = self.params_at(self.head, 1, ledger).floor_ms();
         let lapses_by = |at_ms| self.closing_by_ms.values().any(|by_ms| *by_ms <= at_ms);
         let cut_to = match cause {
             Cause::Time => lapses_by(now_ms + LAPSE_AHEAD_MS).then_some(self.head),
-            Cause::ProvingLate => (lapses_by(now_ms + params.floor_ms())
+            Cause::ProvingLate => (lapses_by(now_ms + floor_ms)
                 && self.lapsed_early_at.replace(self.head) != Some(self.head))
             .then_some(self.head),
             Cause::Freeze(bank) => (self.head..self.entries.len()).find(|index| {
@@ -279,7 +301,7 @@ impl HoldList {
                 && banks.all(|bank| !ledger.machine.account(bank).frozen);
             assert!(can_settle, "P6: a held leg can no longer settle");
             if source.state() == State::Closing {
-                let hold_ms = ledger.genesis_config().params().hold_ms << self.doublings;
+                let hold_ms = self.usual_hold_ms(ledger) << self.doublings;
                 let by_ms = *self.closing_by_ms.get(id).unwrap_or(&(ledger.clock.now_ms + hold_ms));
                 assert_eq!(source.closes_by_ms, by_ms, "P8: an edit has the wrong deadline");
                 closing.insert(*id, by_ms);
