@@ -1,11 +1,13 @@
 # Formats for amendments, mandates and provers' jobs
 
-**Only mandates and the hold time are built.** Three planned features change the same few types, so their formats were settled together, to check that [the encoding](an-encoding-that-can-grow.md) has room for them.
+Three planned features change the same few types, so their formats were settled together, to check that [the encoding](an-encoding-that-can-grow.md) has room for them.
 The rest is argued and not measured. Until version 4 is released they may join it. After that they need version 5.
 
 Every new command is a last variant that holds an `Extensible` struct. Every new row is `Extensible`, and absent until it is first needed.
 
 ## Amendments
+
+This is the first plan. [Amendments](amendments-at-a-block.md), [blocking](blocking-wallets.md) and [rotation](rotating-service-keys.md) are built, and say where and why they differ from it.
 
 | Where | Addition |
 | --- | --- |

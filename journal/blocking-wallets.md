@@ -1,0 +1,28 @@
+# Blocking wallets
+
+## The problem
+
+A clearing house must be able to stop a sanctioned wallet. A list at the rpc nodes would stop only its own sends: a relayer could still use its EIP-7702 authorization, claim a deposit for it, or pay it through a contract. So it has to be a rule of execution, and that runs for every payment.
+
+## What counts as moving coin
+
+| Option | Why not |
+| --- | --- |
+| Compare its balance before and after | Misses coin that passes through a blocked contract in one transaction. |
+| Refuse whatever touches the account | A token's holder could be made to poison any call that only reads it. |
+| Make the inner call revert | The block would no longer be a valid Ethereum block. |
+| **Read revm's journal of transfers** | Chosen. It has calls, creations and self-destructs, and has already dropped whatever was reverted. |
+
+An executor reports the parties, and the rules look them up, so both executors share one check. A plain payment's payee fits in the report without an allocation.
+Authorities are recovered before revm runs and handed to it recovered. That covers authorizations which revm would skip, at no second recovery.
+Estimates and simulations already had an inspector for transfers, and use that. The tests hold each estimate to the outcome of the same transaction.
+
+## Where the list lives
+
+It is one account's storage, so the state root covers it, and checkpoints, snapshots, rewinds and past state needed no new format. But each look-up there is a Keccak and a walk of a trie, twice for each payment.
+So a block's environment also carries the list as a hash map, which its children share until an amendment changes it. A trie has only hashed keys, so the storage numbers the wallets too, and a checkpoint rebuilds the map from that.
+The cost of the two look-ups was not measured.
+
+## What was checked
+
+Eleven ways to move a blocked wallet's coin or use its key are refused by both executors, and five near misses go through. In the simulation, a planted bug that skipped the payees failed 13 of 15 seeds, and one that skipped the sender failed 14.
