@@ -11,7 +11,6 @@ use kestrel::{
 use kestrel_chain::blocked;
 use kestrel_faults::{Control, Fault};
 use kestrel_protocol::Role;
-use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::{
@@ -221,25 +220,24 @@ async fn rotated_keys_need_no_new_files_even_on_empty_disks_or_after_a_restore()
 }
 
 #[tokio::test]
-async fn a_block_is_proved_again_once_its_only_prover_hears_of_the_new_key() {
-    let net = Devnet::start(&["--faults", "--provers", "1"]).await;
+async fn a_block_is_proved_again_if_its_prover_has_not_heard_of_the_new_key() {
+    let mut net = Devnet::start(&["--faults", "--provers", "2", "--builders", "1"]).await;
+    // With no job, neither prover asks Harrowgate for the key.
+    net.kill("builder-1").await;
+    let first = operator(&net, "rotate-key prover").await["blockNumber"].clone();
+    let first = serde_json::from_value::<U64>(first).unwrap().to::<u64>();
     let control = Control::beside(&net.node("prover-1").config);
     let ledgers = net.client.cluster.of_role(Role::Ledger).map(|node| &node.name);
     control.add("test", &Fault::cut(ledgers)).unwrap();
-    // Harrowgate has the new key made first, and so must reach the prover until then.
-    net.signal("builder-1", Signal::SIGSTOP);
-    net.signal("builder-2", Signal::SIGSTOP);
-    let first = operator(&net, "rotate-key prover").await["blockNumber"].clone();
-    let first: U64 = serde_json::from_value(first).unwrap();
     assert!(control.apply().await.unwrap());
-    net.signal("builder-1", Signal::SIGCONT);
-    net.signal("builder-2", Signal::SIGCONT);
-    let proving = async || {
-        let status = net.client.node_status(net.node("prover-1")).await?;
-        status.details.get("proving")?.as_u64().filter(|number| *number > first.to())
+    net.kill("prover-2").await;
+    net.restart("builder-1");
+    let has_started = async || {
+        let log = fs::read_to_string(net.node("prover-1").log_file()).unwrap();
+        let mut lines = log.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        lines.find(|it| it["message"] == "proof started" && it["number"].as_u64() >= Some(first))
     };
-    eventually("a proof under the old key", proving).await;
-    control.remove("test").unwrap();
-    assert!(control.apply().await.unwrap());
+    eventually("a proof under the old key", has_started).await;
+    net.restart("prover-2");
     pay(&net.client, DEV_KEYS[0], SHOP).await;
 }

@@ -15,7 +15,7 @@ use crate::{
 
 /// Whether Harrowgate closes for review when it is shown a head that it lacks, under `signer`.
 async fn believes(group: &Group, signer: &SecretKey, handed_over_by: Option<&SecretKey>) -> bool {
-    let ledger = group.builder().group(Role::Ledger);
+    let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
     let mut heartbeat = ledger.call(&GetHead, TIMEOUT).await.unwrap();
     heartbeat.number += 5;
     let terms = heartbeat.terms.as_mut().unwrap();
