@@ -97,7 +97,7 @@ def add_fields(tree: Tree) -> None:
     field = "#[serde(default)] pub later: Option<u64>"
     tree.add_last("crates/raft/src/elect/peers.rs", "struct Report", field)
     for file, message, made in [
-        ("crates/protocol/src/proving.rs", "struct Prove", r"Some\(Self \{"),
+        ("crates/protocol/src/jobs.rs", "struct Job", r"Some\(Self \{"),
         ("crates/node/src/pulse.rs", "struct Pong", r"Ok\(Pong \{"),
     ]:
         tree.add_last(file, message, field)

@@ -5,14 +5,14 @@ import unittest
 import next_release
 from formats import Source, breaks, sources
 
-PROVING, LOG = "crates/protocol/src/proving.rs", "crates/protocol/src/log.rs"
+JOBS, LOG = "crates/protocol/src/jobs.rs", "crates/protocol/src/log.rs"
 COMMANDS = "crates/log/src/command.rs"
 FIELD = r"\g<0> #[serde(default)] pub later: u64,"
 CARELESS = [
-    (PROVING, r"pub struct Prove \{", FIELD, "protocol::Prove must still start"),
-    (PROVING, r"pub claims_turn: bool,", r"\g<0> pub later: u64,", "protocol::Prove needs"),
-    (PROVING, r"pub worked_ms: u64", "pub worked_ms: i64", "protocol::Work must still start"),
-    (PROVING, "/prover/Cancel", "/prover/Stop", "/prover/Cancel is gone"),
+    (JOBS, r"pub struct Job \{", FIELD, "protocol::Job must still start"),
+    (JOBS, r"pub wants_copies: bool,", r"\g<0> pub later: u64,", "protocol::Terms needs"),
+    (JOBS, r"pub worked_ms: u64", "pub worked_ms: i64", "protocol::Renew must still start"),
+    (JOBS, "/prover/Assign", "/prover/Stop", "/prover/Assign is gone"),
     (LOG, r"pub struct Append \{.*?(?=^\})", FIELD, "protocol::Append is frozen"),
     (COMMANDS, r"pub enum Request \{", r"\g<0> First,", "log::Request must still start"),
     (COMMANDS, r"recovery: u64,", FIELD, "log::Request_Mark is frozen"),

@@ -16,12 +16,11 @@ mod turn;
 
 use kestrel_chain::{Chain, Decoded, Diverged, Event};
 use kestrel_protocol::judge::SourceBatch;
-use kestrel_protocol::proving::Cancel;
 use kestrel_protocol::{BlockHash, Position, Proof, Question};
 
 pub use book::Fingerprints;
 pub(crate) use ends::end_ms;
-pub use io::{Confirmers, Peers, Place, Reply, Request, Settings, WaitingFor};
+pub use io::{Confirmers, Peers, Reply, Request, Settings, WaitingFor};
 
 use backlog::Backlog;
 use book::Book;
@@ -30,10 +29,10 @@ use ends::{Ends, LostEnds};
 use holds::Holds;
 use pace::Pace;
 use predictor::Predictions;
-use provers::{Provers, order_for};
+use provers::{Provers, Wanted};
 use turn::{Task, Turn};
 
-/// With more of the log than this unread, a builder knows too little of the time and the provers.
+/// With more of the log than this unread, a builder knows too little of the time and the proofs.
 const UNREAD_RECORDS: u64 = 10_000;
 /// It waits this long to read that. Behind a link that is below the load it would wait for ever.
 const UNREAD_WAIT_MS: u64 = 5_000;
@@ -75,7 +74,7 @@ impl Builder {
             holds: Holds::default(),
             lost_ends: LostEnds::new(),
             pace: Pace::default(),
-            provers: Provers::new(chain.params().clone()),
+            provers: Provers::default(),
             committer: Committer::new(chain.params().chain_id),
             reported_late: None,
             requests: Vec::new(),
@@ -104,16 +103,8 @@ impl Builder {
         events.iter().for_each(|event| self.observe(now_ms, event));
         self.holds.send(now_ms, &self.chain, extends_list, &mut self.requests);
 
-        if self.holds.is_barred() {
-            self.provers.tidy(now_ms, &self.chain, &mut self.requests);
-        } else if !self.chain.is_behind_ledger() {
-            if !self.waits_for_log(now_ms) {
-                self.provers.tidy(now_ms, &self.chain, &mut self.requests);
-                self.claim_provers(now_ms);
-                self.provers.probe(now_ms, &self.chain, &mut self.requests);
-                self.order_proofs(now_ms);
-                self.order_late_copies(now_ms);
-            }
+        self.post_blocks(now_ms);
+        if !self.holds.is_barred() && !self.chain.is_behind_ledger() {
             self.commit_blocks(now_ms);
             self.book.fetch_settled(now_ms, &mut self.requests);
         }
@@ -130,6 +121,12 @@ impl Builder {
         self.book.on_sources(batch);
     }
 
+    pub fn on_proof(&mut self, now_ms: u64, prover: &str, block: BlockHash, proof: Proof) {
+        if !self.chain.prove(block, proof) && self.chain.uncommitted_block(block).is_some() {
+            self.provers.distrust(now_ms, prover);
+        }
+    }
+
     /// Every request must get exactly one reply.
     pub fn on_reply(&mut self, now_ms: u64, reply: Reply) {
         match reply {
@@ -137,24 +134,18 @@ impl Builder {
                 self.holds.on_reply(now_ms, &mut self.chain, &call, answer)
             }
             Reply::SettledIds(answer) => self.book.on_settled(now_ms, answer),
-            Reply::Proving { prover, block, answer } => {
-                let proofs = self.provers.on_answer(now_ms, &prover, block, answer);
-                let is_bad = |(block, proof): &(BlockHash, Proof)| {
-                    !self.chain.prove(*block, *proof)
-                        && self.chain.uncommitted_block(*block).is_some()
-                };
-                if proofs.into_iter().flatten().filter(is_bad).count() > 0 {
-                    self.provers.distrust(now_ms, &prover);
-                    // Otherwise it would give the same bad proof each time that it is asked.
-                    self.requests.push(Request::Cancel { prover, call: Cancel { block } });
+            Reply::Posted { sent_ms, answer } => {
+                let (leased, proofs) = answer.map(|it| (it.leased, it.proofs)).unzip();
+                self.provers.on_posted(now_ms, sent_ms, leased);
+                for (prover, block, proof) in proofs.into_iter().flatten() {
+                    self.on_proof(now_ms, &prover, block, proof);
                 }
             }
             Reply::Pinged { builder, is_answered } => {
                 self.turn.on_ping(now_ms, &builder, is_answered)
             }
             Reply::Draining { builder } => self.turn.on_draining(now_ms, &builder),
-            Reply::Cancelled | Reply::ProvingLate => {}
-            Reply::Job { prover, answer } => self.provers.on_job(now_ms, &prover, answer),
+            Reply::ProvingLate => {}
             Reply::Confirmers { epoch, confirmers } => {
                 self.committer.on_confirmers(now_ms, epoch, confirmers);
             }
@@ -169,7 +160,7 @@ impl Builder {
 
     pub fn set_peers(&mut self, peers: &Peers) {
         self.turn.set_builders(&peers.builders);
-        self.provers.set_provers(&peers.provers);
+        self.provers.count = peers.provers.len();
         self.committer.set_verifiers(&peers.verifiers);
     }
 
@@ -195,11 +186,6 @@ impl Builder {
     /// Whether it wrote the end of the hold list, so that the others count their turns from it.
     pub fn holds_lead(&self) -> bool {
         self.turn.holds_lead()
-    }
-
-    /// How long to wait for a prover. It answers from memory, so silence means that it is gone.
-    pub fn peer_limit_ms(&self) -> u64 {
-        self.provers.distance.limit_ms()
     }
 
     /// Whether it could take over: it has a copy of Harrowgate's sources, and is not barred.
@@ -254,16 +240,9 @@ impl Builder {
             && self.unread_since_ms.is_none_or(|since_ms| now_ms < since_ms + UNREAD_WAIT_MS)
     }
 
-    /// Whether the log already holds a further block, whose first prover comes before any copy.
-    fn has_backlog(&self) -> bool {
-        let tip_end_ms = ends::end_ms(self.chain.tip());
-        self.chain.log_time_ms() >= tip_end_ms + self.chain.params().block_interval_ms
-    }
-
     fn execute(&mut self, now_ms: u64, predicts: bool) -> Result<Vec<Event>, Diverged> {
         let opens_block =
             predicts && self.chain.pending().entries().is_empty() && !self.waits_for_log(now_ms);
-        self.provers.date_jobs(now_ms, self.chain.log_time_ms());
         let ends = opens_block
             .then(|| Ends::new(&self.chain, &self.provers, &self.pace, &self.lost_ends))
             .flatten();
@@ -280,18 +259,15 @@ impl Builder {
 
     fn observe(&mut self, now_ms: u64, event: &Event) {
         match event {
-            Event::Ordered { block, job, prover, timestamp_ms } => {
-                self.provers.on_order(now_ms, prover, *job, *block, *timestamp_ms);
+            Event::Ordered { block, timestamp_ms, .. } => {
+                self.provers.on_order(now_ms);
                 self.report_late_proof(*block, *timestamp_ms);
             }
-            Event::Proposed(block) => self.provers.want(block.hash(), &block.params),
-            Event::Proved(block) => self.provers.finish(*block),
+            Event::Proposed(_) | Event::Proved(_) => {}
             Event::Superseded(block) => {
-                self.provers.abandon(block.hash());
                 self.lost_ends.insert(block.start, ends::end_ms(block));
             }
             Event::Finalized(block) => {
-                self.provers.finish(block.hash());
                 self.book.on_finalized(block);
                 self.pace.on_commit(now_ms, &self.chain);
                 self.lost_ends = self.lost_ends.split_off(&block.end());
@@ -313,56 +289,15 @@ impl Builder {
         }
     }
 
-    /// Another builder may fill every prover with false orders, take back a true one just before it
-    /// is done, or prove only some blocks. So the oldest unproved block cannot be left to orders that
-    /// are not this one's, and nor can any that has waited longer than a busy prover explains.
-    fn claim_provers(&mut self, now_ms: u64) {
-        let late_ms = self.chain.log_time_ms().saturating_sub(self.chain.params().proof_ms.1);
-        let unproved = self.chain.branch().iter().filter(|sealed| sealed.proof.is_none());
-        let (mut blocks, mut last_due) = (Vec::new(), None);
-        for (index, sealed) in unproved.enumerate() {
-            if !self.provers.has_own_job(sealed.hash()) {
-                blocks.push(sealed);
-                let is_urgent = index == 0 || ends::end_ms(&sealed.block) <= late_ms;
-                if is_urgent && self.turn.is_due(Task::Claim(sealed.hash())) {
-                    last_due = Some(sealed.block.header.number);
-                }
-            }
-        }
-        let mut jobs = self.provers.jobs_for(blocks);
-        jobs.retain(|job| Some(job[0].block.header.number) <= last_due);
-        self.provers.claim(now_ms, &jobs, &mut self.requests);
-    }
-
-    /// Finds a prover for the blocks that have none, oldest first, and watches those at work.
-    fn order_proofs(&mut self, now_ms: u64) {
-        let copies = if self.has_backlog() { 1 } else { self.settings.provers_per_block };
-        self.provers.watch(now_ms, &self.chain, self.turn.is_lead(), &mut self.requests);
-        for blocks in self.provers.wanted_jobs(now_ms, self.chain.branch()) {
-            if self.turn.is_due(Task::Prove(blocks[0].hash())) && self.provers.has_free(now_ms) {
-                let call = order_for(blocks).expect("a job has a block");
-                let is_new = !self.provers.is_proving(call.header.hash());
-                self.provers.add_one(now_ms, &call, &mut self.requests);
-                if is_new && call.header.hash() == self.chain.tip().hash() {
-                    self.provers.order(now_ms, &call, copies, &mut self.requests);
-                }
-            }
-        }
-    }
-
-    /// Gives a spare prover to a job that is short of one: the newest, which has most to lose.
-    fn order_late_copies(&mut self, now_ms: u64) {
-        let (copies, branch) = (self.settings.provers_per_block, self.chain.branch());
-        let has_spare = self.provers.can_spare_one(now_ms)
-            && !self.has_backlog()
-            && branch.iter().all(|sealed| self.provers.has_started(sealed));
-        let is_short = |hash| has_spare && self.provers.lacks_a_copy(now_ms, hash, copies);
-        let short =
-            branch.iter().filter(|sealed| sealed.proof.is_none() && is_short(sealed.hash()));
-        let newest = short.rev().find_map(|it| self.provers.running_job(&self.chain, it.hash()));
-        if let Some(call) = newest.filter(|call| self.turn.is_due(Task::Copy(call.header.hash()))) {
-            self.provers.order(now_ms, &call, copies, &mut self.requests);
-        }
+    fn post_blocks(&mut self, now_ms: u64) {
+        let wanted = if self.holds.is_barred() {
+            Wanted::None
+        } else if self.chain.is_behind_ledger() || self.waits_for_log(now_ms) {
+            Wanted::CannotTell
+        } else {
+            Wanted::Unproved
+        };
+        self.requests.extend(self.provers.post(now_ms, &self.chain, &self.settings, wanted));
     }
 
     /// Gathers confirmations for blocks that are proved or nearly so, and submits the first when it can.
@@ -379,7 +314,7 @@ impl Builder {
                 }
             } else if (is_next || self.turn.is_lead()) && self.turn.is_due(Task::Commit(hash)) {
                 self.committer.gather(now_ms, hash, proof, &mut self.requests);
-                let round_trip_ms = self.provers.distance.round_trip_ms();
+                let round_trip_ms = self.provers.round_trip_ms();
                 if is_next
                     && let Some(submission) =
                         self.committer.submit(now_ms, &sealed.block, round_trip_ms)

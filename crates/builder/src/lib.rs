@@ -7,7 +7,7 @@
 //!
 //! - No safety promise rests on a builder. Any number may run, stale or wrong; every step that one
 //!   takes is harmless when it is taken twice.
-//! - A builder only predicts Harrowgate's answers. It seals a block, and orders its proof, only when
+//! - A builder only predicts Harrowgate's answers. It seals a block, and asks for its proof, only when
 //!   the hold list has all of that block's entries.
 //! - A reply to a submission is advice. A block is final only when the commit feed says so.
 //!
@@ -15,15 +15,14 @@
 //!
 //! Neither keeps anything that cannot be recomputed. A restarted builder reads
 //! the blocks in flight
-//! back from the log and the hold list, and their provers and proofs from the log. It fetches any
+//! back from the log and the hold list, and their proofs from the log. It fetches any
 //! settled IDs that its disk lacks from Harrowgate.
 
 mod builder;
+mod heartbeat;
 mod node;
 mod prover;
 
-pub use builder::{
-    Builder, Confirmers, Fingerprints, Peers, Place, Reply, Request, Settings, WaitingFor,
-};
+pub use builder::{Builder, Confirmers, Fingerprints, Peers, Reply, Request, Settings, WaitingFor};
 pub use node::{rival, run_builder, run_prover};
 pub use prover::{ProofSystem, Prover, StandIn};

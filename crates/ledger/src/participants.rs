@@ -42,8 +42,8 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>) {
         record_seals(own.clone(), participant_of(&asked, &caller), call)
     });
     let (own, asked) = (replica.clone(), net.clone());
-    net.handle(move |caller: Caller, _: Suspend| {
-        suspend(own.clone(), participant_of(&asked, &caller))
+    net.handle(move |caller: Caller, call: Suspend| {
+        suspend(own.clone(), participant_of(&asked, &caller), call)
     });
 }
 
@@ -94,7 +94,12 @@ async fn record_seals(
     Ok(true)
 }
 
-async fn suspend(replica: Replica<Ledger>, participant: Option<String>) -> Result<(), CallError> {
+async fn suspend(
+    replica: Replica<Ledger>,
+    participant: Option<String>,
+    call: Suspend,
+) -> Result<(), CallError> {
+    let participant = participant.filter(|_| call.generation >= replica.identity().generation);
     if let Some(participant) = with_mandate(&replica, participant).await? {
         tracing::error!(participant, "a verifier with an alarm has suspended its mandate");
         replica.submit(Command::Suspend(Suspension { participant }.into()).into()).await?;

@@ -18,6 +18,7 @@
 //! batch of `history` to its `segments` and to the `tail`. `feed` serves followers from the tail, or
 //! from the `reader` of the disk and the archive. `recent` names an append's repeats, and
 //! `search` looks through what an rpc node has yet to read.
+//! The leader also keeps the [`JobTable`], which gives provers their work.
 //! `retention` says which segments may be dropped. [`run`]
 //! puts it all on Raft and on the network. `v1` applies what the last release left unapplied.
 //!
@@ -37,8 +38,10 @@ mod fence;
 #[cfg(test)]
 mod fixtures;
 mod history;
+mod jobs;
 mod machine;
 mod node;
+mod passing_on;
 mod reader;
 mod recent;
 mod recovery;
@@ -53,6 +56,7 @@ mod writes;
 
 pub use command::{Command, Request};
 pub use fence::Fence;
+pub use jobs::{JobTable, Place};
 pub use machine::{Config, Log, STATE, restored_tables};
 pub use node::run;
 pub use recent::{Recent, Taken};

@@ -77,6 +77,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 
 fn serve_calls(net: &Net, replica: &Replica<Log>, tail: &Arc<Tail>, reader: &Arc<Reader>) {
     writes::serve(net, replica, tail);
+    crate::jobs::serve(net, replica);
     let held = (replica.clone(), tail.clone(), reader.clone());
     net.handle(move |_, call: SearchLog| {
         let (log, tail, reader) = held.clone();

@@ -16,10 +16,7 @@ use kestrel_raft::Replica;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Log, allowance::Allowances, settle::Settler, tail::Tail};
-
-/// No caller waits longer, and a call that is passed on ends when its caller gives up.
-const PASS_ON_LIMIT: Duration = Duration::from_secs(8);
+use crate::{Command, Log, allowance::Allowances, passing_on, settle::Settler, tail::Tail};
 
 #[derive(Clone, Serialize, Deserialize)]
 enum What {
@@ -86,11 +83,11 @@ pub(crate) fn serve(net: &Net, log: &Replica<Log>, tail: &Arc<Tail>) {
 impl Writer {
     async fn take(self, caller: Caller, what: What) -> Result<Written, CallError> {
         let write = Write { name: caller.name.to_string(), role: caller.role, what };
-        let leader = self.log.status().borrow().leader.clone();
-        match leader.filter(|leader| caller.last_resort && leader != self.net.name()) {
-            Some(leader) => self.pass_on(&leader, write).await,
-            None => self.propose(write).await,
-        }
+        let Some(leader) = passing_on::leader_for(&self.net, &self.log, &caller) else {
+            return self.propose(write).await;
+        };
+        metrics::counter!("kestrel_log_writes_passed_on_total").increment(1);
+        passing_on::call(&self.net, &self.log, &leader, &write).await
     }
 
     async fn propose(&self, Write { name, role, what }: Write) -> Result<Written, CallError> {
@@ -121,16 +118,5 @@ impl Writer {
             metrics::counter!("kestrel_log_void_appends_total").increment(1);
         }
         Ok(answer)
-    }
-
-    /// It ends if another replica takes over, so that the caller may try that one.
-    async fn pass_on(&self, leader: &str, write: Write) -> Result<Written, CallError> {
-        metrics::counter!("kestrel_log_writes_passed_on_total").increment(1);
-        let (peer, mut status) = (self.net.peer(leader), self.log.status());
-        let replaced = status.wait_for(|status| status.leader.as_deref() != Some(leader));
-        tokio::select! {
-            reply = peer.call(&write, PASS_ON_LIMIT) => reply,
-            () = async { drop(replaced.await) } => Err(kestrel_raft::Error::InDoubt.into()),
-        }
     }
 }

@@ -6,9 +6,9 @@
 //! # use std::time::Duration;
 //! # use kestrel_net::Caller;
 //! # use kestrel_node::Node;
-//! # use kestrel_protocol::{Position, Role, log::{FollowLog, GetLogEnd}, proving::Cancel};
+//! # use kestrel_protocol::{Position, Role, jobs::Deliver, log::{FollowLog, GetLogEnd}};
 //! # async fn run(node: Node) -> Result<(), Box<dyn std::error::Error>> {
-//! node.net.handle(|_: Caller, _: Cancel| async { Ok(()) });
+//! node.net.handle(|_: Caller, _: Deliver| async { Ok(()) });
 //! let log = node.net.group(Role::Log);
 //! let end = log.call(&GetLogEnd, Duration::from_secs(5)).await?;
 //! let mut feed = node.net.feed(FollowLog { from: Position(0) });

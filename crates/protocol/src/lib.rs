@@ -25,6 +25,7 @@ pub mod gateway;
 pub mod genesis;
 pub mod hashes;
 pub mod holds;
+pub mod jobs;
 pub mod judge;
 mod keys;
 pub mod ledger;

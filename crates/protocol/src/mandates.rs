@@ -235,7 +235,10 @@ call!(RecordSeals => bool, "/ledger/RecordSeals", &[Role::Verifier]);
 
 /// Takes the mandate of the caller's participant out of force, until that signs another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Suspend {}
+pub struct Suspend {
+    /// That of the verifier's data. A restore lifts its alarm, so a later generation ignores the call.
+    pub generation: u64,
+}
 call!(Suspend => (), "/ledger/Suspend", &[Role::Verifier]);
 
 /// Reads the mandates, linearizably. There are none unless the heartbeat says that there may be.

@@ -25,8 +25,9 @@ pub fn false_block(diverged: &Diverged, ledger: &Heartbeat) -> Option<Alarm> {
 
 /// Does nothing on a node of another role.
 pub async fn suspend_mandate(node: &Node) {
+    let call = Suspend { generation: node.data.generation() };
     if node.role == Role::Verifier
-        && let Err(error) = node.net.group(Role::Ledger).call(&Suspend {}, SUSPEND_LIMIT).await
+        && let Err(error) = node.net.group(Role::Ledger).call(&call, SUSPEND_LIMIT).await
     {
         tracing::warn!(%error, "cannot suspend this participant's mandate yet");
     }

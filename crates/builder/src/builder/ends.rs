@@ -95,7 +95,7 @@ fn are_provers_swamped(chain: &Chain, provers: &Provers) -> bool {
     let waiting = chain.branch().iter().filter(|sealed| provers.is_waiting(sealed));
     let gas = Vec::from_iter(waiting.map(|sealed| sealed.block.header.gas_used));
     let blocks = gas.len() + usize::from(chain.is_sealing());
-    let room = chain.params().limits.block_gas.saturating_mul(provers.count() as u64);
+    let room = chain.params().limits.block_gas.saturating_mul(provers.count as u64);
     let fits_one_round = blocks < MOST_WAITING && gas.iter().sum::<u64>() < room;
-    blocks > provers.count() && !fits_one_round
+    blocks > provers.count && !fits_one_round
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kestrel_protocol::holds::{ExtendHolds, Extended};
+use kestrel_protocol::jobs::{PostBlocks, Posted};
 use kestrel_protocol::judge::{GetSettledIds, SettledIds};
 use kestrel_protocol::ledger::{ConfirmersVersion, Verdict};
 use kestrel_protocol::mandates::Covers;
-use kestrel_protocol::proving::{Cancel, Confirm, Prove, Proving, Unconfirmed};
+use kestrel_protocol::proving::{Confirm, Unconfirmed};
 use kestrel_protocol::{BlockHash, Confirmation, PublicKey, Submission};
 
 #[derive(Clone, Debug)]
@@ -21,7 +22,7 @@ pub struct Settings {
 #[derive(Clone, Debug, Default)]
 pub struct Peers {
     pub builders: Vec<String>,
-    pub provers: BTreeMap<String, Place>,
+    pub provers: Vec<String>,
     /// Each verifier's participant.
     pub verifiers: BTreeMap<String, String>,
 }
@@ -33,29 +34,11 @@ pub struct Confirmers {
     pub covers: Covers,
 }
 
-/// Where a prover runs.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Place {
-    pub site: String,
-    pub machine: String,
-}
-
 #[derive(Clone, Debug)]
 pub enum Request {
     Extend(Arc<ExtendHolds>),
     SettledIds(GetSettledIds),
-    Prove {
-        prover: String,
-        call: Prove,
-    },
-    Cancel {
-        prover: String,
-        call: Cancel,
-    },
-    /// Asks a prover what it is working on.
-    Job {
-        prover: String,
-    },
+    Post(PostBlocks),
     /// Reads the confirming participants, as of this epoch or later.
     Confirmers {
         epoch: ConfirmersVersion,
@@ -78,15 +61,9 @@ pub enum Request {
 pub enum Reply {
     Extended(Arc<ExtendHolds>, Option<Extended>),
     SettledIds(Option<SettledIds>),
-    Proving {
-        prover: String,
-        block: BlockHash,
-        answer: Option<Proving>,
-    },
-    Cancelled,
-    Job {
-        prover: String,
-        answer: Option<Option<BlockHash>>,
+    Posted {
+        sent_ms: u64,
+        answer: Option<Posted>,
     },
     Confirmers {
         epoch: ConfirmersVersion,
@@ -119,15 +96,11 @@ impl Request {
         match self {
             Self::Extend(call) => Reply::Extended(call.clone(), None),
             Self::SettledIds(_) => Reply::SettledIds(None),
-            Self::Prove { prover, call } => {
-                Reply::Proving { prover: prover.clone(), block: call.header.hash(), answer: None }
-            }
-            Self::Cancel { .. } => Reply::Cancelled,
+            Self::Post(call) => Reply::Posted { sent_ms: call.sent_ms, answer: None },
             Self::ProvingLate => Reply::ProvingLate,
             Self::Ping { builder } => {
                 Reply::Pinged { builder: builder.clone(), is_answered: false }
             }
-            Self::Job { prover } => Reply::Job { prover: prover.clone(), answer: None },
             Self::Confirmers { epoch, .. } => Reply::Confirmers { epoch: *epoch, confirmers: None },
             Self::Confirm { verifier, call } => {
                 Reply::Confirmed { verifier: verifier.clone(), block: call.block, answer: None }

@@ -1,6 +1,6 @@
 //! A standby's watch on the lead. It pings it, and compares the answers with its own round trip to
-//! the provers. So a lead that is dead, cut off or on a slow link is passed over without waiting for
-//! a step to be left undone, whatever the size of the block.
+//! the log's leader. So a lead that is dead, cut off or on a slow link is passed over without waiting
+//! for a step to be left undone, whatever the size of the block.
 
 use kestrel_node::excess::{Tolerance, excess_ms};
 

@@ -6,7 +6,7 @@ const AGE_PER_PAUSE: u64 = 10;
 const LONGEST_PAUSE_MS: u64 = 1_000;
 
 /// The pause before the next try of a request that has been failing since `since_ms`.
-pub fn pause_ms(now_ms: u64, since_ms: u64, least_ms: u64) -> u64 {
+fn pause_ms(now_ms: u64, since_ms: u64, least_ms: u64) -> u64 {
     ((now_ms - since_ms) / AGE_PER_PAUSE).min(LONGEST_PAUSE_MS).max(least_ms)
 }
 

@@ -21,18 +21,12 @@ const STAGGER_MS: u64 = 300;
 const ROUND_TRIPS: u64 = 5;
 /// Harrowgate takes longer to commit a block with many legs, and a copy would double that work.
 const LEGS_PER_COMMIT_MS: usize = 50;
-/// In this time and a stagger, any builder has joined a job that another honestly ordered.
-const CLAIM_AFTER_MS: u64 = 1_500;
 
 /// A step that some builder must take.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Task {
     /// Extending the hold list, in this epoch and from this length.
     Extend(u64, u64),
-    Prove(BlockHash),
-    Copy(BlockHash),
-    /// Having an order of its own for a block that has waited. Every builder does this.
-    Claim(BlockHash),
     Commit(BlockHash),
 }
 
@@ -92,7 +86,7 @@ impl Turn {
     ) {
         self.undone_before = std::mem::take(&mut self.undone);
         self.now_ms = now_ms;
-        let round_trip_ms = provers.distance.round_trip_ms();
+        let round_trip_ms = provers.round_trip_ms();
         self.stagger_ms = STAGGER_MS.max(ROUND_TRIPS * round_trip_ms);
         let legs = chain.branch().first().map_or(0, |next| next.block.legs.len());
         self.commit_ms = (legs / LEGS_PER_COMMIT_MS) as u64;
@@ -133,12 +127,11 @@ impl Turn {
     pub fn is_due(&mut self, task: Task) -> bool {
         let since_ms = self.undone_before.get(&task).copied().unwrap_or(self.now_ms);
         self.undone.insert(task, since_ms);
-        let (first_ms, each_ms) = match task {
-            Task::Commit(_) => (0, self.stagger_ms + self.commit_ms),
-            Task::Claim(_) => (CLAIM_AFTER_MS + self.stagger_ms, self.stagger_ms),
-            _ => (0, self.stagger_ms),
+        let each_ms = match task {
+            Task::Extend(..) => self.stagger_ms,
+            Task::Commit(_) => self.stagger_ms + self.commit_ms,
         };
-        self.rank.is_some_and(|rank| self.now_ms >= since_ms + first_ms + rank * each_ms)
+        self.rank.is_some_and(|rank| self.now_ms >= since_ms + rank * each_ms)
     }
 
     pub fn rank(&self) -> Option<u64> {

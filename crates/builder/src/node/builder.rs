@@ -4,9 +4,10 @@ use std::time::{Duration, Instant};
 
 use kestrel_chain::{Chain, ChainOptions, Event, Mode, Step};
 use kestrel_follower::{Chase, Checkpoints, Follower, Input, Inputs, Options, on_own_thread};
-use kestrel_net::{Feed, NodeInfo, Topology};
+use kestrel_net::{Caller, Feed, Net, Topology};
 use kestrel_node::Node;
 use kestrel_protocol::Role;
+use kestrel_protocol::jobs::{Deliver, MAX_BLOCKS};
 use kestrel_protocol::judge::FollowSources;
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
@@ -14,7 +15,7 @@ use tokio::time::MissedTickBehavior;
 use super::fingerprints::DiskFingerprints;
 use super::stages::Stages;
 use super::{calls, drain};
-use crate::{Builder, Peers, Place, Reply, Settings, WaitingFor};
+use crate::{Builder, Peers, Reply, Settings, WaitingFor};
 
 /// How often the machine is stepped with no input, for its staggers and retries.
 const TICK: Duration = Duration::from_millis(20);
@@ -78,6 +79,7 @@ impl Driver {
     async fn run(mut self, mut new_peers: impl FnMut() -> Option<Peers>) -> anyhow::Result<()> {
         // It holds at most one reply for each request in flight, which the machine bounds.
         let (reply_to, mut replies) = mpsc::unbounded_channel::<Reply>();
+        let mut deliveries = take_deliveries(&self.node.net);
         let mut tick = tokio::time::interval(TICK);
         tick.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut reported = Instant::now();
@@ -85,6 +87,7 @@ impl Driver {
             if !self.builder.chain().has_work() {
                 tokio::select! {
                     Some(reply) = replies.recv() => self.take_reply(reply),
+                    Some(delivery) = deliveries.recv() => self.take_proofs(delivery),
                     input = self.inputs.next(self.builder.chain()) => self.take(input),
                     batch = self.sources.next() => self.builder.on_sources(batch),
                     _ = tick.tick() => {}
@@ -92,6 +95,10 @@ impl Driver {
             }
             while let Ok(reply) = replies.try_recv() {
                 self.take_reply(reply);
+            }
+            for delivery in std::iter::from_fn(|| deliveries.try_recv().ok()).take(INPUTS_PER_STEP)
+            {
+                self.take_proofs(delivery);
             }
             for _ in 0..INPUTS_PER_STEP {
                 let Some(input) = self.inputs.try_next(self.builder.chain()) else { break };
@@ -116,10 +123,7 @@ impl Driver {
             }
             for request in requests {
                 let (net, reply_to) = (self.node.net.clone(), reply_to.clone());
-                let limit = Duration::from_millis(self.builder.peer_limit_ms());
-                tokio::spawn(
-                    async move { reply_to.send(calls::perform(&net, request, limit).await) },
-                );
+                tokio::spawn(async move { reply_to.send(calls::perform(&net, request).await) });
             }
             events.into_iter().for_each(|event| self.record(event));
             if reported.elapsed() >= STATUS_INTERVAL {
@@ -136,6 +140,12 @@ impl Driver {
     fn take_reply(&mut self, reply: Reply) {
         self.stages.on_reply(self.now_ms(), &reply);
         self.builder.on_reply(self.now_ms(), reply);
+    }
+
+    fn take_proofs(&mut self, (prover, call): (Caller, Deliver)) {
+        for (block, proof) in call.proofs.into_iter().take(MAX_BLOCKS) {
+            self.builder.on_proof(self.now_ms(), &prover.name, block, proof);
+        }
     }
 
     fn take(&mut self, input: Input) {
@@ -198,12 +208,22 @@ impl Driver {
     }
 }
 
+/// A delivery that finds the queue full is dropped. Its proofs then come from the table or the log.
+fn take_deliveries(net: &Net) -> mpsc::Receiver<(Caller, Deliver)> {
+    let (queue, deliveries) = mpsc::channel(INPUTS_PER_STEP);
+    net.handle(move |prover, call: Deliver| {
+        queue.try_send((prover, call)).ok();
+        std::future::ready(Ok(()))
+    });
+    deliveries
+}
+
 pub(super) fn peers(topology: &Topology) -> Peers {
     let verifiers = topology.of_role(Role::Verifier);
-    let place = |node: &NodeInfo| Place { site: node.site.clone(), machine: node.host.clone() };
+    let names = |role| topology.of_role(role).map(|node| node.name.clone()).collect();
     Peers {
-        builders: topology.of_role(Role::Builder).map(|node| node.name.clone()).collect(),
-        provers: topology.of_role(Role::Prover).map(|n| (n.name.clone(), place(n))).collect(),
+        builders: names(Role::Builder),
+        provers: names(Role::Prover),
         verifiers: verifiers
             .filter_map(|n| Some((n.name.clone(), n.participant.clone()?)))
             .collect(),

@@ -8,12 +8,11 @@ use kestrel_protocol::Role;
 use kestrel_protocol::holds::{ProvingLate, Stopped};
 use kestrel_protocol::ledger::{GetConfirmers, Verdict};
 use kestrel_protocol::mandates::{Covers, GetMandates};
-use kestrel_protocol::proving::GetJob;
 
 use crate::{Confirmers, Reply, Request};
 
-/// Long enough for the ledger to elect a leader. The builder asks again after it.
-const GROUP_LIMIT: Duration = Duration::from_secs(3);
+/// Long enough for a group to elect a leader. The caller asks again after it.
+pub const GROUP_LIMIT: Duration = Duration::from_secs(3);
 /// The same for a write, which cannot be made smaller and may take Harrowgate several slow syncs. The
 /// group repeats it within this time, with a timeout that doubles up to half of it.
 const WRITE_LIMIT: Duration = Duration::from_secs(16);
@@ -21,15 +20,15 @@ const WRITE_LIMIT: Duration = Duration::from_secs(16);
 /// is dead or cut off. This only ends a call that a live verifier never answers.
 const CONFIRM_LIMIT: Duration = Duration::from_secs(16);
 
-pub async fn perform(net: &Net, request: Request, peer_limit: Duration) -> Reply {
+pub async fn perform(net: &Net, request: Request) -> Reply {
     let unanswered = request.unanswered();
-    call(net, request, peer_limit).await.unwrap_or_else(|error| {
+    call(net, request).await.unwrap_or_else(|error| {
         tracing::debug!(%error, ?unanswered, "no answer");
         unanswered
     })
 }
 
-async fn call(net: &Net, request: Request, peer_limit: Duration) -> Result<Reply, CallError> {
+async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
     let ledger = net.group(Role::Ledger);
     Ok(match request {
         Request::Extend(call) => {
@@ -48,17 +47,9 @@ async fn call(net: &Net, request: Request, peer_limit: Duration) -> Result<Reply
         Request::SettledIds(call) => {
             Reply::SettledIds(Some(ledger.call(&call, GROUP_LIMIT).await?))
         }
-        Request::Prove { prover, call } => {
-            let answer = Some(net.peer(&prover).call(&call, peer_limit).await?);
-            Reply::Proving { prover, block: call.header.hash(), answer }
-        }
-        Request::Cancel { prover, call } => {
-            net.peer(&prover).call(&call, peer_limit).await?;
-            Reply::Cancelled
-        }
-        Request::Job { prover } => {
-            let work = net.peer(&prover).call(&GetJob {}, peer_limit).await?;
-            Reply::Job { prover, answer: Some(work.blocks.last().copied()) }
+        Request::Post(call) => {
+            let answer = Some(net.group(Role::Log).call(&call, GROUP_LIMIT).await?);
+            Reply::Posted { sent_ms: call.sent_ms, answer }
         }
         Request::Confirmers { epoch, with_mandates } => {
             let keys = ledger.call(&GetConfirmers, GROUP_LIMIT).await?;

@@ -1,12 +1,11 @@
-//! What a draining builder or prover asks of the others of its role.
+//! What a draining builder asks of the others.
 
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_net::Net;
 use kestrel_node::Ping;
-use kestrel_protocol::proving::{GetJob, Work};
-use kestrel_protocol::{Call, Role};
+use kestrel_protocol::Role;
 use tokio::{sync::watch, time::sleep};
 
 const ASK_LIMIT: Duration = Duration::from_secs(2);
@@ -15,7 +14,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(250);
 /// Returns once this builder does not hold the lead, or no other is left that could take it.
 pub async fn until_builder_is_replaced(net: Net, mut holds_lead: watch::Receiver<bool>) {
     let is_alone = async {
-        while find(&net, Role::Builder, &Ping {}, |pong| !pong.is_draining).await.is_some() {
+        while does_another_stay(&net).await {
             sleep(ASK_AGAIN).await;
         }
     };
@@ -25,25 +24,17 @@ pub async fn until_builder_is_replaced(net: Net, mut holds_lead: watch::Receiver
     }
 }
 
-pub async fn find_prover(net: &Net, is_wanted: impl Fn(&Work) -> bool) -> Option<String> {
-    find(net, Role::Prover, &GetJob {}, is_wanted).await
-}
-
-/// Asks every other node of `role` at once, and names the first whose reply is wanted.
-async fn find<C: Call>(
-    net: &Net,
-    role: Role,
-    call: &C,
-    is_wanted: impl Fn(&C::Reply) -> bool,
-) -> Option<String> {
-    let names = Vec::from_iter(net.topology().of_role(role).map(|node| node.name.clone()));
-    let others = names.into_iter().filter(|name| name != net.name());
-    let ask = |name: String| async move { (net.peer(&name).call(call, ASK_LIMIT).await, name) };
-    let mut replies: FuturesUnordered<_> = others.map(ask).collect();
-    while let Some((reply, name)) = replies.next().await {
-        if reply.is_ok_and(|reply| is_wanted(&reply)) {
-            return Some(name);
+async fn does_another_stay(net: &Net) -> bool {
+    let topology = net.topology();
+    let others = topology.of_role(Role::Builder).filter(|node| node.name != net.name());
+    let mut replies = FuturesUnordered::new();
+    for peer in others.map(|node| net.peer(&node.name)) {
+        replies.push(async move { peer.call(&Ping {}, ASK_LIMIT).await });
+    }
+    while let Some(reply) = replies.next().await {
+        if reply.is_ok_and(|pong| !pong.is_draining) {
+            return true;
         }
     }
-    None
+    false
 }

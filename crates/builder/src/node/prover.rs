@@ -4,25 +4,27 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use kestrel_net::{Caller, Net};
+use kestrel_net::Net;
 use kestrel_node::{Health, Node};
+use kestrel_protocol::Role;
+use kestrel_protocol::jobs::{Assign, Deliver, Job, Proofs, Renew};
 use kestrel_protocol::log::{ControlRecord, Publish};
-use kestrel_protocol::proving::{Cancel, GetJob, Prove};
-use kestrel_protocol::{BlockHeader, Role};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{sleep, timeout};
 
-use super::drain;
+use super::calls::GROUP_LIMIT;
 use super::stand_in::LiveStandIn;
 use crate::{ProofSystem, Prover, StandIn};
 
-/// How long a control record is tried for. Builders also ask provers directly, so a lost control
-/// record costs little.
+/// How long a control record is tried for. Builders also get proofs directly, so a lost one costs
+/// little.
 const PUBLISH_LIMIT: Duration = Duration::from_secs(30);
 /// A draining prover waits this long for the log to take its last proofs.
 const LAST_PUBLISH: Duration = Duration::from_secs(3);
-const DRAIN_POLL: Duration = Duration::from_millis(20);
+/// How often it looks whether a renewal is due, or its drain is over.
+const TICK: Duration = Duration::from_millis(50);
 
 struct Workshop<P> {
     began: Instant,
@@ -31,6 +33,8 @@ struct Workshop<P> {
     system: P,
     /// The prover, and the task working on its job.
     state: Mutex<(Prover, Option<AbortHandle>)>,
+    /// The table must hear of a change at once.
+    changed: Notify,
 }
 
 pub async fn run_prover(node: Node) -> anyhow::Result<()> {
@@ -46,68 +50,86 @@ async fn serve(node: Node, system: impl ProofSystem) -> anyhow::Result<()> {
         net: node.net.clone(),
         health: node.health.clone(),
         system,
-        state: Mutex::default(),
-    });
-
-    let shop = workshop.clone();
-    node.net.handle(move |caller: Caller, call: Prove| {
-        let (prover, task) = &mut *shop.state.lock();
-        let (answer, is_new) = prover.order(shop.now_ms(), &caller.name, &call);
-        if is_new {
-            *task = Some(tokio::spawn(shop.clone().work(call)).abort_handle());
-        }
-        std::future::ready(Ok(answer))
+        state: Mutex::new((Prover::new(&node.name, kestrel_net::unix_ms()), None)),
+        changed: Notify::new(),
     });
     let shop = workshop.clone();
-    node.net.handle(move |_, GetJob {}| {
-        let (prover, _) = &*shop.state.lock();
-        std::future::ready(Ok(prover.work(shop.now_ms())))
-    });
-    node.net.spawn(node.health.drain().hand_over("its proof", workshop.clone().drain()));
-    node.net.handle(move |caller: Caller, Cancel { block }| {
-        let (prover, task) = &mut *workshop.state.lock();
-        if prover.cancel(&caller.name, block) {
-            task.take().inspect(AbortHandle::abort);
-            workshop.report(None);
-            metrics::counter!("kestrel_proofs_cancelled_total").increment(1);
-            tracing::info!(%block, "proof cancelled");
-        }
+    node.net.handle(move |_, call: Assign| {
+        shop.obey(call);
         std::future::ready(Ok(()))
     });
-    node.health.set_ready(true);
-    std::future::pending().await
+    node.net.spawn(node.health.drain().hand_over("its proof", workshop.clone().drain()));
+    workshop.report_reach(false);
+    loop {
+        let renewal = workshop.state.lock().0.renewal(workshop.now_ms());
+        if let Some(call) = renewal {
+            tokio::spawn(workshop.clone().renew(call));
+        }
+        timeout(TICK, workshop.changed.notified()).await.ok();
+    }
 }
 
 impl<P: ProofSystem> Workshop<P> {
-    async fn work(self: Arc<Self>, job: Prove) {
+    async fn renew(self: Arc<Self>, call: Renew) {
+        let sent_ms = self.now_ms();
+        let reply = self.net.group(Role::Log).call(&call, GROUP_LIMIT).await;
+        self.state.lock().0.on_renewed(reply.is_ok().then(|| self.now_ms() - sent_ms));
+        self.report_reach(reply.is_ok());
+        match reply {
+            Ok(assignment) => assignment.into_iter().for_each(|call| self.obey(call)),
+            Err(error) => tracing::debug!(%error, "cannot renew its lease"),
+        }
+    }
+
+    fn obey(self: &Arc<Self>, call: Assign) {
+        let (prover, task) = &mut *self.state.lock();
+        let running = prover.job().map(|job| job.header.hash());
+        if !prover.obey(self.now_ms(), call) {
+            return;
+        }
+        if let Some(block) = running {
+            task.take().inspect(AbortHandle::abort);
+            metrics::counter!("kestrel_proofs_cancelled_total").increment(1);
+            tracing::info!(%block, "proof cancelled");
+        }
+        if let Some(job) = prover.job() {
+            *task = Some(tokio::spawn(self.clone().work(job.clone())).abort_handle());
+            self.publish(prover.announcement());
+        }
+        self.report(prover);
+    }
+
+    async fn work(self: Arc<Self>, job: Job) {
         let (number, block, blocks) = (job.header.number, job.header.hash(), job.headers().count());
         metrics::counter!("kestrel_proofs_started_total").increment(1);
         tracing::info!(number, %block, blocks, "proof started");
-        self.publish(Prover::announcement(self.net.name(), &job));
-        self.report(job.headers().next());
         let proofs = self.system.prove(&job).await;
-        self.report(None);
         let _hold = self.health.drain().hold("the log to take its proof");
-        let records = self.state.lock().0.finish(block, proofs);
+        self.deliver(&proofs);
+        let published = {
+            let (prover, _) = &mut *self.state.lock();
+            let records = prover.finish(self.now_ms(), &job, &proofs);
+            self.report(prover);
+            self.publish(records)
+        };
         metrics::counter!("kestrel_proofs_finished_total").increment(1);
-        timeout(LAST_PUBLISH, self.publish(records)).await.ok();
+        timeout(LAST_PUBLISH, published).await.ok();
     }
 
-    /// Returns once it has no job, or one that another prover will finish as soon.
+    /// A builder that misses this gets the proofs from the table or the log.
+    fn deliver(&self, proofs: &Proofs) {
+        for node in self.net.topology().of_role(Role::Builder) {
+            let (builder, call) = (self.net.peer(&node.name), Deliver { proofs: proofs.clone() });
+            tokio::spawn(async move { builder.call(&call, GROUP_LIMIT).await });
+        }
+    }
+
+    /// Returns once it has finished its job, or the table has left that to another prover.
     async fn drain(self: Arc<Self>) {
         self.state.lock().0.drain();
-        let is_covered = |other: &_| self.state.lock().0.is_covered_by(self.now_ms(), other);
-        let finished = async {
-            while self.state.lock().0.job().is_some() {
-                sleep(DRAIN_POLL).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = finished => {}
-            Some(other) = drain::find_prover(&self.net, is_covered) => {
-                tracing::info!(other, "leaving its job to a prover that has it too");
-            }
+        self.changed.notify_one();
+        while self.state.lock().0.job().is_some() {
+            sleep(TICK).await;
         }
     }
 
@@ -115,7 +137,15 @@ impl<P: ProofSystem> Workshop<P> {
         self.began.elapsed().as_millis() as u64
     }
 
-    fn report(&self, job: Option<&BlockHeader>) {
+    /// A prover that cannot reach the table gets no job, so nobody may count on it.
+    fn report_reach(&self, is_answered: bool) {
+        self.health.set("waitingFor", (!is_answered).then_some("the log's leader"));
+        self.health.set_ready(is_answered);
+    }
+
+    fn report(&self, prover: &Prover) {
+        self.changed.notify_one();
+        let job = prover.job().and_then(|job| job.headers().next());
         self.health.set("proving", job.map(|header| header.number));
         self.health.set("oldestOpenMs", job.map(|header| header.timestamp * 1000));
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_net::Net;
-use kestrel_protocol::proving::{Proofs, Prove};
+use kestrel_protocol::jobs::{Job, Proofs};
 use kestrel_protocol::terms::{DeriveProverKey, GetProverTerms};
 use kestrel_protocol::{Role, SecretKey};
 use parking_lot::Mutex;
@@ -43,7 +43,7 @@ impl LiveStandIn {
 
 impl ProofSystem for LiveStandIn {
     /// Without Harrowgate it goes by what it last heard. Builders discard a proof under an old key.
-    async fn prove(&self, job: &Prove) -> Proofs {
+    async fn prove(&self, job: &Job) -> Proofs {
         let usual = || Duration::from_millis(self.stand_in.lock().latency_ms(&job.header));
         let began = Instant::now();
         tokio::select! {

@@ -74,6 +74,7 @@ impl World {
             9 => {
                 self.weather.log_away_until_ms = until_ms;
                 self.log.reload();
+                self.jobs = Default::default();
             }
             10 => {
                 self.weather.ledger_away_until_ms = until_ms;

@@ -6,10 +6,10 @@ use kestrel_builder::{Builder, Prover};
 use kestrel_chain::{Block, Chain, Decoded, Mode};
 use kestrel_ledger::rules::SourceFeed;
 use kestrel_protocol::Position;
+use kestrel_protocol::jobs::Job;
 use kestrel_protocol::judge::FollowSources;
 use kestrel_protocol::ledger::{FollowLedger, LedgerUpdate};
 use kestrel_protocol::log::LogBatch;
-use kestrel_protocol::proving::Prove;
 use kestrel_verifier::{Reporter, SealRecorder, Verifier};
 
 pub enum Process {
@@ -18,7 +18,7 @@ pub enum Process {
     /// Follows the chain as an rpc node does.
     Observer(Box<Chain>),
     /// With the job that it works on, and when that is done.
-    Prover(Prover, Option<(Prove, u64)>),
+    Prover(Box<Prover>, Option<(Job, u64)>),
 }
 
 /// A builder's stream of sources. It delivers in order, until it breaks.
@@ -39,7 +39,7 @@ pub struct Until {
     /// It is executing, so it takes no step, but it still answers.
     pub slow_ms: u64,
     pub cut_off_ms: u64,
-    /// A builder's link to the provers alone.
+    /// A builder's links to the provers and to the table of their jobs.
     pub no_provers_ms: u64,
     /// A builder's feed of sources alone.
     pub no_sources_ms: u64,

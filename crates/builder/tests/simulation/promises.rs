@@ -153,13 +153,15 @@ impl Promises {
 
     pub fn on_requests(&self, chain: &Chain, requests: &[Request]) {
         for request in requests {
-            let Request::Prove { call, .. } = request else { continue };
-            let sealed = chain.uncommitted_block(call.header.hash());
-            let holds = sealed.expect("a builder has what it orders").block.holds();
-            assert!(
-                self.list.has_had(holds),
-                "P6: a proof was ordered before its legs were judged"
-            );
+            let Request::Post(call) = request else { continue };
+            for header in &call.wants.blocks {
+                let sealed = chain.uncommitted_block(header.hash());
+                let holds = sealed.expect("a builder has what it orders").block.holds();
+                assert!(
+                    self.list.has_had(holds),
+                    "P6: a proof was ordered before its legs were judged"
+                );
+            }
         }
     }
 

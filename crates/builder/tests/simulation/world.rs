@@ -2,6 +2,7 @@
 
 mod feeds;
 mod harrowgate;
+mod jobs;
 mod mandates;
 mod network;
 mod processes;
@@ -10,10 +11,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_primitives::{Address, Keccak256, U256, keccak256};
-use kestrel_builder::{Peers, Place, StandIn};
+use kestrel_builder::{Peers, StandIn};
 use kestrel_chain::testing::{self, Wallet};
 use kestrel_ledger::rules::Ledger;
-use kestrel_log::{Command, Log};
+use kestrel_log::{Command, JobTable, Log};
 use kestrel_protocol::genesis::COIN;
 use kestrel_protocol::{Params, SecretKey, Submission};
 use rand::rngs::StdRng;
@@ -90,11 +91,10 @@ impl Shape {
     }
 
     fn peers(&self) -> Peers {
-        let place = |n: usize| Place { machine: (n % 3).to_string(), ..Place::default() };
         let verifiers = self.participants().flat_map(|p| [1, 2].map(|copy| (p, copy)));
         Peers {
             builders: (0..self.builders).map(|n| format!("builder-{n}")).collect(),
-            provers: (0..self.provers).map(|n| (format!("prover-{n}"), place(n))).collect(),
+            provers: (0..self.provers).map(|n| format!("prover-{n}")).collect(),
             verifiers: verifiers
                 .map(|(p, n)| (format!("verifier-{p}-{n}"), p.to_string()))
                 .collect(),
@@ -109,6 +109,8 @@ pub struct World {
     pub shape: Shape,
     pub params: Arc<Params>,
     pub log: Store<Log>,
+    /// It lasts for as long as the log's leader does.
+    pub jobs: JobTable,
     pub ledger: Store<Ledger>,
     pub nodes: Vec<Node>,
     pub clients: Clients,
@@ -141,13 +143,14 @@ impl World {
         genesis.confirmers =
             shape.participants().map(|p| (p.to_owned(), participant_key(p).public())).collect();
         let peers = shape.peers();
-        let names = peers.builders.iter().chain(peers.provers.keys()).chain(peers.verifiers.keys());
+        let names = peers.builders.iter().chain(&peers.provers).chain(peers.verifiers.keys());
         let names = names.cloned().chain(["observer".to_owned()]);
         let ledger = Store::ledger(&genesis);
         Self {
             now_ms: START_MS,
             rng: StdRng::seed_from_u64(seed),
             log: Store::log(&genesis),
+            jobs: JobTable::default(),
             nodes: names.map(|name| Node::new(name, block.clone())).collect(),
             clients: Clients::new(),
             promises: Promises::new(block, &ledger),

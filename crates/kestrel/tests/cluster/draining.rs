@@ -38,7 +38,7 @@ impl Devnet {
         reqwest::get(url).await.unwrap().text().await.unwrap()
     }
 
-    async fn until_status(&self, name: &str, holds: impl Fn(&Status) -> bool) -> Status {
+    pub async fn until_status(&self, name: &str, holds: impl Fn(&Status) -> bool) -> Status {
         let status = async || self.client.node_status(self.node(name)).await.filter(&holds);
         eventually(&format!("a status of {name}"), status).await
     }

@@ -79,3 +79,15 @@ async fn sends_and_proofs_pass_a_log_leader_that_their_nodes_cannot_reach_and_st
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_prover_that_cannot_reach_the_log_is_not_ready_and_the_other_may_not_stop() {
+    let devnet = Devnet::start(&["--faults", "--logs", "1", "--provers", "2"]).await;
+    let control = Control::beside(&devnet.node("prover-2").config);
+    control.add("test", &Fault::cut(["log-1"])).unwrap();
+    assert!(control.apply().await.unwrap());
+    devnet.until_status("prover-2", |status| !status.ready).await;
+    let ran = devnet.run(&["ok-to-stop", "prover-1", "--timeout", "0s", "--json"]).await;
+    assert!(ran.code == Some(1) && ran.stdout.contains("prover-2 to "), "{ran:?}");
+    pay(&devnet.client, DEV_KEYS[0], Address::repeat_byte(9)).await;
+}

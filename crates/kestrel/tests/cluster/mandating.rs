@@ -13,6 +13,7 @@ use kestrel_protocol::{
     genesis::COIN,
     ledger::{FollowLedger, GetHead},
     log::{FollowLog, SignedTx},
+    mandates::Suspend,
 };
 use serde_json::{Value, json};
 
@@ -185,6 +186,10 @@ async fn a_restore_ends_every_mandate_and_a_participant_can_sign_again() {
     net.kill("verifier-4").await;
     until_waiting_for(&net, "a verifier of participant-04 (none is ready)").await;
     participant(&net, 4, "deputies --any 3").await.succeeded();
+    // An alarm from before the restore leaves the new mandate alone.
+    let ledger = net.acting_as("verifier-4").group(Role::Ledger);
+    ledger.call(&Suspend { generation: 0 }, TIMEOUT).await.unwrap();
+    assert!(participant(&net, 4, "deputies").await.succeeded().starts_with("Any 3"));
     pay(&net.client, DEV_KEYS[0], PAYEE).await;
     assert!(run(&net, "audit").await.succeeded().contains("stood in for participant-04"));
 }

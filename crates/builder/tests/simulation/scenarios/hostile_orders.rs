@@ -1,54 +1,71 @@
-//! A builder that writes nothing to the hold list, and only tells provers what to do.
+//! A builder that writes nothing to the hold list, and only posts blocks for the provers.
 
-use alloy_consensus::Header;
-use kestrel_builder::{Prover, Request};
-use kestrel_chain::MAX_DEPTH;
+use kestrel_builder::Request;
+use kestrel_protocol::jobs::{MAX_BLOCKS, PostBlocks, Terms, Wants};
 use kestrel_protocol::log::ControlRecord;
-use kestrel_protocol::proving::{Cancel, Prove, Proving};
 use kestrel_protocol::{BlockHeader, Role};
 
 use super::provers::names;
 use super::*;
 use crate::world::Message;
 
+/// On these terms no job waits to be shared, every prover is spare, and every proof is soon overdue.
+fn greedy(blocks: Vec<BlockHeader>) -> Wants {
+    let terms = Terms {
+        block_interval_ms: u64::MAX,
+        longest_proof_ms: 0,
+        job_gas: u64::MAX,
+        wants_copies: true,
+    };
+    Wants { blocks, through: u64::MAX, distrusted: Default::default(), terms }
+}
+
+fn post(world: &mut World, wants: Wants) {
+    let leased = wants.blocks.iter().map(BlockHeader::hash).collect();
+    let call = PostBlocks { builder: "builder-0".into(), sent_ms: world.now_ms, wants, leased };
+    world.send(Message::Request { from: 0, life: None, request: Request::Post(call) });
+}
+
 #[test]
 fn a_hostile_builder_cannot_stop_the_chain_by_cancelling_proofs() {
     let mut world = idle(4);
-    for _ in 0..4 * FLOOR_MS / 1_000 {
-        world.run_idle(1_000);
-        for prover in names(0..4) {
-            let Some(Process::Prover(machine, _)) = &world.node(&prover).process else { continue };
-            let Some(block) = machine.job() else { continue };
-            let request = Request::Cancel { prover, call: Cancel { block } };
-            world.send(Message::Request { from: 2, life: None, request });
-        }
+    kill(&mut world, "builder-0");
+    for round in 0..4 * FLOOR_MS / 100 {
+        // It asks for the true blocks, says that every prover's proofs are bad, and wants none.
+        let mut wants = greedy(if round % 3 == 2 { Vec::new() } else { unproved(&world) });
+        wants.distrusted.extend(names(0..4).filter(|_| round % 3 == 1));
+        post(&mut world, wants);
+        world.run_idle(100);
     }
     assert!(world.promises.count(Blocks) > 0, "one builder's cancellations stopped the chain");
+}
+
+fn unproved(world: &World) -> Vec<BlockHeader> {
+    let unproved = world.promises.truth().branch().iter().filter(|sealed| sealed.proof.is_none());
+    unproved.map(|sealed| sealed.block.header.clone()).collect()
 }
 
 /// Which blocks an order names, given the unproved ones and a false one.
 type Choice = fn(Vec<BlockHeader>, BlockHeader) -> Vec<BlockHeader>;
 
-/// For one tick, the first builder gives every prover that order, and cancels jobs at `cancel_ms`.
+/// For one tick, the first builder posts those blocks, and those of every job younger than `cancel_ms`.
+/// The false block is new each time, so it asks for every prover that is free.
 fn give_orders(world: &mut World, provers: usize, cancel_ms: u64, choose: Choice) {
-    let chain = world.promises.truth();
-    let unproved = chain.branch().iter().filter(|sealed| sealed.proof.is_none());
-    let unproved = unproved.map(|sealed| sealed.block.header.clone()).collect();
-    let mut made_up = (*chain.head().header).clone();
+    let mut made_up = (*world.promises.truth().head().header).clone();
     made_up.gas_limit = world.now_ms;
-    let call = Prove::of(choose(unproved, made_up.into()));
+    let (mut blocks, now_ms) = (choose(unproved(world), made_up.into()), world.now_ms);
     for prover in names(0..provers) {
-        let mut requests = Vec::new();
-        if let Some(Process::Prover(_, Some((job, done_ms)))) = &world.node(&prover).process {
-            let (block, due_ms) = (job.header.hash(), done_ms + cancel_ms - PROOF_MS);
-            let cancel = Request::Cancel { prover: prover.clone(), call: Cancel { block } };
-            requests.extend((world.now_ms >= due_ms).then_some(cancel));
+        if let Some(Process::Prover(_, Some((job, done_ms)))) = &world.node(&prover).process
+            && now_ms < done_ms + cancel_ms - PROOF_MS
+        {
+            let more = Vec::from_iter(job.headers().filter(|it| !blocks.contains(it)).cloned());
+            blocks.extend(more);
         }
-        let call = call.clone().map(|call| Prove { claims_turn: true, ..call });
-        requests.extend(call.map(|call| Request::Prove { prover, call }));
-        for request in requests {
-            world.send(Message::Request { from: 0, life: None, request });
-        }
+    }
+    blocks.truncate(MAX_BLOCKS);
+    // A job is on its way to its prover for a few ticks, and a post without it would take it back.
+    if now_ms.is_multiple_of(3 * TICK_MS) {
+        post(world, greedy(blocks));
     }
     world.run_idle(TICK_MS);
 }
@@ -75,6 +92,7 @@ fn a_hostile_builder_cannot_keep_provers_busy_with_false_blocks() {
     for provers in [1, 4] {
         let wait_ms = longest_wait_ms(provers, PROOF_MS, |_, made_up| vec![made_up]);
         assert!(wait_ms <= HOSTILE_WAIT_MS, "{provers} provers: {wait_ms} ms");
+        assert!(wait_ms > FLOOR_MS + PROOF_MS / 2, "the false blocks took no prover");
     }
 }
 
@@ -167,15 +185,6 @@ fn a_job_goes_on_when_only_its_last_block_is_proved_elsewhere() {
     world.run_idle(PROOF_MS / 2 + 2 * SLACK_MS);
     let head = world.promises.truth().head().header.number;
     assert_eq!(head, job.header.number, "the work on the earlier blocks was thrown away");
-}
-
-#[test]
-fn a_prover_takes_no_job_of_more_blocks_than_can_be_in_flight() {
-    let answers = [MAX_DEPTH, MAX_DEPTH + 1].map(|blocks| {
-        let header = |number| Header { number, ..Header::default() }.into();
-        Prover::default().order(0, "builder-0", &Prove::of((0..blocks as u64).map(header)).unwrap())
-    });
-    assert_eq!(answers, [(Proving::Started, true), (Proving::Busy, false)]);
 }
 
 #[test]

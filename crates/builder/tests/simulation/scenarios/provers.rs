@@ -163,9 +163,7 @@ fn a_standby_that_hears_of_a_lapse_but_not_of_the_rebuilt_blocks_lets_them_be_pr
     assert!(world.promises.count(Blocks) > stuck_at + 25, "{:?}", world.promises.counts());
 }
 
-/// This bug is still open.
 #[test]
-#[should_panic(expected = "a standby took its own timeouts for a long round trip")]
 fn a_standby_that_has_just_got_its_provers_back_takes_over_as_soon_as_any_other() {
     let [usual_ms, wait_ms] = [(0, "builder-0"), (7_000, "builder-1")].map(|(cut_ms, lead)| {
         let mut world = World::new(1, Shape { proof_ms: (500, 500), ..shape(2, 1) });
@@ -184,9 +182,7 @@ fn a_standby_that_has_just_got_its_provers_back_takes_over_as_soon_as_any_other(
     );
 }
 
-/// This bug is still open.
 #[test]
-#[should_panic(expected = "two provers had the same blocks while none was spare")]
 fn builders_that_work_off_a_backlog_of_full_jobs_prove_no_block_twice() {
     let mut world = World::new(1, Shape { has_small_blocks: true, ..shape(2, 4) });
     let payer = Wallet::new(0);

@@ -65,3 +65,31 @@ fn builders_that_never_catch_up_with_the_log_still_move_the_head() {
     world.run_with_load(20_000);
     finish(world);
 }
+
+/// The longest wait in the first three slow proofs, and in three more once provers have settled down.
+fn waits_with_slow_proofs(factor: u64) -> [u64; 2] {
+    let (mut world, slow_ms, payer) = (idle(14), factor * PROOF_MS, Wallet::new(0));
+    for nonce in 0..10 + 8 * slow_ms / 1_000 {
+        world.post(1_000 * nonce, payer.pay(nonce, payer.address, 0));
+    }
+    world.run_idle(10_000);
+    provers::names(0..14).for_each(|name| world.node(&name).extra_proof_ms = slow_ms - PROOF_MS);
+    let [first_ms, _, later_ms] = [3, 2, 3].map(|proofs| {
+        world.run_idle(proofs * slow_ms);
+        std::mem::take(&mut world.promises.observer.longest_wait_ms)
+    });
+    [first_ms, later_ms]
+}
+
+#[test]
+fn when_every_proof_takes_twice_as_long_copies_give_way_and_no_block_waits_for_a_prover() {
+    let waits_ms = waits_with_slow_proofs(2);
+    let most_ms = FLOOR_MS + PROOF_MS + 1_000 + SLACK_MS;
+    assert!(waits_ms.iter().all(|wait_ms| *wait_ms <= most_ms), "{waits_ms:?}");
+}
+
+#[test]
+fn provers_that_are_too_slow_for_a_block_each_spread_their_starts() {
+    let [_, later_ms] = waits_with_slow_proofs(5);
+    assert!(later_ms <= FLOOR_MS + 5 * PROOF_MS, "{later_ms}");
+}

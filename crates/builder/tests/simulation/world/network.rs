@@ -1,7 +1,7 @@
 //! The messages between nodes, and what each does when it arrives.
 
 use alloy_primitives::keccak256;
-use kestrel_builder::{Confirmers, Prover, Reply, Request};
+use kestrel_builder::{Confirmers, Reply, Request};
 use kestrel_ledger::rules::read_settled_ids;
 use kestrel_log::Command;
 use kestrel_protocol::Role;
@@ -13,11 +13,12 @@ use kestrel_protocol::log::{Append, Appended, ControlRecord, LogBatch, SignedTx}
 use kestrel_protocol::mandates::Seal;
 use rand::Rng;
 
-use super::World;
+use super::jobs::JobMessage;
+use super::{TICK_MS, World};
 use crate::lies::FORGER;
 use crate::nodes::{Node, Process};
 
-const TIMEOUT_MS: u64 = 750;
+pub const TIMEOUT_MS: u64 = 750;
 
 #[derive(Clone)]
 pub enum Message {
@@ -58,6 +59,7 @@ pub enum Message {
         role: Role,
         records: Vec<ControlRecord>,
     },
+    Job(JobMessage),
     Object {
         from: usize,
         call: Object,
@@ -93,8 +95,7 @@ impl World {
         let node = &mut self.nodes[from];
         node.requests += 1;
         let life = node.life;
-        let is_for_prover =
-            matches!(request, Request::Prove { .. } | Request::Cancel { .. } | Request::Job { .. });
+        let is_for_prover = matches!(request, Request::Post(_));
         let mut is_cut = self.now_ms < node.until.cut_off_ms
             || (is_for_prover && self.now_ms < node.until.no_provers_ms);
         if let (0, Request::Submit(submission), Some(stuck)) = (from, &request, &mut self.stuck) {
@@ -135,6 +136,7 @@ impl World {
             | Message::SealsRecorded { to, .. }
             | Message::Sources { to, .. } => to,
             Message::Transaction { .. } => return 0,
+            Message::Job(message) => return self.job_delay_ms(message),
         };
         let called = |node: &&Node| match message {
             Message::Request { request: Request::Ping { builder }, .. }
@@ -163,7 +165,15 @@ impl World {
                 return self.send_after(node.until.paused_ms - now_ms, message);
             }
         }
+        let election_ms = self.weather.log_away_until_ms.saturating_sub(now_ms);
         match message {
+            // The caller looks for the log's leader for so long.
+            Message::Request { request: Request::Post(_), .. }
+            | Message::Job(JobMessage::Renew { .. })
+                if (1..TIMEOUT_MS).contains(&election_ms) =>
+            {
+                self.send_after(election_ms + TICK_MS, message);
+            }
             Message::Request { from, life, request } => {
                 let unanswered = request.unanswered();
                 let reply = self.serve(from, request);
@@ -201,6 +211,7 @@ impl World {
                 self.object(&participant, call);
             }
             Message::Object { .. } => {}
+            Message::Job(message) => self.take_job_message(message),
             Message::Seals { from, life, seals } => self.take_seals(from, life, seals),
             Message::SealsRecorded { to, has_mandate, .. } => {
                 self.take_seals_reply(to, has_mandate)
@@ -274,31 +285,8 @@ impl World {
                     block: call.block,
                 }
             }
-            Request::Prove { prover, call } => {
-                let block = call.header.hash();
-                let done_ms = now_ms + self.stand_in.latency_ms(&call.header);
-                let done_ms = done_ms + self.node(&prover).extra_proof_ms;
-                let Process::Prover(machine, job) = self.reach(&prover)? else { return None };
-                let (answer, is_new) = machine.order(now_ms, &caller, &call);
-                if is_new {
-                    *job = Some((call.clone(), done_ms));
-                    call.headers().for_each(|it| self.promises.on_proof_started(it.hash()));
-                    let from = self.nodes.iter().position(|node| node.name == prover)?;
-                    let records = Prover::announcement(&prover, &call);
-                    self.send(Message::Publish { from, role: Role::Prover, records });
-                }
-                Reply::Proving { prover, block, answer: Some(answer) }
-            }
-            Request::Job { prover } => {
-                let Process::Prover(machine, _) = self.reach(&prover)? else { return None };
-                Reply::Job { answer: Some(machine.job()), prover }
-            }
-            Request::Cancel { prover, call } => {
-                let Process::Prover(machine, job) = self.reach(&prover)? else { return None };
-                if machine.cancel(&caller, call.block) {
-                    *job = None;
-                }
-                Reply::Cancelled
+            Request::Post(call) => {
+                Reply::Posted { sent_ms: call.sent_ms, answer: Some(self.take_post(call)?) }
             }
         })
     }

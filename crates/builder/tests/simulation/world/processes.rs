@@ -37,8 +37,8 @@ impl World {
                 Reporter::default(),
                 Default::default(),
             )
-        } else if self.peers.provers.contains_key(&node.name) {
-            Process::Prover(Prover::default(), None)
+        } else if self.peers.provers.contains(&node.name) {
+            Process::Prover(Prover::new(&node.name, self.now_ms).into(), None)
         } else {
             self.promises.observer.restart();
             Process::Observer(chain.into())
@@ -48,6 +48,7 @@ impl World {
     pub(super) fn step(&mut self, index: usize) {
         let (node, now_ms) = (&mut self.nodes[index], self.now_ms);
         let (mut requests, mut events, mut messages) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut proved, mut renewal) = (None, None);
         let (mut seals, life) = (None, node.life);
         // A real node takes inputs between any two steps of its work.
         let most_steps = if self.is_chaotic && self.rng.random_bool(0.5) { 1 } else { usize::MAX };
@@ -98,8 +99,10 @@ impl World {
                     let prove = |header| garbage.unwrap_or_else(|| self.stand_in.sign(header));
                     let proofs =
                         call.headers().map(|header| (header.hash(), prove(header))).collect();
-                    messages.push(publish(Role::Prover, prover.finish(call.header.hash(), proofs)));
+                    messages.push(publish(Role::Prover, prover.finish(now_ms, &call, &proofs)));
+                    proved = Some(proofs);
                 }
+                renewal = prover.renewal(now_ms);
             }
             None => {}
         }
@@ -122,6 +125,8 @@ impl World {
             let delay_ms = cut_off_ms + self.weather.delay_ms(now_ms, &mut self.rng);
             self.send_after(delay_ms, Message::Seals { from: index, life, seals });
         }
+        proved.into_iter().for_each(|proofs| self.send_proofs(index, &proofs));
+        renewal.into_iter().for_each(|call| self.send_renewal(index, call));
         requests.into_iter().for_each(|request| self.request(index, request));
     }
 }
