@@ -3,6 +3,7 @@
 use kestrel_chain::{Block, MAX_DEPTH};
 
 use super::*;
+use crate::clients::WALLETS;
 use crate::nodes::Node;
 
 fn end_ms(block: &Block) -> u64 {
@@ -48,12 +49,14 @@ fn short_provers_take_all_the_blocks_that_wait_as_soon_as_they_are_free() {
 
 #[test]
 fn while_provers_are_paused_only_so_many_blocks_wait_and_none_is_dated_ahead() {
-    let mut world = running(8);
+    let mut world = World::new(1, Shape { wallets: WALLETS + 1, ..shape(3, 8) });
+    world.run_with_load(10_500);
     let until_ms = world.now_ms + 120_000;
     (0..8).for_each(|n| world.node(&format!("prover-{n}")).until.paused_ms = until_ms);
     // With no leg in flight no hold lapses, so the same blocks wait throughout.
     world.run_idle(20_000);
-    let bad_leg = Wallet::new(0).claim(world.clients.next_nonce(0), B256::repeat_byte(7), 1);
+    // The load's wallets do not always know their next nonce.
+    let bad_leg = Wallet::new(WALLETS).claim(0, B256::repeat_byte(7), 1);
     world.post(0, bad_leg.clone());
     while world.now_ms < until_ms {
         world.run_idle(100);
