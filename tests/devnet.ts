@@ -80,7 +80,9 @@ export async function startDevnet(flags: Partial<typeof SMALL> = {}, ...switches
   const binary = process.env.KESTREL ?? "kestrel";
   const dir = mkdtempSync(join(tmpdir(), "kestrel-"));
   const file = join(dir, "cluster.json");
-  const options = Object.entries({ ...SMALL, ...flags, dir }).map(
+  // With fronts, `url` is the first of those.
+  const fronts = process.env.KESTREL_FRONTS ? { fronts: process.env.KESTREL_FRONTS } : {};
+  const options = Object.entries({ ...SMALL, ...fronts, ...flags, dir }).map(
     ([name, value]) => `--${name}=${value}`,
   );
   const launch = async (...args: string[]) => {

@@ -33,7 +33,7 @@ UNITS_MS = {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
 def devnet_flags(args: argparse.Namespace) -> list[str]:
     return (
         f"--ledgers {args.replicas} --logs {args.replicas} --builders 2 --rpcs 2"
-        f" --provers {args.provers}"
+        f" --provers {args.provers}{f' --fronts {args.fronts}' if args.fronts else ''}"
         f" --confirmers 2 --verifiers 2 --banks {BANKS + 2} --wallets {FIRST + CROWD}"
         f" --faults --block-time {args.interval}ms"
         f" --proof-latency {args.proof} --hold-time {args.hold}s"
@@ -99,7 +99,9 @@ async def record_devnet(args: argparse.Namespace, folder: Path) -> None:
     binary = Path(os.environ.get("KESTREL", ROOT / "target/debug/kestrel")).resolve()
     devnet = Devnet(binary, folder / "devnet", [*devnet_flags(args), f"--retain={args.retain}"])
     try:
-        recorder = Recorder(await devnet.cluster(), folder / "record.jsonl", args.seed)
+        cluster = await devnet.cluster()
+        cluster["rpc"] = [n["url"] for n in cluster["nodes"] if n["role"] in ("rpc", "front")]
+        recorder = Recorder(cluster, folder / "record.jsonl", args.seed)
         try:
             await play(args, devnet, recorder)
         except* StallError as stalls:
@@ -139,6 +141,7 @@ def arguments() -> argparse.Namespace:
     run = commands.add_parser("run", help="start a devnet, record it under faults, and check")
     run.add_argument("scenarios", nargs="+", choices=scenarios.SCENARIOS)
     run.add_argument("--replicas", type=int, default=3, help="of the ledger and of the log")
+    run.add_argument("--fronts", type=int, default=0, help="clients use these and the rpc nodes")
     run.add_argument("--provers", type=int, default=4)
     run.add_argument("--proof", default="300ms..1s", help="how long a proof takes")
     run.set_defaults(skew_ms=OWN_SKEW_MS)

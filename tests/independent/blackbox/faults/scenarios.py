@@ -5,7 +5,7 @@ import os
 import signal
 from collections.abc import Awaitable, Callable
 
-from blackbox.faults import catching_up, disks, leaders, overload, rolling
+from blackbox.faults import catching_up, disks, fronts, leaders, overload, rolling
 from blackbox.faults.blobs import damaged_blobs
 from blackbox.faults.missed_records import missed_records
 from blackbox.faults.nemesis import GROUPS, LEAPS_MS, MILD
@@ -239,6 +239,7 @@ SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "deposed-leaders": leaders.deposed_leaders,
     "equal-sends": leaders.equal_sends,
     "full-node": overload.full_node,
+    "fronts": fronts.all_faults,
     "standbys": standbys,
     "rolling-restart": rolling.rolling_restart,
     "rolling-upgrade": rolling.rolling_upgrade,
