@@ -1,5 +1,6 @@
 //! What requests read: blocks, transactions and state, in memory or in the history.
 
+pub mod authenticator;
 pub mod barrier;
 pub mod block_reader;
 pub mod blocks;

@@ -67,15 +67,20 @@ impl TxIndex {
         );
     }
 
-    /// For readers. It makes certain all that memory can among these hashes, and returns those whose
-    /// records are forged.
-    pub fn authenticate(&self, hashes: impl Iterator<Item = TxHash>) -> Vec<TxHash> {
+    /// The open records among these that a check could make certain.
+    pub fn uncertain(&self, hashes: impl Iterator<Item = TxHash>) -> Vec<(Arc<Tx>, Novelty)> {
         let head_number = self.blocks.head_number();
         let uncertain = |open: &OpenTx| {
             (open.novelty != Novelty::Doubted && !open.is_first(head_number))
                 .then(|| (open.tx.clone(), open.novelty))
         };
-        let found: Vec<_> = hashes.filter_map(|hash| self.open.read(hash, uncertain)?).collect();
+        hashes.filter_map(|hash| self.open.read(hash, uncertain)?).collect()
+    }
+
+    /// For readers. It makes certain all that memory can among these hashes, and returns those whose
+    /// records are forged.
+    pub fn authenticate(&self, hashes: impl Iterator<Item = TxHash>) -> Vec<TxHash> {
+        let found = self.uncertain(hashes);
         let unchecked = found.iter().filter(|(_, novelty)| *novelty == Novelty::Unchecked);
         self.check_at_head(unchecked.map(|(tx, _)| tx.clone()).collect());
         let txs = found.iter().map(|(tx, _)| tx);

@@ -13,6 +13,7 @@ use crate::{
     error::Result,
     limits::{CALLS, MISSING_NONCE_TIME},
     read::{
+        authenticator::Authenticator,
         barrier::LogBarrier,
         first::First,
         index::{FoundTx, TxIndex},
@@ -44,6 +45,7 @@ pub struct Statuses {
     barrier: Arc<LogBarrier>,
     pending_reads: Arc<PendingReads>,
     first_statuses: Budget,
+    pub authenticator: Authenticator,
 }
 
 impl Statuses {
@@ -53,7 +55,15 @@ impl Statuses {
         barrier: Arc<LogBarrier>,
         pending_reads: Arc<PendingReads>,
     ) -> Self {
-        Self { txs, sync, barrier, pending_reads, first_statuses: Budget::new(FIRST_STATUSES) }
+        let authenticator = Authenticator::spawn(txs.clone());
+        Self {
+            authenticator,
+            txs,
+            sync,
+            barrier,
+            pending_reads,
+            first_statuses: Budget::new(FIRST_STATUSES),
+        }
     }
 
     /// `None` only if the log has never accepted the hash.
@@ -98,9 +108,9 @@ impl Statuses {
         };
         let in_memory = |hash: &TxHash| Ok(self.txs.open.read(*hash, at_once).flatten());
         let mut statuses: Vec<_> = hashes.iter().map(in_memory).collect();
-        // Senders cost much less to recover together.
         let unanswered = statuses.iter().zip(hashes).filter(|(found, _)| matches!(found, Ok(None)));
-        self.txs.authenticate(unanswered.map(|(_, hash)| *hash));
+        let unanswered = Vec::from_iter(unanswered.map(|(_, hash)| *hash));
+        self.authenticator.check(unanswered.into_iter()).await;
         for (found, hash) in
             statuses.iter_mut().zip(hashes).filter(|(it, _)| matches!(it, Ok(None)))
         {
@@ -193,6 +203,7 @@ impl Statuses {
                 None => gap().map(|()| None),
             }
         };
+        self.authenticator.check([hash].into_iter()).await;
         match self.txs.read(look).await {
             Ok(found) if found.is_some() || !even_if_open => Ok(found),
             unfound => {

@@ -147,8 +147,8 @@ impl Subscriber<'_> {
     async fn forward(&mut self, changes: &[Change]) -> Result<()> {
         for changes in changes.chunks(AUTHENTICATED) {
             let is_open = |change: &&Change| !change.status.stage().is_final();
-            let open = changes.iter().filter(is_open).map(|it| it.hash);
-            let forged = self.api.txs.authenticate(open);
+            let open = Vec::from_iter(changes.iter().filter(is_open).map(|it| it.hash));
+            let forged = self.api.statuses.authenticator.check(open.into_iter()).await;
             for change in changes.iter().filter(|it| !is_open(it) || !forged.contains(&it.hash)) {
                 if change.occasion == Occasion::DoubtedRefusal {
                     self.doubted.push_back(*change);
