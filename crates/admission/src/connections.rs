@@ -1,4 +1,6 @@
-//! A port's open connections, and which of them to close when there are too many.
+//! A port's open connections.
+
+mod ranking;
 
 use std::{
     collections::HashMap,
@@ -13,20 +15,13 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 use tokio_util::sync::CancellationToken;
 
+use self::ranking::Ranking;
 use crate::{Client, gate::Visitor};
 
 /// A reader that takes less than this is not moving.
 pub(crate) const PROGRESS_BYTES: usize = 16 << 10;
 /// An HTTP/2 connection counts as this many, for the bodies that its window lets in unread.
 pub(crate) const HTTP2_WEIGHT: usize = 8;
-/// A connection this young has had no time to show a token.
-const NEW: Duration = Duration::from_millis(250);
-/// A connection is still in use for this long after a call. Stock wallets poll every 4 s.
-const IN_USE: Duration = Duration::from_secs(10);
-/// A port that has had to refuse a connection refuses the like for this long, without another look.
-const REFUSING: Duration = Duration::from_millis(100);
-/// A full port closes up to this fraction at once, so that it seldom has to rank them all.
-const SHED_SHARE: usize = 32;
 /// A closing port dismisses this many connections at a time, so that their clients do not all arrive
 /// at another node at once. With more than the steps allow for, it dismisses more at a time.
 const DISMISSED_AT_ONCE: usize = 20;
@@ -60,20 +55,6 @@ struct State {
     batches: usize,
     unfinished_bytes: usize,
     finished_at: Instant,
-}
-
-/// The order in which a full port closes connections. A client is greedy if it has over a quarter.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Standing {
-    GreedyUnused,
-    Unused,
-    /// It has shown a token, or is a trusted proxy's.
-    KnownUnused,
-    /// Otherwise one client could lock all others out.
-    GreedyInUse,
-    New,
-    /// Only a lower limit closes these, since the newest connection is closed first.
-    InUse,
 }
 
 /// A batch whose calls are running. Its client cannot read those answers yet.
@@ -188,20 +169,6 @@ impl Connection {
     }
 }
 
-impl State {
-    fn standing(&self, is_greedy: bool, is_new: bool, now: Instant) -> Standing {
-        let is_recent = |at: Instant| now - at.max(self.progressed_at) < IN_USE;
-        match (self.working > 0 || self.worked_at.is_some_and(is_recent), is_greedy) {
-            (true, true) => Standing::GreedyInUse,
-            (true, false) => Standing::InUse,
-            (false, true) => Standing::GreedyUnused,
-            _ if is_new => Standing::New,
-            _ if self.is_known => Standing::KnownUnused,
-            _ => Standing::Unused,
-        }
-    }
-}
-
 impl Unfinished {
     pub fn add(&mut self, bytes: usize) {
         self.1 += bytes;
@@ -233,8 +200,7 @@ pub(crate) struct Connections {
     open: Mutex<HashMap<u64, Arc<Connection>>>,
     weight: AtomicUsize,
     closed: Notify,
-    /// Until when new connections are refused at once: one greedy client's, or everybody's.
-    refusing: Mutex<Option<(Instant, Option<Client>)>>,
+    ranking: Mutex<Ranking>,
 }
 
 /// A connection's place in the count. It lives as long as the socket does.
@@ -275,48 +241,11 @@ impl Connections {
         }
     }
 
-    /// Closes connections by their [`Standing`], and among equals those that have been quiet for longest.
+    /// Makes room for `newest`, or closes it.
     pub fn shed(&self, limit: usize, newest: &Connection) {
-        let (excess, now) = (self.weight.load(Relaxed).saturating_sub(limit), Instant::now());
-        if excess == 0 {
-            return;
-        }
-        let client = newest.state.lock().client;
-        let applies =
-            |(until, whom): (_, Option<_>)| now < until && whom.is_none_or(|it| it == client);
-        if excess == 1 && self.refusing.lock().is_some_and(applies) {
-            return newest.close("too_many");
-        }
-        let open = self.open.lock();
-        let staying = open.values().filter(|connection| !connection.closing.is_cancelled());
-        let states: Vec<_> = staying.map(|it| (it, *it.state.lock())).collect();
-        let mut weights = HashMap::<Client, usize>::new();
-        for (connection, state) in &states {
-            *weights.entry(state.client).or_default() += connection.weight();
-        }
-        let mut weight: usize = weights.values().sum();
-        if weight <= limit {
-            return;
-        }
-        let rank = |(connection, state): &(&Arc<Connection>, State)| {
-            let is_proxy = state.is_known && matches!(state.client, Client::Address(_));
-            let is_greedy = !is_proxy && weights[&state.client] > limit / 4;
-            let is_new = connection.id == newest.id || now - connection.opened_at < NEW;
-            (state.standing(is_greedy, is_new, now), state.active_at, is_new, connection.id)
-        };
-        let mut ranked = Vec::from_iter(states.iter().map(rank));
-        ranked.sort_unstable();
-        for (standing, _, is_new, id) in ranked {
-            let is_spare = standing <= Standing::KnownUnused && !is_new;
-            if weight <= limit - if is_spare { limit / SHED_SHARE } else { 0 } {
-                break;
-            }
-            weight -= open[&id].weight();
-            open[&id].close("too_many");
-            if id == newest.id {
-                let whom = (standing == Standing::GreedyUnused).then_some(client);
-                *self.refusing.lock() = Some((now + REFUSING, whom));
-            }
+        if self.weight.load(Relaxed) > limit {
+            let open = self.open.lock();
+            self.ranking.lock().shed(&open, (self.weight.load(Relaxed), limit), newest);
         }
     }
 }
@@ -337,72 +266,5 @@ impl Drop for Place {
         open.remove(&connection.id);
         all.weight.fetch_sub(connection.weight(), Relaxed);
         all.closed.notify_one();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn open(all: &Arc<Connections>, last: u8) -> Place {
-        all.add(Arc::new(Connection::new(Client::at([192, 0, 2, last].into()), false)))
-    }
-
-    fn is_closed(place: &Place) -> bool {
-        place.1.closing.is_cancelled()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_full_port_closes_a_hoarders_connections_first_and_a_banks_after_other_idle_ones() {
-        let all = Arc::default();
-        let (working, idle, bank) = (open(&all, 1), open(&all, 2), open(&all, 9));
-        bank.1.authenticate(Client::Token([1; 32]));
-        let _work = working.1.work();
-        tokio::time::advance(NEW).await;
-        let hoarded = [(); 5].map(|()| open(&all, 3));
-
-        all.shed(4, &hoarded[4].1);
-        assert_eq!(hoarded.iter().filter(|place| is_closed(place)).count(), 4);
-        drop(hoarded);
-        let new = [open(&all, 4), open(&all, 5)];
-        all.shed(4, &new[1].1);
-        assert_eq!([&idle, &bank, &working].map(is_closed), [true, false, false]);
-        drop(idle);
-        let newer = open(&all, 6);
-        all.shed(4, &newer.1);
-        assert_eq!([&bank, &working, &newer].map(is_closed), [true, false, false]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_port_that_is_full_of_connections_in_use_refuses_new_ones_until_one_is_idle() {
-        for addresses in [[1, 2, 3, 4], [1; 4]] {
-            let all = Arc::default();
-            let used = addresses.map(|last| open(&all, last));
-            let _held = Vec::from_iter(used[1..].iter().map(|place| place.1.work()));
-            drop(used[0].1.work());
-            let is_refused = || {
-                let new = open(&all, 1);
-                all.shed(4, &new.1);
-                is_closed(&new)
-            };
-            tokio::time::advance(IN_USE / 2).await;
-            assert!(is_refused() && is_refused() && !used.iter().any(is_closed));
-            tokio::time::advance(IN_USE / 2).await;
-            assert!(!is_refused());
-            assert_eq!(used.each_ref().map(is_closed), [true, false, false, false]);
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn one_client_that_uses_every_connection_cannot_lock_another_out() {
-        let all = Arc::default();
-        let used = [(); 64].map(|()| open(&all, 1));
-        let _held = used.each_ref().map(|place| place.1.work());
-        for (last, is_refused) in [(1, true), (2, false)] {
-            let new = open(&all, last);
-            all.shed(64, &new.1);
-            assert_eq!(is_closed(&new), is_refused);
-        }
-        assert_eq!(used.iter().filter(|place| is_closed(place)).count(), 1);
     }
 }

@@ -1,7 +1,7 @@
 //! What each client and connection holds of one budget, and who is next.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap},
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -26,9 +26,12 @@ const OVERDRAFT_SHARE: usize = 4;
 const LARGE_BATCH_SHARE: usize = 16;
 /// Large batches leave this fraction of the replies to others.
 const HEADROOM_SHARE: usize = 4;
+/// How many of the waiting clients are weighed for each turn, so that a turn costs no more in a crowd.
+/// They are those that were lightest when they joined the line, or last had a turn.
+const CONTENDERS: usize = 16;
 const SWEEP_FLOOR: usize = 1_024;
 
-/// The power of two of a connection's load when it joined, and then the order of arrival.
+/// The power of two of a connection's or a client's load when it joined, and then the order of arrival.
 pub type Place = (i32, u64);
 
 pub struct Waiter {
@@ -46,7 +49,7 @@ pub struct Accounts {
     held: usize,
     reserved: usize,
     clients: HashMap<Client, ClientAccount>,
-    with_waiters: HashSet<Client>,
+    with_waiters: BTreeMap<Place, Client>,
     /// Clients that hold anything.
     holders: usize,
     arrivals: u64,
@@ -61,6 +64,8 @@ struct ClientAccount {
     reserved: usize,
     connections: HashMap<u64, ConnectionAccount>,
     line: BTreeMap<Place, Waiter>,
+    /// Its own place among the clients that wait.
+    place: Option<Place>,
     /// When it last waited in vain.
     refused_at: Option<Instant>,
 }
@@ -87,6 +92,10 @@ impl Usage {
 
     fn load(&self, asked: usize, now: Instant) -> f64 {
         self.past(now) + (self.held + asked) as f64 * EXPECTED_HOLD.as_secs_f64()
+    }
+
+    fn place(&self, asked: usize, arrival: u64) -> Place {
+        (self.load(asked, Instant::now()).log2().floor() as i32, arrival)
     }
 
     fn record(&mut self, used: f64, now: Instant) {
@@ -196,13 +205,25 @@ impl Accounts {
 
     pub fn join(&mut self, waiter: Waiter) -> Place {
         self.arrivals += 1;
-        self.with_waiters.insert(waiter.caller.client);
-        let (arrival, client) = (self.arrivals, self.open(&waiter.caller));
+        let (name, arrival, client) =
+            (waiter.caller.client, self.arrivals, self.open(&waiter.caller));
         let own = client.connections.get_mut(&waiter.caller.connection.id).expect("it was opened");
         own.waiting += waiter.units;
-        let place = (own.usage.load(own.waiting, waiter.since).log2().floor() as i32, arrival);
+        let place = own.usage.place(own.waiting, arrival);
         client.line.insert(place, waiter);
+        if client.place.is_none() {
+            self.line_up(name);
+        }
         place
+    }
+
+    /// Gives a client a new place among those that wait, or none if it has no waiter.
+    fn line_up(&mut self, name: Client) {
+        let Some(client) = self.clients.get_mut(&name) else { return };
+        let first = client.line.first_key_value();
+        let place = first.map(|((_, arrival), waiter)| client.usage.place(waiter.units, *arrival));
+        std::mem::replace(&mut client.place, place).map(|old| self.with_waiters.remove(&old));
+        self.with_waiters.extend(place.map(|place| (place, name)));
     }
 
     pub fn leave(&mut self, name: Client, place: Place) -> Option<Waiter> {
@@ -210,7 +231,7 @@ impl Accounts {
         let waiter = client.line.remove(&place)?;
         client.connections.get_mut(&waiter.caller.connection.id)?.waiting -= waiter.units;
         if client.line.is_empty() {
-            self.with_waiters.remove(&name);
+            self.line_up(name);
         }
         Some(waiter)
     }
@@ -221,12 +242,13 @@ impl Accounts {
         let waiter =
             fits(self.held, units, self.shape.capacity).then(|| self.leave(client, place))??;
         self.charge(&waiter.caller, units, false);
+        self.line_up(client);
         Some(waiter)
     }
 
     /// The first waiter of the client with the least load, among those that are within their share.
     fn next(&self, now: Instant) -> Option<(Client, Place, usize)> {
-        let ready = self.with_waiters.iter().filter_map(|name| {
+        let ready = self.with_waiters.values().filter_map(|name| {
             let client = &self.clients[name];
             let (place, units) = client.next(now)?;
             fits(client.usage.held, units, self.shape.client_share)
@@ -235,7 +257,7 @@ impl Accounts {
         let by_load_and_arrival = |a: &(f64, (Client, Place, usize)), b: &(f64, (_, Place, _))| {
             a.0.total_cmp(&b.0).then(a.1.1.cmp(&b.1.1))
         };
-        ready.min_by(by_load_and_arrival).map(|(_, next)| next)
+        ready.take(CONTENDERS).min_by(by_load_and_arrival).map(|(_, next)| next)
     }
 
     pub fn refused_at(&self, client: Client) -> Option<Instant> {

@@ -51,6 +51,17 @@ async fn order(requests: impl IntoIterator<Item = Asking>) -> Vec<usize> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_light_client_goes_before_a_crowd_of_heavy_ones_and_all_are_served() {
+    let budget = Budget::new(SHAPE);
+    let full = at_once(&budget, &caller(0), 100);
+    let mut requests =
+        Vec::from_iter((1..=200).map(|client| waiting(&budget, &caller(client), 100)));
+    requests.push(waiting(&budget, &caller(201), 3));
+    drop(full);
+    assert_eq!(order(requests).await, Vec::from_iter([200].into_iter().chain(0..200)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn clients_take_turns_however_many_connections_they_have() {
     let budget = Budget::new(SHAPE);
     let full = at_once(&budget, &caller(0), 100);
