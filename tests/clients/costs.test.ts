@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { devKey, eventually, startDevnet } from "../devnet.ts";
+import { devKey, eventually, post, request, startDevnet } from "../devnet.ts";
 import { type Call, meter, payers } from "./costs.ts";
 
 const net = await startDevnet();
@@ -45,4 +45,15 @@ for (const client of Object.keys(payers)) {
 test("every client gets its receipt after a stall that outlasts its held call", async () => {
   const hasHeardNull = (calls: Call[]) => waits(calls).some((call) => call.isAnswered);
   await payThroughStall(["viem", "ethers", "web3.py"], hasHeardNull);
+});
+
+test("at the brief URL, web3.py pays and the latest block has no hashes", async () => {
+  const url = `${net.url}/wallet/brief`;
+  assert.ok(await payers["web3.py"](url, devKey(wallets++)));
+  const block = async (tag: string) =>
+    (await post(url, request("eth_getBlockByNumber", tag, false))).result;
+  const header = await block("latest");
+  const { transactions, uncles, withdrawals, ...rest } = await block(header.number);
+  assert.ok(transactions && uncles && withdrawals);
+  assert.deepEqual(header, rest);
 });

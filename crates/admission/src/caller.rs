@@ -28,8 +28,8 @@ pub enum Client {
 pub struct Caller {
     pub client: Client,
     pub(crate) connection: Arc<Connection>,
-    /// Whether it came by the URL that asks for [patience](crate::jsonrpc::Patience).
-    pub(crate) is_patient: bool,
+    /// The path by which it came, if that asks for [patience](crate::jsonrpc::Patience).
+    pub patient_path: Option<&'static str>,
 }
 
 tokio::task_local! {

@@ -1,6 +1,8 @@
 //! The HTTP listener behind a public JSON-RPC endpoint or the ops endpoints.
 
-use std::{convert::Infallible, net::IpAddr, pin::pin, sync::Arc, time::Duration};
+mod plain;
+
+use std::{convert::Infallible, io::Cursor, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
 use axum::{body::Body, response::Response};
 use futures::FutureExt;
@@ -13,7 +15,10 @@ use hyper_util::{
 use kestrel_faults::{Injector, Remote};
 use kestrel_net::listen;
 use rlimit::Resource;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite},
+    net::{TcpListener, TcpStream},
+};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{either::Either, io::InspectWriter, sync::CancellationToken};
 
@@ -40,12 +45,12 @@ struct Port {
     site: Arc<Site>,
     injector: Option<Injector>,
     settings: Settings,
-    descriptor_share: u64,
+    descriptor_share: f64,
     connections: Arc<Connections>,
     closing: CancellationToken,
 }
 
-/// Serves HTTP/1.1, HTTP/2 and upgrades to WebSocket, until it is dropped. The port takes at most one in
+/// Serves HTTP/1.1, HTTP/2 and upgrades to WebSocket, until it is dropped. The port takes at most
 /// `descriptor_share` of the process's file descriptors.
 ///
 /// Once `closing` is cancelled it refuses connections, and ends each open one between two requests.
@@ -53,7 +58,7 @@ struct Port {
 pub async fn serve(
     (listener, tls): (TcpListener, Option<TlsAcceptor>),
     site: Site,
-    (settings, descriptor_share): (Settings, u64),
+    (settings, descriptor_share): (Settings, f64),
     injector: Option<Injector>,
     closing: CancellationToken,
 ) {
@@ -87,7 +92,10 @@ impl Port {
     /// The descriptor limit can change while the process runs.
     fn limit(&self) -> usize {
         let descriptors = Resource::NOFILE.get().map_or(u64::MAX, |(soft, _)| soft);
-        self.settings.connections.get().min((descriptors / self.descriptor_share).max(1) as usize)
+        self.settings
+            .connections
+            .get()
+            .min((descriptors as f64 * self.descriptor_share).max(1.0) as usize)
     }
 
     /// Counts the connection at once, and returns the task that serves it.
@@ -130,16 +138,38 @@ impl Port {
             Some(tls) => Either::Left(Box::new(Box::pin(listen::handshake(tls, stream)).await?)),
             None => Either::Right(stream),
         };
-        let stream = kestrel_faults::wrap(self.injector.as_ref(), Remote::Client, stream);
-        let dismissed = async {
-            self.closing.cancelled().await;
-            // HTTP/2 tells its client which requests it has not taken, so it need not linger.
-            if !connection.is_http2() {
-                connection.idled(LINGER, LINGER).await;
-            }
+        let mut stream = kestrel_faults::wrap(self.injector.as_ref(), Remote::Client, stream);
+        let respond = |request| self.respond(request, peer, connection);
+        let Some(unread) =
+            plain::serve(&mut stream, respond, pin!(self.dismissed(connection))).await?
+        else {
+            return Ok(());
         };
-        let (port, connection) = (self.clone(), connection.clone());
-        let service = service_fn(move |request| port.respond(request, peer, &connection));
+        let (reading, writing) = tokio::io::split(stream);
+        let stream = tokio::io::join(Cursor::new(unread).chain(reading), writing);
+        Box::pin(self.speak_any(stream, peer, connection)).await
+    }
+
+    /// Returns once the port is closing, and the connection can go.
+    async fn dismissed(&self, connection: &Connection) {
+        self.closing.cancelled().await;
+        // HTTP/2 tells its client which requests it has not taken, so it need not linger.
+        if !connection.is_http2() {
+            Box::pin(connection.idled(LINGER, LINGER)).await;
+        }
+    }
+
+    async fn speak_any(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        peer: IpAddr,
+        connection: &Arc<Connection>,
+    ) -> Result<(), axum::BoxError> {
+        let (dismissed, port, connection) =
+            (self.dismissed(connection), self.clone(), connection.clone());
+        let service = service_fn(move |request: Request<Incoming>| {
+            port.respond(request.map(Body::new), peer, &connection).map(Ok::<_, Infallible>)
+        });
         let mut http = auto::Builder::new(TokioExecutor::new());
         // Without `writev`, hyper would copy a reply out of the bytes that its permit is tied to.
         http.http1().max_buf_size(BUFFER_BYTES).writev(true);
@@ -156,22 +186,22 @@ impl Port {
 
     fn respond(
         self: &Arc<Self>,
-        request: Request<Incoming>,
+        request: Request<Body>,
         peer: IpAddr,
         connection: &Arc<Connection>,
-    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
+    ) -> impl Future<Output = Response> + use<> {
         connection.heard();
         if request.version() == Version::HTTP_2 && !connection.is_http2() {
             self.connections.count_as_http2(connection, self.limit().max(HTTP2_WEIGHT));
         }
         let client = Client::behind(peer, request.headers(), &self.settings);
-        let caller = Caller { client, connection: connection.clone(), is_patient: false };
+        let caller = Caller { client, connection: connection.clone(), patient_path: None };
         let port = self.clone();
-        self.site.clone().respond(caller, request.map(Body::new)).map(move |mut response| {
+        self.site.clone().respond(caller, request).map(move |mut response| {
             if port.closing.is_cancelled() && response.status() != StatusCode::SWITCHING_PROTOCOLS {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            Ok(response)
+            response
         })
     }
 }

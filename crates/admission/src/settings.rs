@@ -15,7 +15,7 @@ pub struct Settings {
     /// Peers whose `X-Forwarded-For` names the client.
     #[serde(deserialize_with = "networks")]
     pub trusted_proxies: Vec<IpNet>,
-    /// Never more than half of the process's file descriptors.
+    /// Never more than half of the process's file descriptors, or seven eighths at a front.
     pub connections: NonZeroUsize,
     /// For a new connection's first request.
     pub header_seconds: NonZeroU32,

@@ -30,9 +30,10 @@ use crate::{
 const GENERATION_HEADER: &str = "kestrel-generation";
 /// The same for wallets, for a forced recovery too.
 const RECOVERY_HEADER: &str = "kestrel-recovery";
-/// Each port takes at most one in this many file descriptors. The rest are for files and peers.
-const PUBLIC_DESCRIPTOR_SHARE: u64 = 2;
-const OPS_DESCRIPTOR_SHARE: u64 = 16;
+/// Each port takes at most this share of the file descriptors. The rest are for files and peers.
+const PUBLIC_DESCRIPTOR_SHARE: f64 = 1.0 / 2.0;
+const FRONT_DESCRIPTOR_SHARE: f64 = 7.0 / 8.0;
+const OPS_DESCRIPTOR_SHARE: f64 = 1.0 / 16.0;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// A node whose files are checked, whose data folder is locked and whose ports are open.
@@ -215,7 +216,9 @@ impl Node {
             }
         });
         let injector = self.net.injector().cloned();
-        let limits = (self.limits.clone(), PUBLIC_DESCRIPTOR_SHARE);
+        let share =
+            if role == Role::Front { FRONT_DESCRIPTOR_SHARE } else { PUBLIC_DESCRIPTOR_SHARE };
+        let limits = (self.limits.clone(), share);
         let (listener, closing) = ((public.listener, public.tls), CancellationToken::new());
         let port = kestrel_admission::serve(listener, site, limits, injector, closing.clone());
         self.net.spawn(self.health.drain().close_port(port, closing, self.drain));

@@ -11,7 +11,7 @@ use axum::{
 };
 use futures::FutureExt;
 use kestrel_admission::{
-    Budget, Responding, Site,
+    Budget, Caller, Responding, Site,
     jsonrpc::{Answer, Encoded, Methods, Params, Service},
 };
 use kestrel_node::Node;
@@ -21,7 +21,7 @@ use tower_http::cors::CorsLayer;
 use crate::{
     api::{POLL, STATUS, SUBSCRIPTIONS, answer, answer_hex_calls},
     backend::{Backend, Remote},
-    hold::{Holds, RECEIPT, WALLET_URL, add_sync_send},
+    hold::{BRIEF_PATH, Holds, RECEIPT, WALLET_URL, add_sync_send},
     limits, page,
     read::head_check::noting_staleness,
     send::Admission,
@@ -117,7 +117,12 @@ fn add_reads(table: &mut Methods, backend: &Arc<dyn Backend>) {
         let read = read.clone();
         table.add(name, move |call| read(name, call));
     }
-    table.add_others(read);
+    table.add_others(read.clone());
+    table.add("eth_getBlockByNumber", move |call| {
+        let is_brief = Caller::current().patient_path == Some(BRIEF_PATH)
+            && call.parse().is_ok_and(|it: (&str, bool)| it == ("latest", false));
+        read(if is_brief { "eth_getHeaderByNumber" } else { "eth_getBlockByNumber" }, call)
+    });
     // web3.py would call a busy node's answer a revert.
     ["eth_call", "eth_estimateGas"].into_iter().for_each(|name| table.omit_busy_data(name));
     let (filters, statuses) = (backend.clone(), backend.clone());

@@ -31,8 +31,11 @@ use crate::{
 };
 
 pub const RECEIPT: &str = "eth_getTransactionReceipt";
+/// There the latest block is also given as its header alone, which is all that web3.py reads it for.
+pub const BRIEF_PATH: &str = "/wallet/brief";
 /// ethers puts `eth_chainId` in one batch with every other call.
-pub const WALLET_URL: Patience = Patience { path: "/wallet", methods: &[RECEIPT, "eth_chainId"] };
+pub const WALLET_URL: Patience =
+    Patience { paths: &["/wallet", BRIEF_PATH], methods: &[RECEIPT, "eth_chainId"] };
 
 pub struct Holds {
     backend: Arc<dyn Backend>,

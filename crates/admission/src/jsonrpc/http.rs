@@ -29,7 +29,7 @@ pub async fn serve(server: Arc<Server>, mut caller: Caller, request: Request) ->
     let tokens = server.service.tokens.as_ref();
     let token = tokens.and_then(|tokens| Some(tokens.hash(bearer_token(request.headers())?)));
     let patience = server.service.methods.patience;
-    caller.is_patient = patience.is_some_and(|it| it.is_asked_by(request.uri().path()));
+    caller.patient_path = patience.and_then(|it| it.find(request.uri().path()));
     if is_upgrade_request(&request) {
         return socket::upgrade(server, caller, token, request);
     }

@@ -25,7 +25,7 @@ pub(super) enum Waiting {
 
 #[derive(Clone, Copy)]
 pub struct Patience {
-    pub path: &'static str,
+    pub paths: &'static [&'static str],
     /// A request is patient if it calls no others.
     pub methods: &'static [&'static str],
 }
@@ -41,14 +41,16 @@ pub fn has_room_to_wait() -> bool {
 }
 
 impl Patience {
-    pub(super) fn is_asked_by(&self, path: &str) -> bool {
-        path.trim_end_matches('/') == self.path
+    pub(super) fn find(&self, path: &str) -> Option<&'static str> {
+        self.paths.iter().copied().find(|it| *it == path.trim_end_matches('/'))
     }
 
     pub(super) fn covers(&self, calls: &[Call]) -> bool {
         let is_listed =
             |call: &Call| call.method.as_deref().is_some_and(|it| self.methods.contains(&it));
-        calls.len() <= MOST_CALLS && calls.iter().all(is_listed) && Caller::current().is_patient
+        calls.len() <= MOST_CALLS
+            && calls.iter().all(is_listed)
+            && Caller::current().patient_path.is_some()
     }
 }
 

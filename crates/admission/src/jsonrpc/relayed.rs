@@ -36,7 +36,7 @@ impl RelayedConnection {
         client: Client,
         work: F,
     ) -> impl Future<Output = F::Output> + use<F> {
-        Caller { client, connection: self.connection.clone(), is_patient: false }.scope(work)
+        Caller { client, connection: self.connection.clone(), patient_path: None }.scope(work)
     }
 
     /// Counts a large reply of the running call.

@@ -2,6 +2,7 @@
 
 mod batches;
 mod hoarding;
+mod plain;
 mod protocol;
 
 use std::{sync::Arc, time::Duration};

@@ -7,9 +7,16 @@ use toml::Value;
 
 use super::section::{ANY_TIME, Integer, Kind, Name, Number, Parsed, SHARE, Section};
 
-const ROLES: Name<Role> =
-    Name(&[Role::Ledger, Role::Log, Role::Builder, Role::Prover, Role::Verifier, Role::Rpc]);
-/// In place of a role: the same fault once for each, as on a machine that runs them all.
+const ROLES: Name<Role> = Name(&[
+    Role::Ledger,
+    Role::Log,
+    Role::Builder,
+    Role::Prover,
+    Role::Verifier,
+    Role::Rpc,
+    Role::Front,
+]);
+/// In place of a role: the same fault once for each that every cluster has, as on a machine that runs them all.
 pub(super) const EVERY_ROLE: &str = "every";
 
 /// The keys that only some actions take.
@@ -125,7 +132,9 @@ impl Kind for Roles {
 
     fn read(&self, value: &Value) -> Option<Vec<Role>> {
         match value.as_str() {
-            Some(EVERY_ROLE) => Some(ROLES.0.to_vec()),
+            Some(EVERY_ROLE) => {
+                Some(ROLES.0.iter().copied().filter(|role| *role != Role::Front).collect())
+            }
             _ => ROLES.read(value).map(|role| vec![role]),
         }
     }
@@ -241,8 +250,8 @@ impl Fault {
             Action::RestartOld if self.picked_before > self.at => {
                 Some(("disk_age_s", "(20 unless set) must be at most at_s"))
             }
-            Action::DropReplies if !matches!(self.role, Role::Ledger | Role::Log | Role::Rpc) => {
-                Some(("role", r#"must be "ledger", "log" or "rpc" for "drop_replies""#))
+            Action::DropReplies if self.role != Role::Log && !self.role.is_public() => {
+                Some(("role", r#"must be "ledger", "log", "rpc" or "front" for "drop_replies""#))
             }
             Action::SlowProofs if self.role != Role::Prover => {
                 Some(("role", r#"must be "prover" for "slow_proofs""#))

@@ -37,6 +37,8 @@ pub fn register(methods: &mut Methods) {
     methods
         .add("eth_getTransactionByBlockNumberAndIndex", |api, params| at(api, params, by_number));
     methods.add("eth_getTransactionByBlockHashAndIndex", |api, params| at(api, params, by_hash));
+    methods.add("eth_getHeaderByNumber", |api, params| header(api, params, by_number));
+    methods.add("eth_getHeaderByHash", |api, params| header(api, params, by_hash));
     methods.add("eth_getBlockReceipts", block_receipts);
     methods.add("eth_getTransactionByHash", transaction);
     methods.add("eth_getTransactionReceipt", receipt);
@@ -133,6 +135,16 @@ fn read_block(blocks: &Blocks, id: BlockId, is_full: bool) -> Result<Option<Json
         };
     let rendered = render::block(&block.summary, transactions);
     if block.is_final { json(&rendered) } else { render::unmined(&rendered) }.map(Some)
+}
+
+async fn header(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<Json>> {
+    let id = naming(&mut Args::new(&params))?;
+    let read = move |blocks: &Blocks| {
+        let Some(block) = blocks.block(&blocks.view(), id)? else { return Ok(None) };
+        let header = render::header(&block.summary);
+        if block.is_final { json(&header) } else { render::unmined(&header) }.map(Some)
+    };
+    api.blocks.read(read).await
 }
 
 async fn count(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<U64>> {
