@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 /// Why a node serves nothing. It is stored in the data folder, so it lasts as long as the data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alarm {
-    /// The kind, in `snake_case`. It labels `kestrel_alarm_info`; `docs/operations.md` lists it.
+    /// The kind, in `snake_case`. It labels `kestrel_alarm_info`; `docs/runbook.md` lists it.
     pub name: String,
     /// The evidence, as a sentence for the operator.
     pub detail: String,

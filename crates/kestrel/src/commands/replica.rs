@@ -18,7 +18,7 @@ const CALL_LIMIT: Duration = Duration::from_secs(10);
 /// List, add, remove, replace or force the recovery of the log's and the ledger's replicas
 ///
 /// A replica that has only lost its disk needs none of these: start it with an empty data folder.
-/// docs/replication.md has each procedure.
+/// docs/maintenance.md and docs/recovery.md have each procedure.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

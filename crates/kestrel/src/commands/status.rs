@@ -10,7 +10,7 @@ use crate::{client::Client, report::Report};
 /// Show the head, the blocks in flight, the nodes, and what the chain is waiting for
 ///
 /// Exits 1 when the chain is stalled or a node has raised an alarm, so it can serve as a check.
-/// docs/operations.md says what to do about each cause.
+/// docs/runbook.md says what to do about each cause.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
