@@ -13,7 +13,7 @@ use super::decode::decode_log;
 use super::provisional::{Fate, Guard};
 use super::replay::upgrade;
 use super::signed_head::Keeper;
-use super::watchdog::{LogGate, Watchdog, Witness};
+use super::watchdog::{FeedWitness, LogGate, Watchdog};
 
 /// Inputs of each kind that wait for the role. When they are full, the source waits.
 const QUEUE: usize = 64;
@@ -159,7 +159,7 @@ impl Inputs {
 
 async fn pass_on_updates(
     mut feed: Feed<FollowLedger>,
-    (witness, mut gate, mut keeper): (Witness, LogGate, Keeper),
+    (witness, mut gate, mut keeper): (FeedWitness, LogGate, Keeper),
     mut guard: Option<Guard>,
     fate: watch::Sender<Fate>,
     heard: Heard,

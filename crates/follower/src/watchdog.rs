@@ -84,14 +84,14 @@ impl LogGate {
 
 /// Told of everything that the feeds bring.
 #[derive(Clone)]
-pub(super) struct Witness {
+pub(super) struct FeedWitness {
     node: Node,
     read: Arc<Mutex<Read>>,
 }
 
 /// It asks until it is dropped.
 pub(super) struct Watchdog {
-    pub witness: Witness,
+    pub witness: FeedWitness,
     targets: watch::Receiver<Targets>,
     has_caught_up: bool,
 }
@@ -100,7 +100,7 @@ impl Watchdog {
     /// `known` is the last block that this node knows to be committed, if any is past genesis.
     pub fn spawn(node: &Node, known: Option<&Proposal>) -> Self {
         let read = known.map_or_else(|| Read::new(0, node.genesis.hash, Position(0)), Read::of);
-        let witness = Witness { node: node.clone(), read: Arc::new(Mutex::new(read)) };
+        let witness = FeedWitness { node: node.clone(), read: Arc::new(Mutex::new(read)) };
         let (found, targets) = watch::channel(Targets::default());
         let asker = witness.clone();
         node.net.spawn(async move {
@@ -233,7 +233,7 @@ impl WitnessedLog {
     }
 }
 
-impl Witness {
+impl FeedWitness {
     /// For a node that goes on from a peer's snapshot.
     pub fn start_from(&self, head: &Block) {
         *self.read.lock() = Read::of(&head.proposal());

@@ -12,11 +12,11 @@ use crate::{
     read::open::OpenTxs,
 };
 
-pub struct Backlog {
+pub struct BacklogLimit {
     most_bytes: u64,
 }
 
-impl Backlog {
+impl BacklogLimit {
     pub fn new(settings: &Settings) -> Self {
         let by_default = || Some(memory_bytes(Path::new("/"))? / BACKLOG_SHARE);
         let most_bytes = settings.backlog_bytes().or_else(by_default).unwrap_or(u64::MAX);
@@ -58,7 +58,7 @@ mod tests {
     #[cfg(target_os = "linux")]
     fn by_default_the_backlog_may_take_half_of_the_memory() {
         let memory = memory_bytes(Path::new("/")).unwrap();
-        assert_eq!(Backlog::new(&Settings::default()).most_bytes, memory / 2);
+        assert_eq!(BacklogLimit::new(&Settings::default()).most_bytes, memory / 2);
     }
 
     #[test]

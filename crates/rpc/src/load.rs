@@ -13,7 +13,7 @@ use kestrel_protocol::Position;
 use parking_lot::Mutex;
 
 use crate::{
-    backlog::Backlog,
+    backlog::BacklogLimit,
     follow::progress::Progress,
     health::PipelineHealth,
     limits::{EXECUTION_DELAY, SHEDDING_EXECUTION_DELAY},
@@ -31,7 +31,7 @@ const KEEPING_UP: f64 = 0.25;
 pub struct Load {
     txs: Arc<TxIndex>,
     progress: Arc<Progress>,
-    backlog: Backlog,
+    backlog: BacklogLimit,
     pub pipeline: Mutex<PipelineHealth>,
     pub is_disk_stuck: AtomicBool,
     state: Mutex<State>,
@@ -66,7 +66,7 @@ struct Strain {
 }
 
 impl Load {
-    pub fn new(txs: Arc<TxIndex>, progress: Arc<Progress>, backlog: Backlog) -> Self {
+    pub fn new(txs: Arc<TxIndex>, progress: Arc<Progress>, backlog: BacklogLimit) -> Self {
         let (pipeline, is_disk_stuck, state) = Default::default();
         Self { txs, progress, backlog, pipeline, is_disk_stuck, state }
     }

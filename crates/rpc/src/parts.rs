@@ -8,7 +8,7 @@ use kestrel_node::Node;
 use tokio::sync::mpsc;
 
 use crate::{
-    backlog::Backlog,
+    backlog::BacklogLimit,
     load::Load,
     read::{blocks::Blocks, index::TxIndex, pending::Pending},
     send::backoff::Backoff,
@@ -41,7 +41,8 @@ impl Parts {
         let backoff = Arc::new(Backoff::new(Instant::now()));
         let txs = Arc::new(TxIndex::new(blocks.clone(), doubts, backoff.clone()));
         let sync = Arc::new(SyncState::new(blocks.clone(), node.data.clone()));
-        let load = Load::new(txs.clone(), sync.progress.clone(), Backlog::new(&node.limits)).into();
+        let load =
+            Load::new(txs.clone(), sync.progress.clone(), BacklogLimit::new(&node.limits)).into();
         Ok(Self {
             blocks,
             txs,

@@ -41,7 +41,7 @@ use self::{
     case::{Case, Fate, Verdict, among},
     checker::Checker,
     judge::Step,
-    pace::Pace,
+    pace::RejectionPace,
     retries::Retries,
     senders_head::SendersHead,
 };
@@ -65,7 +65,7 @@ pub struct Admission {
     gate: Gate,
     pub senders_head: SendersHead,
     retries: Retries,
-    pace: Pace,
+    pace: RejectionPace,
     checker: Checker,
     appender: Appender,
 }
@@ -76,7 +76,7 @@ impl Admission {
             gate: Gate::new(SENDS),
             senders_head: SendersHead::new(backend.clone()),
             retries: Retries::default(),
-            pace: Pace::new(),
+            pace: RejectionPace::new(),
             checker: Checker::spawn(backend.clone()),
             appender: Appender::spawn(backend.clone(), log),
             backend,

@@ -22,12 +22,12 @@ const STRICTER: [(&str, &str); 4] = [
 #[derive(Deserialize)]
 struct Case {
     txbytes: Bytes,
-    result: BTreeMap<String, Verdict>,
+    result: BTreeMap<String, Expected>,
 }
 
 /// Both are absent if the transaction is invalid.
 #[derive(Deserialize)]
-struct Verdict {
+struct Expected {
     hash: Option<B256>,
     sender: Option<Address>,
 }

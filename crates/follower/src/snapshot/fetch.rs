@@ -12,7 +12,7 @@ use kestrel_protocol::{Params, Position, Role};
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use super::read::{FetchError, Pace, Reader};
+use super::read::{FetchError, Reader, SourcePace};
 use super::slots::{GetArchived, ListArchived};
 use super::{GetOutline, GetSnapshot, LONGEST_ARCHIVE_LIMIT, OPEN_LIMIT, Part, STALL};
 use crate::cores::Cores;
@@ -40,7 +40,7 @@ pub(crate) struct Wanted {
 pub(crate) async fn fetch(reader: Reader<'_>, wanted: &Wanted) -> Option<Block> {
     let archived = GetSnapshot { earliest_end: wanted.earliest_archived, ..wanted.from_peer };
     let mut archive = Archived::new(reader, archived, wanted.waits_for_archive);
-    let (net, pace, mut may_share) = (reader.net, Pace::Peer(Arc::new(1.into())), true);
+    let (net, pace, mut may_share) = (reader.net, SourcePace::Peer(Arc::new(1.into())), true);
     for round in 1.. {
         let (mut is_busy, mut has_failed) = (false, false);
         // A silent peer may only be far away.
@@ -180,7 +180,7 @@ impl<'a> Archived<'a> {
         while let Some(label) = labels.pop() {
             let (number, sequence) = (label.number, label.sequence);
             let parts = replica.for_bulk().stream(&GetArchived(label), self.limit).await?;
-            match self.reader.read((parts, Vec::new()), &self.wanted, &Pace::Replica).await {
+            match self.reader.read((parts, Vec::new()), &self.wanted, &SourcePace::Replica).await {
                 Ok(block) => {
                     tracing::info!(number, "took a snapshot from the archive");
                     return Ok(Some(block));

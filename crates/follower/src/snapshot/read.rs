@@ -76,14 +76,14 @@ impl FetchError {
 
 /// How a snapshot's source is held to time.
 #[derive(Clone)]
-pub(super) enum Pace {
+pub(super) enum SourcePace {
     /// A peer is not trusted to end. This is how many times slower than the least it may be.
     Peer(Arc<AtomicU32>),
     /// A replica is, and pauses for each part that it reads from the archive.
     Replica,
 }
 
-impl Pace {
+impl SourcePace {
     fn stall(&self) -> Duration {
         match self {
             Self::Peer(_) => STALL,
@@ -118,7 +118,7 @@ impl Reader<'_> {
         self,
         (mut parts, peers): (Replies<Part>, Vec<Peer>),
         wanted: &GetSnapshot,
-        pace: &Pace,
+        pace: &SourcePace,
     ) -> Result<Block, FetchError> {
         let first = match next_part(&mut parts, pace.stall()).await? {
             Some(Part::Snapshot(first)) => first,
@@ -146,7 +146,7 @@ impl Reader<'_> {
         self,
         proposal: &Proposal,
         wanted: &GetSnapshot,
-        pace: &Pace,
+        pace: &SourcePace,
     ) -> Result<Position, FetchError> {
         let (number, hash) = (proposal.header.number, proposal.header.hash());
         if number == 0 || !wanted.accepts(number, proposal.manifest.end()) {
@@ -177,12 +177,12 @@ fn bytes_of(
 }
 
 /// The parts, for as long as they keep pace.
-fn timed(parts: Replies<Part>, pace: Pace) -> impl Stream<Item = io::Result<Option<Part>>> {
-    let next = |(mut parts, mut due, pace): (Replies<Part>, Option<Instant>, Pace)| async move {
+fn timed(parts: Replies<Part>, pace: SourcePace) -> impl Stream<Item = io::Result<Option<Part>>> {
+    let next = |(mut parts, mut due, pace): (Replies<Part>, Option<Instant>, SourcePace)| async move {
         let mut part = next_part(&mut parts, pace.stall()).await.map_err(io::Error::other);
         let until = due.unwrap_or_else(|| Instant::now() + STALL);
         match &part {
-            Ok(_) if matches!(pace, Pace::Peer(_)) && Instant::now() > until => {
+            Ok(_) if matches!(pace, SourcePace::Peer(_)) && Instant::now() > until => {
                 pace.relax();
                 part = Err(io::Error::other("the snapshot comes too slowly"));
             }

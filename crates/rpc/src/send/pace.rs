@@ -14,9 +14,9 @@ use crate::{
     limits::{FREE_REJECTIONS, REJECTIONS_PER_S, SEND_TIME, SEND_UNIT_BYTES},
 };
 
-pub struct Pace(Budget);
+pub struct RejectionPace(Budget);
 
-impl Pace {
+impl RejectionPace {
     pub fn new() -> Self {
         Self(Budget::new(Shape {
             name: "rejections",
@@ -58,7 +58,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn rejections_share_one_rate_and_a_few_mistakes_never_wait() {
-        let (pace, start) = (Pace::new(), Instant::now());
+        let (pace, start) = (RejectionPace::new(), Instant::now());
         let timed = async |answers: Vec<Result<()>>| {
             pace.wait_after(&answers, std::iter::repeat(2 * SEND_UNIT_BYTES)).await;
             start.elapsed().as_millis() / 100

@@ -19,9 +19,9 @@ pub(super) struct Ran {
     question: Question,
 }
 
-/// Reaching a verdict changes nothing but the hold list, so execution can stop between any two.
-#[allow(clippy::large_enum_variant, reason = "nearly every verdict is the large one")]
-pub(super) enum Verdict {
+/// Reaching a decision changes nothing but the hold list, so execution can stop between any two.
+#[allow(clippy::large_enum_variant, reason = "nearly every decision is the large one")]
+pub(super) enum Decision {
     Include(Executed, Option<TxLegs>),
     Queue {
         ready: bool,
@@ -40,7 +40,7 @@ pub(super) enum Verdict {
     },
 }
 
-impl Verdict {
+impl Decision {
     fn unrun(reason: Reason) -> Self {
         Self::Drop { reason, wasted_gas: 0, wasted_work: 0 }
     }
@@ -69,8 +69,8 @@ impl<E: Executor> Execution<E> {
                 return Ok(());
             }
         }
-        let verdict = self.judge(tx, Funding::Own, answers)?;
-        self.carry_out(tx, Funding::Own, verdict);
+        let decision = self.judge(tx, Funding::Own, answers)?;
+        self.carry_out(tx, Funding::Own, decision);
         Ok(())
     }
 
@@ -79,13 +79,13 @@ impl<E: Executor> Execution<E> {
         tx: &Tx,
         funding: Funding,
         answers: &mut Answers,
-    ) -> Result<Verdict, Stop> {
+    ) -> Result<Decision, Stop> {
         if let Some(ran) = self.unanswered.take() {
             return self.ask(ran, answers);
         }
-        if let Some(verdict) = self.judge_without_running(tx, funding) {
+        if let Some(decision) = self.judge_without_running(tx, funding) {
             let is_valid = tx.validated(&self.env).is_ok();
-            return Ok(if is_valid { verdict } else { self.judge_malformed(tx) });
+            return Ok(if is_valid { decision } else { self.judge_malformed(tx) });
         }
         // Its bytes do not count against the limit, since deferring it would only read them twice.
         let limit = self.limit(tx.sender, funding);
@@ -97,47 +97,47 @@ impl<E: Executor> Execution<E> {
         let mut executed = match result {
             Ok(executed) => executed,
             Err(NotExecuted::Malformed) => return Ok(self.judge_malformed(tx)),
-            Err(NotExecuted::Unfunded) => return Ok(Verdict::unrun(Reason::InsufficientFunds)),
-            Err(NotExecuted::Rejected) => return Ok(Verdict::unrun(Reason::InvalidTransaction)),
-            Err(NotExecuted::OverLimit) => return Ok(Verdict::Defer { wasted_work: limit }),
+            Err(NotExecuted::Unfunded) => return Ok(Decision::unrun(Reason::InsufficientFunds)),
+            Err(NotExecuted::Rejected) => return Ok(Decision::unrun(Reason::InvalidTransaction)),
+            Err(NotExecuted::OverLimit) => return Ok(Decision::Defer { wasted_work: limit }),
         };
         if executed.work > limit {
-            return Ok(Verdict::Defer { wasted_work: limit });
+            return Ok(Decision::Defer { wasted_work: limit });
         }
         let legs = legs::from_logs(&executed.logs);
         executed.work += legs.len() as Work * weights::LEG;
         if executed.parties.iter().any(|party| self.env.blocked.has(party)) {
-            Ok(Verdict::wasting(Reason::WalletBlocked, &executed))
+            Ok(Decision::wasting(Reason::WalletBlocked, &executed))
         } else if let Err(reason) = executed.check(&self.env.params, self.env.base_fee(), &legs) {
-            Ok(Verdict::wasting(reason, &executed))
+            Ok(Decision::wasting(reason, &executed))
         } else if legs.is_empty() {
-            Ok(Verdict::Include(executed, None))
+            Ok(Decision::Include(executed, None))
         } else {
             self.ask(Ran { executed, question: self.question(tx, legs) }, answers)
         }
     }
 
-    fn judge_malformed(&self, tx: &Tx) -> Verdict {
+    fn judge_malformed(&self, tx: &Tx) -> Decision {
         let flaw = validate::check(self.env.version, &self.env.params, &tx.raw).err();
         let reason = match flaw.filter(|_| self.env.has(Fork::LimitsHaveReasons)) {
             Some(ValidationError::Underpriced { .. }) => Reason::Underpriced,
             Some(ValidationError::Oversized { .. }) => Reason::Oversized,
             Some(ValidationError::GasCap { .. }) => Reason::GasCap,
-            _ => return Verdict::Refuse(Reason::InvalidTransaction),
+            _ => return Decision::Refuse(Reason::InvalidTransaction),
         };
         // It may be a copy of one that ran under the old limit.
         match tx.nonce < self.nonce(tx.sender) {
-            true => Verdict::Refuse(Reason::NonceUsed),
+            true => Decision::Refuse(Reason::NonceUsed),
             false => self.refusal_unrun(tx, reason),
         }
     }
 
     /// Its sender's later transactions fall with it at once, unless another waits to take its nonce.
-    fn refusal_unrun(&self, tx: &Tx, reason: Reason) -> Verdict {
+    fn refusal_unrun(&self, tx: &Tx, reason: Reason) -> Decision {
         let has_rival = self.first_free_nonce(tx.sender) > tx.nonce
             && !self.cross_block.queue.has(tx.sender, tx.hash);
         let is_next = tx.nonce == self.nonce(tx.sender);
-        if is_next && !has_rival { Verdict::unrun(reason) } else { Verdict::Refuse(reason) }
+        if is_next && !has_rival { Decision::unrun(reason) } else { Decision::Refuse(reason) }
     }
 
     fn limit(&self, sender: Address, funding: Funding) -> Work {
@@ -149,21 +149,21 @@ impl<E: Executor> Execution<E> {
         }
     }
 
-    /// The verdict on a valid transaction that cannot run now.
-    fn judge_without_running(&self, tx: &Tx, funding: Funding) -> Option<Verdict> {
+    /// The decision on a valid transaction that cannot run now.
+    fn judge_without_running(&self, tx: &Tx, funding: Funding) -> Option<Decision> {
         let next_nonce = self.nonce(tx.sender);
         if tx.nonce < next_nonce {
-            Some(Verdict::Refuse(Reason::NonceUsed))
+            Some(Decision::Refuse(Reason::NonceUsed))
         } else if self.env.blocked.has(&tx.sender) {
             Some(self.refusal_unrun(tx, Reason::WalletBlocked))
         } else if tx.nonce > next_nonce && self.is_behind_refusal(tx, next_nonce) {
-            Some(Verdict::Refuse(Reason::EarlierTransactionRefused))
+            Some(Decision::Refuse(Reason::EarlierTransactionRefused))
         } else if tx.nonce > next_nonce {
-            Some(Verdict::Queue { ready: false })
+            Some(Decision::Queue { ready: false })
         } else if funding != Funding::Deferred && self.cross_block.turns.has(tx.sender) {
-            Some(Verdict::Defer { wasted_work: 0 })
+            Some(Decision::Defer { wasted_work: 0 })
         } else if self.is_full() {
-            Some(Verdict::Queue { ready: true })
+            Some(Decision::Queue { ready: true })
         } else {
             None
         }
@@ -174,7 +174,7 @@ impl<E: Executor> Execution<E> {
         Question::Legs { legs, timestamp_ms: tx.timestamp_ms }
     }
 
-    fn ask(&mut self, ran: Ran, answers: &mut Answers) -> Result<Verdict, Stop> {
+    fn ask(&mut self, ran: Ran, answers: &mut Answers) -> Result<Decision, Stop> {
         let Some(answer @ (Answer::Held | Answer::Denied(_))) =
             answers(self.next_entry(), &ran.question)
         else {
@@ -184,29 +184,29 @@ impl<E: Executor> Execution<E> {
         let Ran { executed, question } = ran;
         let Question::Legs { legs, .. } = &question else { unreachable!("it asked about legs") };
         let count = legs.legs.len() as u32;
-        let (verdict, callers) = match answer {
+        let (decision, callers) = match answer {
             Answer::Denied(denial) => {
-                (Verdict::wasting(denial.reason, &executed), legs::callers(&executed.logs))
+                (Decision::wasting(denial.reason, &executed), legs::callers(&executed.logs))
             }
-            _ => (Verdict::Include(executed, Some(legs.clone())), Vec::new()),
+            _ => (Decision::Include(executed, Some(legs.clone())), Vec::new()),
         };
         self.add_entry(question, answer, callers);
         self.progress.used.legs += count;
-        Ok(verdict)
+        Ok(decision)
     }
 
-    pub(super) fn carry_out(&mut self, tx: &Arc<Tx>, funding: Funding, verdict: Verdict) {
+    pub(super) fn carry_out(&mut self, tx: &Arc<Tx>, funding: Funding, decision: Decision) {
         self.funded_by(funding, |this| {
             this.progress.work += weights::transaction(tx.raw.len());
-            match verdict {
-                Verdict::Include(executed, legs) => this.include(tx, executed, legs),
-                Verdict::Queue { ready } => this.enqueue(tx, ready),
-                Verdict::Defer { wasted_work } => {
+            match decision {
+                Decision::Include(executed, legs) => this.include(tx, executed, legs),
+                Decision::Queue { ready } => this.enqueue(tx, ready),
+                Decision::Defer { wasted_work } => {
                     this.progress.work += wasted_work;
                     this.defer(tx);
                 }
-                Verdict::Refuse(reason) => this.refuse(tx, reason),
-                Verdict::Drop { reason, wasted_gas, wasted_work } => {
+                Decision::Refuse(reason) => this.refuse(tx, reason),
+                Decision::Drop { reason, wasted_gas, wasted_work } => {
                     this.progress.work += wasted_work;
                     this.drop_with_later(tx, reason, wasted_gas);
                 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use alloy_primitives::Address;
 use kestrel_protocol::{Position, Reason};
 
-use super::transactions::Verdict;
+use super::transactions::Decision;
 use super::{Answers, Execution, Stop};
 use crate::budgets::{Funding, longest_wait_ms};
 use crate::cross_block::{Edit, line_for};
@@ -24,15 +24,15 @@ impl<E: Executor> Execution<E> {
                 return Ok(());
             }
             self.pause_if_due()?;
-            let verdict = self.judge(&tx, funding, answers)?;
+            let decision = self.judge(&tx, funding, answers)?;
             let line =
                 self.cross_block.turns.line(tx.sender).filter(|_| funding == Funding::Deferred);
             let was_turn_begun = self.progress.budgets.is_turn_begun;
             self.progress.budgets.is_turn_begun |= line == Some(0);
             let (before, is_given_up) =
-                (self.progress.work, matches!(verdict, Verdict::Defer { .. }));
+                (self.progress.work, matches!(decision, Decision::Defer { .. }));
             self.dequeue(tx.position);
-            self.carry_out(&tx, funding, verdict);
+            self.carry_out(&tx, funding, decision);
             if let Some(line) = line.filter(|_| self.env.has(Fork::DeferredLines)) {
                 let work = self.progress.work - before;
                 self.edit(Edit::Served(self.cross_block.turns.after_serving(
