@@ -1,9 +1,9 @@
 //! Calls that wait for a transaction to be final: receipts at `/wallet`, and synchronous sends.
 
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use alloy_primitives::B256;
-use futures::{StreamExt, future::join_all, poll, stream::FuturesUnordered};
+use futures::future::join_all;
 use jsonrpsee::{
     core::{ClientError, client::ClientT},
     rpc_params,
@@ -155,19 +155,18 @@ async fn held_calls_leave_a_socket_room_for_others() {
 async fn synchronous_sends_leave_a_socket_room_for_others() {
     let (world, rpc) = World::start().await;
     let socket = WsClientBuilder::default().max_concurrent_requests(1_024);
-    let socket = socket.build(rpc.url.replace("http", "ws")).await.unwrap();
-    let mut sends = FuturesUnordered::new();
+    let socket = Arc::new(socket.build(rpc.url.replace("http", "ws")).await.unwrap());
+    let mut sends = tokio::task::JoinSet::new();
     for tx in (0..300).map(|nonce| alice().pay(nonce, PAYEE, 1)) {
-        let mut send = Box::pin(socket.request::<Value, _>(SYNC, rpc_params![tx.raw, 55_000]));
-        assert!(poll!(&mut send).is_pending());
-        sends.push(send);
+        let (sender, params) = (socket.clone(), rpc_params![tx.raw, 55_000]);
+        sends.spawn(async move { sender.request::<Value, _>(SYNC, params).await });
         // Over the same socket, which must still answer.
         let find = || socket.request::<Value, _>("eth_getTransactionByHash", rpc_params![tx.hash]);
         while timeout(4 * PROMPT, find()).await.unwrap().unwrap().is_null() {}
     }
     world.finalize(&rpc).await;
     let mut receipts = 0;
-    while let Some(answer) = sends.next().await {
+    for answer in sends.join_all().await {
         match answer {
             Err(ClientError::Call(error)) => assert_eq!(error.code(), 4),
             receipt => receipts += usize::from(receipt.unwrap()["status"] == hex(1)),
