@@ -10,6 +10,7 @@ use kestrel_raft::Replica;
 use kestrel_retention::{Retention, open_archive};
 use metrics::gauge;
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     api, backup, calls, feed, participants,
@@ -62,10 +63,14 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         }
         pending().await
     };
+    // In this task, each entry would wake the main thread on its way to the followers' tasks.
+    let (net, fed) = (node.net.clone(), replica.clone());
+    let feeding = tokio::spawn(async move { feed::serve(&net, &fed, keys).await });
+    let feeding = AbortOnDropHandle::new(feeding);
     tokio::select! {
         (never, ()) = join(retain, migrate(&replica)) => never,
         fatal = replica.failed() => Err(fatal.into()),
-        never = feed::serve(&node.net, &replica, keys) => never,
+        ended = feeding => Ok(ended?),
         never = keep_time(&replica) => never,
         never = report(&replica, &node.health) => never,
     }

@@ -45,7 +45,7 @@ impl Served {
 /// The next batch's first position and length, and the milliseconds that it took.
 async fn next(batches: &mut Batches) -> Option<(u64, usize, u128)> {
     let start = Instant::now();
-    let batch = timeout(Duration::from_secs(5), batches.next()).await.ok()??;
+    let batch = tokio::time::timeout(Duration::from_secs(5), batches.next()).await.ok()??;
     Some((batch.first.0, batch.records.len(), start.elapsed().as_millis()))
 }
 
