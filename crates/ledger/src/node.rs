@@ -9,7 +9,6 @@ use kestrel_node::{Health, Node};
 use kestrel_raft::Replica;
 use kestrel_retention::{Retention, open_archive};
 use metrics::gauge;
-use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -80,7 +79,7 @@ async fn keep_time(replica: &Replica<Ledger>) -> ! {
     let mut status = replica.status();
     loop {
         status.wait_for(|status| status.leading).await.ok();
-        sleep(TICK_CHECK).await;
+        kestrel_net::next_tick(TICK_CHECK).await;
         let due = |ledger: &Ledger| {
             // Every node that can call this one knows version 3. Later ones wait for the operator.
             if !ledger.is_active(3) {

@@ -114,7 +114,7 @@ impl Feed {
         let (stream, heartbeat) = match role {
             // Just after the gap, so that a heartbeat is sent only when no records are.
             Role::Verifier => {
-                (&self.relaxed, HEARTBEAT.max(self.relaxed_gap() + SHORTEST_RELAXED_GAP / 2))
+                (&self.relaxed, HEARTBEAT.max(self.relaxed_gap() + SHORTEST_RELAXED_GAP))
             }
             _ => (&self.prompt, HEARTBEAT),
         };
@@ -150,6 +150,10 @@ impl Follower {
             self.heartbeat_at = Instant::now() + self.heartbeat;
             match frame {
                 Some(frame) => {
+                    if frame.next == next && self.heartbeat > HEARTBEAT {
+                        // Verifiers are many, so idle ones are all told at once.
+                        self.heartbeat_at = kestrel_net::next_tick(self.heartbeat).deadline();
+                    }
                     self.next = frame.next;
                     return frame.bytes;
                 }
