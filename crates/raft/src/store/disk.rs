@@ -21,7 +21,9 @@ use crate::{
     types::{LogId, StoredMembership},
 };
 
-const CACHE_BYTES: u64 = 256 << 20;
+/// Lookups need only filters and indexes here, and the kernel caches the files. But a snapshot or a sweep
+/// reads through it too, and so fills it for good: see `journal/a-step-in-the-ledgers-memory.md`.
+const CACHE_BYTES: u64 = 64 << 20;
 /// The size at which a chunk of a backup is closed.
 const CHUNK_BYTES: usize = 1 << 20;
 
