@@ -137,7 +137,9 @@ impl<M: Machine> Replica<M> {
         let roll_calls =
             thread.spawn(roll_call::run(quorum.clone(), raft.clone(), node.net.clone()));
 
-        let (set_status, status) = watch::channel(Status::default());
+        let term = raft.with_raft_state(|state| state.vote_ref().leader_id.term);
+        let term = term.await.map_err(Fatal::raft)?;
+        let (set_status, status) = watch::channel(Status { term, ..Status::default() });
         let (set_failure, failure) = watch::channel(None);
         let net = node.net.clone();
         let health = node.health.clone();
