@@ -47,7 +47,8 @@ impl Messages {
     pub fn hashes(&self) -> Vec<B256> {
         #[cfg(target_arch = "x86_64")]
         if self.ends.len() > 1 && crate::choice::allows_own_code() {
-            if let Some(simd) = pulp::x86::V4::try_new() {
+            if let Some(simd) = pulp::x86::V4::try_new().filter(|_| crate::choice::allows_avx512())
+            {
                 return lanes::hash_all(simd, &self.bytes, &self.ends);
             } else if let Some(simd) = pulp::x86::V3::try_new() {
                 return lanes::hash_all(simd, &self.bytes, &self.ends);

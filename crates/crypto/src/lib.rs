@@ -9,11 +9,13 @@
 mod addresses;
 mod choice;
 mod keccak;
+mod prefetch;
 mod recovery;
 mod signatures;
 
 pub use addresses::addresses_of_known_keys;
 pub use choice::use_only_libraries;
 pub use keccak::{Messages, keccak_each};
+pub use prefetch::{prefetch, prefetch_line};
 pub use recovery::{Signed, recover_key, recover_keys};
 pub use signatures::{Claim, are_all_true};

@@ -8,15 +8,16 @@
 //! so a fault in this crate's own arithmetic fails a batch, and does not pass one.
 
 #[cfg(target_arch = "x86_64")]
+mod buckets;
+#[cfg(target_arch = "x86_64")]
 mod lanes;
 mod sum;
 
 use alloy_consensus::crypto::SECP256K1N_HALF;
 use alloy_primitives::{B256, B512, Signature, U256};
-use ark_ec::PrimeGroup;
 use ark_ff::{BigInt, BigInteger, Field, MontFp, PrimeField, Zero, batch_inversion};
 use ark_secp256k1::{Affine, Fq, Fr, Projective};
-use secp256k1::PublicKey;
+use secp256k1::{PublicKey, SecretKey};
 
 use crate::recovery::guess_roots;
 
@@ -91,15 +92,17 @@ fn sum_is_zero(equations: &[Equation]) -> bool {
     let mut inverses: Vec<Fr> = equations.iter().map(|equation| equation.s).collect();
     batch_inversion(&mut inverses);
 
-    let (mut of_generator, mut terms) = (Fr::zero(), Vec::with_capacity(2 * equations.len()));
+    let mut of_generator = Fr::zero();
+    let [mut terms, mut of_keys] = [2, 1].map(|it| Vec::with_capacity(it * equations.len()));
     for (equation, inverse) in equations.iter().zip(inverses) {
-        let weight = Fr::from(rand::random::<u128>() >> 1);
-        let factor = inverse * weight;
+        let weight = BigInt([rand::random(), rand::random::<u64>() >> 1, 0, 0]);
+        let factor = inverse * Fr::new(weight);
         of_generator += factor * equation.z;
-        terms.push((equation.one_time_key, weight.into_bigint()));
-        terms.push((-equation.key, (factor * equation.r).into_bigint()));
+        terms.push((equation.one_time_key, weight));
+        of_keys.push((-equation.key, (factor * equation.r).into_bigint()));
     }
-    weighted_sum(&terms) == Some(Projective::generator() * of_generator)
+    terms.append(&mut of_keys);
+    weighted_sum(&terms) == Some(times_generator(of_generator).into())
 }
 
 fn weighted_sum(terms: &[(Affine, BigInt<4>)]) -> Option<Projective> {
@@ -110,6 +113,13 @@ fn weighted_sum(terms: &[(Affine, BigInt<4>)]) -> Option<Projective> {
         return sum;
     }
     Some(sum::weighted_sum(terms))
+}
+
+/// libsecp256k1 has tables for this, and arkworks has none.
+fn times_generator(factor: Fr) -> Affine {
+    let bytes = U256::from_limbs(factor.into_bigint().0).to_be_bytes();
+    let key = SecretKey::from_secret_bytes(bytes).ok().map(|key| PublicKey::from_secret_key(&key));
+    key.and_then(|key| point(coordinates(key))).unwrap_or_default()
 }
 
 pub(crate) fn coordinates(key: PublicKey) -> B512 {

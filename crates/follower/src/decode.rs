@@ -16,8 +16,8 @@ use super::watchdog::WitnessedLog;
 
 /// The most records in a batch.
 const BATCH_RECORDS: usize = 2048;
-/// The same in a verifier. Larger ones save nothing on vector lanes, and a fifth of the cost without them.
-const BATCH_SIGNATURES: usize = 4096;
+/// The same in a verifier. Larger ones save little, since their points leave the cache.
+const BATCH_SIGNATURES: usize = 8192;
 /// A batch stops growing once its transactions have this many bytes.
 const BATCH_BYTES: usize = 4 << 20;
 /// Either takes about 0.2 ms, and handing it to another thread would take longer.

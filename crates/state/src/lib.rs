@@ -31,8 +31,8 @@ mod vectors;
 
 pub use account::{Account, Storage};
 pub use delta::ReadError;
+pub use kestrel_crypto::prefetch;
 pub use kestrel_protocol::{AccountChange, Changes};
-pub use node::prefetch;
 pub use ordered::{RUN, RunHasher, RunRoot, ordered_root, ordered_root_around, sorted_root};
 pub use reaper::free_later;
 pub use span::{SPAN_BYTES, Span};

@@ -7,6 +7,7 @@
 //! Small values lie in [buckets](crate::bucket). Only a contract or its code has a leaf of its own.
 
 use alloy_primitives::{B256, Bytes};
+use kestrel_crypto::prefetch_line;
 use triomphe::{Arc, ThinArc};
 
 use crate::bucket::{self, Groups, Leaves};
@@ -145,24 +146,6 @@ impl<V> Node<V> {
             Self::Branch { mask, .. } => BRANCH_HEAD + Mask(*mask).len() * size_of::<Self>(),
         });
     }
-}
-
-/// Asks the processor for all of `item`, and does not wait for them.
-#[inline]
-pub fn prefetch<T: ?Sized>(item: &T) {
-    let (first, bytes) = (std::ptr::from_ref(item).cast::<i8>(), size_of_val(item));
-    (0..bytes).step_by(64).for_each(|offset| prefetch_line(first.wrapping_add(offset)));
-    prefetch_line(first.wrapping_add(bytes.saturating_sub(1)));
-}
-
-/// Asks the processor for the cache line at `address`, and does not wait for it.
-#[inline]
-fn prefetch_line(address: *const i8) {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(sse) = pulp::core_arch::x86::Sse::try_new() {
-        sse._mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address);
-    }
-    let _ = address;
 }
 
 impl<V: Value> Node<V> {

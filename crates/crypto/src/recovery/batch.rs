@@ -18,7 +18,8 @@ use crate::signatures::element;
 const ORDER: U256 = U256::from_limbs(Fr::MODULUS.0);
 /// Multiplying a point by `LAMBDA` multiplies its `x` by `BETA`.
 const LAMBDA: Fr = MontFp!("0x5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72");
-const BETA: U256 = uint!(0x7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee_U256);
+pub const BETA: U256 =
+    uint!(0x7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee_U256);
 /// With these, [`split`] gives halves of at most 128 bits (Gallant, Lambert and Vanstone, 2001).
 const MINUS_B1: u128 = 0xe4437ed6010e88286f547fa90abfe4c3;
 const B2: u128 = 0x3086d221a7d46bcde86c90e49284eb15;
@@ -144,14 +145,14 @@ fn recover_lanes<S: Simd>(
 }
 
 #[derive(Clone, Copy, Default)]
-struct Half {
-    size: u128,
-    is_negative: bool,
+pub struct Half {
+    pub size: u128,
+    pub is_negative: bool,
 }
 
 /// Finds `a` and `b` with `scalar = a + b·LAMBDA`. Since `a` is worked out from `b`, a poor `b` could
 /// only make them too large.
-fn split(scalar: U256) -> Option<[Half; 2]> {
+pub fn split(scalar: U256) -> Option<[Half; 2]> {
     /// Each constant over the order, times 2³⁸⁴.
     static RATIOS: LazyLock<[U256; 2]> = LazyLock::new(|| {
         [B2, MINUS_B1].map(|it| ((U512::from(it) << 384_usize) / U512::from(ORDER)).to())

@@ -29,7 +29,8 @@ const WRAP: u64 = 0x1_0000_03d1;
 pub type Limbs = [u64; 5];
 
 pub fn limbs(number: U256) -> Limbs {
-    std::array::from_fn(|at| (number >> (52 * at)).as_limbs()[0] & LIMB_MASK)
+    let [a, b, c, d] = number.into_limbs();
+    [a, a >> 52 | b << 12, b >> 40 | c << 24, c >> 28 | d << 36, d >> 16].map(|it| it & LIMB_MASK)
 }
 
 /// The number below the prime that these limbs stand for.
@@ -58,8 +59,6 @@ pub trait Simd: Copy {
     const KIND: usize;
     /// The library recovers fewer keys than this sooner than the lanes do.
     const FEWEST_KEYS: usize;
-    /// The same for a weighted sum.
-    const FEWEST_TERMS: usize;
 
     /// Compiles `work` for these instructions. The bound matters: given straight to `vectorize`, a
     /// closure is called through a shim that is not inlined, and runs many times slower.
@@ -85,7 +84,7 @@ pub trait Simd: Copy {
 /// The value of `$work` with the widest instructions that this processor has as `$simd`, if any.
 macro_rules! with_best_simd {
     (|$simd:ident| $work:expr) => {
-        match $crate::recovery::field::Ifma::try_new() {
+        match $crate::recovery::field::Ifma::try_new().filter(|_| $crate::choice::allows_avx512()) {
             Some($simd) => Some($work),
             None => $crate::recovery::field::Avx2::try_new().map(|$simd| $work),
         }

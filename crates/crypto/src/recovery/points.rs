@@ -60,7 +60,7 @@ impl<S: Simd> Points<S> {
         self.x.simd.pack([self.x.limbs, self.y.limbs, self.z.limbs])
     }
 
-    /// [`Points::add`] for points whose `z` is 1.
+    /// The sum with points whose `z` is 1.
     #[inline(always)]
     pub fn add_affine(&self, x: Numbers<S>, y: Numbers<S>) -> Self {
         self.add_affine_with_run(x, y).0
@@ -122,20 +122,6 @@ impl<S: Simd> Points<S> {
         Self { x, y: (-minus_y.fold()).carry(), z }
     }
 
-    #[inline(never)]
-    pub fn add(&self, other: &Self) -> Self {
-        self.x.simd.run(
-            #[inline(always)]
-            || {
-                let (zz1, zz2) = (self.z.square(), other.z.square());
-                let (zzz1, zzz2) = (zz1 * self.z, zz2 * other.z);
-                let level = Self { x: self.x * zz2, y: self.y * zzz2, z: self.z * other.z };
-                let run = (other.x.times(zz1).fold() - level.x.loose()).carry();
-                level.along(run, (other.y.times(zzz1).fold() - level.y.loose()).carry())
-            },
-        )
-    }
-
     #[inline(always)]
     fn or_in(self, lanes: u8, other: &Self) -> Self {
         let Self { x, y, z } = self;
@@ -172,7 +158,7 @@ impl<S: Simd> Term<'_, S> {
 
 /// Booth's recoding: a digit with its top bit set is negative, and adds 1 to the next.
 #[inline(always)]
-fn signed_digit(scalar: u128, bit: u32, width: u32) -> i32 {
+pub fn signed_digit(scalar: u128, bit: u32, width: u32) -> i32 {
     let digit = scalar.unbounded_shr(bit) as i32 & ((1 << width) - 1);
     let carry = bit.checked_sub(1).map_or(0, |below| (scalar >> below) as i32 & 1);
     digit + carry - ((digit >> (width - 1)) << width)

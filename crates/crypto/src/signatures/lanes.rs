@@ -1,126 +1,135 @@
 //! The sum of many points, each times its own number, on eight lanes.
 //!
-//! It is Pippenger's method with a byte for each digit. The lanes take eight digits of one number,
-//! and each lane has its own buckets, so no two lanes ever want the same bucket and nothing is sorted.
+//! It is Pippenger's method. A pass cuts each number into digits, and adds its point to one
+//! [bucket](super::buckets) for each digit's place and size. The buckets are then points with short
+//! numbers, so the next pass does the same to them, until one point is left for each bit.
 //!
-//! The lanes cannot add equal or opposite points. So each bucket starts at a secret random point,
-//! which nobody can aim at, and those points' share is taken out at the end. A lane that met such a
-//! sum all the same would end with `z = 0`, and then there is no answer.
+//! The lanes cannot add equal or opposite points. So each pass starts its buckets at a secret random
+//! point, which nobody can aim at, and those points' share is taken out at the end. If such a sum comes
+//! up all the same, there is no answer.
 
-use std::sync::OnceLock;
+use std::sync::LazyLock;
 
 use alloy_primitives::U256;
-use ark_ec::{CurveGroup, PrimeGroup};
-use ark_ff::{AdditiveGroup, BigInt, PrimeField, Zero};
+use ark_ff::{AdditiveGroup, BigInt, PrimeField};
 use ark_secp256k1::{Affine, Fr, Projective};
 
-use crate::recovery::batch::{coordinate, integer};
-use crate::recovery::field::{KINDS, LANES, Limbs, Numbers, Packed, Simd, limbs};
-use crate::recovery::points::Points;
+use super::buckets::{Buckets, Member};
+use super::times_generator;
+use crate::recovery::batch::{BETA, Half, coordinate, integer, split};
+use crate::recovery::field::{LANES, Limbs, Numbers, Packed, Simd, limbs};
+use crate::recovery::points::{Points, signed_digit};
 
-/// A digit is a byte less this, so from -127 to 128.
-const BIAS: u8 = 0x7f;
-/// One for each size of digit. What goes in bucket 0 is never read.
-const BUCKETS: usize = 129;
-/// The digits of a number, in groups of [`LANES`].
-const GROUPS: usize = 4;
+/// A number has 128 bits, and its top digit needs one more for a carry.
+const BITS: u32 = u128::BITS + 1;
+const WIDEST_DIGIT: u32 = 13;
+/// The widths of the digits after the first pass.
+const LATER_WIDTHS: [u32; 2] = [4, 1];
 
-struct Term {
-    x: Limbs,
-    y: Limbs,
-    /// Lowest first, each with the bias.
-    digits: [[u8; LANES]; GROUPS],
-}
-
-impl Term {
-    /// The digits reach just past half the group's order, so a larger number is negated, with its point.
-    fn new((point, number): &(Affine, BigInt<4>)) -> Self {
-        let (number, order) = (U256::from_limbs(number.0), U256::from_limbs(Fr::MODULUS.0));
-        let (number, y) =
-            if number.bit(255) { (order - number, -point.y) } else { (number, point.y) };
-        let biased = number + U256::from_le_bytes([BIAS; 32]);
-        let digits = biased.as_limbs().map(u64::to_le_bytes);
-        Self { x: limbs(integer(point.x)), y: limbs(integer(y)), digits }
-    }
-}
-
-/// Where each bucket starts, and what that adds to a lane's total.
-struct Start {
-    buckets: Vec<[Packed; LANES]>,
-    total: Projective,
-}
-
-fn start<S: Simd>(simd: S) -> &'static Start {
-    static START: [OnceLock<Start>; KINDS] = [const { OnceLock::new() }; KINDS];
-    START[S::KIND].get_or_init(|| {
-        let secrets =
-            [(); BUCKETS].map(|()| Fr::from_le_bytes_mod_order(&rand::random::<[u8; 32]>()));
-        let total: Fr = (0u64..).zip(secrets).map(|(digit, it)| Fr::from(digit) * it).sum();
-        let bucket = |secret: Fr| {
-            let point = (Projective::generator() * secret).into_affine();
-            let point = [limbs(integer(point.x)), limbs(integer(point.y)), [1, 0, 0, 0, 0]];
-            Points::new(simd, [&point; LANES]).pack()
-        };
-        Start { buckets: secrets.map(bucket).into(), total: Projective::generator() * total }
+/// For each pass, a secret, and that multiple of the generator.
+static STARTS: LazyLock<[(Fr, [Limbs; 2]); 1 + LATER_WIDTHS.len()]> = LazyLock::new(|| {
+    std::array::from_fn(|_| {
+        let secret = Fr::from_le_bytes_mod_order(&rand::random::<[u8; 32]>());
+        let Affine { x, y, .. } = times_generator(secret);
+        (secret, [x, y].map(|it| limbs(integer(it))))
     })
+});
+
+/// What a bucket's sum is to be multiplied by: `size · 2^bit`.
+#[derive(Clone, Copy)]
+struct Factor {
+    size: u32,
+    bit: u32,
 }
 
 /// No point may be the group's zero, and each number is below the group's order.
 pub(super) fn weighted_sum<S: Simd>(simd: S, terms: &[(Affine, BigInt<4>)]) -> Option<Projective> {
-    if terms.len() < S::FEWEST_TERMS {
-        return Some(super::sum::weighted_sum(terms));
+    let (mut points, numbers) = halved(simd, terms)?;
+    let (mut factors, mut added) = (Vec::new(), Fr::ZERO);
+    for (pass, (secret, start)) in STARTS.iter().enumerate() {
+        let (buckets, all_factors) = match pass.checked_sub(1) {
+            None => by_signed_digits(&numbers),
+            Some(later) => by_digits(&factors, LATER_WIDTHS[later]),
+        };
+        points = buckets.sums(simd, &points, *start)?;
+        factors = buckets.filled().map(|bucket| all_factors[bucket]).collect();
+        added += *secret * total(&factors);
     }
-    let (terms, start) = (Vec::from_iter(terms.iter().map(Term::new)), start(simd));
-    let mut sum = Projective::ZERO;
-    for group in (0..GROUPS).rev() {
-        let mut buckets = start.buckets.clone();
-        fill(simd, &mut buckets, &terms, group);
-        let totals = total(simd, &buckets);
-        for lane in (0..LANES).rev() {
-            let [x, y, z] = totals.lane(lane).map(coordinate);
-            let total = Some(Projective::new_unchecked(x, y, z)).filter(|_| !z.is_zero())?;
-            sum = (0..u8::BITS).fold(sum, |sum, _| sum.double()) + total - start.total;
+    let mut at_bit = [Affine::default(); BITS as usize];
+    for (point, factor) in points.into_iter().zip(factors) {
+        let [x, y, _] = Points::unpack(simd, &[point; LANES]).lane(0);
+        at_bit[factor.bit as usize] = Affine::new_unchecked(coordinate(x), coordinate(y));
+    }
+    let sum = at_bit.iter().rfold(Projective::ZERO, |sum, point| sum.double() + point);
+    Some(sum - times_generator(added))
+}
+
+/// Makes two terms of each whose number has over 128 bits, which halves the buckets.
+fn halved<S: Simd>(simd: S, terms: &[(Affine, BigInt<4>)]) -> Option<(Vec<Packed>, Vec<Half>)> {
+    let mut all =
+        (Vec::with_capacity(terms.len() * 3 / 2), Vec::with_capacity(terms.len() * 3 / 2));
+    for terms in terms.chunks(LANES) {
+        let point = |lane: usize| &terms[lane.min(terms.len() - 1)].0;
+        let xs: [_; LANES] = std::array::from_fn(|lane| limbs(integer(point(lane).x)));
+        let ys: [_; LANES] = std::array::from_fn(|lane| limbs(integer(point(lane).y)));
+        let are_short = terms.iter().all(|(_, number)| number.0[2..] == [0; 2]);
+        let (own, other) = simd.run(
+            #[inline(always)]
+            || {
+                let (x, y) = (Numbers::new(simd, xs.each_ref()), Numbers::new(simd, ys.each_ref()));
+                let other_x = if are_short { x } else { x * Numbers::splat(simd, limbs(BETA)) };
+                (Points { x, y, z: y }.pack(), Points { x: other_x, y, z: y }.pack())
+            },
+        );
+        for (lane, (_, number)) in terms.iter().enumerate() {
+            let number = U256::from_limbs(number.0);
+            match number.try_into() {
+                Ok(size) => all.extend([(own[lane], Half { size, is_negative: false })]),
+                Err(_) => all.extend([own[lane], other[lane]].into_iter().zip(split(number)?)),
+            }
         }
     }
-    Some(sum)
+    Some(all)
 }
 
-/// Adds each term's point, or its opposite, to one bucket of each lane.
-fn fill<S: Simd>(simd: S, buckets: &mut [[Packed; LANES]], terms: &[Term], group: usize) {
-    simd.run(
-        #[inline(always)]
-        || {
-            for term in terms.iter().filter(|term| term.digits[group] != [BIAS; LANES]) {
-                let (mut picked, mut sizes, mut negative) =
-                    ([Packed::default(); LANES], [0; LANES], 0);
-                for (lane, digit) in term.digits[group].into_iter().enumerate() {
-                    sizes[lane] = usize::from(digit.abs_diff(BIAS));
-                    negative |= u8::from(digit < BIAS) << lane;
-                    picked[lane] = buckets[sizes[lane]][lane];
-                }
-                let (x, y) = (Numbers::splat(simd, term.x), Numbers::splat(simd, term.y));
-                let y = y.or_in(negative, -y);
-                let sums = Points::unpack(simd, &picked).add_affine(x, y).pack();
-                for (lane, sum) in sums.into_iter().enumerate() {
-                    buckets[sizes[lane]][lane] = sum;
-                }
-            }
-        },
-    )
+/// The digits have nearly equal widths, since a narrow one would crowd its few buckets.
+fn by_signed_digits(numbers: &[Half]) -> (Buckets, Vec<Factor>) {
+    // About twelve points in a bucket balance this pass against the later ones.
+    let places = BITS.div_ceil((numbers.len() / 4).max(32).ilog2().min(WIDEST_DIGIT));
+    let (mut members, mut factors) = (Vec::with_capacity(numbers.len()), Vec::new());
+    let mut buckets = Buckets::default();
+    for place in 0..places {
+        let bit = BITS * place / places;
+        let width = BITS * (place + 1) / places - bit;
+        members.clear();
+        for (point, number) in numbers.iter().enumerate() {
+            let digit = signed_digit(number.size, bit, width);
+            let member = Member::new(point, number.is_negative != (digit < 0));
+            members.extend(digit.unsigned_abs().checked_sub(1).map(|bucket| (bucket, member)));
+        }
+        buckets.append(1 << (width - 1), &members);
+        factors.extend((1..=1 << (width - 1)).map(|size| Factor { size, bit }));
+    }
+    (buckets.sorted(), factors)
 }
 
-/// For each lane, the sum of its buckets, each times its digit.
-fn total<S: Simd>(simd: S, buckets: &[[Packed; LANES]]) -> Points<S> {
-    simd.run(
-        #[inline(always)]
-        || {
-            let mut above = Points::unpack(simd, &buckets[BUCKETS - 1]);
-            let mut total = above;
-            for bucket in buckets[1..BUCKETS - 1].iter().rev() {
-                above = above.add(&Points::unpack(simd, bucket));
-                total = total.add(&above);
+fn by_digits(factors: &[Factor], width: u32) -> (Buckets, Vec<Factor>) {
+    let (sizes, mut members) = ((1 << width) - 1, Vec::with_capacity(3 * factors.len()));
+    for (point, factor) in factors.iter().enumerate() {
+        for shift in (0..=factor.size.ilog2()).step_by(width as usize) {
+            if let size @ 1.. = (factor.size >> shift) & sizes {
+                members.push(((factor.bit + shift) * sizes + size - 1, Member::new(point, false)));
             }
-            total
-        },
-    )
+        }
+    }
+    let mut buckets = Buckets::default();
+    buckets.append((BITS * sizes) as usize, &members);
+    let of_bit = |bit| (1..=sizes).map(move |size| Factor { size, bit });
+    (buckets.sorted(), (0..BITS).flat_map(of_bit).collect())
+}
+
+fn total(factors: &[Factor]) -> Fr {
+    let mut at_bit = [0; BITS as usize];
+    factors.iter().for_each(|factor| at_bit[factor.bit as usize] += u64::from(factor.size));
+    at_bit.into_iter().rfold(Fr::ZERO, |sum, sizes| sum.double() + Fr::from(sizes))
 }

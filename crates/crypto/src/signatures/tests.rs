@@ -1,7 +1,7 @@
 use alloy_consensus::{SignableTransaction, TxEip1559, TxLegacy};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, Bytes, keccak256};
-use ark_ec::{CurveGroup, VariableBaseMSM};
+use ark_ec::{CurveGroup, PrimeGroup, VariableBaseMSM};
 use kestrel_chain::{Tx, are_all_authentic, testing::Wallet};
 use kestrel_protocol::{Position, log::SignedTx, tx::decode};
 use rand::prelude::*;

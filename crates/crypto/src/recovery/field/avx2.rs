@@ -6,7 +6,6 @@
 
 use std::arch::x86_64::__m256i;
 
-use alloy_primitives::Uint;
 use pulp::cast;
 
 use super::{LANES, LIMB_MASK, Limbs, Packed, Simd, WRAP};
@@ -56,11 +55,15 @@ fn narrow(number: &Limbs) -> [u32; LIMBS] {
 }
 
 fn widen(limbs: [u32; LIMBS]) -> Limbs {
-    type Wide = Uint<320, 5>;
-    let number = limbs.iter().rfold(Wide::ZERO, |sum, limb| (sum << BITS) + Wide::from(*limb));
-    let [a, b, c, d, wraps] = number.into_limbs();
-    let number = Wide::from_limbs([a, b, c, d, 0]) + Wide::from(wraps * WRAP);
-    std::array::from_fn(|at| (number >> (52 * at)).as_limbs()[0] & LIMB_MASK)
+    const TOP_BITS: usize = 256 - (LIMBS - 1) * BITS as usize;
+    let (mut limbs, mut sums) = (limbs, [0u128; 5]);
+    sums[0] = u128::from(u64::from(limbs[LIMBS - 1] >> TOP_BITS) * WRAP);
+    limbs[LIMBS - 1] %= 1 << TOP_BITS;
+    unrolled!(at in [0 1 2 3 4 5 6 7 8] {
+        sums[at * BITS as usize / 52] += u128::from(limbs[at]) << (at * BITS as usize % 52);
+    });
+    unrolled!(at in [0 1 2 3] { sums[at + 1] += sums[at] >> 52 });
+    sums.map(|sum| sum as u64 & LIMB_MASK)
 }
 
 /// The operations on four lanes of 64 bits, in which products are made.
@@ -175,7 +178,6 @@ impl Simd for Avx2 {
     type Columns = Vectors;
     const KIND: usize = 1;
     const FEWEST_KEYS: usize = 5;
-    const FEWEST_TERMS: usize = 48;
 
     #[inline(always)]
     fn run<T>(self, work: impl FnOnce() -> T) -> T {

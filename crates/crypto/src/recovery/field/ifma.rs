@@ -64,7 +64,6 @@ impl Simd for Ifma {
     type Columns = Columns;
     const KIND: usize = 0;
     const FEWEST_KEYS: usize = 2;
-    const FEWEST_TERMS: usize = 0;
 
     #[inline(always)]
     fn run<T>(self, work: impl FnOnce() -> T) -> T {
