@@ -28,7 +28,7 @@ mod tree;
 mod v1;
 
 pub use admit::{Admitted, admit, admit_all, identify_all, signers};
-pub use authentic::are_all_authentic;
+pub use authentic::{are_all_authentic, is_each_signed};
 pub use block::Block;
 pub use call::{
     Accessed, Attempt, BadOverride, CallError, CallOutput, CallRequest, Diverges, Footprint,

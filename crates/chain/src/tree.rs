@@ -149,7 +149,7 @@ impl Chain {
         assert!(first <= self.log_end(), "gap in the log: got {first}, at {}", self.log_end());
         let known = (self.log_end().0 - first.0) as usize;
         for record in records.into_iter().skip(known) {
-            let Decoded { step, origin, control, is_forged } = record;
+            let Decoded { step, origin, control, is_forged, .. } = record;
             let position = self.log_end();
             self.control_records.extend(control.map(|control| (position, *control)));
             self.window.push(step, origin);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use alloy_primitives::B512;
 use kestrel_protocol::log::{ControlRecord, Entry, Record};
 use kestrel_protocol::{NodeTag, Position};
 
@@ -22,6 +23,7 @@ pub enum Mode {
 pub struct Decoded {
     pub(super) step: Step,
     pub(super) origin: NodeTag,
+    key: B512,
     pub(super) control: Option<Box<ControlRecord>>,
     pub(super) is_forged: bool,
 }
@@ -45,22 +47,24 @@ impl Decoded {
 
     pub fn new(position: Position, record: Record, mode: Mode) -> Self {
         let timestamp_ms = record.timestamp_ms;
+        let mut key = B512::ZERO;
         // The bytes are moved, since their first clone would allocate.
         let (step, origin, control) = match record.entry {
             Entry::Transaction(tx) => {
                 let origin = tx.origin;
+                key = tx.key;
                 (Step::Tx(Arc::new(Tx::new(position, timestamp_ms, tx))), origin, None)
             }
             Entry::Control(it) => (Step::Control { timestamp_ms }, NodeTag::default(), Some(it)),
             Entry::Cut => (Step::Cut { timestamp_ms }, NodeTag::default(), None),
         };
         let is_forged = mode == Mode::Verify && matches!(&step, Step::Tx(tx) if !tx.is_authentic());
-        Self { step, origin, control, is_forged }
+        Self { step, origin, key, control, is_forged }
     }
 
-    /// The record's transaction, and the node that appended it.
-    pub fn tx(&self) -> Option<(&Arc<Tx>, NodeTag)> {
-        self.step.tx().map(|tx| (tx, self.origin))
+    /// The record's transaction, the node that appended it, and the key that it gave for the sender.
+    pub fn tx(&self) -> Option<(&Arc<Tx>, NodeTag, &B512)> {
+        self.step.tx().map(|tx| (tx, self.origin, &self.key))
     }
 }
 
@@ -151,7 +155,7 @@ impl Window {
 
 #[cfg(test)]
 mod tests {
-    use alloy_primitives::{Address, B512};
+    use alloy_primitives::Address;
     use kestrel_protocol::log::SignedTx;
 
     use super::*;

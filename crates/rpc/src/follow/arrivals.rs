@@ -71,15 +71,15 @@ impl Arrivals {
 
     fn note(&self, input: &LogInput) {
         let txs = input.records.iter().filter_map(Decoded::tx);
-        let with_origin = txs.clone().map(|(tx, origin)| (tx, origin == self.origin));
-        for copy in self.txs.open.accept(with_origin) {
+        let keyed = txs.clone().map(|(tx, by, key)| (tx, (by != self.origin).then_some(key)));
+        for copy in self.txs.open.accept(keyed) {
             // The log stores every copy, and only one can pay.
             self.backoff.charge(copy.sender, weight(copy), copy.nonce);
         }
         self.sync.progress.set_read(Position(input.first.0 + input.records.len() as u64));
 
         let status = Status::Accepted.reported(self.sync.harrowgate_reachable());
-        let mut wanted = self.watchers.wanted(status.stage(), txs.map(|(tx, _)| tx));
+        let mut wanted = self.watchers.wanted(status.stage(), txs.map(|(tx, ..)| tx));
         self.txs.vet(wanted.iter().copied());
         wanted.retain(|tx| self.txs.open.novelty(tx).is_some_and(Novelty::may_be_pushed));
         let changes = wanted.iter().map(|tx| Change::new(tx, status).on(Occasion::Arrival));

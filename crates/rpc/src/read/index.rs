@@ -36,7 +36,7 @@ pub enum FoundTx<'a> {
 impl TxIndex {
     pub fn new(blocks: Arc<Blocks>, doubts: mpsc::Sender<Arc<Tx>>, backoff: Arc<Backoff>) -> Self {
         let (head, open) = (blocks.view().head().block.clone(), OpenTxs::new());
-        open.accept(head.queued().map(|tx| (tx, false)));
+        open.accept(head.queued().map(|tx| (tx, None)));
         head.queued().for_each(|tx| open.mark_certain(tx));
         Self { blocks, open, doubts, backoff }
     }

@@ -6,8 +6,7 @@
 
 use std::sync::Arc;
 
-use kestrel_chain::{StateView, Tx, signers};
-use kestrel_crypto::keccak_each;
+use kestrel_chain::{StateView, Tx, is_each_signed};
 use kestrel_history::{Place, Reach};
 use kestrel_protocol::TxHash;
 
@@ -83,15 +82,11 @@ impl TxIndex {
         let found = self.uncertain(hashes);
         let unchecked = found.iter().filter(|(_, novelty)| *novelty == Novelty::Unchecked);
         self.check_at_head(unchecked.map(|(tx, _)| tx.clone()).collect());
-        let txs = found.iter().map(|(tx, _)| tx);
-        let txs = Vec::from_iter(txs.filter(|tx| self.open.novelty(tx) == Some(Novelty::Presumed)));
-        let mut forged = Vec::new();
-        if txs.is_empty() {
-            return forged;
-        }
-        let raws = txs.iter().map(|tx| &tx.raw);
-        for ((tx, signer), hash) in txs.iter().zip(signers(raws.clone())).zip(keccak_each(raws)) {
-            match signer == Some(tx.sender) && hash == tx.hash {
+        let presumed =
+            found.iter().filter_map(|(tx, _)| Some((&**tx, self.open.presumed_key(tx)?)));
+        let (presumed, mut forged) = (Vec::from_iter(presumed), Vec::new());
+        for ((tx, _), is_signed) in presumed.iter().zip(is_each_signed(&presumed)) {
+            match is_signed {
                 true => self.open.mark_certain(tx),
                 false => forged.push(tx.hash),
             }

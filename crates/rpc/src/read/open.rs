@@ -15,7 +15,7 @@ use std::sync::{
 
 use alloy_consensus::Transaction;
 use alloy_primitives::{
-    Address, U256,
+    Address, B512, U256,
     map::{DefaultHashBuilder, HashSet},
 };
 use dashmap::{DashMap, Entry};
@@ -52,8 +52,8 @@ pub struct OpenTxs {
 #[derive(Clone)]
 pub struct OpenTx {
     pub tx: Arc<Tx>,
-    /// Whether this node appended it, and so has checked its sender.
-    is_own: bool,
+    /// The key that the log gives for its sender, unless this node has checked its signature.
+    unchecked_key: Option<Box<B512>>,
     pub novelty: Novelty,
     pub calls_gateway: bool,
     /// Whether execution has ever queued it.
@@ -97,7 +97,12 @@ impl OpenTx {
 
     /// Its novelty, once it is known that its stated sender has not sent it before.
     fn as_new(&self) -> Novelty {
-        if self.is_own { Novelty::Certain } else { Novelty::Presumed }
+        if self.unchecked_key.is_none() { Novelty::Certain } else { Novelty::Presumed }
+    }
+
+    /// Its logged key, if only its signature is left to check.
+    pub fn presumed_key(&self) -> Option<B512> {
+        self.unchecked_key.as_deref().filter(|_| self.novelty == Novelty::Presumed).copied()
     }
 
     /// Whether it is known to be its hash's first copy. Verifiers have checked the senders in a final block.
@@ -168,6 +173,10 @@ impl OpenTxs {
         self.entries.read(tx.position, |entry| entry.novelty)
     }
 
+    pub fn presumed_key(&self, tx: &Tx) -> Option<B512> {
+        self.entries.read(tx.position, OpenTx::presumed_key)?
+    }
+
     pub fn sender(&self, sender: Address) -> Option<Sender> {
         self.senders.get(&sender).map(|entry| *entry)
     }
@@ -177,18 +186,21 @@ impl OpenTxs {
         self.entries.read(sender.latest, |it| it.refusing.is_none().then_some(it.tx.nonce))?
     }
 
-    /// Follows records, which come in log order, each with whether this node appended it. Returns
-    /// those that it does not, since an entry already stands for their hash.
-    pub fn accept<'a>(&self, txs: impl Iterator<Item = (&'a Arc<Tx>, bool)>) -> Vec<&'a Arc<Tx>> {
+    /// Follows records, which come in log order, each with its logged key unless this node has checked
+    /// its sender. Returns those that it does not, since an entry already stands for their hash.
+    pub fn accept<'a>(
+        &self,
+        txs: impl Iterator<Item = (&'a Arc<Tx>, Option<&'a B512>)>,
+    ) -> Vec<&'a Arc<Tx>> {
         let (mut new, mut copies) = (Vec::new(), Vec::new());
         let store = |new: &mut Vec<OpenTx>| {
             self.count.fetch_add(new.len() as u64, Relaxed);
             self.entries.insert_all(new.drain(..).map(|entry| (entry.tx.position, entry)));
         };
-        for (tx, is_own) in txs {
+        for (tx, key) in txs {
             if let Entry::Vacant(vacant) = self.positions.entry(tx.hash) {
                 vacant.insert(tx.position);
-                new.push(self.count_in(tx, is_own));
+                new.push(self.count_in(tx, key));
                 continue;
             }
             store(&mut new);
@@ -201,7 +213,7 @@ impl OpenTxs {
                 copies.push(tx);
                 continue;
             }
-            store(&mut vec![self.count_in(tx, is_own)]);
+            store(&mut vec![self.count_in(tx, key)]);
             self.positions.insert(tx.hash, tx.position);
             other.inspect(|forged| _ = self.remove(&forged.tx));
         }
@@ -210,7 +222,7 @@ impl OpenTxs {
     }
 
     /// Counts a record against its sender, and makes its entry.
-    fn count_in(&self, tx: &Arc<Tx>, is_own: bool) -> OpenTx {
+    fn count_in(&self, tx: &Arc<Tx>, key: Option<&B512>) -> OpenTx {
         let envelope = tx.envelope();
         envelope.iter().for_each(|envelope| self.code_changes.note(tx, envelope));
         let cost_bits = envelope.as_ref().map_or(0, |it| max_cost(it).bit_len() as u16);
@@ -227,7 +239,8 @@ impl OpenTxs {
         }
         let (tx, novelty) = (tx.clone(), Novelty::Unchecked);
         let (was_queued, refusing, result, place) = Default::default();
-        OpenTx { tx, is_own, novelty, calls_gateway, was_queued, refusing, result, place }
+        let unchecked_key = key.copied().map(Box::new);
+        OpenTx { tx, unchecked_key, novelty, calls_gateway, was_queued, refusing, result, place }
     }
 
     fn with_slot<T>(
@@ -262,6 +275,7 @@ impl OpenTxs {
     /// Notes that this very record repeats nothing.
     pub fn mark_certain(&self, tx: &Tx) {
         self.edit(tx, |entry| {
+            entry.unchecked_key = None;
             let was = std::mem::replace(&mut entry.novelty, Novelty::Certain);
             if let Some((live, index)) = entry.place.as_ref().filter(|_| was == Novelty::Doubted) {
                 live.set_standing(*index, Standing::First);
