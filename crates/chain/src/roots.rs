@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use alloy_consensus::{Eip658Value, RlpEncodableReceipt};
-use alloy_primitives::{B256, Bloom};
+use alloy_primitives::{B256, Bloom, Log};
 use kestrel_crypto::keccak_each;
 use kestrel_rules::{Body, CHUNK, Receipt, Tx};
 use kestrel_state::{RUN, RunHasher, RunRoot, ordered_root, ordered_root_around, prefetch};
@@ -104,10 +104,7 @@ fn with_blooms<'a>(txs: &[Arc<Tx>], receipts: &'a [Receipt]) -> Vec<Item<'a>> {
     logs().for_each(|log| prefetch(log.topics()));
     logs().filter_map(|log| log.data.data.first()).for_each(prefetch);
 
-    let mut hashes = keccak_each(logs().flat_map(|log| {
-        [log.address.as_slice()].into_iter().chain(log.topics().iter().map(B256::as_slice))
-    }))
-    .into_iter();
+    let mut hashes = hashes_for_blooms(logs());
     let mut items = Vec::with_capacity(txs.len());
     for (tx, receipt) in txs.iter().zip(receipts) {
         let (count, mut bloom) =
@@ -116,6 +113,28 @@ fn with_blooms<'a>(txs: &[Arc<Tx>], receipts: &'a [Receipt]) -> Vec<Item<'a>> {
         items.push((receipt, tx.raw.first().copied().filter(|byte| *byte < 0x80), bloom));
     }
     items
+}
+
+/// The hash of each log's address, and then of its topics. Most logs share their address and first
+/// topic with one shortly before, so those are hashed once.
+fn hashes_for_blooms<'a>(logs: impl Iterator<Item = &'a Log>) -> impl Iterator<Item = B256> {
+    let (mut distinct, mut places, mut by_last_byte) = (Vec::new(), Vec::new(), [0; 256]);
+    for log in logs {
+        let topics = log.topics().iter().map(B256::as_slice);
+        for (index, word) in [log.address.as_slice()].into_iter().chain(topics).enumerate() {
+            let last = &mut by_last_byte[usize::from(word[word.len() - 1])];
+            if index < 2 && distinct.get(*last) == Some(&word) {
+                places.push(*last);
+                continue;
+            } else if index < 2 {
+                *last = distinct.len();
+            }
+            places.push(distinct.len());
+            distinct.push(word);
+        }
+    }
+    let hashes = keccak_each(distinct);
+    places.into_iter().map(move |place| hashes[place])
 }
 
 fn union(items: &[Item]) -> Bloom {
