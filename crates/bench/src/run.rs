@@ -13,6 +13,7 @@ use std::{
 
 use alloy_primitives::Bytes;
 use anyhow::{Context, ensure};
+use kestrel_net::threads::pool;
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{apps, payout};
 use serde_json::json;
@@ -39,7 +40,7 @@ use crate::{
     workload::{Fault, Workload},
 };
 
-/// The generator's threads for signing and the network. One more plays the load.
+/// The generator's threads for signing and the network. One more plays the load, and one serves the banks.
 const NETWORK_THREADS: usize = 4;
 const FLOOD_THREADS: usize = 2;
 /// How long a delayed copy of a send gets to arrive, after the last fault is undone.
@@ -112,7 +113,7 @@ fn run_on(
     let history = runtime.block_on(open_books(&api, workload, apart))?;
     let (news, heard) = mpsc::channel();
     let listeners = feeds::listen(&api, &history, news, options.share.is_some());
-    let banks = Banks::new(&api.ledger, &api.cluster.banks, api.clock, workload);
+    let banks = banks(&api, workload)?;
     let mut player =
         Player::new((&api.rpc, api.clock), banks, workload, history, heard, interrupted);
     if workload.phases.iter().any(|phase| phase.load.has_stock_clients()) {
@@ -137,6 +138,14 @@ fn run_on(
     let report = || Report::new(workload, &history, Some(Vec::new()), conditions);
     let (violations, report) = rayon::join(|| check(&history), report);
     Ok((Report { violations, ..report }, history))
+}
+
+/// Banks make thousands of small requests a second. On a pool, most steps of each would wake another
+/// thread, so they have one thread, and connections that only it serves.
+fn banks(api: &Api, workload: &Workload) -> anyhow::Result<Banks> {
+    let (own, thread) = (Api::new((*api.cluster).clone(), api.clock)?, pool("banks", 1)?);
+    let _context = thread.enter();
+    Ok(Banks::new(&own.ledger, &api.cluster.banks, api.clock, workload))
 }
 
 fn watch_for_signals() -> std::io::Result<Arc<AtomicBool>> {
@@ -270,7 +279,7 @@ fn play(
     let (counts, setting) = (Counts::default(), player.history.setting.clone());
     let flood = options.flood.clone().play(flooding, setting, workload.wallets(), counts.clone());
     // On the load's own threads, a flood would delay the payments before any node could.
-    let flood = kestrel_net::threads::pool("flood", FLOOD_THREADS)?.spawn(flood);
+    let flood = pool("flood", FLOOD_THREADS)?.spawn(flood);
     player.play(workload, zero)?;
     let deadline = zero + workload.duration() + workload.drain;
     player.wait(deadline, |_| options.flood.may_stop(&counts))?;

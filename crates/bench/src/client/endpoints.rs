@@ -187,7 +187,9 @@ impl Endpoints {
             let start = String::from_utf8_lossy(&text[..text.len().min(200)]);
             CallError::Garbled(format!("{why}, in {start}"))
         };
-        let replies: Vec<_> = serde_json::from_slice(&text).map_err(|error| garbled(&error))?;
+        // From bytes, the parser would check the encoding of each key and string by itself.
+        let json = str::from_utf8(&text).map_err(|error| garbled(&error))?;
+        let replies: Vec<_> = serde_json::from_str(json).map_err(|error| garbled(&error))?;
         if replies.len() != calls {
             return Err(garbled(&"a call has no answer"));
         }

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use alloy_primitives::{Address, B256, Bytes, Keccak256, U64};
+use alloy_primitives::{Address, B256, Bytes, U64};
 use futures::{StreamExt, stream};
 use jsonrpsee::{
     core::client::{Error as WsError, SubscriptionClientT},
@@ -72,14 +72,14 @@ struct Ran {
 
 impl Outcomes {
     fn digest(&self) -> B256 {
-        let mut hasher = Keccak256::new();
+        let mut hasher = blake3::Hasher::new();
         hasher.update(&self.included);
         hasher.update(&self.gas_used);
         for refusal in &self.refused {
-            hasher.update(refusal.hash);
-            hasher.update(&refusal.reason);
+            hasher.update(refusal.hash.as_slice());
+            hasher.update(refusal.reason.as_bytes());
         }
-        hasher.finalize()
+        hasher.finalize().as_bytes().into()
     }
 }
 

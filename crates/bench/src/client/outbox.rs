@@ -8,7 +8,6 @@
 
 use std::{
     collections::VecDeque,
-    io::Write,
     sync::{Arc, mpsc},
     time::Duration,
 };
@@ -16,7 +15,7 @@ use std::{
 use alloy_primitives::hex;
 use kestrel_crypto::Messages;
 use serde::de::DeserializeOwned;
-use tokio::{sync::watch, time::sleep};
+use tokio::{runtime::Handle, sync::watch, time::sleep};
 
 use super::endpoints::{EndpointHealth, Endpoints, Reply, RpcError};
 use crate::history::{Clock, Time};
@@ -69,6 +68,7 @@ struct Waiting {
 
 pub struct Outbox<T> {
     endpoints: Arc<Endpoints>,
+    runtime: Handle,
     policy: CallPolicy,
     clock: Clock,
     waiting: VecDeque<Waiting>,
@@ -81,10 +81,22 @@ pub struct Outbox<T> {
 }
 
 impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
+    /// Its requests will run on the present Tokio runtime.
     pub fn new(endpoints: Arc<Endpoints>, policy: CallPolicy, clock: Clock) -> Self {
         let (reporter, reports) = mpsc::channel();
         let (waiting, prompt) = (VecDeque::new(), watch::Sender::new(Time::MIN));
-        Self { endpoints, policy, clock, waiting, requests: 0, turn: 0, prompt, reporter, reports }
+        Self {
+            endpoints,
+            runtime: Handle::current(),
+            policy,
+            clock,
+            waiting,
+            requests: 0,
+            turn: 0,
+            prompt,
+            reporter,
+            reports,
+        }
     }
 
     /// Queues a call, for a node other than `avoid` if there is one.
@@ -106,7 +118,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
     }
 
     /// Sends what is waiting. `write` appends a call's `"method":…,"params":…`, or returns false
-    /// if the call is no longer needed. Needs a Tokio context.
+    /// if the call is no longer needed.
     pub fn flush(&mut self, mut write: impl FnMut(u32, &mut Vec<u8>) -> bool) {
         for _ in 0..self.waiting.len().div_ceil(MAX_BATCH_CALLS) {
             let Some((node, mut calls)) = self.next_batch() else { return };
@@ -181,7 +193,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
         let (reporter, clock, asked) = (self.reporter.clone(), self.clock, self.clock.now());
         let mut prompt = self.prompt.subscribe();
         // A report fails to send only when the run is over.
-        tokio::spawn(async move {
+        self.runtime.spawn(async move {
             let mut body = write(&calls);
             body.push(b']');
             let batch = (body.into(), calls.len());
@@ -301,7 +313,9 @@ fn write_call(method: &str, bytes: &[u8], out: &mut Vec<u8>) {
 fn append(body: &mut Vec<u8>, call: u32, write: impl FnOnce(&mut Vec<u8>) -> bool) -> bool {
     let start = body.len();
     body.push(if start == 0 { b'[' } else { b',' });
-    write!(body, r#"{{"jsonrpc":"2.0","id":{call},"#).expect("a Vec takes any write");
+    body.extend_from_slice(br#"{"jsonrpc":"2.0","id":"#);
+    serde_json::to_writer(&mut *body, &call).expect("a Vec takes any write");
+    body.push(b',');
     let is_needed = write(body);
     if is_needed {
         body.push(b'}')

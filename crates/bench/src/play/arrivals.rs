@@ -98,14 +98,24 @@ fn route(load: &Load, rng: &mut SmallRng) -> Route {
 }
 
 /// Draws a rank from 0.
-pub fn zipf(count: u32, exponent: f64) -> impl Distribution<u32> + use<> {
-    let zipf = Zipf::new(f64::from(count), exponent).expect("the parser checked both");
-    zipf.map(move |rank: f64| (rank as u32).clamp(1, count) - 1)
+#[derive(Clone, Copy)]
+pub struct ZipfRanks(Zipf<f64>, u32);
+
+pub fn zipf(count: u32, exponent: f64) -> ZipfRanks {
+    ZipfRanks(Zipf::new(f64::from(count), exponent).expect("the parser checked both"), count)
+}
+
+impl Distribution<u32> for ZipfRanks {
+    fn sample<R: Rng + ?Sized>(&self, rng: &mut R) -> u32 {
+        (self.0.sample(rng) as u32).clamp(1, self.1) - 1
+    }
 }
 
 pub struct Arrivals<'a> {
     phase: &'a Phase,
     wallets: u32,
+    senders: ZipfRanks,
+    receivers: ZipfRanks,
     tx_rng: SmallRng,
     edit_rng: SmallRng,
     /// Single transactions and batches together.
@@ -137,6 +147,8 @@ impl<'a> Arrivals<'a> {
             edits: Poisson::new(rates(|load| load.edits_per_s, 1.0), phase.duration, &mut edit_rng),
             batch_odds: batches_per_tx / sends_per_tx,
             burst_done: 0,
+            senders: zipf(wallets, load.sender_zipf),
+            receivers: zipf(wallets, load.receiver_zipf),
             phase,
             wallets,
             tx_rng,
@@ -160,7 +172,7 @@ impl<'a> Arrivals<'a> {
         }
 
         let size = if batched { self.tx_rng.random_range(load.batch_size.clone()) } else { 1 };
-        let sender = self.tx_rng.sample(zipf(self.wallets, load.sender_zipf));
+        let sender = self.tx_rng.sample(self.senders);
         batch.clear();
         for _ in 0..size {
             let (intent, resend) = (self.intent(), self.tx_rng.random_bool(load.resend_share));
@@ -178,7 +190,7 @@ impl<'a> Arrivals<'a> {
 
     fn intent(&mut self) -> Intent {
         let (load, rng) = (&self.phase.load, &mut self.tx_rng);
-        let rank = u64::from(rng.sample(zipf(self.wallets, load.receiver_zipf)));
+        let rank = u64::from(rng.sample(self.receivers));
         let to = ((rank + 1) * SCRAMBLE % u64::from(self.wallets)) as WalletId;
         let kind: f64 = rng.random();
         if kind >= load.leg_share + load.erc20_share + load.contract_share {

@@ -28,6 +28,10 @@ impl Nonces {
         Self { wallets, vacant: HashMap::default(), retaken: HashMap::default() }
     }
 
+    pub fn prefetch(&self, wallet: WalletId) {
+        kestrel_crypto::prefetch(&self.wallets[wallet as usize]);
+    }
+
     pub fn take(&mut self, wallet: WalletId, tx: TxId) -> u64 {
         if let Some(&nonce) = self.vacant.get(&wallet).and_then(BTreeSet::first) {
             self.fill(wallet, nonce);

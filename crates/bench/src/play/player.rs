@@ -230,14 +230,17 @@ impl Player {
             if load.edits_per_s > 4_000.0 { 8 } else { 2 },
         );
         let edit_bank = load.edit_bank.checked_sub(1).map(|bank| bank as BankId);
-        let (mut batch, mut now, mut burst_sent) = (Vec::new(), self.clock.now(), 0);
+        let (mut batch, mut due) = (Vec::new(), Vec::new());
+        let (mut now, mut burst_sent) = (self.clock.now(), 0);
         loop {
             self.continue_burst(phase, &mut burst_sent, now);
             let mut capacity = (MAX_ARRIVALS_PER_TICK, MAX_ARRIVALS_PER_TICK);
             while capacity.0 > 0 && arrivals.next_send(now - start, &mut batch) {
-                batch.iter().for_each(|planned| self.pay(planned, start, now));
+                batch.iter().for_each(|planned| self.prefetch(planned));
+                due.append(&mut batch);
                 capacity.0 -= 1;
             }
+            due.drain(..).for_each(|planned| self.pay(&planned, start, now));
             while capacity.1 > 0
                 && let Some(edit) = arrivals.next_edit(now - start)
             {
@@ -250,6 +253,14 @@ impl Player {
                 return Ok(());
             }
             now = self.tick()?;
+        }
+    }
+
+    /// Among millions of wallets, each would be a cache miss.
+    fn prefetch(&self, planned: &Planned) {
+        self.wallets.nonces.prefetch(planned.sender);
+        if let Intent::Native { to } | Intent::Token { to } = planned.intent {
+            kestrel_crypto::prefetch(&self.history.wallets[to as usize]);
         }
     }
 

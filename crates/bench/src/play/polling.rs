@@ -34,9 +34,11 @@ impl Polling {
         let mean = self.per_s * self.waiting.len() as f64 * elapsed.as_secs_f64();
         let Ok(events) = Poisson::new(mean) else { return Vec::new() };
         let (mut due, mut ended) = (Vec::new(), Vec::new());
-        for _ in 0..self.rng.sample::<f64, _>(events) as usize {
-            let at = self.rng.random_range(0..self.waiting.len());
-            if is_open(self.waiting[at]) { due.push(self.waiting[at]) } else { ended.push(at) }
+        let count = self.rng.sample::<f64, _>(events) as usize;
+        // Before any branch depends on them, so that their cache misses overlap.
+        let places = (0..count).map(|_| self.rng.random_range(0..self.waiting.len()));
+        for (at, tx) in Vec::from_iter(places.map(|at| (at, self.waiting[at]))) {
+            if is_open(tx) { due.push(tx) } else { ended.push(at) }
         }
         ended.sort_unstable();
         ended.dedup();

@@ -94,7 +94,7 @@ pub struct Wallets {
     signer: Arc<Signer>,
     /// Network threads sign. Each reports a hash here before any node can have heard of it.
     signed: (mpsc::Sender<Signed>, mpsc::Receiver<Signed>),
-    nonces: Nonces,
+    pub nonces: Nonces,
     /// Wallets that have met their price floor.
     premiums: HashMap<WalletId, u16>,
     tracked: Vec<Tracked>,
@@ -425,8 +425,11 @@ impl Wallets {
         let hashes = outcomes.included.as_chunks::<32>().0;
         let gas = outcomes.gas_used.as_chunks().0.iter().map(|&gas| u32::from_be_bytes(gas));
         let mut rest = hashes.iter().zip(gas).skip(included.len());
-        for (hash, gas) in rest.by_ref().take(OUTCOMES_PER_TICK) {
-            let tx = self.find(history, hash.into());
+        // In passes of their own, the cache misses overlap.
+        let some = rest.by_ref().take(OUTCOMES_PER_TICK);
+        let found = Vec::from_iter(some.map(|(hash, gas)| (self.find(history, hash.into()), gas)));
+        found.iter().flat_map(|it| it.0).for_each(|id| self.nonces.prefetch(history.tx(id).sender));
+        for (tx, gas) in found {
             included.push(Inclusion {
                 tx,
                 gas_used: gas & !REVERTED,
