@@ -6,10 +6,10 @@ mod recent;
 use std::{
     alloc::{GlobalAlloc, Layout},
     cell::Cell,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
-use kestrel_protocol::Role;
 use mimalloc::MiMalloc;
 
 use recent::Class;
@@ -20,14 +20,20 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 /// A node frees a block's worth of memory at each commit, and needs as much for the next block.
 /// The allocator would hand it back after 1 s, and the kernel would then have to clear it again.
 /// So it waits 30 s. With much longer, a node would come to keep the sum of all its buffers' peaks.
-/// Verifiers are many, and have the time to clear memory, so theirs waits 4 s.
 ///
 /// It is for the start of the process, while no other thread runs.
 #[allow(unsafe_code)]
-pub(crate) fn keep_freed_memory(role: Option<Role>) {
-    let delay_ms = if role == Some(Role::Verifier) { 4_000 } else { 30_000 };
+pub(crate) fn keep_freed_memory() {
     // SAFETY: setting an option needs only that no other thread runs, and none has started.
-    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, delay_ms) }
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, 30_000) }
+}
+
+static GIVES_BACK_PROMPTLY: AtomicBool = AtomicBool::new(false);
+
+/// While this is set, free memory goes back to the kernel whenever a thread tidies its pages.
+#[cfg(target_os = "linux")]
+pub(crate) fn give_back_promptly(is_prompt: bool) {
+    GIVES_BACK_PROMPTLY.store(is_prompt, Relaxed);
 }
 
 /// Hands back the memory of a state that has been dropped, once that has been freed in the background.
@@ -74,7 +80,7 @@ fn tidy_if_due() {
     if DUE.get().is_none_or(|due| due <= now) {
         DUE.set(Some(now + TIDYING_INTERVAL));
         // SAFETY: any thread may collect its own pages between two calls of the allocator.
-        unsafe { libmimalloc_sys::mi_collect(false) }
+        unsafe { libmimalloc_sys::mi_collect(GIVES_BACK_PROMPTLY.load(Relaxed)) }
     }
 }
 

@@ -52,7 +52,7 @@ impl Cli {
         raise_file_limit()?;
         // A node does this once it knows its role, since the first delay that is used stays in force.
         if !matches!(self.command, Command::Node(_)) {
-            crate::allocator::keep_freed_memory(None);
+            crate::allocator::keep_freed_memory();
         }
         match self.command {
             Command::Devnet(args) => block_on(devnet::run(args)).map(succeeded),

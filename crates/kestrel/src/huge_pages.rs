@@ -10,6 +10,8 @@ use kestrel_node::Node;
 use kestrel_protocol::Role;
 use nix::sys::prctl::set_thp_disable;
 
+use crate::allocator::give_back_promptly;
+
 const LARGE_NODE_BYTES: u64 = 1 << 30;
 /// About 900,000 wallets.
 const LARGE_CHECKPOINT_BYTES: u64 = 80 << 20;
@@ -24,15 +26,22 @@ pub fn use_when_large(node: &Node) {
     let will_be_large = Role::FOLLOWERS.contains(&node.role)
         && kestrel_follower::stored_bytes(node) >= LARGE_CHECKPOINT_BYTES;
     if will_be_large {
-        set_thp_disable(false).ok();
+        become_large();
         return;
     }
+    // Verifiers are many, and a small one has the time to clear its memory again.
+    give_back_promptly(node.role == Role::Verifier);
     tokio::spawn(async {
         while resident_bytes() < LARGE_NODE_BYTES {
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
-        set_thp_disable(false).ok();
+        become_large();
     });
+}
+
+fn become_large() {
+    give_back_promptly(false);
+    set_thp_disable(false).ok();
 }
 
 fn resident_bytes() -> u64 {

@@ -57,7 +57,7 @@ fn run_to_end(args: Args) -> anyhow::Result<()> {
     // A node that has started over would otherwise be listed as `exe`.
     std::fs::write("/proc/self/comm", "kestrel").ok();
     let config = Config::read(&args.config)?;
-    crate::allocator::keep_freed_memory(Some(config.role));
+    crate::allocator::keep_freed_memory();
     start_logging()?;
     exit_on_panic();
     drain_on_signals(config.drain.limit())?;
