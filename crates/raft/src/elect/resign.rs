@@ -53,8 +53,11 @@ pub async fn when_draining<M: Machine>(replica: &Replica<M>, hold: Hold) -> ! {
 /// Has another voter lead, if one can. It goes on to its end even if its caller gives up.
 pub async fn hand_over<M: Machine>(replica: &Replica<M>, successor: Option<MemberId>) -> bool {
     let (replica, patience) = (replica.clone(), ELECTIONS * replica.0.elections.election_time());
-    let attempt =
-        async move { can_resign(&replica) && resign(&replica, successor, patience).await };
+    let attempt = async move {
+        // The others' reports may be a probe old, as when they have only just rejoined.
+        wait_until(patience, || can_resign(&replica)).await
+            && resign(&replica, successor, patience).await
+    };
     tokio::spawn(attempt).await.unwrap_or(false)
 }
 
