@@ -141,7 +141,12 @@ impl Health {
         self.noticed.lock().is_cut_off = is_cut_off;
     }
 
-    /// It comes sooner than being cut off, and is less sure, so it only sends new work elsewhere.
+    /// Whether neither group's majority answers. That is known sooner than being cut off, and less
+    /// surely, so it only sends work elsewhere.
+    pub fn is_isolated(&self) -> bool {
+        self.noticed.lock().is_isolated
+    }
+
     pub(crate) fn set_isolated(&self, is_isolated: bool) {
         if !std::mem::replace(&mut self.noticed.lock().is_isolated, is_isolated) && is_isolated {
             tracing::warn!("neither group's majority answers, so this node now fails /ready");
@@ -277,7 +282,7 @@ impl Health {
 
     /// Whether it should be sent new work, which is what `/ready` says.
     pub fn is_in_service(&self) -> bool {
-        self.is_ready() && !self.drain.has_begun() && !self.noticed.lock().is_isolated
+        self.is_ready() && !self.drain.has_begun() && !self.is_isolated()
     }
 
     /// Whether it can do its job, as a node that drains still can.

@@ -61,6 +61,8 @@ pub struct SyncState {
     pub peers_told_at: Mutex<Option<Instant>>,
     /// Whether it has been behind for so long that its subscribers must go elsewhere.
     is_stranded: watch::Sender<bool>,
+    /// See [`Health::is_isolated`].
+    pub is_isolated: watch::Sender<bool>,
     /// The last head that the log's leader has named to this node.
     pub logs_head: Mutex<u64>,
     /// The highest that a client has been told by [`Self::name_trusted_head`].
@@ -78,6 +80,7 @@ impl SyncState {
             peers_head: Mutex::default(),
             peers_told_at: Mutex::default(),
             is_stranded: watch::Sender::new(false),
+            is_isolated: watch::Sender::new(false),
             logs_head: Mutex::default(),
             named_head: AtomicU64::new(0),
         }
@@ -105,6 +108,12 @@ impl SyncState {
 
     pub async fn until_stranded(&self) {
         self.is_stranded.subscribe().wait_for(|it| *it).await.expect("`self` holds the sender");
+    }
+
+    /// Returns once a held call should be answered. Unlike a subscription, it loses nothing by moving.
+    pub async fn until_stranded_or_isolated(&self) {
+        let mut is_isolated = self.is_isolated.subscribe();
+        tokio::select! { () = self.until_stranded() => {}, _ = is_isolated.wait_for(|it| *it) => {} }
     }
 
     /// Whether others have lately said that they hear a Harrowgate which this node does not.

@@ -85,7 +85,7 @@ impl Backend for Local {
     }
 
     fn until_stranded(&self) -> BoxFuture<'_, ()> {
-        self.parts.sync.until_stranded().boxed()
+        self.parts.sync.until_stranded_or_isolated().boxed()
     }
 
     fn can_judge(&self) -> bool {

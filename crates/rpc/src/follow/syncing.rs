@@ -31,6 +31,8 @@ pub async fn watch(blocks: &Blocks, sync: &SyncState, load: &Load, health: &Heal
         let is_overload_shared = load.peers() == Peers::Strained;
         let sample = Sample { freshness: sync.freshness(), head, is_overload_shared };
         sync.set_stranded(stranding.is_stranded(sample, TICK));
+        let is_isolated = health.is_isolated();
+        sync.is_isolated.send_if_modified(|it| std::mem::replace(it, is_isolated) != is_isolated);
         tokio::time::sleep(TICK).await;
     }
 }
