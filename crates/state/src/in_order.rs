@@ -28,13 +28,8 @@ pub(crate) fn map_in_order<T: Send, R: Send, E>(
     })
 }
 
-/// If this is one of rayon's own threads, there may be no other to do the work.
 fn wait_for<R>(result: Receiver<R>) -> R {
-    loop {
-        match result.try_recv() {
-            Ok(done) => return done,
-            Err(_) if rayon::yield_local() == Some(Yield::Executed) => {}
-            Err(_) => return result.recv().expect("the work does not panic"),
-        }
-    }
+    // The caller may be its pool's only thread. Otherwise it takes no work, which would keep it from reading.
+    while rayon::current_num_threads() == 1 && rayon::yield_local() == Some(Yield::Executed) {}
+    result.recv().expect("the work does not panic")
 }

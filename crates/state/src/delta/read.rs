@@ -37,12 +37,15 @@ impl State {
         for input in inputs {
             merge.add(input?, &mut base)?;
         }
-        let mut accounts = base.0.accounts.clone();
+        let mut applied = Vec::new();
         let pieces = std::iter::from_fn(|| merge.next_piece().transpose());
         let apply = |piece: Piece| Ok((piece.span.from, piece.apply_to(&base.0)?));
-        map_in_order(pieces, apply, |applied: Result<_, ReadError>| {
-            applied.map(|(from, high)| accounts = accounts.spliced_at(from, &high))
+        map_in_order(pieces, apply, |piece: Result<_, ReadError>| {
+            piece.map(|it| applied.push(it))
         })?;
+        let splice = |(first, low): (_, Trie<_>), (at, high)| (first, low.spliced_at(at, &high));
+        let accounts = applied.into_par_iter().reduce_with(splice).map(|(_, all)| all);
+        let accounts = accounts.unwrap_or_else(|| base.0.accounts.clone());
         let state = State(Arc::new(Version { accounts, code: base.0.code.clone() }));
         match (merge.deltas.last().map_or(self.root(), |last| last.root), state.root()) {
             (expected, found) if expected != found => Err(ReadError::WrongRoot { expected, found }),
@@ -217,7 +220,9 @@ fn read_frame(input: &mut impl Read) -> Result<Vec<u8>, ReadError> {
     if len > MAX_FRAME_BYTES {
         return Err(ReadError::Damaged("a frame is too long"));
     }
-    let mut frame = vec![0; len];
-    input.read_exact(&mut frame)?;
+    let mut frame = Vec::with_capacity(len);
+    if input.take(len as u64).read_to_end(&mut frame)? < len {
+        return Err(ReadError::Io(io::ErrorKind::UnexpectedEof.into()));
+    }
     Ok(frame)
 }
