@@ -19,3 +19,9 @@ To find the loss soon, the scrub looks for the last object of each part that is 
 **Left.** A block that is lost while its part is whole is still only reported, and by the slow pass. It costs just that block, and a second store mends it.
 
 **Tests.** `a_wiped_node_puts_back_the_index_and_blocks_that_its_archive_has_lost_since`, with a peer and with none, and `a_part_that_only_the_archive_had_is_missed_between_passes_and_is_made_again_byte_for_byte`.
+
+## Blocks whose part was still on the disk
+
+The test of this repair failed now and then on a busy machine. Forty copies at once gave no result in 200 s, so the cause was sought in the code. A part leaves the disk with the last of its blocks, and the earlier ones leave before it.
+If the archive is emptied then, those blocks are lost while their part is not, and nothing made them again. The test would meet that whenever the wiped node's catalog was a little old. That this caused those failures is inferred.
+A part now counts as lost in that case too. `lost_blocks_are_put_back_though_the_disk_still_has_their_part_of_the_index` sets it up every time.

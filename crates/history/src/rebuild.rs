@@ -47,10 +47,10 @@ impl Rebuild {
 
 impl History {
     /// Merges a lost part again from those that it was merged from, which takes no blocks. Returns
-    /// false if there are none, or they are lost too.
+    /// false if there are none, if they are lost too, or if this disk has the part, and so lacks a block.
     pub fn merge_again(&self, part: &Part) -> Result<bool> {
         let children = Vec::from_iter(self.children(part)?.into_iter().map(Arc::new));
-        if children.len() as u64 != FAN_OUT {
+        if children.len() as u64 != FAN_OUT || part.is_local(&self.storage) {
             return Ok(false);
         }
         let store = |object, whole, bytes| self.archive(object, whole, bytes);

@@ -89,7 +89,16 @@ impl Scrub {
     pub fn lost_parts(&self, history: &History) -> Vec<Arc<Part>> {
         let contents = history.contents();
         let archived = contents.parts.iter().filter(|it| it.blocks.end <= contents.archived_below);
-        archived.filter(|part| self.has_lost(part)).cloned().collect()
+        // The archive's loss of a part that this disk has shows only in those blocks that have left it.
+        let is_lost = |part: &&Arc<Part>| {
+            self.has_lost(part) || self.has_lost_block_of(part) && part.is_local(&history.storage)
+        };
+        archived.filter(is_lost).cloned().collect()
+    }
+
+    fn has_lost_block_of(&self, part: &Part) -> bool {
+        let mut targets = self.kept.damaged.iter().map(|(target, _)| target);
+        targets.any(|it| matches!(it, Target::Block(number) if part.blocks.contains(number)))
     }
 
     fn has_lost(&self, part: &Part) -> bool {

@@ -157,6 +157,25 @@ async fn a_wiped_node_puts_back_the_index_and_blocks_that_its_archive_has_lost_s
     }
 }
 
+/// A part leaves the disk only with the last of its blocks, so the archive alone has its first ones.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_blocks_are_put_back_though_the_disk_still_has_their_part_of_the_index() {
+    let (archive, world) = (tempfile::tempdir().unwrap(), World::new(testing::params()).await);
+    let rpc = launch(&world, "rpc-1", archive.path()).await;
+    let [paid, ..] = some_history(&world, &rpc).await;
+    while world.finalize(&rpc).await.header.number < 18 {}
+    world.checkpoint(&rpc).await;
+    until(async || !world.block_file("rpc-1", 1).exists()).await;
+    rpc.stop().await;
+    // With no record of the scrub's last pass, one is due at once.
+    fs::remove_file(world.data_dir("rpc-1").join("history/scrub")).ok();
+    fs::remove_dir_all(archive.path().read_dir().unwrap().next().unwrap().unwrap().path()).unwrap();
+
+    let rpc = launch(&world, "rpc-1", archive.path()).await;
+    let is_found = |receipt: &Value| receipt["blockNumber"] == hex(1);
+    rpc.wait_for("eth_getTransactionReceipt", json!([paid.hash]), is_found).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_catalog_is_taken_back_only_as_far_as_its_blocks_are_still_committed() {
     let archive = tempfile::tempdir().unwrap();
