@@ -88,4 +88,4 @@ At 20 transactions a second, where threads end and start most often, no role too
 ## Seventy minutes
 
 A longer run, on four cores that builds also used, had the archive away from minute 40 to 50. The largest ledger replica grew to 573 MiB by minute 30, had 569 at minute 40 and 592 at minute 50.
-Within five minutes of the archive's return it had 725, and 702 at minute 70. The other roles stayed level until that return, and then rose by up to 60 MiB. That step was not profiled, and the machine was also at its busiest then. Whether each further outage adds another is not known.
+Within five minutes of the archive's return it had 725, and 702 at minute 70. The other roles stayed level until that return, and then rose by up to 60 MiB. That step was [the tables' cache](a-step-in-the-ledgers-memory.md).
