@@ -57,6 +57,9 @@ const GROUP: usize = 64;
 const QUEUED_GROUPS: usize = 2 * SENDS.capacity;
 /// How long the repeats of a caller that is being shed may wait to be told so.
 const CROWDED_TIME: Duration = Duration::from_millis(200);
+/// How long a send waits for a node that has heard of a recovery from a peer, just before its own
+/// feed brings it. Stock wallets do not repeat a send that is in doubt.
+const FOLLOWING_TIME: Duration = Duration::from_secs(2);
 const CROWDED: &str = "too many sends are waiting";
 const UNJUDGED: &str = "it may have to be rejected, which takes long";
 
@@ -87,7 +90,7 @@ impl Admission {
     pub async fn send_all(&self, raws: Vec<Bytes>) -> Vec<Result<TxHash>> {
         let arrived = Instant::now();
         self.senders_head.note_send();
-        let answers = if self.backend.can_judge()
+        let answers = if self.can_soon_judge(arrived).await
             && let answers = self.send_in_groups(&raws, arrived).await
             && self.backend.can_judge()
         {
@@ -99,6 +102,16 @@ impl Admission {
         let pacing = self.pace.wait_after(&answers, raws.iter().map(|raw| raw.len()));
         timeout_at((arrived + SEND_TIME).into(), pacing).await.ok();
         answers
+    }
+
+    async fn can_soon_judge(&self, arrived: Instant) -> bool {
+        while !self.backend.can_judge() {
+            if arrived.elapsed() >= FOLLOWING_TIME {
+                return false;
+            }
+            tokio::time::sleep(FOLLOWING_TIME / 20).await;
+        }
+        true
     }
 
     /// The first send that finds no room is shed with all that follow it, so a batch leaves no gap.
