@@ -13,7 +13,8 @@ fn digest_below(end: u64) -> B256 {
 
 /// The two parts that a node archives for 72 blocks, whose outcomes it has passed through `change`.
 fn archived(site: &Site, node: &str, change: impl Fn(u64, &mut Vec<Outcome>)) -> Vec<Part> {
-    let (history, _upkeep) = start(site.setup(node));
+    // A part that left the disk early would put off its merge until all of them had.
+    let (history, _upkeep) = start(Setup { window: Duration::from_secs(99), ..site.setup(node) });
     for number in 0..72 {
         let mut outcomes = Vec::from_iter((0..size(number)).map(|index| outcome(number, index)));
         change(number, &mut outcomes);
