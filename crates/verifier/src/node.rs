@@ -93,7 +93,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         ready(Ok(verifier.confirm(&call)))
     });
 
-    let watcher = Watcher::new(&node, &shared, new_standby(node.timing()));
+    let watcher = Watcher::new(&node, &shared, new_standby(&node, node.timing()));
     metrics::gauge!("kestrel_verifier_standby").set(1);
     let need = watcher.stand_by(&has_key).await;
     tracing::info!("verifying, because {need}");
@@ -122,8 +122,8 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     }
 }
 
-fn new_standby(timing: Timing) -> Standby {
-    Standby::new(timing, lag(timing), rayon::current_num_threads())
+fn new_standby(node: &Node, timing: Timing) -> Standby {
+    Standby::new(timing, lag(timing), node.cores)
 }
 
 /// The longest that a verifier which keeps up leaves a record unexecuted.
@@ -213,7 +213,7 @@ async fn derive(
                 verifier.vouch_for(inputs.log_forced_s());
             }
             // A checkpoint of the blocks in flight spares a standby executing those.
-            if new_standby(timing).is_possible() {
+            if new_standby(&node, timing).is_possible() {
                 provisional::offer(&chain, &shared, &checkpoints);
             }
             if inputs.has_caught_up(&chain) {

@@ -29,6 +29,8 @@ const READY_WAIT: Duration = Duration::from_secs(20);
 const CATCH_UP_WAIT: Duration = Duration::from_secs(60);
 /// How many times its twin's CPU time a machine must leave idle, to have room for another verifier.
 const ROOM: f64 = 1.5;
+/// A machine that is idle for this share of the time has nothing to hold up, however busy the twin is.
+const NEARLY_ALL: f64 = 0.85;
 /// A copy of the checkpoints that stays out of date for this long has failed.
 const COPY_WAIT: Duration = Duration::from_secs(60);
 /// A builder repeats an unanswered call at least this often.
@@ -83,7 +85,7 @@ pub struct Standby {
     block_interval: Duration,
     /// How far a healthy verifier trails the log.
     lag: Duration,
-    threads: usize,
+    cores: usize,
     twin: Option<Progress>,
     heard_at: Duration,
     may_have_mandate: bool,
@@ -105,12 +107,12 @@ pub struct Standby {
 }
 
 impl Standby {
-    pub fn new(timing: Timing, lag: Duration, threads: usize) -> Self {
+    pub fn new(timing: Timing, lag: Duration, cores: usize) -> Self {
         Self {
             proof: Duration::from_millis(timing.proof_ms.0),
             block_interval: Duration::from_millis(timing.block_interval_ms),
             lag,
-            threads,
+            cores,
             twin: None,
             heard_at: Duration::ZERO,
             may_have_mandate: false,
@@ -197,8 +199,9 @@ impl Standby {
             (Some(Need::SlowStart), None) => self.measuring = Some([now, cpu, idle()]),
             (None | Some(Need::SlowStart), Some([at, used, idled])) if now >= at + window => {
                 self.measuring = None;
-                let has_room =
-                    idle().saturating_sub(idled) >= cpu.saturating_sub(used).mul_f64(ROOM);
+                let nearly_all = (now - at).mul_f64(self.cores as f64 * NEARLY_ALL);
+                let needed = cpu.saturating_sub(used).mul_f64(ROOM).min(nearly_all);
+                let has_room = idle().saturating_sub(idled) >= needed;
                 return has_room.then_some(Need::SlowStart);
             }
             _ => {}
@@ -275,7 +278,7 @@ impl Standby {
         let Some(from) = self.outdated.and_then(|(copied, _)| copied).or(twin.checkpoint) else {
             return START_OVERHEAD + twin.busy;
         };
-        let load_s = from.bytes as f64 / LOAD_BYTES_PER_S / self.threads.min(LOAD_THREADS) as f64;
+        let load_s = from.bytes as f64 / LOAD_BYTES_PER_S / self.cores.min(LOAD_THREADS) as f64;
         START_OVERHEAD
             + Duration::from_secs_f64(load_s).saturating_add(twin.busy.saturating_sub(from.busy))
     }

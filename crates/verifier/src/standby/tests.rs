@@ -139,6 +139,16 @@ fn a_machine_with_no_cores_to_spare_wakes_its_standby_only_for_a_twin_that_fails
 }
 
 #[test]
+fn a_slow_starter_with_a_machine_to_itself_verifies_even_if_its_twin_needs_most_of_one() {
+    let (mut standby, tick) = (standby(PROOF), healthy(0, 9_000 << 20));
+    let needs = [TICK, TICK + WINDOW].map(|now| {
+        standby.on_progress(now, Progress { cpu: 7 * now, ..tick.twin.unwrap() });
+        standby.decide(now, WINDOW, || now.mul_f64(7.5))
+    });
+    assert_eq!(needs, [None, Some(Need::SlowStart)]);
+}
+
+#[test]
 fn a_standby_waits_for_a_chain_that_has_yet_to_be_bootstrapped() {
     assert_eq!(standby(PROOF).need(10 * READY_WAIT), None);
 }
