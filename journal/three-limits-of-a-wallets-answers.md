@@ -50,4 +50,4 @@ No fix is possible while no other party can cause a false `null`. Take two chain
 Their states are equal, and they differ only in hashes that the node cannot open without that block. A peer can give the same index for both, and the right answers differ. The hash does not say which block to fetch, so this holds for each block that is unchecked.
 A new rule would not help either: to commit to an index of the blocks before it, every builder and verifier would have to read them all, and keep an entry for each transaction for good.
 
-The test is `a_new_node_says_that_a_hash_is_unknown_before_it_has_checked_every_block`.
+That last claim was wrong, and [a new rule did help](borrowing-an-index.md). The test is `a_new_node_says_that_a_hash_is_unknown_before_it_has_checked_every_block`.
