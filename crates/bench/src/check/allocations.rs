@@ -100,7 +100,7 @@ fn done(history: &History, fates: &[Fate]) -> Vec<Done> {
         if !edit.was_taken() {
             continue;
         }
-        done.delayed |= matches!(edit.answer, Some((_, EditAnswer::Delayed)));
+        done.delayed |= matches!(edit.answer, Some((_, EditAnswer::Delayed(_))));
         match edit.kind {
             EditKind::Create | EditKind::TopUp => done.funded += Amount::from(edit.units) * UNIT,
             EditKind::Reduce => done.reduced += Amount::from(edit.units) * UNIT,

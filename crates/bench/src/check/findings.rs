@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::{allocations, apps, balances, bursts, heads, legs, order, outcomes, stock};
+use super::{allocations, apps, balances, bursts, deadlines, heads, legs, order, outcomes, stock};
 use crate::history::{Fate, History};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -74,6 +74,7 @@ pub fn check(history: &History) -> Vec<Violation> {
         bursts::fail_for_the_right_reason,
         order::is_kept,
         allocations::pay_nothing_once_closed,
+        deadlines::are_kept,
         books_were_read,
     ];
     // A run that lacks these reads has failed already. Comparing with them would only add noise.

@@ -4,6 +4,7 @@ mod allocations;
 mod apps;
 mod balances;
 mod bursts;
+mod deadlines;
 mod findings;
 mod heads;
 mod legs;

@@ -119,6 +119,7 @@ fn add_allocations(history: &mut History) {
         |seq, kind, moved: Amount, total: Amount, allocated: Amount, state: Option<State>| Update {
             seen: at(2000),
             seq,
+            time: 100 * seq,
             previous: None,
             kind,
             amount: moved * UNIT,
@@ -410,5 +411,24 @@ fn a_burst_must_fail_in_the_right_way() {
     caught(P6, "only to revert", |h| {
         repeat(h, 0, None);
         h.blocks[1].included[0].reverted = false;
+    });
+}
+
+#[test]
+fn p8_a_revocation_that_outlasts_its_deadline_while_harrowgate_runs() {
+    // It is closing from 300 ms to 500 ms, and Harrowgate writes a line every 100 ms.
+    let delay = |history: &mut History, closes_by| {
+        history.edits[2].answer = Some((at(1205), EditAnswer::Delayed(closes_by)));
+        history.statements[0][2..4].iter_mut().for_each(|it| it.owned = Some((0, State::Closing)));
+    };
+    for closes_by in [400, 500] {
+        let mut history = honest();
+        delay(&mut history, closes_by);
+        assert!(check(&history).is_empty(), "{:#?}", check(&history));
+    }
+    caught(P8, "closesBy", |history| delay(history, 399));
+    caught(P8, "closesBy", |history| {
+        delay(history, 499);
+        history.statements[0][4].owned = Some((0, State::Closing));
     });
 }

@@ -14,6 +14,7 @@ pub struct Head {
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct AllocationReply {
     pub id: B256,
     pub state: AllocationState,
@@ -21,6 +22,8 @@ pub struct AllocationReply {
     pub amount: Amount,
     #[serde(default)]
     pub pending: Pending,
+    #[serde(default, with = "alloy_serde::quantity::opt")]
+    pub closes_by: Option<u64>,
 }
 
 /// Which edits wait for holds.
@@ -40,6 +43,8 @@ pub struct AllocationPage {
 pub struct UpdateReply {
     #[serde(with = "alloy_serde::quantity")]
     pub seq: u64,
+    #[serde(with = "alloy_serde::quantity")]
+    pub time: u64,
     #[serde(default, with = "alloy_serde::quantity::opt")]
     pub previous: Option<u64>,
     pub kind: UpdateKind,

@@ -13,6 +13,8 @@ pub type AllocationId = u32;
 pub type EditId = u32;
 /// An index into [`Setting::banks`](super::Setting::banks).
 pub type BankId = u16;
+/// Unix milliseconds on Harrowgate's clock.
+pub type LedgerMs = u64;
 
 /// An allocation that this run created, or tried to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,7 +63,7 @@ pub struct Edit {
 impl Edit {
     /// Whether Harrowgate took it, at once or to finish later.
     pub fn was_taken(&self) -> bool {
-        matches!(self.answer, Some((_, EditAnswer::Applied(_) | EditAnswer::Delayed)))
+        matches!(self.answer, Some((_, EditAnswer::Applied(_) | EditAnswer::Delayed(_))))
     }
 }
 
@@ -70,8 +72,8 @@ impl Edit {
 pub enum EditAnswer {
     /// With the state that it left the allocation in.
     Applied(AllocationState),
-    /// It waits for holds to end.
-    Delayed,
+    /// It waits for holds to end, until its `closesBy` at most.
+    Delayed(LedgerMs),
     Refused,
 }
 
@@ -99,6 +101,7 @@ pub enum UpdateKind {
 pub struct Update {
     pub seen: Time,
     pub seq: u64,
+    pub time: LedgerMs,
     /// The line before a `restored` one, at which the numbers jump.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub previous: Option<u64>,

@@ -13,7 +13,7 @@ mod time;
 pub use apps::{AppCall, AppState, Excuse, Overtaken, PAYEES};
 pub use harrowgate::{
     Allocation, AllocationId, AllocationState, BankBalance, BankId, Commit, Edit, EditAnswer,
-    EditId, HeadRead, Listed, Update, UpdateKind,
+    EditId, HeadRead, LedgerMs, Listed, Update, UpdateKind,
 };
 pub use kestrel::{
     AdmissionRefusal, Answer, Block, BlockReport, Burst, Inclusion, Payment, Poll, Receipt, Resend,

@@ -200,8 +200,10 @@ impl Banks {
                 EditKind::Reduce => reply.pending.reduce.is_some(),
                 kind => kind.is_harmful(),
             };
-            let delayed = waits && reply.state == State::Closing;
-            if delayed { EditAnswer::Delayed } else { EditAnswer::Applied(reply.state) }
+            match waits && reply.state == State::Closing {
+                true => EditAnswer::Delayed(reply.closes_by.unwrap_or(0)),
+                false => EditAnswer::Applied(reply.state),
+            }
         });
         edit.answer = Some((at, answer));
         self.unanswered -= 1;
@@ -236,9 +238,17 @@ impl Banks {
         let name = history.setting.banks[usize::from(bank)].as_str();
         let statement = &mut history.statements[usize::from(bank)];
         for reply in updates {
-            let UpdateReply { seq, previous, kind, amount, .. } = reply;
-            let mut update =
-                Update { seen, seq, previous, kind, amount, balance: reply.balance(), owned: None };
+            let UpdateReply { seq, time, previous, kind, amount, .. } = reply;
+            let mut update = Update {
+                seen,
+                seq,
+                time,
+                previous,
+                kind,
+                amount,
+                balance: reply.balance(),
+                owned: None,
+            };
             if let (Some(id), Some(state)) = (reply.id, reply.state)
                 && reply.owner.as_deref() == Some(name)
             {

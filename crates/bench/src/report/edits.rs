@@ -38,7 +38,7 @@ pub fn completions(history: &History) -> Vec<Option<Time>> {
     }
     let completion = |edit: &Edit| match edit.answer? {
         (at, EditAnswer::Applied(_)) => Some(at),
-        (at, EditAnswer::Delayed) => {
+        (at, EditAnswer::Delayed(_)) => {
             let own = match edit.kind {
                 EditKind::Reduce => UpdateKind::Reduced,
                 EditKind::WithdrawAcceptance => UpdateKind::AcceptanceWithdrawn,
@@ -65,8 +65,11 @@ impl EditFigures {
         let waits = |wanted: fn(EditKind, EditAnswer) -> bool| {
             let wait = |(edit, completion): (&Edit, &Option<Time>)| {
                 let (at, answer) = edit.answer.filter(|&(_, answer)| wanted(edit.kind, answer))?;
-                let done =
-                    if answer == EditAnswer::Delayed { completion.unwrap_or(end) } else { at };
+                let done = if matches!(answer, EditAnswer::Delayed(_)) {
+                    completion.unwrap_or(end)
+                } else {
+                    at
+                };
                 Some(done - edit.scheduled)
             };
             edits().filter_map(wait).collect()
@@ -79,7 +82,7 @@ impl EditFigures {
                 .filter_map(|(edit, _)| Some(edit.answer?.0 - edit.scheduled))
                 .collect(),
             applied: waits(|_, answer| matches!(answer, EditAnswer::Applied(_))),
-            delayed: waits(|_, answer| answer == EditAnswer::Delayed),
+            delayed: waits(|_, answer| matches!(answer, EditAnswer::Delayed(_))),
             refused: waits(|_, answer| answer == EditAnswer::Refused),
             revocations: waits(|kind, answer| {
                 kind == EditKind::Revoke && answer != EditAnswer::Refused
