@@ -34,7 +34,8 @@ def devnet_flags(args: argparse.Namespace) -> list[str]:
     return (
         f"--ledgers {args.replicas} --logs {args.replicas} --builders 2 --rpcs 2"
         f" --provers {args.provers}{f' --fronts {args.fronts}' if args.fronts else ''}"
-        f" --confirmers 2 --verifiers 2 --banks {BANKS + 2} --wallets {FIRST + CROWD}"
+        f" --confirmers {args.confirmers} --verifiers 2"
+        f" --banks {BANKS + 2} --wallets {FIRST + CROWD}"
         f" --faults --block-time {args.interval}ms"
         f" --proof-latency {args.proof} --hold-time {args.hold}s"
     ).split()
@@ -142,6 +143,7 @@ def arguments() -> argparse.Namespace:
     run.add_argument("scenarios", nargs="+", choices=scenarios.SCENARIOS)
     run.add_argument("--replicas", type=int, default=3, help="of the ledger and of the log")
     run.add_argument("--fronts", type=int, default=0, help="clients use these and the rpc nodes")
+    run.add_argument("--confirmers", type=int, default=2)
     run.add_argument("--provers", type=int, default=4)
     run.add_argument("--proof", default="300ms..1s", help="how long a proof takes")
     run.set_defaults(skew_ms=OWN_SKEW_MS)

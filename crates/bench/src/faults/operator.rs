@@ -49,7 +49,7 @@ impl Operator {
                 let exe = self.new_exe.as_ref().ok_or(FaultError::NoUpgrade)?;
                 run(exe, &["--version".as_ref()]).await.map_err(FaultError::Maintenance)?;
             }
-            let reports = self.reports().await;
+            let reports = reports(&self.processes).await;
             for turn in self.turns(step) {
                 let would_lack = obstacles(&reports, &turn).would_lack;
                 if !would_lack.is_empty() {
@@ -128,7 +128,7 @@ impl Operator {
         kills_leaders: bool,
         announce: impl Fn(&[&Process], bool),
     ) -> Result<(), FaultError> {
-        let reports = self.reports().await;
+        let reports = reports(&self.processes).await;
         let leaders = self.processes.iter().zip(&reports).filter(|(_, it)| it.leads());
         let killed = Vec::from_iter(leaders.filter(|_| kills_leaders).map(|(it, _)| &**it));
         let exe = self.new_exe.as_ref().unwrap_or(&self.old_exe);
@@ -171,7 +171,7 @@ impl Operator {
     ) -> Result<(), FaultError> {
         let deadline = Instant::now() + WAIT_LIMIT;
         loop {
-            match waiting_for(&self.reports().await).join("; ") {
+            match waiting_for(&reports(&self.processes).await).join("; ") {
                 left if left.is_empty() => return Ok(()),
                 left if Instant::now() >= deadline => {
                     return Err(FaultError::Maintenance(format!("it waited in vain for {left}")));
@@ -180,14 +180,14 @@ impl Operator {
             }
         }
     }
+}
 
-    async fn reports(&self) -> Vec<NodeReport> {
-        let statuses = join_all(self.processes.iter().map(|process| process.status())).await;
-        let nodes = self.processes.iter().map(|process| &process.node);
-        Vec::from_iter(nodes.zip(statuses).map(|(node, status)| {
-            NodeReport::new(&node.name, node.role, node.participant.as_deref(), status)
-        }))
-    }
+pub(super) async fn reports(processes: &[Arc<Process>]) -> Vec<NodeReport> {
+    let statuses = join_all(processes.iter().map(|process| process.status())).await;
+    let nodes = processes.iter().map(|process| &process.node);
+    Vec::from_iter(nodes.zip(statuses).map(|(node, status)| {
+        NodeReport::new(&node.name, node.role, node.participant.as_deref(), status)
+    }))
 }
 
 fn names(processes: &[&Process]) -> Vec<String> {

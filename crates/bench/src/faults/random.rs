@@ -2,10 +2,10 @@
 
 use std::{ops::Range, time::Duration};
 
-use kestrel_protocol::Role;
+use kestrel_protocol::{Role, mandates::Covers};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-use crate::workload::{Action, Fault, Pick};
+use crate::workload::{Action, Fault, Pick, Unit};
 
 const ROLES: [Role; 6] =
     [Role::Ledger, Role::Log, Role::Builder, Role::Prover, Role::Verifier, Role::Rpc];
@@ -68,6 +68,33 @@ impl RandomFaults {
             }
         }
         faults
+    }
+
+    /// Whole participants that go away, as many at once as these mandates always cover.
+    pub(super) fn absences(&self, roles: &[Role], covers: &Covers) -> Vec<Fault> {
+        let verifiers = roles.iter().filter(|role| **role == Role::Verifier).count();
+        let participants = self.confirmers as usize;
+        let untouched = participants.saturating_sub(self.spare(Role::Verifier, verifiers));
+        let covered =
+            covers.values().map(|it| (it.deputies.len() + 1).saturating_sub(it.any as usize));
+        let most = covered.fold(untouched.min(participants.saturating_sub(1) / 3), usize::min);
+        if most == 0 || covers.len() < participants {
+            return Vec::new();
+        }
+        let (mut rng, mut now) = (StdRng::seed_from_u64(!self.seed), Duration::ZERO);
+        let draw = || {
+            let actions = [Action::Kill, Action::Pause, Action::CutOff, Action::RestartEmpty];
+            let fault = Fault {
+                at: now + millis(&mut rng, 0..10_000),
+                unit: Unit::Participant,
+                pick: Pick::Count(rng.random_range(1..=most as u32)),
+                lasts: Some(millis(&mut rng, 100..30_000)),
+                ..Fault::new(*actions.choose(&mut rng).expect("there are four"), Role::Verifier)
+            };
+            now = recovered_at(&fault);
+            fault
+        };
+        std::iter::repeat_with(draw).take_while(|it| recovered_at(it) <= self.duration).collect()
     }
 
     /// How many processes of a role can be lost at once.
@@ -165,6 +192,22 @@ mod tests {
 
     use super::*;
     use crate::faults::pick::pick_time;
+
+    #[test]
+    fn only_as_many_participants_go_away_as_their_mandates_always_cover() {
+        let most_away = |signers: u32, any| {
+            let deputies = (0..9).map(|n: u32| n.to_string()).collect();
+            let cover = kestrel_protocol::mandates::Cover { any, deputies };
+            let covers = (0..signers).map(|n| (n.to_string(), cover.clone())).collect();
+            let random =
+                RandomFaults { seed: 1, duration: Duration::from_secs(1800), confirmers: 10 };
+            let faults = random.absences(&[Role::Verifier; 20], &covers);
+            assert!(faults.windows(2).all(|pair| recovered_at(&pair[0]) <= pair[1].at));
+            (1..=10).rfind(|count| faults.iter().any(|fault| fault.pick == Pick::Count(*count)))
+        };
+        assert_eq!([5, 8, 9].map(|any| most_away(10, any)), [Some(3), Some(2), Some(1)]);
+        assert_eq!(most_away(9, 5), None);
+    }
 
     #[test]
     fn a_schedule_repeats_uses_every_action_and_leaves_each_role_able_to_recover() {

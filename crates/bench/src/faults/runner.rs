@@ -15,6 +15,7 @@ use futures::{
     stream,
 };
 use kestrel_net::{SetupError, Topology};
+use kestrel_node::participants;
 use kestrel_node::{cluster::Cluster, parent_pipe::ParentPipe};
 use kestrel_protocol::Role;
 use tokio::{
@@ -74,7 +75,11 @@ impl Runner {
             if wanted { find_processes(&setup).await? } else { Default::default() };
         let roles: Vec<_> = processes.iter().map(|process| process.node.role).collect();
         let mut faults = setup.faults;
-        faults.extend(setup.random.iter().flat_map(|random| random.schedule(&roles)));
+        if let Some(random) = setup.random {
+            let mandates = participants::mandates(&super::operator::reports(&processes).await);
+            faults.extend(random.schedule(&roles));
+            faults.extend(random.absences(&roles, &mandates.covers));
+        }
         // Among faults that strike together, `any` must not take the leader from the one that names it.
         faults.sort_by_key(|fault| {
             (pick_time(fault), !matches!(fault.pick, Pick::Leader | Pick::Leaders))

@@ -194,9 +194,7 @@ def forged_next_blocks_are_rejected(record: Record) -> Findings:
 
 def a_participant_stops_the_chain(record: Record) -> Findings:
     """Nothing sent while a participant is wholly down commits before its removal."""
-    spans = zip(
-        record.notes("participant down"), record.notes("removing the participant"), strict=True
-    )
+    spans = zip(record.notes("participant down"), record.notes("ending the absence"), strict=True)
     claimed = HighWater((call["t"], number) for call, number, _ in finality_claims(record))
     for down, removal in spans:
         for number, tx in record.included:

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from blackbox.faults import catching_up, disks, fronts, leaders, overload, rolling
 from blackbox.faults.blobs import damaged_blobs
+from blackbox.faults.mandates import mandates
 from blackbox.faults.missed_records import missed_records
 from blackbox.faults.nemesis import GROUPS, LEAPS_MS, MILD
 from blackbox.faults.readers import lagging_readers
@@ -100,7 +101,7 @@ async def participant_down(stage: Stage) -> None:
     stage.note("participant down")
     await asyncio.sleep(stage.hold_s + 3)
     await stage.status_says(1, f"a verifier of {participant}")
-    stage.note("removing the participant")
+    stage.note("ending the absence")
     removal = {"commandId": "remove", "participant": participant}
     await stage.recorder.ask("harrowgate_removeConfirmer", removal, party="operator")
     await stage.head_moves()
@@ -233,6 +234,7 @@ SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "builders-down": builders_down,
     "provers-down": provers_down,
     "participant-down": participant_down,
+    "mandates": mandates,
     "outages": outages,
     "past-the-window": past_the_window,
     "slow-machines": leaders.slow_machines,

@@ -23,7 +23,7 @@ async def twins(stage: Stage, participant: str) -> tuple[Node, Node]:
 
 
 async def lose(stage: Stage, active: Node, way: str) -> None:
-    stage.note(f"{way} beside a standby")
+    stage.note(f"{way} {active.name}")
     if way == "pause":
         active.signal(signal.SIGSTOP)
     elif way == "cut off":
