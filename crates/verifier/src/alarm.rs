@@ -34,6 +34,7 @@ pub async fn suspend_mandate(node: &Node) {
 }
 
 /// For as long as the alarm stands, since a mandate that was signed before it may still be on its way.
+/// Such a mandate is in force until the next repeat.
 pub async fn keep_mandate_suspended(node: Node) {
     if node.role != Role::Verifier {
         return;

@@ -9,7 +9,7 @@ use kestrel_net::{
     files::{self, Access},
     tls,
 };
-use kestrel_node::{certificates::OWN_KEYS_FILE, survey};
+use kestrel_node::{Status, certificates::OWN_KEYS_FILE, survey};
 use kestrel_protocol::PublicKey;
 use kestrel_verifier::KeyRing;
 use serde_json::json;
@@ -84,6 +84,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Command::Deputies { own, any, of, json } => {
             let signer = Signer::open(&own.config)?;
             if let Some(any) = any {
+                if any > 0 {
+                    check_for_alarms(&signer).await?;
+                }
                 signer.give_mandate(&signer.roll().await?, any, of.as_deref()).await?;
                 if any > 0 && signer.is_reference {
                     eprintln!(
@@ -152,23 +155,43 @@ fn show(name: &str, Roll { mandates, .. }: &Roll, as_json: bool) {
     since.into_iter().for_each(|number| println!("It has been stood in for since block {number}"));
 }
 
+/// Each one's name, and its status if it answers.
+async fn own_verifiers(signer: &Signer) -> anyhow::Result<Vec<(String, Option<Status>)>> {
+    let (topology, http) = (signer.net.topology(), reqwest::Client::builder().no_proxy().build()?);
+    let own =
+        topology.nodes.iter().filter(|it| it.participant.as_ref() == Some(&signer.participant));
+    let asks = own.map(async |it| (it.name.clone(), survey::ask(&http, &it.name, &it.ops).await));
+    Ok(futures::future::join_all(asks).await)
+}
+
+/// A verifier with an alarm would suspend the mandate, but only after the blocks that wait had
+/// committed under it.
+async fn check_for_alarms(signer: &Signer) -> anyhow::Result<()> {
+    for (verifier, status) in own_verifiers(signer).await? {
+        if let Some(alarm) = status.and_then(|status| status.alarm) {
+            anyhow::bail!(
+                "{verifier} has the alarm {}, so nothing was signed. Find its cause, and then stop \
+                 that verifier or clear its alarm",
+                alarm.name
+            );
+        }
+    }
+    Ok(())
+}
+
 async fn use_key(signer: &Signer, key: B256, unchecked: bool) -> anyhow::Result<()> {
     let (name, roll) = (&signer.participant, signer.roll().await?);
     let new = PublicKey::try_from(key).ok().and_then(|key| signer.ring.find(&key));
     let new =
         new.with_context(|| format!("{} has no seed for {key}", signer.ring.path().display()))?;
     if roll.keys.get(name) != Some(&new.public()) {
-        let (topology, http) =
-            (signer.net.topology(), reqwest::Client::builder().no_proxy().build()?);
-        let verifiers = topology.nodes.iter().filter(|it| it.participant.as_ref() == Some(name));
-        for verifier in verifiers.filter(|_| !unchecked) {
-            let status = survey::ask(&http, &verifier.name, &verifier.ops).await;
+        let verifiers = if unchecked { Vec::new() } else { own_verifiers(signer).await? };
+        for (verifier, status) in verifiers {
             let keys = status.as_ref().and_then(|status| status.details.get("keys")?.as_array());
             ensure!(
                 keys.is_some_and(|keys| keys.contains(&json!(key))),
-                "{} does not show that it has this key, so nothing was changed. Give it the seed and \
-                 restart it, or give --unchecked",
-                verifier.name
+                "{verifier} does not show that it has this key, so nothing was changed. Give it the seed and \
+                 restart it, or give --unchecked"
             );
         }
         signer.replace_key(&roll, new).await?;
