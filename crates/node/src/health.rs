@@ -239,6 +239,7 @@ impl Health {
     /// | `standbyFor` | verifier | the twin that verifies in its place |
     /// | `wrongKey` | verifier | why Harrowgate would not take its confirmations |
     /// | `inFlight` | builder | the number of uncommitted blocks on its preferred chain |
+    /// | `proversNeeded` | builder | how many provers it takes for each block to find one free |
     /// | `oldestOpenMs` | builder | the log's timestamp on the oldest transaction past the head |
     /// | `draining` | any | what its drain waits for, as a list of phrases |
     /// | `rpcNodes`, `asks` | front | how fit each rpc node is that it has a session with, and those that it asks |

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_protocol::Role;
+use kestrel_protocol::{Role, mandates::Tally};
 use serde::Serialize;
 
+use crate::participants::mandates;
 use crate::survey::{NodeReport, State, shown_confirmers, unlisted_voters, voters};
 
-/// Why some nodes should not be stopped. With neither kind, they can be.
+/// Why some nodes should not be stopped. With neither of the first two, they can be.
 #[derive(Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Obstacles {
@@ -15,6 +16,8 @@ pub struct Obstacles {
     pub would_lack: Vec<String>,
     /// What other nodes have yet to do.
     pub waiting_for: Vec<String>,
+    /// What the chain would give up in order to go on.
+    pub costs: Vec<String>,
 }
 
 impl Obstacles {
@@ -31,7 +34,13 @@ impl Obstacles {
         };
         let mut obstacles = Self { waiting_for: unlisted(nodes), ..Self::default() };
         let mut counted = Vec::new();
-        for Need { what, among, least } in needs(nodes) {
+        let stand_ins = StandIns::find(nodes, stays, is_stopping);
+        obstacles.costs.extend(stand_ins.costs.into_iter().chain(shortage(
+            nodes,
+            stays,
+            is_stopping,
+        )));
+        for Need { what, among, least } in needs(nodes, &stand_ins.excused) {
             let left = among.iter().filter(|node| stays(node)).count();
             if left < least && among.iter().any(|node| is_stopping(node)) {
                 obstacles.would_lack.push(format!("{what} ({left} of {} left)", among.len()));
@@ -58,7 +67,7 @@ struct Need<'a> {
     least: usize,
 }
 
-fn needs(nodes: &[NodeReport]) -> Vec<Need<'_>> {
+fn needs<'a>(nodes: &'a [NodeReport], excused: &[String]) -> Vec<Need<'a>> {
     let of = |role| nodes.iter().filter(move |node| node.role == role);
     let groups = [(Role::Ledger, "Harrowgate"), (Role::Log, "the log")].map(|(role, group)| {
         let among = voters(of(role).collect());
@@ -72,14 +81,70 @@ fn needs(nodes: &[NodeReport]) -> Vec<Need<'_>> {
     ];
     let roles =
         roles.map(|(role, what)| Need { what: what.into(), among: of(role).collect(), least: 1 });
-    // Until Harrowgate's leader says who confirms, any participant may.
-    let listed = || of(Role::Verifier).filter_map(|node| node.participant.clone()).collect();
-    let confirmers: BTreeSet<_> = shown_confirmers(nodes).map_or_else(listed, BTreeSet::from_iter);
-    let participants = confirmers.into_iter().map(|name| {
-        let own = of(Role::Verifier).filter(|node| node.participant.as_ref() == Some(&name));
-        Need { among: own.collect(), what: format!("a verifier of {name}"), least: 1 }
+    let participants = confirmers(nodes).into_iter().filter(|name| !excused.contains(name));
+    let participants = participants.map(|name| Need {
+        among: verifiers_of(nodes, &name).collect(),
+        what: format!("a verifier of {name}"),
+        least: 1,
     });
     groups.into_iter().chain(roles).chain(participants).collect()
+}
+
+/// Until Harrowgate's leader says who confirms, any participant may.
+fn confirmers(nodes: &[NodeReport]) -> BTreeSet<String> {
+    let listed = || nodes.iter().filter_map(|node| node.participant.clone()).collect();
+    shown_confirmers(nodes).map_or_else(listed, BTreeSet::from_iter)
+}
+
+fn verifiers_of<'a>(nodes: &'a [NodeReport], name: &str) -> impl Iterator<Item = &'a NodeReport> {
+    nodes.iter().filter(move |node| node.participant.as_deref() == Some(name))
+}
+
+/// The participants that the chain can do without, by their mandates.
+#[derive(Default)]
+struct StandIns {
+    excused: Vec<String>,
+    costs: Vec<String>,
+}
+
+impl StandIns {
+    /// Participants that are away already are waited for only if another would join them, so that
+    /// maintenance does not use up the absences that the chain can bear.
+    fn find(
+        nodes: &[NodeReport],
+        stays: impl Fn(&NodeReport) -> bool,
+        is_stopping: impl Fn(&NodeReport) -> bool,
+    ) -> Self {
+        let (confirmers, covers) = (confirmers(nodes), mandates(nodes).covers);
+        let has =
+            |name: &String, is: &dyn Fn(&NodeReport) -> bool| verifiers_of(nodes, name).any(is);
+        let works_on = |name: &String| has(name, &|node| stays(node) && node.is_ready());
+        let one_leaves = confirmers.iter().any(|name| has(name, &is_stopping) && !works_on(name));
+        let is_counted =
+            |name: &String| if one_leaves { has(name, &stays) } else { works_on(name) };
+        let tally = Tally::new(confirmers.iter(), &covers, is_counted);
+        if tally.check().is_err() {
+            return Self::default();
+        }
+        let leaving = tally.absent.iter().filter(|name| has(name, &is_stopping));
+        let costs = leaving.map(|name| format!("deputies will stand in for {name}")).collect();
+        Self { costs, excused: tally.absent.into_iter().cloned().collect() }
+    }
+}
+
+/// Says so if the provers that stay are too few for each block to find one free.
+fn shortage(
+    nodes: &[NodeReport],
+    stays: impl Fn(&NodeReport) -> bool,
+    is_stopping: impl Fn(&NodeReport) -> bool,
+) -> Option<String> {
+    let needed =
+        nodes.iter().filter_map(|node| node.details.get("proversNeeded")?.as_u64()).max()?;
+    let provers = || nodes.iter().filter(|node| node.role == Role::Prover);
+    let left = provers().filter(|node| stays(node)).count() as u64;
+    (provers().any(is_stopping) && (1..needed).contains(&left)).then(|| {
+        format!("blocks will wait for a prover, since {needed} are needed and {left} will be left")
+    })
 }
 
 /// An old list cannot say where a newer node runs, or whether it does.
@@ -126,6 +191,8 @@ fn unfitness(node: &NodeReport) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_protocol::mandates::{Cover, Mandates};
+
     use super::*;
     use crate::Health;
 
@@ -224,6 +291,54 @@ mod tests {
         });
         let lacking = ["the voter log-4", "a verifier of birch"];
         assert_eq!(found.waiting_for, lacking.map(|it| format!("a cluster file that lists {it}")));
+    }
+
+    #[test]
+    fn too_few_provers_are_a_cost_and_no_obstacle() {
+        let needing = |provers: u64| {
+            obstacles("1", &[], |_, health| {
+                health.set("proversNeeded", provers);
+                true
+            })
+        };
+        assert_eq!(needing(1), Obstacles::default());
+        assert!(needing(2).is_empty() && needing(2).costs[0].contains("2 are needed and 1 will"));
+    }
+
+    /// Seven participants, a to g, each have one verifier of that name. All but `a` have a mandate
+    /// for any one of `b` and `c`.
+    fn with_mandates(stopping: &str, down: &str, gone: &str) -> Obstacles {
+        let set = |names: &str| BTreeSet::from_iter(names.chars().map(String::from));
+        let cover = Cover { any: 1, deputies: set("bc") };
+        let covers = set("bcdefg").into_iter().map(|name| (name, cover.clone())).collect();
+        let health = Health::new("node", Role::Ledger);
+        health.set_ready(true);
+        health.set("leader", true);
+        health.set("mandates", Mandates { covers, ..Mandates::default() });
+        let mut nodes = vec![NodeReport::new("ledger", Role::Ledger, None, Some(health.status()))];
+        for name in set("abcdefg") {
+            let status = (!down.contains(&name)).then(|| health.status());
+            nodes.push(NodeReport::new(&name, Role::Verifier, Some(&name), status));
+        }
+        Obstacles::find(&nodes, &set(stopping), &set(gone))
+    }
+
+    #[test]
+    fn a_participants_last_verifier_may_stop_only_if_those_that_stay_meet_every_mandate() {
+        let found = with_mandates("bg", "", "");
+        assert!(found.is_empty());
+        assert_eq!(found.costs, ["b", "g"].map(|it| format!("deputies will stand in for {it}")));
+        for (stopping, gone) in [("a", ""), ("bc", ""), ("efg", ""), ("b", "c"), ("e", "fg")] {
+            assert!(!with_mandates(stopping, gone, gone).would_lack.is_empty(), "{stopping}");
+        }
+    }
+
+    #[test]
+    fn a_participant_that_is_stood_in_for_is_waited_for_only_before_another_leaves() {
+        assert_eq!(with_mandates("", "g", ""), Obstacles::default());
+        assert_eq!(with_mandates("", "a", "").waiting_for, ["a to start"]);
+        assert_eq!(with_mandates("f", "g", "").waiting_for, ["g to start"]);
+        assert!(with_mandates("f", "g", "g").is_empty());
     }
 
     #[test]

@@ -185,6 +185,8 @@ impl Driver {
         health.set("head", chain.head().header.number);
         health.set("inFlight", chain.branch().len());
         health.set("oldestOpenMs", oldest_open_ms);
+        let params = &chain.tip().params;
+        health.set("proversNeeded", params.proof_ms.1.div_ceil(params.block_interval_ms));
         let waiting_for = self.builder.waiting_for();
         self.stages.report(self.now_ms(), chain, &waiting_for);
         let is_barred = waiting_for == WaitingFor::LiftedBar;

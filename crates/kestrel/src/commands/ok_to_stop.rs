@@ -65,11 +65,13 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         tokio::time::sleep(POLL).await;
     };
-    let (names, Obstacles { would_lack, waiting_for }) = (args.names.join(", "), &obstacles);
+    let (names, Obstacles { would_lack, waiting_for, costs }) = (args.names.join(", "), &obstacles);
     if args.json {
         let (ok, nodes) = (obstacles.is_empty(), &stopping);
-        let found =
-            json!({ "ok": ok, "nodes": nodes, "wouldLack": would_lack, "waitingFor": waiting_for });
+        let found = json!({
+            "ok": ok, "nodes": nodes, "wouldLack": would_lack, "waitingFor": waiting_for,
+            "costs": costs,
+        });
         println!("{found:#}");
     } else if !would_lack.is_empty() {
         println!("Do not stop {names}: the chain would lack {}", list(would_lack));
@@ -78,6 +80,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         println!("To go on without a node that will not return, add `--gone NAME`");
     } else {
         println!("OK to stop {names}: {}", Vec::from_iter(stopping).join(" "));
+        costs.iter().for_each(|cost| println!("Meanwhile, {cost}"));
     }
     Ok(if obstacles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

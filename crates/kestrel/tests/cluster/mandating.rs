@@ -70,6 +70,8 @@ async fn payments_go_on_without_a_participant_for_just_as_long_as_its_mandate_al
     let is_stood_in_for = |status: &Value| status["stoodInFor"]["participant-04"].is_u64();
     until_status(&net, "a stand-in", |it| is_stood_in_for(it) && it["stalled"] == false).await;
     assert!(run(&net, "status").await.stdout.contains("Deputies have stood in since block"));
+    let last = run(&net, "ok-to-stop verifier-4").await.succeeded();
+    assert!(last.contains("deputies will stand in for participant-04"), "{last}");
     assert!(run(&net, "operator confirmers").await.stdout.contains("any 2 of 2, stood in for"));
 
     // A deputy that replaces its own key still counts.
@@ -173,6 +175,7 @@ async fn a_participant_that_returns_cold_finds_a_forged_signature_and_suspends_i
     assert_eq!(alarm.name, "false_block");
     assert!(alarm.detail.contains(&format!("block {number},")), "{alarm}");
     until_waiting_for(&net, "participant-04 (none is ready, and its mandate is suspended)").await;
+    participant(&net, 4, "deputies --any 2").await.failed_naming(&["verifier-4", "false_block"]);
 }
 
 #[tokio::test]
