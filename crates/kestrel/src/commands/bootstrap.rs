@@ -55,9 +55,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             );
         }
         Outcome::New(identity) => println!("Started the chain as {identity}."),
-        Outcome::Restored(identity) => println!(
-            "Started the restored chain as {identity}.\nBanks and legs wait until you have reviewed tokens and freezes, redone every lost pay-in, pay-out, admission, retirement and close of a day, and run `kestrel operator reopen`."
-        ),
+        Outcome::Restored(identity) => {
+            println!("Started the restored chain as {identity}.\n{}", super::recover::REVIEW)
+        }
     }
     Ok(())
 }

@@ -26,9 +26,11 @@ use crate::{
 const RESUME_LIMIT: Duration = Duration::from_secs(120);
 /// How long a stopped log replica's order waits for Harrowgate, which may be electing a leader.
 const TELL_LIMIT: Duration = Duration::from_secs(15);
-const REVIEW: &str = "After a forced recovery, Harrowgate is closed to banks and legs. Redo any pay-in, \
-    pay-out, admission, retirement, close of a day, token rotation, freeze or change of confirmers that was lost, \
-    and then run `kestrel operator reopen`.";
+/// What the operator must do after a restore, or a forced recovery of the ledger.
+pub(super) const REVIEW: &str = "Harrowgate is closed to banks and legs, but other payments can go on, \
+    so first block again any wallet that was blocked in the lost period. Redo every lost pay-in, \
+    pay-out, admission, retirement, close of a day, freeze and amendment, and every lost change of \
+    tokens, keys or confirmers. Then run `kestrel operator reopen`. docs/backups.md has the steps.";
 const POLL: Duration = Duration::from_millis(200);
 
 /// The epochs to replace, if the operator has given `--force`.
@@ -64,7 +66,7 @@ pub async fn running_replicas(cluster: Cluster, force: Force) -> anyhow::Result<
             );
         }
         if *role == Role::Ledger {
-            println!("{REVIEW}");
+            println!("After a forced recovery, {REVIEW}");
         }
     }
     if let Some((role, _)) = halted.iter().find(|(_, group)| !group.can_go_on()) {
@@ -232,7 +234,7 @@ fn print_heads(statuses: &[Status]) {
 
 fn print_replicas(group: &GroupSurvey, statuses: &[Status]) {
     let row = |[name, last, committed, disk]: [&str; 4]| {
-        println!("{name:<16} {last:<30} {committed:<30} {disk}");
+        println!("{name:<16} {last:<46} {committed:<46} {disk}");
     };
     row(["REPLICA", "LOG ENDS AT", "KNOWN TO BE COMMITTED", "DISK"]);
     for (name, replica) in &group.0 {
@@ -341,7 +343,7 @@ pub async fn stopped_replica(
         );
     }
     if *role == Role::Ledger {
-        println!("{REVIEW}");
+        println!("After a forced recovery, {REVIEW}");
     }
     Ok(())
 }

@@ -159,9 +159,8 @@ enum Command {
         #[arg(long, value_name = "SEQ", default_value_t = 0)]
         after: u64,
     },
-    /// After a restore or a forced recovery, let banks and legs in again. First redo every pay-in, pay-out, admission,
-    /// retirement, close of a day, change of tokens, freeze and change of confirmers that it undid. It needs --cluster,
-    /// for the operator's certificate
+    /// After a restore or a forced recovery, let banks and legs in again. First redo every act of the
+    /// operator's that it undid: docs/backups.md lists them. It needs --cluster, for the operator's certificate
     Reopen,
     /// Start the newest protocol version that every node supports. No node can then go back to a release without it
     Activate {
