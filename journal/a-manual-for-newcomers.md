@@ -12,7 +12,7 @@ Each page had been written by whoever built that part. So `replication.md` had t
 The manual is now arranged by reader: a tutorial, concepts, three guides, a runbook by symptom, reference and internals. The first three parts take about 45 KB.
 `docs/` stays flat, because messages in the code name its pages, and the README's table gives the structure.
 
-The whole is no smaller than before. Old figures and tables of metrics went, but a reason takes room, and the rule was to lose no limit.
+The whole grew to about 590 KB, with the new pages and features. Old figures and tables of metrics went, but a reason takes room, and the rule was to lose no limit.
 To check that, a script listed each code span and each number with a unit that an old page had and no new page has. What it left were respellings, such as `public.listen` under the heading `[public]`. It cannot see a lost sentence that has neither.
 
 ## Keeping the guides true
@@ -40,7 +40,8 @@ Config keys are described by hand, since their doc comments are for programmers.
 
 - Pages were to land one at a time. But moving a section breaks the links to it from every other page, so the rewrite had to land whole, and waited 25 minutes for edits that were under way in four pages. Those were then written in by hand.
 - The check of links also covers pages that the code names. It at once found three that comments named before anybody had written them.
-- Rehearsing the operator's guide showed that SIGTERM to all 18 nodes of a deployment at once took 51 s to end them, since a drain can wait for peers that are leaving too. The guide kills them instead.
+- In the first rehearsal of the operator's guide, SIGTERM to all 18 nodes at once took 51 s to end them. The guess was that a drain waits for peers that are leaving too. Five more tries on a later build all ended within 9 s, so the cause is not known.
+- Following the pages on restoring and recovering showed that three commands each had their own list of what to redo, and that none had gained blocked wallets, amendments or keys. Two now share one list, and the third names the page.
 
 ## Words
 
