@@ -1,5 +1,7 @@
 # A hostile builder cancelled every proof
 
+[The table of jobs](a-table-of-jobs.md) has since replaced the orders and claims below, and keeps their bound.
+
 **Found by** a model that tested builders from outside. Release 0.2.0 has it too.
 
 **How it showed.** A process with a builder's certificate asked each prover for its job, and cancelled that. It wrote no entry, so nothing barred it, and the head stood still.

@@ -1,6 +1,6 @@
 # A standby took its own timeouts for distance
 
-This bug is still open, and one fix was tried and not kept. It costs only time.
+[The table of jobs](a-table-of-jobs.md) ended this bug: every builder times its own posts, and only answered ones count. Before that, one fix was tried and not kept.
 
 **Found by** a model that cut builders off from the provers, one after the other.
 
@@ -17,4 +17,4 @@ It was not kept, because `a_block_that_started_on_one_prover_gets_a_second_once_
 In the 24 runs of [the backlog bug](honest-builders-proved-a-backlog-twice.md), 189 blocks were proved more than once, against 139, with the same waits.
 The inflated stagger probably keeps standbys out of the lead's way after provers have failed, so a fix must also end that race. We did not try that, and ran this attempt only in the simulation.
 
-**Test.** `a_standby_that_has_just_got_its_provers_back_takes_over_as_soon_as_any_other` is expected to fail. The wait there is 4.5 s, against 2.2 s without the first cut.
+**Test.** `a_standby_that_has_just_got_its_provers_back_takes_over_as_soon_as_any_other` now passes. The wait there was 4.5 s, against 2.2 s without the first cut.

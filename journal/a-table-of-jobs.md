@@ -56,7 +56,7 @@ With 5.5 s proofs and a floor of 6.5 s, a hostile builder asked for false blocks
 The table loses in two rows. No job starts during an election, which matters if the election begins in the few tens of milliseconds between a cut and its post. An election over a cut delays the block in both designs.
 In the other row, a block probably met three slow provers in turn before any was known to be slow. Afterwards the table kept clear of them, and the builders did not.
 
-**We kept the table.** The tests of both open bugs pass with only their `#[should_panic]` removed. It is not less code, as had been estimated: about 800 lines of scheduling left the builder, and about as many came to the log and the builder together.
+**We kept the table.** The tests of both open bugs pass with only their `#[should_panic]` removed. It is not less code, as had been estimated: about 1,100 lines left the builder, and about as many came to the log and the builder together.
 
 ## What each rule for slow provers gains
 
@@ -77,3 +77,5 @@ We had blamed the hedges. But bunching matters too: twenty provers that each tak
 - **Taking a copy only if no prover would be free by the next cut.** It changed nothing. As a slowdown begins, some job is always just about due.
 - **A second prover for a hedge.** It left the 48.2 s as it was, and made the 105 s into 108.
 - **The median of the round trips to the table,** by argument: up to four calls can wait for the same election. It is now the shortest of five.
+- **Stopping every job that nobody had posted, 1 s after an election.** If the builders were restarting just then, that threw away every proof in flight. A new leader now leaves such jobs alone for a minute.
+- **Planning after every renewal,** by argument. The work grew with the square of the number of provers. A renewal with no news now causes one look in 20 ms at most. The leader still answers four calls a second for each prover.

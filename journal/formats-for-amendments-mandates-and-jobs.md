@@ -56,6 +56,8 @@ A list of them in the submission would be one more claim to check, and would nee
 
 ## The table of provers' jobs
 
+This was the plan. [The table that was built](a-table-of-jobs.md) is in the leader's memory, and has no stored format.
+
 The table is state of the log's machine, in the row `jobs`, and not records in the log. Records are hashed into blocks and archived for ever, which renewals are not worth.
 
 | Where | Addition |

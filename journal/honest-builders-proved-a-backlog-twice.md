@@ -1,6 +1,6 @@
 # Honest builders proved part of a backlog twice
 
-This bug is still open, and five changes were tried and not kept. It costs only time.
+[The table of jobs](a-table-of-jobs.md) ended this bug. Before that, five changes were tried and not kept.
 
 **Found by** a model that tried to break [the claims for every waiting block](a-hostile-builder-cancelled-every-proof.md#proving-only-some-blocks). It saw duplicates before that change too, and could not say whether they had become worse.
 
@@ -25,4 +25,4 @@ All had [the attempt at a standby's stagger](a-standby-took-its-timeouts-for-dis
 
 The last two pass the test below, but break the bound, and none ends the duplicates. Two builders can be served by two provers before the log has told either of the other's job.
 
-**Test.** `builders_that_work_off_a_backlog_of_full_jobs_prove_no_block_twice` is expected to fail. It takes 36 proofs for 30 blocks, where one builder takes 30.
+**Test.** `builders_that_work_off_a_backlog_of_full_jobs_prove_no_block_twice` took 36 proofs for 30 blocks, and now takes one for each.

@@ -26,6 +26,8 @@ pub(crate) use serve::serve;
 
 /// A builder or a prover that has been silent for this long is forgotten.
 const FORGOTTEN_MS: u64 = 60_000;
+/// Renewals that bring no news cause one look at the table in this time, however many provers there are.
+const LOOK_MS: u64 = 20;
 
 #[derive(Default)]
 pub struct JobTable {
@@ -34,6 +36,8 @@ pub struct JobTable {
     /// The table's age. It leaves out any stall in which nobody was heard, so that the leader's own
     /// trouble ends no lease.
     now_ms: u64,
+    /// When to look for work to assign.
+    look_at_ms: u64,
     posts: BTreeMap<String, Post>,
     provers: BTreeMap<String, Prover>,
     proofs: RecentProofs,
@@ -51,6 +55,7 @@ impl JobTable {
             self.proofs.discard(header.hash(), &post.wants.distrusted);
         }
         self.posts.insert(name.clone(), post);
+        self.look_at_ms = now_ms;
         Ok(Schedule::new(self).reply_to(&self.posts[&name]))
     }
 
@@ -65,12 +70,19 @@ impl JobTable {
         let prover = self.provers.entry(call.prover.clone()).or_default();
         if prover.renew(now_ms, place, call) {
             self.proofs.add(&prover.report.prover, &prover.report.proofs);
+            self.look_at_ms = now_ms;
         }
         Ok(prover.unacknowledged().cloned())
     }
 
     /// What provers must now be told, by name. Call it after each post and each renewal.
     pub fn assign(&mut self) -> Vec<(String, Assign)> {
+        if self.now_ms < self.look_at_ms {
+            return Vec::new();
+        }
+        self.look_at_ms = self.now_ms + LOOK_MS;
+        self.posts.retain(|_, post| self.now_ms < post.heard_ms + FORGOTTEN_MS);
+        self.provers.retain(|_, prover| self.now_ms < prover.heard_ms + FORGOTTEN_MS);
         let mut calls = Vec::new();
         while let Some(choice) = Schedule::new(self).next() {
             calls.push(self.take(choice));
@@ -106,8 +118,6 @@ impl JobTable {
     fn pass_time(&mut self, now_ms: u64) -> u64 {
         let passed_ms = now_ms.saturating_sub(self.called_ms.replace(now_ms).unwrap_or(now_ms));
         self.now_ms += passed_ms.min(HEARTBEAT_MS);
-        self.posts.retain(|_, post| self.now_ms < post.heard_ms + FORGOTTEN_MS);
-        self.provers.retain(|_, prover| self.now_ms < prover.heard_ms + FORGOTTEN_MS);
         self.now_ms
     }
 }

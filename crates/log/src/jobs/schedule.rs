@@ -9,7 +9,7 @@ use kestrel_protocol::BlockHash;
 use kestrel_protocol::jobs::{HEARTBEAT_MS, Job, Posted};
 
 use super::provers::LEASE_MS;
-use super::{JobTable, Post, Prover};
+use super::{FORGOTTEN_MS, JobTable, Post, Prover};
 use plan::Plan;
 
 pub enum Choice {
@@ -83,7 +83,17 @@ impl<'a> Schedule<'a> {
             true => !Plan::new(self, post).can_do_without(prover, prover.changed_ms),
             false => post.trusts(prover.name()) && prover.blocks.iter().any(|it| post.may_need(it)),
         };
-        !self.has_heard_all() || self.table.posts.values().any(would_miss)
+        !self.has_heard_all()
+            || self.table.posts.values().any(would_miss)
+            || self.may_serve_an_absent_builder(prover)
+    }
+
+    /// Whether an earlier leader assigned the job, and no builder has posted its blocks to this one.
+    fn may_serve_an_absent_builder(&self, prover: &Prover) -> bool {
+        let is_posted = |block| self.table.posts.values().any(|post| post.may_need(block));
+        prover.builder.is_none()
+            && self.now_ms < FORGOTTEN_MS
+            && !prover.blocks.iter().any(is_posted)
     }
 
     /// Whether its job is only a second copy, for every builder.

@@ -127,6 +127,17 @@ fn a_new_leader_starts_new_blocks_at_once_and_repeats_no_running_job() {
 }
 
 #[test]
+fn a_new_leader_stops_no_job_of_a_builder_that_is_slow_to_post_its_blocks_again() {
+    let mut rig = Rig::new(&["a1"]);
+    rig.post(1..2);
+    rig.table = JobTable::default();
+    rig.post(0..0);
+    rig.run(5_000);
+    rig.post(1..2);
+    assert_eq!(rig.prover("a1").worked_ms, 5_000);
+}
+
+#[test]
 fn the_leaders_own_stall_ends_no_lease() {
     let mut rig = Rig::new(&["a1", "b1", "c1"]);
     rig.post(1..2);
