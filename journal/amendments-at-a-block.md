@@ -28,3 +28,12 @@ A period of notice, in which the higher price is suggested but not yet required,
 ## The drill
 
 `tests/drill/run` makes ten changes under load: the price up and down, three service keys, a participant's key, an officer's token, the authority with every node's key, and both groups to five replicas and back.
+
+| Run, once each | Result |
+| --- | --- |
+| The reference load with stock wallets, a release build, 32 idle cores | The worst window was 0.051 s over the floor, against a target of 1 s. The slowest payment took 17.22 s, and the longest gap between commits was 2.02 s. The changes took 162 s, most of it waiting for each one's block. |
+| The independent check, on four busy cores | All 83 checks passed. |
+| A small load, with `--every-backup` | The chain went on from each of 11 backups, and each audit was clean. |
+
+The price rises by only one wei, which is enough to turn the earlier payment's price away. The generator signs at a price that it reads once, so a larger rise would have measured only that.
+The drill removes the replicas that it added, and so never the leader. `resizing`, among the cluster tests, removes founders.

@@ -23,6 +23,9 @@ It is one account's storage, so the state root covers it, and checkpoints, snaps
 So a block's environment also carries the list as a hash map, which its children share until an amendment changes it. A trie has only hashed keys, so the storage numbers the wallets too, and a checkpoint rebuilds the map from that.
 The cost of the two look-ups was not measured.
 
+On a devnet with 200 ms blocks, an optimised debug build and four busy cores, Harrowgate took 100,000 wallets in 4.7 s, in batches of 500. They committed over 98 blocks, and `blocked-wallets` listed them in 0.8 s.
+An rpc node then took 0.54 s to load its state, against 0.02 s at genesis.
+
 ## What was checked
 
 Eleven ways to move a blocked wallet's coin or use its key are refused by both executors, and five near misses go through. In the simulation, a planted bug that skipped the payees failed 13 of 15 seeds, and one that skipped the sender failed 14.
