@@ -99,6 +99,8 @@ fn run_on(
     interrupted: Arc<AtomicBool>,
 ) -> anyhow::Result<(Report, History)> {
     let mut cluster = Cluster::read(cluster_file)?;
+    let amended = runtime.block_on(Api::new(cluster.clone(), Clock::start())?.proof_ms());
+    cluster.proof_ms = amended.unwrap_or(cluster.proof_ms);
     let mut workload = fit(options, &cluster)?;
     let is_refitted = workload != options.workload;
     let apart = options.share.map(|(share, _)| share.take(&mut workload, &mut cluster));

@@ -79,12 +79,13 @@ impl Block {
             return Err(CheckpointError::Manifest);
         }
         let params = params.filter(|_| manifest.v2().is_some());
+        let listed = state.storage_of(&blocked::ADDRESS);
         let env = BlockEnv {
             version: manifest.version(),
             params: params.unwrap_or_else(|| Arc::new(genesis_params.clone())),
             timestamp: header.timestamp,
             ancestors: Ancestors::new(header.number, ancestors.into()),
-            blocked: blocked::Index::read(|slot| state.storage(&blocked::ADDRESS, slot)),
+            blocked: blocked::Index::read(|slot| listed.get(slot)),
         };
         let (is_sound, cross_block) = match manifest {
             Manifest::V1(it) => {

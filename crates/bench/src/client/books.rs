@@ -76,6 +76,13 @@ impl Api {
         })
     }
 
+    /// The proof time in force. `None` from a release in which it cannot be amended.
+    pub async fn proof_ms(&self) -> Option<(u64, u64)> {
+        let params: Value = self.as_operator("harrowgate_getParams", json!({})).await.ok()?;
+        let ms = |name| Some(U64::deserialize(&params[name]).ok()?.to());
+        ms("shortestProofMs").zip(ms("longestProofMs"))
+    }
+
     /// The account of genesis, and each one that a rotation has named.
     async fn fee_accounts(&self) -> Read<BTreeSet<Address>> {
         let (mut accounts, mut cursor) = (BTreeSet::from([self.cluster.operator]), json!("0x0"));
