@@ -184,6 +184,9 @@ async fn report(replica: &Replica<Log>, health: &Health, feed: &Feed, tail: &Tai
         metrics::counter!("kestrel_log_records_total").absolute(now.end.0);
         metrics::gauge!("kestrel_log_backlog_records").set(now.backlog_records as f64);
         metrics::gauge!("kestrel_log_backlog_bytes").set(now.backlog_bytes as f64);
+        let terms = replica.read(|log, _| log.terms());
+        metrics::gauge!("kestrel_log_backlog_limit_records").set(terms.backlog_records as f64);
+        metrics::gauge!("kestrel_log_backlog_limit_bytes").set(terms.backlog_bytes as f64);
         metrics::gauge!("kestrel_log_followers").set(feed.followers() as f64);
         health.set("activeVersion", replica.read(|log, _| log.activated()));
         kestrel_net::next_tick(REPORT_INTERVAL).await;

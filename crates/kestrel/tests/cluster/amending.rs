@@ -120,6 +120,15 @@ async fn amended_limits_turn_away_new_sends_but_never_the_resend_of_a_payment() 
     net.client.live_allocation(0, 1, U256::ONE).await.unwrap();
     let refusal = net.client.live_allocation(0, 1, U256::ONE).await.unwrap_err();
     assert!(refusal.to_string().contains("as many open"), "{refusal}");
+    for log in net.client.cluster.of_role(Role::Log) {
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let has_limit = async || {
+            let metrics =
+                http.get(format!("{}/metrics", log.ops)).send().await.ok()?.text().await.ok()?;
+            metrics.contains("kestrel_log_backlog_limit_records 20000\n").then_some(())
+        };
+        eventually("the log take its limit", has_limit).await;
+    }
     let params = operator(&net, "params").await;
     assert_eq!((&params["longestProofMs"], &params["pending"]), (&json!("0x0"), &Value::Null));
     audit(&net).await;
