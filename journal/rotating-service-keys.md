@@ -32,7 +32,7 @@ A repeated command draws another salt. So rotations compare equal by their kind 
 The key is now an ordinary parameter that changes at a block. Builders and the audit already checked each proof by its block's parameters, and needed no change. The old key is good for the blocks in flight, exactly as under the planned overlap.
 
 A prover asks Harrowgate for the key while it works on each job. If it gets no answer it signs under the last that it heard, and builders discard the proof if that is wrong.
-Waiting for the answer would never give a wrong proof, but would make every prover that is cut off from Harrowgate cost a proof's time. Signing costs that only if a rotation falls inside the cut.
+Waiting for the answer would never give a wrong proof, but would make every prover that is cut off from Harrowgate cost a proof's time. Signing costs that only if a rotation falls inside the cut. Builders then distrust that prover for 60 s, so a chain whose provers had all been cut off would wait that long.
 
 ## When the ledger's key changes
 
@@ -46,4 +46,5 @@ It cannot tell if it has lost two. Followers then raise their alarms, but Harrow
 
 - The simulation rotates all three keys under its faults. Examining a proof by the parent's key, as a planted bug, failed 14 of 15 seeds.
 - Cluster tests wipe a ledger replica and every prover after two rotations, and restore from a backup and from the archive.
+- On a devnet with 96 verifiers behind four relays, two rotations of the ledger's key caused 192 changes of source, which is one for each verifier each time. Nobody was accused, and the audit was clean. That was one run, and is not in CI.
 - The [drill](amendments-at-a-block.md#the-drill) rotates them under load.
