@@ -39,7 +39,7 @@ use crate::{
     types::{LeaderId, LogId, MemberId, Vote, member_id},
     wire::{calls::Parcel, client::CALL_LIMIT},
 };
-use backlog::Backlog;
+use backlog::TimedBacklog;
 use peers::{PROBE_INTERVAL_MS, Peers, Report, TURN_ON_LINK_MS};
 use policy::Policy;
 use width::Inflow;
@@ -325,8 +325,8 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health, t
 /// Tells the policy what this replica's own Raft and disk are doing.
 #[derive(Default)]
 struct Meter {
-    syncing: Backlog,
-    applying: Backlog,
+    syncing: TimedBacklog,
+    applying: TimedBacklog,
     inflow: Inflow,
 }
 

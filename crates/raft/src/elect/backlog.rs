@@ -6,14 +6,14 @@ use std::collections::VecDeque;
 const MAX_MARKS: usize = 1_024;
 
 #[derive(Default)]
-pub struct Backlog {
+pub struct TimedBacklog {
     /// Indexes that have gone in and not come out, each with when it was first seen.
     marks: VecDeque<(u64, u64)>,
     entered: u64,
     last_took_ms: u64,
 }
 
-impl Backlog {
+impl TimedBacklog {
     pub fn is_empty(&self) -> bool {
         self.marks.is_empty()
     }
@@ -43,7 +43,7 @@ mod tests {
 
     #[test]
     fn a_stuck_stage_shows_at_once_and_a_slow_one_is_remembered_while_idle() {
-        let mut backlog = Backlog::default();
+        let mut backlog = TimedBacklog::default();
         let steps = [(1, 1, 0), (2, 1, 10), (3, 1, 310), (3, 3, 810), (3, 3, 9_000), (4, 4, 9_010)];
         let times = steps.map(|(entered, left, now_ms)| backlog.observe(entered, left, now_ms));
         assert_eq!(times, [0, 0, 300, 500, 500, 0]);
@@ -51,7 +51,7 @@ mod tests {
 
     #[test]
     fn truncated_entries_are_not_waited_for() {
-        let mut backlog = Backlog::default();
+        let mut backlog = TimedBacklog::default();
         backlog.observe(9, 5, 0);
         assert_eq!(backlog.observe(5, 5, 1_000), 0);
     }
