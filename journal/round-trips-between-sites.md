@@ -1,0 +1,77 @@
+# Round trips between sites
+
+## The problem
+
+At three sites 80 ms apart, the worst window was [1.3 s over the floor](sites-in-the-bench.md), and 1.2 to 2.8 s when a site was lost. A stock wallet took a median of 1.3 s just to prepare and send in release 0.3.0.
+The targets are 0.5 s, 1.5 s and 0.5 s.
+
+## The count
+
+With a round trip of 80 ms, and a wallet 20 ms one way from any site, these are the milliseconds that distance adds for the payment that just misses a cut. They were counted from the code.
+
+| Step | Before | Roofline | Why it cannot go |
+| --- | --- | --- | --- |
+| Wallet to rpc node to the log's leader | 60 | 60 | The log has one order. |
+| The cut commits | 80 | 80 | It must outlast a site. |
+| The lead builder hears of it | 0 to 80 | 0 | |
+| The block's last holds wait for the call before them | 0 to 160 | 0 | |
+| They commit | 80 or 160 | 80 | A leg is dropped before its proof, so the proof waits for this. |
+| The order goes to a prover, and the proof comes back | 0 to 200 | 0 | |
+| Confirmations | 80 | 0 | |
+| The submission reaches the leader, and commits | 80 or 120 | 80 | That is what makes it final. |
+| The rpc node and the wallet hear | 20 to 100 | 20, or 60 at another site | |
+| In all | 400 to 1,040 | 320 to 360 | |
+
+So the roofline is three commits and the way in and out. A stock wallet adds its connection (40), its fill (40 and one read, 80), and a read before its receipt (80).
+A lost site adds the election: 510 ms of silence, and three round trips for the pre-vote, the vote and the first entry.
+
+## What was built
+
+The gains are from the count, unless they say that they were measured. The machine was too busy to time 40 ms reliably, change by change.
+
+| Change | Gain by itself |
+| --- | --- |
+| Confirmations are gathered in the proof's last second | 80 ms, and a verifier that is slow to answer no longer shows |
+| A block's last call for holds does not wait for the one before it | 40 ms on average and 80 at worst; twice that for a distant builder |
+| The lead builder is at the site of the ledger's leader | 120 to 200 ms |
+| The log's leader is there too | 40 ms |
+| A leader feeds its own site if it is alone there | 80 ms for the builder, and 40 for the first rpc node to hear |
+| [Provers lease their jobs](a-table-of-jobs.md) from the log's leader, and push their proofs | About 100 ms |
+| A far follower [reads in one round trip](one-round-trip-for-a-read.md) | 80 ms a read |
+| An overdue call asks its own site's replica who leads, over connections that are kept open | Up to 320 ms for each frozen replica that it would have tried, and a handshake |
+
+**Confirmations before the proof.** A verifier used to hand out its verdict only against a good proof. But since protocol version 2 the verdict has signed the block alone, and Harrowgate checks the proof with the same function.
+So the same blocks can commit as before. What is given up is a second check of the proof by each verifier, which would matter only if Harrowgate skipped its own, and then it could skip the confirmations too. The audit still checks every proof.
+Having provers push their proofs to every verifier would have kept that check, but still costs a whole round trip.
+
+Asking as soon as a block is sealed would have most verifiers asked ten times, since they execute in turns of a second. The first version counted the second from the seal. With every prover dead, it then asked about each new block in vain, and a test of backing off caught that.
+It now counts from the proof's start, and stops if the proof is late.
+
+**Two calls for holds.** Real pipelining would name a predicted end of the list, and fail whenever calls overtake each other. Harrowgate already accepts a call that starts with entries that it has, so the last call simply repeats the one before it.
+
+**Which leader follows which.** The log follows the ledger, and the builder follows the log. The builder needed no new rule: a standby judges the lead against its own round trip to the log's leader, so one beside that leader finds a distant lead slow.
+A handover stops writes for about four round trips, so equal voters also stand in the order of their sites. In all six losses of a site in two runs, both groups went to the same site, and no handover was needed.
+A fixed home site was not built, since its return would cost a second handover for nothing.
+
+## Not built
+
+- **Proving before the last holds are answered** would gain 80 ms, but breaks the promise that a bad leg is dropped before the proof.
+- **Followers that infer a commit.** At a site with two of five replicas, those two and the leader are a majority, so they could know 80 ms sooner. That reaches into openraft and the bad-disk rule.
+- **A held receipt with no check of the head at its end** would gain a stock wallet 80 to 100 ms. A check at the start of the hold would keep the promise, but costs one more call for each payment.
+
+## Measured
+
+These ran once each, in unoptimised or partly optimised builds on 3 cores of a machine with a load average of 30 to 300. They had 100 payments a second, 3 participants and 5 s proofs. The first two rows had five replicas a group, which nearly filled the cores.
+
+| Medians, in ms | Cut to seal | Seal to final, less the proof | A stock wallet prepares and sends |
+| --- | --- | --- | --- |
+| Before | 542 | 370 | 1,263 |
+| All but the provers' change | 332 | 258 | 902 |
+| The same, with three replicas | 177 | 193 | 490 |
+| With the provers' change | 175 | 95 | 463 |
+| Roofline | 160 | 80 | 360 |
+
+With no stock wallets, the last build's worst window was 0.34 to 0.38 s over the floor in the eight phases with no fault. With the leading site killed, frozen and cut off it was 0.79, 0.85 and 0.84 s.
+Those faults struck before a cut. One that strikes just as a commit begins should cost about 1.1 s. With a fifth of the payments from stock wallets, and a fifth of all with legs, a calm run was 0.67 s over.
+
+A wrong guess: a stock wallet heard 175 ms after the commit, which looked like two reads. It is one read, its wait for a slot, the 40 ms to a distant rpc node, and the way out.
