@@ -30,17 +30,37 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// `key` is the config key that set the address, for the error.
 pub fn bind(address: SocketAddr, key: &'static str) -> Result<TcpListener, SetupError> {
-    let listen = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.set_keepalive(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG)
-    };
-    listen().map_err(|cause| match cause.kind() {
+    Bound::new(address, key)?.listen()
+}
+
+/// A port that is known to be usable, and refuses connections until it listens.
+pub struct Bound {
+    socket: TcpSocket,
+    address: SocketAddr,
+    key: &'static str,
+}
+
+impl Bound {
+    pub fn new(address: SocketAddr, key: &'static str) -> Result<Self, SetupError> {
+        let bind = || {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.set_keepalive(true)?;
+            socket.bind(address).map(|()| Self { socket, address, key })
+        };
+        bind().map_err(|cause| port_error(address, key, cause))
+    }
+
+    pub fn listen(self) -> Result<TcpListener, SetupError> {
+        self.socket.listen(BACKLOG).map_err(|cause| port_error(self.address, self.key, cause))
+    }
+}
+
+fn port_error(address: SocketAddr, key: &'static str, cause: io::Error) -> SetupError {
+    match cause.kind() {
         io::ErrorKind::AddrInUse => SetupError::PortTaken { address, key },
         _ => SetupError::Listen { address, key, cause },
-    })
+    }
 }
 
 /// Serves each connection that passes the handshake in its own task, for ever.

@@ -84,6 +84,7 @@ struct Noticed {
     pulse: Option<Slowness>,
     is_cut_off: bool,
     is_isolated: bool,
+    awaits_port: bool,
 }
 
 impl Health {
@@ -151,6 +152,11 @@ impl Health {
         if !std::mem::replace(&mut self.noticed.lock().is_isolated, is_isolated) && is_isolated {
             tracing::warn!("neither group's majority answers, so this node now fails /ready");
         }
+    }
+
+    /// Says whether it has a public port that still refuses connections.
+    pub(crate) fn set_awaits_port(&self, awaits_port: bool) {
+        self.noticed.lock().awaits_port = awaits_port;
     }
 
     /// Poll this in a task that the node cannot do without, and the node [is stuck](Self::is_stuck)
@@ -283,7 +289,8 @@ impl Health {
 
     /// Whether it should be sent new work, which is what `/ready` says.
     pub fn is_in_service(&self) -> bool {
-        self.is_ready() && !self.drain.has_begun() && !self.is_isolated()
+        let Noticed { is_isolated, awaits_port, .. } = *self.noticed.lock();
+        self.is_ready() && !self.drain.has_begun() && !is_isolated && !awaits_port
     }
 
     /// Whether it can do its job, as a node that drains still can.
@@ -294,7 +301,7 @@ impl Health {
 
     pub fn status(&self) -> Status {
         let ready = self.is_in_service();
-        let Noticed { pulse, is_cut_off, is_isolated } = *self.noticed.lock();
+        let Noticed { pulse, is_cut_off, is_isolated, .. } = *self.noticed.lock();
         let mut status = self.status.lock().clone();
         for (key, (age, set_at)) in self.ages.lock().iter() {
             let age_ms = (*age + set_at.elapsed()).as_millis() as u64;

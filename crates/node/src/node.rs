@@ -1,11 +1,8 @@
 //! What every role's `run` is given.
 
 use std::{
-    future::poll_fn,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
-    task::{Context, Poll},
-    time::Duration,
 };
 
 use alloy_primitives::keccak256;
@@ -15,7 +12,7 @@ use kestrel_faults::Injector;
 use kestrel_net::{Net, SetupError, files, listen, threads, tls, topology};
 use kestrel_protocol::{Genesis, Role, terms::Timing};
 use parking_lot::Mutex;
-use tokio::{net::TcpListener, runtime::Handle};
+use tokio::runtime::Handle;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
@@ -34,7 +31,6 @@ const RECOVERY_HEADER: &str = "kestrel-recovery";
 const PUBLIC_DESCRIPTOR_SHARE: f64 = 1.0 / 2.0;
 const FRONT_DESCRIPTOR_SHARE: f64 = 7.0 / 8.0;
 const OPS_DESCRIPTOR_SHARE: f64 = 1.0 / 16.0;
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// A node whose files are checked, whose data folder is locked and whose ports are open.
 #[derive(Clone)]
@@ -76,7 +72,7 @@ pub struct Node {
 }
 
 struct PublicListener {
-    listener: TcpListener,
+    port: listen::Bound,
     tls: Option<TlsAcceptor>,
 }
 
@@ -125,12 +121,13 @@ impl Node {
         let calls = listen::bind(config.listen, "listen")?;
         let ops = listen::bind(config.ops_listen, "ops_listen")?;
         let public = config.public.as_ref().filter(|_| serves);
+        health.set_awaits_port(public.is_some());
         let public_tls =
             public.and_then(|it| it.tls.clone()).map(tls::PublicTls::watch).transpose()?;
         let public = public.map(|public| {
             let tls = public_tls.as_ref().map(tls::PublicTls::acceptor).transpose()?;
             Ok::<_, SetupError>(PublicListener {
-                listener: listen::bind(public.listen, "public.listen")?,
+                port: listen::Bound::new(public.listen, "public.listen")?,
                 tls,
             })
         });
@@ -189,22 +186,9 @@ impl Node {
         })
     }
 
-    /// Closes each connection to the public port as it comes, so that its client tries another node
-    /// at once. It is for a role that may have to wait long before it can serve.
-    pub async fn turn_clients_away(&self) -> ! {
-        let accept = |cx: &mut Context<'_>| match &*self.public.lock() {
-            Some(public) => public.listener.poll_accept(cx),
-            None => Poll::Pending,
-        };
-        loop {
-            if poll_fn(accept).await.is_err() {
-                tokio::time::sleep(ACCEPT_RETRY).await;
-            }
-        }
-    }
-
     /// Starts serving `site` on the public port, with TLS if configured, and with `/ready` and
-    /// `/metrics` added. It can be called once.
+    /// `/metrics` added. Until then the port refuses connections, so that clients try another node at
+    /// once. It can be called once.
     pub fn serve_public(&self, site: kestrel_admission::Site) -> Result<(), SetupError> {
         let public = self.public.lock().take().ok_or(SetupError::NoPublicListener)?;
         let (data, role) = (self.data.clone(), self.role);
@@ -219,9 +203,10 @@ impl Node {
         let share =
             if role == Role::Front { FRONT_DESCRIPTOR_SHARE } else { PUBLIC_DESCRIPTOR_SHARE };
         let limits = (self.limits.clone(), share);
-        let (listener, closing) = ((public.listener, public.tls), CancellationToken::new());
+        let (listener, closing) = ((public.port.listen()?, public.tls), CancellationToken::new());
         let port = kestrel_admission::serve(listener, site, limits, injector, closing.clone());
         self.net.spawn(self.health.drain().close_port(port, closing, self.drain));
+        self.health.set_awaits_port(false);
         Ok(())
     }
 }

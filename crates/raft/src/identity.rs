@@ -226,7 +226,6 @@ pub(crate) async fn establish(node: &Node, folder: &Folder) -> Result<Identity, 
         biased;
         identity = known => identity,
         never = waiting.clone().follow_peers(node) => never,
-        never = node.turn_clients_away() => never,
     };
 
     node.net.set_group(&identity.to_string());

@@ -97,11 +97,7 @@ impl<M: Machine> Replica<M> {
         arrival::note(&applier).await?;
         opened.get_or_init(|| applier.clone());
         if let Some(Order::Given(moment)) = order {
-            let given_up = tokio::select! {
-                given_up = review(node, holds.as_ref()) => given_up?,
-                never = node.turn_clients_away() => never,
-            };
-            if let Some(given_up) = given_up {
+            if let Some(given_up) = review(node, holds.as_ref()).await? {
                 bootstrap::by_force(node, log.clone(), &applier, given_up).await?;
             } else {
                 holds = None;

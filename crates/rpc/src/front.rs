@@ -34,10 +34,7 @@ const BLOCK_NUMBER: &str = "eth_blockNumber";
 pub async fn run(node: Node) -> anyhow::Result<()> {
     let backend = Arc::new(Remote::new(&node));
     let serving = async {
-        tokio::select! {
-            () = backend.until_current() => {}
-            never = node.turn_clients_away() => never,
-        }
+        backend.until_current().await;
         serve(&node, backend.clone())?.await;
         Ok(())
     };

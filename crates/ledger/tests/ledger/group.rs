@@ -98,7 +98,7 @@ impl Group {
             nodes.push(node);
         }
         kestrel_raft::admin::bootstrap_for_test(&cluster, LEDGERS[0]).await;
-        until(|| nodes.iter().all(|node| node.health.is_ready())).await;
+        until(|| nodes.iter().all(|node| node.health.is_in_service())).await;
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
         Self { injector, cluster, nodes, http, turn: AtomicU64::new(0) }
     }

@@ -47,10 +47,10 @@ async fn a_restarted_node_serves_nothing_until_it_has_the_head() {
 
     world.stores().ledger_is_down = true;
     let rpc = world.launch("rpc-1").await;
-    let early =
-        tokio::time::timeout(Duration::from_secs(1), rpc.try_call("eth_blockNumber", json!([])));
-    assert!(early.await.is_err() && !rpc.node.health.is_ready());
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(reqwest::get(&rpc.url).await.unwrap_err().is_connect() && !rpc.node.health.is_ready());
     world.stores().ledger_is_down = false;
+    let rpc = rpc.ready().await;
     assert_eq!(rpc.call("eth_blockNumber", json!([])).await, hex(2));
     assert_eq!(answers(&rpc, &txs).await.unwrap(), before);
 }
