@@ -300,19 +300,13 @@ impl Builder {
         self.requests.extend(self.provers.post(now_ms, &self.chain, &self.settings, wanted));
     }
 
-    /// Gathers confirmations for blocks that are proved or nearly so, and submits the first when it can.
+    /// Gathers confirmations for proved blocks, and submits the first when it has enough.
     fn commit_blocks(&mut self, now_ms: u64) {
         self.committer.refresh(now_ms, &self.chain, &mut self.requests);
         for (depth, sealed) in self.chain.branch().iter().enumerate() {
-            let (hash, proof, is_next) = (sealed.hash(), sealed.proof, depth == 0);
-            if proof.is_none() {
-                if self.provers.is_proving(hash)
-                    && self.committer.is_nearly_proved(now_ms, &sealed.block)
-                    && self.turn.is_lead()
-                {
-                    self.committer.gather(now_ms, hash, proof, &mut self.requests);
-                }
-            } else if (is_next || self.turn.is_lead()) && self.turn.is_due(Task::Commit(hash)) {
+            let Some(proof) = sealed.proof else { continue };
+            let (hash, is_next) = (sealed.hash(), depth == 0);
+            if (is_next || self.turn.is_lead()) && self.turn.is_due(Task::Commit(hash)) {
                 self.committer.gather(now_ms, hash, proof, &mut self.requests);
                 let round_trip_ms = self.provers.round_trip_ms();
                 if is_next

@@ -41,8 +41,8 @@ impl Proof {
     }
 }
 
-/// One participant's word that it derived this block from the log for itself. It accepts any good
-/// proof of the block, so it can be given before one exists. Harrowgate commits only with both.
+/// One participant's word that it derived this block from the log for itself. It is signed before
+/// the proof exists, so that it outlives its verifier, and handed out only against a good proof.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Confirmation {

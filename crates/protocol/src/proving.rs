@@ -2,12 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockHash, Confirmation, Role, call};
+use crate::{BlockHash, Confirmation, Proof, Role, call};
 
-/// Asks a verifier to confirm a block that it has derived. Its proof need not exist yet.
+/// Asks a verifier to confirm a block that it has derived.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Confirm {
     pub block: BlockHash,
+    pub proof: Proof,
 }
 call!(Confirm => Result<Confirmation, Unconfirmed>, "/verifier/Confirm", &[Role::Builder]);
 
@@ -15,4 +16,6 @@ call!(Confirm => Result<Confirmation, Unconfirmed>, "/verifier/Confirm", &[Role:
 pub enum Unconfirmed {
     #[error("this verifier has not derived that block")]
     Unknown,
+    #[error("the proof is not for that block")]
+    BadProof,
 }

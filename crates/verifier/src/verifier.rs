@@ -4,16 +4,17 @@ use std::collections::BTreeMap;
 
 use kestrel_chain::{Block, Chain, MAX_DEPTH};
 use kestrel_protocol::proving::{Confirm, Unconfirmed};
-use kestrel_protocol::{BlockHash, Confirmation, SecretKey};
+use kestrel_protocol::{BlockHash, Confirmation, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 
-/// A confirmation that is signed, and waits for a builder to ask for it.
+/// A confirmation that is signed and waits for its block's proof, with what that is checked against.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
     number: u64,
     block: BlockHash,
     parent: BlockHash,
     chain_id: u64,
+    prover_key: PublicKey,
     confirmation: Confirmation,
     /// The log's last recovery that the block's records are known to have survived.
     log_forced_s: u64,
@@ -52,6 +53,7 @@ impl Verifier {
             block: hash,
             parent: block.header.parent_hash,
             chain_id,
+            prover_key: block.params.prover_key,
             confirmation: Confirmation::sign(chain_id, hash, &self.participant, &self.key),
             log_forced_s: 0,
         }
@@ -117,7 +119,9 @@ impl Verifier {
 
     pub fn confirm(&self, call: &Confirm) -> Result<Confirmation, Unconfirmed> {
         let mut verdicts = self.own.iter().chain(self.twins.values().filter(|it| self.stands(it)));
-        let verdict = verdicts.find(|verdict| verdict.block == call.block);
-        Ok(verdict.ok_or(Unconfirmed::Unknown)?.confirmation.clone())
+        let Verdict { block, parent, chain_id, prover_key, confirmation, .. } =
+            verdicts.find(|verdict| verdict.block == call.block).ok_or(Unconfirmed::Unknown)?;
+        let is_proved = call.proof.proves(*chain_id, *parent, *block, prover_key);
+        is_proved.then(|| confirmation.clone()).ok_or(Unconfirmed::BadProof)
     }
 }

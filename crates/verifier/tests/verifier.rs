@@ -9,7 +9,7 @@ use kestrel_protocol::holds::{HoldEntry, HoldUpdate, Object};
 use kestrel_protocol::log::{ControlRecord, Entry, Publish, Record};
 use kestrel_protocol::proving::{Confirm, Unconfirmed};
 use kestrel_protocol::{
-    Answer, Confirmation, Denial, HoldPoint, NodeTag, Position, Question, Reason, SecretKey,
+    Answer, Confirmation, Denial, HoldPoint, NodeTag, Position, Proof, Question, Reason, SecretKey,
 };
 use kestrel_verifier::{Report, Reporter, Verifier};
 
@@ -88,7 +88,9 @@ impl Scene {
 }
 
 fn call(block: &Block) -> Confirm {
-    Confirm { block: block.hash() }
+    let (chain_id, parent) = (block.params.chain_id, block.header.parent_hash);
+    let proof = Proof::sign(chain_id, parent, block.hash(), &testing::prover_key());
+    Confirm { block: block.hash(), proof }
 }
 
 fn ask(chain: &Chain, call: &Confirm) -> Result<Confirmation, Unconfirmed> {
@@ -140,7 +142,7 @@ fn refuses_a_block_that_skips_reorders_or_drops_what_harrowgate_held() {
 }
 
 #[test]
-fn refuses_a_wrong_state_root() {
+fn refuses_a_wrong_state_root_and_another_blocks_proof() {
     let scene = Scene::new();
     let (list, block) = scene.build();
     let chain = scene.verified(list).0;
@@ -150,10 +152,12 @@ fn refuses_a_wrong_state_root() {
     doctored.header = header.into();
     assert!(ask(&chain, &call(&block)).is_ok());
     assert_eq!(ask(&chain, &call(&doctored)), Err(Unconfirmed::Unknown));
+    let borrowed = Confirm { proof: call(&doctored).proof, ..call(&block) };
+    assert_eq!(ask(&chain, &borrowed), Err(Unconfirmed::BadProof));
 }
 
 #[test]
-fn a_standby_hands_out_its_twins_verdict_and_signs_nothing() {
+fn a_standby_hands_out_its_twins_verdict_against_a_good_proof_and_signs_nothing() {
     let [old, new] = ["old", "new"].map(|seed| SecretKey::from(keccak256(seed)));
     let (scene, mut twin) = (Scene::new(), Verifier::new("alder".into(), old));
     let (list, block) = scene.build();
@@ -169,6 +173,8 @@ fn a_standby_hands_out_its_twins_verdict_and_signs_nothing() {
 
     let other = Scene::new().with(|scene| scene.answer = DENIED).build().1;
     assert_eq!(standby.confirm(&call(&other)), Err(Unconfirmed::Unknown));
+    let borrowed = Confirm { proof: call(&other).proof, ..call(&block) };
+    assert_eq!(standby.confirm(&borrowed), Err(Unconfirmed::BadProof));
 
     twin.set_key(new.clone());
     standby.take(twin.verdicts().to_vec());

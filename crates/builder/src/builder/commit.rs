@@ -1,6 +1,4 @@
-//! Gathering a block's confirmations, and submitting it with its proof.
-//!
-//! A confirmation is for the block alone, so they are gathered while the proof ends, and cost no time.
+//! Gathering a proved block's confirmations, and submitting it.
 
 use std::collections::BTreeMap;
 
@@ -17,14 +15,9 @@ use super::{Confirmers, Request, WaitingFor};
 const RETRY_MS: u64 = 100;
 /// How long to wait for the feed to show a commit, or why there was none, before submitting again.
 const RESUBMIT_MS: u64 = 500;
-/// Verifiers are first asked this long before the shortest proof would end. Any sooner, and many would
-/// have to be asked again. A short proof leaves them all but this share of its time.
-const ASK_AHEAD_MS: u64 = 1_000;
-const PROOF_PER_ASK_AHEAD: u64 = 4;
 
-#[derive(Default)]
 struct Gathering {
-    proof: Option<Proof>,
+    proof: Proof,
     /// Checked, by participant.
     confirmations: BTreeMap<String, Confirmation>,
     /// By verifier.
@@ -53,8 +46,6 @@ pub struct Committer {
     read_confirmers: Retry,
     /// At most one for each uncommitted block.
     blocks: BTreeMap<BlockHash, Gathering>,
-    /// When each of those blocks was first seen to have a prover.
-    started_ms: BTreeMap<BlockHash, u64>,
 }
 
 impl Committer {
@@ -67,7 +58,6 @@ impl Committer {
             confirmers_epoch: None,
             read_confirmers: Retry::default(),
             blocks: BTreeMap::new(),
-            started_ms: BTreeMap::new(),
         }
     }
 
@@ -79,7 +69,6 @@ impl Committer {
     /// Forgets blocks that are committed or dead, and keeps the list of confirmers current.
     pub fn refresh(&mut self, now_ms: u64, chain: &Chain, out: &mut Vec<Request>) {
         self.blocks.retain(|hash, _| chain.uncommitted_block(*hash).is_some());
-        self.started_ms.retain(|hash, _| chain.uncommitted_block(*hash).is_some());
         let epoch = chain.ledger().confirmers_version();
         if self.confirmers_epoch != Some(epoch) && self.read_confirmers.start(now_ms) {
             let with_mandates = chain.ledger().may_have_mandates;
@@ -87,31 +76,21 @@ impl Committer {
         }
     }
 
-    /// Whether the block's proof is about due. Nobody can tell when one that is late will come.
-    pub fn is_nearly_proved(&mut self, now_ms: u64, block: &Block) -> bool {
-        let age_ms = now_ms - *self.started_ms.entry(block.hash()).or_insert(now_ms);
-        let (shortest_ms, longest_ms) = block.params.proof_ms;
-        let ahead_ms = ASK_AHEAD_MS.min(shortest_ms / PROOF_PER_ASK_AHEAD);
-        (shortest_ms - ahead_ms..=longest_ms + ahead_ms).contains(&age_ms)
-    }
-
     /// Asks every verifier of each participant that has not confirmed; the first answer counts.
-    pub fn gather(
-        &mut self,
-        now_ms: u64,
-        block: BlockHash,
-        proof: Option<Proof>,
-        out: &mut Vec<Request>,
-    ) {
-        let gathering = self.blocks.entry(block).or_default();
-        if std::mem::replace(&mut gathering.proof, proof) != proof {
-            gathering.asks.values_mut().for_each(Retry::hurry);
-        }
+    pub fn gather(&mut self, now_ms: u64, block: BlockHash, proof: Proof, out: &mut Vec<Request>) {
+        let gathering = self.blocks.entry(block).or_insert_with(|| Gathering {
+            proof,
+            confirmations: BTreeMap::new(),
+            asks: BTreeMap::new(),
+            covered_since_ms: None,
+            dissenter: None,
+            submit: Retry::default(),
+        });
         for (verifier, participant) in &self.verifiers {
             let is_needed = self.confirmers.keys.contains_key(participant)
                 && !gathering.confirmations.contains_key(participant);
             if is_needed && gathering.asks.entry(verifier.clone()).or_default().start(now_ms) {
-                let call = Confirm { block };
+                let call = Confirm { block, proof: gathering.proof };
                 out.push(Request::Confirm { verifier: verifier.clone(), call });
             }
         }
@@ -121,7 +100,7 @@ impl Committer {
     /// and is not worth waiting for.
     pub fn submit(&mut self, now_ms: u64, block: &Block, round_trip_ms: u64) -> Option<Request> {
         let gathering = self.blocks.get_mut(&block.header.hash())?;
-        let (proof, tally) = (gathering.proof?, gathering.tally(&self.confirmers));
+        let tally = gathering.tally(&self.confirmers);
         if self.confirmers_epoch.is_none() || tally.check().is_err() {
             return None;
         }
@@ -132,7 +111,7 @@ impl Committer {
             Request::Submit(Box::new(Submission {
                 header: block.header.clone(),
                 manifest: block.manifest.clone(),
-                proof,
+                proof: gathering.proof,
                 confirmations: gathering.confirmations.values().cloned().collect(),
                 gateway_proof: block.gateway_proof(),
                 legs: block.legs.iter().flat_map(|tx| tx.legs.iter().cloned()).collect(),

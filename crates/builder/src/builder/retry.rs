@@ -30,11 +30,6 @@ impl Retry {
         is_due
     }
 
-    /// Ends the pause after a failure.
-    pub fn hurry(&mut self) {
-        (self.at_ms, self.failing_since_ms) = (0, None);
-    }
-
     pub fn succeed(&mut self) {
         *self = Self::default();
     }

@@ -28,7 +28,7 @@ impl World {
             _ => {}
         }
         let Proposal { header, manifest } = proposal;
-        let call = Confirm { block: header.hash() };
+        let call = Confirm { block: header.hash(), proof: self.stand_in.sign(&header) };
         let mut confirmations: Vec<_> = (self.nodes.iter())
             .filter_map(|node| match &node.process {
                 Some(Process::Verifier(_, verifier, ..)) => verifier.confirm(&call).ok(),
@@ -36,7 +36,7 @@ impl World {
             })
             .collect();
         confirmations.dedup();
-        let (proof, gateway_proof) = (self.stand_in.sign(&header), block.gateway_proof());
+        let (proof, gateway_proof) = (call.proof, block.gateway_proof());
         self.hoard.push(Submission { header, manifest, proof, confirmations, gateway_proof, legs });
         self.submit(self.hoard[self.hoard.len() - 1].clone());
 

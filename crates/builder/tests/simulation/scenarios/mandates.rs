@@ -40,14 +40,13 @@ fn confirmations_by(names: &[&str]) -> WaitingFor {
 #[test]
 fn two_of_seven_delay_one_block_by_a_moment_and_confirm_again_when_they_return() {
     let mut world = with_mandates();
-    let calm_ms = world.promises.observer.longest_wait_ms;
     take_away(&mut world, &["birch", "cedar"]);
     world.run_with_load(3_000);
     assert_waits_at_most(&world, FLOOR_MS + SLACK_MS + MOMENT_MS);
-    world.promises.observer.longest_wait_ms = 0;
+    let first_ms = std::mem::take(&mut world.promises.observer.longest_wait_ms);
     world.run_with_load(10_000);
     assert_eq!(stood_in_for(&world), ["birch", "cedar"]);
-    assert_waits_at_most(&world, calm_ms + MOMENT_MS / 2);
+    assert_waits_at_most(&world, first_ms - MOMENT_MS / 2);
 
     ["birch", "cedar"].iter().for_each(|name| bring_back_cold(&mut world, name));
     let world = finish(world);

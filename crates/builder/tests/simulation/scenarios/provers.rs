@@ -107,6 +107,7 @@ fn three_rivals_cost_no_time_and_no_block() {
     let calls_alone = world.promises.count(HoldCalls);
     (1..4).for_each(|n| world.node(&format!("builder-{n}")).until.competing_ms = u64::MAX);
     world.run_with_load(10_500);
+    assert!(world.promises.count(HoldCalls) > 3 * calls_alone, "they did not compete");
     for rival in ["builder-1", "builder-2", "builder-3"] {
         let calls = world.node(rival).hold_calls;
         assert!(3 * calls > calls_alone, "{rival} did not compete: {calls} of {calls_alone} calls");
