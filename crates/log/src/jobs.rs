@@ -41,6 +41,8 @@ pub struct JobTable {
     posts: BTreeMap<String, Post>,
     provers: BTreeMap<String, Prover>,
     proofs: RecentProofs,
+    /// What the last job to finish took, or the most that any has been seen to take since.
+    latest_proof_ms: u64,
     /// How many jobs it has assigned.
     turns: u64,
 }
@@ -71,7 +73,10 @@ impl JobTable {
         if prover.renew(now_ms, place, call) {
             self.proofs.add(&prover.report.prover, &prover.report.proofs);
             self.look_at_ms = now_ms;
+            let finished_in_ms = prover.report.took_ms.filter(|_| !prover.report.proofs.is_empty());
+            self.latest_proof_ms = finished_in_ms.unwrap_or(self.latest_proof_ms);
         }
+        self.latest_proof_ms = self.latest_proof_ms.max(prover.report.worked_ms);
         Ok(prover.unacknowledged().cloned())
     }
 

@@ -123,11 +123,9 @@ impl<'a> Plan<'a> {
 
     /// Provers that start together come free together, and a block that just misses them waits for a
     /// whole proof. So while they are short, their starts are spread over most of a proof's time.
-    /// That is the quickest one's, which is the first to show that a slow spell is over.
+    /// That is the latest proof's, since the median is late to show a slow spell begin or end.
     fn is_too_soon(self) -> bool {
-        let tried = self.provers().filter(|prover| prover.report.took_ms.is_some());
-        let quickest_ms = tried.filter_map(|prover| prover.proof_ms(self.now_ms)).min();
-        let proof_ms = quickest_ms.unwrap_or(0).max(self.terms.longest_proof_ms);
+        let proof_ms = self.schedule.table.latest_proof_ms.max(self.terms.longest_proof_ms);
         let gap_ms = proof_ms / 10 * 9 / self.provers().count().max(1) as u64;
         self.post.served_ms.is_some_and(|served_ms| self.now_ms - served_ms < gap_ms)
             && !self.can_spare_one()
