@@ -1,7 +1,7 @@
 //! Checks the hashes and senders of many of the log's transactions at once.
 
 use alloy_primitives::{Address, B512};
-use kestrel_crypto::{Claim, Messages, are_all_true, keccak_each};
+use kestrel_crypto::{Claim, Messages, are_all_true, fewest_claims, keccak_each};
 use kestrel_protocol::TxHash;
 use kestrel_protocol::log::SignedTx;
 use kestrel_protocol::tx::decode;
@@ -11,8 +11,6 @@ use crate::admit::{encode_for_signing, signers};
 
 /// Transactions that are decoded and hashed together.
 const READ_AT_ONCE: usize = 256;
-/// Fewer senders than this are about as cheap to recover side by side.
-const FEWEST_TO_SUM: usize = 96;
 
 /// What the log says of one transaction.
 struct Logged<'a> {
@@ -35,7 +33,7 @@ pub fn are_all_authentic<'a>(txs: impl Iterator<Item = &'a SignedTx>) -> bool {
 pub fn is_each_signed(txs: &[(&Tx, B512)]) -> Vec<bool> {
     let logged =
         txs.iter().map(|(tx, key)| Logged { hash: tx.hash, sender: tx.sender, key, raw: &tx.raw });
-    if txs.is_empty() || (txs.len() >= FEWEST_TO_SUM && are_all_proved(&Vec::from_iter(logged))) {
+    if txs.is_empty() || (txs.len() >= fewest_claims() && are_all_proved(&Vec::from_iter(logged))) {
         return vec![true; txs.len()];
     }
     let raws = txs.iter().map(|(tx, _)| &tx.raw);
@@ -77,7 +75,7 @@ mod tests {
     #[test]
     fn only_a_false_hash_or_sender_is_unsigned_however_many_are_checked() {
         let pay = |index| Wallet::new(index as u64).pay(0, Address::ZERO, 1);
-        for count in [8, FEWEST_TO_SUM, 3 * FEWEST_TO_SUM] {
+        for count in [8, fewest_claims(), 3 * fewest_claims()] {
             let unsigned_after = |change: &dyn Fn(&mut SignedTx)| {
                 let mut all = Vec::from_iter((0..count).map(pay));
                 change(&mut all[7]);

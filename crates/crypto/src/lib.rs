@@ -18,4 +18,4 @@ pub use choice::use_only_libraries;
 pub use keccak::{Messages, keccak_each};
 pub use prefetch::{prefetch, prefetch_line};
 pub use recovery::{Signed, recover_key, recover_keys};
-pub use signatures::{Claim, are_all_true};
+pub use signatures::{Claim, are_all_true, fewest_claims};

@@ -36,6 +36,16 @@ pub fn are_all_true(claims: &[Claim]) -> bool {
         && Equation::of_each(claims).is_some_and(|all| sum_is_zero(&all))
 }
 
+/// For fewer claims than this, [`recover_keys`](crate::recover_keys) is quicker than [`are_all_true`].
+pub fn fewest_claims() -> usize {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(fewest) = crate::recovery::field::with_best_simd!(|simd| lanes::fewest_claims(simd))
+    {
+        return fewest;
+    }
+    128
+}
+
 /// `R - (z/s)·G - (r/s)·Q = 0`, where `R` is `one_time_key` and `Q` is `key`.
 #[derive(Clone)]
 struct Equation {

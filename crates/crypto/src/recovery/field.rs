@@ -59,6 +59,8 @@ pub trait Simd: Copy {
     const KIND: usize;
     /// The library recovers fewer keys than this sooner than the lanes do.
     const FEWEST_KEYS: usize;
+    /// Recovering fewer keys than this is quicker than checking them with one sum.
+    const FEWEST_CLAIMS: usize;
 
     /// Compiles `work` for these instructions. The bound matters: given straight to `vectorize`, a
     /// closure is called through a shim that is not inlined, and runs many times slower.

@@ -42,6 +42,10 @@ struct Factor {
     bit: u32,
 }
 
+pub(super) fn fewest_claims<S: Simd>(_: S) -> usize {
+    S::FEWEST_CLAIMS
+}
+
 /// No point may be the group's zero, and each number is below the group's order.
 pub(super) fn weighted_sum<S: Simd>(simd: S, terms: &[(Affine, BigInt<4>)]) -> Option<Projective> {
     let (mut points, numbers) = halved(simd, terms)?;

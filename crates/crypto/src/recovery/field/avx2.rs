@@ -178,6 +178,7 @@ impl Simd for Avx2 {
     type Columns = Vectors;
     const KIND: usize = 1;
     const FEWEST_KEYS: usize = 5;
+    const FEWEST_CLAIMS: usize = 40;
 
     #[inline(always)]
     fn run<T>(self, work: impl FnOnce() -> T) -> T {

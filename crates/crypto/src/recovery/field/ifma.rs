@@ -64,6 +64,7 @@ impl Simd for Ifma {
     type Columns = Columns;
     const KIND: usize = 0;
     const FEWEST_KEYS: usize = 2;
+    const FEWEST_CLAIMS: usize = 200;
 
     #[inline(always)]
     fn run<T>(self, work: impl FnOnce() -> T) -> T {
