@@ -42,7 +42,9 @@ def workload(args: argparse.Namespace) -> str:
     mix = TRANSFERS if args.transfers else REFERENCE_MIX.format(**vars(args))
     steps = (f"[[phase]]\nduration_s = {args.seconds}\ntx_per_s = {rate}\n" for rate in args.rates)
     system = f"[system]\nconfirmers = {args.confirmers}\n"
-    return f"seed = {args.seed}\ndrain_s = 120\n{system}{mix}{''.join(steps)}"
+    # Once anvil has fallen behind it may never catch up.
+    drain_s = 10 if args.anvil else 120
+    return f"seed = {args.seed}\ndrain_s = {drain_s}\n{system}{mix}{''.join(steps)}"
 
 
 def family(process: Path) -> Iterator[Path]:
