@@ -5,7 +5,8 @@
     python3 scripts/highest_rate.py --transfers --anvil anvil 10000 20000 30000
 
 A step is held if nobody is turned away, and the p99 wait of its worst 10 s is within a second of
-the floor. The script reads /proc, so it needs Linux, and works with any release's binary.
+the floor. Its last 17 s become final under the next step's load, so confirm a rate by itself.
+The script reads /proc, so it needs Linux, and works with any release's binary.
 """
 
 import argparse
@@ -117,8 +118,9 @@ def verdict(rate: int, step: dict[str, Any], floor_s: float) -> str:
     over_s = step["worstWindowP99S"] - floor_s
     failed = step["notAccepted"] + step["unexplainedRefusals"] + step["open"]
     is_held = over_s <= SLACK_S and failed == 0
+    wait = f"{step['open']} never final" if step["open"] else f"{over_s:+.2f} s"
     return (
-        f"{rate}/s {'held' if is_held else 'NOT held'}: {over_s:+.2f} s, "
+        f"{rate}/s {'held' if is_held else 'NOT held'}: {wait}, "
         f"committed {step['committedPerS']:.0f}/s, turned away {step['notAccepted']}, "
         f"unexplained {step['unexplainedRefusals']}, accepted in {1e3 * step['acceptP99S']:.0f} ms"
     )
