@@ -107,8 +107,15 @@ impl Reads {
         }
     }
 
-    pub fn subscribe(&self, method: &str, params: &Params) -> Answer<jsonrpc::Push> {
-        subscriptions::start(self.api.clone(), method, params)
+    /// A subscription that follows blocks also gives its first. With `resume_at`, that is its first
+    /// whatever the parameters say.
+    pub fn subscribe(
+        &self,
+        method: &str,
+        params: &Params,
+        resume_at: Option<u64>,
+    ) -> Answer<(jsonrpc::Push, Option<u64>)> {
+        subscriptions::start(self.api.clone(), method, params, resume_at)
     }
 
     /// Its client may never see this poll's changes, so no later poll may seem to follow on from them.

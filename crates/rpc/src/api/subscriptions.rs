@@ -49,8 +49,14 @@ enum Subscription {
     Statuses(Watch),
 }
 
-fn open_eth(Api { blocks, watchers, .. }: &Api, args: &mut Args) -> Result<Subscription> {
-    let from = blocks.head_number() + 1;
+fn open_eth(
+    Api { blocks, watchers, .. }: &Api,
+    args: &mut Args,
+    resume_at: Option<u64>,
+) -> Result<Subscription> {
+    let next = blocks.head_number() + 1;
+    let from = resume_at.unwrap_or(next);
+    check_replay("subscription", next.saturating_sub(from), LOG_RANGE_BLOCKS)?;
     match args.required::<String>("kind")?.as_str() {
         "newHeads" => Ok(Subscription::Heads { from }),
         "logs" => {
@@ -67,7 +73,11 @@ fn open_eth(Api { blocks, watchers, .. }: &Api, args: &mut Args) -> Result<Subsc
     }
 }
 
-fn open_kestrel(Api { blocks, watchers, .. }: &Api, args: &mut Args) -> Result<Subscription> {
+fn open_kestrel(
+    Api { blocks, watchers, .. }: &Api,
+    args: &mut Args,
+    resume_at: Option<u64>,
+) -> Result<Subscription> {
     #[derive(Default, Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Start {
@@ -81,12 +91,13 @@ fn open_kestrel(Api { blocks, watchers, .. }: &Api, args: &mut Args) -> Result<S
         }
         "outcomes" => {
             let start: Start = args.optional("options")?.unwrap_or_default();
-            let from = start.from.map_or(next, |from| from.to());
+            let from = resume_at.or(start.from.map(|from| from.to())).unwrap_or(next);
             check_replay("from", next.saturating_sub(from), OUTCOMES_REPLAY_BLOCKS)?;
             Ok(Subscription::Outcomes { from })
         }
         "logs" => {
             let (numbers, filter) = log_filter(args, next - 1)?;
+            let numbers = resume_at.unwrap_or(*numbers.start())..=*numbers.end();
             check_replay("fromBlock", next.saturating_sub(*numbers.start()), LOG_RANGE_BLOCKS)?;
             Ok(Subscription::Logs { numbers, filter })
         }
@@ -106,18 +117,28 @@ fn check_replay(field: &'static str, blocks: u64, most: u64) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn start(api: Arc<Api>, method: &str, params: &Params) -> Answer<Push> {
+pub(super) fn start(
+    api: Arc<Api>,
+    method: &str,
+    params: &Params,
+    resume_at: Option<u64>,
+) -> Answer<(Push, Option<u64>)> {
     if api.sync.is_stranded() {
         return Err(left_behind().into());
     }
     let open = if method == ETH.subscribe { open_eth } else { open_kestrel };
-    let subscription = open(&api, &mut Args::new(params))?;
+    let subscription = open(&api, &mut Args::new(params), resume_at)?;
+    let first_block = match &subscription {
+        Subscription::Heads { from } | Subscription::Outcomes { from } => Some(*from),
+        Subscription::Logs { numbers, .. } => Some(*numbers.start()),
+        Subscription::Arrivals(_) | Subscription::Statuses(_) => None,
+    };
     let room = api.room_to_watch(match &subscription {
         Subscription::Logs { filter, .. } => logs::terms(filter).sum(),
         Subscription::Statuses(watch) => watch.interest().terms(),
         _ => 0,
     })?;
-    Ok(jsonrpc::push(async move |sink| {
+    let pushing = jsonrpc::push(async move |sink| {
         let _room = room;
         let ended = tokio::select! {
             biased;
@@ -125,7 +146,8 @@ pub(super) fn start(api: Arc<Api>, method: &str, params: &Params) -> Answer<Push
             ended = push(&api, subscription, &sink) => ended,
         };
         ended.map_err(|why| why.to_string())
-    }))
+    });
+    Ok((pushing, first_block))
 }
 
 fn too_slow() -> Error {

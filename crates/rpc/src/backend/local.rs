@@ -47,7 +47,7 @@ impl Backend for Local {
     }
 
     fn subscribe(&self, method: &str, params: Params) -> BoxFuture<'static, Answer<Push>> {
-        ready(self.reads.subscribe(method, &params)).boxed()
+        ready(self.reads.subscribe(method, &params, None).map(|(push, _)| push)).boxed()
     }
 
     fn name_trusted_head(&self) -> BoxFuture<'_, u64> {

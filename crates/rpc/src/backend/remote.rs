@@ -3,6 +3,7 @@
 mod nodes;
 mod reading;
 mod session;
+mod subscription;
 mod upkeep;
 
 use std::{
@@ -209,9 +210,7 @@ impl Backend for Remote {
     }
 
     fn subscribe(&self, method: &str, params: Params) -> BoxFuture<'static, Answer<Push>> {
-        let topic = Topic::Subscribe { method: method.into(), params: text_of(&params) };
-        let shared = self.0.clone();
-        Box::pin(async move { shared.subscribe(topic).await })
+        subscription::start(self.0.clone(), method.into(), text_of(&params)).boxed()
     }
 
     fn name_trusted_head(&self) -> BoxFuture<'_, u64> {

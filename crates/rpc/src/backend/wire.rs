@@ -120,6 +120,8 @@ pub enum Topic {
     Subscribe {
         method: String,
         params: Option<String>,
+        /// The block at which to go on with what another node began.
+        resume_at: Option<u64>,
     },
 }
 
@@ -158,7 +160,8 @@ pub enum Told {
         stale_head: Option<u64>,
     },
     Subscribed {
-        failure: Option<Failure>,
+        /// `None` for a subscription that does not follow blocks, and so cannot be resumed.
+        first_block: Result<Option<u64>, Failure>,
     },
     Pushed {
         message: String,

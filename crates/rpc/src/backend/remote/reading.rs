@@ -1,4 +1,4 @@
-//! Reads and subscriptions that a front passes on.
+//! Reads that a front passes on.
 
 use std::{
     collections::VecDeque,
@@ -8,7 +8,7 @@ use std::{
 use futures::FutureExt;
 use kestrel_admission::{
     Caller,
-    jsonrpc::{self, Answer, Encoded, Json, Push, Sink, when_answered},
+    jsonrpc::{Answer, Encoded, Json, when_answered},
 };
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -26,8 +26,6 @@ use crate::{
 /// The shared results that are kept: the newest blocks, as each of a few rpc nodes gives them.
 const SHARED_RESULTS: usize = 64;
 const SHARED_BYTES: usize = 128 << 20;
-/// A subscription says what it has taken whenever it has no more, or after this many messages.
-const TAKEN_AT_ONCE: usize = 256;
 
 type Read = Vec<Answer<Encoded>>;
 
@@ -116,18 +114,6 @@ impl Shared {
         }
         Some((answers, session))
     }
-
-    pub(super) async fn subscribe(&self, topic: Topic) -> Answer<Push> {
-        let topic = &Arc::new(topic);
-        let open = |session: Arc<Session>| async move {
-            let mut question = session.ask(topic.clone()).await;
-            let Told::Subscribed { failure } = question.next().await? else { return None };
-            Some(failure.map_or(Ok(question), Err))
-        };
-        let opened = self.with_failover(None, Caller::current().connection_id(), open).await;
-        let question = opened.ok_or_else(no_rpc_node)??;
-        Ok(jsonrpc::push(async |sink| Err(pass_on(question, sink).await)))
-    }
 }
 
 async fn assemble(question: &mut Question) -> Option<Json> {
@@ -144,29 +130,6 @@ async fn assemble(question: &mut Question) -> Option<Json> {
     }
 }
 
-/// Returns why the subscription has ended.
-async fn pass_on(mut question: Question, sink: Sink) -> String {
-    let mut taken = 0;
-    loop {
-        let mut next = question.next().now_or_never();
-        if taken > 0 && (next.is_none() || taken == TAKEN_AT_ONCE) {
-            question.note_taken(std::mem::take(&mut taken));
-        }
-        if next.is_none() {
-            next = Some(question.next().await);
-        }
-        match next.flatten() {
-            Some(Told::Pushed { message }) => match json_of(message) {
-                Ok(message) => sink.send(message).await,
-                Err(error) => return error.message().into(),
-            },
-            Some(Told::Ended { reason }) => return reason,
-            _ => return "the rpc node behind this subscription has gone; subscribe again".into(),
-        }
-        taken += 1;
-    }
-}
-
-fn no_rpc_node() -> Error {
+pub(super) fn no_rpc_node() -> Error {
     Error::Unavailable("cannot tell: this node is cut off from every rpc node; ask another".into())
 }

@@ -63,7 +63,9 @@ impl Question {
         let told = match topic {
             Topic::Judge { step, cases, within } => return self.judge(step, cases, within).await,
             Topic::Read { method, calls } => return self.read(&method, calls).await,
-            Topic::Subscribe { method, params } => Box::pin(self.push(&method, params)).await,
+            Topic::Subscribe { method, params, resume_at } => {
+                Box::pin(self.push(&method, params, resume_at)).await
+            }
             Topic::Unfinished { hash, number } => {
                 Told::Unfinished { found: self.find(hash, number).await }
             }
@@ -161,13 +163,19 @@ impl Question {
         }
     }
 
-    async fn push(&self, method: &str, params: Option<String>) -> Told {
-        let push =
-            match self.server.backend.subscribe(method, params_of(&params).into_owned()).await {
-                Ok(push) => push,
-                Err(error) => return Told::Subscribed { failure: Some(error.into()) },
-            };
-        self.exchange.tell(Told::Subscribed { failure: None });
+    async fn push(&self, method: &str, params: Option<String>, resume_at: Option<u64>) -> Told {
+        let opened = self.server.backend.reads.subscribe(
+            method,
+            &params_of(&params).into_owned(),
+            resume_at,
+        );
+        // They can be megabytes, which no budget counts from here on.
+        drop(params);
+        let (push, first_block) = match opened {
+            Ok(opened) => opened,
+            Err(error) => return Told::Subscribed { first_block: Err(error.into()) },
+        };
+        self.exchange.tell(Told::Subscribed { first_block: Ok(first_block) });
         let exchange = self.exchange.clone();
         let sink = self.connection.sink(move |message, unsent| {
             exchange.tell_holding(Told::Pushed { message: text_of(message.into()) }, unsent);

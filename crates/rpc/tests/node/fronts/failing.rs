@@ -53,6 +53,35 @@ async fn no_call_fails_when_one_rpc_node_falls_silent_or_stops() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn subscriptions_to_blocks_go_on_at_another_rpc_node_with_no_gap_and_no_repeat() {
+    let (world, _first) = World::start().await;
+    let front = world.front("front-1", 1).await;
+    let mut all = [
+        (front.subscribe("eth", json!(["newHeads"])).await, "number"),
+        (front.subscribe("eth", json!(["logs", {}])).await, "blockNumber"),
+        (front.subscribe("kestrel", json!(["logs", { "fromBlock": "0x0" }])).await, "blockNumber"),
+        (front.subscribe("kestrel", json!(["outcomes", { "from": "0x1" }])).await, "number"),
+    ];
+    let mut expect = async |numbers: [u64; 2]| {
+        for (pushes, field) in &mut all {
+            assert_eq!(
+                [pushes.next().await[*field].take(), pushes.next().await[*field].take()],
+                numbers.map(hex)
+            );
+        }
+    };
+    (1..=2).for_each(|number| commit_log(&world, number));
+    expect([1, 2]).await;
+    let mut unused = front.subscribe("eth", json!(["newHeads"])).await;
+    let _second = world.launch("rpc-2").await.ready().await;
+    until(async || front.detail("rpcNodes")["rpc-2"] == "fit").await;
+    let _silence = cut(&front, &["rpc-1"]);
+    (3..=4).for_each(|number| commit_log(&world, number));
+    expect([3, 4]).await;
+    assert_eq!(unused.next().await["number"], hex(3));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_old_head_is_marked_until_the_front_has_left_the_node_that_gives_it() {
     let (world, _nodes, front) = start().await;
     commit_unheard(&world);
