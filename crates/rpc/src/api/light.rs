@@ -42,7 +42,7 @@ type Fresh = Result<Option<(PendingAccount, States)>, Missed>;
 #[derive(Clone)]
 struct States {
     pending: Arc<PendingState>,
-    /// If some accepted transaction waits for Harrowgate, as one nearly always does between distant sites.
+    /// If some accepted transaction has waited too long for Harrowgate.
     forecast: Option<Outlooks>,
 }
 
@@ -114,13 +114,15 @@ impl Sources {
             return Ok(None);
         }
         let end = end?;
+        let read = |senders| self.pending.accounts_and_state(senders, end, self.progress.unix_ms());
+        // This waits a while for Harrowgate. A forecast would run the whole pending block again, twice.
+        let (accounts, pending) = read(senders.clone()).await?;
+        if !accounts.iter().any(|account| account.is_partial) {
+            return Ok(Some((accounts, States { pending, forecast: None })));
+        }
+        let forecast = within(FORECAST_TIME, self.forecaster.outlooks()).await.and_then(Result::ok);
         // The accounts are read after it, since a forecast lacks what execution has passed by then.
-        let forecast = match self.progress.executed() < end {
-            true => within(FORECAST_TIME, self.forecaster.outlooks()).await.and_then(Result::ok),
-            false => None,
-        };
-        let (accounts, pending) =
-            self.pending.accounts_and_state(senders, end, self.progress.unix_ms()).await?;
+        let (accounts, pending) = read(senders).await?;
         Ok(Some((accounts, States { pending, forecast })))
     }
 }

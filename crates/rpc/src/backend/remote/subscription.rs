@@ -113,7 +113,8 @@ impl Subscription {
                 },
                 Some(Told::Ended { reason }) => return reason,
                 _ => {
-                    return "the rpc node behind this subscription has gone; subscribe again".into();
+                    return "the rpc node behind this subscription has gone; subscribe again"
+                        .into();
                 }
             }
             taken += 1;
