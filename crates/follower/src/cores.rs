@@ -9,7 +9,8 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 const BYTES_PER_THREAD: u64 = 16 << 20;
 
 /// A role's own pool is small, because its idle threads spin. So a large state gets a pool with every
-/// core, which ends with the start. The default is the role's own.
+/// core, which ends with the start. It gives way to the nodes that already serve on the machine. The
+/// default, which only a tiny state gets, is the role's own.
 #[derive(Clone, Default)]
 pub(super) struct Cores(Option<Arc<ThreadPool>>);
 
@@ -21,7 +22,7 @@ impl Cores {
         let pool = ThreadPoolBuilder::new().num_threads(threads + 1).thread_name(|_| "load".into());
         let pool = pool.start_handler(move |_| yield_to_others());
         let build = || Arc::new(pool.build().expect("the system has room for a few more threads"));
-        Self((threads > rayon::current_num_threads()).then(build))
+        Self((threads > 0).then(build))
     }
 
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
