@@ -109,7 +109,8 @@ fn run_on(
     let flooding = Api::new(cluster.clone(), Clock::start())?;
     cluster.banks.truncate(cluster.banks.len() - options.flood.banks() as usize);
     let api = Api::new(cluster, Clock::start())?;
-    let runner = Arc::new(runtime.block_on(prepare_faults(options, workload, cluster_file))?);
+    let runner =
+        Arc::new(runtime.block_on(prepare_faults(&api, options, workload, cluster_file))?);
 
     anstream::eprintln!("Reading {} wallets' balances", workload.wallets());
     let history = runtime.block_on(open_books(&api, workload, apart))?;
@@ -200,6 +201,7 @@ fn fit(options: &Options, cluster: &Cluster) -> anyhow::Result<Workload> {
 }
 
 async fn prepare_faults(
+    api: &Api,
     options: &Options,
     workload: &Workload,
     cluster_file: &Path,
@@ -210,6 +212,10 @@ async fn prepare_faults(
         faults: workload.faults.clone(),
         sites: workload.sites,
         random: options.random_faults.map(|seed| RandomFaults { seed, duration, confirmers }),
+        mandates: match options.random_faults {
+            Some(_) => api.mandates().await?,
+            None => Default::default(),
+        },
         maintenance: workload.maintenance.clone(),
         upgrade_to: options.upgrade_to.clone(),
         seed: workload.seed,

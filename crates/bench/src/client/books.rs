@@ -7,6 +7,7 @@ use alloy_primitives::{Address, B256, U64, U128, U256};
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, future::join_all};
 use kestrel_node::cluster::{Bank, Cluster};
+use kestrel_protocol::mandates::Covers;
 use kestrel_protocol::{BlockHash, Submission, TxHash, apps, gateway, payout};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -106,6 +107,17 @@ impl Api {
         fields: Value,
     ) -> Read<T> {
         self.ledger.read(Some(&self.cluster.operator_token), method, json!([fields])).await
+    }
+
+    /// The mandates in force.
+    pub async fn mandates(&self) -> Read<Covers> {
+        #[derive(Deserialize)]
+        struct Confirmers {
+            #[serde(default)]
+            mandates: Covers,
+        }
+        let shown: Confirmers = self.as_operator("harrowgate_getConfirmers", json!({})).await?;
+        Ok(shown.mandates)
     }
 
     pub async fn head(&self) -> Read<(u64, BlockHash)> {

@@ -182,7 +182,7 @@ impl Operator {
     }
 }
 
-pub(super) async fn reports(processes: &[Arc<Process>]) -> Vec<NodeReport> {
+async fn reports(processes: &[Arc<Process>]) -> Vec<NodeReport> {
     let statuses = join_all(processes.iter().map(|process| process.status())).await;
     let nodes = processes.iter().map(|process| &process.node);
     Vec::from_iter(nodes.zip(statuses).map(|(node, status)| {

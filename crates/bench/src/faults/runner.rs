@@ -15,9 +15,9 @@ use futures::{
     stream,
 };
 use kestrel_net::{SetupError, Topology};
-use kestrel_node::participants;
 use kestrel_node::{cluster::Cluster, parent_pipe::ParentPipe};
 use kestrel_protocol::Role;
+use kestrel_protocol::mandates::Covers;
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -44,6 +44,8 @@ pub struct Setup {
     pub sites: Sites,
     /// Played besides `faults`. It needs the fault injector.
     pub random: Option<RandomFaults>,
+    /// Random faults take away as many participants as these cover.
+    pub mandates: Covers,
     pub maintenance: Vec<Maintenance>,
     pub seed: u64,
     pub kestrel_exe: PathBuf,
@@ -76,9 +78,8 @@ impl Runner {
         let roles: Vec<_> = processes.iter().map(|process| process.node.role).collect();
         let mut faults = setup.faults;
         if let Some(random) = setup.random {
-            let mandates = participants::mandates(&super::operator::reports(&processes).await);
             faults.extend(random.schedule(&roles));
-            faults.extend(random.absences(&roles, &mandates.covers));
+            faults.extend(random.absences(&roles, &setup.mandates));
         }
         // Among faults that strike together, `any` must not take the leader from the one that names it.
         faults.sort_by_key(|fault| {
