@@ -228,9 +228,9 @@ async fn rotated_keys_need_no_new_files_even_on_empty_disks_or_after_a_restore()
     audit(&net).await;
 }
 
-#[tokio::test]
-async fn a_block_is_proved_again_if_its_prover_has_not_heard_of_the_new_key() {
-    let mut net = Devnet::start(&["--faults", "--provers", "2", "--builders", "1"]).await;
+/// Returns once `prover-1`, which alone runs and is cut off from Harrowgate, proves under an old key.
+async fn miss_a_rotation(provers: &str) -> Devnet {
+    let mut net = Devnet::start(&["--faults", "--provers", provers, "--builders", "1"]).await;
     // With no job, neither prover asks Harrowgate for the key.
     net.kill("builder-1").await;
     let first = operator(&net, "rotate-key prover").await["blockNumber"].clone();
@@ -239,7 +239,9 @@ async fn a_block_is_proved_again_if_its_prover_has_not_heard_of_the_new_key() {
     let ledgers = net.client.cluster.of_role(Role::Ledger).map(|node| &node.name);
     control.add("test", &Fault::cut(ledgers)).unwrap();
     assert!(control.apply().await.unwrap());
-    net.kill("prover-2").await;
+    if provers == "2" {
+        net.kill("prover-2").await;
+    }
     net.restart("builder-1");
     let has_started = async || {
         let log = fs::read_to_string(net.node("prover-1").log_file()).unwrap();
@@ -247,6 +249,23 @@ async fn a_block_is_proved_again_if_its_prover_has_not_heard_of_the_new_key() {
         lines.find(|it| it["message"] == "proof started" && it["number"].as_u64() >= Some(first))
     };
     eventually("a proof under the old key", has_started).await;
+    net
+}
+
+#[tokio::test]
+async fn a_block_is_proved_again_once_its_only_prover_hears_of_the_new_key() {
+    let net = miss_a_rotation("1").await;
+    // Its proof has been refused by then.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let control = Control::beside(&net.node("prover-1").config);
+    control.remove("test").unwrap();
+    assert!(control.apply().await.unwrap());
+    pay(&net.client, DEV_KEYS[0], SHOP).await;
+}
+
+#[tokio::test]
+async fn a_block_is_proved_again_if_its_prover_has_not_heard_of_the_new_key() {
+    let mut net = miss_a_rotation("2").await;
     net.restart("prover-2");
     pay(&net.client, DEV_KEYS[0], SHOP).await;
 }
