@@ -40,7 +40,16 @@ Five hosts restarted in 93 s, and the upgrade's eight turns and activation took 
 
 Their worst windows, 0.56 and 1.20 s over the floor, miss the target of 0.5 s, and the cause is not known. They are of payments sent from 4 and from 1 s into the run, before the first drain at 20 s. But those became final after it.
 So it may be the start of two clusters of 110 processes on one machine, since sealing took up to 3 s at some point. Or it may be the first turn, in which many standbys start at once, since confirming took up to 1.1 s at some point. No run without maintenance was made beside them.
-The next measurement should start its maintenance at 60 s, on a machine of its own.
+
+They were run again with 50 s of calm first, each on 16 cores of a host that was short of CPU, and with the stages of the slow payment in every 10 s. Calm windows were 0.10 to 0.24 s over the floor, so it was not the start.
+The restart's worst was 0.94 s, and the upgrade's 1.50 s. There were two causes.
+
+| Cause | How it showed | Remedy |
+| --- | --- | --- |
+| Two blocks in a row waited for a prover, when one turn began just as the last had ended. | Their proof stage took 16.0 s. | [The table of jobs](a-table-of-jobs.md) has since replaced the builders' guesses at which provers are there. |
+| Eight to twenty verifiers load their checkpoints at once, with eight threads each, beside the leaders. | In those seconds every stage was slow, and acceptance had a p99 of 0.3 to 0.9 s, against 0.1 to 0.2 s. | A state of over 16 MiB loads on a few threads of lower priority. |
+
+The second cause is inferred from the timing, and belongs to a machine that runs everybody's verifiers. With four participants on 3 busy cores, in one run each, the lower priority took the slowest acceptance from 87 to 43 ms, and the worst window from 0.11 to 0.04 s.
 
 ## Mistakes
 
@@ -68,7 +77,7 @@ At 25,000 transactions a second, with 4,000,000 wallets, and with every node on 
 
 A follower must execute the blocks in flight, its time away and its time loading, while the load goes on. Nothing here made that faster, apart from the last checkpoint. A quicker load would gain twice.
 
-A starting node's public port is bound but accepts nothing, so a client with no balancer waits there until its own timeout. Refusing would send it elsewhere at once, but would fail the calls that now merely wait through a short restart of a lone node. That is left as it was.
+A starting node's public port used to take connections and answer nothing, so a client with no balancer waited there until its own timeout. It now refuses them. That fails calls that would have waited through the start of a lone node, but those were already refused while it was down.
 
 ## Found from outside
 

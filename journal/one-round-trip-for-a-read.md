@@ -6,10 +6,14 @@
 | --- | --- | --- |
 | A wait for the call in flight, or for one of two slots | Up to 1¼ | Calls overlap after about 20 ms. |
 | The way to each leader, and that leader's round among its voters | 2 | 1 |
-| Some leg nearly always waits for Harrowgate at this distance, so the shared round gave up. The general way checked the head again, | 2 or 3 | None. The round makes the forecast, and the estimate runs on both its scenarios. |
-| and only then asked for the log's end again. | 2 or 3 | None. Where the general way is still needed, it asks both groups together. |
+| The holds for the legs before the log's end | Up to 3 | Up to 2, since the lead builder is beside Harrowgate's leader |
+| For a nonce, or an estimate that is out of the ordinary, the check of the head and then the log's end | 2 more | None. Both groups are asked together. |
 
-From a client 40 ms away, a fill then took a median of 152 to 162 ms at the three sites, and 135 at best, in a debug build on a busy machine. The roofline is 120.
+From a client 40 ms away, a fill then took a median of 152 to 162 ms at the three sites, and 135 at best, in a debug build on a busy machine. The roofline is 120. Those calls came at the end of a light load, so few can have waited for holds.
+
+**A wrong guess.** It seemed that the shared round must give up whenever a leg waited for Harrowgate, which at this distance is nearly always. So commit ac171a6e made a forecast in every such round. But the round waits up to a second for the holds, so the forecast was thrown away.
+At 20,000 stock payments a second at one site, that raised an rpc node's CPU from 623 to 874 µs a payment, until the round was changed to forecast only once it has given up.
+Answering from the forecast without that wait would gain up to two round trips at a distance, for about that much CPU. It has not been tried.
 
 ## How a read takes one round trip
 

@@ -17,12 +17,12 @@ With a round trip of 80 ms, and a wallet 20 ms one way from any site, these are 
 | The block's last holds wait for the call before them | 0 to 160 | 0 | |
 | They commit | 80 or 160 | 80 | A leg is dropped before its proof, so the proof waits for this. |
 | The order goes to a prover, and the proof comes back | 0 to 200 | 0 | |
-| Confirmations | 80 | 0 | |
+| Confirmations | 80 | 80 | Every participant's verifier checks the proof. |
 | The submission reaches the leader, and commits | 80 or 120 | 80 | That is what makes it final. |
 | The rpc node and the wallet hear | 20 to 100 | 20, or 60 at another site | |
-| In all | 400 to 1,040 | 320 to 360 | |
+| In all | 400 to 1,040 | 400 to 440 | |
 
-So the roofline is three commits and the way in and out. A stock wallet adds its connection (40), its fill (40 and one read, 80), and a read before its receipt (80).
+So the roofline is three commits, the confirmations, and the way in and out. A stock wallet adds its connection (40), its fill (40 and one read, 80), and a read before its receipt (80).
 A lost site adds the election: 510 ms of silence, and three round trips for the pre-vote, the vote and the first entry.
 
 ## What was built
@@ -31,7 +31,6 @@ The gains are from the count, unless they say that they were measured. The machi
 
 | Change | Gain by itself |
 | --- | --- |
-| Confirmations are gathered in the proof's last second | 80 ms, and a verifier that is slow to answer no longer shows |
 | A block's last call for holds does not wait for the one before it | 40 ms on average and 80 at worst; twice that for a distant builder |
 | The lead builder is at the site of the ledger's leader | 120 to 200 ms |
 | The log's leader is there too | 40 ms |
@@ -40,18 +39,19 @@ The gains are from the count, unless they say that they were measured. The machi
 | A far follower [reads in one round trip](one-round-trip-for-a-read.md) | 80 ms a read |
 | An overdue call asks its own site's replica who leads, over connections that are kept open | Up to 320 ms for each frozen replica that it would have tried, and a handshake |
 
-**Confirmations before the proof.** A verifier used to hand out its verdict only against a good proof. But since protocol version 2 the verdict has signed the block alone, and Harrowgate checks the proof with the same function.
-So the same blocks can commit as before. What is given up is a second check of the proof by each verifier, which would matter only if Harrowgate skipped its own, and then it could skip the confirmations too. The audit still checks every proof.
-Having provers push their proofs to every verifier would have kept that check, but still costs a whole round trip.
-
-Asking as soon as a block is sealed would have most verifiers asked ten times, since they execute in turns of a second. The first version counted the second from the seal. With every prover dead, it then asked about each new block in vain, and a test of backing off caught that.
-It now counts from the proof's start, and stops if the proof is late.
-
 **Two calls for holds.** Real pipelining would name a predicted end of the list, and fail whenever calls overtake each other. Harrowgate already accepts a call that starts with entries that it has, so the last call simply repeats the one before it.
 
 **Which leader follows which.** The log follows the ledger, and the builder follows the log. The builder needed no new rule: a standby judges the lead against its own round trip to the log's leader, so one beside that leader finds a distant lead slow.
 A handover stops writes for about four round trips, so equal voters also stand in the order of their sites. In all six losses of a site in two runs, both groups went to the same site, and no handover was needed.
 A fixed home site was not built, since its return would cost a second handover for nothing.
+
+## The design that lost: confirmations before the proof
+
+Commit 675b48e0 has the lead gather confirmations in the proof's last second. That saves a round trip: from seal to final, less the proof, the median was 95 ms with it. It also hides a verifier that is slow to answer.
+The argument for it was that a confirmation signs the block alone, and that Harrowgate checks the proof with the same function, so the same blocks could commit.
+But the promise is that each participant's verifier accepts the proof, and no verifier saw one any more. That is a weaker promise, so it was taken out again.
+
+With the check, the trip cannot go: the proof must reach a verifier at another site, and the answer must reach Harrowgate. Having provers push their proofs to the verifiers would take just as long.
 
 ## Not built
 
@@ -62,6 +62,7 @@ A fixed home site was not built, since its return would cost a second handover f
 ## Measured
 
 These ran once each, in unoptimised or partly optimised builds on 3 cores of a machine with a load average of 30 to 300. They had 100 payments a second, 3 participants and 5 s proofs. The first two rows had five replicas a group, which nearly filled the cores.
+**All but the first row, and the paragraph below the table, had the early confirmations,** so add 80 ms to their times until final.
 
 | Medians, in ms | Cut to seal | Seal to final, less the proof | A stock wallet prepares and sends |
 | --- | --- | --- | --- |
@@ -69,9 +70,11 @@ These ran once each, in unoptimised or partly optimised builds on 3 cores of a m
 | All but the provers' change | 332 | 258 | 902 |
 | The same, with three replicas | 177 | 193 | 490 |
 | With the provers' change | 175 | 95 | 463 |
-| Roofline | 160 | 80 | 360 |
+| Roofline, with early confirmations | 160 | 80 | 360 |
 
 With no stock wallets, the last build's worst window was 0.34 to 0.38 s over the floor in the eight phases with no fault. With the leading site killed, frozen and cut off it was 0.79, 0.85 and 0.84 s.
-Those faults struck before a cut. One that strikes just as a commit begins should cost about 1.1 s. With a fifth of the payments from stock wallets, and a fifth of all with legs, a calm run was 0.67 s over.
+Those faults struck before a cut. One that strikes just as a commit begins should cost about 1.2 s. With a fifth of the payments from stock wallets, and a fifth of all with legs, a calm run was 0.67 s over.
+
+With the verifiers' check back, the three sites were drained and restarted in turn under the same load. No call of a stock wallet failed. Each handover took 0.36 to 0.56 s, and the worst window was 1.7 s over the floor.
 
 A wrong guess: a stock wallet heard 175 ms after the commit, which looked like two reads. It is one read, its wait for a slot, the 40 ms to a distant rpc node, and the way out.
