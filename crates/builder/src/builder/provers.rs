@@ -14,8 +14,8 @@ const _: () = assert!(MAX_DEPTH <= MAX_BLOCKS, "a post has room for every block 
 
 /// How long a prover gets none of this builder's blocks after it has given a bad proof.
 const DISTRUST_MS: u64 = 60_000;
-/// The same if it trusts no other. An honest prover gives one if it has not heard of a new key.
-const DISTRUST_ALL_MS: u64 = 2_000;
+/// The same if there is no other. An honest prover gives one if it has not heard of a new key.
+const DISTRUST_SOLE_MS: u64 = 2_000;
 
 /// Which blocks a builder wants proved.
 #[derive(Clone, Copy)]
@@ -89,12 +89,8 @@ impl Provers {
 
     /// The prover gave a proof that does not verify.
     pub fn distrust(&mut self, now_ms: u64, prover: &str) {
-        self.distrusted.insert(prover.to_owned(), now_ms + DISTRUST_MS);
-        if self.distrusted.len() >= self.count {
-            for until_ms in self.distrusted.values_mut() {
-                *until_ms = (now_ms + DISTRUST_ALL_MS).min(*until_ms);
-            }
-        }
+        let for_ms = if self.count > 1 { DISTRUST_MS } else { DISTRUST_SOLE_MS };
+        self.distrusted.insert(prover.to_owned(), now_ms + for_ms);
     }
 
     pub fn is_proving(&self, block: BlockHash) -> bool {
