@@ -72,7 +72,10 @@ pub(crate) fn follow(
                 }
             }
             let public = public.as_ref().map(PublicTls::certificate);
-            let expires = public.iter().map(|it| it.expires).fold(expires, Ord::min);
+            // Another authority's may be short-lived and renewed late, so it counts only once it has expired.
+            let watched =
+                public.iter().filter(|it| it.is_of_deployment || it.expires < SystemTime::now());
+            let expires = watched.map(|it| it.expires).fold(expires, Ord::min);
             let in_use = InUse {
                 digest: digest(&identity),
                 public_authority: public.filter(|it| it.is_of_deployment).map(|it| it.authority),

@@ -18,8 +18,9 @@ pub(super) fn check(
     let in_nodes = issued(folder)?.iter().find_map(|(_, keys)| differs_from_node(secrets, keys));
     if let Some(field) = differs_from_genesis(secrets, genesis).or(in_nodes.map(str::to_owned)) {
         bail!(
-            "`{field}` was edited, or the file is from another chain than genesis.json. Editing it \
-             replaces no key, token or parameter, so nothing was changed: put the original back"
+            "`{field}` was edited, or the file is an old copy, or from another chain than genesis.json. \
+             Editing it replaces no key, token or parameter, so nothing was changed: put the \
+             original back"
         );
     }
     for name in folder.nodes()?.into_iter().filter_map(|node| node.participant) {
@@ -89,12 +90,12 @@ fn differs_from_genesis(secrets: &ChainSecrets, genesis: &Genesis) -> Option<Str
 }
 
 fn differs_from_node(secrets: &ChainSecrets, keys: &Keys) -> Option<&'static str> {
-    // Every step of a change of authority leaves the one that issues among those trusted before.
-    let issuer = |pem: &str| Some(Certificate::from_pem(pem).ok()?.authority);
-    let trusted = Certificate::all_from_pem(&secrets.trusted()).unwrap_or_default();
-    let is_trusted =
-        trusted.into_iter().any(|it| Some(it.authority) == issuer(&keys.identity.certificate));
-    if !is_trusted || !keys.identity.authority.contains(&secrets.authority.certificate) {
+    // Both hold after any step of a change of authority, even one that was interrupted. An old copy
+    // of the secrets, which would bring a retired authority back, fails one of them.
+    let id = |pem: &String| Some(Certificate::from_pem(pem).ok()?.authority);
+    let used = || [&secrets.authority.certificate].into_iter().chain(&secrets.former_authority);
+    let is_issuer_known = used().any(|it| id(it) == id(&keys.identity.certificate));
+    if !is_issuer_known || !used().all(|it| keys.identity.authority.contains(it)) {
         return Some("authority");
     }
     (*keys.secrets.token_hashes.as_ref()? != secrets.tokens.hashes()).then_some("tokens")

@@ -72,7 +72,9 @@ async fn the_authority_is_replaced_under_load_beside_a_participant_that_keeps_it
     let thief = Net::client(&stolen, Topology::read(&cluster.topology).unwrap()).unwrap();
 
     certificates(&hosts, &["retire-authority"]).await.failed_naming(&["use-authority"]);
+    let (secrets, mut old_copy) = (hosts.home().join("deployment/secrets.json"), Vec::new());
     for step in ["use-authority", "retire-authority"] {
+        old_copy = fs::read(&secrets).unwrap();
         let early = certificates(&hosts, &[step, "--timeout", "0s"]).await;
         early.failed_naming(&["ledger-1", "verifier-1", "Copy the files out"]);
         copy_out_and_wait(&hosts, &cluster).await;
@@ -92,6 +94,9 @@ async fn the_authority_is_replaced_under_load_beside_a_participant_that_keeps_it
     until_well(&hosts).await;
     let audit = async || Some(hosts.run(&["audit"]).await).filter(|it| it.code != Some(2));
     eventually("an audit", audit).await.succeeded();
+
+    fs::write(secrets, old_copy).unwrap();
+    certificates(&hosts, &["renew"]).await.failed_naming(&["authority", "old copy"]);
 }
 
 #[tokio::test]
