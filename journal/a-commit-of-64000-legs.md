@@ -65,6 +65,18 @@ for the builder, which followed each of 114 wrong predictions. They came by chan
 *keeps* forcing round trips, so it now begins with the third wrong prediction since the builder last caught up. Such a bank gains two round trips. Waiting only for the banks of the misjudged leg was ruled out on paper:
 chance hits the largest banks, which also make most of the edits. **The gain has not been measured at that rate.**
 
+## What statements' fields cost
+
+From protocol version 4, each settled update names its wallet and its transaction. That is 54 bytes in each of two updates, or 7 MB for such a commit.
+`ledger_load 400000 12000 64000 24` ran on eight cores of an AMD EPYC whose other cores ran other clusters, with a switch that left those fields out. The order was with, without, without, with. Each run had about eight commits.
+
+| | An edit, p50 | p99 | Longest | Submit to reply, p50 |
+| --- | --- | --- | --- | --- |
+| Without the fields | 12, 13 ms | 50, 57 ms | 97, 104 ms | 167, 181 ms |
+| With them | 13, 12 ms | 89, 63 ms | 195, 106 ms | 199, 183 ms |
+
+So they add about 7 ms to an edit's p99 in one pair, and 39 ms in the other, whose run had one much longer stall. Both stay within the 100 ms. This load has no refused legs, so `denied` updates were not measured.
+
 ## Not done
 
 **A view that needs no lock.** Readers now wait 30 to 45 ms once a block, which is no longer than the edits do, and no profile showed the lock.

@@ -57,7 +57,7 @@ had 1% of a verifier's samples: the time is the wakes themselves, for the feeds'
 
 ## The result
 
-On an idle machine without AVX-512, all 17 nodes went [from 716 to 489 µs](../docs/performance.md#cpu-at-20000-a-second), with every change since 0.3.0, those in the replicas and the rpc node included. The aim there was half, and it was missed.
+On an idle machine without AVX-512, all 17 nodes went from 716 to 489 µs, with every change since 0.3.0, those in the replicas and the rpc node included. The aim there was half, and it was missed.
 A verifier went from 53 to 29 µs, a builder from 43 to 29, and an rpc node from 105 to 65. That processor is older than the one behind the floors above. The ten replicas now take 214 of the 489, and gained least.
 
 With AVX-512 there are only two rounds of small clusters side by side on the busy machine, at 6,000 a second: 12% and 15% less than 0.3.0. So 180 µs is still far off.
