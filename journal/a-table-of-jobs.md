@@ -71,9 +71,29 @@ Each row adds one rule to the row above.
 
 We had blamed the hedges. But bunching matters too: twenty provers that each take the next block are all busy after 40 s, and then none comes free for 35 s.
 
+## On real processes
+
+`kestrel bench` played `workloads/faults/proofs-slow-2x.toml` and `proofs-slow-5x.toml`, with 1,500 transactions and 3,000 edits a second. The cluster had 20 provers, two builders, one participant and one node of each other role.
+Two such clusters shared four cores of a very busy machine, and the table's build was an optimised debug one. Each ran once, so differences of a second or two mean little.
+
+| | Twice as slow, builders schedule | Twice, the table | Five times, spread by the quickest |
+| --- | --- | --- | --- |
+| One slow proof and an interval | 32 s | 32 s | 77 s |
+| Median wait | 31.0 s | 31.0 s | 85 s |
+| Worst window's p99 | 36.5 s | 34.4 s | 203 s |
+| Longest without a commit | 4.3 s | 4.2 s | 125 s |
+| Blocks discarded | 0 | 0 | 91 |
+| Proofs a block | 2.2 | 1.9 | 1.6 |
+| Refused | 0.1% | 0.1% | 2.0% |
+| Edits that waited, and those past their `closesBy` | Not checked | 1,152; none | 10,182; none |
+
+Nobody was turned away. [The old design at five times](slow-proofs.md#on-real-processes), on another machine, had a median of 115 s, discarded 102 blocks, made 3.0 proofs a block and refused 2.6%.
+
 ## What failed
 
-- **Spreading by the median.** After every prover had been paused for two minutes, the median was two minutes, and blocks waited beside idle provers. The quickest prover now sets the gap.
+- **Spreading by the median.** After every prover had been paused for two minutes, the median was two minutes, and blocks waited beside idle provers.
+- **Spreading by the quickest prover.** It passed in the simulation, and the tables above used it. On real processes, holds still lapsed twice. A lapse stops young jobs, whose provers then look quick, so all twenty were probably taken again within half a minute.
+  The gap now follows the last proof to finish, or any that has run longer since. The simulated waits moved by about a second at most, and the scenario with revocations has one lapse, where the old design had two.
 - **Taking a copy only if no prover would be free by the next cut.** It changed nothing. As a slowdown begins, some job is always just about due.
 - **A second prover for a hedge.** It left the 48.2 s as it was, and made the 105 s into 108.
 - **The median of the round trips to the table,** by argument: up to four calls can wait for the same election. It is now the shortest of five.

@@ -60,4 +60,4 @@ The script that showed the livelock, with 12.5 s proofs and a 10 s hold time, co
 | Turned away | None |
 
 The livelock is gone, but the cost is still high, and most of it is avoidable. A builder takes every proof that passes 15 s for a failed prover, and gives its block to another. When all are slow that probably wastes the provers which later blocks need: the run made 3.0 proofs a block, against 2.0 without the fault.
-Those blocks then wait for two proofs, which would explain the second lapse. The table of provers' jobs should judge a prover against the others, and not against genesis.
+Those blocks then wait for two proofs, which would explain the second lapse. [The table of provers' jobs](a-table-of-jobs.md) has since replaced that rule, and has later figures.
