@@ -31,3 +31,5 @@ a read in a batch 1.6 to 2 times as much, and a checkpoint's comparison 2.3 to 2
 
 By these figures, at 30,000 transactions a second a node comes out ahead near 20 million wallets and from 200 million on, and behind by 1 to 2 GB near 2.5 and 40 million. At the reference load the difference is small wherever it is a loss.
 It was kept because the gain falls where memory runs out: 7 GB at 200 million, and 22 GB at 320 million. The earlier layout is in the parent of the commit "Split a bucket at 48 leaves, and keep the hashes of its groups".
+
+With 200 million wallets, the benchmark of execution held 30,000 a second for 19 blocks, and grew from 29.5 to 32.6 GiB. That counts 3.7 GiB of its own addresses. It keeps the genesis state, which would explain why it was still growing. The earlier layout was not run at that size.

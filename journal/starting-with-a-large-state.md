@@ -43,7 +43,7 @@ A node with an empty disk also built genesis first, and kept it while the snapsh
 - Deltas could grow as large as the snapshot, so a follower needed about 37 GB of disk. It now needs about 24.
 - A standby that cannot start in time verifies all the time, but only if its machine had idle cores for one and a half verifiers. An 8-core machine never has, once its twin uses six. A nearly idle machine now counts as having room.
 
-The first three were found by reading, and have not been run at 9.6 GB.
+All four were found by reading. A snapshot of 9.6 GB has since been archived to a folder, but none has been read back by a follower, or restored.
 
 ## With 100 million wallets
 
@@ -57,5 +57,24 @@ The worst window was 0.56 s over the floor, and nobody was turned away.
 | A verifier, from genesis and its deltas | 27.8 s | 35.5 s |
 | An rpc node, from its snapshot and deltas | 24.8 s | 31.7 s |
 
-**The roofline was too hopeful.** Judging by the roles' totals, a load took about 280 s of CPU there, where it allowed 68. It had counted each virtual core as a whole one, and 100 ns a leaf for all but hashing, which takes over 300.
-That is 34 MB/s a thread, so the standby's estimate of 25 MB/s on at most six threads stays. It errs toward verifying, which costs only CPU.
+The thread that read the files also spliced each span, cleared each buffer and took work while it waited, at an estimated 6 s in all. It now only reads. `large-starts-idle.toml` then ran once, at 100 transactions a second.
+Both the load and the code differ from the first run, so what that change gains by itself is not known.
+
+| Start | The state is built after | Ready after |
+| --- | --- | --- |
+| An rpc node with an empty disk, from two peers, whose caps allow 12 s | 14.0 s | 16.5 s |
+| An rpc node, from the snapshot that it had just written | 7.7 s | 7.8 s |
+| With 4 million wallets, at 25,000 a second: a builder, a verifier and an rpc node, each killed by itself | 1.0 to 1.1 s | 3.2, 1.6 and 2.7 s |
+
+A rolling restart had taken 13 to 26 s a node at that last load. It restarts several nodes at once, and was not run again here.
+
+**The roofline was too hopeful.** The restart kept about 23 cores busy, which makes 180 s of CPU, where the roofline allowed 68. Keccak was 34% of it, clearing pages 6% and decoding 9%, and no other function reached 5%.
+So hashing is near its estimate, and the rest takes about 550 ns a leaf, not 100. The next gain would come from building buckets straight from a frame's bytes, without the general update.
+Under load a start read 390 MB/s in all, so the standby's estimate of 150 MB/s stays. It errs toward verifying, which costs only CPU.
+
+## Does each role fit 8 cores and 32 GiB?
+
+At 30,000 a second it does. In the first run the builder took 1.6 cores and 15.3 GiB, a ledger replica 0.9 cores and 0.7 GiB, and a log replica 0.5 cores and 0.4 GiB.
+A verifier took 3.0 cores and 17.0 GiB, and an rpc node with half of the clients 4.5 cores and 19.5 GiB. Those two count their restarts, and serving a snapshot.
+
+At 150,000 it is not shown. Execution alone ran at 167,000 to 321,000 a second on 8 cores, at about 30 µs a transaction, in 23.3 GiB. But a real builder took 54 µs at 30,000, which would be all 8 cores at 150,000, and a verifier and an rpc node do more.
