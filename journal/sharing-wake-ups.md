@@ -75,7 +75,8 @@ At 20,000 a second the replicas take 183 µs a transaction, against 302 for 0.3.
 | Worst wait over the floor | 0.11 s | 0.33 s | 0.08 s | 0.32 s |
 
 Elections take as long as before, but the last row is worse, because a seal took about 350 ms. The faults were 6 s apart, so all fell at one point of the block interval, and a seal waits only if an election covers its block's end.
-That may be the whole difference, since 0.3.0 has had 0.18 to 0.33 s in [other runs](../docs/performance.md#the-reference-load).
+So both builds ran again at 300 transactions a second, side by side on four busy cores, with seven kills 4.3 s apart. Their longest seals were then alike, at 458 ms for 0.3.0 and 434 ms now. The worst waits were 0.50 and 0.66 s, and one such run cannot say whether that differs.
+Release 0.3.0 has had 0.18 to 0.33 s in [other runs](../docs/performance.md#the-reference-load).
 
 ## What is left
 
