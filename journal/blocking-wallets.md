@@ -29,3 +29,8 @@ An rpc node then took 0.54 s to load its state, against 0.02 s at genesis.
 ## What was checked
 
 Eleven ways to move a blocked wallet's coin or use its key are refused by both executors, and five near misses go through. In the simulation, a planted bug that skipped the payees failed 13 of 15 seeds, and one that skipped the sender failed 14.
+
+## A blocking that lapsed after a recovery
+
+A model that tested this blocked a wallet from block 44, while the provers were down, and then forced a recovery that lost nothing. One block took the place of the 43 in flight, so the wallet paid again in block 11, and a new blocking had to wait for block 44 too.
+A restore or a forced recovery now merges the waiting changes, in their order, into the first blocks after it. Moving only the blockings would have kept the other numbers, but each later change would still have had to wait behind them.

@@ -34,3 +34,6 @@ The default life is a year. From 30 days before its end `status` fails and an al
 A host whose clock jumps past the expiry opens no new connections, which costs time and no right answer.
 
 **Tests.** `certifying.rs` takes all three steps under load on real processes, with a thief who holds the old operator's key on an open connection, and a participant whose private keys never enter the operator's folder.
+
+**Found afterwards.** A model that tested this renewed with a `secrets.json` from between the second and third steps, and the retired authority was trusted again. The check for an old copy had looked only at the authority that issues.
+A public certificate of two days from another authority also failed `status`, as any that is renewed automatically would have. Those now count only once they have expired.

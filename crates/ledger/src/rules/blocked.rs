@@ -52,7 +52,8 @@ impl Ledger {
             None => listed += 1,
         }
         if is_blocked
-            && [gateway::ADDRESS, self.schedule.newest().params.operator].contains(&wallet)
+            && [gateway::ADDRESS, Address::ZERO, self.schedule.newest().params.operator]
+                .contains(&wallet)
         {
             return Err(CommandError::WalletNeeded);
         }

@@ -61,5 +61,6 @@ impl Ledger {
         }
         self.cut_back(self.list.root.head.len, tables);
         self.list.root.kept_ends_ms.clear();
+        self.schedule.bring_forward(self.next_block());
     }
 }

@@ -1,7 +1,8 @@
 //! The parameters of the head, and of each later block from which the operator has changed something.
 //!
 //! A change is tied to a block's number, and not to "the next block to open", which comes earlier when
-//! the hold list is cut back. So the block that the operator was told is the one that has it.
+//! the hold list is cut back. So the block that the operator was told is the one that has it, unless a
+//! restore or a forced recovery brings the change forward.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -89,6 +90,21 @@ impl Schedule {
             self.waiting.push(Edition { first_block, wallets: Arc::default(), ..newest.clone() });
         }
         Ok(self.waiting.last_mut().expect("the next block is past the head"))
+    }
+
+    /// One block takes the place of all that were abandoned, so a change that waited for its number
+    /// would lapse for as long as they had lasted.
+    pub(super) fn bring_forward(&mut self, next_block: u64) {
+        for mut edition in std::mem::take(&mut self.waiting) {
+            let fits =
+                |it: &mut Edition| it.wallets.len() + edition.wallets.len() <= WALLETS_PER_BLOCK;
+            if let Some(mut earlier) = self.waiting.pop_if(fits) {
+                Arc::make_mut(&mut earlier.wallets).extend(&*edition.wallets);
+                edition.wallets = earlier.wallets;
+            }
+            edition.first_block = next_block + self.waiting.len() as u64;
+            self.waiting.push(edition);
+        }
     }
 
     pub(super) fn move_head(&mut self, number: u64) {

@@ -2,11 +2,12 @@
 
 use alloy_primitives::{Address, B256, U256};
 use kestrel_ledger::rules::{
-    Action, Blocking, CommandError, Done, NewHoldTime, NewParams, Rotation, WalletRow, read_blocked,
+    Action, Blocking, Command, CommandError, Done, NewHoldTime, NewParams, Rotation, WalletRow,
+    read_blocked,
 };
 use kestrel_protocol::{
     Amendment, Answer, Proof, Submission, gateway,
-    ledger::{Rejection, Verdict},
+    ledger::{LogRecovery, Rejection, Verdict},
     parameter::Parameter::{self, *},
 };
 
@@ -74,6 +75,27 @@ fn a_change_starts_at_the_block_that_its_reply_names_even_if_the_list_is_cut_bac
 }
 
 #[test]
+fn a_forced_recovery_brings_every_waiting_change_forward_in_its_order() {
+    let (mut world, other) = (under_version_4(), Address::repeat_byte(2));
+    for action in
+        [block(WALLET, true), block(other, true), amend(&[(TxLegs, 2)]), block(other, false)]
+    {
+        open_next(&mut world);
+        assert!(first_block(&mut world, action) > 3);
+    }
+    world.execute(Command::NoteLogRecovery(Some(LogRecovery { forced_s: 9, now_ms: 0 })));
+    assert_eq!(first_block(&mut world, amend(&[(MinGasPrice, 7)])), 3);
+    world.reload();
+    world.catch_up();
+    (0..2).for_each(|_| open_next(&mut world));
+    let [Some(Amendment { params, wallets, .. }), None] = &listed(&world)[..] else { panic!() };
+    assert_eq!((params.min_gas_price, params.limits.tx_legs), (7, 2));
+    assert_eq!(**wallets, [(WALLET, true), (other, false)].into());
+    world.commit();
+    assert_eq!(world.ledger.params(), &**params);
+}
+
+#[test]
 fn what_would_halt_the_chain_is_refused_and_changes_nothing() {
     let mut world = under_version_4();
     first_block(&mut world, rotate(Rotation::Fees { address: Address::repeat_byte(1) }));
@@ -93,6 +115,7 @@ fn what_would_halt_the_chain_is_refused_and_changes_nothing() {
         (Action::Amend(slow(None).into()), "hold_time_too_short"),
         (Action::Amend(slow(Some(83_999)).into()), "hold_time_too_short"),
         (block(gateway::ADDRESS, true), "wallet_needed"),
+        (block(Address::ZERO, true), "wallet_needed"),
         (block(Address::repeat_byte(1), true), "wallet_needed"),
         (block(Address::repeat_byte(2), false), "wallet_not_blocked"),
         (rotate(Rotation::Fees { address: gateway::ADDRESS }), "bad_fee_account"),

@@ -50,3 +50,11 @@ async fn a_ledger_that_has_lost_a_rotation_knows_its_later_head_by_the_handover(
     assert!(!believes(&group, &key("next"), Some(&key("next"))).await);
     assert!(believes(&group, &key("next"), Some(&key("ledger"))).await);
 }
+
+/// A known issue: a head carries only the last handover.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it stayed open")]
+async fn a_ledger_that_has_lost_two_rotations_knows_its_later_head() {
+    let group = Group::start().await;
+    assert!(believes(&group, &key("third"), Some(&key("second"))).await, "it stayed open");
+}
