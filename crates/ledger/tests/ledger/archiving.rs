@@ -38,6 +38,25 @@ pub async fn assert_unavailable(group: &Group, call: &Call) {
     timeout(TIMEOUT, answered).await.unwrap_or_else(|_| panic!("{call:?} needs no archive"));
 }
 
+/// Returns once `call` fails whenever the archive in `folder` is away. [`has_dropped_all`] cannot show
+/// that, since rows reach their files only at the next checkpoint.
+pub async fn until_only_archived(group: &Group, folder: &std::path::Path, call: &Call) {
+    let away = folder.with_extension("probed");
+    let dropped = async {
+        loop {
+            until(|| has_dropped_all(group)).await;
+            fs::rename(folder, &away).unwrap();
+            let answers = answers(group, call).await;
+            fs::rename(&away, folder).unwrap();
+            if answers.iter().all(Result::is_err) {
+                return;
+            }
+            sleep(Duration::from_secs(2)).await;
+        }
+    };
+    timeout(TIMEOUT, dropped).await.unwrap_or_else(|_| panic!("{call:?} is never dropped"));
+}
+
 fn objects(folder: PathBuf) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { objects(path) } else { vec![path] }).collect()
@@ -95,7 +114,9 @@ async fn old_history_is_served_from_the_archive_or_not_at_all_and_live_state_nev
     assert!(old_answers.iter().all(|answer| answer.as_ref().is_ok_and(|it| !it.is_null())));
 
     fs::create_dir(&folder).unwrap();
-    until(|| has_dropped_all(&group)).await;
+    for call in &old {
+        until_only_archived(&group, &folder, call).await;
+    }
     assert_eq!(ask(&old).await, old_answers);
     assert_eq!(ask(&absent).await, vec![Ok(Value::Null); 6]);
     assert_eq!(ledger.call(&submission, TIMEOUT).await, Ok(Verdict::Committed));

@@ -7,7 +7,7 @@ use kestrel_protocol::{Role, ledger::Verdict};
 use serde_json::{Value, json};
 
 use crate::{
-    archiving::{assert_unavailable, has_dropped_all},
+    archiving::{assert_unavailable, until_only_archived},
     blocks::{CIRCULATION, OPENING_CASH, WALLET},
     group::{Group, TIMEOUT, request, until},
     world::leg,
@@ -104,7 +104,8 @@ async fn a_statement_has_the_same_bytes_in_any_pages_and_from_the_archive() {
         |node: &kestrel_node::Node| node.health.status().details.contains_key("archiveProblem");
     until(|| group.nodes.iter().any(lacks_archive)).await;
     std::fs::create_dir(&folder).unwrap();
-    until(|| has_dropped_all(&group)).await;
+    until_only_archived(&group, &folder, &("alder", "getStatement", json!({ "day": NEXT_DAY })))
+        .await;
     assert_eq!(all("0x40").await, whole);
 
     std::fs::rename(&folder, home.path().join("away")).unwrap();
