@@ -55,7 +55,7 @@ pub trait Backend: Send + Sync {
     /// The head's number, for when `eth_blockNumber` fails beside a send.
     fn name_trusted_head(&self) -> BoxFuture<'_, u64>;
 
-    /// The head's number and its end in the log, once it is past `number`.
+    /// The head's number and its end in the log, once that is not `number`. It can go back.
     fn head_after(&self, number: u64) -> BoxFuture<'_, (u64, Position)>;
 
     /// Looks at a head no older than the last from [`Self::head_after`]. It is only a hint for how

@@ -65,7 +65,8 @@ struct Shared {
     genesis_params: Arc<kestrel_protocol::Params>,
     nodes: RwLock<Nodes>,
     shared_results: SharedResults,
-    /// The newest head that any node has named, and its end in the log.
+    /// Each node's head and its end in the log, and the newest of those.
+    heads: Mutex<BTreeMap<String, (u64, Position)>>,
     head: watch::Sender<(u64, Position)>,
     /// No client has been shown a later head. An answer from an earlier one is not given even as stale.
     shown_head: AtomicU64,
@@ -89,6 +90,7 @@ impl Remote {
             genesis_params: node.genesis.params.clone().into(),
             nodes: RwLock::default(),
             shared_results: SharedResults::default(),
+            heads: Mutex::default(),
             head: watch::Sender::default(),
             shown_head: AtomicU64::default(),
             has_checked_head: false.into(),
@@ -231,7 +233,7 @@ impl Backend for Remote {
                 .0
                 .head
                 .subscribe()
-                .wait_for(|head| head.0 > number)
+                .wait_for(|head| head.0 != number)
                 .await
                 .expect("`self` holds the sender")
         })

@@ -94,6 +94,13 @@ impl World {
         self.stores.lock()
     }
 
+    /// Forces Harrowgate to go on from `block`, which is block 0.
+    pub fn undo_all_after(&self, block: Arc<Block>) {
+        let mut stores = Stores::new(block);
+        stores.forced_s = 1;
+        *self.stores() = stores;
+    }
+
     pub fn data_dir(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }

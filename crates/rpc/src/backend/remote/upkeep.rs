@@ -9,7 +9,7 @@ use std::{
 use futures::StreamExt;
 use kestrel_net::Replies;
 use kestrel_node::{Ping, Slowness};
-use kestrel_protocol::Role;
+use kestrel_protocol::{Position, Role};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -37,6 +37,7 @@ struct InUse<'a>(&'a Shared, Arc<Session>);
 impl Drop for InUse<'_> {
     fn drop(&mut self) {
         self.0.nodes.write().remove(&self.1.name);
+        self.0.note_head(&self.1.name, None);
         self.1.end();
     }
 }
@@ -78,10 +79,17 @@ impl Shared {
     }
 
     async fn listen(&self, session: &Session, mut messages: Replies<ToFront>) {
+        let (mut last_recovery, mut doubted_head) = (None, 0);
         while let Some(Ok(ToFront { generation, recovery, head, items })) = messages.next().await
             && self.is_the_chain(generation, recovery)
         {
-            self.shown_head.fetch_max(head, SeqCst);
+            // A node hears of a recovery a moment before it finds that its own head was undone.
+            if last_recovery.replace(recovery).is_some_and(|last| last != recovery) {
+                doubted_head = head;
+            }
+            if head > doubted_head {
+                self.shown_head.fetch_max(head, SeqCst);
+            }
             session.deliver(items);
         }
     }
@@ -127,15 +135,22 @@ impl Shared {
 
     async fn watch_head(&self, session: &Arc<Session>) {
         let mut last = 0;
+        self.note_head(&session.name, Some((last, Position(0))));
         while let Some(Told::Head { number, end }) =
             session.ask(Topic::HeadAfter { number: last }.into()).await.next().await
         {
-            self.head.send_if_modified(|head| {
-                let is_new = number > head.0;
-                *head = (number, end).max(*head);
-                is_new
-            });
+            self.note_head(&session.name, Some((number, end)));
             last = number;
+        }
+    }
+
+    /// A node's head is forgotten with its session, since a recovery may have undone it.
+    fn note_head(&self, name: &str, head: Option<(u64, Position)>) {
+        let mut heads = self.heads.lock();
+        heads.remove(name);
+        heads.extend(head.map(|head| (name.to_owned(), head)));
+        if let Some(&newest) = heads.values().max() {
+            self.head.send_if_modified(|head| std::mem::replace(head, newest) != newest);
         }
     }
 

@@ -111,6 +111,27 @@ async fn not_even_a_stale_answer_takes_back_a_block_that_the_front_has_shown() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_front_forgets_a_head_that_a_recovery_has_undone() {
+    let (world, old) = World::start().await;
+    let genesis = world.stores().tip();
+    let front = world.front("front-1", 1).await;
+    (1..=3).for_each(|number| commit_log(&world, number));
+    until(async || front.detail("head") == 3).await;
+    old.stop().await;
+    world.undo_all_after(genesis);
+    let _new = world.launch("rpc-2").await.ready().await;
+    until(async || front.detail("head") == 0 && front.detail("asks") == json!(["rpc-2"])).await;
+
+    let paid = bob().pay(0, PAYEE, 1);
+    front.send(&paid).await;
+    let mut receipt = pin!(held_receipt(&front, &paid));
+    assert_waits(&mut receipt).await;
+    world.finalize(&front).await;
+    let receipt = tokio::time::timeout(std::time::Duration::from_secs(3), receipt).await;
+    assert_eq!(receipt.unwrap()["blockNumber"], hex(1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_front_with_no_rpc_node_tells_nothing_and_sends_its_clients_elsewhere() {
     let (world, _nodes, front) = start().await;
     let mut pushes = front.subscribe("eth", json!(["newHeads"])).await;
