@@ -1,6 +1,6 @@
 """Measures what front nodes hold and serve, for docs/fronts.md.
 
-Build with `cargo build --release --bin kestrel --example load_front`, and then run either of:
+Build with `cargo build --release --workspace --bin kestrel --example load_front`. Then run one of:
 
     python3 scripts/measure_fronts.py waiting --fronts 10 --connections 10000
     python3 scripts/measure_fronts.py scaling --fronts 4 --connections 1000
