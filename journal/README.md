@@ -48,6 +48,9 @@ The last column names the later entry that overturned a decision. Where only a p
 | [an-income-for-heavy-work](an-income-for-heavy-work.md) | An eighth of a core is free for heavy work, and paid gas earns more. Long transactions run on another thread. | |
 | [named-forks](named-forks.md) | Version 1 runs apart, later changes are named flags, and seeded traffic pins old blocks. | |
 | [standard-contracts](standard-contracts.md) | The rules install the contracts that Ethereum's tools expect, from their published bytecode. | |
+| [amendments-at-a-block](amendments-at-a-block.md) | Harrowgate schedules whole parameters by block number, and its heartbeat carries what roles without blocks need. | |
+| [blocking-wallets](blocking-wallets.md) | Blocked wallets are one account's storage, and execution checks revm's journal of transfers against a copy in memory. | |
+| [four-limits-that-no-simpler-rule-ends](four-limits-that-no-simpler-rule-ends.md) | Why credit, an order by price and limits for drawers were not built. | |
 
 ## Builders and provers
 
@@ -60,6 +63,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [provers-per-block](provers-per-block.md) | Prove each block twice while provers are spare. | |
 | [keeping-track-of-provers](keeping-track-of-provers.md) | Give a block its second prover as soon as one is spare, and ask silent provers what they are doing. | |
 | [mandates](mandates.md) | A participant names deputies. Seals are checked at every commit, and Harrowgate remembers each absence. | |
+| [a-table-of-jobs](a-table-of-jobs.md) | Provers lease jobs from one table in the memory of the log's leader, and builders no longer schedule them. | |
+| [round-trips-between-sites](round-trips-between-sites.md) | A payment pays for three commits and one round of confirmations, since the leaders gather at one site. Confirming before the proof was quicker, but weakened a promise. | |
 
 ## Execution and state
 
@@ -84,6 +89,10 @@ The last column names the later entry that overturned a decision. Where only a p
 | [a-cache-before-the-allocator](a-cache-before-the-allocator.md) | Each thread reuses its last small blocks. jemalloc and snmalloc were no faster. | |
 | [a-profile-guided-build](a-profile-guided-build.md) | A script builds with a profile. Link-time optimisation did not pay. | |
 | [past-state](past-state.md) | Run each finalized block again off the pipeline, and store the value that each write replaced. | |
+| [sums-that-share-a-division](sums-that-share-a-division.md) | Signatures are summed in affine buckets on the lanes, and polls use that sum. | |
+| [rooflines-of-a-large-state](rooflines-of-a-large-state.md) | What a start with 100 million wallets must cost. | |
+| [starting-with-a-large-state](starting-with-a-large-state.md) | Each range of keys has its own thread and its own peer, and the tries are spliced. | |
+| [buckets-that-split-later](buckets-that-split-later.md) | Buckets of 48 leaves keep a wallet under 150 bytes, at a cost to blocks in flight. | |
 
 ## Replication
 
@@ -105,7 +114,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [a-late-replica](a-late-replica.md) | A replica that is later than its own best serves feeds only as a last resort. | It now compares itself with its peers: [slow-leaders](slow-leaders.md) |
 | [finding-the-leader](finding-the-leader.md) | A caller tries other replicas beside a silent leader, and knows whether its call was sent. | A budget for those calls: [health-and-hedges](health-and-hedges.md) |
 | [cost-of-an-entry](cost-of-an-entry.md) | What a Raft entry costs, and how that cost and the tail of an answer were cut. | |
-| [what-a-replica-pays-for](what-a-replica-pays-for.md) | The replicas pay for messages. Their roofline, and what wider batches and slower loops gain and cost. | |
+| [what-a-replica-pays-for](what-a-replica-pays-for.md) | The replicas pay for messages. Their roofline, and what wider batches and slower loops gain and cost. | The linger is gone: [sharing-wake-ups](sharing-wake-ups.md). |
 | [tail-of-an-answer](tail-of-an-answer.md) | The tail of an answer came from threads waking together, not from the disk. | |
 | [connections-on-the-wrong-thread](connections-on-the-wrong-thread.md) | Answers were slower than in 0.1.0 because Raft's connections had moved off its thread. | |
 | [rows-with-random-keys](rows-with-random-keys.md) | Rows with random keys gather in a buffer before they are sorted into a table. | For the log: [log-without-an-index](log-without-an-index.md) |
@@ -118,6 +127,9 @@ The last column names the later entry that overturned a decision. Where only a p
 | [a-second-opinion-on-the-time](a-second-opinion-on-the-time.md) | After every machine has rebooted, the time steps only if a named HTTPS server or the operator agrees. | |
 | [calls-that-can-block](calls-that-can-block.md) | Blocking calls stay off a replica's main threads, and heartbeats replace a leader that is partly frozen. | |
 | [changing-a-groups-size](changing-a-groups-size.md) | A group changes by one voter, growth is done when every voter has heard of it, and a group of fewer than three grows only if told to. | |
+| [frames-in-place-of-grpc](frames-in-place-of-grpc.md) | Calls between nodes are frames on one stream, since a gRPC call touched far more code than its work. | |
+| [sharing-wake-ups](sharing-wake-ups.md) | Periodic work keeps to common ticks, and an entry wakes fewer threads. What each change gains, and what did not pay. | |
+| [one-round-trip-for-a-read](one-round-trip-for-a-read.md) | A replica at the reader's site asks the leader and the voters at once, and a fill shares one round with its forecast. | |
 
 ## The log and its followers
 
@@ -181,6 +193,11 @@ The last column names the later entry that overturned a decision. Where only a p
 | [a-result-before-the-block](a-result-before-the-block.md) | Report the pending block's results as events, and take one back only when execution fails to repeat it. | |
 | [cost-of-a-stock-payment](cost-of-a-stock-payment.md) | Share an estimate's barriers and a block's reply, pass the router by, and keep recovering senders only when asked. | |
 | [wallet-index](wallet-index.md) | Keep whole rows of each wallet's transactions and transfers on the node's own disk, in order from block 1. | |
+| [front-nodes](front-nodes.md) | A front asks rpc nodes self-contained questions over one session each, so that failing over is asking again. | |
+| [a-connection-without-buffers](a-connection-without-buffers.md) | Read small, plain requests without hyper, and give it the connection at the first that is not. | |
+| [a-header-for-web3](a-header-for-web3.md) | Leave the latest block's hashes out only at a URL that asks for it. | |
+| [isolation-within-a-second](isolation-within-a-second.md) | A node tells a partition from an election by whether either group's majority answers. | |
+| [borrowing-an-index](borrowing-an-index.md) | Manifests commit to their hashes, so a new rpc node can check a peer's index. | |
 
 ## Operating
 
@@ -205,6 +222,9 @@ The last column names the later entry that overturned a decision. Where only a p
 | [amounts-that-iso-cannot-write](amounts-that-iso-cannot-write.md) | Genesis can refuse fine amounts. Elsewhere camt fails, or on request books the steps between rounded balances. | |
 | [appointing-an-officer](appointing-an-officer.md) | The deployment's authority appoints an officer. Takeovers need both officers, and every privileged act is a row. | |
 | [a-quick-devnet](a-quick-devnet.md) | Run the real roles with 20 ms blocks, and let the log rest while nothing is open. | |
+| [rotating-service-keys](rotating-service-keys.md) | A rotated key is derived from the key of genesis and a replicated salt, and only a replica can name it. | |
+| [certificates-that-expire](certificates-that-expire.md) | Nodes reread their keys, and an authority is replaced in three steps, with new keys. | |
+| [a-manual-for-newcomers](a-manual-for-newcomers.md) | The manual has six parts by reader, CI runs the guides' own commands, and tables are generated. | |
 
 ## Testing
 
@@ -238,6 +258,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [many-machines](many-machines.md) | What only separate machines showed, such as both of a block's proofs at one site. | |
 | [floods-and-faults-on-eight-cores](floods-and-faults-on-eight-cores.md) | The first timings of floods and machine faults under version 2, and what they missed. | Floods: [an-income-for-heavy-work](an-income-for-heavy-work.md) |
 | [the-rate-on-thirty-machines](the-rate-on-thirty-machines.md) | Parts that each carry 400,000 a second make a cluster that carries about 200,000, and why. | |
+| [the-highest-rate-of-one-machine](the-highest-rate-of-one-machine.md) | 72,000 a second against 0.3.0's 40,000, where the CPU goes, and the reference deployment's memory. | |
+| [a-bench-of-a-hundred-million-wallets](a-bench-of-a-hundred-million-wallets.md) | Addresses in batches, balances of the touched wallets, and PSS. | |
 
 ## Bugs
 
@@ -289,6 +311,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Old folders that merely ran again took the chain's place](old-folders-took-the-chains-place.md)
 - [A backup failed when its source died during the download](a-backup-died-with-its-source.md)
 - [An `init` just after `bootstrap` added a voter](an-init-after-bootstrap-added-a-voter.md)
+- [Finds in traces, stops and damaged marks](finds-in-traces-drains-and-marks.md)
 
 ### Replicas, disks and clocks
 
@@ -315,6 +338,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A follower that was cut off from a loaded leader tried its links for ever](a-cut-off-follower-tried-links-for-ever.md)
 - [A leader whose output nobody read stopped archiving](output-that-nobody-reads.md)
 - [Marks were deleted at a logout, and nobody knew](marks-were-deleted-at-a-logout.md)
+- [A step in the ledger's memory](a-step-in-the-ledgers-memory.md)
 
 ### Links and followers
 
@@ -370,8 +394,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Commits that took longer than an interval made a queue that only grew](slow-commits-made-a-growing-queue.md)
 - [Denied legs filled blocks that nobody paid for](denied-legs-filled-blocks.md)
 - [A hostile builder cancelled every proof](a-hostile-builder-cancelled-every-proof.md)
-- [A standby took its own timeouts for distance (open)](a-standby-took-its-timeouts-for-distance.md)
-- [Honest builders proved part of a backlog twice (open)](honest-builders-proved-a-backlog-twice.md)
+- [A standby took its own timeouts for distance](a-standby-took-its-timeouts-for-distance.md)
+- [Honest builders proved part of a backlog twice](honest-builders-proved-a-backlog-twice.md)
 - [Long calls that paid timed out short ones](long-calls-that-paid-timed-out-short-ones.md)
 - [An outage of the log refused a call that had never had a turn](an-outage-timed-out-the-queue.md)
 - [Sends behind a refused leg were told that a nonce had not arrived](a-refusal-was-called-a-gap.md)
@@ -471,6 +495,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [After a restart, a client's filters count against nobody](loaded-filters-count-against-nobody.md)
 - [A replica's memory grew at a steady load](a-replicas-memory-grew.md)
 - [A bare address in `trusted_proxies` was called an invalid address](a-bare-address-as-a-proxy.md)
+- [Fills forecast for nothing](fills-forecast-for-nothing.md)
+- [A crowd made admission quadratic](a-crowd-made-admission-quadratic.md)
 
 ### The operator's tools and the manual
 
