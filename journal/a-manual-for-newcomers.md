@@ -43,6 +43,13 @@ Config keys are described by hand, since their doc comments are for programmers.
 - In the first rehearsal of the operator's guide, SIGTERM to all 18 nodes at once took 51 s to end them. The guess was that a drain waits for peers that are leaving too. Five more tries on a later build all ended within 9 s, so the cause is not known.
 - Following the pages on restoring and recovering showed that three commands each had their own list of what to redo, and that none had gained blocked wallets, amendments or keys. Two now share one list, and the third names the page.
 
+## A newcomer's try
+
+A model that had written none of it then did the tutorial and the three guides, and reported twelve finds. The pages now cover each. The two that taught most:
+
+- The wallet guide took `already known` for success. With ethers, which remembers a nonce for 250 ms, two equal payments in a row then both had a good receipt, and one was made. The answer means success only after a resend. The reference said so, and the guide had simplified it away.
+- Straight after `bootstrap`, `status` said `STALLED`, where the page showed `Running`. The suite repeats that command until it matches, and so hid from CI a wait that the page lacked.
+
 ## Words
 
 The glossary gives the field's word beside each of the project's own that users see in a flag, a message or a metric, such as cut, mark and generation. Those were not renamed, since programs depend on them.
