@@ -74,20 +74,21 @@ We had blamed the hedges. But bunching matters too: twenty provers that each tak
 ## On real processes
 
 `kestrel bench` played `workloads/faults/proofs-slow-2x.toml` and `proofs-slow-5x.toml`, with 1,500 transactions and 3,000 edits a second. The cluster had 20 provers, two builders, one participant and one node of each other role.
-Two such clusters shared four cores of a very busy machine, and the table's build was an optimised debug one. Each ran once, so differences of a second or two mean little.
+In the first three columns, two such clusters shared four cores of a very busy machine, at times with tests, and edits queued for up to a minute and a half. The last had those cores without them. Throughout, the table's build was an optimised debug one. Each ran once, so differences of a second or two mean little.
 
-| | Twice as slow, builders schedule | Twice, the table | Five times, spread by the quickest |
-| --- | --- | --- | --- |
-| One slow proof and an interval | 32 s | 32 s | 77 s |
-| Median wait | 31.0 s | 31.0 s | 85 s |
-| Worst window's p99 | 36.5 s | 34.4 s | 203 s |
-| Longest without a commit | 4.3 s | 4.2 s | 125 s |
-| Blocks discarded | 0 | 0 | 91 |
-| Proofs a block | 2.2 | 1.9 | 1.6 |
-| Refused | 0.1% | 0.1% | 2.0% |
-| Edits that waited, and those past their `closesBy` | Not checked | 1,152; none | 10,182; none |
+| | Twice as slow, builders schedule | Twice, the table | Five times, spread by the quickest | Five times, as built |
+| --- | --- | --- | --- | --- |
+| One slow proof and an interval | 32 s | 32 s | 77 s | 77 s |
+| Median wait | 31.0 s | 31.0 s | 85 s | 77.4 s |
+| Worst window's p99 | 36.5 s | 34.4 s | 203 s | 137 s |
+| Longest without a commit | 4.3 s | 4.2 s | 125 s | 75.5 s |
+| Blocks discarded | 0 | 0 | 91 | 30 |
+| Proofs a block | 2.2 | 1.9 | 1.6 | 1.4 |
+| Refused | 0.1% | 0.1% | 2.0% | 0.4% |
+| Edits that waited, and those past their `closesBy` | Not checked | 1,152; none | 10,182; none | 9,164; none |
 
 Nobody was turned away. [The old design at five times](slow-proofs.md#on-real-processes), on another machine, had a median of 115 s, discarded 102 blocks, made 3.0 proofs a block and refused 2.6%.
+One lapse remains, since the edits that wait when the slowdown begins have been promised 60 s.
 
 ## What failed
 
