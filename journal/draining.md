@@ -50,6 +50,7 @@ The restart's worst was 0.94 s, and the upgrade's 1.50 s. There were two causes.
 | Eight to twenty verifiers load their checkpoints at once, with eight threads each, beside the leaders. | In those seconds every stage was slow, and acceptance had a p99 of 0.3 to 0.9 s, against 0.1 to 0.2 s. | A state of over 16 MiB loads on a few threads of lower priority. |
 
 The second cause is inferred from the timing, and belongs to a machine that runs everybody's verifiers. With four participants on 3 busy cores, in one run each, the lower priority took the slowest acceptance from 87 to 43 ms, and the worst window from 0.11 to 0.04 s.
+With both remedies, and a host that was not short of CPU, the restart at the reference load was 0.34 s over. Other changes had also made the replicas cheaper by then. The upgrade was not run again.
 
 ## Mistakes
 

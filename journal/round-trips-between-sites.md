@@ -78,3 +78,9 @@ Those faults struck before a cut. One that strikes just as a commit begins shoul
 With the verifiers' check back, the three sites were drained and restarted in turn under the same load. No call of a stock wallet failed. Each handover took 0.36 to 0.56 s, and the worst window was 1.7 s over the floor.
 
 A wrong guess: a stock wallet heard 175 ms after the commit, which looked like two reads. It is one read, its wait for a slot, the 40 ms to a distant rpc node, and the way out.
+
+## At the reference load
+
+[The manual](../docs/sites.md#what-it-costs) has the release build's figures. Lost sites meet their target, and a calm chain does not.
+With stock wallets, the slow payment spent 450 to 590 ms until it was accepted, 190 to 205 from cut to seal, 180 to 190 from seal to final beyond the proof, and 165 to 180 hearing of it. So a block is within 80 ms of its roofline, and the rest is the stock wallet's two reads.
+At 20,000 a second, cut to final took about 500 ms beyond the proof, against a roofline of 320. The reference load with no stock wallets was not run.
