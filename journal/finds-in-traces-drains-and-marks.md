@@ -12,3 +12,4 @@ Models that had written none of the code tested past state, traces, wallets' met
 | With the recorder's disk stuck, an old state was "no longer kept", and came back later. | The message looked only at the oldest recorded block. | It says that the recorder is behind, and so do `status` and a metric. |
 | A store that had lost its `version` file was never made again. | fjall took the folder for a new one, and its error did not count as damage. | Every store reports this as damage. |
 | 256 synchronous sends blocked their WebSocket. | Only held receipts left room for other calls. | Both follow one rule. The cost is that the 129th send on a socket gets error 4 as soon as it is accepted. |
+| One WebSocket with 300 sends a second held a drain for its whole 60 s. The node then exited with ten sends unanswered, of which six were paid. | The wait for a quiet moment began again at each frame. | A dismissed socket is read for 5 s more. The same run then closed after 5.0 s, and none of its unanswered sends was paid. |

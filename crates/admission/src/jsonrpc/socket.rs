@@ -34,6 +34,8 @@ const PING_INTERVAL: Duration = Duration::from_secs(20);
 /// How often a dismissed socket looks for a moment with no request in progress, and for how long.
 const QUIET_POLL: Duration = Duration::from_millis(10);
 const QUIET_WAIT: Duration = Duration::from_secs(15);
+/// How long a dismissed socket goes on taking requests.
+const BUSY_TIME: Duration = Duration::from_secs(5);
 const LAST_WORDS_TIME: Duration = Duration::from_secs(1);
 /// RFC 6455's codes for a close frame, and the most that it may hold.
 const NORMAL: u16 = 1000;
@@ -102,8 +104,8 @@ pub fn upgrade(
 }
 
 impl Socket {
-    async fn read(self: &Arc<Self>, stream: impl AsyncRead + Unpin, token: Option<[u8; 32]>) {
-        let mut reader = Reader::new(BufReader::new(stream));
+    async fn read(self: &Arc<Self>, mut stream: impl AsyncRead + Unpin, token: Option<[u8; 32]>) {
+        let (mut reader, mut dismissed_at) = (Reader::new(BufReader::new(&mut stream)), None);
         let (code, reason) = loop {
             let place = self.requests.clone().acquire_owned().await.ok();
             let (mut caller, mut refusal) = (self.caller.clone(), None);
@@ -114,9 +116,12 @@ impl Socket {
                 let most = self.server.most_bytes(refusal.is_some());
                 caller.clone().scope(reader.next(&self.server, most)).await
             };
+            // One that is never quiet is read no further, so that its calls can end.
+            let is_overdue = self.caller.connection.dismissed.is_cancelled()
+                && dismissed_at.get_or_insert_with(Instant::now).elapsed() >= BUSY_TIME;
             let incoming = tokio::select! {
                 biased;
-                incoming = incoming => incoming,
+                incoming = incoming, if !is_overdue => incoming,
                 () = self.dismissed() => break (SERVICE_RESTART, "this node is stopping".into()),
             };
             match incoming {
@@ -136,7 +141,14 @@ impl Socket {
         };
         drop(reader);
         self.close(code, &reason);
-        sleep(LAST_WORDS_TIME).await;
+        match code {
+            // Closing with unread bytes would reset the connection, and lose the last replies.
+            SERVICE_RESTART => drop(
+                timeout(LAST_WORDS_TIME, tokio::io::copy(&mut stream, &mut tokio::io::sink()))
+                    .await,
+            ),
+            _ => sleep(LAST_WORDS_TIME).await,
+        }
     }
 
     /// Returns once the socket should go, and every request but the one being read has its answer.
@@ -185,7 +197,11 @@ impl Socket {
             };
             self.unless_stalled(write).await?;
             if opcode == OpCode::Close {
-                return stream.shutdown().await;
+                stream.shutdown().await?;
+                if self.caller.connection.dismissed.is_cancelled() {
+                    sleep(LAST_WORDS_TIME).await;
+                }
+                return Ok(());
             }
         }
     }

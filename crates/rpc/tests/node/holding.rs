@@ -214,3 +214,22 @@ async fn a_synchronous_send_gives_only_a_final_receipt_and_otherwise_fails_as_a_
     let repeat = rpc.error(SYNC, json!([paid.raw])).await;
     assert!(repeat["message"].as_str().unwrap().starts_with("already known"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_socket_that_is_never_quiet_does_not_hold_up_a_drain() {
+    let (_world, rpc) = World::start().await;
+    let socket = WsClientBuilder::default().build(rpc.url.replace("http", "ws")).await.unwrap();
+    let socket = &socket;
+    // Each call lasts until several more have begun.
+    let send = async |nonce: u64| {
+        tokio::time::sleep(Duration::from_millis(250 * nonce)).await;
+        let params = rpc_params![alice().pay(nonce, PAYEE, 1).raw, 2_000];
+        socket.request::<Value, _>(SYNC, params).await.unwrap_err()
+    };
+    let mut traffic = pin!(join_all(Vec::from_iter((0..200).map(send))));
+    assert_waits(&mut traffic).await;
+    tokio::select! {
+        () = rpc.node.health.drain().run() => {}
+        _ = traffic => panic!("the drain outlasted its client"),
+    }
+}
