@@ -6,3 +6,5 @@ To save a round trip between sites, each round of estimates had begun to make a 
 The round then read its accounts, which waits up to a second for those same legs. So the forecast was nearly always thrown away.
 
 A round now reads first, and forecasts only if Harrowgate has still not answered. The answers are the same. **The gain has not been measured on an idle machine.**
+
+**Measured afterwards,** in one run of `e0ef596f` on an idle 32-core machine without AVX-512: 674 µs a payment, and a worst window 0.22 s over the floor. That is still 8% above the earlier build, which single runs cannot tell from noise.

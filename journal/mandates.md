@@ -79,3 +79,8 @@ The verifiers used 1,030 to 1,110 s of CPU, where the run without a fault would 
 
 Two changes followed. A standby now waits for a twin that is getting further while blocks commit, and missed signatures are checked at a lower priority. **Neither has been measured.**
 If they do not suffice, the next step is to execute the missed blocks at a lower priority too. That needs a thread that is thrown away afterwards, since a thread cannot take its priority back.
+
+## The cold return, measured again
+
+At `e0ef596f`, `kestrel bench workloads/faults/participants-away.toml --deputies 20` had a worst window 0.044 s over the floor, in one run on an idle 32-core machine without AVX-512.
+The earlier runs had only 16 threads each, so this does not show how much of the gain is the quicker start's.
