@@ -39,8 +39,18 @@ Waiting for the answer would never give a wrong proof, but would make every prov
 The plan had each key sign its successor, so that a follower with only genesis could check any update. That fails in the very case that rotation is for: whoever stole the old key can sign a successor of their own.
 So only a replica can name a key, over its own connection. Followers already ask one for the head every few seconds, and the heartbeat now names the key. A relay that shows another is left, without blame, since an honest one does that just after a rotation.
 
-One signature by the old key stays, for another job. A ledger that wakes on old disks learns of its loss from a head that it once signed. If it has also lost a rotation, it knows that head by the handover from the key that it still has.
-It cannot tell if it has lost two. Followers then raise their alarms, but Harrowgate does not close by itself.
+One signature by the old key stays, for another job. A ledger that wakes on old disks learns of its loss from a head that it once signed. If it has also lost rotations, it knows that head by the handovers that lead to it from the key that it still has.
+
+At first each heartbeat had the last handover only. A model that tested rotations put back a disk from before two of them: followers raised their alarms, but Harrowgate went on serving banks.
+
+| Option | Verdict |
+| --- | --- |
+| The key of genesis signs each key with its number | One signature, but a thief of `keys.json` could then close Harrowgate for ever, however often the key was rotated. |
+| Followers collect the handovers that they see | Two rotations between heartbeats, or a follower that was down, leave a gap. |
+| Every heartbeat has the whole chain | Each rotation adds about 100 bytes to every message to every follower. |
+| **A follower fetches the chain when it meets a new key, and keeps it with the head** | Built. Heartbeats lose their handover. Harrowgate keeps the last 1,024. |
+
+A proof of constant size seems impossible without aggregate signatures. It must convince any older state, and yet no older state may be able to make one that convinces a newer.
 
 ## What was checked
 

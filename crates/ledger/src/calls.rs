@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::B256;
 use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_protocol::{
     Denial, Submission,
@@ -14,6 +13,7 @@ use kestrel_protocol::{
         Reopen, ShowSignedHead, Verdict,
     },
     parameter::Parameter,
+    terms::{GetHandovers, Handover, MAX_HANDOVERS},
 };
 use kestrel_raft::{Error, ReadTables, Replica};
 use metrics::counter;
@@ -23,8 +23,8 @@ use crate::{
     participants::participant_of,
     reader::Reader,
     rules::{
-        Command, Ledger, extension_size, has_only_new_ids, read_context, read_settled_ids,
-        read_settlement,
+        Command, Ledger, extension_size, has_only_new_ids, read_context, read_handovers,
+        read_settled_ids, read_settlement,
     },
 };
 
@@ -95,6 +95,8 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>) {
         this.clone().submit(Command::NoteLogRecovery(log))
     });
     let this = server.clone();
+    net.handle(move |_: Caller, GetHandovers {}| this.clone().read(|_, it| read_handovers(it)));
+    let this = server.clone();
     net.handle(move |caller: Caller, call: ShowSignedHead| this.clone().check_head(caller, call));
     let this = server.clone();
     net.handle(move |_: Caller, Activate { version }| {
@@ -126,16 +128,18 @@ impl Server {
     async fn check_head(self, caller: Caller, call: ShowSignedHead) -> Result<(), CallError> {
         let params = self.clone().read(|it, _| it.schedule().newest().params.clone()).await?;
         let (chain_id, own) = (params.chain_id, params.ledger_key);
-        let claimed = call.0.claims().map(|(it, key)| (it.heartbeat, key.unwrap_or(own.into())));
-        let Some((signed, key)) = claimed.filter(|it| call.0.is_signed_by(chain_id, it.1)) else {
+        let ShowSignedHead { signed, handovers } = call;
+        if handovers.len() > MAX_HANDOVERS {
+            return Err(CallError::Invalid(format!("a call may carry {MAX_HANDOVERS} handovers")));
+        }
+        let claimed = signed.claims().map(|(it, key)| (it.heartbeat, key.unwrap_or(own.into())));
+        let Some((signed, key)) = claimed.filter(|it| signed.is_signed_by(chain_id, it.1)) else {
             return Err(CallError::Invalid("Harrowgate has not signed this update".into()));
         };
         // A key that has been replaced proves nothing, since it may have been stolen.
-        let handover = signed.terms.and_then(|terms| terms.handover);
-        let is_own =
-            key == B256::from(own) || handover.is_some_and(|it| it.is_from(chain_id, key, &own));
-        if !is_own || !self.replica.read(|ledger, tables| ledger.has_silently_lost(&signed, tables))
-        {
+        let is_own = move || Handover::lead_to(chain_id, &handovers, own, key);
+        let is_lost = self.replica.read(|ledger, tables| ledger.has_silently_lost(&signed, tables));
+        if !is_lost || !blocking(is_own).await {
             return Ok(());
         }
         let (witness, number) = (&*caller.name, signed.number);

@@ -42,9 +42,8 @@ impl ServiceKeys {
     pub fn new_ledger_key(&self, ledger: &Ledger) -> Rotation {
         let salt = new_salt();
         let key = self.of_genesis.derive(Some(salt)).public();
-        let handover =
-            Handover::sign(ledger.params().chain_id, key.into(), &self.signing_key(ledger));
-        Rotation::Ledger { key, salt, handover }
+        let handover = Handover::sign(ledger.params().chain_id, key, &self.signing_key(ledger));
+        Rotation::Ledger { salt, handover }
     }
 
     /// `None` unless over half of the provers give the same key. One that lied could otherwise name a

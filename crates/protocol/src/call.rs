@@ -69,7 +69,7 @@ impl NodeTag {
 
 /// A request between nodes. Every call is idempotent, so a caller in doubt sends it again.
 pub trait Call: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
-    /// The gRPC path, `/service/Method`.
+    /// The name of the call between nodes, as `/service/Method`.
     const PATH: &'static str;
     /// The roles that may make this call.
     const CALLERS: &'static [Role];

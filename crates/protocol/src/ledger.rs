@@ -6,7 +6,7 @@ use alloy_primitives::{B256, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::holds::HoldUpdate;
-use crate::terms::Terms;
+use crate::terms::{Handover, Terms};
 use crate::{
     BlockHash, HoldPoint, NodeTag, Position, Proposal, PublicKey, Reason, Recoveries, Role,
     SecretKey, Signature, Submission, attest, call, encoding,
@@ -117,7 +117,11 @@ pub struct LogRecovery {
 /// Shows Harrowgate an update that it signed. If its history lacks that head, and no restore or forced
 /// recovery explains it, it closes for review as after one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ShowSignedHead(pub SignedUpdate);
+pub struct ShowSignedHead {
+    pub signed: SignedUpdate,
+    /// They end with the one to the key that signed, unless that is the key of genesis.
+    pub handovers: Vec<Handover>,
+}
 call!(ShowSignedHead => (), "/ledger/ShowSignedHead", Role::FOLLOWERS);
 
 /// Streams commits and the hold list, with heartbeats. Served by any replica in touch with its

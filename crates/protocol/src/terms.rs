@@ -41,22 +41,40 @@ pub struct Terms {
     pub min_gas_price: u64,
     /// The public key that signs Harrowgate's updates.
     pub ledger_key: B256,
-    /// `None` for the key of genesis.
-    pub handover: Option<Handover>,
 }
 
-/// A ledger key's signature on its successor. A ledger that has lost a rotation with its disks can
-/// tell by this that it did sign a later head.
+/// A ledger key's signature on its successor. A ledger that has lost rotations with its disks can
+/// tell by a chain of these that it did sign a later head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Handover(Signature);
+pub struct Handover {
+    pub next: PublicKey,
+    signature: Signature,
+}
+
+/// Harrowgate keeps this many of its last handovers.
+pub const MAX_HANDOVERS: usize = 1_024;
+
+/// Reads, linearizably, the last handovers of the ledger's key, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetHandovers {}
+call!(GetHandovers => Vec<Handover>, "/ledger/GetHandovers", Role::FOLLOWERS);
 
 impl Handover {
-    pub fn sign(chain_id: u64, next: B256, last: &SecretKey) -> Self {
-        Self(last.sign(Self::digest(chain_id, next)))
+    pub fn sign(chain_id: u64, next: PublicKey, last: &SecretKey) -> Self {
+        Self { next, signature: last.sign(Self::digest(chain_id, next.into())) }
     }
 
-    pub fn is_from(&self, chain_id: u64, next: B256, last: &PublicKey) -> bool {
-        last.signed(Self::digest(chain_id, next), &self.0)
+    /// Whether `key` is `ancestor`, or follows from it by `handovers`, which are in order.
+    pub fn lead_to(chain_id: u64, handovers: &[Self], ancestor: PublicKey, key: B256) -> bool {
+        let mut last = ancestor;
+        for Self { next, signature } in handovers {
+            if B256::from(last) != key
+                && last.signed(Self::digest(chain_id, (*next).into()), signature)
+            {
+                last = *next;
+            }
+        }
+        B256::from(last) == key
     }
 
     fn digest(chain_id: u64, next: B256) -> B256 {

@@ -128,11 +128,8 @@ impl Operator {
         match self.world.rng.random_range(0..4) {
             0 => self.send(rotate(Rotation::Fees { address }), |it, _| it.operator = address),
             1 => {
-                let handover =
-                    Handover::sign(self.params.chain_id, key.into(), &testing::ledger_key());
-                self.send(rotate(Rotation::Ledger { key, salt, handover }), |it, _| {
-                    it.ledger_key = key
-                });
+                let handover = Handover::sign(self.params.chain_id, key, &testing::ledger_key());
+                self.send(rotate(Rotation::Ledger { salt, handover }), |it, _| it.ledger_key = key);
             }
             _ => self.send(rotate(Rotation::Prover { key, salt }), |it, _| it.prover_key = key),
         }

@@ -97,7 +97,7 @@ pub use readers::{NewReader, ReaderName};
 pub use registry::{BankId, NewBank, Party, Registry, Retirement};
 pub use requests::{Request, Stage, Takeover, Waiting};
 pub use restores::{LAST_GENERATION, NUMBERS_PER_GENERATION, Numbering, Undone};
-pub use rotation::{Rotation, ServiceKey};
+pub use rotation::{Rotation, ServiceKey, read_handovers};
 pub use schedule::{Edition, Schedule};
 pub use screening::{Screened, has_only_new_ids};
 pub use settled::{Settlement, read_parties, read_settlement};

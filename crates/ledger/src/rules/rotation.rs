@@ -5,7 +5,10 @@
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256};
-use kestrel_protocol::{Params, PublicKey, gateway, terms::Handover};
+use kestrel_protocol::{
+    Params, PublicKey, gateway,
+    terms::{Handover, MAX_HANDOVERS},
+};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +17,7 @@ use super::{CommandError, Done, Ledger, Outcome, blocked::read_wallet, tables::R
 /// The replica that took the command drew the salt.
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub enum Rotation {
-    Ledger { key: PublicKey, salt: B256, handover: Handover },
+    Ledger { salt: B256, handover: Handover },
     Prover { key: PublicKey, salt: B256 },
     Fees { address: Address },
 }
@@ -41,11 +44,18 @@ pub enum ServiceKey {
 impl Rotation {
     pub fn public(&self) -> ServiceKey {
         match *self {
-            Self::Ledger { key, .. } => ServiceKey::Ledger(key.into()),
+            Self::Ledger { handover, .. } => ServiceKey::Ledger(handover.next.into()),
             Self::Prover { key, .. } => ServiceKey::Prover(key.into()),
             Self::Fees { address } => ServiceKey::Fees(address),
         }
     }
+}
+
+const HANDOVERS_ROW: &[u8] = b"ledger-key-handovers";
+
+/// The last handovers of the ledger's key, oldest first.
+pub fn read_handovers(tables: &dyn ReadTables) -> Vec<Handover> {
+    tables.get(ROOT, HANDOVERS_ROW).map(|row| decode(&row)).unwrap_or_default()
 }
 
 /// The row of the prover key that was replaced after this block.
@@ -54,7 +64,7 @@ fn former_key_row(last_block: u64) -> Vec<u8> {
 }
 
 impl Ledger {
-    pub(super) fn rotate_key(&mut self, rotation: &Rotation, tables: &dyn ReadTables) -> Outcome {
+    pub(super) fn rotate_key(&mut self, rotation: &Rotation, tables: &mut dyn Tables) -> Outcome {
         if let Rotation::Fees { address } = *rotation
             && ([gateway::ADDRESS, Address::ZERO].contains(&address)
                 || read_wallet(address, tables).is_some_and(|row| row.change.is_blocked))
@@ -64,9 +74,12 @@ impl Ledger {
         let edition = self.open_edition()?;
         let params = Arc::make_mut(&mut edition.params);
         match *rotation {
-            Rotation::Ledger { key, salt, handover } => {
-                (params.ledger_key, edition.ledger_salt) = (key, Some(salt));
-                edition.handover = Some(handover);
+            Rotation::Ledger { salt, handover } => {
+                (params.ledger_key, edition.ledger_salt) = (handover.next, Some(salt));
+                let mut handovers = read_handovers(tables);
+                handovers.push(handover);
+                handovers.drain(..handovers.len().saturating_sub(MAX_HANDOVERS));
+                tables.put(ROOT, HANDOVERS_ROW, encode(&handovers));
             }
             Rotation::Prover { key, salt } => {
                 (params.prover_key, edition.prover_salt) = (key, Some(salt));

@@ -10,7 +10,7 @@ use alloy_primitives::{Address, B256};
 use kestrel_protocol::{
     Params,
     encoding::Extensible,
-    terms::{Handover, ProverTerms, Terms},
+    terms::{ProverTerms, Terms},
 };
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
@@ -34,7 +34,6 @@ pub struct Edition {
     /// What the two keys in `params` are [derived](kestrel_protocol::SecretKey::derive) with.
     pub ledger_salt: Option<B256>,
     pub(super) prover_salt: Option<B256>,
-    pub(super) handover: Option<Handover>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,9 +45,9 @@ pub struct Schedule {
 
 impl Schedule {
     pub(super) fn opening(params: &Params) -> Self {
-        let (params, (wallets, ledger_salt, prover_salt, handover)) =
+        let (params, (wallets, ledger_salt, prover_salt)) =
             (params.clone().into(), Default::default());
-        let head = Edition { first_block: 0, params, wallets, ledger_salt, prover_salt, handover };
+        let head = Edition { first_block: 0, params, wallets, ledger_salt, prover_salt };
         Self { head, waiting: Vec::new() }
     }
 
@@ -114,14 +113,13 @@ impl Schedule {
     }
 
     pub(super) fn terms(&self, next_block: u64) -> Terms {
-        let Edition { params, handover, .. } = self.newest();
+        let params = &self.newest().params;
         let later = self.waiting.iter().filter(|it| it.first_block > next_block);
         let prices = later.map(|it| it.params.min_gas_price);
         Terms {
             log: params.log_terms(),
             min_gas_price: prices.fold(self.at(next_block).params.min_gas_price, u64::max),
             ledger_key: params.ledger_key.into(),
-            handover: *handover,
         }
     }
 

@@ -16,7 +16,7 @@ use kestrel_protocol::{
     Call, Position, Role, SecretKey,
     ledger::{FollowLedger, SignedUpdate},
     log::{FollowSignedLog, LogBatch},
-    terms::{Handover, Terms},
+    terms::Terms,
 };
 
 use crate::cluster::{Cluster, Reached, cuts, eventually, sign, update};
@@ -126,13 +126,11 @@ async fn a_commit_that_harrowgate_did_not_sign_or_that_skips_one_is_not_taken() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_relay_cannot_name_another_key_even_with_a_handover_from_the_true_one() {
+async fn a_relay_cannot_name_another_key() {
     let cluster = Cluster::start().await;
     let (params, own) = (&cluster.genesis.params, SecretKey::from(B256::repeat_byte(9)));
     let (chain_id, ledger_key) = (params.chain_id, own.public().into());
-    let handover = Handover::sign(chain_id, ledger_key, &empty_genesis().1.ledger_key.unwrap());
-    let terms =
-        Terms { log: params.log_terms(), min_gas_price: 0, ledger_key, handover: Some(handover) };
+    let terms = Terms { log: params.log_terms(), min_gas_price: 0, ledger_key };
     let lie = move |request: &FollowLedger| {
         let mut forged = update(request, 100_000);
         forged.heartbeat.terms = Some(terms);
