@@ -57,6 +57,11 @@ impl std::fmt::Debug for SecretKey {
 pub struct PublicKey(VerifyingKey);
 
 impl PublicKey {
+    /// Refuses the few keys, such as all zeros, under which no signature is valid.
+    pub fn usable(self) -> Result<Self, BadPublicKey> {
+        if self.0.is_weak() { Err(BadPublicKey) } else { Ok(self) }
+    }
+
     pub(crate) fn signed(&self, digest: B256, signature: &Signature) -> bool {
         self.0.verify_strict(digest.as_slice(), &signature.0.into()).is_ok()
     }

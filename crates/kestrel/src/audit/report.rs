@@ -123,7 +123,8 @@ impl fmt::Display for Report {
             0 => writeln!(f, "Replayed from genesis to block {blocks} {head}")?,
             from => writeln!(
                 f,
-                "Replayed from block {from}, where the last audit ended, to block {blocks} {head}"
+                "Replayed from block {from}, where the last audit ended, to block {blocks} {head}\n\
+                 Transactions and legs are counted since genesis."
             )?,
         }
         writeln!(f, "Transactions: {included} included, {refused} refused, {parked} parked")?;

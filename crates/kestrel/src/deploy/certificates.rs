@@ -183,6 +183,13 @@ impl Folder {
                 path.exists(),
                 "{shown} is missing: put it back, or run `kestrel init`"
             );
+            let public = path.with_file_name(PUBLIC_CERTIFICATE);
+            anyhow::ensure!(
+                !public.exists() || files::read_text(&public)?.contains("-END CERTIFICATE-"),
+                "{} holds no certificate: put it back, or move it and {PUBLIC_KEY} aside and run \
+                 `kestrel init`",
+                public.display()
+            );
         }
         Ok(secrets)
     }

@@ -171,6 +171,9 @@ impl Description {
         for (name, own) in &self.own_keys {
             let is_known = self.hosts.iter().any(|host| host.verifiers.contains(name));
             ensure!(is_known, "[participant.{name}]: no host has it among its verifiers");
+            if let Err(problem) = own.key.usable() {
+                anyhow::bail!("[participant.{name}] key: {problem}");
+            }
             ensure!(
                 kestrel_net::tls::is_public_key(&own.tls_key),
                 "[participant.{name}] tls_key: is not one that `kestrel participant make-keys` prints"

@@ -249,3 +249,22 @@ async fn a_copy_of_the_operators_files_uses_its_own_and_not_the_originals() {
     fs::write(home.path().join("cluster.json"), json!(gone).to_string()).unwrap();
     assert_eq!(Cluster::read(home.path()).unwrap().topology, home.path().join("topology.json"));
 }
+
+#[tokio::test]
+async fn an_emptied_certificate_and_a_key_that_can_sign_nothing_are_named() {
+    let home = TempDir::new().unwrap();
+    let home = home.path();
+    let workers = WORKERS.replace("rpcs = 1", "rpcs = 1\nrpc_tls = true");
+    let first = format!("[[host]]\nname = 'one'\n{REPLICAS}\n{workers}\n");
+    init(home, &first).await;
+
+    fs::write(home.join("deployment/nodes/rpc-1/public.pem"), "").unwrap();
+    let renewed = kestrel(home, &["certificates", "renew"]).await;
+    renewed.failed_naming(&["rpc-1/public.pem", "holds no certificate"]);
+
+    let zeros = "0".repeat(64);
+    let second = "[[host]]\nname = 'two'\nverifiers = ['birch']\n[participant.birch]";
+    let both = format!("{first}{second}\nkey = '0x{zeros}'\ntls_key = '0x00'\n");
+    fs::write(home.join("hosts.toml"), both).unwrap();
+    kestrel(home, &["init", "hosts.toml"]).await.failed_naming(&["[participant.birch] key:"]);
+}

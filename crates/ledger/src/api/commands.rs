@@ -78,7 +78,7 @@ fn action(method: Change, fields: &mut Fields, registry: &Registry) -> Result<Ac
         Change::UnfreezeBank => Action::SetFrozen(fields.bank("bank", registry)?, false),
         Change::SetConfirmer => {
             let name = fields.name("participant")?;
-            let key = PublicKey::try_from(fields.hash("key")?);
+            let key = PublicKey::try_from(fields.hash("key")?).and_then(PublicKey::usable);
             let key = key.map_err(|problem| Error::invalid("key", problem))?;
             Action::SetConfirmer(name, Some(Box::new(key)))
         }
