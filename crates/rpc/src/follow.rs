@@ -3,6 +3,7 @@
 pub mod arrivals;
 pub mod doubts;
 pub mod driver;
+pub mod mark;
 pub mod peer_heads;
 pub mod progress;
 pub mod publisher;

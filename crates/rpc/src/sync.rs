@@ -12,7 +12,10 @@ use kestrel_node::{Health, data_dir::DataIdentity, heard::HEARING_LASTS};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{follow::progress::Progress, read::blocks::Blocks};
+use crate::{
+    follow::{mark::Marks, progress::Progress},
+    read::blocks::Blocks,
+};
 
 /// If nobody has named a head for this long, Harrowgate is away for all. It outlasts a round of calls.
 const PEERS_SILENCE: Duration = Duration::from_secs(3);
@@ -54,6 +57,7 @@ pub struct SyncState {
     pub generation: u64,
     pub data: DataIdentity,
     pub progress: Arc<Progress>,
+    pub marks: Marks,
     /// What `/ready` answers from, once the node serves.
     pub readiness: OnceLock<Health>,
     pub peers_head: Mutex<PeersHead>,
@@ -76,6 +80,7 @@ impl SyncState {
             blocks,
             generation: data.generation(),
             data,
+            marks: Marks::default(),
             readiness: OnceLock::new(),
             peers_head: Mutex::default(),
             peers_told_at: Mutex::default(),

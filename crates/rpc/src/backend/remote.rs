@@ -45,7 +45,7 @@ use super::{
 };
 use crate::{
     api::{POLL, answer, lives_at},
-    follow::syncing,
+    follow::{mark::Floor, syncing},
     read::head_check::{mark_stale, noting_staleness},
     send::{case::Case, judge::Step},
 };
@@ -70,6 +70,8 @@ struct Shared {
     head: watch::Sender<(u64, Position)>,
     /// No client has been shown a later head. An answer from an earlier one is not given even as stale.
     shown_head: AtomicU64,
+    /// The same for what is not final. An rpc node waits to reach it before it answers.
+    floor: Arc<Mutex<Floor>>,
     has_checked_head: AtomicBool,
     newest_generation: watch::Sender<u64>,
     is_stranded: watch::Sender<bool>,
@@ -93,6 +95,7 @@ impl Remote {
             heads: Mutex::default(),
             head: watch::Sender::default(),
             shown_head: AtomicU64::default(),
+            floor: Arc::default(),
             has_checked_head: false.into(),
             newest_generation: watch::Sender::default(),
             is_stranded: watch::Sender::new(true),

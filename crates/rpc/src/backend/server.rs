@@ -92,7 +92,13 @@ impl Server {
         replies.map(move |items| {
             let _listening = &listening;
             let (recovery, head) = (sync.data.recovery(), blocks.head_number());
-            Ok(ToFront { generation: sync.generation, recovery, head, items })
+            Ok(ToFront {
+                generation: sync.generation,
+                recovery,
+                head,
+                shown: sync.marks.at_most(),
+                items,
+            })
         })
     }
 
@@ -103,8 +109,10 @@ impl Server {
         exchanges: Exchanges,
     ) {
         let mut connections = Recent::<u64, RelayedConnection, CONNECTIONS>::default();
-        while let Some(Ok(FromFront { appended, items })) = messages.next().await {
+        while let Some(Ok(FromFront { appended, floor, items })) = messages.next().await {
             appended.inspect(|end| self.backend.note_appended(*end));
+            let is_reached = floor.is_reached_by(&self.backend.parts.sync.marks.at_least());
+            let floor = (!is_reached).then(|| Arc::new(floor));
             for Asked { id, ask } in items {
                 match ask {
                     Ask::Open { client, connection: number, topic } => {
@@ -119,6 +127,7 @@ impl Server {
                             server: self.clone(),
                             front: front.clone(),
                             connection: connection.clone(),
+                            floor: floor.clone().filter(|_| topic.may_be_provisional()),
                             exchange,
                         };
                         start(connection.scope(client, question.answer(topic, ended)), is_read);
@@ -141,6 +150,7 @@ impl Server {
             fitness: self.fitness(),
             room: self.backend.room().map(|room| room.div_ceil(others + 1)).map_err(Into::into),
             head: self.backend.parts.blocks.head_number(),
+            shown: self.backend.parts.sync.marks.at_least(),
             committed_end: self.backend.committed_end(),
             hears_log: self.backend.parts.sync.progress.log_reachable(Instant::now()),
             keeps_past_state: self.keeps_past_state,

@@ -26,6 +26,7 @@ use tokio::{
 use super::Unfinished;
 use crate::{
     error::Error,
+    follow::mark::{Floor, Shown},
     send::{
         case::{Case, Verdict},
         judge::Step,
@@ -44,6 +45,8 @@ const ITEM_BYTES: usize = 64;
 pub struct FromFront {
     /// The end of the front's latest append, if it has made one since its last message.
     pub appended: Option<Position>,
+    /// No read or subscription among the items may show less than this.
+    pub floor: Floor,
     pub items: Vec<Asked>,
 }
 call!(FromFront => ToFront, "/rpc/ServeFront", &[Role::Front]);
@@ -55,6 +58,8 @@ pub struct ToFront {
     pub recovery: u64,
     /// None of them shows a later block.
     pub head: u64,
+    /// Nor any more of what is not final.
+    pub shown: Shown,
     pub items: Vec<Replied>,
 }
 
@@ -178,6 +183,7 @@ pub struct Condition {
     /// The asker's share of [`Backend::room`](super::Backend::room).
     pub room: Result<usize, String>,
     pub head: u64,
+    pub shown: Shown,
     pub committed_end: Position,
     pub hears_log: bool,
     pub keeps_past_state: bool,
@@ -195,6 +201,8 @@ pub enum Fitness {
     Strained,
     /// It does not hear Harrowgate, and knows of no node that does.
     Unsure,
+    /// It lacks what the front showed a while ago. Only the front can tell that.
+    Trailing,
     /// It fails `/ready`, as when it drains.
     Leaving,
     /// It has not answered lately. Only the front can tell that.
@@ -262,6 +270,24 @@ pub fn json_of(text: String) -> Answer<Json> {
 }
 
 impl Topic {
+    /// Whether its answer may show what is not final. The exceptions only spare common reads a wait.
+    pub fn may_be_provisional(&self) -> bool {
+        let is_of_head = |call: &Option<String>| call.iter().any(|it| it.contains("\"latest\""));
+        match self {
+            Self::Read { method, calls } => match method.as_str() {
+                "eth_getTransactionReceipt" | "eth_blockNumber" | "eth_getLogs" | "eth_syncing" => {
+                    false
+                }
+                "eth_getBalance" | "eth_getTransactionCount" | "eth_getBlockByNumber" => {
+                    !calls.iter().all(is_of_head)
+                }
+                _ => true,
+            },
+            Self::Subscribe { resume_at, .. } => resume_at.is_none(),
+            _ => false,
+        }
+    }
+
     pub fn bytes(&self) -> usize {
         let of_text = |text: &Option<String>| ITEM_BYTES + text.as_ref().map_or(0, String::len);
         match self {
@@ -276,6 +302,10 @@ impl Topic {
 }
 
 impl Told {
+    pub fn is_for_a_client(&self) -> bool {
+        !matches!(self, Self::Nothing | Self::Condition(_) | Self::Head { .. })
+    }
+
     pub fn bytes(&self) -> usize {
         let of_failure = |it: &Failure| it.message.len() + it.data.as_ref().map_or(0, String::len);
         match self {

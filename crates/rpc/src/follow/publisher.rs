@@ -38,6 +38,7 @@ impl Publisher {
         let (mut exported_at, mut caught_up_at) = (Instant::now(), None);
         for turn in turns {
             sync.progress.heartbeat().terms.inspect(|terms| blocks.note_terms(*terms));
+            sync.marks.begin_turn(turn.mark);
             for block in tracker.apply(&turn) {
                 let evicted = tracker.evict(self.writer.written_below());
                 if self.writer.write(block, evicted).is_err() {
@@ -46,6 +47,7 @@ impl Publisher {
             }
             sync.progress.set_applied(turn.applied);
             sync.progress.set_executed(turn.executed_to);
+            sync.marks.end_turn(turn.mark, turn.is_at_rest);
             pending.count_published_turn();
 
             let now = Instant::now();

@@ -6,7 +6,7 @@ use alloy_primitives::map::{AddressMap, B256Map};
 use kestrel_chain::{Block, Chain, Event, PendingBlock, Step, Tx};
 use kestrel_protocol::Position;
 
-use crate::{health::Reading, status::Status};
+use crate::{follow::mark::Mark, health::Reading, status::Status};
 
 pub struct Turn {
     pub events: Vec<Event>,
@@ -17,6 +17,7 @@ pub struct Turn {
     /// Every record before this has had its events, or waits for the hold list.
     pub applied: Position,
     pub executed_to: Position,
+    pub mark: Mark,
     /// Whether execution waits, and not just for the blocks that Harrowgate is known to have committed.
     pub is_at_rest: bool,
     /// The part that concerns the log and the pending block.
@@ -66,6 +67,7 @@ impl Turns {
             queued: waits(pending, queued),
             applied: if chain.is_busy() { chain.executed_to() } else { chain.log_end() },
             executed_to: chain.executed_to(),
+            mark: Mark::of(chain),
             is_at_rest: !chain.is_busy() && !chain.is_behind_ledger(),
             reading: read_pending_block(chain),
             has_caught_up,

@@ -1,6 +1,7 @@
 //! A front answers as an rpc node does, and for as long as it reaches any.
 
 mod failing;
+mod trailing;
 
 use std::pin::pin;
 

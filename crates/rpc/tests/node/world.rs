@@ -259,13 +259,17 @@ impl Rpc {
 
     /// `prefix` is `eth` or `kestrel`.
     pub async fn subscribe(&self, prefix: &str, params: Value) -> Pushes {
+        self.try_subscribe(prefix, params).await.expect("the node takes the subscription")
+    }
+
+    pub async fn try_subscribe(&self, prefix: &str, params: Value) -> Option<Pushes> {
         let socket =
             WsClientBuilder::default().build(self.url.replace("http", "ws")).await.unwrap();
         let mut array = ArrayParams::new();
         params.as_array().unwrap().iter().for_each(|param| array.insert(param).unwrap());
         let (start, end) = (format!("{prefix}_subscribe"), format!("{prefix}_unsubscribe"));
-        let pushes = socket.subscribe(&start, array, &end).await.unwrap();
-        Pushes { pushes, heard_of: HashSet::new(), _socket: socket }
+        let pushes = socket.subscribe(&start, array, &end).await.ok()?;
+        Some(Pushes { pushes, heard_of: HashSet::new(), _socket: socket })
     }
 }
 

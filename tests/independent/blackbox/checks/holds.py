@@ -59,17 +59,6 @@ def provisional(record: Record) -> Iterator[tuple[Json, Json, bool]]:
         yield final | {"hash": hash_}, status, losses.between(head, num(final["blockNumber"]))
 
 
-def was_refusing(record: Record, url: str, revived: Json) -> bool:
-    """Whether this node said `refusing` before that question, and stayed in view until its end."""
-    blind = [it for it in record.lines["blind"] if it["url"] == url and it["since"] < revived["t"]]
-    seen_since = max((it["t"] for it in blind), default=0)
-    return any(
-        (it["url"], it["hash"]) == (url, revived["hash"])
-        and seen_since < it["t"] < revived["asked"]
-        for it in record.lines["refusing"]
-    )
-
-
 def refusing_changes_only_with_a_lost_block(record: Record) -> Findings:
     """What is `refusing` stays so, and ends refused for that reason, unless a block is lost."""
     standing = set()
@@ -80,9 +69,7 @@ def refusing_changes_only_with_a_lost_block(record: Record) -> Findings:
                 yield f"no block could be lost, yet {status} ended as {final}"
     # A node that restarts has to execute the log again, and may say `accepted` meanwhile.
     for line in record.lines["revived"]:
-        stood = (line["url"], line["hash"]) in standing and line["unbroken"]
-        # A front may subscribe at one rpc node and ask another, which can trail the first.
-        if stood and all(was_refusing(record, url, line) for url in line.get("behind", [])):
+        if (line["url"], line["hash"]) in standing and line["unbroken"]:
             yield f"no block could be lost, yet it stopped being `refusing`: {line}"
 
 

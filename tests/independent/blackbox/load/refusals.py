@@ -19,10 +19,6 @@ FINAL = ("finalized", "refused")
 class Refusals:
     def __init__(self, world: World, url: str) -> None:
         self.world, self.url = world, url
-        nodes = world.recorder.cluster["nodes"]
-        executing = [node["url"] for node in nodes if node["role"] == "rpc"]
-        # The rpc nodes that answer for a front.
-        self.behind = [] if url in executing else executing
         # When each was last heard to be refusing, with the longest unasked first.
         self.standing: dict[str, float] = {}
         # When the present subscription was answered, if there is one.
@@ -99,5 +95,4 @@ class Refusals:
                 self.standing[hash_] = heard
             elif status != "refused":
                 unbroken = (self.subscribed or asked) < heard
-                line = {"unbroken": unbroken, "asked": asked, "behind": self.behind}
-                self.world.recorder.write("revived", url=self.url, hash=hash_, **line)
+                self.world.recorder.write("revived", url=self.url, hash=hash_, unbroken=unbroken)

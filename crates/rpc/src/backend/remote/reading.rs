@@ -59,22 +59,32 @@ impl Shared {
         calls: usize,
         owner: Option<Arc<Session>>,
     ) -> Read {
-        let (topic, key) = (&Arc::new(topic), Caller::current().connection_id());
+        let topic = &Arc::new(topic);
         let read_at = |session| self.read_at(session, topic.clone());
-        let is_pinned = owner.is_some();
-        let Some((mut answers, mut asked)) = self.with_failover(owner, key, read_at).await else {
-            return vec![Err(no_rpc_node().into()); calls];
-        };
+        let cannot_tell = |answers: &Read| answers.iter().any(is_unavailable);
+        let answers = self.ask_until_told(owner, read_at, cannot_tell).await;
+        answers.unwrap_or_else(|| vec![Err(no_rpc_node().into()); calls])
+    }
+
+    /// Asks the current caller's node, or else `owner` alone. `None` if no node answers.
+    pub(super) async fn ask_until_told<T, Attempt: Future<Output = Option<(T, Arc<Session>)>>>(
+        &self,
+        owner: Option<Arc<Session>>,
+        attempt: impl Fn(Arc<Session>) -> Attempt,
+        cannot_tell: fn(&T) -> bool,
+    ) -> Option<T> {
+        let (is_pinned, key) = (owner.is_some(), Caller::current().connection_id());
+        let (mut answers, mut asked) = self.with_failover(owner, key, &attempt).await?;
         // That node may have just fallen behind, or may not keep what was asked for.
         let mut tried = Vec::new();
         while !is_pinned
-            && answers.iter().any(|it| it.as_ref().is_err_and(|error| error.code() == UNAVAILABLE))
+            && cannot_tell(&answers)
             && let Some(better) = self.better_than(&asked, &mut tried)
-            && let Some(again) = Box::pin(read_at(better)).await
+            && let Some(again) = Box::pin(attempt(better)).await
         {
             (answers, asked) = again;
         }
-        answers
+        Some(answers)
     }
 
     fn better_than(&self, asked: &Session, tried: &mut Vec<String>) -> Option<Arc<Session>> {
@@ -128,6 +138,10 @@ async fn assemble(question: &mut Question) -> Option<Json> {
             _ => return None,
         }
     }
+}
+
+pub(super) fn is_unavailable<T>(answer: &Answer<T>) -> bool {
+    answer.as_ref().is_err_and(|error| error.code() == UNAVAILABLE)
 }
 
 pub(super) fn no_rpc_node() -> Error {

@@ -19,7 +19,10 @@ use kestrel_protocol::Position;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::backend::wire::{Ask, Asked, FromFront, Replied, ToFront, Told, Topic, gather};
+use crate::{
+    backend::wire::{Ask, Asked, FromFront, Replied, ToFront, Told, Topic, gather},
+    follow::mark::Floor,
+};
 
 const OPENING_TIME: Duration = Duration::from_secs(3);
 /// Larger questions take turns to wait in the outbox, with no more than [`QUEUED_BYTES`] between
@@ -62,6 +65,7 @@ impl Session {
     pub async fn open(
         peer: Peer,
         appended: Arc<AtomicU64>,
+        floor: Arc<Mutex<Floor>>,
     ) -> Result<(Arc<Self>, Replies<ToFront>), CallError> {
         let ((outbox, queue), name) = (mpsc::unbounded_channel(), peer.name().to_owned());
         let queued_bytes = Arc::new(Semaphore::new(QUEUED_BYTES));
@@ -81,7 +85,8 @@ impl Session {
             all_items.increment(items.len() as u64);
             let end = appended.load(SeqCst);
             let appended = (std::mem::replace(&mut told, end) != end).then_some(Position(end));
-            FromFront { appended, items: items.into_iter().map(|(asked, _)| asked).collect() }
+            let items = items.into_iter().map(|(asked, _)| asked).collect();
+            FromFront { appended, floor: floor.lock().clone(), items }
         });
         Ok((session, peer.for_bulk().duplex(messages, OPENING_TIME).await?))
     }

@@ -10,15 +10,12 @@ use std::{
 
 use alloy_primitives::U64;
 use futures::FutureExt;
-use kestrel_admission::{
-    Caller,
-    jsonrpc::{self, Answer, Push, Sink},
-};
+use kestrel_admission::jsonrpc::{self, Answer, Push, Sink};
 use serde::Deserialize;
 
 use super::{
     Shared,
-    reading::no_rpc_node,
+    reading::{is_unavailable, no_rpc_node},
     session::{Question, Session},
 };
 use crate::backend::wire::{Told, Topic, json_of};
@@ -69,10 +66,10 @@ impl Subscription {
         let open = |session: Arc<Session>| async move {
             let mut question = session.ask(topic.clone()).await;
             let Told::Subscribed { first_block } = question.next().await? else { return None };
-            Some(first_block.map(|first_block| (question, first_block)))
+            Some((first_block.map(|it| (question, it)).map_err(Into::into), session))
         };
-        let opened = self.shared.with_failover(None, Caller::current().connection_id(), open).await;
-        Ok(opened.ok_or_else(no_rpc_node)??)
+        let opened = self.shared.ask_until_told(None, open, is_unavailable).await;
+        opened.ok_or_else(no_rpc_node)?
     }
 
     /// Returns why it has ended.

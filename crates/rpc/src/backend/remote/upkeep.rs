@@ -1,7 +1,7 @@
 //! Keeps a session open with every rpc node, and the front's readiness current.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, VecDeque},
     sync::{Arc, atomic::Ordering::SeqCst},
     time::{Duration, Instant},
 };
@@ -16,11 +16,13 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Shared, nodes::SILENCE, session::Session};
 use crate::{
     backend::wire::{Fitness, ToFront, Told, Topic},
-    follow::shedding::ask_peers,
+    follow::{mark::Floor, shedding::ask_peers},
 };
 
 /// How often each node is asked for its condition.
 const TICK: Duration = Duration::from_millis(50);
+/// A node [trails](Fitness::Trailing) while it lacks what was shown this many ticks ago.
+const TRAILING_TICKS: usize = 10;
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// A session ends once its node has been silent for this long.
 const LONGEST_SILENCE: Duration = Duration::from_secs(10);
@@ -64,7 +66,7 @@ impl Shared {
     async fn keep_session(self: Arc<Self>, name: String) {
         loop {
             if let Ok((session, messages)) =
-                Session::open(self.net.peer(&name), self.appended.clone()).await
+                Session::open(self.net.peer(&name), self.appended.clone(), self.floor.clone()).await
             {
                 let in_use = InUse(&self, session);
                 tokio::select! {
@@ -79,16 +81,20 @@ impl Shared {
     }
 
     async fn listen(&self, session: &Session, mut messages: Replies<ToFront>) {
-        let (mut last_recovery, mut doubted_head) = (None, 0);
-        while let Some(Ok(ToFront { generation, recovery, head, items })) = messages.next().await
+        let (mut last_recovery, mut doubted_head) = (None, None);
+        while let Some(Ok(ToFront { generation, recovery, head, shown, items })) =
+            messages.next().await
             && self.is_the_chain(generation, recovery)
         {
             // A node hears of a recovery a moment before it finds that its own head was undone.
             if last_recovery.replace(recovery).is_some_and(|last| last != recovery) {
-                doubted_head = head;
+                doubted_head = Some(head);
             }
-            if head > doubted_head {
+            if Some(head) > doubted_head {
                 self.shown_head.fetch_max(head, SeqCst);
+                if items.iter().any(|item| item.told.is_for_a_client()) {
+                    self.floor.lock().raise(shown);
+                }
             }
             session.deliver(items);
         }
@@ -103,18 +109,21 @@ impl Shared {
         }
         if recovery > self.data.recovery() {
             self.data.note_recovery(recovery);
-            // It may have undone both.
+            // It may have undone all of these.
             self.appended.store(0, SeqCst);
             self.shown_head.store(0, SeqCst);
+            *self.floor.lock() = Floor::default();
         }
         recovery == self.data.recovery()
     }
 
     async fn watch_condition(&self, session: &Arc<Session>) -> Option<()> {
-        let mut asked_at = Instant::now();
+        let (mut asked_at, mut floors) = (Instant::now(), VecDeque::new());
         loop {
             let since = std::mem::replace(&mut asked_at, Instant::now());
             let shown = self.shown_head.load(SeqCst);
+            floors.push_front(self.floor.lock().clone());
+            let overdue = floors.remove(TRAILING_TICKS).unwrap_or_default();
             let shed_at_distance = self.shed.lock().filter(|(at, _)| *at >= since).map(|it| it.1);
             let is_sending =
                 shed_at_distance.is_some() || self.judged_at.lock().is_some_and(|at| at >= since);
@@ -127,6 +136,9 @@ impl Shared {
             };
             if condition.fitness == Fitness::Unsure && condition.head < shown {
                 condition.fitness = Fitness::Behind;
+            }
+            if !overdue.is_reached_by(&condition.shown) {
+                condition.fitness = condition.fitness.max(Fitness::Trailing);
             }
             self.nodes.write().note(session, *condition, asked_at.elapsed());
             sleep(TICK).await;

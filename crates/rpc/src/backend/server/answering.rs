@@ -21,8 +21,9 @@ use crate::{
         wire::{Ruling, Told, Topic, text_of},
     },
     error::Error,
+    follow::mark::Floor,
     limits::{FIND_TIME, SEND_TIME},
-    read::head_check::noting_staleness,
+    read::head_check::{left_behind, noting_staleness},
     send::{case::Case, judge::Step},
 };
 
@@ -37,6 +38,8 @@ pub struct Question {
     pub server: Arc<Server>,
     pub front: Arc<str>,
     pub connection: RelayedConnection,
+    /// What this node must reach before it answers.
+    pub floor: Option<Arc<Floor>>,
     pub exchange: Exchange,
 }
 
@@ -86,6 +89,14 @@ impl Question {
         (told, None)
     }
 
+    async fn reach_floor(&self) -> Answer<()> {
+        let marks = &self.server.backend.parts.sync.marks;
+        match &self.floor {
+            Some(floor) if !Box::pin(marks.reach(floor)).await => Err(left_behind().into()),
+            _ => Ok(()),
+        }
+    }
+
     async fn find(&self, hash: TxHash, head_number: u64) -> Option<Unfinished> {
         let backend = &self.server.backend;
         if backend.parts.blocks.head_number() < head_number {
@@ -113,6 +124,10 @@ impl Question {
     }
 
     async fn read(&self, method: &str, calls: Vec<Option<String>>) -> (Told, Option<Aftermath>) {
+        if let Err(error) = self.reach_floor().await {
+            let answers = calls.iter().map(|_| Err(error.clone().into())).collect();
+            return (Told::Read { answers, stale_head: None }, None);
+        }
         let backend = &self.server.backend;
         let head = backend.parts.blocks.head_number();
         let reading = backend.read(method, calls.iter().map(params_of).collect());
@@ -164,6 +179,9 @@ impl Question {
     }
 
     async fn push(&self, method: &str, params: Option<String>, resume_at: Option<u64>) -> Told {
+        if let Err(error) = self.reach_floor().await {
+            return Told::Subscribed { first_block: Err(error.into()) };
+        }
         let opened = self.server.backend.reads.subscribe(
             method,
             &params_of(&params).into_owned(),
