@@ -45,6 +45,8 @@ pub struct JobTable {
     latest_proof_ms: u64,
     /// How many jobs it has assigned.
     turns: u64,
+    /// For [`JobTable::assign`] to hand out.
+    unsent: Vec<(String, Assign)>,
 }
 
 impl JobTable {
@@ -61,6 +63,8 @@ impl JobTable {
         Ok(Schedule::new(self).reply_to(&self.posts[&name]))
     }
 
+    /// The reply has any job for this prover, even one that is given only now, since a renewal can come
+    /// by way of another replica from a prover that the leader cannot call.
     pub fn renew(
         &mut self,
         now_ms: u64,
@@ -68,8 +72,11 @@ impl JobTable {
         call: Renew,
     ) -> Result<Option<Assign>, CallError> {
         check_size(call.blocks.len().max(call.proofs.len()))?;
-        let now_ms = self.pass_time(now_ms);
-        let prover = self.provers.entry(call.prover.clone()).or_default();
+        let (now_ms, name) = (self.pass_time(now_ms), call.prover.clone());
+        let prover = self.provers.entry(name.clone()).or_default();
+        if !prover.is_live(now_ms) {
+            self.look_at_ms = now_ms;
+        }
         if prover.renew(now_ms, place, call) {
             self.proofs.add(&prover.report.prover, &prover.report.proofs);
             self.look_at_ms = now_ms;
@@ -77,22 +84,27 @@ impl JobTable {
             self.latest_proof_ms = finished_in_ms.unwrap_or(self.latest_proof_ms);
         }
         self.latest_proof_ms = self.latest_proof_ms.max(prover.report.worked_ms);
-        Ok(prover.unacknowledged().cloned())
+        self.look_for_work();
+        Ok(self.provers[&name].unacknowledged().cloned())
     }
 
     /// What provers must now be told, by name. Call it after each post and each renewal.
     pub fn assign(&mut self) -> Vec<(String, Assign)> {
+        self.look_for_work();
+        std::mem::take(&mut self.unsent)
+    }
+
+    fn look_for_work(&mut self) {
         if self.now_ms < self.look_at_ms {
-            return Vec::new();
+            return;
         }
         self.look_at_ms = self.now_ms + LOOK_MS;
         self.posts.retain(|_, post| self.now_ms < post.heard_ms + FORGOTTEN_MS);
         self.provers.retain(|_, prover| self.now_ms < prover.heard_ms + FORGOTTEN_MS);
-        let mut calls = Vec::new();
         while let Some(choice) = Schedule::new(self).next() {
-            calls.push(self.take(choice));
+            let call = self.take(choice);
+            self.unsent.push(call);
         }
-        calls
     }
 
     fn take(&mut self, choice: Choice) -> (String, Assign) {

@@ -195,3 +195,15 @@ fn a_post_that_was_overtaken_or_is_too_large_changes_nothing() {
     rig.obey();
     assert_eq!(rig.provers_of(0), ["a1"]);
 }
+
+#[test]
+fn a_prover_that_the_leader_cannot_call_gets_its_job_in_the_reply_to_its_next_renewal() {
+    for renews_after_ms in [50, 200] {
+        let mut rig = Rig::new(&["a1"]);
+        let renewal = rig.provers.remove("a1").unwrap();
+        rig.post(1..2);
+        rig.run(renews_after_ms);
+        let reply = rig.table.renew(rig.now_ms, Place::default(), renewal).unwrap();
+        assert_eq!(reply.and_then(|it| it.job), Job::of([header(1)]));
+    }
+}

@@ -57,3 +57,12 @@ fn blocks_commit_within_three_slow_proofs_and_go_on_and_the_hold_time_comes_back
     run_with_revocations(&mut world, wallets, SLOW_MS + 3 * QUICK_MS);
     assert_eq!(world.ledger.machine.hold_time().present_ms, HOLD_MS);
 }
+
+#[test]
+fn blocks_go_on_committing_while_most_provers_renew_their_leases_and_never_finish() {
+    let mut world = running(8);
+    provers::names(0..5).for_each(|name| world.node(&name).extra_proof_ms = 1_000 * PROOF_MS);
+    world.run_with_load(60_000);
+    // A block can meet each stuck prover in turn, before any is known to be slow.
+    assert_waits_at_most(&finish(world), FLOOR_MS + 6 * (PROOF_MS + SLACK_MS));
+}

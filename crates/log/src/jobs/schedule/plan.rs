@@ -34,8 +34,12 @@ pub struct Plan<'a> {
 
 impl<'a> Plan<'a> {
     pub fn new(schedule: &'a Schedule<'a>, post: &'a Post) -> Self {
+        Self::at_pace(schedule, post, schedule.usual_proof_ms)
+    }
+
+    fn at_pace(schedule: &'a Schedule<'a>, post: &'a Post, proof_ms: u64) -> Self {
         let terms = post.wants.terms;
-        let proof_ms = terms.longest_proof_ms.max(schedule.usual_proof_ms);
+        let proof_ms = terms.longest_proof_ms.max(proof_ms);
         let margin_ms = OVERDUE_MS.saturating_add(proof_ms - terms.longest_proof_ms);
         let overdue_ms = proof_ms.saturating_add(margin_ms);
         Self { schedule, post, terms, now_ms: schedule.now_ms, proof_ms, overdue_ms }
@@ -57,9 +61,22 @@ impl<'a> Plan<'a> {
         self.waiting().next().is_some()
     }
 
+    pub fn first_job(self) -> Option<Start> {
+        self.hurried().unwrap_or(self).oldest_waiting()
+    }
+
+    /// While most provers are stuck, the median grows as fast as their jobs age, so none is ever overdue.
+    /// The block that holds up all others is therefore judged by the pace of the quickest free prover.
+    fn hurried(self) -> Option<Self> {
+        let free = self.provers().filter(|prover| self.schedule.is_free(prover));
+        let quickest_ms = free.map(|prover| prover.proof_ms(self.now_ms).unwrap_or(0)).min()?;
+        let plan = Self::at_pace(self.schedule, self.post, quickest_ms.min(self.proof_ms));
+        (plan.waiting().next() == self.unproved().next()).then_some(plan)
+    }
+
     /// The oldest blocks that wait, up to one block's limit of gas. So a shortage of provers makes
     /// jobs longer, and no block has to be.
-    pub fn first_job(self) -> Option<Start> {
+    fn oldest_waiting(self) -> Option<Start> {
         let mut waiting = self.waiting().peekable();
         let mut blocks = vec![waiting.next()?];
         let mut room = self.terms.job_gas.saturating_sub(blocks[0].gas_used);
