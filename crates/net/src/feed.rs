@@ -260,8 +260,13 @@ impl<C: Followed> Reader<C> {
         // Any other is better than a last resort, and so is the same one if it now serves freely.
         if sources[place] == *source {
             sources.truncate(place);
-            // Under an overload, moving among the replicas would only add to it.
-            sources.retain(|better| better.is_relay || self.patience.is_calm());
+            // Under an overload, moving among the replicas would only add to it. But a feed from another
+            // site can cost every block a round trip.
+            let topology = self.net.topology();
+            let is_near = |it: &Source| topology.site(&it.name) == topology.site(self.net.name());
+            sources.retain(|it| {
+                it.is_relay || (is_near(it) && !is_near(source)) || self.patience.is_calm()
+            });
         }
         Some(sources)
     }

@@ -138,3 +138,25 @@ async fn in_a_standstill_a_node_is_isolated_only_while_neither_groups_majority_a
     drop(cut);
     rig.is_isolated.wait_for(|it| !it).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_follower_that_keeps_running_out_of_patience_still_returns_to_its_own_site() {
+    let rig = Rig::start().await;
+    // Each source stalls before every batch, and puts its site in the record.
+    let serve_at = |site: u64| {
+        rig.replicas[site as usize].0.net.handle_stream(move |_, FollowLog { from }| {
+            ready(Ok(stream::iter(from.0..).then(move |first| async move {
+                sleep(Duration::from_millis(if first == from.0 { 0 } else { 700 })).await;
+                let records = vec![Record { timestamp_ms: 700 * first + site, entry: Entry::Cut }];
+                let (first, end) = (Position(first), Position(first + 1));
+                Ok(LogBatch { first, records, end, generation: 0 })
+            })))
+        });
+    };
+    serve_at(2);
+    let mut feed = rig.rpc.feed(FollowLog { from: Position(0) });
+    while feed.next().await.first < Position(4) {}
+    serve_at(0);
+    let returned = async { while feed.next().await.records[0].timestamp_ms % 700 != 0 {} };
+    tokio::time::timeout(LONG, returned).await.unwrap();
+}
