@@ -149,8 +149,8 @@ impl Builder {
             Reply::Confirmers { epoch, confirmers } => {
                 self.committer.on_confirmers(now_ms, epoch, confirmers);
             }
-            Reply::Confirmed { verifier, block, answer } => {
-                self.committer.on_confirmation(now_ms, &verifier, block, answer);
+            Reply::Confirmed { verifier, sent_ms, block, answer } => {
+                self.committer.on_confirmation(now_ms, &verifier, sent_ms, block, answer);
             }
             Reply::Submitted { block, verdict } => {
                 self.committer.on_verdict(now_ms, block, verdict.as_ref());
@@ -308,10 +308,10 @@ impl Builder {
             let (hash, is_next) = (sealed.hash(), depth == 0);
             if (is_next || self.turn.is_lead()) && self.turn.is_due(Task::Commit(hash)) {
                 self.committer.gather(now_ms, hash, proof, &mut self.requests);
-                let round_trip_ms = self.provers.round_trip_ms();
+                let between_sites_ms = self.holds.round_trip_ms();
                 if is_next
                     && let Some(submission) =
-                        self.committer.submit(now_ms, &sealed.block, round_trip_ms)
+                        self.committer.submit(now_ms, &sealed.block, between_sites_ms)
                 {
                     self.pace.on_submit(now_ms);
                     self.requests.push(submission);

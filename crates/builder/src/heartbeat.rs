@@ -1,20 +1,17 @@
 //! When a builder or a prover next calls the table of jobs, and how far away that is.
 
-use std::collections::VecDeque;
-
 use kestrel_protocol::jobs::HEARTBEAT_MS;
 
+use crate::round_trip::{RoundTrip, SAMPLES};
+
 /// News does not wait for earlier calls to end, unless there are this many.
-const MOST_IN_FLIGHT: usize = 4;
-/// A round trip is the shortest of this many answered calls, since all that are in flight may have
-/// waited for an election.
-const SAMPLES: usize = MOST_IN_FLIGHT + 1;
+const MOST_IN_FLIGHT: usize = SAMPLES - 1;
 
 #[derive(Default)]
 pub struct Heartbeat {
     in_flight: usize,
     due_ms: u64,
-    round_trips_ms: VecDeque<u64>,
+    round_trip: RoundTrip,
 }
 
 impl Heartbeat {
@@ -34,12 +31,11 @@ impl Heartbeat {
     pub fn end(&mut self, took_ms: Option<u64>) {
         self.in_flight -= 1;
         if let Some(took_ms) = took_ms {
-            self.round_trips_ms.truncate(SAMPLES - 1);
-            self.round_trips_ms.push_front(took_ms);
+            self.round_trip.note(took_ms);
         }
     }
 
     pub fn round_trip_ms(&self) -> u64 {
-        self.round_trips_ms.iter().copied().min().unwrap_or(0)
+        self.round_trip.ms().unwrap_or(0)
     }
 }

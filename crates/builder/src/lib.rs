@@ -22,6 +22,7 @@ mod builder;
 mod heartbeat;
 mod node;
 mod prover;
+mod round_trip;
 
 pub use builder::{Builder, Confirmers, Fingerprints, Peers, Reply, Request, Settings, WaitingFor};
 pub use node::{rival, run_builder, run_prover};

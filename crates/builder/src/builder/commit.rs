@@ -91,14 +91,14 @@ impl Committer {
                 && !gathering.confirmations.contains_key(participant);
             if is_needed && gathering.asks.entry(verifier.clone()).or_default().start(now_ms) {
                 let call = Confirm { block, proof: gathering.proof };
-                out.push(Request::Confirm { verifier: verifier.clone(), call });
+                out.push(Request::Confirm { verifier: verifier.clone(), sent_ms: now_ms, call });
             }
         }
     }
 
     /// Submits the head's child once every participant has confirmed it, or has a mandate that is met
     /// and is not worth waiting for.
-    pub fn submit(&mut self, now_ms: u64, block: &Block, round_trip_ms: u64) -> Option<Request> {
+    pub fn submit(&mut self, now_ms: u64, block: &Block, between_sites_ms: u64) -> Option<Request> {
         let gathering = self.blocks.get_mut(&block.header.hash())?;
         let tally = gathering.tally(&self.confirmers);
         if self.confirmers_epoch.is_none() || tally.check().is_err() {
@@ -106,7 +106,7 @@ impl Committer {
         }
         let waited_ms = now_ms - *gathering.covered_since_ms.get_or_insert(now_ms);
         let lacking = self.verifiers.iter().filter(|(_, of)| tally.absent.contains(of));
-        let waits = self.presence.waits(lacking.map(|(name, _)| name), waited_ms, round_trip_ms);
+        let waits = self.presence.waits(lacking.map(|(name, _)| name), waited_ms, between_sites_ms);
         (!waits && gathering.submit.start(now_ms)).then(|| {
             Request::Submit(Box::new(Submission {
                 header: block.header.clone(),
@@ -155,6 +155,7 @@ impl Committer {
         &mut self,
         now_ms: u64,
         verifier: &str,
+        sent_ms: u64,
         block: BlockHash,
         answer: Option<Result<Confirmation, Unconfirmed>>,
     ) {
@@ -163,6 +164,7 @@ impl Committer {
             gathering.asks.entry(verifier.to_owned()).or_default().fail(now_ms, RETRY_MS);
         }
         let Some(answer) = answer else { return self.presence.on_silence(verifier) };
+        self.presence.on_answer(verifier, now_ms.saturating_sub(sent_ms));
         let Ok(confirmation) = answer else { return };
         let participant = &confirmation.participant;
         let lacking = gathering.filter(|it| !it.confirmations.contains_key(participant));

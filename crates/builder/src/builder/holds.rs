@@ -11,6 +11,7 @@ use kestrel_protocol::{Answer, HoldPoint, Position, Question};
 
 use super::Request;
 use super::retry::Retry;
+use crate::round_trip::RoundTrip;
 
 const RETRY_MS: u64 = 50;
 /// How often a barred builder asks whether it still is.
@@ -38,6 +39,7 @@ pub struct Holds {
     /// The epoch and the length that the list will have if the last call is as predicted.
     sent_to: Option<(u64, u64)>,
     retry: Retry,
+    round_trip: RoundTrip,
     /// The end that Harrowgate said was stale. A call that follows another need not back off.
     stale: Option<ListEnd>,
     /// The end that this builder's last entries made.
@@ -54,6 +56,11 @@ pub struct Holds {
 impl Holds {
     pub fn is_barred(&self) -> bool {
         self.is_barred
+    }
+
+    /// What a call takes, which includes a commit, and so a round trip between Harrowgate's sites.
+    pub fn round_trip_ms(&self) -> u64 {
+        self.round_trip.ms().unwrap_or(0)
     }
 
     /// Whether this builder wrote the list's last entry, which the heartbeat may not yet say.
@@ -115,6 +122,7 @@ impl Holds {
     ) {
         self.in_flight -= 1;
         let Some(reply) = reply else { return self.retry.fail(now_ms, RETRY_MS) };
+        self.retry.age_ms(now_ms).inspect(|took_ms| self.round_trip.note(*took_ms));
         self.answered_epoch = Some(call.epoch);
         self.is_barred = reply.stopped == Some(Stopped::Barred);
         if !reply.answers.is_empty() {

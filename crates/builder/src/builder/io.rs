@@ -46,6 +46,7 @@ pub enum Request {
     },
     Confirm {
         verifier: String,
+        sent_ms: u64,
         call: Confirm,
     },
     Submit(Box<Submission>),
@@ -71,6 +72,7 @@ pub enum Reply {
     },
     Confirmed {
         verifier: String,
+        sent_ms: u64,
         block: BlockHash,
         answer: Option<Result<Confirmation, Unconfirmed>>,
     },
@@ -102,9 +104,12 @@ impl Request {
                 Reply::Pinged { builder: builder.clone(), is_answered: false }
             }
             Self::Confirmers { epoch, .. } => Reply::Confirmers { epoch: *epoch, confirmers: None },
-            Self::Confirm { verifier, call } => {
-                Reply::Confirmed { verifier: verifier.clone(), block: call.block, answer: None }
-            }
+            Self::Confirm { verifier, sent_ms, call } => Reply::Confirmed {
+                verifier: verifier.clone(),
+                sent_ms: *sent_ms,
+                block: call.block,
+                answer: None,
+            },
             Self::Submit(submission) => {
                 Reply::Submitted { block: submission.header.hash(), verdict: None }
             }

@@ -6,24 +6,38 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::round_trip::RoundTrip;
+
 /// It covers one repeat of a call to a verifier that had not quite derived the block.
 const MOMENT_MS: u64 = 200;
-/// Between distant sites it is this many round trips instead.
+/// A distant verifier gets this many of its own round trips instead.
 const ROUND_TRIPS: u64 = 2;
+/// The first call to a verifier also has to connect.
+const FIRST_ROUND_TRIPS: u64 = 4;
+/// An answer that takes longer shows a slow verifier, and not a distant one.
+const LONGEST_ROUND_TRIP_MS: u64 = 500;
 
 #[derive(Default)]
 pub struct Presence {
     /// By the verifier's name.
     absent: BTreeSet<String>,
+    round_trips: BTreeMap<String, RoundTrip>,
 }
 
 impl Presence {
     pub fn keep_only(&mut self, verifiers: &BTreeMap<String, String>) {
         self.absent.retain(|name| verifiers.contains_key(name));
+        self.round_trips.retain(|name, _| verifiers.contains_key(name));
     }
 
-    /// A verifier that answers without confirming is neither: it may be a little behind, or have
-    /// minutes of blocks to check.
+    /// A verifier that answers without confirming is neither present nor absent: it may be a little
+    /// behind, or have minutes of blocks to check.
+    pub fn on_answer(&mut self, verifier: &str, took_ms: u64) {
+        if took_ms <= LONGEST_ROUND_TRIP_MS {
+            self.round_trips.entry(verifier.to_owned()).or_default().note(took_ms);
+        }
+    }
+
     pub fn on_silence(&mut self, verifier: &str) {
         self.absent.insert(verifier.to_owned());
     }
@@ -37,17 +51,25 @@ impl Presence {
         self.absent.contains(verifier)
     }
 
-    /// Whether to go on waiting for these verifiers, whose participants have yet to confirm.
+    /// Whether to go on waiting for these verifiers, whose participants have yet to confirm. One that
+    /// has never answered is taken to be `between_sites_ms` away.
     pub fn waits<'a>(
         &mut self,
-        mut lacking: impl Iterator<Item = &'a String>,
+        lacking: impl Iterator<Item = &'a String>,
         waited_ms: u64,
-        round_trip_ms: u64,
+        between_sites_ms: u64,
     ) -> bool {
-        if waited_ms < MOMENT_MS.max(ROUND_TRIPS * round_trip_ms) {
-            return lacking.any(|name| !self.absent.contains(name));
-        }
-        self.absent.extend(lacking.cloned());
-        false
+        let present = lacking.filter(|name| !self.absent.contains(*name));
+        let (awaited, late): (Vec<_>, Vec<_>) =
+            present.partition(|name| waited_ms < self.moment_ms(name, between_sites_ms));
+        self.absent.extend(late.into_iter().cloned());
+        !awaited.is_empty()
+    }
+
+    fn moment_ms(&self, verifier: &str, between_sites_ms: u64) -> u64 {
+        MOMENT_MS.max(match self.round_trips.get(verifier).and_then(RoundTrip::ms) {
+            Some(round_trip_ms) => ROUND_TRIPS * round_trip_ms,
+            None => FIRST_ROUND_TRIPS * between_sites_ms.min(LONGEST_ROUND_TRIP_MS),
+        })
     }
 }

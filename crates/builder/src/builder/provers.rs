@@ -14,8 +14,9 @@ const _: () = assert!(MAX_DEPTH <= MAX_BLOCKS, "a post has room for every block 
 
 /// How long a prover gets none of this builder's blocks after it has given a bad proof.
 const DISTRUST_MS: u64 = 60_000;
-/// The same if there is no other. An honest prover gives one if it has not heard of a new key.
-const DISTRUST_SOLE_MS: u64 = 2_000;
+/// All are trusted again once blocks have waited this long with no prover at work on any. Honest
+/// provers give bad proofs if they have not heard of a new key, and there may be no others.
+const STARVED_MS: u64 = 2_000;
 
 /// Which blocks a builder wants proved.
 #[derive(Clone, Copy)]
@@ -36,6 +37,8 @@ pub struct Provers {
     leased: (BTreeSet<BlockHash>, u64),
     /// Until when.
     distrusted: BTreeMap<String, u64>,
+    /// Since when blocks have needed proofs, and none has had a prover.
+    starved_since_ms: Option<u64>,
     /// When the first post was sent of those that have failed since the last answer.
     failing_since_ms: Option<u64>,
     /// When the log last said that a prover had started a job.
@@ -50,13 +53,13 @@ impl Provers {
         settings: &Settings,
         wanted: Wanted,
     ) -> Option<Request> {
-        self.distrusted.retain(|_, until_ms| now_ms < *until_ms);
         let (blocks, through) = match wanted {
             Wanted::Unproved => (unproved(chain), chain.tip().header.number),
             Wanted::CannotTell => (Vec::new(), 0),
             Wanted::None if self.has_withdrawn() => return None,
             Wanted::None => (Vec::new(), u64::MAX),
         };
+        self.review_trust(now_ms, &blocks);
         let distrusted = self.distrusted.keys().cloned().collect();
         let wants = Wants { blocks, through, distrusted, terms: terms(chain, settings) };
         let (last_ms, last) = self.posted.as_ref().map(|(ms, wants)| (*ms, wants)).unzip();
@@ -66,6 +69,13 @@ impl Provers {
             let (builder, leased) = (settings.name.clone(), self.leased.0.clone());
             Request::Post(PostBlocks { builder, sent_ms, wants, leased })
         })
+    }
+
+    fn review_trust(&mut self, now_ms: u64, wanted: &[BlockHeader]) {
+        let is_starved = !wanted.is_empty() && !wanted.iter().any(|it| self.is_proving(it.hash()));
+        self.starved_since_ms = is_starved.then(|| self.starved_since_ms.unwrap_or(now_ms));
+        let needs_all = self.starved_since_ms.is_some_and(|since| now_ms >= since + STARVED_MS);
+        self.distrusted.retain(|_, until_ms| now_ms < *until_ms && !needs_all);
     }
 
     fn has_withdrawn(&self) -> bool {
@@ -89,8 +99,9 @@ impl Provers {
 
     /// The prover gave a proof that does not verify.
     pub fn distrust(&mut self, now_ms: u64, prover: &str) {
-        let for_ms = if self.count > 1 { DISTRUST_MS } else { DISTRUST_SOLE_MS };
-        self.distrusted.insert(prover.to_owned(), now_ms + for_ms);
+        self.distrusted.insert(prover.to_owned(), now_ms + DISTRUST_MS);
+        // The table must hear of this, or it would keep the bad proof.
+        self.starved_since_ms = None;
     }
 
     pub fn is_proving(&self, block: BlockHash) -> bool {

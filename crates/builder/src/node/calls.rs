@@ -59,9 +59,9 @@ async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
             };
             Reply::Confirmers { epoch, confirmers: Some(Confirmers { keys, covers }) }
         }
-        Request::Confirm { verifier, call } => {
+        Request::Confirm { verifier, sent_ms, call } => {
             let answer = net.peer(&verifier).call(&call, CONFIRM_LIMIT).await?;
-            Reply::Confirmed { verifier, block: call.block, answer: Some(answer) }
+            Reply::Confirmed { verifier, sent_ms, block: call.block, answer: Some(answer) }
         }
         Request::Ping { builder } => {
             match net.peer(&builder).call(&Ping {}, GROUP_LIMIT).await?.is_draining {

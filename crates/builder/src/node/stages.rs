@@ -76,7 +76,7 @@ impl Stages {
         for request in requests {
             match request {
                 Request::Submit(it) => self.enter(now_ms, it.header.hash(), Stage::Commit),
-                Request::Confirm { verifier, call } => {
+                Request::Confirm { verifier, call, .. } => {
                     let timed = self.blocks.get_mut(&call.block);
                     if let Some((timed, name)) = timed.zip(self.participants.get(verifier)) {
                         timed.asked_ms.entry(name.clone()).or_insert(Some(now_ms));
@@ -88,7 +88,7 @@ impl Stages {
     }
 
     pub fn on_reply(&mut self, now_ms: u64, reply: &Reply) {
-        if let Reply::Confirmed { verifier, block, answer: Some(Ok(_)) } = reply
+        if let Reply::Confirmed { verifier, block, answer: Some(Ok(_)), .. } = reply
             && let Some((timed, name)) =
                 self.blocks.get_mut(block).zip(self.participants.get(verifier))
             && let Some(asked_ms) = timed.asked_ms.get_mut(name).and_then(Option::take)

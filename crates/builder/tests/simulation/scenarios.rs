@@ -171,6 +171,16 @@ fn a_prover_that_returns_garbage_is_masked_by_its_twin() {
 }
 
 #[test]
+fn provers_that_all_gave_bad_proofs_get_blocks_again_in_seconds_though_one_is_dead() {
+    let mut world = running(15);
+    kill(&mut world, "prover-0");
+    let until_ms = world.now_ms + 3 * PROOF_MS;
+    world.nodes.iter_mut().for_each(|node| node.until.garbage_ms = until_ms);
+    world.run_with_load(3 * PROOF_MS);
+    assert_waits_at_most(&finish(world), FLOOR_MS + 3 * PROOF_MS + 2_000 + PROOF_MS + SLACK_MS);
+}
+
+#[test]
 fn a_freeze_under_five_blocks_keeps_untouched_transactions_in_their_first_order() {
     let mut world = idle(14);
     let [doomed, safe] = [1, 0].map(|bank| allocation(&mut world, BANKS[bank], 100, Expiry::Never));

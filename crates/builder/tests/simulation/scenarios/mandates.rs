@@ -70,6 +70,19 @@ fn a_participant_that_is_present_but_distant_is_waited_for_even_after_an_absence
 }
 
 #[test]
+fn a_participant_at_a_far_site_is_waited_for_but_one_that_takes_a_second_is_not() {
+    let mut world = with_mandates();
+    world.verifiers_of("birch").for_each(|node| node.link_ms = 150);
+    world.verifiers_of("cedar").for_each(|node| node.link_ms = 500);
+    world.run_with_load(7_000);
+    for _ in 0..10 {
+        world.run_with_load(500);
+        assert_eq!(stood_in_for(&world), ["cedar"]);
+    }
+    assert_waits_at_most(&world, FLOOR_MS + SLACK_MS + 2 * 150);
+}
+
+#[test]
 fn one_without_a_mandate_or_a_third_with_them_stop_the_chain_and_are_named() {
     let cases: [(&[_], &[_]); 2] = [
         (&["alder", "birch"], &["alder"]),

@@ -135,7 +135,9 @@ fn a_block_that_every_prover_once_spoiled_is_proved_when_they_are_mended() {
         world.run_idle(PROOF_MS / 2);
     }
     assert!(spoilers.iter().cloned().eq(names(0..2)), "{spoilers:?}");
-    assert_eq!((world.promises.proofs[&first], world.promises.count(Blocks)), (2, 0));
+    // With nobody else at work, the other one is tried again 2 s after each bad proof.
+    let tries = 2 + (14 * PROOF_MS / (PROOF_MS + 2_000)) as usize;
+    assert_eq!((world.promises.proofs[&first], world.promises.count(Blocks)), (tries, 0));
     world.heal();
     world.drain();
 }

@@ -277,11 +277,12 @@ impl World {
                 let block = submission.header.hash();
                 Reply::Submitted { block, verdict: Some(self.submit(*submission)) }
             }
-            Request::Confirm { verifier, call } => {
+            Request::Confirm { verifier, sent_ms, call } => {
                 let Process::Verifier(_, signer, ..) = self.reach(&verifier)? else { return None };
                 Reply::Confirmed {
                     answer: Some(signer.confirm(&call)),
                     verifier,
+                    sent_ms,
                     block: call.block,
                 }
             }
