@@ -24,10 +24,10 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use self::exchange::Exchanges;
+use self::exchange::{Exchanges, Queued};
 use super::{
     Backend, Local,
-    wire::{Ask, Asked, Condition, Fitness, FromFront, Replied, ToFront, Topic, gather},
+    wire::{Ask, Asked, Condition, Fitness, FromFront, ToFront, Topic, gather},
 };
 use crate::{load::Peers, parts::Parts, send::recent::Recent, sync::Freshness};
 
@@ -86,11 +86,12 @@ impl Server {
         let (outbox, replies) = mpsc::unbounded_channel();
         let Parts { sync, blocks, .. } = self.backend.parts.clone();
         let exchanges = Exchanges::new(outbox);
-        let replies = gather(replies, |it: &Replied| it.told.bytes(), exchanges.counter());
+        let replies = gather(replies, |(it, _): &Queued| it.told.bytes(), exchanges.counter());
         let listening =
             AbortOnDropHandle::new(tokio::spawn(self.listen(front, messages, exchanges)));
         replies.map(move |items| {
             let _listening = &listening;
+            let items = items.into_iter().map(|(replied, _turn)| replied).collect();
             let (recovery, head) = (sync.data.recovery(), blocks.head_number());
             Ok(ToFront {
                 generation: sync.generation,
@@ -109,9 +110,10 @@ impl Server {
         exchanges: Exchanges,
     ) {
         let mut connections = Recent::<u64, RelayedConnection, CONNECTIONS>::default();
+        let sync = &self.backend.parts.sync;
         while let Some(Ok(FromFront { appended, floor, items })) = messages.next().await {
-            appended.inspect(|end| self.backend.note_appended(*end));
-            let is_reached = floor.is_reached_by(&self.backend.parts.sync.marks.at_least());
+            appended.inspect(|end| sync.progress.heard_of_log(*end, Instant::now()));
+            let is_reached = floor.is_reached_by(&sync.marks.at_least());
             let floor = (!is_reached).then(|| Arc::new(floor));
             for Asked { id, ask } in items {
                 match ask {

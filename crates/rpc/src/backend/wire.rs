@@ -4,7 +4,8 @@
 //! cost is shared. The front numbers its questions, and an rpc node answers them in any order.
 //!
 //! Nothing long is sent unless it is being taken: a long result goes a piece at a time, and a
-//! connection's notifications within their usual bound. So no client can hold up another's answers.
+//! connection's notifications within their usual bound. Clients also take turns to send anything but
+//! small items. So no client can hold up another's answers.
 
 use std::{sync::Arc, time::Duration};
 
@@ -149,9 +150,11 @@ pub enum Told {
     Judged {
         rulings: Vec<Ruling>,
     },
-    /// A lone call's result follows in pieces, each once the item before it has been taken. A front
+    /// A lone call's result or error follows in pieces, each once the item before it has been taken. A front
     /// that has the result with this `shared_id` need take none.
     Long {
+        /// Whether the pieces are the JSON of a [`Failure`].
+        is_failure: bool,
         shared_id: Option<u128>,
         stale_head: Option<u64>,
     },
@@ -244,6 +247,12 @@ impl Ruling {
     }
 }
 
+impl Failure {
+    pub fn bytes(&self) -> usize {
+        self.message.len() + self.data.as_ref().map_or(0, String::len)
+    }
+}
+
 impl From<ErrorObjectOwned> for Failure {
     fn from(error: ErrorObjectOwned) -> Self {
         let data = error.data().map(|data| data.get().into());
@@ -278,6 +287,8 @@ impl Topic {
                 "eth_getTransactionReceipt" | "eth_blockNumber" | "eth_getLogs" | "eth_syncing" => {
                     false
                 }
+                // A filter lives at one node, and gives each change once.
+                "eth_getFilterChanges" | "eth_getFilterLogs" | "eth_uninstallFilter" => false,
                 "eth_getBalance" | "eth_getTransactionCount" | "eth_getBlockByNumber" => {
                     !calls.iter().all(is_of_head)
                 }
@@ -307,12 +318,11 @@ impl Told {
     }
 
     pub fn bytes(&self) -> usize {
-        let of_failure = |it: &Failure| it.message.len() + it.data.as_ref().map_or(0, String::len);
         match self {
             Self::Judged { rulings } => rulings.len() * ITEM_BYTES,
             Self::Piece { text } => text.len(),
             Self::Read { answers, .. } => {
-                answers.iter().map(|it| it.as_ref().map_or_else(of_failure, String::len)).sum()
+                answers.iter().map(|it| it.as_ref().map_or_else(Failure::bytes, String::len)).sum()
             }
             Self::Pushed { message } => message.len(),
             _ => 0,

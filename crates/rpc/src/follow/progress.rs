@@ -124,7 +124,15 @@ impl Progress {
         if heard.was_absent(now) {
             heard.returned_at = Some(now);
         }
-        (heard.log_end, heard.log_at) = (end.max(heard.log_end), Some(now));
+        heard.log_at = Some(now);
+        drop(heard);
+        self.heard_of_log(end, now);
+    }
+
+    /// The same from a front, which does not show that this node reaches the log.
+    pub fn heard_of_log(&self, end: Position, now: Instant) {
+        let mut heard = self.heard.lock();
+        heard.log_end = end.max(heard.log_end);
         let spaced = heard.marks.back().is_none_or(|&(last, at)| {
             end > last && now.saturating_duration_since(at) >= MARK_SPACING
         });

@@ -44,6 +44,7 @@ async fn reads_and_their_errors_are_the_same_as_at_an_rpc_node() {
         ("eth_getTransactionReceipt", json!([noisy.hash])),
         ("eth_estimateGas", json!([{ "from": alice().address, "to": PAYEE }])),
         ("eth_call", json!([{ "data": "0x60015ffd" }])),
+        ("eth_call", json!([{ "data": "0x620400005ffd" }])),
         ("kestrel_getTransactionStatus", json!([paid.hash])),
         ("eth_subscribe", json!(["newHeads"])),
         ("eth_mining", json!([])),

@@ -71,6 +71,8 @@ pub struct Stores {
     /// Appends that are still on their way, while there is a list to put them in.
     pub delayed: Option<Vec<(NodeTag, Append)>>,
     pub log_is_down: bool,
+    /// This node alone cannot read the log.
+    pub log_is_down_for: Option<NodeTag>,
     pub ledger_is_down: bool,
     /// This node alone cannot reach Harrowgate.
     pub ledger_is_down_for: Option<NodeTag>,
@@ -142,6 +144,7 @@ impl Stores {
             loses_one_reply: false,
             delayed: None,
             log_is_down: false,
+            log_is_down_for: None,
             ledger_is_down: false,
             ledger_is_down_for: None,
             log_tells_head: false,
@@ -425,7 +428,8 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
         stores.log_start.1 += 1;
         Ok(stores.log_start.0)
     });
-    answer(net, stores, |stores, (_, GetLogEnd)| {
+    answer(net, stores, |stores, (caller, GetLogEnd)| {
+        unless(stores.log_is_down_for == Some(caller))?;
         unless(stores.log_is_down || stores.holds_log_end).map(|()| stores.end())
     });
     answer(net, stores, |stores, (_, SettleLog)| stores.settled_end());
@@ -456,6 +460,7 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
         stores.lock().was_read_from_start |= call.from == Position(0);
         std::future::ready(Ok(feed(stores.clone(), call.from.0, move |stores, from| {
             unless(stores.log_is_down || (stores.hides_start && *from == 0))?;
+            unless(stores.log_is_down_for == Some(caller))?;
             let frozen_at = (stores.feed_is_frozen_for == Some(caller)).then_some(Position(*from));
             let end = frozen_at.or(stores.feed_stops_at).unwrap_or(stores.end());
             let first = Position(std::mem::replace(from, end.0));

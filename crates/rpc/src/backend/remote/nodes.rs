@@ -117,8 +117,13 @@ impl Nodes {
                 *fitness == best && node.round_trip() <= 2 * nearest + NEAR
             })
         });
-        let silent = others.iter().filter(|(_, node)| node.is_silent(SILENCE));
-        silent.for_each(|(_, node)| node.session.give_up_unanswered());
+        for (fitness, node) in others {
+            let was_chosen = self.chosen.iter().any(|it| Arc::ptr_eq(it, &node.session));
+            let lags = fitness == Fitness::Trailing || fitness >= Fitness::Behind;
+            if node.is_silent(SILENCE) || (was_chosen && lags) {
+                node.session.give_up_unanswered();
+            }
+        }
         self.chosen = chosen.into_iter().map(|(_, node)| node.session.clone()).collect();
     }
 }

@@ -18,7 +18,7 @@ use super::{
     session::{Question, Session},
 };
 use crate::{
-    backend::wire::{Told, Topic, json_of},
+    backend::wire::{Failure, Told, Topic, json_of},
     error::{Error, UNAVAILABLE},
     read::head_check::{left_behind, mark_stale},
 };
@@ -103,10 +103,14 @@ impl Shared {
             Told::Read { answers, stale_head } => {
                 (answers.into_iter().map(|it| Ok(json_of(it?)?.into())).collect(), stale_head)
             }
-            Told::Long { shared_id: None, stale_head } => {
+            Told::Long { is_failure: true, stale_head, .. } => {
+                let text = assemble(&mut question).await?;
+                (vec![Err(serde_json::from_str::<Failure>(text.get()).ok()?.into())], stale_head)
+            }
+            Told::Long { shared_id: None, stale_head, .. } => {
                 (vec![Ok(assemble(&mut question).await?.into())], stale_head)
             }
-            Told::Long { shared_id: Some(id), stale_head } => {
+            Told::Long { shared_id: Some(id), stale_head, .. } => {
                 let fetch = assemble(&mut question).map(|json| json.map(Encoded::shared).ok_or(()));
                 let place = self.shared_results.place_of(id);
                 (vec![Ok(place.get_or_try_init(|| fetch).await.ok()?.clone())], stale_head)

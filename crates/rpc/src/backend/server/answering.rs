@@ -9,16 +9,17 @@ use bytes::Bytes;
 use jsonrpsee::types::Params;
 use kestrel_admission::jsonrpc::{Answer, Encoded, RelayedConnection, gathering_effects};
 use kestrel_protocol::TxHash;
-use tokio::time::timeout;
+use tokio::{sync::mpsc, time::timeout};
 
 use super::{
     Server,
     exchange::{Ended, Exchange},
 };
 use crate::{
+    api,
     backend::{
         Backend, Unfinished,
-        wire::{Ruling, Told, Topic, text_of},
+        wire::{Failure, Ruling, Told, Topic, text_of},
     },
     error::Error,
     follow::mark::Floor,
@@ -55,10 +56,10 @@ impl Question {
             _ = &mut ended => return,
             answer = self.work_out(topic) => answer,
         };
-        let Some(aftermath) = aftermath else { return self.exchange.tell_last(told) };
-        self.exchange.tell(told);
+        let Some(aftermath) = aftermath else { return self.exchange.tell_last(told).await };
+        self.exchange.tell(told).await;
         aftermath(timeout(LONGEST_KEPT, ended).await.ok().and_then(Result::ok));
-        self.exchange.tell_last(Told::Nothing);
+        self.exchange.tell_last(Told::Nothing).await;
     }
 
     async fn work_out(&self, topic: Topic) -> (Told, Option<Aftermath>) {
@@ -131,18 +132,17 @@ impl Question {
         let backend = &self.server.backend;
         let head = backend.parts.blocks.head_number();
         let reading = backend.read(method, calls.iter().map(params_of).collect());
-        let ((mut answers, is_stale), effects) = gathering_effects(noting_staleness(reading)).await;
+        let ((answers, is_stale), effects) = gathering_effects(noting_staleness(reading)).await;
         let stale_head = is_stale.then_some(head);
         let has_changes = answers.iter().flatten().any(|result| result.get() != "[]");
-        if let [Ok(result)] = &answers[..]
-            && (result.shared_id().is_some() || result.get().len() > SHORT_BYTES)
+        let mut answers = Vec::from_iter(answers.into_iter().map(|it| it.map_err(Failure::from)));
+        if answers.len() == 1
+            && let Some(long) = answers.pop_if(|it| is_long(it))
+            && let Err(error) = Box::pin(self.tell_in_pieces(long, stale_head)).await
         {
-            if let Err(error) = Box::pin(self.tell_in_pieces(result, stale_head)).await {
-                return (Told::Read { answers: vec![Err(error.into())], stale_head }, None);
-            }
-            answers.clear();
+            return (Told::Read { answers: vec![Err(error.into())], stale_head }, None);
         }
-        let answers = answers.into_iter().map(|it| it.map(text_of).map_err(Into::into)).collect();
+        let answers = answers.into_iter().map(|it| it.map(text_of)).collect();
         let aftermath = (!effects.is_empty()).then(|| {
             let backend = backend.clone();
             Box::new(move |has_reached_client| match has_reached_client {
@@ -158,13 +158,19 @@ impl Question {
         (Told::Read { answers, stale_head }, aftermath)
     }
 
-    async fn tell_in_pieces(&self, result: &Encoded, stale_head: Option<u64>) -> Answer<()> {
+    async fn tell_in_pieces(
+        &self,
+        answer: Result<Encoded, Failure>,
+        stale_head: Option<u64>,
+    ) -> Answer<()> {
+        let is_failure = answer.is_err();
+        let result = answer.or_else(|failure| api::answer(Ok(failure)))?;
         let (text, shared_id) = (result.get().as_bytes(), result.shared_id());
         // A shared result is in memory anyway, and each front takes it only once.
         let _counted =
             shared_id.is_none().then(|| self.connection.count_reply(text.len())).transpose()?;
         let telling = async {
-            self.exchange.tell_and_wait(Told::Long { shared_id, stale_head }).await;
+            self.exchange.tell_and_wait(Told::Long { is_failure, shared_id, stale_head }).await;
             for piece in text.chunks(PIECE_BYTES) {
                 self.exchange
                     .tell_and_wait(Told::Piece { text: Bytes::copy_from_slice(piece) })
@@ -193,16 +199,28 @@ impl Question {
             Ok(opened) => opened,
             Err(error) => return Told::Subscribed { first_block: Err(error.into()) },
         };
-        self.exchange.tell(Told::Subscribed { first_block: Ok(first_block) });
-        let exchange = self.exchange.clone();
-        let sink = self.connection.sink(move |message, unsent| {
-            exchange.tell_holding(Told::Pushed { message: text_of(message.into()) }, unsent);
-        });
+        self.exchange.tell(Told::Subscribed { first_block: Ok(first_block) }).await;
+        // The sink bounds what waits here.
+        let (made, mut waiting) = mpsc::unbounded_channel();
+        let sink = self.connection.sink(move |message, unsent| _ = made.send((message, unsent)));
+        let telling = async {
+            while let Some((message, unsent)) = waiting.recv().await {
+                let message = text_of(message.into());
+                self.exchange.tell_holding(Told::Pushed { message }, unsent).await;
+            }
+        };
         let ended = tokio::select! {
-            ended = push(sink) => ended,
+            (ended, ()) = futures::future::join(push(sink), telling) => ended,
             () = self.connection.closed() => Err(UNREAD.to_string()),
         };
         ended.err().map_or(Told::Nothing, |reason| Told::Ended { reason })
+    }
+}
+
+fn is_long(answer: &Result<Encoded, Failure>) -> bool {
+    match answer {
+        Ok(result) => result.shared_id().is_some() || result.get().len() > SHORT_BYTES,
+        Err(failure) => failure.bytes() > SHORT_BYTES,
     }
 }
 

@@ -3,8 +3,10 @@
 use std::{
     collections::{HashMap, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
+use kestrel_admission::{Budget, Permit, Reserve, Shape};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc::UnboundedSender, oneshot};
 
@@ -14,6 +16,20 @@ use crate::backend::wire::{Replied, Told};
 /// is told nothing.
 const MOST_OPEN: usize = 1 << 19;
 
+/// A larger answer waits for its client's turn to join the outbox, so that small ones never wait
+/// behind many. A receipt is smaller.
+const SMALL_BYTES: usize = 4 << 10;
+const OUTBOX: Shape = Shape {
+    name: "fronts_outbox",
+    capacity: 1 << 20,
+    client_share: 1 << 20,
+    reserve: Reserve::NONE,
+    longest_wait: Duration::MAX,
+};
+
+/// An item, and its turn if it needed one.
+pub type Queued = (Replied, Option<Permit>);
+
 /// Whether the answer has reached its client. It fails if the session ends before the front has said.
 pub type Ended = oneshot::Receiver<bool>;
 
@@ -22,7 +38,8 @@ pub struct Exchanges(Arc<Shared>);
 
 struct Shared {
     /// It holds one item for each open question, besides those that are counted as untaken.
-    outbox: UnboundedSender<Replied>,
+    outbox: UnboundedSender<Queued>,
+    turns: Budget,
     open: Mutex<HashMap<u64, Open>>,
 }
 
@@ -40,8 +57,8 @@ pub struct Exchange {
 }
 
 impl Exchanges {
-    pub fn new(outbox: UnboundedSender<Replied>) -> Self {
-        Self(Arc::new(Shared { outbox, open: Mutex::default() }))
+    pub fn new(outbox: UnboundedSender<Queued>) -> Self {
+        Self(Arc::new(Shared { outbox, turns: Budget::new(OUTBOX), open: Mutex::default() }))
     }
 
     /// Gives what says how many questions are open.
@@ -53,7 +70,7 @@ impl Exchanges {
     pub fn open(&self, id: u64) -> Option<(Exchange, Ended)> {
         let (exchange, mut open) = (Exchange { shared: self.0.clone(), id }, self.0.open.lock());
         if open.len() >= MOST_OPEN {
-            exchange.send(Told::Nothing, true);
+            exchange.send(Told::Nothing, true, None);
             return None;
         }
         let (ended, heard) = oneshot::channel();
@@ -80,33 +97,42 @@ impl Drop for Exchanges {
 }
 
 impl Exchange {
-    pub fn tell(&self, told: Told) {
-        self.send(told, false);
+    pub async fn tell(&self, told: Told) {
+        let turn = self.turn(&told).await;
+        self.send(told, false, turn);
     }
 
     /// Keeps `held` until the front has taken the item.
-    pub fn tell_holding(&self, told: Told, held: impl Send + 'static) {
+    pub async fn tell_holding(&self, told: Told, held: impl Send + 'static) {
+        let turn = self.turn(&told).await;
         if let Some(open) = self.shared.open.lock().get_mut(&self.id) {
             open.untaken.push_back(Box::new(held));
-            self.tell(told);
+            self.send(told, false, turn);
         }
     }
 
     /// Returns once the front has taken the item, or has ended the question.
     pub async fn tell_and_wait(&self, told: Told) {
         let (held, taken) = oneshot::channel::<()>();
-        self.tell_holding(told, held);
+        self.tell_holding(told, held).await;
         taken.await.ok();
     }
 
-    pub fn tell_last(&self, told: Told) {
+    pub async fn tell_last(&self, told: Told) {
+        let turn = self.turn(&told).await;
         if self.shared.open.lock().remove(&self.id).is_some() {
-            self.send(told, true);
+            self.send(told, true, turn);
         }
     }
 
-    fn send(&self, told: Told, is_last: bool) {
+    async fn turn(&self, told: &Told) -> Option<Permit> {
+        // One question can have thousands of small notifications.
+        (told.bytes() > SMALL_BYTES || matches!(told, Told::Pushed { .. })).then_some(())?;
+        Some(Box::pin(self.shared.turns.take_patiently(told.bytes())).await)
+    }
+
+    fn send(&self, told: Told, is_last: bool, turn: Option<Permit>) {
         // It fails only once the session has ended.
-        self.shared.outbox.send(Replied { id: self.id, told, is_last }).ok();
+        self.shared.outbox.send((Replied { id: self.id, told, is_last }, turn)).ok();
     }
 }

@@ -72,6 +72,24 @@ async fn a_block_or_a_proof_is_not_taken_back_by_a_node_that_has_not_read_the_lo
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_do_not_wait_at_a_node_that_has_lost_the_log_while_the_front_appends() {
+    let (world, [first, _second], front) = start().await;
+    world.stores().log_is_down_for = Some(NodeTag::of("rpc-1"));
+    let sending = async {
+        for nonce in 0.. {
+            front.try_send(&alice().pay(nonce, PAYEE, 1)).await.ok();
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    let reading = async {
+        let params = json!([bob().address, "pending"]);
+        assert_eq!(answers(&front, "eth_getTransactionCount", &params, "").await, ["0x0"; 4]);
+        first.wait_for("kestrel_getPipeline", json!([]), |it| it["logReachable"] == false).await;
+    };
+    tokio::select! { () = sending => {}, () = reading => {} }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_was_pushed_is_not_taken_back_once_its_node_has_stopped() {
     let (world, first) = World::start().await;
     let (front, paid) = (world.front("front-1", 1).await, alice().pay(0, PAYEE, 1));
