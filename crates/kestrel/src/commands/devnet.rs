@@ -63,15 +63,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let folder = Folder::lock(&args.dir)?;
     let settings = Settings::resolve(&args.flags, &folder, args.demo)?;
     let (nodes, _ports) = layout::place(&settings, &folder.nodes()?)?;
+    // The file's presence says that the cluster is ready, so it goes before any slow step.
+    if folder.cluster_file().exists() {
+        std::fs::remove_file(folder.cluster_file())?;
+    }
     let verb = if folder.has_chain() { "Resuming the" } else { "Making a new" };
     println!("{verb} chain in {}", folder.path.display());
     settings.save(&folder)?;
     let mut cluster = folder.lay_out(&settings.chain, &nodes)?;
     crate::allocator::give_back_freed_state();
-    // The file's presence says that the cluster is ready.
-    if folder.cluster_file().exists() {
-        std::fs::remove_file(folder.cluster_file())?;
-    }
 
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
