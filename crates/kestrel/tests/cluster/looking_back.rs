@@ -2,7 +2,8 @@
 
 use std::{fs, sync::Arc};
 
-use alloy_primitives::{Address, Bytes, U64, U256};
+use alloy_primitives::{Address, Bytes, U64, U256, address};
+use alloy_sol_types::{SolCall, sol};
 use kestrel::client::Client;
 use kestrel_chain::{
     Block, CallRequest, ExecutorKind, Rerun, StateView, Tracer, call, derive_with,
@@ -10,7 +11,7 @@ use kestrel_chain::{
 };
 use kestrel_follower::{Replay, load_genesis};
 use kestrel_net::files;
-use kestrel_protocol::genesis::BulkWallets;
+use kestrel_protocol::{gateway, genesis::BulkWallets};
 use rand::prelude::*;
 use serde_json::{Value, from_value, json};
 
@@ -21,14 +22,41 @@ use crate::{
 };
 
 const WALLETS: u64 = 4;
+const MULTICALL: Address = address!("cA11bde05977b3631167028862bE2a173976CA11");
+
+sol! {
+    function aggregate3Value((address, bool, uint256, bytes)[] calls);
+}
 
 /// Asks again while the node cannot tell.
 async fn ask(client: &Client, method: &str, params: Value) -> Value {
     eventually(method, async || client.rpc(method, params.clone()).await.ok()).await
 }
 
+/// The first wallet claims a bank's deposit, and has a contract pay it out to all as salaries.
+async fn pay_salaries(client: &Client, rng: &mut StdRng) {
+    let salary = |index| {
+        (Wallet::new(index).address, false, U256::from(rng.random_range(1..1_000)), Bytes::new())
+    };
+    let calls = Vec::from_iter((0..WALLETS).map(salary));
+    let amount: U256 = calls.iter().map(|call| call.2).sum();
+    let terms = json!({ "wallet": Wallet::new(0).address, "amount": amount });
+    let bank = &client.cluster.banks[0].token;
+    let mut made: Value = client.command(bank, "harrowgate_createDeposit", terms).await.unwrap();
+    let claim = gateway::claimCall { deposit: from_value(made["id"].take()).unwrap(), amount };
+    for (to, value, input) in [
+        (gateway::ADDRESS, U256::ZERO, claim.abi_encode()),
+        (MULTICALL, amount, aggregate3ValueCall { calls }.abi_encode()),
+    ] {
+        let hash = client.send(BulkWallets::dev_key(0), to, value, input.into()).await.unwrap();
+        assert_eq!(outcome(client, hash).await.status, "finalized");
+        assert_eq!(ask(client, "eth_getTransactionReceipt", json!([hash])).await["status"], "0x1");
+    }
+}
+
 /// Has the wallets pay each other random amounts of coin and tokens. Returns the head after that.
 async fn play(client: &Client, rng: &mut StdRng) -> u64 {
+    pay_salaries(client, rng).await;
     for _round in 0..3 {
         let mut hashes = Vec::new();
         for key in (0..WALLETS).map(BulkWallets::dev_key) {
@@ -92,11 +120,29 @@ async fn check(net: &Devnet, last: u64) {
             assert_eq!(ask(client, "eth_call", tokens).await, json!(expected));
         }
     }
-    let sender = Wallet::new(0).address;
-    let page = ask(client, "kestrel_getTransactionsBySender", json!([{ "sender": sender }])).await;
-    let listed = page["transactions"].as_array().unwrap().iter().map(|it| it["hash"].clone());
-    let sent = blocks.iter().flat_map(|block| &block.txs).filter(|tx| tx.sender == sender);
-    assert_eq!(Value::from_iter(listed), Value::from_iter(sent.map(|tx| json!(tx.hash))));
+    for index in 0..WALLETS {
+        check_listings(client, Wallet::new(index).address, &blocks).await;
+    }
+}
+
+/// A wallet's transactions are those in the blocks, and its transfers and fees add up to its balance.
+async fn check_listings(client: &Client, wallet: Address, blocks: &[Arc<Block>]) {
+    let page = ask(client, "kestrel_getTransactionsBySender", json!([{ "sender": wallet }])).await;
+    let listed = page["transactions"].as_array().unwrap();
+    let sent = blocks.iter().flat_map(|block| &block.txs).filter(|tx| tx.sender == wallet);
+    let hashes = listed.iter().map(|it| it["hash"].clone());
+    assert_eq!(Value::from_iter(hashes), Value::from_iter(sent.map(|tx| json!(tx.hash))));
+
+    let page = ask(client, "kestrel_getTransfers", json!([{ "address": wallet }])).await;
+    let number = |value: &Value| from_value::<U256>(value.clone()).unwrap();
+    let coin = |side: &str| -> U256 {
+        let all = page["transfers"].as_array().unwrap().iter();
+        let own = all.filter(|it| it["token"].is_null() && it[side] == json!(wallet));
+        own.map(|it| number(&it["amount"])).sum()
+    };
+    let fees: U256 = listed.iter().map(|it| number(&it["fee"])).sum();
+    let [first, last] = [0, blocks.len() - 1].map(|at| blocks[at].account(wallet).balance);
+    assert_eq!(first + coin("to") - coin("from") - fees, last, "{wallet}");
 }
 
 #[tokio::test]
