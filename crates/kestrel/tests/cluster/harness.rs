@@ -96,12 +96,13 @@ impl Ran {
     }
 }
 
-/// `KESTREL_RELEASE` may name an earlier release, but only for a run that writes one fixture.
-fn program() -> String {
+/// `KESTREL_RELEASE` may name another build, but only to write one fixture or to time a restore.
+pub fn program() -> String {
     let Ok(release) = std::env::var("KESTREL_RELEASE") else { return KESTREL.into() };
     let test = std::thread::current().name().unwrap_or_default().to_owned();
+    let is_timed = test.contains("::long_archive::") && std::env::var("KESTREL_RESTORES").is_ok();
     assert!(
-        test.starts_with("leaving_version_") && test.ends_with("::write_the_fixture"),
+        is_timed || test.starts_with("leaving_version_") && test.ends_with("::write_the_fixture"),
         "KESTREL_RELEASE is set, so {test} would test {release} and not this build; unset it"
     );
     release

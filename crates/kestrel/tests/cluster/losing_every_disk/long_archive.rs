@@ -9,6 +9,8 @@
 //! | `KESTREL_ALLOCATIONS` | The ledger keeps the IDs of this many allocations, and of two commands for each. |
 //! | `KESTREL_ARCHIVE` | The archive's URL, in place of a folder |
 //! | `KESTREL_FILL_ENDPOINT` | An endpoint of that bucket that does not throttle, through which it is filled |
+//! | `KESTREL_RESTORES` | How often the chain is restored from its manifests |
+//! | `KESTREL_CALLS` | A URL that says what calls the bucket has had since it was last asked |
 
 use std::{fs, time::Instant};
 
@@ -31,7 +33,7 @@ use tokio::{
 use super::{destroy, is_final, mending::until_status, objects, start_small, until_archived};
 use crate::{
     forging::append,
-    harness::{Devnet, KESTREL, pay},
+    harness::{Devnet, pay, program},
 };
 
 /// That is enough for pages of pages.
@@ -42,6 +44,12 @@ const CALL_LIMIT: Duration = Duration::from_secs(60);
 
 fn setting(name: &str, default: usize) -> usize {
     std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+
+async fn new_calls() -> String {
+    let Ok(url) = std::env::var("KESTREL_CALLS") else { return String::new() };
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    http.get(url).send().await.unwrap().text().await.unwrap()
 }
 
 /// As `eventually`, with time for work that grows with the archive.
@@ -170,23 +178,26 @@ impl LongArchive {
 
     /// Restores the chain, and says how long it took to serve again.
     async fn restore(&self, net: &mut Devnet, from: &str) {
+        new_calls().await;
         let began = Instant::now();
-        let report = |what: &str| println!("from {from}: {what} after {:.1?}", began.elapsed());
+        let report = async |what: &str| {
+            println!("from {from}: {what} after {:.1?} {}", began.elapsed(), new_calls().await);
+        };
         for name in ["log-1", "ledger-1"] {
             let config = net.node(name).config.to_str().unwrap();
             // Listing a year may take longer than the harness lets a command run.
             let args = ["restore", "--from-archive", "--config", config];
-            assert!(Command::new(KESTREL).args(args).status().await.unwrap().success());
-            report(&format!("{name} is restored"));
+            assert!(Command::new(program()).args(args).status().await.unwrap().success());
+            report(&format!("{name} is restored")).await;
         }
         net.resume(&["--archive", &self.url]).await;
         net.run(&["operator", "reopen"]).await.succeeded();
         pay(&net.client, DEV_KEYS[1], Address::repeat_byte(2)).await;
-        report("a payment is final");
+        report("a payment is final").await;
         let (log, first) =
             (net.acting_as("rpc-1").group(Role::Log), CheckLog { before: Position(1) });
         at_last("the first record", async || log.call(&first, CALL_LIMIT).await.ok()?.record).await;
-        report("the first record is served");
+        report("the first record is served").await;
     }
 
     fn name_in_configs(&self, net: &Devnet) {
@@ -222,8 +233,11 @@ async fn a_long_archive_is_converted_and_its_chain_comes_back_from_the_manifests
     let began = Instant::now();
     archive.until_converted().await;
     println!("the conversion took {:.1?} more", began.elapsed());
-    destroy(&mut net).await;
-    archive.restore(&mut net, "the manifests").await;
+    for _ in 0..setting("KESTREL_RESTORES", 1) {
+        archive.until_converted().await;
+        destroy(&mut net).await;
+        archive.restore(&mut net, "the manifests").await;
+    }
     assert!(is_final(&net, paid).await);
     until_status(&net, 0, "").await;
 }
