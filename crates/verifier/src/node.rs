@@ -1,12 +1,12 @@
 //! The verifier's process: it stands by until it is needed. Then one thread derives the blocks, and
 //! calls read the verdicts.
 
-use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::FutureExt;
 use kestrel_chain::{Chain, ChainOptions, Event, ExecutorKind, Mode};
 use kestrel_follower::{
     Chase, Follower, Options, follow_log_recoveries, longest_gather, on_own_thread,
@@ -17,11 +17,11 @@ use kestrel_protocol::holds::Object;
 use kestrel_protocol::ledger::{ConfirmersVersion, Heartbeat};
 use kestrel_protocol::log::CheckLog;
 use kestrel_protocol::mandates::RecordSeals;
-use kestrel_protocol::proving::Confirm;
-use kestrel_protocol::{NodeTag, Position, Role, terms::Timing};
+use kestrel_protocol::proving::{Confirm, Unconfirmed};
+use kestrel_protocol::{Confirmation, NodeTag, Position, Role, terms::Timing};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
-use tokio::time::{Instant, Interval, MissedTickBehavior};
+use tokio::time::{Instant, Interval, MissedTickBehavior, timeout_at};
 
 use crate::effort::Effort;
 use crate::provisional;
@@ -33,9 +33,14 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_TURN: Duration = Duration::from_secs(1);
 /// With a proof too short for turns this long, a verifier executes whatever arrives at once.
 const SHORTEST_TURN: Duration = Duration::from_millis(25);
+/// How long a call for a confirmation waits for the block's verdict. A builder pauses before it asks
+/// again, so an answer just too early would cost the block all of that pause.
+const VERDICT_WAIT: Duration = Duration::from_millis(250);
 
 pub(crate) struct Shared {
     pub verifier: RwLock<Verifier>,
+    /// Changes whenever `verifier` may have a new verdict of its own.
+    has_sealed: watch::Sender<()>,
     pub progress: Mutex<Progress>,
     pub confirmers_version: watch::Sender<ConfirmersVersion>,
     /// What `verifier` has been told of the log's last recovery.
@@ -54,6 +59,18 @@ impl Shared {
     fn note_log_forced(&self, unix_s: u64) {
         self.verifier.write().set_log_forced(unix_s);
         self.log_forced_s.send_if_modified(|old| old.replace(unix_s) != Some(unix_s));
+    }
+
+    async fn confirm(self: Arc<Self>, call: Confirm) -> Result<Confirmation, Unconfirmed> {
+        let (mut seals, deadline) = (self.has_sealed.subscribe(), Instant::now() + VERDICT_WAIT);
+        self.is_missed.fetch_or(!self.verifier.read().twin_confirms(call.block), Relaxed);
+        loop {
+            let answer = self.verifier.read().confirm(&call);
+            let may_come = matches!(answer, Err(Unconfirmed::Unknown)) && !self.is_standing_by();
+            if !may_come || timeout_at(deadline, seals.changed()).await.is_err() {
+                return answer;
+            }
+        }
     }
 
     pub fn take_missed(&self) -> bool {
@@ -78,6 +95,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let key = participant.key.clone().unwrap_or_else(|| ring.first());
     let shared = Arc::new(Shared {
         verifier: RwLock::new(Verifier::new(participant.name.clone(), key)),
+        has_sealed: watch::Sender::default(),
         progress: Mutex::default(),
         confirmers_version: watch::Sender::new(Heartbeat::default().confirmers_version()),
         log_forced_s: watch::Sender::new(None),
@@ -87,11 +105,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let has_key = crate::keys::follow(&node, participant, ring, shared.clone());
     let (told, asked) = (shared.clone(), shared.clone());
     node.net.spawn(follow_log_recoveries(node.clone(), move |unix_s| told.note_log_forced(unix_s)));
-    node.net.handle(move |_, call: Confirm| {
-        let verifier = asked.verifier.read();
-        asked.is_missed.fetch_or(!verifier.twin_confirms(call.block), Relaxed);
-        ready(Ok(verifier.confirm(&call)))
-    });
+    node.net.handle(move |_, call| asked.clone().confirm(call).map(Ok));
 
     let watcher = Watcher::new(&node, &shared, new_standby(&node, node.timing()));
     metrics::gauge!("kestrel_verifier_standby").set(1);
@@ -212,6 +226,7 @@ async fn derive(
                 verifier.learn(&chain);
                 verifier.vouch_for(inputs.log_forced_s());
             }
+            shared.has_sealed.send_replace(());
             // A checkpoint of the blocks in flight spares a standby executing those.
             if new_standby(&node, timing).is_possible() {
                 provisional::offer(&chain, &shared, &checkpoints);
