@@ -63,6 +63,9 @@ struct Waiting<R> {
     requests: VecDeque<Request<R>>,
     bytes: usize,
     urgent: usize,
+    /// The last batch was one read, and nothing came while it ran. Its caller probably waits for each
+    /// answer, so spacing would gather nothing.
+    follows_lone_read: bool,
 }
 
 impl<R> Waiting<R> {
@@ -71,6 +74,7 @@ impl<R> Waiting<R> {
         match self {
             Self { bytes: 0, .. } => None,
             Self { bytes: BATCH_BYTES.., .. } => Some(Duration::ZERO),
+            Self { urgent: 1.., follows_lone_read: true, .. } => Some(Duration::ZERO),
             Self { urgent: 1.., .. } => Some(URGENT_SPACING),
             _ => Some(routine_spacing),
         }
@@ -87,6 +91,7 @@ impl<R> Waiting<R> {
 
     fn take_batch(&mut self) -> Vec<Request<R>> {
         let (mut batch, left_bytes) = (Vec::new(), self.bytes.saturating_sub(BATCH_BYTES));
+        self.follows_lone_read = false;
         while self.bytes > left_bytes
             && let Some(request) = self.requests.pop_front()
         {
@@ -132,7 +137,9 @@ impl<R: Send + 'static> Queue<R> {
     where
         F: Future<Output = Result<Done<R>, Error>> + Send + 'static,
     {
-        let waiting = Waiting { requests: VecDeque::new(), bytes: 0, urgent: 0 }.into();
+        let waiting =
+            Waiting { requests: VecDeque::new(), bytes: 0, urgent: 0, follows_lone_read: false }
+                .into();
         let shared = Arc::new(Shared { waiting, is_sooner: Notify::new() });
         let sender = tokio::spawn(send_batches(shared.clone(), routine_spacing, send));
         let room = Arc::new(Semaphore::new(MAX_WAITING_BYTES));
@@ -168,9 +175,16 @@ async fn send_batches<R: Send + 'static, F>(
         spread = if is_crowded(&requests) { CROWDED_SPREAD } else { 1 };
         last_sent = Instant::now();
         let commands = requests.iter().flat_map(|request| request.commands.iter().cloned());
-        let sent = send(commands.collect(), priority);
+        let (sent, shared) = (send(commands.collect(), priority), Arc::downgrade(&shared));
         tokio::spawn(async move {
-            answer(requests, sent.await);
+            let outcome = sent.await;
+            if matches!(&requests[..], [only] if only.commands.is_empty())
+                && let Some(shared) = shared.upgrade()
+            {
+                let mut waiting = shared.waiting.lock();
+                waiting.follows_lone_read = waiting.requests.is_empty();
+            }
+            answer(requests, outcome);
             drop(slot);
         });
     }
@@ -208,12 +222,26 @@ mod tests {
 
     const SPACING: Duration = Duration::from_millis(3);
 
-    #[tokio::test(start_paused = true)]
-    async fn batches_spread_out_only_after_a_crowd_and_never_for_an_urgent_command() {
-        let queue = Queue::start(SPACING, |commands, _| {
+    fn instant_queue() -> Queue<()> {
+        Queue::start(SPACING, |commands, _| {
             let entry = LogId::new(LeaderId::new(1, 1), 1);
             ready(Ok(Done { entry, replies: vec![(); commands.len()] }))
-        });
+        })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lone_reader_never_waits_and_a_crowd_of_readers_does() {
+        let queue = instant_queue();
+        for (callers, waits) in [(1, 1), (1, 0), (1, 0), (2, 0), (2, 1), (1, 1), (1, 0)] {
+            let began = Instant::now();
+            join_all((0..callers).map(|_| queue.push(Vec::new(), Priority::Urgent))).await;
+            assert_eq!(began.elapsed(), waits * URGENT_SPACING);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn batches_spread_out_only_after_a_crowd_and_never_for_an_urgent_command() {
+        let queue = instant_queue();
         let wait = async |callers: usize, bytes: usize, priority| {
             let began = Instant::now();
             join_all((0..callers).map(|_| queue.push(vec![vec![0; bytes].into()], priority))).await;
