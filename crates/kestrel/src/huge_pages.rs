@@ -33,7 +33,7 @@ pub fn use_when_large(node: &Node) {
     give_back_promptly(node.role == Role::Verifier);
     tokio::spawn(async {
         while resident_bytes() < LARGE_NODE_BYTES {
-            tokio::time::sleep(CHECK_INTERVAL).await;
+            kestrel_net::next_tick(CHECK_INTERVAL).await;
         }
         become_large();
     });

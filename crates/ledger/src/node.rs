@@ -21,8 +21,8 @@ use crate::{
 
 /// Ledger time moves only with commands, so an idle leader adds one this often. It is how late a
 /// deadline or an expiry can be noticed.
-const IDLE_TICK_MS: u64 = 60;
-/// Also the pause between ticks while a mass expiry or a large block is being worked off.
+const IDLE_TICK_MS: u64 = 75;
+/// The pause between ticks while a mass expiry or a large block is being worked off.
 const TICK_CHECK: Duration = Duration::from_millis(20);
 const BANK_THREADS: usize = 2;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -79,16 +79,22 @@ async fn keep_time(replica: &Replica<Ledger>) -> ! {
     let mut status = replica.status();
     loop {
         status.wait_for(|status| status.leading).await.ok();
-        kestrel_net::next_tick(TICK_CHECK).await;
+        let wait_ms = |ledger: &Ledger| match ledger.has_overdue()
+            || ledger.unfiled_block().is_some()
+        {
+            true => 0,
+            false => (ledger.heartbeat().time_ms + IDLE_TICK_MS).saturating_sub(replica.now_ms()),
+        };
+        match replica.read(|ledger, _| wait_ms(ledger)).min(IDLE_TICK_MS) {
+            0 => kestrel_net::next_tick(TICK_CHECK).await,
+            ms => tokio::time::sleep(Duration::from_millis(ms)).await,
+        }
         let due = |ledger: &Ledger| {
             // Every node that can call this one knows version 3. Later ones wait for the operator.
             if !ledger.is_active(3) {
                 return Some(Command::BeginVersion3);
             }
-            let is_due = ledger.has_overdue()
-                || ledger.unfiled_block().is_some()
-                || replica.now_ms() >= ledger.heartbeat().time_ms + IDLE_TICK_MS;
-            is_due.then_some(Command::Tick)
+            (wait_ms(ledger) == 0).then_some(Command::Tick)
         };
         let is_leading = status.borrow().leading;
         if is_leading && let Some(command) = replica.read(|ledger, _| due(ledger)) {

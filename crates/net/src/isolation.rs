@@ -12,9 +12,9 @@ use std::{collections::HashSet, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_protocol::Role;
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use crate::{Net, Peer};
+use crate::{Net, Peer, next_tick};
 
 const GROUPS: [Role; 2] = [Role::Log, Role::Ledger];
 const TICK: Duration = Duration::from_millis(50);
@@ -32,7 +32,7 @@ impl Net {
     pub async fn watch_replicas(self, report: impl Fn(bool)) -> ! {
         let (mut knocks, mut awaited) = (FuturesUnordered::new(), HashSet::new());
         let (mut moved_at, mut still_for, mut knocked_at) = (None, Duration::ZERO, None::<Instant>);
-        let mut ticks = interval(TICK);
+        let mut ticks = interval_at(next_tick(TICK).deadline(), TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {

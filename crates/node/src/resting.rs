@@ -20,7 +20,7 @@ call!(KeepCutting => (), "/log/KeepCutting", &[Role::Rpc]);
 pub async fn keep_log_awake(net: &Net, has_open: impl Fn() -> bool) -> ! {
     let log = net.group(Role::Log);
     loop {
-        tokio::time::sleep(ASK_INTERVAL).await;
+        kestrel_net::next_tick(ASK_INTERVAL).await;
         if has_open() {
             // A call that fails costs only time.
             log.call(&KeepCutting, AWAKE_TIME).await.ok();

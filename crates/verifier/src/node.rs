@@ -33,6 +33,8 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_TURN: Duration = Duration::from_secs(1);
 /// With a proof too short for turns this long, a verifier executes whatever arrives at once.
 const SHORTEST_TURN: Duration = Duration::from_millis(25);
+/// It then still looks at its readiness this often.
+const READINESS_CHECK: Duration = Duration::from_millis(100);
 /// How long a call for a confirmation waits for the block's verdict. A builder pauses before it asks
 /// again, so an answer just too early would cost the block all of that pause.
 const VERDICT_WAIT: Duration = Duration::from_millis(250);
@@ -187,10 +189,10 @@ async fn derive(
                 tokio::spawn(record(node.net.clone(), call, recorder.clone(), started));
             }
             let timing = node.timing();
-            if turns.period() != turn_period(timing) {
+            if turns.period() != tick_period(timing) {
                 turns = self::turns(&node);
             }
-            let takes_turns = turns.period() > SHORTEST_TURN;
+            let takes_turns = turn_period(timing) > SHORTEST_TURN;
             // A commit is applied at once, since the log waits behind it.
             has_turn |= !takes_turns || !chain.has_capacity() || !inputs.has_caught_up(&chain);
             has_turn &= chain.is_busy();
@@ -290,7 +292,7 @@ fn accuse(net: &Net, origin: NodeTag) {
 /// verifiers take turns, rather than all rush a shared machine at once.
 fn turns(node: &Node) -> Interval {
     let topology = node.net.topology();
-    let period_ms = turn_period(node.timing()).as_millis() as u64;
+    let period_ms = tick_period(node.timing()).as_millis() as u64;
     let verifiers = topology.of_role(Role::Verifier).count().max(1) as u64;
     let phase_ms = period_ms * topology.rank(&node.name).unwrap_or(0) as u64 / verifiers;
     let unix_ms = kestrel_net::unix_ms();
@@ -299,6 +301,10 @@ fn turns(node: &Node) -> Interval {
         tokio::time::interval_at(Instant::now() + first, Duration::from_millis(period_ms));
     turns.set_missed_tick_behavior(MissedTickBehavior::Skip);
     turns
+}
+
+fn tick_period(timing: Timing) -> Duration {
+    Some(turn_period(timing)).filter(|period| *period > SHORTEST_TURN).unwrap_or(READINESS_CHECK)
 }
 
 fn turn_period(timing: Timing) -> Duration {

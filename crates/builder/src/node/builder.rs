@@ -10,7 +10,6 @@ use kestrel_protocol::Role;
 use kestrel_protocol::jobs::{Deliver, MAX_BLOCKS};
 use kestrel_protocol::judge::FollowSources;
 use tokio::sync::{mpsc, watch};
-use tokio::time::MissedTickBehavior;
 
 use super::fingerprints::DiskFingerprints;
 use super::stages::Stages;
@@ -19,6 +18,8 @@ use crate::{Builder, Peers, Reply, Settings, WaitingFor};
 
 /// How often the machine is stepped with no input, for its staggers and retries.
 const TICK: Duration = Duration::from_millis(20);
+/// The same for a lead with nothing in flight, which has no stagger to count.
+const IDLE_TICK: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 /// The most inputs taken before a step.
 const INPUTS_PER_STEP: usize = 64;
@@ -80,17 +81,16 @@ impl Driver {
         // It holds at most one reply for each request in flight, which the machine bounds.
         let (reply_to, mut replies) = mpsc::unbounded_channel::<Reply>();
         let mut deliveries = take_deliveries(&self.node.net);
-        let mut tick = tokio::time::interval(TICK);
-        tick.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut reported = Instant::now();
         loop {
             if !self.builder.chain().has_work() {
+                let tick = kestrel_net::next_tick(self.tick());
                 tokio::select! {
                     Some(reply) = replies.recv() => self.take_reply(reply),
                     Some(delivery) = deliveries.recv() => self.take_proofs(delivery),
                     input = self.inputs.next(self.builder.chain()) => self.take(input),
                     batch = self.sources.next() => self.builder.on_sources(batch),
-                    _ = tick.tick() => {}
+                    () = tick => {}
                 }
             }
             while let Ok(reply) = replies.try_recv() {
@@ -126,11 +126,19 @@ impl Driver {
                 tokio::spawn(async move { reply_to.send(calls::perform(&net, request).await) });
             }
             events.into_iter().for_each(|event| self.record(event));
-            if reported.elapsed() >= STATUS_INTERVAL {
+            let pause = if self.node.health.is_ready() { STATUS_INTERVAL } else { TICK };
+            if reported.elapsed() >= pause {
                 reported = Instant::now();
                 self.report();
             }
         }
+    }
+
+    fn tick(&self) -> Duration {
+        let is_idle = self.builder.rank() == Some(0)
+            && self.builder.chain().branch().is_empty()
+            && self.builder.waiting_for() == WaitingFor::Transactions;
+        if is_idle { IDLE_TICK } else { TICK }
     }
 
     fn now_ms(&self) -> u64 {

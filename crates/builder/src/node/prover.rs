@@ -7,12 +7,13 @@ use anyhow::Context;
 use kestrel_net::Net;
 use kestrel_node::{Health, Node};
 use kestrel_protocol::Role;
-use kestrel_protocol::jobs::{Assign, Deliver, Job, Proofs, Renew};
+use kestrel_protocol::jobs::{Assign, Deliver, HEARTBEAT_MS, Job, Proofs, Renew};
 use kestrel_protocol::log::{ControlRecord, Publish};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::calls::GROUP_LIMIT;
 use super::stand_in::LiveStandIn;
@@ -23,7 +24,7 @@ use crate::{ProofSystem, Prover, StandIn};
 const PUBLISH_LIMIT: Duration = Duration::from_secs(30);
 /// A draining prover waits this long for the log to take its last proofs.
 const LAST_PUBLISH: Duration = Duration::from_secs(3);
-/// How often it looks whether a renewal is due, or its drain is over.
+/// How often it looks whether an overdue renewal can start, or its drain is over.
 const TICK: Duration = Duration::from_millis(50);
 
 struct Workshop<P> {
@@ -60,16 +61,23 @@ async fn serve(node: Node, system: impl ProofSystem) -> anyhow::Result<()> {
     });
     node.net.spawn(node.health.drain().hand_over("its proof", workshop.clone().drain()));
     workshop.report_reach(false);
-    loop {
-        let renewal = workshop.state.lock().0.renewal(workshop.now_ms());
-        if let Some(call) = renewal {
-            tokio::spawn(workshop.clone().renew(call));
-        }
-        timeout(TICK, workshop.changed.notified()).await.ok();
-    }
+    // On the main thread, each timer would wake two.
+    AbortOnDropHandle::new(tokio::spawn(workshop.keep_renewing())).await?
 }
 
 impl<P: ProofSystem> Workshop<P> {
+    async fn keep_renewing(self: Arc<Self>) -> ! {
+        let mut due = Instant::now();
+        loop {
+            let renewal = self.state.lock().0.renewal(self.now_ms());
+            if let Some(call) = renewal {
+                due = Instant::now() + Duration::from_millis(HEARTBEAT_MS);
+                tokio::spawn(self.clone().renew(call));
+            }
+            timeout(TICK.max(due - Instant::now()), self.changed.notified()).await.ok();
+        }
+    }
+
     async fn renew(self: Arc<Self>, call: Renew) {
         let sent_ms = self.now_ms();
         let reply = self.net.group(Role::Log).call(&call, GROUP_LIMIT).await;

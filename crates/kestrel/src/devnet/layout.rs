@@ -67,6 +67,8 @@ fn nodes(settings: &Settings) -> anyhow::Result<Vec<Placement>> {
         // Counting participants first lets --verifiers change without renaming any node's owner.
         let participant = index % usize::from(settings.confirmers) + 1;
         let threads = match role {
+            // In a larger pool, each thread that wakes also wakes another.
+            _ if settings.quick => Some(NonZeroUsize::MIN),
             Role::Verifier => NonZeroUsize::new(share),
             Role::Builder => {
                 NonZeroUsize::new(share.max(cores / usize::from(settings.builders).max(4)))

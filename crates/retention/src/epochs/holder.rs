@@ -16,7 +16,7 @@ use super::{
 };
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
-const LEADER_POLL: Duration = Duration::from_millis(50);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// Asks a group's leader which history it has.
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,7 +54,8 @@ pub async fn hold_epoch<M: Machine, Reading: Future<Output = Result<Extents, Err
             led.send_replace(None);
             report = Report::default();
             report.publish(node);
-            kestrel_net::next_tick(LEADER_POLL).await;
+            sleep(RETRY_PAUSE).await;
+            replica.status().wait_for(|status| status.leading).await.ok();
             continue;
         }
         let own = read_own();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use kestrel_archive::Archive;
-use kestrel_net::blocking;
+use kestrel_net::{blocking, next_tick};
 use kestrel_protocol::Position;
 use kestrel_raft::{Machine, Replica};
 use parking_lot::Mutex;
@@ -68,9 +68,9 @@ impl<O: Owner> Keeper<'_, O> {
             if round.is_ok() {
                 has_head.set(()).ok();
             }
-            let pause = if round.is_ok() { ROUND } else { LEAST_RETRY_PAUSE };
+            let pause = if round.is_ok() { next_tick(ROUND) } else { sleep(LEAST_RETRY_PAUSE) };
             self.watch.manifest_problem(problem(round));
-            sleep(pause).await;
+            pause.await;
         }
     }
 

@@ -131,7 +131,7 @@ impl<O: Owner> Scrub<'_, O> {
     pub(super) async fn keep_reporting_age(&self) -> ! {
         loop {
             self.report_age();
-            sleep(LEAST_PAUSE).await;
+            kestrel_net::next_tick(LEAST_PAUSE).await;
         }
     }
 

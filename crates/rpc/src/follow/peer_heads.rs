@@ -10,7 +10,6 @@ use futures::{StreamExt, future::join_all};
 use kestrel_net::Net;
 use kestrel_node::heard::{GetHeardHead, RECOVERED};
 use kestrel_protocol::Role;
-use tokio::time::sleep;
 
 use crate::{
     follow::{driver::TICK, shedding::ask_peers},
@@ -37,7 +36,7 @@ pub async fn watch(blocks: &Blocks, sync: &SyncState, net: &Net) -> ! {
                     }
                 }
             }
-            sleep(TICK).await;
+            kestrel_net::next_tick(TICK).await;
         }
     };
     let forget = async {
@@ -49,7 +48,7 @@ pub async fn watch(blocks: &Blocks, sync: &SyncState, net: &Net) -> ! {
             if sync.hears_harrowgate() || (is_near && !sync.peers_hear_harrowgate()) {
                 *sync.peers_head.lock() = PeersHead::Unknown;
             }
-            sleep(TICK).await;
+            kestrel_net::next_tick(TICK).await;
         }
     };
     let asking = join_all([Role::Rpc, Role::Builder, Role::Log].map(keep_asking));

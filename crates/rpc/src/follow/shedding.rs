@@ -48,7 +48,7 @@ pub async fn watch(load: &Arc<Load>, sync: &Arc<SyncState>, net: &Net, health: &
             true if ask_peers(net, Role::Rpc, KeepsUp).any(ready).await => Peers::KeepUp,
             true => Peers::Strained,
         });
-        tokio::time::sleep(TICK).await;
+        kestrel_net::next_tick(TICK).await;
     }
 }
 

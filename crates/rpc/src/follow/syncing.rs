@@ -33,7 +33,7 @@ pub async fn watch(blocks: &Blocks, sync: &SyncState, load: &Load, health: &Heal
         sync.set_stranded(stranding.is_stranded(sample, TICK));
         let is_isolated = health.is_isolated();
         sync.is_isolated.send_if_modified(|it| std::mem::replace(it, is_isolated) != is_isolated);
-        tokio::time::sleep(TICK).await;
+        kestrel_net::next_tick(TICK).await;
     }
 }
 
