@@ -1,6 +1,9 @@
 //! A transaction that is not signed yet, and what can be said of it before it runs.
 
-use alloy_consensus::{SignableTransaction, TxEip1559, TxEip7702, TxEnvelope};
+use alloy_consensus::{
+    SignableTransaction, TxEip1559, TxEip2930, TxEip7702, TxEnvelope, TxLegacy, TxType,
+    TypedTransaction,
+};
 use alloy_eips::{
     Encodable2718,
     eip2930::AccessList,
@@ -60,30 +63,40 @@ impl CallRequest {
         Err(CallError::Invalid(problem))
     }
 
-    /// Applies admission's rules to the longest transaction that signing this could give.
-    pub(super) fn validate(&self, params: &Params, view: &dyn StateView) -> Result<(), CallError> {
-        if kestrel_rules::blocked::is_blocked(view, self.from) {
-            return Err(CallError::Refused(Reason::WalletBlocked));
-        }
-        let enough = u128::from(params.min_gas_price + BASE_FEE);
-        let is_free = self.max_fee == 0 && self.tip == 0;
-        let (max_fee_per_gas, max_priority_fee_per_gas) =
-            if is_free { (enough, enough) } else { (self.max_fee, self.tip) };
-        let (chain_id, gas_limit) = (params.chain_id, params.limits.tx_gas);
-        let (nonce, value) = (view.account(self.from).nonce, self.value);
-        let (input, access_list) = (self.data.clone(), self.access_list.clone());
-        let signature = Signature::new(U256::MAX, U256::MAX, true);
-        let longest = |it: &SignedAuthorization| {
-            SignedAuthorization::new_unchecked(
-                it.inner().clone(),
-                it.y_parity(),
-                U256::MAX,
-                U256::MAX,
-            )
-        };
-        let tx: TxEnvelope = match self.to.filter(|_| !self.authorizations.is_empty()) {
-            Some(to) => TxEip7702 {
-                authorization_list: self.authorizations.iter().map(longest).collect(),
+    /// `None` for a creation of type 4, which cannot be. Type 3 is taken for type 2.
+    pub fn into_transaction(
+        self,
+        kind: TxType,
+        chain_id: u64,
+        nonce: u64,
+        gas_limit: u64,
+    ) -> Option<TypedTransaction> {
+        let CallRequest { value, data: input, access_list, authorizations, .. } = self;
+        let (to, gas_price) = (self.to.into(), self.max_fee);
+        let (max_fee_per_gas, max_priority_fee_per_gas) = (self.max_fee, self.tip);
+        Some(match kind {
+            TxType::Legacy => {
+                TxLegacy { chain_id: Some(chain_id), nonce, gas_price, gas_limit, to, value, input }
+                    .into()
+            }
+            TxType::Eip2930 => {
+                TxEip2930 { chain_id, nonce, gas_price, gas_limit, to, value, access_list, input }
+                    .into()
+            }
+            TxType::Eip7702 => TxEip7702 {
+                to: self.to?,
+                authorization_list: authorizations,
+                chain_id,
+                nonce,
+                gas_limit,
+                max_fee_per_gas,
+                max_priority_fee_per_gas,
+                value,
+                access_list,
+                input,
+            }
+            .into(),
+            TxType::Eip1559 | TxType::Eip4844 => TxEip1559 {
                 chain_id,
                 nonce,
                 gas_limit,
@@ -94,22 +107,41 @@ impl CallRequest {
                 access_list,
                 input,
             }
-            .into_signed(signature)
             .into(),
-            None => TxEip1559 {
-                to: self.to.into(),
-                chain_id,
-                nonce,
-                gas_limit,
-                max_fee_per_gas,
-                max_priority_fee_per_gas,
-                value,
-                access_list,
-                input,
-            }
-            .into_signed(signature)
-            .into(),
+        })
+    }
+
+    /// Applies admission's rules to the longest transaction that signing this could give.
+    pub(super) fn validate(&self, params: &Params, view: &dyn StateView) -> Result<(), CallError> {
+        if kestrel_rules::blocked::is_blocked(view, self.from) {
+            return Err(CallError::Refused(Reason::WalletBlocked));
+        }
+        let enough = u128::from(params.min_gas_price + BASE_FEE);
+        let is_free = self.max_fee == 0 && self.tip == 0;
+        let (max_fee, tip) = if is_free { (enough, enough) } else { (self.max_fee, self.tip) };
+        let signature = Signature::new(U256::MAX, U256::MAX, true);
+        let longest = |it: &SignedAuthorization| {
+            SignedAuthorization::new_unchecked(
+                it.inner().clone(),
+                it.y_parity(),
+                U256::MAX,
+                U256::MAX,
+            )
         };
+        let authorizations = Vec::from_iter(self.authorizations.iter().map(longest));
+        let delegates = self.to.is_some() && !authorizations.is_empty();
+        let kind = if delegates { TxType::Eip7702 } else { TxType::Eip1559 };
+        let (data, access_list, overrides) =
+            (self.data.clone(), self.access_list.clone(), Overrides::default());
+        let tx = Self { max_fee, tip, authorizations, data, access_list, overrides, ..*self }
+            .into_transaction(
+                kind,
+                params.chain_id,
+                view.account(self.from).nonce,
+                params.limits.tx_gas,
+            )
+            .expect("it delegates only if it has a recipient");
+        let tx = TxEnvelope::from(tx.into_signed(signature));
         validate::check(view.env().version, params, &tx.encoded_2718())?;
         Ok(())
     }

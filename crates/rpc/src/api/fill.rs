@@ -5,10 +5,7 @@
 
 use std::sync::Arc;
 
-use alloy_consensus::{
-    SignableTransaction, TxEip1559, TxEip2930, TxEip7702, TxEnvelope, TxLegacy, TxType,
-    TypedTransaction,
-};
+use alloy_consensus::{SignableTransaction, TxEnvelope, TxType, TypedTransaction};
 use alloy_eips::{BlockId, Encodable2718};
 use alloy_primitives::{Address, Bytes, Signature, U8, U128, U256};
 use kestrel_chain::CallRequest;
@@ -70,7 +67,10 @@ async fn fill(api: Arc<Api>, params: Params) -> Result<Filled> {
         }
         None => Box::pin(gas_and_nonce(&api, &request, nonce)).await?,
     };
-    Ok(assemble(kind, request, api.blocks.chain_id, nonce, gas)?.into())
+    Ok(request
+        .into_transaction(kind, api.blocks.chain_id, nonce, gas)
+        .ok_or_else(|| Error::param("to", "an authorizationList needs it"))?
+        .into())
 }
 
 async fn gas_and_nonce(api: &Api, request: &CallRequest, nonce: Option<u64>) -> Result<(u64, u64)> {
@@ -137,51 +137,4 @@ impl Named {
         let tip = tip.unwrap_or_else(|| suggested_tip(blocks).min(cap.unwrap_or(u128::MAX)));
         (cap.unwrap_or(tip.saturating_add(BASE_FEE.into())), tip)
     }
-}
-
-fn assemble(
-    kind: TxType,
-    request: CallRequest,
-    chain_id: u64,
-    nonce: u64,
-    gas_limit: u64,
-) -> Result<TypedTransaction> {
-    let CallRequest { value, data: input, access_list, authorizations, .. } = request;
-    let (to, gas_price) = (request.to.into(), request.max_fee);
-    let (max_fee_per_gas, max_priority_fee_per_gas) = (request.max_fee, request.tip);
-    Ok(match kind {
-        TxType::Legacy => {
-            TxLegacy { chain_id: Some(chain_id), nonce, gas_price, gas_limit, to, value, input }
-                .into()
-        }
-        TxType::Eip2930 => {
-            TxEip2930 { chain_id, nonce, gas_price, gas_limit, to, value, access_list, input }
-                .into()
-        }
-        TxType::Eip7702 => TxEip7702 {
-            to: request.to.ok_or_else(|| Error::param("to", "an authorizationList needs it"))?,
-            authorization_list: authorizations,
-            chain_id,
-            nonce,
-            gas_limit,
-            max_fee_per_gas,
-            max_priority_fee_per_gas,
-            value,
-            access_list,
-            input,
-        }
-        .into(),
-        TxType::Eip1559 | TxType::Eip4844 => TxEip1559 {
-            chain_id,
-            nonce,
-            gas_limit,
-            max_fee_per_gas,
-            max_priority_fee_per_gas,
-            to,
-            value,
-            access_list,
-            input,
-        }
-        .into(),
-    })
 }

@@ -191,6 +191,15 @@ fn keep_disk(node: &ClusterNode) {
     assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
 }
 
+async fn start_with_a_kept_disk() -> (Devnet, ClusterNode) {
+    let mut net = start_small(&["--logs", "1"]).await;
+    let ledger = net.node("ledger-1").clone();
+    net.kill("ledger-1").await;
+    keep_disk(&ledger);
+    net.restart("ledger-1");
+    (net, ledger)
+}
+
 async fn until_histories_have_snapshots(net: &Devnet, count: usize) {
     let history = |path: &PathBuf| Some(path.file_name()?.to_str()?.split_once('_')?.0.to_owned());
     let has_them = async || {
@@ -202,11 +211,7 @@ async fn until_histories_have_snapshots(net: &Devnet, count: usize) {
 
 #[tokio::test]
 async fn forced_recoveries_that_were_never_reopened_do_not_hide_what_the_first_undid() {
-    let mut net = start_small(&["--logs", "1"]).await;
-    let ledger = net.node("ledger-1").clone();
-    net.kill("ledger-1").await;
-    keep_disk(&ledger);
-    net.restart("ledger-1");
+    let (mut net, ledger) = start_with_a_kept_disk().await;
     tokio::time::sleep(2 * RESTORE_LOSS).await;
     let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
     until_archived(&net).await;
@@ -231,11 +236,7 @@ async fn forced_recoveries_that_were_never_reopened_do_not_hide_what_the_first_u
 
 #[tokio::test]
 async fn a_trial_recovery_on_a_copied_disk_does_not_take_the_chains_place_by_being_reopened() {
-    let mut net = start_small(&["--logs", "1"]).await;
-    let ledger = net.node("ledger-1").clone();
-    net.kill("ledger-1").await;
-    keep_disk(&ledger);
-    net.restart("ledger-1");
+    let (mut net, ledger) = start_with_a_kept_disk().await;
     net.until_ready("ledger-1").await;
     tokio::time::sleep(RESTORE_LOSS + Duration::from_secs(3)).await;
     let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
@@ -260,11 +261,7 @@ async fn a_trial_recovery_on_a_copied_disk_does_not_take_the_chains_place_by_bei
 
 #[tokio::test]
 async fn a_trial_recovery_on_a_disk_from_before_a_restore_does_not_take_the_chains_place() {
-    let mut net = start_small(&["--logs", "1"]).await;
-    let ledger = net.node("ledger-1").clone();
-    net.kill("ledger-1").await;
-    keep_disk(&ledger);
-    net.restart("ledger-1");
+    let (mut net, ledger) = start_with_a_kept_disk().await;
     until_archived(&net).await;
     destroy(&mut net).await;
     bring_back(&mut net, &[]).await;
