@@ -12,7 +12,7 @@ use ark_secp256k1::{Affine, Fq, Fr, Projective};
 
 use super::Signed;
 use super::field::{KINDS, LANES, Limbs, Numbers, Packed, Simd, from_limbs, limbs, roots};
-use super::points::{ONE, Points, Read, Term, sum};
+use super::points::{Points, Term, pack, sum};
 use crate::signatures::element;
 
 const ORDER: U256 = U256::from_limbs(Fr::MODULUS.0);
@@ -98,15 +98,16 @@ fn recover_lanes<S: Simd>(
 ) -> [Projective; LANES] {
     let simd = x.simd;
     let multiples = Points::multiples(x, y, MULTIPLES_OF_R);
-    let (z, mut table) = (multiples[0].z, [[Packed::default(); MULTIPLES_OF_R]; LANES]);
+    let (z, mut tables) = (multiples[0].z, [[[Packed::default(); MULTIPLES_OF_R]; LANES]; 2]);
     let (miss, to_table) = simd.run(
         #[inline(always)]
         || {
             let beta = Numbers::splat(simd, limbs(BETA));
             for (at, points) in multiples.iter().enumerate() {
-                let lanes = Points { z: points.x * beta, ..*points }.pack();
-                for (table, packed) in table.iter_mut().zip(lanes) {
-                    table[at] = packed;
+                for (tables, x) in tables.iter_mut().zip([points.x, points.x * beta]) {
+                    for (table, packed) in tables.iter_mut().zip(&pack(x, points.y)) {
+                        table[at] = *packed;
+                    }
                 }
             }
             let zz = z.square();
@@ -120,19 +121,19 @@ fn recover_lanes<S: Simd>(
         Some(halves.map(|half| Half { is_negative: half.is_negative != is_opposite, ..half }))
     });
 
-    let half_of_r = |half: usize, read| {
+    let half_of_r = |half: usize| {
         let halves = of_r.map(|halves| halves.unwrap_or_default()[half]);
         let negative = (0..LANES).map(|lane| u8::from(halves[lane].is_negative) << lane).sum();
-        let multiples = table.each_ref().map(|table| table.as_slice());
-        Term { scalars: halves.map(|half| half.size), negative, multiples, read }
+        let multiples = tables[half].each_ref().map(|table| table.as_slice());
+        Term { scalars: halves.map(|half| half.size), negative, multiples, scale: None }
     };
     let half_of_g = |half: usize| Term {
         scalars: jobs.map(|job| (job.of_g >> (128 * half)).wrapping_to()),
         negative: 0,
         multiples: [&multiples_of_g(simd)[half]; LANES],
-        read: Read::Scaled(&to_table),
+        scale: Some(&to_table),
     };
-    let terms = [half_of_r(0, Read::Plain), half_of_r(1, Read::OtherX), half_of_g(0), half_of_g(1)];
+    let terms = [half_of_r(0), half_of_r(1), half_of_g(0), half_of_g(1)];
     let mut keys = sum(simd, &terms);
     simd.run(
         #[inline(always)]
@@ -185,12 +186,12 @@ fn multiples_of_g<S: Simd>(simd: S) -> &'static [Vec<Packed>; 2] {
         [Fr::ONE, Fr::from(2).pow([128])].map(|factor| {
             let base = Projective::generator() * factor;
             let all = std::iter::successors(Some(base), |last| Some(*last + base));
-            let pack = |Affine { x, y, .. }| {
-                let point = [limbs(integer(x)), limbs(integer(y)), ONE];
-                Points::new(simd, [&point; LANES]).pack()[0]
+            let packed = |Affine { x, y, .. }| {
+                let [x, y] = [x, y].map(|it| Numbers::splat(simd, limbs(integer(it))));
+                pack(x, y)[0]
             };
             let all = Vec::from_iter(all.take(MULTIPLES_OF_G));
-            Projective::normalize_batch(&all).into_iter().map(pack).collect()
+            Projective::normalize_batch(&all).into_iter().map(packed).collect()
         })
     })
 }

@@ -42,7 +42,7 @@ pub fn from_limbs([a, b, c, d, top]: Limbs) -> U256 {
     if top > TOP_MASK || is_past_prime { less_prime } else { low }
 }
 
-/// One lane's three numbers in two cache lines, which are quick to move in and out of a lane. Only the
+/// One lane's two numbers in two cache lines, which are quick to move in and out of a lane. Only the
 /// kind of [`Simd`] that packed them can read them.
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
@@ -68,8 +68,8 @@ pub trait Simd: Copy {
     fn gather(self, lanes: [&Limbs; LANES]) -> Self::Vectors;
     fn splat(self, number: Limbs) -> Self::Vectors;
     fn lane(self, all: &Self::Vectors, lane: usize) -> Limbs;
-    fn pack(self, three: [Self::Vectors; 3]) -> [Packed; LANES];
-    fn unpack(self, lanes: &[Packed; LANES]) -> [Self::Vectors; 3];
+    fn pack(self, both: [Self::Vectors; 2]) -> [Packed; LANES];
+    fn unpack(self, lanes: [&Packed; LANES]) -> [Self::Vectors; 2];
     fn blend(self, lanes: u8, unset: Self::Vectors, set: Self::Vectors) -> Self::Vectors;
     fn add(self, a: Self::Vectors, b: Self::Vectors) -> Self::Vectors;
     fn negate(self, a: Self::Vectors) -> Self::Vectors;

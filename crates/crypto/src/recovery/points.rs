@@ -24,17 +24,8 @@ pub struct Term<'a, S: Simd> {
     pub negative: u8,
     /// 1, 2, … times each lane's point, with `z` taken to be 1. More of them mean fewer additions.
     pub multiples: [&'a [Packed]; LANES],
-    pub read: Read<'a, S>,
-}
-
-/// How a [`Term`] gets `x` and `y` out of one of its multiples.
-#[derive(Clone, Copy)]
-pub enum Read<'a, S: Simd> {
-    Plain,
-    /// The place for `z` holds the `x` to use.
-    OtherX,
-    /// They are multiplied by these.
-    Scaled(&'a [Numbers<S>; 2]),
+    /// What each multiple's `x` and `y` are to be multiplied by.
+    pub scale: Option<&'a [Numbers<S>; 2]>,
 }
 
 impl<S: Simd> Points<S> {
@@ -46,18 +37,6 @@ impl<S: Simd> Points<S> {
 
     pub fn lane(&self, lane: usize) -> Point {
         [self.x.lane(lane), self.y.lane(lane), self.z.lane(lane)]
-    }
-
-    #[inline(always)]
-    pub fn unpack(simd: S, lanes: &[Packed; LANES]) -> Self {
-        let [x, y, z] = simd.unpack(lanes);
-        let numbers = |limbs| Numbers { simd, limbs };
-        Self { x: numbers(x), y: numbers(y), z: numbers(z) }
-    }
-
-    #[inline(always)]
-    pub fn pack(&self) -> [Packed; LANES] {
-        self.x.simd.pack([self.x.limbs, self.y.limbs, self.z.limbs])
     }
 
     /// The sum with points whose `z` is 1.
@@ -129,6 +108,17 @@ impl<S: Simd> Points<S> {
     }
 }
 
+#[inline(always)]
+pub fn pack<S: Simd>(x: Numbers<S>, y: Numbers<S>) -> [Packed; LANES] {
+    x.simd.pack([x.limbs, y.limbs])
+}
+
+#[inline(always)]
+pub fn unpack<S: Simd>(simd: S, lanes: [&Packed; LANES]) -> (Numbers<S>, Numbers<S>) {
+    let [x, y] = simd.unpack(lanes);
+    (Numbers { simd, limbs: x }, Numbers { simd, limbs: y })
+}
+
 impl<S: Simd> Term<'_, S> {
     /// The bits that one addition takes care of.
     fn width(&self) -> u32 {
@@ -139,19 +129,17 @@ impl<S: Simd> Term<'_, S> {
     #[inline(always)]
     fn pick(&self, simd: S, bit: u32) -> (Numbers<S>, Numbers<S>, u8) {
         let (mut used, mut negative, width) = (0, self.negative, self.width());
-        let mut picked = [Packed::default(); LANES];
+        let mut picked = [&self.multiples[0][0]; LANES];
         for (lane, picked) in picked.iter_mut().enumerate() {
             let digit = signed_digit(self.scalars[lane], bit, width);
             used |= u8::from(digit != 0) << lane;
             negative ^= u8::from(digit < 0) << lane;
-            *picked = self.multiples[lane][(digit.unsigned_abs() as usize).saturating_sub(1)];
+            *picked = &self.multiples[lane][(digit.unsigned_abs() as usize).saturating_sub(1)];
         }
-        let Points { x, y, z } = Points::unpack(simd, &picked);
-        let (x, y) = match self.read {
-            Read::Plain => (x, y),
-            Read::OtherX => (z, y),
-            Read::Scaled([of_x, of_y]) => (x * *of_x, y * *of_y),
-        };
+        let (mut x, mut y) = unpack(simd, picked);
+        if let Some([of_x, of_y]) = self.scale {
+            (x, y) = (x * *of_x, y * *of_y);
+        }
         (x, y.or_in(negative, -y), used)
     }
 }

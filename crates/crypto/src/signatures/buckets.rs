@@ -13,7 +13,7 @@ use ark_secp256k1::Fq;
 use crate::prefetch;
 use crate::recovery::batch::{coordinate, integer};
 use crate::recovery::field::{LANES, Limbs, Numbers, Packed, Simd, limbs};
-use crate::recovery::points::{ONE, Points};
+use crate::recovery::points::{ONE, pack, unpack};
 
 /// The sets of lanes that share a division. More would not stay in a core's cache.
 const SETS_AT_ONCE: usize = 96;
@@ -112,7 +112,7 @@ impl Buckets {
                 #[inline(always)]
                 || {
                     for [x, y] in sums {
-                        all.extend_from_slice(&Points { x, y, z: y }.pack());
+                        all.extend_from_slice(&pack(x, y));
                     }
                 },
             );
@@ -139,13 +139,13 @@ impl Buckets {
                 let mut runs = one;
                 for (members, [sum_x, sum_y]) in members.chunks(LANES).zip(sums) {
                     later.by_ref().take(LANES).for_each(|it| prefetch(&points[it.point()]));
-                    let (mut picked, mut opposite) = ([Packed::default(); LANES], 0);
+                    let (mut picked, mut opposite) = ([&points[0]; LANES], 0);
                     for (lane, picked) in picked.iter_mut().enumerate() {
                         let member = members[lane.min(members.len() - 1)];
-                        *picked = points[member.point()];
+                        *picked = &points[member.point()];
                         opposite |= u8::from(member.is_opposite()) << lane;
                     }
-                    let Points { x, y, .. } = Points::unpack(simd, &picked);
+                    let (x, y) = unpack(simd, picked);
                     let used = u8::MAX >> (LANES - members.len());
                     let run = one.or_in(used, (x.loose() - sum_x.loose()).carry());
                     let rise = (y.or_in(opposite, -y).loose() - sum_y.loose()).carry() * runs;

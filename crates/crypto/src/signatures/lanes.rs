@@ -18,7 +18,7 @@ use super::buckets::{Buckets, Member};
 use super::times_generator;
 use crate::recovery::batch::{BETA, Half, coordinate, integer, split};
 use crate::recovery::field::{LANES, Limbs, Numbers, Packed, Simd, limbs};
-use crate::recovery::points::{Points, signed_digit};
+use crate::recovery::points::{pack, signed_digit, unpack};
 
 /// A number has 128 bits, and its top digit needs one more for a carry.
 const BITS: u32 = u128::BITS + 1;
@@ -61,8 +61,9 @@ pub(super) fn weighted_sum<S: Simd>(simd: S, terms: &[(Affine, BigInt<4>)]) -> O
     }
     let mut at_bit = [Affine::default(); BITS as usize];
     for (point, factor) in points.into_iter().zip(factors) {
-        let [x, y, _] = Points::unpack(simd, &[point; LANES]).lane(0);
-        at_bit[factor.bit as usize] = Affine::new_unchecked(coordinate(x), coordinate(y));
+        let (x, y) = unpack(simd, [&point; LANES]);
+        let [x, y] = [x, y].map(|it| coordinate(it.lane(0)));
+        at_bit[factor.bit as usize] = Affine::new_unchecked(x, y);
     }
     let sum = at_bit.iter().rfold(Projective::ZERO, |sum, point| sum.double() + point);
     Some(sum - times_generator(added))
@@ -82,7 +83,7 @@ fn halved<S: Simd>(simd: S, terms: &[(Affine, BigInt<4>)]) -> Option<(Vec<Packed
             || {
                 let (x, y) = (Numbers::new(simd, xs.each_ref()), Numbers::new(simd, ys.each_ref()));
                 let other_x = if are_short { x } else { x * Numbers::splat(simd, limbs(BETA)) };
-                (Points { x, y, z: y }.pack(), Points { x: other_x, y, z: y }.pack())
+                (pack(x, y), pack(other_x, y))
             },
         );
         for (lane, (_, number)) in terms.iter().enumerate() {

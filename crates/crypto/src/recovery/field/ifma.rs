@@ -94,9 +94,9 @@ impl Simd for Ifma {
     }
 
     #[inline(always)]
-    fn pack(self, three: [Vectors; 3]) -> [Packed; LANES] {
-        let mut limbs = [[three[0][0]; LANES]; 2];
-        limbs.as_flattened_mut()[..15].copy_from_slice(three.as_flattened());
+    fn pack(self, both: [Vectors; 2]) -> [Packed; LANES] {
+        let mut limbs = [[both[0][0]; LANES]; 2];
+        limbs.as_flattened_mut()[..10].copy_from_slice(both.as_flattened());
         let (first, second) = (self.transpose(limbs[0]), self.transpose(limbs[1]));
         let mut lanes = [Packed::default(); LANES];
         for (lane, packed) in lanes.iter_mut().enumerate() {
@@ -106,14 +106,14 @@ impl Simd for Ifma {
     }
 
     #[inline(always)]
-    fn unpack(self, lanes: &[Packed; LANES]) -> [Vectors; 3] {
+    fn unpack(self, lanes: [&Packed; LANES]) -> [Vectors; 2] {
         let mut halves = [[[0; LANES]; LANES]; 2];
-        for (lane, Packed([first, second])) in lanes.iter().enumerate() {
+        for (lane, Packed([first, second])) in lanes.into_iter().enumerate() {
             (halves[0][lane], halves[1][lane]) = (*first, *second);
         }
         let limbs = [self.transpose(cast(halves[0])), self.transpose(cast(halves[1]))];
         let numbers = limbs.as_flattened().as_chunks().0;
-        [numbers[0], numbers[1], numbers[2]]
+        [numbers[0], numbers[1]]
     }
 
     #[inline(always)]
