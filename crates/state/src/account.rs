@@ -173,6 +173,7 @@ impl Value for Bytes {
 }
 
 /// Reads what [`Backwards::put_number`] wrote.
+#[inline]
 fn take_number(rlp: &mut &[u8]) -> U256 {
     let (digits, rest) = match rlp[0].checked_sub(EMPTY_STRING_CODE) {
         Some(len) => rlp[1..].split_at(len.into()),

@@ -8,6 +8,7 @@ use alloy_primitives::B256;
 
 use crate::encoding::{Path, Reference, encode_branch, nibble, shared_nibbles};
 use crate::node::{KEY_NIBBLES, Mask, Value};
+use crate::trie::order;
 
 /// A fuller bucket splits into 16. Each costs as much memory as two leaves, so they must get about
 /// three each. See `journal/buckets-that-split-later.md`.
@@ -33,7 +34,28 @@ impl<'a> Iterator for Leaves<'a> {
     }
 }
 
-impl Leaves<'_> {
+impl<'a> Leaves<'a> {
+    /// Takes the leaves whose keys are below `key`, or all of them if there is none, and counts them.
+    #[inline]
+    pub fn take_below(&mut self, key: Option<&B256>) -> (&'a [u8], usize) {
+        let (all, end, mut rest, mut count) = (self.0, key.map(order), *self, 0);
+        while rest.next().is_some_and(|(own, _)| end.is_none_or(|end| order(own) < end)) {
+            (*self, count) = (rest, count + 1);
+        }
+        (&all[..all.len() - self.0.len()], count)
+    }
+
+    /// Takes from both the leaves with which both start.
+    #[inline]
+    pub fn skip_shared(&mut self, other: &mut Self) {
+        let mut rest = *self;
+        while rest.next().is_some()
+            && let Some(others) = other.0.strip_prefix(&self.0[..self.0.len() - rest.0.len()])
+        {
+            (*self, other.0) = (rest, others);
+        }
+    }
+
     /// How many nibbles all the keys share.
     fn depth(mut self) -> usize {
         let (first, _) = self.next().expect("a bucket is never empty");

@@ -75,11 +75,12 @@ fn diff_values<V: Value, E>(
     pair: &Pair<V>,
     visit: &mut impl FnMut(&B256, Option<&V>, Option<&V>) -> Result<(), E>,
 ) -> Result<(), E> {
-    let [mut old, mut new] = [pair.old, pair.new].map(|node| leaves::of(node).peekable());
+    let (mut old, mut new) = (leaves::of(pair.old), leaves::of(pair.new));
     loop {
-        let keys = old.peek().into_iter().chain(new.peek()).map(|(key, _)| *key);
+        old.packed.skip_shared(&mut new.packed);
+        let keys = old.next_key().into_iter().chain(new.next_key());
         let Some(key) = keys.min_by_key(|key| order(key)) else { return Ok(()) };
-        let both = [&mut old, &mut new].map(|side| Some(side.next_if(|(own, _)| *own == key)?.1));
+        let both = [old.next_at(key), new.next_at(key)];
         if !matches!(&both, [Some(old), Some(new)] if old.is_same(new)) {
             let [old, new] = both.map(|stored| stored.map(leaves::Stored::value));
             visit(key, old.as_deref(), new.as_deref())?;

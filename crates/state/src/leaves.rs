@@ -6,7 +6,7 @@ use alloy_primitives::B256;
 
 use crate::bucket::{self, Groups, Leaves, MOST_LEAVES};
 use crate::encoding::{nibble, runs, shared_nibbles};
-use crate::node::{Mask, Node, Value};
+use crate::node::{Leaf, Mask, Node, Value};
 use crate::trie::order;
 
 /// A value as a node keeps it. Which of the two it is depends on the value alone.
@@ -32,12 +32,41 @@ impl<'a, V: Value> Stored<'a, V> {
     }
 }
 
-/// The node's own values, in order. A branch has none.
-pub(crate) fn of<V: Value>(node: Option<&Node<V>>) -> impl Iterator<Item = (&B256, Stored<'_, V>)> {
-    let leaf = if let Some(Node::Leaf { leaf, .. }) = node { Some(leaf) } else { None };
-    let packed = node.and_then(Node::packed).unwrap_or(Leaves(&[]));
-    let packed = packed.map(|(key, packed)| (key, Stored::Packed(packed)));
-    packed.chain(leaf.map(|leaf| (&leaf.key, Stored::Whole(&leaf.value))))
+/// What is left of a node's own values, in order. At most one of the two fields has any.
+pub(crate) struct Values<'a, V> {
+    pub packed: Leaves<'a>,
+    whole: Option<&'a Leaf<V>>,
+}
+
+impl<'a, V> Iterator for Values<'a, V> {
+    type Item = (&'a B256, Stored<'a, V>);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        let packed = self.packed.next().map(|(key, packed)| (key, Stored::Packed(packed)));
+        packed.or_else(|| self.whole.take().map(|leaf| (&leaf.key, Stored::Whole(&leaf.value))))
+    }
+}
+
+impl<'a, V> Values<'a, V> {
+    #[inline]
+    pub fn next_key(&self) -> Option<&'a B256> {
+        Self { ..*self }.next().map(|(key, _)| key)
+    }
+
+    /// Takes the next value if it is that of `key`.
+    #[inline]
+    pub fn next_at(&mut self, key: &B256) -> Option<Stored<'a, V>> {
+        self.next_key().filter(|own| *own == key)?;
+        self.next().map(|(_, stored)| stored)
+    }
+}
+
+/// A branch has none.
+#[inline]
+pub(crate) fn of<V: Value>(node: Option<&Node<V>>) -> Values<'_, V> {
+    let whole = if let Some(Node::Leaf { leaf, .. }) = node { Some(&**leaf) } else { None };
+    Values { packed: node.and_then(Node::packed).unwrap_or(Leaves(&[])), whole }
 }
 
 pub(crate) fn find<'a, V: Value>(node: Option<&'a Node<V>>, key: &B256) -> Option<Cow<'a, V>> {
@@ -62,6 +91,16 @@ impl<'a, V: Value> Gathered<'a, V> {
         match stored {
             Stored::Packed(packed) => bucket::push(key, packed, self.packed),
             Stored::Whole(value) => self.whole.push((*key, value.clone())),
+        }
+    }
+
+    /// Keeps those of `old` that come before `key`, or all of them if there is none.
+    fn keep_below(&mut self, old: &mut Values<V>, key: Option<&B256>) {
+        let (bytes, count) = old.packed.take_below(key);
+        self.packed.extend_from_slice(bytes);
+        self.count += count;
+        if let Some(leaf) = old.whole.take_if(|leaf| key.is_none_or(|key| leaf.key < *key)) {
+            self.keep((&leaf.key, Stored::Whole(&leaf.value)));
         }
     }
 
@@ -108,17 +147,15 @@ pub(crate) fn rewrite<V: Value, C>(
     buffer: &mut Vec<u8>,
 ) -> Option<Node<V>> {
     let groups = old.map(Node::groups).unwrap_or_default();
-    let (mut old, mut all) = (of(old).peekable(), Gathered::new(buffer));
+    let (mut old, mut all) = (of(old), Gathered::new(buffer));
     for (key, how) in changes {
-        while let Some(lower) = old.next_if(|(own, _)| order(own) < order(key)) {
-            all.keep(lower);
-        }
-        let before = old.next_if(|(own, _)| *own == key).map(|(_, stored)| stored.value());
+        all.keep_below(&mut old, Some(key));
+        let before = old.next_at(key).map(Stored::value);
         if let Some(after) = change(before.as_deref(), how) {
             all.add(key, &after);
         }
     }
-    old.for_each(|higher| all.keep(higher));
+    all.keep_below(&mut old, None);
     all.in_place_of(start, groups, changes.iter().map(|(key, _)| key))
 }
 

@@ -119,6 +119,7 @@ impl<V: Value> Trie<V> {
 }
 
 /// Keys compare faster as two integers than as bytes, and in the same order.
+#[inline]
 pub(crate) fn order(key: &B256) -> [u128; 2] {
     [0, 1].map(|half| u128::from_be_bytes(key.as_chunks().0[half]))
 }
