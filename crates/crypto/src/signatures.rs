@@ -15,7 +15,7 @@ mod sum;
 
 use alloy_consensus::crypto::SECP256K1N_HALF;
 use alloy_primitives::{B256, B512, Signature, U256};
-use ark_ff::{BigInt, BigInteger, Field, MontFp, PrimeField, Zero, batch_inversion};
+use ark_ff::{BigInt, BigInteger, Field, MontFp, PrimeField, Zero};
 use ark_secp256k1::{Affine, Fq, Fr, Projective};
 use secp256k1::{PublicKey, SecretKey};
 
@@ -100,7 +100,7 @@ fn one_time_keys(signatures: &[Signature]) -> Option<Vec<Affine>> {
 
 fn sum_is_zero(equations: &[Equation]) -> bool {
     let mut inverses: Vec<Fr> = equations.iter().map(|equation| equation.s).collect();
-    batch_inversion(&mut inverses);
+    invert_all(&mut inverses);
 
     let mut of_generator = Fr::zero();
     let [mut terms, mut of_keys] = [2, 1].map(|it| Vec::with_capacity(it * equations.len()));
@@ -148,6 +148,22 @@ fn point(coordinates: B512) -> Option<Affine> {
 /// `None` unless `value` is below the field's modulus.
 pub(crate) fn element<F: PrimeField<BigInt = BigInt<4>>>(value: U256) -> Option<F> {
     F::from_bigint(BigInt(value.into_limbs()))
+}
+
+/// Inverts all but the zeros, with one division. Lehmer's method, which ruint has, is quicker than arkworks'.
+pub(crate) fn invert_all<F: PrimeField<BigInt = BigInt<4>>>(all: &mut [F]) {
+    let (mut product, mut earlier) = (F::ONE, Vec::with_capacity(all.len()));
+    for number in all.iter().filter(|it| !it.is_zero()) {
+        earlier.push(product);
+        product *= number;
+    }
+    let inverse = U256::from_limbs(product.into_bigint().0).inv_mod(U256::from_limbs(F::MODULUS.0));
+    let mut inverse: F = inverse.and_then(element).expect("the modulus is a prime");
+    for (number, earlier) in
+        all.iter_mut().filter(|it| !it.is_zero()).rev().zip(earlier.iter().rev())
+    {
+        (*number, inverse) = (inverse * earlier, inverse * *number);
+    }
 }
 
 #[cfg(test)]

@@ -6,14 +6,14 @@
 use std::sync::{LazyLock, OnceLock};
 
 use alloy_primitives::{B512, U256, U512, uint};
-use ark_ec::{AffineRepr, CurveGroup, PrimeGroup};
-use ark_ff::{BigInt, Field, MontFp, PrimeField, Zero, batch_inversion};
-use ark_secp256k1::{Affine, Fq, Fr, Projective};
+use ark_ec::{CurveGroup, PrimeGroup, short_weierstrass::SWCurveConfig};
+use ark_ff::{BigInt, Field, MontFp, PrimeField, Zero};
+use ark_secp256k1::{Affine, Config, Fq, Fr, Projective};
 
 use super::Signed;
 use super::field::{KINDS, LANES, Limbs, Numbers, Packed, Simd, from_limbs, limbs, roots};
 use super::points::{Points, Term, pack, sum};
-use crate::signatures::element;
+use crate::signatures::{element, invert_all};
 
 const ORDER: U256 = U256::from_limbs(Fr::MODULUS.0);
 /// Multiplying a point by `LAMBDA` multiplies its `x` by `BETA`.
@@ -49,7 +49,7 @@ pub fn recover<S: Simd>(simd: S, all: &[Signed]) -> Vec<Option<B512>> {
     }
     let mut inverses: Vec<Fr> =
         all.iter().map(|(signature, _)| element(signature.r()).unwrap_or_default()).collect();
-    batch_inversion(&mut inverses);
+    invert_all(&mut inverses);
     let job = |((signature, digest), inverse): (&Signed, Fr)| {
         let of_r = Some(times(signature.s(), inverse)?).filter(|of_r| !of_r.is_zero())?;
         let of_g = times((*digest).into(), -inverse)?;
@@ -73,11 +73,15 @@ pub fn recover<S: Simd>(simd: S, all: &[Signed]) -> Vec<Option<B512>> {
             keys.extend(recover_lanes(sets[set], [xs[set], ys[set], squares[set]]));
         }
     }
-    let coordinates = |key: Affine| {
-        let (x, y) = key.xy().filter(|_| key.is_on_curve())?;
+    let mut scales = Vec::from_iter(keys[..all.len()].iter().map(|key| key.z));
+    invert_all(&mut scales);
+    let coordinates = |(key, scale): (&Projective, Fq)| {
+        let squared = Some(scale).filter(|it| !it.is_zero())?.square();
+        let (x, y) = (key.x * squared, key.y * squared * scale);
+        (y.square() == x.square() * x + Config::COEFF_B).then_some(())?;
         Some(B512::from_slice([x, y].map(|c| integer(c).to_be_bytes::<32>()).as_flattened()))
     };
-    Projective::normalize_batch(&keys[..all.len()]).into_iter().map(coordinates).collect()
+    keys.iter().zip(scales).map(coordinates).collect()
 }
 
 pub fn guess_roots<S: Simd>(simd: S, squares: &[Fq]) -> Vec<Fq> {

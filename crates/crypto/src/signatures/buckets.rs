@@ -6,10 +6,9 @@
 
 use std::cmp::Reverse;
 
-use alloy_primitives::U256;
-use ark_ff::{BigInt, Field, PrimeField};
-use ark_secp256k1::Fq;
+use ark_ff::Zero;
 
+use super::invert_all;
 use crate::prefetch;
 use crate::recovery::batch::{coordinate, integer};
 use crate::recovery::field::{LANES, Limbs, Numbers, Packed, Simd, limbs};
@@ -179,19 +178,10 @@ fn finish_round<S: Simd>(
     );
 }
 
-/// The lanes share one division too. Lehmer's method, which ruint has, is quicker than arkworks'.
+/// The lanes share one division too.
 fn inverses<S: Simd>(numbers: Numbers<S>) -> Option<Numbers<S>> {
-    let mut product = Fq::ONE;
-    let lanes: [_; LANES] = std::array::from_fn(|lane| {
-        let (own, earlier) = (coordinate(numbers.lane(lane)), product);
-        product *= own;
-        (own, earlier)
-    });
-    let inverse = integer(product).inv_mod(U256::from_limbs(Fq::MODULUS.0))?;
-    let (mut inverse, mut all) = (Fq::new(BigInt(inverse.into_limbs())), [ONE; LANES]);
-    for (result, (own, earlier)) in all.iter_mut().zip(lanes).rev() {
-        *result = limbs(integer(inverse * earlier));
-        inverse *= own;
-    }
-    Some(Numbers::new(numbers.simd, all.each_ref()))
+    let mut lanes: [_; LANES] = std::array::from_fn(|lane| coordinate(numbers.lane(lane)));
+    lanes.iter().all(|it| !it.is_zero()).then_some(())?;
+    invert_all(&mut lanes);
+    Some(Numbers::new(numbers.simd, lanes.map(|it| limbs(integer(it))).each_ref()))
 }

@@ -189,7 +189,7 @@ impl Simd for Avx2 {
     type Vectors = Vectors;
     type Columns = Vectors;
     const KIND: usize = 1;
-    const FEWEST_KEYS: usize = 5;
+    const FEWEST_KEYS: usize = 4;
     const FEWEST_CLAIMS: usize = 40;
 
     #[inline(always)]
