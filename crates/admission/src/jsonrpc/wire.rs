@@ -112,6 +112,10 @@ impl<'a> Call<'a> {
 }
 
 fn has_long_text(json: &[u8]) -> bool {
+    // Nearly every request ends here. With no early exit, this pass takes many bytes at a time.
+    if json.iter().fold(true, |is_plain, &byte| is_plain & (byte <= b'~') & (byte != b'\\')) {
+        return false;
+    }
     let (mut bytes, mut opened_at, mut is_printable) = (json.iter().enumerate(), None, true);
     while let Some((at, byte)) = bytes.next() {
         match (byte, opened_at) {
