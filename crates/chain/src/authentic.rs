@@ -1,7 +1,7 @@
 //! Checks the hashes and senders of many of the log's transactions at once.
 
 use alloy_primitives::{Address, B512};
-use kestrel_crypto::{Claim, Messages, are_all_true, fewest_claims, keccak_each};
+use kestrel_crypto::{Claim, Messages, are_all_true, fewest_claims, keccak_each, prefetch_start};
 use kestrel_protocol::TxHash;
 use kestrel_protocol::log::SignedTx;
 use kestrel_protocol::tx::decode;
@@ -48,6 +48,7 @@ fn are_all_proved(txs: &[Logged]) -> bool {
 }
 
 fn add_claims(txs: &[Logged], claims: &mut Vec<Claim>) -> Option<()> {
+    txs.iter().for_each(|tx| prefetch_start(tx.raw));
     let hashes = keccak_each(txs.iter().map(|tx| tx.raw));
     let senders = keccak_each(txs.iter().map(|tx| tx.key)).into_iter().map(Address::from_word);
     txs.iter().map(|tx| (tx.hash, tx.sender)).eq(hashes.into_iter().zip(senders)).then_some(())?;

@@ -49,7 +49,7 @@ pub use kestrel_rules::{
     StateView, Step, Stop, TombstoneChanges, Tx, block_timestamp, block_work, blocked, next_cut_ms,
 };
 pub use pending::PendingBlock;
-pub use roots::{receipts_root, transactions_root};
+pub use roots::{prefetch_results, receipts_root, transactions_root};
 pub use tree::{
     Chain, ChainOptions, Decoded, Diverged, Event, MAX_DEPTH, Mode, Predictor, UncommittedBlock,
 };

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use alloy_consensus::{Eip658Value, RlpEncodableReceipt};
 use alloy_primitives::{B256, Bloom, Log};
-use kestrel_crypto::keccak_each;
+use kestrel_crypto::{keccak_each, prefetch_start};
 use kestrel_rules::{Body, CHUNK, Receipt, Tx};
 use kestrel_state::{RUN, RunHasher, RunRoot, ordered_root, ordered_root_around, prefetch};
 use rayon::prelude::*;
@@ -95,16 +95,20 @@ pub fn receipts_root(txs: &[Arc<Tx>], receipts: &[Receipt]) -> (B256, Bloom) {
 /// A receipt, its transaction's type unless that is legacy, and its bloom.
 type Item<'a> = (&'a Receipt, Option<u8>, Bloom);
 
-fn with_blooms<'a>(txs: &[Arc<Tx>], receipts: &'a [Receipt]) -> Vec<Item<'a>> {
+/// Asks the processor for a few transactions and their logs. Other cores wrote all of that, and each
+/// pointer leads to another.
+pub fn prefetch_results(txs: &[Arc<Tx>], receipts: &[Receipt]) {
     let logs = || receipts.iter().flat_map(|receipt| &receipt.logs);
-    // Other cores wrote all of this, and each pointer leads to another.
-    txs.iter().for_each(|tx| prefetch(&tx.raw));
+    txs.iter().for_each(|tx| prefetch(&**tx));
     logs().for_each(prefetch);
-    txs.iter().for_each(|tx| prefetch(&tx.raw[..tx.raw.len().min(256)]));
+    txs.iter().for_each(|tx| prefetch_start(&tx.raw));
     logs().for_each(|log| prefetch(log.topics()));
     logs().filter_map(|log| log.data.data.first()).for_each(prefetch);
+}
 
-    let mut hashes = hashes_for_blooms(logs());
+fn with_blooms<'a>(txs: &[Arc<Tx>], receipts: &'a [Receipt]) -> Vec<Item<'a>> {
+    prefetch_results(txs, receipts);
+    let mut hashes = hashes_for_blooms(receipts.iter().flat_map(|receipt| &receipt.logs));
     let mut items = Vec::with_capacity(txs.len());
     for (tx, receipt) in txs.iter().zip(receipts) {
         let (count, mut bloom) =

@@ -8,6 +8,12 @@ pub fn prefetch<T: ?Sized>(item: &T) {
     prefetch_line(first.wrapping_add(bytes.saturating_sub(1)));
 }
 
+/// [`prefetch`] for as many of `bytes` as a usual transaction has.
+#[inline]
+pub fn prefetch_start(bytes: &[u8]) {
+    prefetch(&bytes[..bytes.len().min(256)]);
+}
+
 /// Asks the processor for the cache line at `address`, and does not wait for it.
 #[inline]
 pub fn prefetch_line(address: *const i8) {

@@ -11,10 +11,10 @@ use std::sync::Arc;
 
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_primitives::Address;
+use kestrel_crypto::{prefetch, prefetch_start};
 use kestrel_protocol::{Position, TxHash, gateway};
 use kestrel_rules::meter::{LARGE, SMALL, Work};
 use kestrel_rules::{BlockEnv, NotExecuted, Tx};
-use kestrel_state::prefetch;
 
 use crate::guesses;
 use crate::known_hashes::KnownHashes;
@@ -54,7 +54,7 @@ impl Speculations {
     /// Without `runs`, it only reads.
     pub fn new(view: &Arc<View>, env: &BlockEnv, txs: &[Arc<Tx>], runs: bool) -> Self {
         txs.iter().for_each(|tx| prefetch(&**tx));
-        txs.iter().for_each(|tx| prefetch(&tx.raw[..tx.raw.len().min(256)]));
+        txs.iter().for_each(|tx| prefetch_start(&tx.raw));
         let mut valid = Vec::with_capacity(txs.len());
         valid.extend(txs.iter().filter_map(|tx| Some((&**tx, tx.validated(env).ok()?))));
         let mut state = Box::new(Overlay::new(view.clone(), env.ancestors.clone()));

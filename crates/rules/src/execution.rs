@@ -23,6 +23,9 @@ use crate::{
 use rewind::{Asked, Mark};
 use transactions::Ran;
 
+/// How many steps early the processor is asked whether a sender has tombstones.
+const PREFETCH_STEPS: usize = 3;
+
 /// Answers the question at an index of the hold list, or does not know yet.
 pub type Answers<'a> = dyn FnMut(u64, &Question) -> Option<Answer> + 'a;
 
@@ -217,6 +220,9 @@ impl<E: Executor> Execution<E> {
             }
             self.pause_if_due()?;
             self.executor.hint(self.progress.end, &steps[index..own]);
+            if let Some(Step::Tx(soon)) = steps.get(index + PREFETCH_STEPS) {
+                self.cross_block.tombstones.prefetch(soon.sender);
+            }
             self.step(steps[index], answers)?;
         }
         Ok(())

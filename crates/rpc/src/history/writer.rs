@@ -159,8 +159,7 @@ fn encode(history: &History, live: &LiveBlock) -> Result<Option<Encoded>, Histor
     if history.contains(live.id().number) {
         return Ok(None);
     }
-    let summary = live.summary();
-    history.encode(&summary, (0..summary.outcomes()).map(|index| live.outcome(index))).map(Some)
+    history.encode(&live.summary(), live.outcomes()).map(Some)
 }
 
 /// Both stages at once, for a block that did not come through the publisher.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kestrel_admission::jsonrpc::Json;
-use kestrel_chain::{Block, Refusal, Tx};
+use kestrel_chain::{Block, Refusal, Tx, prefetch_results};
 use kestrel_history::{Summary, Times, rlp_length};
 use kestrel_protocol::result::{Ending, Executed, Outcome, Payout};
 use parking_lot::{Mutex, RwLock};
@@ -157,6 +157,20 @@ impl LiveBlock {
             }
         };
         Outcome { hash: tx.hash, sender: tx.sender, raw: tx.raw.clone(), ending }
+    }
+
+    /// Every outcome, in order.
+    pub fn outcomes(&self) -> impl Iterator<Item = Outcome> {
+        const AT_ONCE: usize = 128;
+        let mut ahead = self.block.txs.chunks(AT_ONCE).zip(self.block.receipts.chunks(AT_ONCE));
+        (0..self.outcome_count()).map(move |index| {
+            if index.is_multiple_of(AT_ONCE)
+                && let Some((txs, receipts)) = ahead.next()
+            {
+                prefetch_results(txs, receipts);
+            }
+            self.outcome(index as u32)
+        })
     }
 
     pub fn summary(&self) -> Summary {

@@ -73,7 +73,7 @@ impl TxIndex {
             (open.novelty != Novelty::Doubted && !open.is_first(head_number))
                 .then(|| (open.tx.clone(), open.novelty))
         };
-        hashes.filter_map(|hash| self.open.read(hash, uncertain)?).collect()
+        self.open.read_each(hashes, uncertain).into_iter().flatten().collect()
     }
 
     /// For readers. It makes certain all that memory can among these hashes, and returns those whose

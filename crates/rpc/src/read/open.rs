@@ -20,6 +20,7 @@ use alloy_primitives::{
 };
 use dashmap::{DashMap, Entry};
 use kestrel_chain::{Block, Refusal, Tx, max_cost};
+use kestrel_crypto::{prefetch, prefetch_start};
 use kestrel_history::Place;
 use kestrel_protocol::{Position, TxHash, gateway};
 
@@ -37,6 +38,8 @@ use crate::{
 
 /// Enough that growing one shard never holds up the other threads for long.
 const SHARDS: usize = 256;
+/// How many entries early the processor is asked for a record.
+const PREFETCHED: usize = 16;
 
 pub struct OpenTxs {
     entries: Slots<OpenTx>,
@@ -105,6 +108,12 @@ impl OpenTx {
         self.unchecked_key.as_deref().filter(|_| self.novelty == Novelty::Presumed).copied()
     }
 
+    /// Asks the processor for its record and its logged key.
+    pub fn prefetch(&self) {
+        prefetch(&*self.tx);
+        self.unchecked_key.as_deref().into_iter().for_each(prefetch);
+    }
+
     /// Whether it is known to be its hash's first copy. Verifiers have checked the senders in a final block.
     pub fn is_first(&self, head_number: u64) -> bool {
         self.novelty == Novelty::Certain
@@ -164,6 +173,16 @@ impl OpenTxs {
         self.entries.read(position, read)
     }
 
+    /// [`Self::read`] for each hash, at a fraction of the cost.
+    pub fn read_each<T>(
+        &self,
+        hashes: impl Iterator<Item = TxHash>,
+        read: impl Fn(&OpenTx) -> Option<T>,
+    ) -> Vec<Option<T>> {
+        let positions = hashes.map(|hash| self.positions.get(&hash).map(|at| *at));
+        self.entries.read_each(&Vec::from_iter(positions), read)
+    }
+
     pub fn read_all<T>(&self, read: impl Fn(&OpenTx) -> T) -> impl Iterator<Item = T> {
         self.entries.read_all(read)
     }
@@ -193,14 +212,18 @@ impl OpenTxs {
         txs: impl Iterator<Item = (&'a Arc<Tx>, Option<&'a B512>)>,
     ) -> Vec<&'a Arc<Tx>> {
         let (mut new, mut copies) = (Vec::new(), Vec::new());
-        let store = |new: &mut Vec<OpenTx>| {
+        // Each table has a pass of its own, in which its cache misses overlap.
+        let store = |new: &mut Vec<(&Arc<Tx>, Option<&B512>)>| {
+            let new = Vec::from_iter(new.drain(..).map(|(tx, key)| self.entry_for(tx, key)));
+            new.iter().for_each(|(entry, cost_bits)| self.count_in(&entry.tx, *cost_bits));
             self.count.fetch_add(new.len() as u64, Relaxed);
-            self.entries.insert_all(new.drain(..).map(|entry| (entry.tx.position, entry)));
+            self.entries.insert_all(new.into_iter().map(|(entry, _)| (entry.tx.position, entry)));
         };
         for (tx, key) in txs {
             if let Entry::Vacant(vacant) = self.positions.entry(tx.hash) {
                 vacant.insert(tx.position);
-                new.push(self.count_in(tx, key));
+                prefetch_start(&tx.raw);
+                new.push((tx, key));
                 continue;
             }
             store(&mut new);
@@ -213,7 +236,7 @@ impl OpenTxs {
                 copies.push(tx);
                 continue;
             }
-            store(&mut vec![self.count_in(tx, key)]);
+            store(&mut vec![(tx, key)]);
             self.positions.insert(tx.hash, tx.position);
             other.inspect(|forged| _ = self.remove(&forged.tx));
         }
@@ -221,12 +244,30 @@ impl OpenTxs {
         copies
     }
 
-    /// Counts a record against its sender, and makes its entry.
-    fn count_in(&self, tx: &Arc<Tx>, key: Option<&B512>) -> OpenTx {
+    /// A record's entry, and the bits in the most that it can cost.
+    fn entry_for(&self, tx: &Arc<Tx>, key: Option<&B512>) -> (OpenTx, u16) {
         let envelope = tx.envelope();
         envelope.iter().for_each(|envelope| self.code_changes.note(tx, envelope));
         let cost_bits = envelope.as_ref().map_or(0, |it| max_cost(it).bit_len() as u16);
         let calls_gateway = envelope.is_some_and(|it| it.to() == Some(gateway::ADDRESS));
+        let (tx, novelty) = (tx.clone(), Novelty::Unchecked);
+        let (was_queued, refusing, result, place) = Default::default();
+        let unchecked_key = key.copied().map(Box::new);
+        let entry = OpenTx {
+            tx,
+            unchecked_key,
+            novelty,
+            calls_gateway,
+            was_queued,
+            refusing,
+            result,
+            place,
+        };
+        (entry, cost_bits)
+    }
+
+    /// Counts a record against its sender.
+    fn count_in(&self, tx: &Tx, cost_bits: u16) {
         let mut sender = self.senders.entry(tx.sender).or_default();
         *sender = Sender {
             open: sender.open + weight(tx),
@@ -237,10 +278,6 @@ impl OpenTxs {
         if let extra @ 1.. = weight(tx) - 1 {
             self.extra_weight.fetch_add(extra.into(), Relaxed);
         }
-        let (tx, novelty) = (tx.clone(), Novelty::Unchecked);
-        let (was_queued, refusing, result, place) = Default::default();
-        let unchecked_key = key.copied().map(Box::new);
-        OpenTx { tx, unchecked_key, novelty, calls_gateway, was_queued, refusing, result, place }
     }
 
     fn with_slot<T>(
@@ -359,7 +396,8 @@ impl OpenTxs {
     }
 
     fn discount(&self, closed: &[OpenTx]) {
-        for OpenTx { tx, .. } in closed {
+        for (index, OpenTx { tx, .. }) in closed.iter().enumerate() {
+            closed.get(index + PREFETCHED).inspect(|soon| prefetch(&*soon.tx));
             if let extra @ 1.. = weight(tx) - 1 {
                 self.extra_weight.fetch_sub(extra.into(), Relaxed);
             }

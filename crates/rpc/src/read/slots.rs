@@ -4,6 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kestrel_protocol::Position;
+use kestrel_state::prefetch;
 use parking_lot::RwLock;
 
 /// The positions that share a lock. With this many, the locks and their map stay in the cache.
@@ -24,6 +25,19 @@ impl<T> Slots<T> {
 
     pub fn read<R>(&self, at: Position, read: impl FnOnce(&T) -> R) -> Option<R> {
         self.chunk(at)?.read()[(at.0 % CHUNK) as usize].as_ref().map(read)
+    }
+
+    /// [`Self::read`] for each position. All are fetched first, so that their cache misses overlap.
+    pub fn read_each<R>(
+        &self,
+        positions: &[Option<Position>],
+        read: impl Fn(&T) -> Option<R>,
+    ) -> Vec<Option<R>> {
+        let place = |at: Position| Some((self.chunk(at)?, (at.0 % CHUNK) as usize));
+        let places = Vec::from_iter(positions.iter().map(|at| at.and_then(place)));
+        places.iter().flatten().for_each(|(chunk, index)| prefetch(&chunk.read()[*index]));
+        let read = |(chunk, index): (Arc<Chunk<T>>, usize)| read(chunk.read()[index].as_ref()?);
+        places.into_iter().map(|place| place.and_then(read)).collect()
     }
 
     /// Reads every value, holding one chunk's lock at a time.
@@ -111,6 +125,10 @@ mod tests {
             (slots.read(stays, |it| *it), slots.read(Position(3), |it| *it)),
             (Some(stays.0), None)
         );
+
+        let asked = [Some(stays), None, Some(Position(3)), Some(stays.next()), Some(end)];
+        let found = slots.read_each(&asked, |it| Some(*it));
+        assert_eq!(found, [Some(stays.0), None, None, None, Some(end.0)]);
 
         let mut seen = Vec::new();
         let items = [end, Position(3), stays].map(|at| (at, ()));

@@ -102,20 +102,21 @@ impl Statuses {
     pub async fn statuses(&self, hashes: &[TxHash]) -> Vec<Result<Option<Status>>> {
         let (head, reachable) = (self.txs.blocks.head_number(), self.sync.harrowgate_reachable());
         let at_once = |open: &OpenTx| {
+            if !open.is_first(head) {
+                // Its signature is about to be checked.
+                open.prefetch();
+                return None;
+            }
             let status = open.status(head).reported(reachable);
-            let is_whole = status != Status::Accepted || !self.may_be_queued(open);
-            (open.is_first(head) && is_whole).then_some(status)
+            (status != Status::Accepted || !self.may_be_queued(open)).then_some(status)
         };
-        let in_memory = |hash: &TxHash| Ok(self.txs.open.read(*hash, at_once).flatten());
-        let mut statuses: Vec<_> = hashes.iter().map(in_memory).collect();
-        let unanswered = statuses.iter().zip(hashes).filter(|(found, _)| matches!(found, Ok(None)));
-        let unanswered = Vec::from_iter(unanswered.map(|(_, hash)| *hash));
-        self.authenticator.check(unanswered.into_iter()).await;
-        for (found, hash) in
-            statuses.iter_mut().zip(hashes).filter(|(it, _)| matches!(it, Ok(None)))
-        {
-            *found = in_memory(hash);
-        }
+        let in_memory =
+            |hashes: &[TxHash]| self.txs.open.read_each(hashes.iter().copied(), at_once);
+        let mut statuses = Vec::from_iter(in_memory(hashes).into_iter().map(Ok));
+        let unanswered = statuses.iter_mut().zip(hashes).filter(|(it, _)| matches!(it, Ok(None)));
+        let (places, unanswered): (Vec<_>, Vec<TxHash>) = unanswered.unzip();
+        self.authenticator.check(unanswered.iter().copied()).await;
+        places.into_iter().zip(in_memory(&unanswered)).for_each(|(at, found)| *at = Ok(found));
         let rest = statuses.iter_mut().zip(hashes).filter(|(found, _)| matches!(found, Ok(None)));
         let mut rest = Vec::from_iter(rest);
         if rest.len() > SEARCHED_TOGETHER {

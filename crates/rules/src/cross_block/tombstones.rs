@@ -160,13 +160,25 @@ impl Tombstones {
         }
     }
 
+    /// Asks the processor for what [`Self::has_any`] reads first.
+    #[inline]
+    pub fn prefetch(&self, sender: Address) {
+        self.cells.get(cell(sender)).into_iter().for_each(kestrel_crypto::prefetch);
+    }
+
+    #[inline]
+    fn sender(&self, address: Address) -> Option<&Sender> {
+        self.cells.get(cell(address)).filter(|count| **count > 0)?;
+        self.senders.get(&address)
+    }
+
+    #[inline]
     pub fn has_any(&self, sender: Address) -> bool {
-        self.cells.get(cell(sender)).is_some_and(|count| *count > 0)
-            && self.senders.contains_key(&sender)
+        self.sender(sender).is_some()
     }
 
     pub fn has(&self, sender: Address, nonce: u64, hash: TxHash) -> bool {
-        self.by_nonce.contains_key(&(sender, nonce, hash))
+        self.has_any(sender) && self.by_nonce.contains_key(&(sender, nonce, hash))
     }
 
     pub fn has_nonce(&self, sender: Address, nonce: u64) -> bool {
@@ -197,19 +209,19 @@ impl Tombstones {
     }
 
     pub fn floor(&self, sender: Address) -> Option<PriceFloor> {
-        self.senders.get(&sender)?.floor
+        self.sender(sender)?.floor
     }
 
     pub fn standing(&self, sender: Address) -> Standing {
-        self.senders.get(&sender).map(|it| it.standing).unwrap_or_default()
+        self.sender(sender).map(|it| it.standing).unwrap_or_default()
     }
 
     pub fn count(&self, sender: Address) -> u32 {
-        self.senders.get(&sender).map_or(0, |it| it.count)
+        self.sender(sender).map_or(0, |it| it.count)
     }
 
     pub fn takes_shared_room(&self, sender: Address) -> bool {
-        self.senders.get(&sender).is_some_and(|it| it.shared() > 0)
+        self.sender(sender).is_some_and(|it| it.shared() > 0)
     }
 
     /// The sender that takes most of the shared room, if that is overfull.
