@@ -88,7 +88,13 @@ pub fn spawn(parts: &Parts, node: &Node) -> Local {
         log,
     );
     let reads = Reads { table: Methods::all(api.clone(), &node.net), api: api.clone() };
-    Local { judge, reads, parts: parts.clone(), barrier: barrier.clone() }
+    Local {
+        judge,
+        reads,
+        parts: parts.clone(),
+        barrier: barrier.clone(),
+        head_check: head_check.clone(),
+    }
 }
 
 type ReadMethod = Box<dyn Fn(Vec<RawParams>) -> Answers + Send + Sync>;

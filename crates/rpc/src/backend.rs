@@ -24,6 +24,7 @@ use kestrel_protocol::{Position, TxHash};
 use serde::{Deserialize, Serialize};
 
 pub use self::{local::Local, remote::Remote};
+use crate::read::head_check::EarlyCheck;
 use crate::send::{case::Case, judge::Step};
 
 /// One answer for each call, in their order.
@@ -61,6 +62,12 @@ pub trait Backend: Send + Sync {
     /// Looks at a head no older than the last from [`Self::head_after`]. It is only a hint for how
     /// long to wait, so what cannot be told soon is `None`.
     fn find_unfinished(&self, hash: TxHash) -> BoxFuture<'_, Option<Unfinished>>;
+
+    /// Starts a check of the head for a call that is about to be held. A front has none, since another
+    /// node may answer in the end.
+    fn check_early(&self) -> Option<EarlyCheck> {
+        None
+    }
 
     /// Returns while it has been behind for so long that clients should go elsewhere.
     fn until_stranded(&self) -> BoxFuture<'_, ()>;

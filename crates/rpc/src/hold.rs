@@ -28,6 +28,7 @@ use crate::{
     api::Args,
     backend::{Backend, Unfinished},
     limits::{HELD_CALLS, LONGEST_HOLD, SHORTEST_HOLD},
+    read::head_check::{EarlyCheck, counting_on},
 };
 
 pub const RECEIPT: &str = "eth_getTransactionReceipt";
@@ -74,21 +75,28 @@ impl Holds {
     }
 
     pub async fn receipt(&self, call: Params) -> Answer<Encoded> {
+        let mut checked = None;
         if is_patient()
             && let Ok(hash) = Args::only_hex(&call, "transactionHash")
         {
             let arrived = Instant::now();
             if let Some(unfinished) = self.backend.find_unfinished(hash).await {
                 let deadline = arrived + hold_time(unfinished.age);
-                timeout_at(deadline, self.hold(hash, unfinished)).await.ok();
+                checked = timeout_at(deadline, self.hold(hash, unfinished)).await.ok().flatten();
             }
         }
-        self.backend.read(RECEIPT, vec![call]).await.remove(0)
+        self.read_receipt(call, checked).await
     }
 
-    /// Returns once the transaction is final, or its caller would do better to ask elsewhere.
-    async fn hold(&self, hash: TxHash, unfinished: Unfinished) {
-        let Ok(_room) = self.room.try_take(1) else { return };
+    async fn read_receipt(&self, call: Params, checked: Option<EarlyCheck>) -> Answer<Encoded> {
+        counting_on(checked, self.backend.read(RECEIPT, vec![call])).await.remove(0)
+    }
+
+    /// Returns once the transaction is final, or with no check if its caller would do better to ask
+    /// elsewhere.
+    async fn hold(&self, hash: TxHash, unfinished: Unfinished) -> Option<EarlyCheck> {
+        let _room = self.room.try_take(1).ok()?;
+        let checked = self.backend.check_early();
         leave_turn();
         metrics::counter!("kestrel_rpc_held_calls_total").increment(1);
         let ending = async {
@@ -102,9 +110,9 @@ impl Holds {
             }
         };
         tokio::select! {
-            () = ending => {}
-            () = self.backend.until_stranded() => {}
-            () = self.drain.answers_due() => {}
+            () = ending => checked,
+            () = self.backend.until_stranded() => None,
+            () = self.drain.answers_due() => None,
         }
     }
 

@@ -15,7 +15,6 @@ fn pause_ms(now_ms: u64, since_ms: u64, least_ms: u64) -> u64 {
 pub struct Retry {
     is_in_flight: bool,
     at_ms: u64,
-    sent_ms: u64,
     failing_since_ms: Option<u64>,
 }
 
@@ -27,15 +26,8 @@ impl Retry {
     /// Whether to send it now. If so, it is in flight until it succeeds or fails.
     pub fn start(&mut self, now_ms: u64) -> bool {
         let is_due = self.is_due(now_ms);
-        if is_due {
-            (self.is_in_flight, self.sent_ms) = (true, now_ms);
-        }
+        self.is_in_flight |= is_due;
         is_due
-    }
-
-    /// How long it has been in flight.
-    pub fn age_ms(&self, now_ms: u64) -> Option<u64> {
-        self.is_in_flight.then(|| now_ms - self.sent_ms)
     }
 
     pub fn succeed(&mut self) {

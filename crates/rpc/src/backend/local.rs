@@ -21,7 +21,11 @@ use crate::{
     follow::progress::Progress,
     limits::{CATCH_UP_TIME, FIND_TIME},
     parts::Parts,
-    read::{barrier::LogBarrier, open::OpenTx},
+    read::{
+        barrier::LogBarrier,
+        head_check::{EarlyCheck, HeadCheck},
+        open::OpenTx,
+    },
     send::{
         backoff::LetIn,
         case::Case,
@@ -35,6 +39,7 @@ pub struct Local {
     pub reads: Reads,
     pub parts: Parts,
     pub barrier: Arc<LogBarrier>,
+    pub head_check: Arc<HeadCheck>,
 }
 
 impl Backend for Local {
@@ -82,6 +87,10 @@ impl Backend for Local {
                 })
             })?
         })
+    }
+
+    fn check_early(&self) -> Option<EarlyCheck> {
+        Some(self.head_check.ask())
     }
 
     fn until_stranded(&self) -> BoxFuture<'_, ()> {

@@ -18,7 +18,7 @@ use kestrel_admission::jsonrpc::{Answer, Encoded, Methods, has_room_to_wait};
 use kestrel_protocol::TxHash;
 use tokio::time::{Instant, timeout_at};
 
-use super::{Holds, RECEIPT};
+use super::Holds;
 use crate::{
     api::Args,
     error::{Error, Result},
@@ -71,12 +71,13 @@ async fn answer_all(
 }
 
 async fn final_receipt(holds: &Holds, hash: TxHash) -> Option<Encoded> {
+    let mut checked = None;
     if has_room_to_wait()
         && let Some(unfinished) = holds.backend.find_unfinished(hash).await
     {
-        holds.hold(hash, unfinished).await;
+        checked = holds.hold(hash, unfinished).await;
     }
     let call = Params::new(Some(&format!(r#"["{hash}"]"#))).into_owned();
-    let receipt = holds.backend.read(RECEIPT, vec![call]).await.remove(0);
+    let receipt = holds.read_receipt(call, checked).await;
     receipt.ok().filter(|receipt| receipt.get() != "null")
 }

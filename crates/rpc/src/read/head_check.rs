@@ -49,6 +49,16 @@ const FAILURES_TO_STOP_WAITING: u64 = 2;
 
 tokio::task_local! {
     static IS_STALE: Cell<bool>;
+    static EARLY: Option<EarlyCheck>;
+}
+
+/// The number of a check that started after a held call had arrived. That is all that a read needs, so
+/// the call does not wait for another when its hold ends.
+#[derive(Clone, Copy)]
+pub struct EarlyCheck(u64);
+
+pub async fn counting_on<T>(early: Option<EarlyCheck>, read: impl Future<Output = T>) -> T {
+    EARLY.scope(early, read).await
 }
 
 /// Runs a request, and says whether any of its reads was stale.
@@ -118,8 +128,10 @@ impl HeadCheck {
     /// Waits until this node has every block that any node had shown when this was called. If it
     /// cannot be sure of that in time, it marks the reply stale and returns false.
     pub async fn wait(&self) -> bool {
-        let needed = self.rounds.started.load(Ordering::SeqCst) + 1;
-        self.rounds.wanted.notify_one();
+        if EARLY.try_with(|early| early.is_some_and(|it| self.still_stands(it))).unwrap_or(false) {
+            return true;
+        }
+        let EarlyCheck(needed) = self.ask();
         let mut ended = self.rounds.ended.subscribe();
         let decided = ended.wait_for(|ended| ended.last_passed >= needed || ended.is_failing());
         let is_current = matches!(
@@ -130,6 +142,18 @@ impl HeadCheck {
             mark_stale();
         }
         is_current
+    }
+
+    pub fn ask(&self) -> EarlyCheck {
+        let needed = self.rounds.started.load(Ordering::SeqCst) + 1;
+        self.rounds.wanted.notify_one();
+        EarlyCheck(needed)
+    }
+
+    /// Whether it has passed, and this node has had no sign of trouble since.
+    fn still_stands(&self, EarlyCheck(needed): EarlyCheck) -> bool {
+        let Ended { last_passed, failures, .. } = *self.rounds.ended.borrow();
+        last_passed >= needed && failures == 0 && !self.sync.freshness().is_behind()
     }
 
     pub fn is_failing(&self) -> bool {

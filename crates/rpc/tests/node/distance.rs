@@ -1,6 +1,6 @@
 //! A node that is far from the log.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use kestrel_chain::testing::Wallet;
 use kestrel_net::Caller;
@@ -8,10 +8,11 @@ use kestrel_protocol::{
     NodeTag,
     log::{Append, GetLogEnd, SettleLog},
 };
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
+    holding::assert_waits,
     sending::rejection,
     world::{PAYEE, World, alice, bob, is_in_doubt, request, until},
 };
@@ -136,4 +137,21 @@ async fn one_slow_append_does_not_ask_the_log_to_hold_back_rejections() {
         () = sends => {}
     }
     assert!(longest_ms <= 30, "the node reported {longest_ms} ms");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_held_receipt_checks_the_head_while_it_waits_and_not_again_at_its_end() {
+    let (world, rpc) = World::start().await;
+    let tx = alice().pay(0, PAYEE, 1);
+    rpc.send(&tx).await;
+    let body = request(0, "eth_getTransactionReceipt", json!([tx.hash]));
+    let mut held =
+        pin!(reqwest::Client::new().post(format!("{}/wallet", rpc.url)).json(&body).send());
+    assert_waits(&mut held).await;
+    // No check can pass from now on.
+    world.stores().unfed_commits = 1;
+    let (reply, _) = tokio::join!(held, world.finalize(&rpc));
+    let reply = reply.unwrap();
+    assert!(!reply.headers().contains_key("kestrel-stale"));
+    assert_eq!(reply.json::<Value>().await.unwrap()["result"]["status"], "0x1");
 }
