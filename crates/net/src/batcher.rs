@@ -10,8 +10,15 @@ use tokio::{
     time::sleep,
 };
 
-const WAIT_PER_EXTRA_SLOT: Duration = Duration::from_millis(4);
-const LONGEST_WAIT: Duration = Duration::from_millis(50);
+/// The wait for an extra slot, while this many are taken. A round trip between distant sites keeps about
+/// twenty in use. More show that replies are being lost, so the rest must last until calls give up.
+fn wait_to_overtake(ahead: usize) -> Duration {
+    Duration::from_millis(match ahead {
+        0 => 4,
+        1..24 => 8,
+        _ => 50,
+    })
+}
 
 /// The bounds of one [`Batcher`].
 pub struct Shape {
@@ -58,7 +65,7 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
     }
 
     /// As [`Batcher::spawn`], for calls whose replies can be far away or lost. While every slot is
-    /// occupied, up to `extra_slots` more batches still leave, each after a longer wait. Each batch
+    /// occupied, up to `extra_slots` more batches still leave, each after a wait. Each batch
     /// is answered as soon as it can be.
     pub fn spawn_overtaking<Run, Running>(shape: Shape, extra_slots: usize, run: Run) -> Self
     where
@@ -70,8 +77,7 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
             [shape.slots, extra_slots].map(|count| Arc::new(Semaphore::new(count)));
         tokio::spawn(async move {
             loop {
-                let ahead = (extra_slots - extra.available_permits()) as u32;
-                let overtake = sleep(LONGEST_WAIT.min(WAIT_PER_EXTRA_SLOT * (ahead + 1)));
+                let overtake = sleep(wait_to_overtake(extra_slots - extra.available_permits()));
                 let slot = tokio::select! {
                     biased;
                     slot = slots.clone().acquire_owned() => slot,

@@ -23,7 +23,7 @@ use crate::{
 /// One call answers all who waited for it, so a flood of reads costs the log's leader nothing more.
 const LOG_ENDS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, slots: 2 };
 /// So that a read between distant sites waits for its own call, and hardly for a slot.
-const EXTRA_ENDS: usize = 16;
+const EXTRA_ENDS: usize = 32;
 /// So that a rejection waits for the commits of a slow log, and not for a slot too.
 const EXTRA_SETTLINGS: usize = 128;
 
