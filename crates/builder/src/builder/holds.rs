@@ -1,8 +1,10 @@
 //! Extending Harrowgate's hold list with the chain's predictions.
 //!
-//! Calls go one at a time, but a block's proof waits for its last. So that one does not wait for the
-//! call before it. It repeats that call's entries, and is good whichever arrives first.
+//! Calls mostly go one at a time. But a block's proof waits for its last, and between distant sites
+//! every wallet's fill waits for one. So those do not wait for the calls before them. Each repeats
+//! those calls' entries, and is good whichever arrives first.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kestrel_chain::Chain;
@@ -21,6 +23,11 @@ const BARRED_RETRY_MS: u64 = 1_000;
 const FRESH_COPY_MS: u64 = 700;
 /// More entries than this are not sent beside another call, since some of them would travel twice.
 const MOST_REPEATED: usize = 512;
+/// The same for any call but a block's last. Harrowgate has larger ones take turns.
+const MOST_OVERLAPPED: usize = 255;
+/// At a distance, so many calls start in one round trip, and no closer together than this.
+const CALLS_PER_ROUND_TRIP: usize = 5;
+const LEAST_SPACING_MS: u64 = 16;
 
 /// The list's epoch and end.
 type ListEnd = (u64, HoldPoint);
@@ -34,8 +41,8 @@ struct Awaited {
 
 #[derive(Default)]
 pub struct Holds {
-    /// Two at most.
-    in_flight: u8,
+    /// When each was sent.
+    in_flight: VecDeque<u64>,
     /// The epoch and the length that the list will have if the last call is as predicted.
     sent_to: Option<(u64, u64)>,
     retry: Retry,
@@ -81,10 +88,9 @@ impl Holds {
         if self.stale.take_if(|stale| *stale != (epoch, after)).is_some() {
             self.retry.succeed();
         }
-        let may_call = match self.in_flight {
-            0 => self.retry.is_due(now_ms),
-            1 => is_due && self.has_unsent_end(chain),
-            _ => false,
+        let may_call = match self.in_flight.back() {
+            None => self.retry.is_due(now_ms),
+            Some(last_ms) => is_due && self.may_overlap(now_ms - last_ms, chain),
         };
         if !may_call {
             return;
@@ -100,14 +106,22 @@ impl Holds {
             let predictions = predictions.to_vec();
             let call = Arc::new(ExtendHolds { epoch, after, predictions, is_caught_up });
             self.retry.start(now_ms);
-            (self.in_flight, self.stale) = (self.in_flight + 1, None);
+            self.in_flight.push_back(now_ms);
+            self.stale = None;
             out.push(Request::Extend(call));
         }
     }
 
-    fn has_unsent_end(&self, chain: &Chain) -> bool {
-        chain.pending().has_ended()
-            && (1..=MOST_REPEATED).contains(&chain.predictions().len())
+    fn may_overlap(&self, since_last_ms: u64, chain: &Chain) -> bool {
+        let is_far = self.round_trip_ms() >= 3 * LEAST_SPACING_MS;
+        let slots = if is_far { CALLS_PER_ROUND_TRIP } else { 1 };
+        let spacing_ms = LEAST_SPACING_MS.max(self.round_trip_ms() / slots as u64);
+        let (has_slot, most_entries) = match chain.pending().has_ended() {
+            true => (self.in_flight.len() <= slots, MOST_REPEATED),
+            false => (self.in_flight.len() < slots && since_last_ms >= spacing_ms, MOST_OVERLAPPED),
+        };
+        has_slot
+            && (1..=most_entries).contains(&chain.predictions().len())
             && fitting(chain.predictions()).len() == chain.predictions().len()
             && self.sent_to != Some((chain.holds().0, chain.next_index()))
     }
@@ -120,9 +134,9 @@ impl Holds {
         call: &ExtendHolds,
         reply: Option<Extended>,
     ) {
-        self.in_flight -= 1;
+        let sent_ms = self.in_flight.pop_front().expect("each call has one reply");
         let Some(reply) = reply else { return self.retry.fail(now_ms, RETRY_MS) };
-        self.retry.age_ms(now_ms).inspect(|took_ms| self.round_trip.note(*took_ms));
+        self.round_trip.note(now_ms - sent_ms);
         self.answered_epoch = Some(call.epoch);
         self.is_barred = reply.stopped == Some(Stopped::Barred);
         if !reply.answers.is_empty() {
