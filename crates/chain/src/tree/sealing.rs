@@ -76,8 +76,12 @@ impl Chain {
 
     /// The time from a cut to the lead builder's seal is on every wallet's path. So it hashes the
     /// state whenever twice as long has passed as is left: at 2/3 of the block, 8/9, 26/27 and so on.
-    /// That hashes the upper branches several times, so a node that is late does not.
+    /// That hashes the upper branches several times, so a node that is late does not. The rest is hashed
+    /// while Harrowgate answers the block's last legs.
     pub(super) fn hash_state_ahead(&mut self) {
+        if self.pending.has_ended() && self.answered < self.next_index() {
+            return self.pending.hash_state_ahead();
+        }
         let Some(end_ms) = self.pending.end_ms().filter(|end_ms| self.log_time_ms() < *end_ms)
         else {
             return;
