@@ -98,6 +98,15 @@ fn a_job_goes_to_the_nearest_prover_and_its_copy_to_another_site() {
 }
 
 #[test]
+fn a_copy_leaves_a_near_prover_to_the_next_block() {
+    let mut rig = Rig::new(&["a1", "b1", "c1"]);
+    rig.prover("c1").round_trip_ms = 80;
+    rig.run(50);
+    rig.post(1..2);
+    assert_eq!(rig.provers_of(1), ["a1", "c1"]);
+}
+
+#[test]
 fn a_job_moves_soon_if_it_is_not_acknowledged_and_after_a_second_if_it_is_not_renewed() {
     let mut rig = Rig::new(&["a1", "b1", "c1", "d1", "e1"]);
     rig.provers.remove("a1");

@@ -170,12 +170,14 @@ impl<'a> Plan<'a> {
     }
 
     /// The best prover: one that is not slow, as far from `twin` as can be, near this leader, and
-    /// last heard from, which makes it the likeliest to be alive.
+    /// last heard from, which makes it the likeliest to be alive. A copy leaves the nearest to the next
+    /// block, which would otherwise wait a round trip longer.
     fn pick(self, twin: Option<&Prover>, may_take: impl Fn(&Prover) -> bool) -> Option<String> {
         let best = self.provers().filter(|it| may_take(it)).min_by_key(|prover| {
             (
                 self.is_slow(prover),
                 twin.map(|it| (it.place == prover.place, it.place.site == prover.place.site)),
+                twin.is_some() && prover.report.round_trip_ms < NEAR_MS,
                 prover.report.round_trip_ms / NEAR_MS,
                 Reverse(prover.heard_ms),
             )
