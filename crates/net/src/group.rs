@@ -301,7 +301,8 @@ impl Search {
         let pause = if self.open.is_empty() { RETRY_AFTER } else { for_age + self.for_size };
         self.launch_at = Some(Instant::now() + pause);
         match &error {
-            CallError::NotLeader { hint: Some(hint) } => {
+            // A deposed leader names itself until its disk lets it record the election.
+            CallError::NotLeader { hint: Some(hint) } if *hint != name => {
                 if !self.tried.contains(hint) {
                     self.launch_at = None;
                 }

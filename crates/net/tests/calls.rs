@@ -140,6 +140,26 @@ async fn a_caller_leaves_a_node_whose_authority_it_has_stopped_trusting() {
 }
 
 #[tokio::test]
+async fn a_deposed_leader_that_still_names_itself_does_not_keep_its_callers() {
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Who;
+    call!(Who => usize, "/test/Who", &[Role::Rpc]);
+
+    let rig = Rig::start().await;
+    for (index, (node, _)) in rig.logs.iter().enumerate() {
+        let leader = rig.leader.clone();
+        node.net.handle(move |_, Who| {
+            let stale = CallError::NotLeader { hint: Some("log-0".into()) };
+            std::future::ready((leader.load(SeqCst) == index).then_some(index).ok_or(stale))
+        });
+    }
+    for leader in [0, 1] {
+        rig.leader.store(leader, SeqCst);
+        assert_eq!(rig.rpc.group(Role::Log).call(&Who, LONG).await, Ok(leader));
+    }
+}
+
+#[tokio::test]
 async fn a_node_at_anothers_address_is_not_believed() {
     let mut rig = Rig::start().await;
     rig.cluster.topology.nodes[1].address = rig.cluster.topology.nodes[0].address.clone();
