@@ -249,9 +249,11 @@ impl Builder {
         let is_copy_stale = self.holds.awaits_fresher_copy(now_ms, self.book.version());
         let judges_legs = predicts && self.book.can_judge() && !is_copy_stale;
         let amendment = predictor::due_amendment(&self.chain);
+        let leg_policy = self.chain.params().leg_policy;
         self.chain.advance_with(&mut Predictions {
             book: &mut self.book,
             judges_legs,
+            leg_policy,
             ends,
             amendment,
         })

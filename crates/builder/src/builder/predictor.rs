@@ -1,7 +1,7 @@
 //! Answering execution's questions as Harrowgate should.
 
 use kestrel_chain::{Chain, Predictor};
-use kestrel_protocol::{Amendment, Answer, Question};
+use kestrel_protocol::{Amendment, Answer, LegPolicy, Question};
 
 use super::book::Book;
 use super::ends::Ends;
@@ -10,6 +10,7 @@ use super::ends::Ends;
 pub struct Predictions<'a> {
     pub book: &'a mut Book,
     pub judges_legs: bool,
+    pub leg_policy: LegPolicy,
     pub ends: Option<Ends>,
     pub amendment: Option<Amendment>,
 }
@@ -36,7 +37,7 @@ impl Predictor for Predictions<'_> {
             }
             Question::Legs { legs, timestamp_ms } => self.judges_legs.then(|| {
                 self.book.rewind(index);
-                self.book.judge(&legs.legs, *timestamp_ms)
+                self.book.judge(&legs.legs, *timestamp_ms, self.leg_policy)
             }),
         }
     }
