@@ -15,10 +15,7 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::{
-    client::{
-        Endpoints,
-        feeds::{News, Outcomes},
-    },
+    client::{Endpoints, feeds::News, outcomes::Outcomes},
     history::{Clock, History, Setting},
     play::{Banks, Player, dev_addresses},
     report::{Conditions, Report},

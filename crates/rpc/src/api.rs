@@ -154,6 +154,7 @@ struct Api {
     old_statuses: Budget,
     block_replies: blocks::Replies,
     head_outcomes: Memo<Json>,
+    brief_head_outcomes: Memo<Json>,
 }
 
 impl Api {
@@ -183,6 +184,7 @@ impl Api {
             old_statuses: Budget::new(subscriptions::OLD_STATUSES),
             block_replies: Default::default(),
             head_outcomes: Memo::default(),
+            brief_head_outcomes: Memo::default(),
             statuses: statuses.into(),
             forecaster,
             barrier,

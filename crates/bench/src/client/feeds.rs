@@ -6,14 +6,14 @@ use std::{
     time::Duration,
 };
 
-use alloy_primitives::{Address, B256, Bytes, U64};
+use alloy_primitives::{Address, U64};
 use futures::{StreamExt, stream};
 use jsonrpsee::{
     core::client::{Error as WsError, SubscriptionClientT},
     rpc_params,
     ws_client::WsClientBuilder,
 };
-use kestrel_protocol::{BlockHash, TxHash};
+use kestrel_protocol::TxHash;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::{
@@ -25,9 +25,10 @@ use tokio::{
 use super::{
     Api, CallError, UpdateReply,
     harrowgate::{Head, UpdatePage},
+    outcomes::{Message, Outcomes, Refusal},
     statements::{Round, Wanted},
 };
-use crate::history::{BankId, BlockReport, FirstResult, HeadRead, History, StageTimes, Time};
+use crate::history::{BankId, BlockReport, FirstResult, HeadRead, History, Time};
 
 /// How many rpc nodes are listened to, and compared, at once.
 const LISTENERS: usize = 3;
@@ -42,45 +43,10 @@ const RESULT_SAMPLE: (usize, usize) = (16, 4_096);
 const MAX_MESSAGE_BYTES: u32 = 256 << 20;
 const MAX_QUEUED_MESSAGES: usize = 1 << 18;
 
-/// One finalized block's outcomes.
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Outcomes {
-    pub number: U64,
-    pub hash: BlockHash,
-    /// 32 bytes of hash for each transaction.
-    pub included: Bytes,
-    /// 4 bytes for each transaction. The top bit is set if it reverted.
-    pub gas_used: Bytes,
-    pub refused: Vec<Refusal>,
-    #[serde(default)]
-    pub times: StageTimes,
-}
-
-#[derive(Deserialize)]
-pub struct Refusal {
-    pub hash: TxHash,
-    #[serde(default)]
-    pub reason: String,
-}
-
 #[derive(Deserialize)]
 struct Ran {
     hash: TxHash,
     result: Option<String>,
-}
-
-impl Outcomes {
-    fn digest(&self) -> B256 {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&self.included);
-        hasher.update(&self.gas_used);
-        for refusal in &self.refused {
-            hasher.update(refusal.hash.as_slice());
-            hasher.update(refusal.reason.as_bytes());
-        }
-        hasher.finalize().as_bytes().into()
-    }
 }
 
 pub enum News {
@@ -183,8 +149,8 @@ impl Listener {
             .build(self.api.rpc.ws_url(node));
         let client = timeout(POLL_TIMEOUT, client).await.map_err(|_| WsError::RequestTimeout)??;
         let (subscribe, end) = ("kestrel_subscribe", "kestrel_unsubscribe");
-        let params = rpc_params!["outcomes", json!({"from": U64::from(*next)})];
-        let mut blocks = client.subscribe::<Box<Outcomes>, _>(subscribe, params, end).await?;
+        let params = rpc_params!["outcomes", json!({"from": U64::from(*next), "early": true})];
+        let mut blocks = client.subscribe::<Message, _>(subscribe, params, end).await?;
         let params = rpc_params!["transactionStatus", json!({"statuses": ["refusing"]})];
         let mut refusals = client.subscribe::<Refusal, _>(subscribe, params, end).await?;
         let mut results = stream::pending().boxed();
@@ -194,11 +160,18 @@ impl Listener {
             let params = rpc_params!["transactionStatus", filter];
             results = client.subscribe::<Ran, _>(subscribe, params, end).await?.boxed();
         }
-        let mut lagging = Box::pin(self.lags(*next));
+        let (mut lagging, mut proposed) = (Box::pin(self.lags(*next)), None);
         loop {
             tokio::select! {
                 block = blocks.next() => {
-                    let Some(outcomes) = block.transpose()? else { return Ok("it ended") };
+                    let Some(message) = block.transpose()? else { return Ok("it ended") };
+                    if message.proposed.is_some() {
+                        proposed = message.proposed;
+                        continue;
+                    }
+                    let Some(outcomes) = message.complete(proposed.take()).map(Box::new) else {
+                        return Ok("it sent only part of a block");
+                    };
                     if outcomes.number != U64::from(*next) {
                         return Ok("it sent a block out of turn");
                     }

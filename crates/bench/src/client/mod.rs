@@ -7,6 +7,7 @@ mod endpoints;
 pub mod feeds;
 mod harrowgate;
 mod outbox;
+pub mod outcomes;
 mod statements;
 mod stock;
 

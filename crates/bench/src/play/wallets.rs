@@ -23,7 +23,7 @@ use super::{
 use crate::{
     client::{
         CallPolicy, Endpoints, Failure, Heard, Outbox, RpcError,
-        feeds::{Outcomes, Refusal},
+        outcomes::{Outcomes, Refusal},
     },
     history::{
         AdmissionRefusal, AllocationId, Answer, Block, Clock, FirstResult, History, Inclusion,

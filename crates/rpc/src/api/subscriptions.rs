@@ -9,11 +9,10 @@ mod outcomes;
 mod patience;
 mod statuses;
 
-use std::{future::pending, ops::RangeInclusive, pin::pin, sync::Arc};
+use std::{future::pending, ops::RangeInclusive, sync::Arc};
 
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
-use futures::{FutureExt, future::select};
 use kestrel_admission::jsonrpc::{self, Answer, Push, Sink, SubscriptionNames};
 use kestrel_history::Summary;
 use serde::Deserialize;
@@ -44,7 +43,7 @@ pub const SUBSCRIPTIONS: [SubscriptionNames; 2] = [ETH, KESTREL];
 enum Subscription {
     Heads { from: u64 },
     Logs { numbers: RangeInclusive<u64>, filter: Arc<Filter> },
-    Outcomes { from: u64 },
+    Outcomes { from: u64, is_early: bool },
     Arrivals(Watch),
     Statuses(Watch),
 }
@@ -82,6 +81,7 @@ fn open_kestrel(
     #[serde(deny_unknown_fields)]
     struct Start {
         from: Option<U64>,
+        early: Option<bool>,
     }
     let next = blocks.head_number() + 1;
     match args.required::<String>("kind")?.as_str() {
@@ -93,7 +93,7 @@ fn open_kestrel(
             let start: Start = args.optional("options")?.unwrap_or_default();
             let from = resume_at.or(start.from.map(|from| from.to())).unwrap_or(next);
             check_replay("from", next.saturating_sub(from), OUTCOMES_REPLAY_BLOCKS)?;
-            Ok(Subscription::Outcomes { from })
+            Ok(Subscription::Outcomes { from, is_early: start.early.unwrap_or(false) })
         }
         "logs" => {
             let (numbers, filter) = log_filter(args, next - 1)?;
@@ -129,7 +129,7 @@ pub(super) fn start(
     let open = if method == ETH.subscribe { open_eth } else { open_kestrel };
     let subscription = open(&api, &mut Args::new(params), resume_at)?;
     let first_block = match &subscription {
-        Subscription::Heads { from } | Subscription::Outcomes { from } => Some(*from),
+        Subscription::Heads { from } | Subscription::Outcomes { from, .. } => Some(*from),
         Subscription::Logs { numbers, .. } => Some(*numbers.start()),
         Subscription::Arrivals(_) | Subscription::Statuses(_) => None,
     };
@@ -173,14 +173,9 @@ async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> 
             // Ethereum's clients know no end of a subscription but that of its socket.
             pending().await
         }
-        Subscription::Outcomes { from } => {
+        Subscription::Outcomes { from, is_early } => {
             for number in from..u64::MAX {
-                // A commit never waits for this, since the message makes whatever is lacking.
-                let prepared = outcomes::prepare(api, number).then(|_| pending::<()>());
-                select(pin!(finalized(blocks, number)), pin!(prepared)).await;
-                outcomes::settle_doubts(&api.txs, number).await?;
-                let _turn = sink.turn().await;
-                sink.send(outcomes::message(api, number).await?).await;
+                outcomes::push_block(api, number, is_early, sink).await?;
             }
             Ok(())
         }

@@ -130,6 +130,44 @@ async fn outcomes_resume_from_a_past_block_and_go_on_with_no_gap() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn early_outcomes_give_a_blocks_lists_once_and_before_its_commit() {
+    let (world, rpc) = World::start().await;
+    let payments = [0, 1].map(|nonce| alice().pay(nonce, PAYEE, 1));
+    rpc.send(&payments[0]).await;
+    world.finalize(&rpc).await;
+    let (front, options) =
+        (world.front("front-1", 1).await, json!({ "from": "0x1", "early": true }));
+    let mut plain = rpc.subscribe("kestrel", json!(["outcomes"])).await;
+    let mut subscribers = Vec::new();
+    for node in [&rpc, &front] {
+        let mut early = node.subscribe("kestrel", json!(["outcomes", options])).await;
+        assert_eq!(early.next().await["included"], json!(payments[0].hash));
+        subscribers.push(early);
+    }
+
+    rpc.send(&payments[1]).await;
+    let block = world.stores().propose();
+    let proposed = json!({ "proposed": {
+        "number": "0x2", "hash": block.hash(), "included": payments[1].hash, "gasUsed": "0x00005208"
+    } });
+    for early in &mut subscribers {
+        assert_eq!(early.next().await, proposed);
+    }
+
+    world.stores().commit(&block);
+    let mut message = plain.next().await;
+    for list in ["included", "gasUsed"] {
+        assert_eq!(
+            message.as_object_mut().unwrap().remove(list).unwrap(),
+            proposed["proposed"][list]
+        );
+    }
+    for early in &mut subscribers {
+        assert_eq!(early.next().await, message);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_hash_that_differs_only_in_its_last_digit_has_no_status() {
     let (world, rpc) = World::start().await;
     let payment = alice().pay(0, PAYEE, 1);

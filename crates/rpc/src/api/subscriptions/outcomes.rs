@@ -10,7 +10,7 @@ use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
 use serde::Serialize;
 
 use super::{
-    Api, Json, json,
+    Api, Json, Sink, finalized, json,
     patience::{SEARCHES, patiently},
 };
 use crate::{
@@ -34,11 +34,20 @@ struct Message<'a> {
     hash: BlockHash,
     parent_hash: BlockHash,
     /// 32 bytes for each included transaction.
-    included: &'a Json,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    included: Option<&'a Json>,
     /// 4 bytes for each included transaction.
-    gas_used: &'a Json,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    gas_used: Option<&'a Json>,
     refused: Vec<Refused>,
     times: Timestamps,
+}
+
+/// It has no `number` at its top, so neither a client nor a front can take it for a final block.
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
+enum Announcement<'a> {
+    Proposed { number: U64, hash: BlockHash, included: &'a Json, gas_used: &'a Json },
 }
 
 #[derive(Serialize)]
@@ -57,17 +66,55 @@ struct Timestamps {
     finalized: Option<U64>,
 }
 
-/// Renders nearly all of a block's message while it waits for its commit, if it has been proposed.
-pub async fn prepare(api: &Api, number: u64) -> Result<()> {
-    let next = api.blocks.view().in_flight.front().filter(|it| it.id().number == number).cloned();
-    match next.filter(|live| live.outcome_lists.get().is_none()) {
-        Some(live) => api.blocks.workers.run_patiently(move || live_lists(&live).map(drop)).await,
-        None => Ok(()),
+/// Waits until a block is final, and pushes its message.
+///
+/// A block of 400,000 transactions takes over half a second to send and read. With `is_early` that is
+/// done while it waits for its commit. It is off by default because it adds a kind of message, and is
+/// for every client that can read one: see journal/outcomes-before-the-commit.md.
+pub async fn push_block(api: &Api, number: u64, is_early: bool, sink: &Sink) -> Result<()> {
+    // A commit never waits for this, since the message makes whatever is lacking.
+    let announced = tokio::select! {
+        biased;
+        () = finalized(&api.blocks, number) => None,
+        announced = async {
+            let live = prepare(api, number).await.filter(|_| is_early)?;
+            announce(api, live, sink).await.ok()
+        } => announced,
+    };
+    finalized(&api.blocks, number).await;
+    settle_doubts(&api.txs, number).await?;
+    let _turn = sink.turn().await;
+    sink.send(message(api, number, announced).await?).await;
+    Ok(())
+}
+
+/// Renders nearly all of a block's message, once it has been proposed and is the next to commit.
+async fn prepare(api: &Api, number: u64) -> Option<Arc<LiveBlock>> {
+    let is_next = |live: &Arc<LiveBlock>| live.id().number == number;
+    let mut views = api.blocks.views.subscribe();
+    let proposed = views.wait_for(|view| view.in_flight.front().is_some_and(is_next));
+    let live = proposed.await.ok()?.in_flight.front()?.clone();
+    if live.outcome_lists.get().is_some() {
+        return Some(live);
     }
+    let render = move || live_lists(&live).map(|_| live.clone());
+    api.blocks.workers.run_patiently(render).await.ok()
+}
+
+/// If it is dropped before it returns, it has sent nothing.
+async fn announce(api: &Api, live: Arc<LiveBlock>, sink: &Sink) -> Result<BlockHash> {
+    let (number, hash) = (U64::from(live.id().number), live.id().hash);
+    let render = move || {
+        let [included, gas_used] = live_lists(&live)?;
+        json(&Announcement::Proposed { number, hash, included, gas_used })
+    };
+    let _turn = sink.turn().await;
+    sink.send(api.blocks.workers.run_patiently(render).await?).await;
+    Ok(hash)
 }
 
 /// Finds out which of a final block's doubted refusals are first, as its message needs.
-pub async fn settle_doubts(txs: &Arc<TxIndex>, number: u64) -> Result<()> {
+async fn settle_doubts(txs: &Arc<TxIndex>, number: u64) -> Result<()> {
     let Some(live) = txs.blocks.view().finalized(number).cloned() else { return Ok(()) };
     let settle = |index| {
         let live = live.clone();
@@ -82,12 +129,17 @@ pub async fn settle_doubts(txs: &Arc<TxIndex>, number: u64) -> Result<()> {
 }
 
 /// A block's doubts must be [settled](settle_doubts) first.
-pub async fn message(api: &Api, number: u64) -> Result<Json> {
+async fn message(api: &Api, number: u64, announced: Option<BlockHash>) -> Result<Json> {
     let txs = api.txs.clone();
     let is_head = number == txs.blocks.head_number() && number > txs.blocks.started_from;
-    let make = move |txs: &TxIndex| render(txs, &txs.blocks.finalized(&txs.blocks.view(), number)?);
+    let is_brief =
+        txs.blocks.view().finalized(number).is_some_and(|it| Some(it.id().hash) == announced);
+    let make = move |txs: &TxIndex| {
+        render(txs, &txs.blocks.finalized(&txs.blocks.view(), number)?, is_brief)
+    };
+    let memo = if is_brief { &api.brief_head_outcomes } else { &api.head_outcomes };
     match is_head {
-        true => api.head_outcomes.get(number, move || make(&txs)).await,
+        true => memo.get(number, move || make(&txs)).await,
         false => patiently(|| txs.work_patiently(make)).await,
     }
 }
@@ -109,12 +161,13 @@ fn live_lists(live: &LiveBlock) -> Result<&[Json; 2]> {
     Ok(live.outcome_lists.get_or_init(|| lists))
 }
 
-fn render(txs: &TxIndex, block: &BlockReader) -> Result<Json> {
+fn render(txs: &TxIndex, block: &BlockReader, is_brief: bool) -> Result<Json> {
     let summary = &block.summary;
-    let [included, gas_used] = match &block.live {
+    let lists = match &block.live {
         Some(live) => live_lists(live)?,
         None => &lists(block.map(|_, it| Ok(included_as(it)))?.into_iter().flatten())?,
     };
+    let [included, gas_used] = lists.each_ref().map(|list| (!is_brief).then_some(list));
     let Times { cut_ms, proposed_ms, proved_ms, finalized_ms } = summary.times;
     let [cut, proposed, proved, finalized] =
         [cut_ms, proposed_ms, proved_ms, finalized_ms].map(|time| time.map(U64::from));
