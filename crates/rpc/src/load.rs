@@ -27,6 +27,9 @@ const OUTAGE: Duration = Duration::from_millis(1_200);
 /// it does. They lie far apart, so that two nodes under the same load never excuse each other.
 const STRAINED: f64 = 0.75;
 const KEEPING_UP: f64 = 0.25;
+/// Near the highest rate no queue is that empty. This lies as far above [`STRAINED`], so a node that
+/// is past it is excused by any that is not strained.
+const FAR_BEHIND: f64 = STRAINED * STRAINED / KEEPING_UP;
 
 pub struct Load {
     txs: Arc<TxIndex>,
@@ -96,6 +99,10 @@ impl Load {
 
     pub fn is_strained(&self, now: Instant) -> bool {
         self.strain(now).exceeds(STRAINED)
+    }
+
+    pub fn is_far_behind(&self, now: Instant) -> bool {
+        self.strain(now).exceeds(FAR_BEHIND)
     }
 
     pub fn keeps_up(&self, now: Instant) -> bool {

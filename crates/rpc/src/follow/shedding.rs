@@ -12,7 +12,7 @@ use std::{
 
 use futures::{
     StreamExt,
-    stream::{BoxStream, FuturesUnordered},
+    stream::{BoxStream, FuturesUnordered, select},
 };
 use kestrel_net::Net;
 use kestrel_node::Health;
@@ -35,21 +35,37 @@ const ANSWER_LIMIT: Duration = Duration::from_millis(2_500);
 struct KeepsUp;
 call!(KeepsUp => bool, "/rpc/KeepsUp", &[Role::Rpc]);
 
+/// Asks whether a node follows both groups, and is not strained.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Copes;
+call!(Copes => bool, "/rpc/Copes", &[Role::Rpc]);
+
 /// Keeps [`Load::peers`] current, and answers the peers that ask.
 pub async fn watch(load: &Arc<Load>, sync: &Arc<SyncState>, net: &Net, health: &Health) -> ! {
     let (own, sync, health) = (load.clone(), sync.clone(), health.clone());
-    net.handle(move |_, KeepsUp| {
+    let answer = move |is_well: fn(&Load, Instant) -> bool| {
         let follows = health.is_ready() && sync.harrowgate_reachable();
-        ready(Ok(follows && own.keeps_up(Instant::now())))
-    });
+        ready(Ok(follows && is_well(&own, Instant::now())))
+    };
+    let answer_too = answer.clone();
+    net.handle(move |_, KeepsUp| answer(Load::keeps_up));
+    net.handle(move |_, Copes| answer_too(|load, now| !load.is_strained(now)));
     loop {
         load.set_peers(match load.is_strained(Instant::now()) {
             false => Peers::Unasked,
-            true if ask_peers(net, Role::Rpc, KeepsUp).any(ready).await => Peers::KeepUp,
+            true if is_excused(load, net).await => Peers::KeepUp,
             true => Peers::Strained,
         });
         kestrel_net::next_tick(TICK).await;
     }
+}
+
+async fn is_excused(load: &Load, net: &Net) -> bool {
+    let mut answers = ask_peers(net, Role::Rpc, KeepsUp);
+    if load.is_far_behind(Instant::now()) {
+        answers = select(answers, ask_peers(net, Role::Rpc, Copes)).boxed();
+    }
+    answers.any(ready).await
 }
 
 /// The answers of a few other nodes of a role, as they come.

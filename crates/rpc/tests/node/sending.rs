@@ -141,6 +141,9 @@ async fn a_node_that_is_behind_sheds_only_once_no_other_keeps_up() {
     #[derive(Clone, serde::Serialize, serde::Deserialize)]
     struct KeepsUp;
     kestrel_protocol::call!(KeepsUp => bool, "/rpc/KeepsUp", &[kestrel_protocol::Role::Rpc]);
+    #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    struct Copes;
+    kestrel_protocol::call!(Copes => bool, "/rpc/Copes", &[kestrel_protocol::Role::Rpc]);
 
     let (world, rpc) = World::start().await;
     let peer = world.open("rpc-2").await;
@@ -164,6 +167,10 @@ async fn a_node_that_is_behind_sheds_only_once_no_other_keeps_up() {
 
     peer.net.handle(|_, KeepsUp| std::future::ready(Ok(false)));
     rpc.wait_for("kestrel_getPipeline", json!([]), |pipeline| pipeline["busy"] == true).await;
+
+    // It is so far behind that a peer with a queue of its own excuses it too.
+    peer.net.handle(|_, Copes| std::future::ready(Ok(true)));
+    rpc.wait_for("kestrel_getPipeline", json!([]), |pipeline| pipeline["busy"] == false).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
