@@ -123,6 +123,8 @@ async fn a_node_that_has_not_read_the_log_denies_nothing() {
     world.stores().holds_log_end = false;
     world.stores().backlog_is_full = false;
     assert!(!world.stores().has(new.hash));
+    // For a second after its send, a client would be told the head that Harrowgate has named.
+    tokio::time::sleep(std::time::Duration::from_millis(1_100)).await;
     until(async || !rpc.node.health.is_ready()).await;
     assert_eq!(rpc.error("eth_blockNumber", json!([])).await["code"], -32002);
     assert_eq!(
