@@ -53,6 +53,18 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
+    fn new(verifier: Verifier) -> Self {
+        Self {
+            verifier: RwLock::new(verifier),
+            has_sealed: watch::Sender::default(),
+            progress: Mutex::default(),
+            confirmers_version: watch::Sender::new(Heartbeat::default().confirmers_version()),
+            log_forced_s: watch::Sender::new(None),
+            is_missed: AtomicBool::new(false),
+            is_standing_by: AtomicBool::new(true),
+        }
+    }
+
     pub fn note_confirmers(&self, heartbeat: &Heartbeat) {
         let new = heartbeat.confirmers_version();
         self.confirmers_version.send_if_modified(|old| std::mem::replace(old, new) != new);
@@ -95,15 +107,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     metrics::gauge!("kestrel_verifier_reference").set(u8::from(node.is_reference));
     let ring = crate::KeyRing::load(&node.keys_dir, &participant, &node.genesis)?;
     let key = participant.key.clone().unwrap_or_else(|| ring.first());
-    let shared = Arc::new(Shared {
-        verifier: RwLock::new(Verifier::new(participant.name.clone(), key)),
-        has_sealed: watch::Sender::default(),
-        progress: Mutex::default(),
-        confirmers_version: watch::Sender::new(Heartbeat::default().confirmers_version()),
-        log_forced_s: watch::Sender::new(None),
-        is_missed: AtomicBool::new(false),
-        is_standing_by: AtomicBool::new(true),
-    });
+    let shared = Arc::new(Shared::new(Verifier::new(participant.name.clone(), key)));
     let has_key = crate::keys::follow(&node, participant, ring, shared.clone());
     let (told, asked) = (shared.clone(), shared.clone());
     node.net.spawn(follow_log_recoveries(node.clone(), move |unix_s| told.note_log_forced(unix_s)));
@@ -310,4 +314,39 @@ fn tick_period(timing: Timing) -> Duration {
 fn turn_period(timing: Timing) -> Duration {
     let period_ms = timing.block_interval_ms.min(timing.proof_ms.0 / 4);
     Duration::from_millis(period_ms).clamp(SHORTEST_TURN, LONGEST_TURN)
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_chain::testing;
+    use kestrel_protocol::Proof;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_early_call_is_answered_as_its_verdict_comes_or_after_a_bounded_wait() {
+        let (block, key) = (testing::genesis(testing::params(), &[]).1, testing::prover_key());
+        let proof =
+            Proof::sign(block.params.chain_id, block.header.parent_hash, block.hash(), &key);
+        let shared = Arc::new(Shared::new(Verifier::new("alder".into(), key)));
+        let ask = async || {
+            let began = Instant::now();
+            let answer = shared.clone().confirm(Confirm { block: block.hash(), proof }).await;
+            (answer.is_ok(), began.elapsed())
+        };
+        assert_eq!(ask().await, (false, Duration::ZERO), "a standby seals nothing");
+        shared.is_standing_by.store(false, Relaxed);
+        assert_eq!(ask().await, (false, VERDICT_WAIT));
+
+        let seal = async {
+            sleep(VERDICT_WAIT / 10).await;
+            let verdict = shared.verifier.read().sign(&block);
+            let mut verifier = shared.verifier.write();
+            verifier.set_log_forced(0);
+            verifier.take(vec![verdict]);
+            shared.has_sealed.send_replace(());
+        };
+        assert_eq!(tokio::join!(ask(), seal).0, (true, VERDICT_WAIT / 10));
+    }
 }

@@ -46,7 +46,7 @@ impl Verifier {
         self.own = chain.branch().iter().map(|sealed| verdict(&sealed.block)).collect();
     }
 
-    fn sign(&self, block: &Block) -> Verdict {
+    pub(crate) fn sign(&self, block: &Block) -> Verdict {
         let (chain_id, hash) = (block.params.chain_id, block.hash());
         Verdict {
             number: block.header.number,
