@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::anyhow;
+use futures::{TryStreamExt, stream::FuturesUnordered};
 use kestrel_archive::Archive;
 use kestrel_net::{blocking, next_tick};
 use kestrel_protocol::Position;
@@ -28,6 +29,8 @@ const RETRY_PAUSE_FACTOR: u32 = 20;
 const LEAST_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// Another history's manifest may be lost at any time, and each restore would then list the archive.
 const CONVERSION_INTERVAL: Duration = Duration::from_secs(600);
+/// No more than the archive takes calls at once, so that an upload waits for one page at most.
+const PAGES_AT_ONCE: usize = 8;
 
 /// Makes the command that has the machine [`expand`](crate::expand) a span.
 type Expand<O> = fn(Vec<Segment>) -> <<O as Owner>::Machine as Machine>::Command;
@@ -120,20 +123,29 @@ impl<O: Owner> Keeper<'_, O> {
         let (view, mut result) = (self.replica.view(), Ok(()));
         let find = move || Vec::from_iter(sealed(&view, Position(0)).filter(Segment::is_span));
         let mut spans = blocking(find).await;
-        while let Some(span) = spans.pop() {
-            match pages::open(&self.archive.insisting(), span).await {
-                Err(error) if error.is_loss() => {
+        let (archive, mut loading) = (&self.archive.insisting(), FuturesUnordered::new());
+        let load = |span| async move {
+            let entries = pages::open(archive, span).await;
+            if let Ok(entries) = &entries {
+                self.replica.propose(command(entries.clone())).await?;
+            }
+            anyhow::Ok((span, entries))
+        };
+        loop {
+            let room = PAGES_AT_ONCE - loading.len();
+            loading.extend(std::iter::from_fn(|| spans.pop()).take(room).map(load));
+            match loading.try_next().await? {
+                None => return result,
+                Some((span, Err(error))) if error.is_loss() => {
                     result =
                         Err(anyhow!("records {} to {} are lost: {error}", span.first, span.end));
                 }
-                entries => {
-                    let entries = entries?;
-                    spans.extend(entries.iter().filter(|entry| entry.is_span()));
-                    self.replica.propose(command(entries)).await?;
+                Some((_, entries)) => {
+                    spans.extend(entries?.into_iter().filter(Segment::is_span));
+                    spans.sort_by_key(|span| span.first);
                 }
             }
         }
-        result
     }
 }
 
