@@ -20,6 +20,15 @@ pub fn runtime() -> Builder {
     runtime
 }
 
+/// As [`runtime`], but its threads outlast the half second between a replica's looks at its disk, each of
+/// which would otherwise start one. A replica has little other blocking work, so few are kept.
+pub fn runtime_for_replica() -> Builder {
+    const IDLE_LIMIT: Duration = Duration::from_millis(600);
+    let mut runtime = runtime();
+    runtime.thread_keep_alive(IDLE_LIMIT);
+    runtime
+}
+
 /// Starts the thread on which a replica talks to the others of its group.
 ///
 /// One Raft entry passes through a dozen tasks, each with microseconds of work. On a pool, most of
@@ -30,7 +39,7 @@ pub fn for_group() -> io::Result<Handle> {
 }
 
 pub fn pool(name: &str, threads: usize) -> io::Result<Handle> {
-    start(runtime().worker_threads(threads).thread_name(name), name)
+    start(runtime_for_replica().worker_threads(threads).thread_name(name), name)
 }
 
 /// Gives what a new thread calls to let those that serve requests and follow the chain go first. A
