@@ -1,9 +1,12 @@
 //! Keeps descriptors for the replica's own files, since a store that cannot open one has to stop.
 
-use std::{fs::File, path::Path, time::Duration};
+use std::{fs::File, os::fd::RawFd, time::Duration};
 
 use kestrel_net::CallError;
-use nix::sys::resource::{Resource, getrlimit};
+use nix::{
+    libc,
+    sys::resource::{Resource, getrlimit},
+};
 use parking_lot::Mutex;
 
 /// This many are held open for nothing, and closed when the process runs short.
@@ -20,8 +23,14 @@ static RESERVE: Mutex<Vec<File>> = Mutex::new(Vec::new());
 /// Counts free descriptors, up to `enough`, without taking one. The highest are taken last.
 fn spare(enough: usize) -> usize {
     let limit = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
-    let is_free = |number: &u64| !Path::new(&format!("/proc/self/fd/{number}")).is_symlink();
-    (0..limit).rev().filter(is_free).take(enough).count()
+    let numbers = 0..limit.try_into().unwrap_or(RawFd::MAX);
+    numbers.rev().filter(|number| is_free(*number)).take(enough).count()
+}
+
+#[allow(unsafe_code)]
+fn is_free(number: RawFd) -> bool {
+    // SAFETY: this only reads a descriptor's flags, and fails if there is no such descriptor.
+    unsafe { libc::fcntl(number, libc::F_GETFD) == -1 }
 }
 
 /// Refuses work for another member that could leave this one short.
