@@ -71,7 +71,10 @@ fn run_to_end(args: Args) -> anyhow::Result<()> {
         .num_threads(compute_threads)
         .thread_name(|i| format!("compute-{i}"))
         .build_global()?;
-    let mut runtime = kestrel_net::threads::runtime();
+    let mut runtime = match config.role {
+        Role::Log | Role::Ledger => kestrel_net::threads::runtime_for_replica(),
+        _ => kestrel_net::threads::runtime(),
+    };
     let runtime = runtime.worker_threads(io_threads).enable_all().build()?;
     let ended = runtime.block_on(async {
         let node = Node::open(&config, injector)?;
