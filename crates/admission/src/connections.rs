@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 use tokio_util::sync::CancellationToken;
 
-use self::ranking::Ranking;
+use self::ranking::{Ranking, with_overdraft};
 use crate::{Client, gate::Visitor};
 
 /// A reader that takes less than this is not moving.
@@ -44,6 +44,8 @@ struct State {
     client: Client,
     /// It has shown a valid token, or is a trusted proxy's.
     is_known: bool,
+    /// Its client has lately had another, and may be waiting for a payment.
+    is_returning: bool,
     has_asked: bool,
     /// Whole requests that are being answered, and subscriptions.
     working: usize,
@@ -76,6 +78,7 @@ impl Connection {
         let state = State {
             client,
             is_known,
+            is_returning: false,
             has_asked: false,
             working: 0,
             worked_at: None,
@@ -97,9 +100,14 @@ impl Connection {
         }
     }
 
+    pub fn returning(mut self, is_returning: bool) -> Self {
+        self.state.get_mut().is_returning = is_returning;
+        self
+    }
+
     pub fn close(&self, cause: &'static str) {
         if !self.closing.is_cancelled() {
-            metrics::counter!("kestrel_admission_closed_total", "cause" => cause).increment(1);
+            count_closed(cause);
             self.closing.cancel();
         }
     }
@@ -169,6 +177,10 @@ impl Connection {
     }
 }
 
+pub(crate) fn count_closed(cause: &'static str) {
+    metrics::counter!("kestrel_admission_closed_total", "cause" => cause).increment(1);
+}
+
 impl Unfinished {
     pub fn add(&mut self, bytes: usize) {
         self.1 += bytes;
@@ -224,7 +236,7 @@ impl Connections {
 
     /// Returns once the connections that [`Self::shed`] has closed are gone, or enough others are.
     pub async fn until_within(&self, limit: usize) {
-        while self.weight.load(Relaxed) > limit {
+        while self.weight.load(Relaxed) > with_overdraft(limit) {
             self.closed.notified().await;
         }
     }

@@ -1,8 +1,12 @@
 //! The HTTP listener behind a public JSON-RPC endpoint or the ops endpoints.
 
+mod door;
 mod plain;
 
-use std::{convert::Infallible, io::Cursor, net::IpAddr, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible, io::Cursor, net::IpAddr, ops::RangeInclusive, pin::pin, sync::Arc,
+    time::Duration,
+};
 
 use axum::{body::Body, response::Response};
 use futures::FutureExt;
@@ -13,18 +17,23 @@ use hyper_util::{
     server::conn::auto,
 };
 use kestrel_faults::{Injector, Remote};
-use kestrel_net::listen;
+use kestrel_net::{listen, threads};
 use rlimit::Resource;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest, unix::AsyncFd},
     net::{TcpListener, TcpStream},
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit, Semaphore},
 };
 use tokio_rustls::TlsAcceptor;
-use tokio_util::{either::Either, io::InspectWriter, sync::CancellationToken};
+use tokio_util::{
+    either::Either, io::InspectWriter, sync::CancellationToken, task::AbortOnDropHandle,
+};
 
+use self::door::{Door, Kind};
 use crate::{
     Caller, Client, Settings, Site,
-    connections::{CloseAll, Connection, Connections, HTTP2_WEIGHT},
+    connections::{CloseAll, Connection, Connections, HTTP2_WEIGHT, count_closed},
     jsonrpc::count_pages,
     settings::seconds,
 };
@@ -39,6 +48,11 @@ const UNSENT_BYTES: u32 = 32 << 10;
 /// that is on its way. Node.js lets go of its own after 4 s.
 const LINGER: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// New connections that may be queued for each request thread, before it has begun to serve them.
+const NEW_PER_THREAD: usize = 8;
+/// Those that wait at the door are this fraction of the port's limit, within these bounds.
+const WAITING_SHARE: usize = 64;
+const WAITING: RangeInclusive<usize> = 2..=512;
 
 struct Port {
     tls: Option<TlsAcceptor>,
@@ -66,29 +80,50 @@ pub async fn serve(
     let port = Port { tls, site, injector, settings, descriptor_share, connections, closing };
     let port = Arc::new(port);
     let _close_all = CloseAll(port.connections.clone());
-    while let Some(accepted) = port.closing.run_until_cancelled(listener.accept()).await {
-        match accepted {
-            Ok((stream, peer)) => {
-                let (peer, is_proxy) = (peer.ip(), port.settings.trusts(peer.ip()));
-                let connection = Arc::new(Connection::new(Client::at(peer), is_proxy));
-                let serving = port.clone().open(stream, peer, connection.clone());
-                // One that is refused is closed before any of its request is read.
-                let limit = port.limit();
-                port.connections.shed(limit, &connection);
-                tokio::spawn(serving);
-                port.connections.until_within(limit).await;
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY).await;
-            }
-        }
-    }
-    drop(listener);
+    // On a thread of its own, the door hands connections to the back of the request threads' queue.
+    let requests = Handle::current();
+    let own =
+        port.site.takes_calls().then(|| threads::single("door").expect("a thread can be started"));
+    let listener = listener.into_std().expect("its runtime is running");
+    let accepting = port.clone().accept_all(listener, requests.clone());
+    AbortOnDropHandle::new(own.unwrap_or(requests).spawn(accepting)).await.ok();
     port.connections.dismiss_all().await;
 }
 
 impl Port {
+    /// Returns once the port is closing, and nobody waits at its door.
+    async fn accept_all(self: Arc<Self>, listener: std::net::TcpListener, requests: Handle) {
+        let listener = AsyncFd::new(listener).expect("its runtime is running");
+        let at_once = NEW_PER_THREAD * requests.metrics().num_workers();
+        let (turns, mut door) = (Arc::new(Semaphore::new(at_once)), Door::new());
+        while !self.closing.is_cancelled() || door.waiting() > 0 {
+            let is_closing = self.closing.is_cancelled();
+            let most = (self.limit() / WAITING_SHARE).clamp(*WAITING.start(), *WAITING.end());
+            let accepting = listener.async_io(Interest::READABLE, |listener| listener.accept());
+            tokio::select! {
+                biased;
+                () = self.closing.cancelled(), if !is_closing => {}
+                Ok(turn) = turns.clone().acquire_owned(), if door.waiting() > 0 => {
+                    let (kind, accepted) = door.let_in().expect("one is waiting");
+                    self.clone().open(accepted, kind, turn).map(|serving| requests.spawn(serving));
+                    self.connections.until_within(self.limit()).await;
+                }
+                accepted = accepting, if !is_closing && door.is_open(most) => match accepted {
+                    Ok((stream, peer)) => {
+                        let (peer, is_proxy) = (peer.ip(), self.settings.trusts(peer.ip()));
+                        if door.join(Client::at(peer), is_proxy, (stream, peer), most).is_some() {
+                            count_closed("crowd");
+                        }
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a connection");
+                        tokio::time::sleep(ACCEPT_RETRY).await;
+                    }
+                },
+            }
+        }
+    }
+
     /// The descriptor limit can change while the process runs.
     fn limit(&self) -> usize {
         let descriptors = Resource::NOFILE.get().map_or(u64::MAX, |(soft, _)| soft);
@@ -98,24 +133,30 @@ impl Port {
             .min((descriptors as f64 * self.descriptor_share).max(1.0) as usize)
     }
 
-    /// Counts the connection at once, and returns the task that serves it.
+    /// Counts the connection at once, and returns the task that serves it. One that is refused is
+    /// closed before any of its request is read.
     fn open(
         self: Arc<Self>,
-        stream: TcpStream,
-        peer: IpAddr,
-        connection: Arc<Connection>,
-    ) -> impl Future<Output = ()> {
-        // These fail only on a socket that is already dead, which serving it will find.
-        let _ = stream.set_nodelay(true);
-        #[cfg(target_os = "linux")]
-        let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES);
+        (stream, peer): (std::net::TcpStream, IpAddr),
+        kind: Kind,
+        turn: OwnedSemaphorePermit,
+    ) -> Option<impl Future<Output = std::io::Result<()>>> {
+        let connection = Connection::new(Client::at(peer), self.settings.trusts(peer));
+        let connection = Arc::new(connection.returning(kind == Kind::Returning));
         let (place, writer) = (self.connections.add(connection.clone()), connection.clone());
-        // A WebSocket takes the stream away from this task, and the place must go with it.
-        let stream = InspectWriter::new(stream, move |bytes: &[u8]| {
-            let _place = &place;
-            writer.wrote(bytes.len());
-        });
-        async move {
+        self.connections.shed(self.limit(), &connection);
+        (!connection.closing.is_cancelled()).then_some(async move {
+            drop(turn);
+            stream.set_nonblocking(true)?;
+            // These fail only on a socket that is already dead, which serving it will find.
+            let _ = stream.set_nodelay(true);
+            #[cfg(target_os = "linux")]
+            let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES);
+            // A WebSocket takes the stream away from this task, and the place must go with it.
+            let stream = InspectWriter::new(TcpStream::from_std(stream)?, move |bytes: &[u8]| {
+                let _place = &place;
+                writer.wrote(bytes.len());
+            });
             let Settings { header_seconds, idle_seconds, .. } = self.settings;
             let idled = connection.idled(seconds(header_seconds), seconds(idle_seconds));
             tokio::select! {
@@ -124,7 +165,8 @@ impl Port {
                 _ = self.speak(stream, peer, &connection) => {}
                 () = idled => connection.close("idle"),
             }
-        }
+            Ok(())
+        })
     }
 
     async fn speak(

@@ -38,6 +38,10 @@ impl Site {
         Self { calls: Some(Box::new(calls)), ..self }
     }
 
+    pub(crate) fn takes_calls(&self) -> bool {
+        self.calls.is_some()
+    }
+
     pub fn map_router(self, change: impl FnOnce(Router) -> Router) -> Self {
         Self { router: change(self.router), ..self }
     }

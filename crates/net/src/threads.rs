@@ -38,6 +38,10 @@ pub fn for_group() -> io::Result<Handle> {
     start(Builder::new_current_thread().thread_name("apply"), "group")
 }
 
+pub fn single(name: &str) -> io::Result<Handle> {
+    start(&mut Builder::new_current_thread(), name)
+}
+
 pub fn pool(name: &str, threads: usize) -> io::Result<Handle> {
     start(runtime_for_replica().worker_threads(threads).thread_name(name), name)
 }

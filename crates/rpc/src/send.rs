@@ -17,7 +17,6 @@ mod check;
 mod checker;
 pub mod judge;
 mod pace;
-pub mod recent;
 mod retries;
 mod search;
 mod senders_head;

@@ -32,6 +32,8 @@ enum Standing {
     /// Otherwise one client could lock all others out.
     GreedyInUse,
     New,
+    /// It is new too. It may pass the limit a little, since its place has just gone to a stranger.
+    Returning,
     /// Only a lower limit closes these, since the newest connection is closed first.
     InUse,
 }
@@ -58,6 +60,10 @@ pub struct Ranking {
     leaving: Vec<u64>,
 }
 
+pub fn with_overdraft(limit: usize) -> usize {
+    limit + limit / SHED_SHARE
+}
+
 impl Ranking {
     pub fn shed(&mut self, open: &Open, (mut weight, limit): (usize, usize), newest: &Connection) {
         let now = Instant::now();
@@ -78,10 +84,16 @@ impl Ranking {
                 continue;
             };
             let rank = self.rank(connection, noted.id == newest.id, now);
-            let is_spare = rank.standing <= Standing::KnownUnused && !rank.is_new;
+            let allowed = match rank.standing {
+                Standing::Returning | Standing::InUse => with_overdraft(limit),
+                spare if spare <= Standing::KnownUnused && !rank.is_new => {
+                    limit - limit / SHED_SHARE
+                }
+                _ => limit,
+            };
             if rank > noted {
                 self.ranks.push(Reverse(rank));
-            } else if weight <= limit - if is_spare { limit / SHED_SHARE } else { 0 } {
+            } else if weight <= allowed {
                 return self.ranks.push(Reverse(rank));
             } else {
                 weight -= connection.weight();
@@ -135,6 +147,7 @@ impl State {
             (true, true) => Standing::GreedyInUse,
             (true, false) => Standing::InUse,
             (false, true) => Standing::GreedyUnused,
+            _ if is_new && self.is_returning => Standing::Returning,
             _ if is_new => Standing::New,
             _ if self.is_known => Standing::KnownUnused,
             _ => Standing::Unused,
@@ -193,6 +206,23 @@ mod tests {
             assert!(!is_refused());
             assert_eq!(used.each_ref().map(is_closed), [true, false, false, false]);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_port_has_a_little_more_room_for_wallets_that_return() {
+        let all: Arc<Connections> = Arc::default();
+        let used = Vec::from_iter((0..32).map(|last| open(&all, last)));
+        let _held = Vec::from_iter(used.iter().map(|place| place.1.work()));
+        let arrive = |is_returning| {
+            let new = all.add(Connection::default().returning(is_returning).into());
+            all.shed(32, &new.1);
+            (!is_closed(&new)).then(|| (new.1.work(), new))
+        };
+        assert_eq!(
+            [false, true, false, true].map(arrive).map(|it| it.is_some()),
+            [false, true, false, false]
+        );
+        assert!(!used.iter().any(is_closed));
     }
 
     #[tokio::test(start_paused = true)]

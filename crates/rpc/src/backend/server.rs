@@ -12,7 +12,7 @@ use std::{
 
 use futures::{FutureExt, Stream, StreamExt};
 use kestrel_admission::{
-    Budget,
+    Budget, Recent,
     jsonrpc::{RelayedConnection, reply_budget},
 };
 use kestrel_net::{CallError, Caller, Replies};
@@ -29,7 +29,7 @@ use super::{
     Backend, Local,
     wire::{Ask, Asked, Condition, Fitness, FromFront, ToFront, Topic, gather},
 };
-use crate::{load::Peers, parts::Parts, send::recent::Recent, sync::Freshness};
+use crate::{load::Peers, parts::Parts, sync::Freshness};
 
 /// A session remembers what at least this many of its latest connections have used.
 const CONNECTIONS: usize = 4_096;

@@ -10,6 +10,7 @@ use std::{
 
 use alloy_primitives::Address;
 use futures::future::join_all;
+use kestrel_admission::Recent;
 use kestrel_chain::Tx;
 use kestrel_history::Reach;
 use kestrel_net::{
@@ -25,7 +26,6 @@ use super::{
     backoff::LetIn,
     case::{Candidate, Case, Verdict, among},
     check::NONCE_PENDING,
-    recent::Recent,
     search::LogSearch,
     unfunded::Unfunded,
 };

@@ -6,11 +6,9 @@
 
 use std::time::{Duration, Instant};
 
-use kestrel_admission::Client;
+use kestrel_admission::{Client, Recent};
 use kestrel_protocol::TxHash;
 use parking_lot::Mutex;
-
-use super::recent::Recent;
 
 /// How often a client is told `already known` before it gets the hash.
 const TIMES_TOLD: u8 = 5;

@@ -10,11 +10,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_admission::{Caller, Client};
+use kestrel_admission::{Caller, Client, Recent};
 use parking_lot::Mutex;
 use tokio::time::sleep_until;
 
-use super::recent::Recent;
 use crate::backend::Backend;
 
 /// It covers the 250 ms for which ethers reuses a call, and the setting up of a second connection.
