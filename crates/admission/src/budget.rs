@@ -84,6 +84,15 @@ impl Budget {
     /// Waits for the turn of the current caller. [`Shape::longest_wait`] starts again whenever
     /// another call of its request gets a turn or a result, so that a batch does not starve itself.
     pub async fn take(&self, units: usize) -> Result<Permit, Busy> {
+        let permit = match self.at_once(Caller::current(), units) {
+            Some(permit) => permit,
+            None => Box::pin(self.wait_in_line(units)).await?,
+        };
+        turns::note_progress();
+        Ok(permit)
+    }
+
+    async fn wait_in_line(&self, units: usize) -> Result<Permit, Busy> {
         let (start, mut taking) = (Instant::now(), pin!(self.take_patiently(units)));
         let (client, mut since) = (Caller::current().client, start);
         let longest_wait = {
@@ -94,7 +103,6 @@ impl Budget {
         };
         loop {
             if let Ok(permit) = timeout_at(since + longest_wait, &mut taking).await {
-                turns::note_progress();
                 return Ok(permit);
             }
             let latest = start + MOVING_LINE_WAIT.saturating_sub(longest_wait);
@@ -146,10 +154,12 @@ impl Budget {
     }
 
     fn try_take_for(&self, caller: Caller, units: usize) -> Result<Permit, Busy> {
-        let taken = self.0.lock().try_take(&caller, units);
-        taken
-            .map(|is_reserved| self.permit(caller, units, is_reserved))
-            .ok_or_else(|| self.refuse())
+        self.at_once(caller, units).ok_or_else(|| self.refuse())
+    }
+
+    fn at_once(&self, caller: Caller, units: usize) -> Option<Permit> {
+        let is_reserved = self.0.lock().try_take(&caller, units)?;
+        Some(self.permit(caller, units, is_reserved))
     }
 
     /// For bytes that wait to be read: makes room by closing connections that hoard them. If there

@@ -67,6 +67,7 @@ struct State {
 pub struct Visit<'a> {
     gate: &'a Gate,
     caller: Caller,
+    units: usize,
     until: Instant,
 }
 
@@ -99,7 +100,7 @@ impl Gate {
         state.offered.add(units, now);
         state.lane.note(&caller, |it| _ = it.offered.add(units, now));
         let until = if is_recent(state.shed_at, now) { now } else { now + state.shape.patience };
-        Visit { gate: self, caller, until }
+        Visit { gate: self, caller, units, until }
     }
 }
 
@@ -132,7 +133,7 @@ impl Visit<'_> {
     pub fn note_shed(&self) -> Duration {
         let (mut state, now) = (self.gate.state.lock(), Some(Instant::now()));
         state.shed_at = now;
-        state.lane.note(&self.caller, |it| it.shed_at = now);
+        state.lane.note(&self.caller, |it| (it.shed_at, it.shed_units) = (now, self.units));
         state.service()
     }
 
@@ -141,9 +142,10 @@ impl Visit<'_> {
         is_recent(self.caller.connection.at_gate.lock().shed_at, Instant::now())
     }
 
-    /// The same for any connection of its client.
-    pub fn is_client_crowded(&self) -> bool {
-        is_recent(self.gate.state.lock().lane.client(self.caller.client).shed_at, Instant::now())
+    /// The size of its client's last request that was turned away, if that was lately.
+    pub fn clients_shed_units(&self) -> Option<usize> {
+        let client = self.gate.state.lock().lane.client(self.caller.client);
+        is_recent(client.shed_at, Instant::now()).then_some(client.shed_units)
     }
 }
 
@@ -152,6 +154,7 @@ impl Visit<'_> {
 pub(crate) struct Visitor {
     offered: Rate,
     shed_at: Option<Instant>,
+    shed_units: usize,
 }
 
 impl State {

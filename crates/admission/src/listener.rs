@@ -20,7 +20,7 @@ use kestrel_faults::{Injector, Remote};
 use kestrel_net::{listen, threads};
 use rlimit::Resource;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest, unix::AsyncFd},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite},
     net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -93,22 +93,28 @@ pub async fn serve(
 impl Port {
     /// Returns once the port is closing, and nobody waits at its door.
     async fn accept_all(self: Arc<Self>, listener: std::net::TcpListener, requests: Handle) {
-        let listener = AsyncFd::new(listener).expect("its runtime is running");
-        let at_once = NEW_PER_THREAD * requests.metrics().num_workers();
+        let listener = TcpListener::from_std(listener).expect("its runtime is running");
+        let count = if self.site.is_for_wallets { kestrel_net::knob("SHARDS") } else { 0 };
+        let mut shards = Vec::from_iter(
+            (0..count).map(|_| threads::shard("wallets").expect("a thread can be started")),
+        );
+        shards.extend((count == 0).then_some(requests));
+        let at_once =
+            NEW_PER_THREAD * shards.iter().map(|it| it.metrics().num_workers()).sum::<usize>();
+        let mut shards = shards.iter().cycle();
         let (turns, mut door) = (Arc::new(Semaphore::new(at_once)), Door::new());
         while !self.closing.is_cancelled() || door.waiting() > 0 {
             let is_closing = self.closing.is_cancelled();
             let most = (self.limit() / WAITING_SHARE).clamp(*WAITING.start(), *WAITING.end());
-            let accepting = listener.async_io(Interest::READABLE, |listener| listener.accept());
             tokio::select! {
                 biased;
                 () = self.closing.cancelled(), if !is_closing => {}
                 Ok(turn) = turns.clone().acquire_owned(), if door.waiting() > 0 => {
                     let (kind, accepted) = door.let_in().expect("one is waiting");
-                    self.clone().open(accepted, kind, turn).map(|serving| requests.spawn(serving));
+                    self.clone().open(accepted, kind, turn).map(|serving| shards.next().expect("it cycles").spawn(serving));
                     self.connections.until_within(self.limit()).await;
                 }
-                accepted = accepting, if !is_closing && door.is_open(most) => match accepted {
+                accepted = listener.accept(), if !is_closing && door.is_open(most) => match accepted {
                     Ok((stream, peer)) => {
                         let (peer, is_proxy) = (peer.ip(), self.settings.trusts(peer.ip()));
                         if door.join(Client::at(peer), is_proxy, (stream, peer), most).is_some() {
@@ -137,17 +143,17 @@ impl Port {
     /// closed before any of its request is read.
     fn open(
         self: Arc<Self>,
-        (stream, peer): (std::net::TcpStream, IpAddr),
+        (stream, peer): (TcpStream, IpAddr),
         kind: Kind,
         turn: OwnedSemaphorePermit,
     ) -> Option<impl Future<Output = std::io::Result<()>>> {
+        let stream = stream.into_std().ok()?;
         let connection = Connection::new(Client::at(peer), self.settings.trusts(peer));
         let connection = Arc::new(connection.returning(kind == Kind::Returning));
         let (place, writer) = (self.connections.add(connection.clone()), connection.clone());
         self.connections.shed(self.limit(), &connection);
         (!connection.closing.is_cancelled()).then_some(async move {
             drop(turn);
-            stream.set_nonblocking(true)?;
             // These fail only on a socket that is already dead, which serving it will find.
             let _ = stream.set_nodelay(true);
             #[cfg(target_os = "linux")]

@@ -53,7 +53,7 @@ pub(crate) async fn run_alone<F: Future<Output = ()>>(
     call: impl FnOnce() -> F,
 ) -> bool {
     let turn = match budget {
-        Some(budget) => match Box::pin(budget.take(1)).await {
+        Some(budget) => match budget.take(1).await {
             Ok(permit) => Some(Arc::new(Some(permit))),
             Err(_) => return false,
         },

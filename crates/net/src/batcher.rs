@@ -2,6 +2,8 @@
 //! occupied forms the next batch. A lone request leaves at once, and batches grow with the load.
 //! A request whose caller has gone is left out.
 
+mod pace;
+
 use std::{future::Future, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream};
@@ -9,6 +11,8 @@ use tokio::{
     sync::{Semaphore, mpsc, oneshot},
     time::sleep,
 };
+
+pub use self::pace::{Pace, Paced};
 
 /// The wait for an extra slot, while this many are taken. A round trip between distant sites keeps about
 /// twenty in use. More show that replies are being lost, so the rest must last until calls give up.
@@ -46,35 +50,38 @@ struct Caller<Reply> {
 impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
     /// `run` gives one reply for each request, in order. Batches start in the order of arrival and
     /// are answered in that order.
-    pub fn spawn<Run, Running>(shape: Shape, run: Run) -> Self
+    pub fn spawn<Run, Running>(shape: impl Into<Paced>, run: Run) -> Self
     where
         Run: Fn(Vec<Request>) -> Running + Send + 'static,
         Running: Future<Output = Vec<Reply>> + Send + 'static,
     {
-        let (queue, waiting) = mpsc::channel(shape.queue);
+        let (batcher, waiting, slots) = Waiting::open(shape.into());
         let batches = stream::unfold(waiting, move |mut waiting| async move {
-            Some((next_batch(&mut waiting, shape.batch).await?, waiting))
+            Some((waiting.next_batch().await?, waiting))
         });
         let answered = batches.map(move |(requests, callers)| {
             let running = run(requests);
             async move { (callers, running.await) }
         });
-        let answered = answered.buffered(shape.slots);
+        let answered = answered.buffered(slots);
         tokio::spawn(answered.for_each(async |(callers, replies)| answer(callers, replies)));
-        Self { queue }
+        batcher
     }
 
     /// As [`Batcher::spawn`], for calls whose replies can be far away or lost. While every slot is
     /// occupied, up to `extra_slots` more batches still leave, each after a wait. Each batch
     /// is answered as soon as it can be.
-    pub fn spawn_overtaking<Run, Running>(shape: Shape, extra_slots: usize, run: Run) -> Self
+    pub fn spawn_overtaking<Run, Running>(
+        shape: impl Into<Paced>,
+        extra_slots: usize,
+        run: Run,
+    ) -> Self
     where
         Run: Fn(Vec<Request>) -> Running + Send + 'static,
         Running: Future<Output = Vec<Reply>> + Send + 'static,
     {
-        let (queue, mut waiting) = mpsc::channel(shape.queue);
-        let [slots, extra] =
-            [shape.slots, extra_slots].map(|count| Arc::new(Semaphore::new(count)));
+        let (batcher, mut waiting, slots) = Waiting::open(shape.into());
+        let [slots, extra] = [slots, extra_slots].map(|count| Arc::new(Semaphore::new(count)));
         tokio::spawn(async move {
             loop {
                 let overtake = sleep(wait_to_overtake(extra_slots - extra.available_permits()));
@@ -83,7 +90,7 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
                     slot = slots.clone().acquire_owned() => slot,
                     slot = overtake.then(|()| extra.clone().acquire_owned()) => slot,
                 };
-                let Some((requests, callers)) = next_batch(&mut waiting, shape.batch).await else {
+                let Some((requests, callers)) = waiting.next_batch().await else {
                     return;
                 };
                 let running = run(requests);
@@ -93,12 +100,12 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
                 });
             }
         });
-        Self { queue }
+        batcher
     }
 
     /// As [`Batcher::spawn`], for work that computes or blocks. Each slot is a thread.
     pub fn spawn_blocking(
-        shape: Shape,
+        shape: impl Into<Paced>,
         run: impl Fn(Vec<Request>) -> Vec<Reply> + Send + Sync + 'static,
     ) -> Self {
         let run = Arc::new(run);
@@ -129,19 +136,35 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
     }
 }
 
-/// Up to `most` requests whose callers still wait. `None` once the batcher has been dropped.
-async fn next_batch<Request, Reply>(
-    waiting: &mut mpsc::Receiver<(Request, Caller<Reply>)>,
+/// The requests that wait for a slot.
+struct Waiting<Request, Reply> {
+    queue: mpsc::Receiver<(Request, Caller<Reply>)>,
     most: usize,
-) -> Option<(Vec<Request>, Vec<Caller<Reply>>)> {
-    let mut batch = Vec::new();
-    while batch.is_empty() {
-        if waiting.recv_many(&mut batch, most).await == 0 {
-            return None;
-        }
-        batch.retain(|(_, caller)| !caller.reply.is_closed());
+    pace: Pace,
+}
+
+impl<Request, Reply> Waiting<Request, Reply> {
+    fn open(Paced(shape, gap): Paced) -> (Batcher<Request, Reply>, Self, usize) {
+        let (sender, queue) = mpsc::channel(shape.queue);
+        let waiting = Self { queue, most: shape.batch, pace: Pace::new(gap) };
+        (Batcher { queue: sender }, waiting, shape.slots)
     }
-    Some(batch.into_iter().unzip())
+
+    /// Requests whose callers still wait. `None` once the batcher has been dropped.
+    async fn next_batch(&mut self) -> Option<(Vec<Request>, Vec<Caller<Reply>>)> {
+        if self.queue.len() < self.most {
+            self.pace.wait().await;
+        }
+        let mut batch = Vec::new();
+        while batch.is_empty() {
+            if self.queue.recv_many(&mut batch, self.most).await == 0 {
+                return None;
+            }
+            batch.retain(|(_, caller)| !caller.reply.is_closed());
+        }
+        self.pace.note_batch(batch.len());
+        Some(batch.into_iter().unzip())
+    }
 }
 
 fn answer<Reply>(callers: Vec<Caller<Reply>>, replies: Vec<Reply>) {

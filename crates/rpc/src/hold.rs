@@ -12,6 +12,7 @@ mod sync_send;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use kestrel_admission::{
     Budget,
     jsonrpc::{Answer, Encoded, Params, Patience, is_patient},
@@ -20,7 +21,7 @@ use kestrel_admission::{
 use kestrel_node::drain::Drain;
 use kestrel_protocol::{Position, TxHash};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 pub use self::sync_send::add_sync_send;
@@ -28,7 +29,7 @@ use crate::{
     api::Args,
     backend::{Backend, Unfinished},
     limits::{HELD_CALLS, LONGEST_HOLD, SHORTEST_HOLD},
-    read::head_check::{EarlyCheck, counting_on},
+    read::head_check::counting_on,
 };
 
 pub const RECEIPT: &str = "eth_getTransactionReceipt";
@@ -37,6 +38,10 @@ pub const BRIEF_PATH: &str = "/wallet/brief";
 /// ethers puts `eth_chainId` in one batch with every other call.
 pub const WALLET_URL: Patience =
     Patience { paths: &["/wallet", BRIEF_PATH], methods: &[RECEIPT, "eth_chainId"] };
+
+const WOKEN_AT_ONCE: usize = 256;
+/// How often a node that holds no call looks whether it may again.
+const CLOSED_TIME: Duration = Duration::from_millis(10);
 
 pub struct Holds {
     backend: Arc<dyn Backend>,
@@ -49,6 +54,8 @@ pub struct Holds {
 struct Waiting {
     /// The last head for which calls were woken.
     head_number: u64,
+    /// Whether this node was stranded or draining a moment ago.
+    was_closed: bool,
     /// At most one for each open transaction.
     by_position: BTreeMap<Position, CancellationToken>,
 }
@@ -58,69 +65,92 @@ impl Holds {
         Self { backend, room: Budget::new(HELD_CALLS), waiting: Mutex::default(), drain }
     }
 
-    /// Wakes the held calls as blocks are committed.
+    /// Wakes the held calls as blocks are committed, and all of them when they should go elsewhere.
     pub async fn run(&self) -> ! {
         let mut number = 0;
         loop {
-            let end;
-            (number, end) = self.backend.head_after(number).await;
-            let passed = {
-                let mut waiting = self.waiting.lock();
-                waiting.head_number = number;
-                let later = waiting.by_position.split_off(&end);
-                std::mem::replace(&mut waiting.by_position, later)
+            let head = tokio::select! {
+                biased;
+                () = self.until_closed() => None,
+                head = self.backend.head_after(number) => Some(head),
             };
-            passed.values().for_each(CancellationToken::cancel);
+            let passed = {
+                let waiting = &mut *self.waiting.lock();
+                number = head.map_or(number, |(number, _)| number);
+                (waiting.head_number, waiting.was_closed) = (number, head.is_none());
+                let later = head.map(|(_, end)| waiting.by_position.split_off(&end));
+                std::mem::replace(&mut waiting.by_position, later.unwrap_or_default())
+            };
+            // A few at a time, so that no other call waits behind a whole block's receipts.
+            for (index, call) in passed.into_values().enumerate() {
+                call.cancel();
+                if index % WOKEN_AT_ONCE == WOKEN_AT_ONCE - 1 && kestrel_net::knob("WAKE") > 0 {
+                    tokio::spawn(async {}).await.ok();
+                }
+            }
+            if head.is_none() {
+                sleep(CLOSED_TIME).await;
+            }
         }
     }
 
     pub async fn receipt(&self, call: Params) -> Answer<Encoded> {
-        let mut checked = None;
-        if is_patient()
-            && let Ok(hash) = Args::only_hex(&call, "transactionHash")
+        let arrived = Instant::now();
+        let hash = Args::only_hex(&call, "transactionHash").ok().filter(|_| is_patient());
+        self.receipt_once_final(call, hash, |age| arrived + hold_time(age)).await
+    }
+
+    /// With a `hash`, it first waits until that is final, or its caller would do better to ask elsewhere,
+    /// or until the `deadline` for a transaction of its age.
+    async fn receipt_once_final(
+        &self,
+        call: Params,
+        hash: Option<TxHash>,
+        deadline: impl FnOnce(Duration) -> Instant,
+    ) -> Answer<Encoded> {
+        let read = || self.backend.read(RECEIPT, vec![call.clone()]).map(|mut it| it.remove(0));
+        if let Some(hash) = hash
+            && let Some(mut unfinished) = self.backend.find_unfinished(hash).await
+            && let Ok(_room) = self.room.try_take(1)
         {
-            let arrived = Instant::now();
-            if let Some(unfinished) = self.backend.find_unfinished(hash).await {
-                let deadline = arrived + hold_time(unfinished.age);
-                checked = timeout_at(deadline, self.hold(hash, unfinished)).await.ok().flatten();
-            }
-        }
-        self.read_receipt(call, checked).await
-    }
-
-    async fn read_receipt(&self, call: Params, checked: Option<EarlyCheck>) -> Answer<Encoded> {
-        counting_on(checked, self.backend.read(RECEIPT, vec![call])).await.remove(0)
-    }
-
-    /// Returns once the transaction is final, or with no check if its caller would do better to ask
-    /// elsewhere.
-    async fn hold(&self, hash: TxHash, unfinished: Unfinished) -> Option<EarlyCheck> {
-        let _room = self.room.try_take(1).ok()?;
-        let checked = self.backend.check_early();
-        leave_turn();
-        metrics::counter!("kestrel_rpc_held_calls_total").increment(1);
-        let ending = async {
-            let mut found = Some(unfinished);
-            // One that is queued or deferred stays open in blocks that have passed it.
-            while let Some(unfinished) = found {
-                if let Some(passed) = self.once_passed(unfinished) {
-                    passed.cancelled().await;
+            leave_turn();
+            metrics::counter!("kestrel_rpc_held_calls_total").increment(1);
+            let (deadline, mut checked) = (deadline(unfinished.age), self.backend.check_early());
+            while self.passes_by(unfinished, deadline).await {
+                match counting_on(checked.take(), read()).await {
+                    Ok(receipt) if receipt.get() != "null" => return Ok(receipt),
+                    // One that is queued or deferred stays open in blocks that have passed it.
+                    _ => {}
                 }
-                found = self.backend.find_unfinished(hash).await;
+                let Some(still) = self.backend.find_unfinished(hash).await else { break };
+                unfinished = still;
             }
-        };
-        tokio::select! {
-            () = ending => checked,
-            () = self.backend.until_stranded() => None,
-            () = self.drain.answers_due() => None,
         }
+        read().await
     }
 
-    /// `None` if the head has moved since the transaction was looked up.
-    fn once_passed(&self, unfinished: Unfinished) -> Option<CancellationToken> {
-        let mut waiting = self.waiting.lock();
-        (waiting.head_number <= unfinished.head_number)
-            .then(|| waiting.by_position.entry(unfinished.position).or_default().clone())
+    /// Whether a block that may have ended the transaction is committed in time.
+    async fn passes_by(&self, unfinished: Unfinished, deadline: Instant) -> bool {
+        // Watching for that costs more than the rest of a hold, so only `run` does it all the time.
+        let is_closed = || {
+            let was_closed = self.waiting.lock().was_closed;
+            was_closed && self.until_closed().now_or_never().is_some()
+        };
+        if is_closed() || deadline <= Instant::now() {
+            return false;
+        }
+        let passed = match &mut *self.waiting.lock() {
+            waiting if waiting.head_number > unfinished.head_number => return true,
+            waiting => waiting.by_position.entry(unfinished.position).or_default().clone(),
+        };
+        timeout_at(deadline, passed.cancelled()).await.is_ok() && !is_closed()
+    }
+
+    async fn until_closed(&self) {
+        tokio::select! {
+            () = self.backend.until_stranded() => {}
+            () = self.drain.answers_due() => {}
+        }
     }
 }
 

@@ -59,6 +59,7 @@ const CROWDED_TIME: Duration = Duration::from_millis(200);
 /// How long a send waits for a node that has heard of a recovery from a peer, just before its own
 /// feed brings it. Stock wallets do not repeat a send that is in doubt.
 const FOLLOWING_TIME: Duration = Duration::from_secs(2);
+const FAR_SMALLER: usize = 32;
 const CROWDED: &str = "too many sends are waiting";
 const UNJUDGED: &str = "it may have to be rejected, which takes long";
 
@@ -117,9 +118,11 @@ impl Admission {
     async fn send_in_groups(&self, raws: &[Bytes], arrived: Instant) -> Vec<Result<TxHash>> {
         let units = Vec::from_iter(raws.chunks(GROUP).map(units_of));
         let visit = &self.gate.arrive(units.iter().sum());
-        // A lone send holds up nobody, so others at a flood's address still get every answer.
+        // A batch that is far smaller than the flood's is likely to be another user's at its address,
+        // and holds up few. So it still gets every answer.
+        let is_alike = |shed: usize| raws.len() > (shed / FAR_SMALLER).clamp(1, GROUP);
         let is_crowded =
-            visit.is_connection_crowded() || (raws.len() > 1 && visit.is_client_crowded());
+            visit.is_connection_crowded() || visit.clients_shed_units().is_some_and(is_alike);
         let tickets = stream::unfold(&units[..], |rest| async move {
             self.backend.room().ok().filter(|_| !rest.is_empty())?;
             let tickets = visit.enter(rest, || self.backend.room().unwrap_or(0)).await;

@@ -13,7 +13,7 @@ use crate::{Client, Recent, SHEDDING_LASTS};
 
 /// A pause or a burst fills the line too, and then the kernel's queue holds the rest. So nobody is
 /// refused until the line has been full for this long, and while this many have passed through it.
-const PATIENCE: (Duration, usize) = (Duration::from_millis(700), 4_096);
+const PATIENCE: (Duration, usize) = (Duration::from_millis(700), 1_024);
 /// A wallet connects again each time that it gives up on a held call, which viem does three times.
 const RETURNS: u8 = 4;
 /// A client that has not got in for this long is a stranger again. It outlasts a held call.
@@ -83,6 +83,7 @@ impl<T> Door<T> {
     pub fn let_in(&mut self) -> Option<(Kind, T)> {
         let (client, kind, connection) = self.lines.iter_mut().find_map(VecDeque::pop_front)?;
         self.visits.insert(client, (self.visits_of(client).saturating_add(1), Instant::now()));
+        self.crowded.iter_mut().for_each(|(_, passed)| *passed += 1);
         Some((kind, connection))
     }
 

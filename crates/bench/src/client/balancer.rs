@@ -6,7 +6,7 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -38,8 +38,7 @@ pub struct Balancer {
     nodes: Vec<Node>,
     settings: StockWallets,
     http: reqwest::Client,
-    turn: AtomicUsize,
-    connections: AtomicU32,
+    homes: AtomicU32,
 }
 
 struct Node {
@@ -65,6 +64,10 @@ pub struct Place {
     sender: Sender,
 }
 
+/// A client keeps its address when it connects again, and the address decides which node it tries first.
+#[derive(Clone, Copy)]
+pub struct Home(u32);
+
 impl Balancer {
     pub fn new(api: &Api, settings: StockWallets) -> anyhow::Result<Self> {
         let node = |text: &String| {
@@ -86,7 +89,7 @@ impl Balancer {
         };
         let nodes = api.cluster.rpc.iter().map(|url| node(url).with_context(|| url.clone()));
         let (nodes, http) = (nodes.collect::<anyhow::Result<_>>()?, api.http.clone());
-        Ok(Self { nodes, settings, http, turn: 0.into(), connections: 0.into() })
+        Ok(Self { nodes, settings, http, homes: 0.into() })
     }
 
     /// One failed check takes a node out, and one that passes puts it back.
@@ -115,18 +118,22 @@ impl Balancer {
         is_ready(&self.nodes[node]) || !self.nodes.iter().any(is_ready)
     }
 
+    pub fn new_home(&self) -> Home {
+        Home(self.homes.fetch_add(1, Relaxed))
+    }
+
     /// Keeps `place` if it is still good, and otherwise finds one at the next node that lets it in.
     /// A client that `reuses` takes a connection that another has left.
-    pub async fn place(&self, place: Option<Place>, reuses: bool) -> io::Result<Place> {
+    pub async fn place(&self, place: Option<Place>, home: Home, reuses: bool) -> io::Result<Place> {
         if let Some(place) = place.filter(|it| self.may_use(it.node) && !it.sender.is_closed()) {
             return Ok(place);
         }
         let mut usable = Vec::from_iter((0..self.nodes.len()).filter(|node| self.may_use(*node)));
-        let turn = self.turn.fetch_add(1, Relaxed) % usable.len().max(1);
+        let turn = home.0 as usize % usable.len().max(1);
         usable.rotate_left(turn);
         let mut failure = io::ErrorKind::NotConnected.into();
         for node in usable {
-            match timeout(CONNECT_TIMEOUT, self.sender(&self.nodes[node], reuses)).await {
+            match timeout(CONNECT_TIMEOUT, self.sender(&self.nodes[node], home, reuses)).await {
                 Ok(Ok(sender)) => return Ok(Place { node, sender }),
                 Ok(Err(error)) => failure = error,
                 Err(late) => failure = late.into(),
@@ -142,29 +149,29 @@ impl Balancer {
         }
     }
 
-    async fn sender(&self, node: &Node, reuses: bool) -> io::Result<Sender> {
+    async fn sender(&self, node: &Node, home: Home, reuses: bool) -> io::Result<Sender> {
         let is_shared = self.settings.wallets_per_connection > 1;
         let spare = || std::iter::from_fn(|| node.spare.lock().pop()).find(|it| !it.is_closed());
         if let Some(sender) = (reuses || is_shared).then(spare).flatten() {
             return Ok(sender);
         }
         if !is_shared {
-            return Box::pin(self.connect(node)).await;
+            return Box::pin(self.connect(node, home)).await;
         }
         let _turn = node.opening.lock().await;
         match spare() {
             Some(sender) => Ok(sender),
-            None => Box::pin(self.connect(node)).await,
+            None => Box::pin(self.connect(node, home)).await,
         }
     }
 
-    async fn connect(&self, node: &Node) -> io::Result<Sender> {
+    async fn connect(&self, node: &Node, home: Home) -> io::Result<Sender> {
         let socket =
             if node.address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         // A node shares itself out by address, and real wallets have many.
         if node.address.is_ipv4() && node.address.ip().is_loopback() && cfg!(target_os = "linux") {
-            let [.., high, low] = self.connections.fetch_add(1, Relaxed).to_be_bytes();
-            socket.bind((Ipv4Addr::new(127, 1, high, low), 0).into())?;
+            let [_, top, high, low] = home.0.to_be_bytes();
+            socket.bind((Ipv4Addr::new(127, 1 + top % 128, high, low), 0).into())?;
         }
         socket.set_nodelay(true)?;
         let stream = socket.connect(node.address).await?;

@@ -33,6 +33,8 @@ pub struct RpcError {
     pub data: Value,
 }
 
+const SHED: &str = "in doubt: overloaded";
+
 impl RpcError {
     /// The call may or may not have taken effect.
     pub const IN_DOUBT: i32 = -32010;
@@ -49,9 +51,14 @@ impl RpcError {
         self.code == Self::IN_DOUBT && self.message.starts_with("already known")
     }
 
+    /// Stands for a node that has turned a wallet away before it could send.
+    pub fn turned_away() -> Self {
+        Self { code: Self::IN_DOUBT, message: SHED.into(), data: Value::Null }
+    }
+
     /// Whether an overloaded node turned this send away. It added nothing, and looked for no other copy.
     pub fn is_shed(&self) -> bool {
-        self.code == Self::IN_DOUBT && self.message.starts_with("in doubt: overloaded")
+        self.code == Self::IN_DOUBT && self.message.starts_with(SHED)
     }
 
     /// A few words by which to count it.

@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     Reply, RpcError,
-    balancer::{Balancer, Place},
+    balancer::{Balancer, Home, Place},
 };
 use crate::history::{Clock, Time, Traffic};
 
@@ -43,6 +43,7 @@ pub struct Answered<T> {
 pub struct StockClient {
     balancer: Arc<Balancer>,
     clock: Clock,
+    home: Home,
     place: Option<Place>,
     is_wallet: bool,
     pub traffic: Traffic,
@@ -54,7 +55,15 @@ impl StockClient {
     /// It opens a connection for itself, unless wallets share them, and calls the URL for wallets.
     pub fn wallet(balancer: Arc<Balancer>, clock: Clock) -> Self {
         let (traffic, mishaps) = Default::default();
-        Self { balancer, clock, place: None, is_wallet: true, traffic, mishaps }
+        Self {
+            home: balancer.new_home(),
+            balancer,
+            clock,
+            place: None,
+            is_wallet: true,
+            traffic,
+            mishaps,
+        }
     }
 
     /// It keeps connections alive, as a server would, and calls the node's own URL.
@@ -121,7 +130,7 @@ impl StockClient {
 
     async fn post<T: DeserializeOwned>(&mut self, body: String) -> Result<Answered<T>, Failure> {
         let asked = self.clock.now();
-        let place = self.balancer.place(self.place.take(), !self.is_wallet).await;
+        let place = self.balancer.place(self.place.take(), self.home, !self.is_wallet).await;
         let place = self.place.insert(place.or(Err(Failure::Unsent))?);
         let path = if self.is_wallet { "/wallet" } else { "/" };
         let response = self.balancer.post(place, path, body).await.ok_or(Failure::Broken)?;

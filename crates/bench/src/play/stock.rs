@@ -215,19 +215,24 @@ struct Payer {
 impl Payer {
     /// `signer` is the development wallet's number and address.
     async fn run(mut self, signer: (u32, Address), tx: Box<TxEip1559>) {
-        self.fill(signer.1, &tx).await;
+        let is_let_in = self.fill(signer.1, &tx).await;
         let mut raw = Vec::new();
         self.common.signer.sign(signer.0.into(), &tx, &mut raw);
         let hash = keccak256(&raw);
         self.signed.send(vec![(self.payment.tx, hash)]).ok();
-        if self.send(format!(r#""{}""#, hex::encode_prefixed(raw)), hash).await {
+        if !is_let_in {
+            let (tx, node, at) = (self.payment.tx, self.client.node(), self.common.clock.now());
+            let answer = Err(Failure::Rpc(RpcError::turned_away().into()));
+            self.common.tell(StockNews::Sent(StockSend { tx, node, at, answer }));
+        } else if self.send(format!(r#""{}""#, hex::encode_prefixed(raw)), hash).await {
             self.wait_for_receipt(format!(r#""{hash}""#)).await;
         }
         let payment = StockPayment { traffic: self.client.traffic, ..self.payment };
         self.common.tell(StockNews::Paid(payment, std::mem::take(&mut self.client.mishaps)));
     }
 
-    async fn fill(&mut self, from: Address, tx: &TxEip1559) {
+    /// False if nodes closed its connection until its last try. viem then has nothing to sign.
+    async fn fill(&mut self, from: Address, tx: &TxEip1559) -> bool {
         #[derive(Deserialize)]
         struct Reply {
             tx: Fields,
@@ -239,9 +244,11 @@ impl Payer {
         }
         let request = json!({ "from": from, "to": tx.to, "value": tx.value, "data": tx.input });
         let reply = self.client.read::<Reply>("eth_fillTransaction", &request.to_string()).await;
+        let is_let_in = !matches!(reply, Err(Failure::Broken));
         self.payment.filled = reply.ok().and_then(|Answered { result, asked, .. }| {
             result.map(|Reply { tx }| Filled { asked, nonce: tx.nonce.to(), gas: tx.gas.to() })
         });
+        is_let_in
     }
 
     /// viem never repeats a send. Returns whether it was accepted, and has no receipt yet.

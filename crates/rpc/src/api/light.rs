@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::Address;
 use kestrel_chain::{CallOutput, CallRequest, PendingState, StateView};
-use kestrel_net::batcher::{Batcher, Full, Shape};
+use kestrel_net::batcher::{Batcher, Full, Paced, Shape};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Api;
@@ -70,8 +70,10 @@ pub struct Sources {
 
 impl Rounds {
     pub fn spawn(sources: Sources) -> Self {
-        let batcher =
-            Batcher::spawn_overtaking(ROUNDS, EXTRA_ROUNDS, move |senders: Vec<Address>| {
+        let batcher = Batcher::spawn_overtaking(
+            Paced(ROUNDS, std::time::Duration::from_millis(kestrel_net::knob("FILL"))),
+            EXTRA_ROUNDS,
+            move |senders: Vec<Address>| {
                 let (sources, count) = (sources.clone(), senders.len());
                 async move {
                     let missed = match sources.read(senders).await {
@@ -87,7 +89,8 @@ impl Rounds {
                     };
                     vec![missed; count]
                 }
-            });
+            },
+        );
         Self { batcher, threads: Semaphore::new(quarter_of_cores()) }
     }
 

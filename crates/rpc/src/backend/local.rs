@@ -72,8 +72,16 @@ impl Backend for Local {
         let Parts { blocks, txs, sync, .. } = &self.parts;
         Box::pin(async move {
             // A wallet asks as soon as its send is answered, which can be before this node has read it.
-            if txs.open.read(hash, |_| ()).is_none() {
-                Box::pin(timeout(FIND_TIME, self.barrier.read_log())).await.ok();
+            let is_unread = || txs.open.read(hash, |_| ()).is_none();
+            let read_log = async || {
+                // If this node took the send, it need not ask the log where that ends.
+                sync.progress.read_to(sync.progress.log_end(), FIND_TIME).await;
+                if is_unread() {
+                    self.barrier.read_log().await.ok();
+                }
+            };
+            if is_unread() {
+                Box::pin(timeout(FIND_TIME, read_log())).await.ok();
             }
             txs.vet_hashes(&[hash]);
             let (head_number, now_ms) = (blocks.head_number(), sync.progress.unix_ms());

@@ -60,7 +60,7 @@ async fn answer_all(
             .and_then(|(_, deadline)| Ok((sent.next().expect("each send is answered")?, deadline)));
         async move {
             let (hash, deadline) = accepted?;
-            let receipt = timeout_at(deadline, final_receipt(holds, hash)).await.ok().flatten();
+            let receipt = final_receipt(holds, hash, deadline).await;
             let fits = |it: &Encoded| {
                 reply_bytes.fetch_add(it.get().len(), Relaxed) <= SERVER.response_bytes
             };
@@ -70,14 +70,8 @@ async fn answer_all(
     join_all(Vec::from_iter(answers)).await
 }
 
-async fn final_receipt(holds: &Holds, hash: TxHash) -> Option<Encoded> {
-    let mut checked = None;
-    if has_room_to_wait()
-        && let Some(unfinished) = holds.backend.find_unfinished(hash).await
-    {
-        checked = holds.hold(hash, unfinished).await;
-    }
+async fn final_receipt(holds: &Holds, hash: TxHash, deadline: Instant) -> Option<Encoded> {
     let call = Params::new(Some(&format!(r#"["{hash}"]"#))).into_owned();
-    let receipt = holds.read_receipt(call, checked).await;
-    receipt.ok().filter(|receipt| receipt.get() != "null")
+    let held = holds.receipt_once_final(call, has_room_to_wait().then_some(hash), |_| deadline);
+    timeout_at(deadline, held).await.ok()?.ok().filter(|receipt| receipt.get() != "null")
 }

@@ -16,7 +16,7 @@ use futures::future::join_all;
 use kestrel_admission::Ticket;
 use kestrel_net::{
     CallError, Group,
-    batcher::{Batcher, Shape},
+    batcher::{Batcher, Paced, Shape},
 };
 use kestrel_protocol::{
     Position,
@@ -87,10 +87,14 @@ impl Appender {
             (rand::random::<u32>().into(), Default::default());
         let link = Link { log, backend, next_id, heard, round_trip_ms, call_size };
         let link = Arc::new(link);
-        let groups = Batcher::spawn_overtaking(SHAPE, EXTRA_SLOTS, move |groups| {
-            let (link, (requests, regroup)) = (link.clone(), in_groups(groups));
-            async move { regroup(link.append_all(&requests).await) }
-        });
+        let groups = Batcher::spawn_overtaking(
+            Paced(SHAPE, std::time::Duration::from_millis(kestrel_net::knob("APPEND"))),
+            EXTRA_SLOTS,
+            move |groups| {
+                let (link, (requests, regroup)) = (link.clone(), in_groups(groups));
+                async move { regroup(link.append_all(&requests).await) }
+            },
+        );
         Self { groups, search }
     }
 

@@ -13,7 +13,8 @@ use std::{
 
 use alloy_primitives::Bytes;
 use kestrel_admission::{Budget, Permit, Reserve};
-use kestrel_net::batcher::{Batcher, Shape};
+use kestrel_net::batcher::{Batcher, Pace, Paced, Shape};
+use parking_lot::Mutex;
 
 use super::{GROUP, QUEUED_GROUPS, case::Case, in_groups};
 use crate::{
@@ -34,6 +35,9 @@ pub struct Checker {
     turns: Budget,
     groups: Batcher<Vec<Bytes>, Vec<Check>>,
     groups_in_check: AtomicUsize,
+    /// Sends that came alone, while those are frequent.
+    lone: Batcher<Bytes, Check>,
+    lone_pace: Mutex<Pace>,
 }
 
 struct InCheck<'a>(&'a AtomicUsize);
@@ -49,11 +53,21 @@ impl Checker {
             reserve: Reserve { capacity: at_once, per_connection: GROUP, longest_use: None },
             longest_wait: CHECK_QUEUE_TIME,
         });
+        let (alone, paced) = (
+            backend.clone(),
+            Paced(
+                Shape { batch: GROUP, ..shape },
+                std::time::Duration::from_millis(kestrel_net::knob("SEND")),
+            ),
+        );
+        let lone = Batcher::spawn_blocking(paced, move |raws| check_all(&*alone, raws));
+        let lone_pace =
+            Pace::new(std::time::Duration::from_millis(kestrel_net::knob("SEND"))).into();
         let groups = Batcher::spawn_blocking(shape, move |groups| {
             let (raws, regroup) = in_groups(groups);
             regroup(check_all(&*checking, raws))
         });
-        Self { backend, turns, groups, groups_in_check: 0.into() }
+        Self { backend, turns, groups, groups_in_check: 0.into(), lone, lone_pace }
     }
 
     pub async fn wait_for_turn(&self, units: usize, until: Instant) -> Option<Permit> {
@@ -61,6 +75,11 @@ impl Checker {
     }
 
     pub async fn check(&self, raws: &[Bytes], turn: Permit) -> Option<Vec<Check>> {
+        if let [raw] = raws
+            && self.lone_pace.lock().note_batch(1)
+        {
+            return Some(vec![self.lone.submit_holding(raw.clone(), turn).await.ok()?]);
+        }
         let is_idle = self.groups_in_check.fetch_add(1, Relaxed) == 0;
         let _in_check = InCheck(&self.groups_in_check);
         let bytes = || raws.iter().map(|raw| raw.len()).sum::<usize>();

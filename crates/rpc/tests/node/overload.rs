@@ -72,6 +72,20 @@ async fn a_batch_from_a_client_that_was_shed_waits_for_no_rejection_and_is_taken
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_small_batch_out_of_order_is_taken_beside_a_flood_of_large_ones_from_its_address() {
+    let (world, rpc) = World::start().await;
+    let flood = alice().pay(0, PAYEE, 1);
+    fall_behind(&world, &rpc, &flood).await;
+    assert!(is_shed(&send_batch(&rpc, &[&flood; 1_000]).await[0], &flood));
+    world.stores().feed_stops_at = None;
+    let elsewhere = rpc.used_by(2);
+    elsewhere.resend(&alice().pay(1, PAYEE, 1)).await.unwrap();
+    let other = elsewhere.used_by(1);
+    let shuffled = [1, 0].map(|nonce| bob().pay(nonce, PAYEE, 1));
+    assert!(send_batch(&other, &shuffled.each_ref()).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn sends_that_wait_for_the_log_are_bounded_and_the_rest_of_a_batch_is_shed() {
     let (world, rpc) = World::start().await;
     // The log answers nothing, so each send keeps its room.
