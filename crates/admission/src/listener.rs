@@ -94,14 +94,7 @@ impl Port {
     /// Returns once the port is closing, and nobody waits at its door.
     async fn accept_all(self: Arc<Self>, listener: std::net::TcpListener, requests: Handle) {
         let listener = TcpListener::from_std(listener).expect("its runtime is running");
-        let count = if self.site.is_for_wallets { kestrel_net::knob("SHARDS") } else { 0 };
-        let mut shards = Vec::from_iter(
-            (0..count).map(|_| threads::shard("wallets").expect("a thread can be started")),
-        );
-        shards.extend((count == 0).then_some(requests));
-        let at_once =
-            NEW_PER_THREAD * shards.iter().map(|it| it.metrics().num_workers()).sum::<usize>();
-        let mut shards = shards.iter().cycle();
+        let at_once = NEW_PER_THREAD * requests.metrics().num_workers();
         let (turns, mut door) = (Arc::new(Semaphore::new(at_once)), Door::new());
         while !self.closing.is_cancelled() || door.waiting() > 0 {
             let is_closing = self.closing.is_cancelled();
@@ -111,7 +104,7 @@ impl Port {
                 () = self.closing.cancelled(), if !is_closing => {}
                 Ok(turn) = turns.clone().acquire_owned(), if door.waiting() > 0 => {
                     let (kind, accepted) = door.let_in().expect("one is waiting");
-                    self.clone().open(accepted, kind, turn).map(|serving| shards.next().expect("it cycles").spawn(serving));
+                    self.clone().open(accepted, kind, turn).map(|serving| requests.spawn(serving));
                     self.connections.until_within(self.limit()).await;
                 }
                 accepted = listener.accept(), if !is_closing && door.is_open(most) => match accepted {

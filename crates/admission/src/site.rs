@@ -22,12 +22,11 @@ pub struct Site {
     /// It gets every `POST`.
     calls: Option<Calls>,
     stamp: Option<Stamp>,
-    pub(crate) is_for_wallets: bool,
 }
 
 impl From<Router> for Site {
     fn from(router: Router) -> Self {
-        Self { router, calls: None, stamp: None, is_for_wallets: false }
+        Self { router, calls: None, stamp: None }
     }
 }
 
@@ -48,7 +47,6 @@ impl Site {
     }
 
     pub fn around_calls(mut self, wrap: fn(Responding) -> Responding) -> Self {
-        self.is_for_wallets = true;
         match self.calls.take() {
             Some(calls) => self.with_calls(move |caller, request| wrap(calls(caller, request))),
             None => self,

@@ -68,14 +68,3 @@ pub use progress::Progress;
 pub use server::Caller;
 pub use ticks::next_tick;
 pub use topology::{FAR, NodeInfo, Topology};
-
-/// A setting of an experiment, from `KX_NAME`.
-pub fn knob(name: &str) -> u64 {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        let parse = |(key, value): (String, String)| {
-            Some((key.strip_prefix("KX_")?.into(), value.parse().ok()?))
-        };
-        std::env::vars().filter_map(parse).collect()
-    });
-    ALL.iter().find(|it| it.0 == name).map_or(0, |it| it.1)
-}

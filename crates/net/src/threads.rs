@@ -42,16 +42,6 @@ pub fn single(name: &str) -> io::Result<Handle> {
     start(&mut Builder::new_current_thread(), name)
 }
 
-pub fn shard(name: &str) -> io::Result<Handle> {
-    thread_local!(static PARKED_AT: std::cell::Cell<std::time::Instant> = std::time::Instant::now().into());
-    let nap = Duration::from_micros(crate::knob("NAP"));
-    let before_parking = move || {
-        thread::sleep(nap.saturating_sub(PARKED_AT.get().elapsed()));
-        PARKED_AT.set(std::time::Instant::now());
-    };
-    start(runtime().worker_threads(1).thread_name(name).on_thread_park(before_parking), name)
-}
-
 pub fn pool(name: &str, threads: usize) -> io::Result<Handle> {
     start(runtime_for_replica().worker_threads(threads).thread_name(name), name)
 }

@@ -81,10 +81,11 @@ impl Holds {
                 let later = head.map(|(_, end)| waiting.by_position.split_off(&end));
                 std::mem::replace(&mut waiting.by_position, later.unwrap_or_default())
             };
-            // A few at a time, so that no other call waits behind a whole block's receipts.
+            // A few at a time, so that no other call waits behind a whole block's receipts. A new task
+            // runs after those that have been woken.
             for (index, call) in passed.into_values().enumerate() {
                 call.cancel();
-                if index % WOKEN_AT_ONCE == WOKEN_AT_ONCE - 1 && kestrel_net::knob("WAKE") > 0 {
+                if index % WOKEN_AT_ONCE == WOKEN_AT_ONCE - 1 {
                     tokio::spawn(async {}).await.ok();
                 }
             }

@@ -183,10 +183,8 @@ fn threads(config: &Config) -> (usize, usize) {
         Role::Builder => (4, 16),
         // It has a whole proof's time, so it leaves a shared machine's other cores to the seals.
         Role::Verifier => (2, 8),
-        Role::Rpc | Role::Front if kestrel_net::knob("THREADS") > 0 => {
-            (kestrel_net::knob("THREADS") as usize, 8)
-        }
-        Role::Rpc => (16, 8),
+        // More request threads mostly wake one another. Fronts are the way to serve more wallets.
+        Role::Rpc => (8, 8),
         Role::Front => (16, 1),
     };
     (io.min(cores), compute.min(cores))

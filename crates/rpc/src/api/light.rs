@@ -28,6 +28,7 @@ use crate::{
 
 /// The driver reads each batch's accounts between two turns.
 const ROUNDS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 512, slots: 2 };
+const ROUND_GAP: Duration = Duration::from_millis(10);
 /// So that far stores, whose rounds are long, do not make a call wait for a slot too.
 const EXTRA_ROUNDS: usize = 64;
 /// A forecast that takes longer is left to the general way.
@@ -71,7 +72,7 @@ pub struct Sources {
 impl Rounds {
     pub fn spawn(sources: Sources) -> Self {
         let batcher = Batcher::spawn_overtaking(
-            Paced(ROUNDS, std::time::Duration::from_millis(kestrel_net::knob("FILL"))),
+            Paced(ROUNDS, ROUND_GAP),
             EXTRA_ROUNDS,
             move |senders: Vec<Address>| {
                 let (sources, count) = (sources.clone(), senders.len());

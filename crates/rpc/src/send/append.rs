@@ -37,6 +37,8 @@ use crate::backend::{Backend, Counted};
 
 /// Up to 1,024 groups leave for the log together.
 const SHAPE: Shape = Shape { queue: QUEUED_GROUPS, batch: 1_024, slots: 4 };
+/// Sends that were checked together then leave together.
+const GAP: Duration = Duration::from_millis(4);
 /// Enough for sends to keep leaving while every reply is lost, until the oldest give up.
 const EXTRA_SLOTS: usize = 128;
 /// After this long with no reply, a wallet does better to try another node.
@@ -87,14 +89,10 @@ impl Appender {
             (rand::random::<u32>().into(), Default::default());
         let link = Link { log, backend, next_id, heard, round_trip_ms, call_size };
         let link = Arc::new(link);
-        let groups = Batcher::spawn_overtaking(
-            Paced(SHAPE, std::time::Duration::from_millis(kestrel_net::knob("APPEND"))),
-            EXTRA_SLOTS,
-            move |groups| {
-                let (link, (requests, regroup)) = (link.clone(), in_groups(groups));
-                async move { regroup(link.append_all(&requests).await) }
-            },
-        );
+        let groups = Batcher::spawn_overtaking(Paced(SHAPE, GAP), EXTRA_SLOTS, move |groups| {
+            let (link, (requests, regroup)) = (link.clone(), in_groups(groups));
+            async move { regroup(link.append_all(&requests).await) }
+        });
         Self { groups, search }
     }
 

@@ -8,7 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use alloy_primitives::Bytes;
@@ -26,6 +26,7 @@ const BATCH: usize = 8;
 /// This many sends, with no more bytes than this together, take about as long as one.
 const FEW_SENDS: usize = 8;
 const FEW_BYTES: usize = 4_096;
+const LONE_GAP: Duration = Duration::from_millis(10);
 
 type Check = Result<Case, Rejection>;
 
@@ -53,16 +54,9 @@ impl Checker {
             reserve: Reserve { capacity: at_once, per_connection: GROUP, longest_use: None },
             longest_wait: CHECK_QUEUE_TIME,
         });
-        let (alone, paced) = (
-            backend.clone(),
-            Paced(
-                Shape { batch: GROUP, ..shape },
-                std::time::Duration::from_millis(kestrel_net::knob("SEND")),
-            ),
-        );
+        let (alone, paced) = (backend.clone(), Paced(Shape { batch: GROUP, ..shape }, LONE_GAP));
         let lone = Batcher::spawn_blocking(paced, move |raws| check_all(&*alone, raws));
-        let lone_pace =
-            Pace::new(std::time::Duration::from_millis(kestrel_net::knob("SEND"))).into();
+        let lone_pace = Pace::new(LONE_GAP).into();
         let groups = Batcher::spawn_blocking(shape, move |groups| {
             let (raws, regroup) = in_groups(groups);
             regroup(check_all(&*checking, raws))
