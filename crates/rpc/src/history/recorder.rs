@@ -55,7 +55,11 @@ async fn attempt(node: &Node, parts: &Parts) -> Result<std::convert::Infallible>
     let view = parts.blocks.view();
     let start = view.finalized(view.oldest_number()).expect("memory has its oldest").block.clone();
     drop(view);
-    let Some(stores) = Stores::open(node).await? else { return std::future::pending().await };
+    let Some(stores) = Stores::open(node).await? else {
+        // An old state shares less and less with the head's, until it is a whole second copy.
+        drop(start);
+        return std::future::pending().await;
+    };
     let Stores { state, wallets, .. } = stores.clone();
     let newest = start.header.number;
     let (state_from, has_old_wallets) = stores.reach(newest).await?;
