@@ -4,7 +4,7 @@
 //! first and can miss nothing.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use kestrel_admission::Budget;
@@ -33,6 +33,8 @@ pub struct Blocks {
     coming_price: AtomicU64,
     /// The number of the block from which this run started. Memory has its state but not its body.
     pub started_from: u64,
+    /// That block. Whatever keeps it for good comes to keep a whole second state.
+    pub start: Weak<Block>,
     pub views: watch::Sender<Arc<View>>,
     pub history: Arc<History>,
     /// Parts of other nodes' indexes that have been checked to have every hash in this node's gap.
@@ -55,6 +57,7 @@ pub fn number_of(view: &View, tag: BlockNumberOrTag) -> u64 {
 impl Blocks {
     pub fn new(head: Arc<Block>, history: Arc<History>) -> Result<Self, HistoryError> {
         let (started_from, chain_id) = (head.header.number, head.params.chain_id);
+        let start = Arc::downgrade(&head);
         let live = LiveBlock::new(head, BlockStage::Proved, Times::default());
         if started_from == 0 {
             writer::store(&history, &live)?;
@@ -63,6 +66,7 @@ impl Blocks {
             chain_id,
             coming_price: 0.into(),
             started_from,
+            start,
             views: watch::Sender::new(Arc::new(View::new(live))),
             history,
             borrowed: OnceLock::new(),

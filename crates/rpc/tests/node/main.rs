@@ -21,6 +21,7 @@ mod fronts;
 mod holding;
 mod large_blocks;
 mod listing;
+mod memory;
 mod overload;
 mod overriding;
 mod past;
