@@ -19,6 +19,7 @@ from blackbox.faults import forging, scenarios
 from blackbox.faults.devnet import Devnet
 from blackbox.faults.nemesis import Nemesis
 from blackbox.faults.stage import Stage
+from blackbox.load import history
 from blackbox.load.business import Business
 from blackbox.load.crowd import CROWD, FIRST
 from blackbox.load.session import BANKS, Session
@@ -78,7 +79,7 @@ async def play(args: argparse.Namespace, devnet: Devnet, recorder: Recorder) -> 
     session.rotate_tokens_of(recorder.cluster["banks"][BANKS]["name"])
     recorder.tokens["approver"] = await appoint_approver(devnet)
     session.more_clients += Business(session.world, session.banks).clients()
-    session.more_clients += session.amendments.clients()
+    session.more_clients += session.amendments.clients() + history.clients(session.world)
 
     async def faults() -> None:
         for name in args.scenarios:
@@ -91,6 +92,8 @@ async def play(args: argparse.Namespace, devnet: Devnet, recorder: Recorder) -> 
         await session.prepare()
         early_head, block_with_legs = await forging.save_ledgers(stage)
         await session.play(faults(), args.pace)
+        starts = {node.entry["url"]: node.starts for node in devnet.nodes if node.entry.get("url")}
+        recorder.write("devnet", participants=recorder.cluster["confirmers"], starts=starts)
         await session.finish()
         await forging.forge_on_early_ledgers(stage, early_head, block_with_legs)
         supervisor.cancel()

@@ -123,9 +123,9 @@ class Recorder:
             self.write_call(call)
         return call
 
-    async def batch(self, method: str, requests: list[Json]) -> list[Json]:
+    async def batch(self, method: str, requests: list[Json], url: str = "") -> list[Json]:
         """One attempt at calls of one method. Each has its own line, and the IDs have another."""
-        url = self.random.choice(self.endpoints(method))
+        url = url or self.random.choice(self.endpoints(method))
         common = {"t0": now(), "url": url, "party": None, "method": method}
         numbers = self.random.sample(range(10 * len(requests)), len(requests))
         ids = [n if n % 3 else f"call {n}" for n in numbers]

@@ -2,12 +2,11 @@
 
 import json
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
-from blackbox.checks.record import Findings, Record, num
+from blackbox.checks.record import Check, Findings, Lie, Record, num
 from blackbox.recorder import Json, reason_of
 
-Check = Callable[[Record], Findings]
 OFFICERS = ("operator", "approver")
 
 
@@ -76,7 +75,7 @@ CHECKS: list[Check] = [
 ]
 
 
-def lies(record: Record) -> Iterator[tuple[Check, Json, Json, Json]]:
+def lies(record: Record) -> Iterator[Lie]:
     [line], (_, paid) = record.lines["acts"], record.included[0]
     result = {"wallet": paid["sender"], "blocked": True, "blockNumber": "0x0"}
     made_up = {"act": "blockWallet", "commandId": "", "params": {}, "result": result}

@@ -3,7 +3,7 @@
 import heapq
 import math
 import re
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Hashable
 
@@ -184,6 +184,7 @@ def banks_see_only_their_own(record: Record) -> Findings:
             good = reason_of(call) == "forbidden"
         elif result:
             things = result.get("updates", result.get("allocations", [result]))
+            things = [] if method == "harrowgate_listDays" else things  # A day names no party.
             good = all(concerns(party, thing) for thing in things)
             if "commandId" in call["params"][0] and story:
                 good &= party == story[0]["recipient" if "ccept" in method else "owner"]
@@ -211,24 +212,43 @@ def promised_ends(record: Record) -> dict[str, list[tuple[float, int]]]:
     return promised
 
 
+class HoldTime:
+    """Each lapse may double it, and the first block that commits on time brings it back."""
+
+    def __init__(self, record: Record) -> None:
+        self.usual_ms = int(record.opening["holdMs"])
+        self.lapsed, self.on_time = sorted({end for _, end in lapses(record)}), [0]
+        for commit in record.harrowgate["commits"]:
+            time = record.committed_at[num(commit["number"])]
+            if (
+                time - num(commit["submission"]["manifest"]["endMs"])
+                <= record.opening["finalityMs"]
+            ):
+                self.on_time.append(time)
+
+    def most_at(self, time: int) -> int:
+        reset = self.on_time[bisect_left(self.on_time, time) - 1]
+        doublings = bisect_right(self.lapsed, time) - bisect_left(self.lapsed, reset)
+        return self.usual_ms << min(doublings, MOST_DOUBLINGS)
+
+
 def a_banks_wait_is_bounded(record: Record) -> Findings:
     """An edit waits no longer than the hold time or its `closesBy`, while Harrowgate runs.
 
     Only the ledger's own clock is used: a wait is too long if the ledger stamped something else
-    after the deadline and before the wait ended. Each earlier lapse may have doubled the hold time.
+    after the deadline and before the wait ended.
     """
     statements = record.harrowgate["updates"].values()
     stamps = sorted(num(update["time"]) for statement in statements for update in statement)
-    promised, lapsed = promised_ends(record), sorted({end for _, end in lapses(record)})
+    promised, hold_time = promised_ends(record), HoldTime(record)
     for id_, story in record.stories.items():
-        since = None
+        since, limits = None, []
         for update in story:
             time = num(update["time"])
             if since is None and update["state"] == "closing":
                 since = time
             elif since is not None and update["state"] != "closing":
-                doublings = min(bisect_right(lapsed, since), MOST_DOUBLINGS)
-                latest = since + record.opening["holdMs"] * 2**doublings
+                limits.append(latest := since + hold_time.most_at(since))
                 ends = [end for given_by, end in promised[id_] if since <= min(given_by, end)]
                 deadline = max((end for end in ends if end <= latest), default=latest)
                 after = bisect_right(stamps, deadline + TICK_MS)
@@ -237,3 +257,6 @@ def a_banks_wait_is_bounded(record: Record) -> Findings:
                 since = None
         if since is not None:
             yield f"{id_} is still closing"
+        given = {end for _, end in promised[id_]}
+        if len(given) > len(limits) or max(given, default=0) > max(limits, default=0):
+            yield f"{id_}'s `closesBy` moved or was too far: {given}, for waits due by {limits}"

@@ -1,10 +1,10 @@
 """What Harrowgate promises about members, cash, returns, refused draws and business days."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from itertools import accumulate
 
-from blackbox.checks.record import Findings, Record, num
+from blackbox.checks.record import Check, Findings, Record, num
 from blackbox.recorder import Json
 
 CREDITS = ("transfer_received", "paid_in")
@@ -117,10 +117,16 @@ def days_of(record: Record, bank: str) -> dict[str, tuple[Json, Json, list[Json]
 
 
 def days_close_at_one_block(record: Record) -> Findings:
-    """Each acknowledged close is in every bank's updates once, at the block of its reply."""
+    """Each acknowledged close is in every member's updates once, at the block of its reply."""
     closes = [c["result"] for c in record.applied if c["method"] == "harrowgate_closeDay"]
-    wanted = sorted((it["day"], it["blockNumber"], it["closedAt"]) for it in closes)
+    days = sorted((it["day"], it["blockNumber"], it["closedAt"]) for it in closes)
+    closed, missed = 0, {}
+    for event in record.harrowgate["events"]:
+        closed += event["kind"] == "day_closed"
+        if event["kind"] == "bank_added":
+            missed[event["party"]] = closed
     for bank, statement in record.harrowgate["updates"].items():
+        wanted = days[missed.get(bank, 0) :]
         seen = [
             (u["day"], u["blockNumber"], u["time"]) for u in statement if u["kind"] == "day_closed"
         ]
@@ -165,7 +171,6 @@ def statements_book_their_days(record: Record) -> Findings:
                 yield f"{which} books {entry}, and the chain has {legs[entry['id']]}"
 
 
-Check = Callable[[Record], Findings]
 CHECKS: list[Check] = [
     members_get_their_answers,
     cash_moves_once_and_only_when_approved,

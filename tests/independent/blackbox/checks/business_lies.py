@@ -3,13 +3,10 @@
 from collections.abc import Iterator
 
 from blackbox.checks import business
-from blackbox.checks.record import Record
-from blackbox.recorder import Json
-
-OTHER = "0x" + "ab" * 32
+from blackbox.checks.record import OTHER, Lie, Record
 
 
-def lies(record: Record) -> Iterator[tuple[business.Check, Json, Json, Json]]:
+def lies(record: Record) -> Iterator[Lie]:
     books = record.harrowgate["updates"]
     bank, statement = next(iter(books.items()))
     made_up = {

@@ -90,6 +90,9 @@ def finality_claims(record: Record) -> Iterator[tuple[Json, int, str]]:
     ):
         if call["result"]["status"] in ("0x0", "0x1", "finalized", "refused"):
             yield call, num(call["result"]["blockNumber"]), call["result"]["blockHash"]
+    for call in record.answered("kestrel_getWithdrawalStatus"):
+        if call["result"]["status"] in ("settled", "refused", "reverted"):
+            yield call, num(call["result"]["blockNumber"]), call["result"]["blockHash"]
     for push in record.pushes["outcomes"] + record.pushes["newHeads"]:
         yield push, num(push["result"]["number"]), push["result"]["hash"]
     for push in record.pushes["logs"] + record.pushes["transactionStatus"]:
@@ -197,6 +200,7 @@ def a_participant_stops_the_chain(record: Record) -> Findings:
     spans = zip(record.notes("participant down"), record.notes("ending the absence"), strict=True)
     claimed = HighWater((call["t"], number) for call, number, _ in finality_claims(record))
     for down, removal in spans:
+        head = max(seen.before(removal["t"]) for seen in (claimed, record.ledger_head))
         for number, tx in record.included:
-            if record.first_sent[tx["hash"]] > down["t"] and number <= claimed.before(removal["t"]):
+            if record.first_sent[tx["hash"]] > down["t"] and number <= head:
                 yield f"{tx['hash']} committed in block {number} without a participant"

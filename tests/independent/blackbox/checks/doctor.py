@@ -17,9 +17,12 @@ from blackbox.checks import (
     cash,
     chain,
     drafts,
+    history,
     holds,
     operator,
+    participants,
     pending,
+    permanence,
     probes,
     readers,
     refusals,
@@ -29,18 +32,15 @@ from blackbox.checks import (
     transactions,
     verdict,
 )
-from blackbox.checks.record import Record, load, num
+from blackbox.checks.record import OTHER, Lie, Record, load, num
 from blackbox.load.stock import SYNC, TIMED_OUT
 from blackbox.recorder import Json
 
-# The check that must notice, the thing to change, its key and its new value.
-# With no key, the value has several.
-Lie = tuple[verdict.Check, Json, Json, Json]
-OTHER = "0x" + "ab" * 32
 # What `next`, an index and `min` raise when there is nothing to choose from.
 NOTHING_FOUND = (StopIteration, IndexError, ValueError)
 # A record that lacks more of the cases is too thin to show that the checks can fail.
 MOST_LACKING = 6
+ABSENT = object()
 
 
 class IfPresent:
@@ -229,6 +229,8 @@ def lies_about_results(record: Record) -> Iterator[Lie]:
             if earlier["result"]["hash"] in hashes and "result" in earlier["result"]
         )
         yield check, later, "result", {"hash": earlier["result"]["hash"], "status": "accepted"}
+    for call, _ in list(results.polls_after_progress(record))[:1]:
+        yield results.a_node_takes_no_progress_back, call, "result", {"status": "accepted"}
     check = results.a_synchronous_send_names_its_transaction
     with IfPresent():
         yield check, record.answered(SYNC)[0], "result", None
@@ -271,6 +273,21 @@ def lies_about_time_and_sends(record: Record) -> Iterator[Lie]:
         None,
         {k: sent[k] for k in ("hash", "t0", "t")},
     )
+
+
+def lies_about_sends(record: Record) -> Iterator[Lie]:
+    statuses = record.kestrel["statuses"]
+    sole = [calls[0] for calls in record.sends.values() if len(calls) == 1 and "result" in calls[0]]
+    low = next(call for call in record.calls["eth_sendRawTransaction"] if "error" in call)
+    yield transactions.a_send_gets_a_stated_answer, low["error"], "code", -32603
+    # The hash's only send is then one that was shed.
+    shed = {"code": -32010, "message": "in doubt: overloaded", "data": sole[0]["hash"]}
+    yield transactions.sends_tell_the_truth, sole[0], "error", shed
+    # Five errors earn a second hash only once the transaction is finalized.
+    first = next(call for call in sole if statuses[call["hash"]]["status"] == "refused")
+    yield transactions.a_second_hash_is_for_a_final_payment, sole[-1], "hash", first["hash"]
+    for status in [status for _, status in refusals.behind_a_refusal(record)][:1]:
+        yield refusals.a_refused_nonce_is_no_gap, status, "reason", "nonce_gap"
 
 
 def false_nonces(record: Record) -> Iterator[tuple[Json, int]]:
@@ -435,7 +452,10 @@ def lies_about_banks(record: Record) -> Iterator[Lie]:
 
 def write(thing: Json, changes: Json) -> None:
     for key, value in changes.items():
-        thing[key] = value
+        if value is ABSENT:
+            del thing[key]
+        else:
+            thing[key] = value
 
 
 def report(path: Path) -> bool:
@@ -445,7 +465,8 @@ def report(path: Path) -> bool:
     sources += [lies_about_cash, lies_about_banks, lies_about_the_operator]
     sources += [lies_about_batches, lies_about_drafts, lies_about_pending, lies_about_state]
     sources += [lies_about_holds, lies_about_time_and_sends, lies_about_readers, lies_about_results]
-    sources += [business_lies.lies, amendments.lies]
+    sources += [business_lies.lies, amendments.lies, history.lies, participants.lies]
+    sources += [lies_about_sends, permanence.lies]
     lies: list[Lie] = []
     for source in sources:
         with IfPresent():
@@ -455,11 +476,14 @@ def report(path: Path) -> bool:
     missed = [check.__name__ for check in verdict.CHECKS if check.__name__ not in named]
     if IfPresent.lacking:
         print(f"The record lacks the cases of {IfPresent.lacking}, so those lies were not tried.")
-    if len(IfPresent.lacking) > MOST_LACKING:
+    if untried := [c.__name__ for c in verdict.CHECKS if c not in {lie[0] for lie in lies}]:
+        print(f"No lie was tried on {untried}.")
+    if max(len(IfPresent.lacking), len(untried)) > MOST_LACKING:
         missed.append("too many cases")
     for check, thing, key, value in lies:
         changes = value if key is None else {key: value}
-        truth = {name: thing[name] for name in changes}
+        is_list = isinstance(thing, list)
+        truth = {name: thing[name] if is_list or name in thing else ABSENT for name in changes}
         write(thing, changes)
         if next(check(Record(lines)), None) is None:
             missed.append(f"{check.__name__} ({key})")

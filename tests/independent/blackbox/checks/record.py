@@ -4,7 +4,7 @@ import json
 import math
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
 from itertools import accumulate
 from pathlib import Path
@@ -13,6 +13,11 @@ from blackbox.checks import payouts
 from blackbox.recorder import Json, is_accepted
 
 Findings = Iterator[str]
+Check = Callable[["Record"], Findings]
+# The check that must notice, the thing to change, its key and its new value.
+# With no key, the value has several.
+Lie = tuple[Check, Json, Json, Json]
+OTHER = "0x" + "ab" * 32
 BASE_FEE, GWEI = 7, 10**9
 # Updates that have an owner, and are about no allocation or deposit.
 WITHOUT_SOURCE = ("transfer_sent", "paid_out")
@@ -69,12 +74,18 @@ class Record:
         self.wound_back: list[Json] = []
         # Reads of the newest uncommitted block, which claim nothing about finality.
         self.proposals: list[Json] = []
+        # Reads of an account at a block that is given by its number.
+        self.past: list[Json] = []
         for line in lines:
             self.lines[line["line"]].append(line)
             if "expect" in line:
                 self.wound_back.append(line)
             elif "proposal" in line:
                 self.proposals.append(line)
+            elif "past" in line:
+                self.past.append(line)
+            elif line["line"] == "newcomer":
+                self.opening["banks"][line["books"]["bank"]] = line["books"]
             elif line["line"] == "call":
                 self.calls[line["method"]].append(line)
         self.pushes: dict[str, list[Json]] = defaultdict(list)
@@ -110,6 +121,11 @@ class Record:
     @property
     def opening(self) -> Json:
         return self.lines["opening"][0]
+
+    @property
+    def own(self) -> Json:
+        """What is known only of our own devnet: who confirms, and when each URL's node started."""
+        return next(iter(self.lines["devnet"]), {"participants": [], "starts": {}})
 
     @property
     def kestrel(self) -> Json:

@@ -3,10 +3,12 @@
 import math
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from itertools import accumulate
 
 from blackbox.checks import amendments, payouts
 from blackbox.checks.record import Findings, Record, num
+from blackbox.checks.times import LOG_AHEAD_MS
 from blackbox.recorder import Json
 
 
@@ -153,3 +155,27 @@ def refusals_have_a_cause(record: Record) -> Findings:
             found = excuses.of_nonce(tx, number) | amendments.broken_rules(record, tx, number)
         if status["reason"] not in found:
             yield f"{tx} was refused with {status}; the record explains only {found}"
+
+
+def behind_a_refusal(record: Record) -> Iterator[tuple[Json, Json]]:
+    """Refusals whose sender's next nonce had been refused, and was not being tried again."""
+    tries = defaultdict(list)
+    for hash_, status in record.kestrel["statuses"].items():
+        if status:
+            tx, sent_ms = record.signed[hash_], 1000 * record.first_sent[hash_]
+            tries[tx["sender"], tx["nonce"]].append((sent_ms, num(status["blockNumber"])))
+    for tx, status in record.refused:
+        number = num(status["blockNumber"])
+        free = record.nonce_after(tx["sender"], number - 1)
+        end_ms = record.committed_at[number] + LOG_AHEAD_MS
+        ends = [block for sent_ms, block in tries[tx["sender"], free] if sent_ms < end_ms]
+        is_free = free == record.nonce_after(tx["sender"], number) < tx["nonce"]
+        if is_free and ends and max(ends) < number:
+            yield tx, status
+
+
+def a_refused_nonce_is_no_gap(record: Record) -> Findings:
+    """`nonce_gap` says that the nonce never came, so a wallet that left no gap never gets it."""
+    for tx, status in behind_a_refusal(record):
+        if status["reason"] == "nonce_gap":
+            yield f"{tx} waited behind a refusal, and ended as {status}"

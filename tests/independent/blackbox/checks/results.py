@@ -1,5 +1,7 @@
 """What a wallet hears before a transaction is final, and the calls that wait until it is."""
 
+from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterator
 
 from blackbox.checks.blocks import subscriptions
@@ -68,6 +70,38 @@ def a_result_changes_only_with_a_lost_block(record: Record) -> Findings:
             is_taken_back = hash_ in have_run and status["status"] != "unknown"
             if is_taken_back and not chances.of_a_loss(push["url"], hash_):
                 yield f"no block could be lost, yet its result was taken back: {push}"
+
+
+def progress(status: Json) -> int | None:
+    """How far an open transaction has got: logged, run, or in a block."""
+    steps = {"accepted": int("result" in status), "refusing": 1, "proposed": 2}
+    return steps.get(status["status"])
+
+
+def polls_after_progress(record: Record) -> Iterator[tuple[Json, int]]:
+    """Polls of open transactions that no loss can touch, with what that process had shown."""
+    polls = [(call["params"][0], call) for call in record.answered("kestrel_getTransactionStatus")]
+    shown, chances = defaultdict(list), Chances(record)
+    for hash_, line in polls + [
+        (p["result"]["hash"], p) for p in record.pushes["transactionStatus"]
+    ]:
+        if step := progress(line["result"]):
+            shown[line["url"], hash_].append((line.get("t0", line.get("since")), line["t"], step))
+    for hash_, call in polls:
+        starts = record.own["starts"].get(call["url"])
+        if starts is None or progress(call["result"]) is None:
+            continue
+        started = max(starts[: bisect_left(starts, call["t"])], default=0)
+        steps = [n for t0, t, n in shown[call["url"], hash_] if started < t0 and t < call["t0"]]
+        if steps and not chances.of_a_loss(call["url"], hash_):
+            yield call, max(steps)
+
+
+def a_node_takes_no_progress_back(record: Record) -> Findings:
+    """Until it restarts or a block is lost, a front's or an rpc node's statuses only advance."""
+    for call, least in polls_after_progress(record):
+        if (progress(call["result"]) or 0) < least:
+            yield f"no block could be lost, and it had shown step {least}: {call}"
 
 
 def a_synchronous_send_names_its_transaction(record: Record) -> Findings:

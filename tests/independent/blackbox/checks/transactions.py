@@ -108,6 +108,32 @@ def a_repeat_is_no_success(record: Record) -> Findings:
             yield f"two equal payments both looked made: {calls}"
 
 
+def a_second_hash_is_for_a_final_payment(record: Record) -> Findings:
+    """Those five errors, a second apart, count only from the transaction's commit."""
+    for hash_, calls in record.sends.items():
+        if len(times := sorted(call["t"] for call in calls if "result" in call)) > 1:
+            status = record.kestrel["statuses"][hash_]
+            commit_ms = record.committed_at[num(status["blockNumber"])] - record.opening["skewMs"]
+            if (
+                status["status"] != "finalized"
+                or times[1] < commit_ms / 1000 + TIMES_TOLD * SPACING_S
+            ):
+                yield f"it ended as {status}, after {commit_ms}: {calls}"
+
+
+def a_send_gets_a_stated_answer(record: Record) -> Findings:
+    """An error is `already known` or `in doubt` with the hash, or a rejection with its reason."""
+    for call in (call for call in record.calls["eth_sendRawTransaction"] if "error" in call):
+        error = call["error"]
+        if error["code"] == -32010:
+            is_stated = error["message"].startswith(("already known", "in doubt"))
+            good = is_stated and error.get("data") == call["hash"]
+        else:
+            good = error["code"] == -32003 and reason_of(call)
+        if not good:
+            yield f"no wallet can act on this: {call}"
+
+
 def a_nonce_too_low_is_final(record: Record) -> Findings:
     """`nonce_too_low` says that another transaction took the nonce, and was committed by then."""
     took = {(tx["sender"], tx["nonce"]): (number, tx["hash"]) for number, tx in record.included}

@@ -1,7 +1,6 @@
 """Runs every check on a record."""
 
 from collections import Counter
-from collections.abc import Callable
 from pathlib import Path
 
 from blackbox.checks import (
@@ -13,9 +12,12 @@ from blackbox.checks import (
     cash,
     chain,
     drafts,
+    history,
     holds,
     operator,
+    participants,
     pending,
+    permanence,
     probes,
     readers,
     refusals,
@@ -24,10 +26,9 @@ from blackbox.checks import (
     times,
     transactions,
 )
-from blackbox.checks.record import Findings, Record, load
+from blackbox.checks.record import Check, Findings, Record, load
 from blackbox.load.stock import SYNC
-
-Check = Callable[[Record], Findings]
+from blackbox.recorder import is_shed
 
 
 def the_cluster_recovers(record: Record) -> Findings:
@@ -66,9 +67,11 @@ CHECKS: list[Check] = [
     transactions.the_door_names_each_flaw,
     transactions.outages_read_unknown,
     refusals.refusals_have_a_cause,
+    refusals.a_refused_nonce_is_no_gap,
     holds.refusing_changes_only_with_a_lost_block,
     results.only_what_has_run_has_a_result,
     results.a_result_changes_only_with_a_lost_block,
+    results.a_node_takes_no_progress_back,
     results.a_synchronous_send_names_its_transaction,
     results.a_filled_transfer_can_be_sent,
     holds.every_hold_has_a_transaction,
@@ -76,6 +79,8 @@ CHECKS: list[Check] = [
     times.timestamps_keep_their_rules,
     times.the_ledgers_time_never_leaps,
     transactions.a_repeat_is_no_success,
+    transactions.a_second_hash_is_for_a_final_payment,
+    transactions.a_send_gets_a_stated_answer,
     transactions.a_nonce_too_low_is_final,
     transactions.refusals_give_the_next_nonce,
     transactions.early_nonces_wait,
@@ -113,6 +118,9 @@ CHECKS: list[Check] = [
     operator.commands_report_the_truth,
     *business.CHECKS,
     *amendments.CHECKS,
+    *history.CHECKS,
+    *participants.CHECKS,
+    *permanence.CHECKS,
 ]
 
 
@@ -148,6 +156,14 @@ def describe(record: Record) -> None:
         f" {len(held)} held receipts, {len(record.calls[SYNC])} synchronous sends"
     )
     print(f"{len(record.changes)} amendments, changes of blocked wallets and rotations of keys")
+    sheds = [list(map(is_shed, calls)) for calls in record.sends.values()]
+    joined = {line["books"]["bank"] for line in record.lines["newcomer"]}
+    print(
+        f"{sum(map(sum, sheds))} sends shed, {sum(map(all, sheds))} transactions only shed,"
+        f" {len(list(participants.absences(record)))} blocks under a mandate,"
+        f" {sum('leg' in u for bank in joined for u in record.harrowgate['updates'][bank])}"
+        " entries for new banks' legs"
+    )
     polled = record.answered("kestrel_getTransactionStatus")
     for title, words in (
         ("Outcomes", (status.get("reason", status["status"]) for status in statuses)),

@@ -79,7 +79,7 @@ async def copies(stage: Stage) -> None:
 
 async def snapshots(stage: Stage) -> None:
     """After a crowd's long run, one follower of each role is wiped, and later all are restarted."""
-    if not stage.session.crowd_addresses:
+    if not stage.session.crowd:
         raise StallError("this scenario needs --crowd")
     while len(stage.session.world.accepted) < SNAPSHOT_RECORDS:
         await stage.head_moves()

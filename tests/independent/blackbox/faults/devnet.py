@@ -35,6 +35,7 @@ class Node:
         self.child: subprocess.Popen[bytes] | None = None
         self.should_run = True
         self.damaged = False
+        self.starts: list[float] = []
 
     def is_alive(self) -> bool:
         poll = select.poll()
@@ -55,6 +56,7 @@ class Node:
         if self.child:
             self.child.wait()
         os.close(self.process)
+        self.starts.append(now())
         config = Path(self.entry["config"])
         with (config.parent / "node.log").open("a") as log:
             command = [str(self.binary), "node", "--config", str(config)]
@@ -62,9 +64,9 @@ class Node:
         self.process = os.pidfd_open(self.child.pid)
         self.should_run = True
 
-    async def set_fault(self, fault: Json) -> None:
-        """Starts one of the injector's faults, or with `None` ends it."""
-        file = self.faults / "independent.json"
+    async def set_fault(self, fault: Json, name: str = "independent") -> None:
+        """Starts one of the injector's faults, or with `None` ends the one of that name."""
+        file = self.faults / f"{name}.json"
         if fault:
             file.write_text(json.dumps(fault))
         else:

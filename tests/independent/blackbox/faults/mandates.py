@@ -2,6 +2,7 @@
 
 import asyncio
 import subprocess
+from collections.abc import Sequence
 
 from blackbox.faults.stage import Stage, kill, start
 from blackbox.faults.standbys import WAYS, lose, mend
@@ -11,7 +12,10 @@ from blackbox.recorder import PATIENCE_S, StallError, now
 FEWEST_PARTICIPANTS = 4
 
 
-async def sign(stage: Stage, participant: str, *terms: str) -> None:
+async def sign(stage: Stage, participant: str, count: int, deputies: Sequence[str] = ()) -> None:
+    """With a count of 0 it ends the mandate. The change falls between the two recorded heads."""
+    before, terms = await stage.head(), ["--any", str(count)]
+    terms += ["--of", ",".join(deputies)] if deputies else []
     config = stage.verifiers_of(participant)[0].entry["config"]
     line = [str(stage.devnet.binary), "participant", "deputies", "--config", config, *terms]
     deadline = now() + PATIENCE_S
@@ -19,6 +23,8 @@ async def sign(stage: Stage, participant: str, *terms: str) -> None:
         if now() > deadline:
             raise StallError(f"{participant} could not sign: {run.stderr!r}")
         await asyncio.sleep(0.5)
+    heads = {"headBefore": before, "headAfter": await stage.head()}
+    stage.recorder.write("mandate", participant=participant, any=count, of=deputies, **heads)
 
 
 async def pay_without(stage: Stage, participant: str) -> None:
@@ -46,7 +52,7 @@ async def mandates(stage: Stage) -> None:
         raise StallError(f"this scenario needs --confirmers {FEWEST_PARTICIPANTS}")
     *deputies, second, first = participants
     for participant in (first, second):
-        await sign(stage, participant, "--any", "2", "--of", ",".join(deputies))
+        await sign(stage, participant, 2, deputies)
     verifiers = stage.verifiers_of(first)
     for way in WAYS:
         await asyncio.gather(*(lose(stage, verifier, way) for verifier in verifiers))
@@ -55,6 +61,6 @@ async def mandates(stage: Stage) -> None:
     # Both mandates are met, but too few are left to confirm for themselves.
     await kill(verifiers + stage.verifiers_of(second))
     await stall_without(stage, second)
-    await sign(stage, first, "--any", "0")
+    await sign(stage, first, 0)
     await stall_without(stage, first)
-    await sign(stage, second, "--any", "0")
+    await sign(stage, second, 0)

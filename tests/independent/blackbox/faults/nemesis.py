@@ -20,6 +20,15 @@ ANY: Weights = MILD | SLOW | {"old disk": 4, "flip": 3, "truncate": 3}
 ANY |= {"cut off": 4, "power cut": 4, "failed sync": 3, "clock leap": 3}
 LEAPS_MS = [sign * ms for ms in (20_000, 8 * 3_600_000) for sign in (1, -1)]
 GROUPS = ("ledger", "log")
+SUBMISSIONS = ["/ledger/Commit", "/log/Append", "eth_sendRawTransaction"]
+INJECTED: dict[str, Json] = {
+    "rival": {"fault": "compete"},
+    "lost replies": {"fault": "drop_replies", "calls": SUBMISSIONS, "share": 0.5},
+    "slow proofs": {"fault": "slow_proofs", "factor": 10},
+}
+# The faults that leave a submission in doubt, or make several race, by role.
+RIVALRY: dict[str, Weights] = {"builder": {"rival": 20}, "prover": {"slow proofs": 10}}
+RIVALRY |= {role: {"lost replies": 10} for role in (*GROUPS, "rpc", "front")}
 
 
 async def fail_syncs(node: Node, only: Json, limit_s: float) -> bool:
@@ -94,6 +103,10 @@ class Nemesis:
             node.signal(signal.SIGCONT)
         elif action in SLOW:
             await slow_down(node, action, away_s + 2, rng)
+        elif action in INJECTED:
+            await node.set_fault(INJECTED[action])
+            await asyncio.sleep(away_s + 2)
+            await node.set_fault(None)
         elif action in ("cut off", "clock leap"):
             peers = [peer.name for peer in self.devnet.nodes if peer is not node]
             leap = {"fault": "clock", "offset_ms": rng.choice(LEAPS_MS)}

@@ -41,15 +41,26 @@ async def exits(nodes: list[Node]) -> None:
     await until(f"the exit of {[node.name for node in nodes]}", have_ended)
 
 
-async def drain(stage: Stage, host: str) -> list[Node]:
+async def wait_for_ok(stage: Stage, host: str) -> None:
     code, output = await stage.devnet.command("ok-to-stop", host, f"--timeout={PATIENCE_S}s")
     stage.recorder.write("command", code=code, output=output, wanted=0, naming=host)
-    stage.note(f"draining {host}")
-    nodes = nodes_on(stage, host)
+
+
+async def stop(stage: Stage, nodes: list[Node]) -> None:
+    """Only a process that we started ourselves shows its exit code."""
+    stage.note("draining a host")
     for node in nodes:
         node.should_run = False
         node.signal(signal.SIGTERM)
     await exits(nodes)
+    for node in nodes:
+        if node.child:
+            stage.rule(f"{node.name}'s exit code after a drain", node.child.wait(), 0)
+
+
+async def drain(stage: Stage, host: str) -> list[Node]:
+    await wait_for_ok(stage, host)
+    await stop(stage, nodes := nodes_on(stage, host))
     return nodes
 
 
@@ -149,10 +160,13 @@ async def rolling_upgrade(stage: Stage) -> None:
         node.wipe()
     await refuse_to_run(stage, wiped, "on an empty disk")
     await start(install(left_out, new))
+    await next_version_is_in_force(stage)
+    await roll(stage, others[:1], new)
 
+
+async def next_version_is_in_force(stage: Stage) -> None:
     async def is_in_force() -> bool:
         wanted = {"rule": True, "rows": len(stage.devnet.of_role("log"))}
         return bool(await signs_of_the_next_version(stage) == wanted)
 
     await until("the new rule, and the new row at every replica", is_in_force)
-    await roll(stage, others[:1], new)

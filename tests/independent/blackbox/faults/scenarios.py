@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import random
 import signal
 from collections.abc import Awaitable, Callable
 
@@ -9,11 +10,12 @@ from blackbox.faults import catching_up, disks, fronts, leaders, overload, rolli
 from blackbox.faults.blobs import damaged_blobs
 from blackbox.faults.mandates import mandates
 from blackbox.faults.missed_records import missed_records
-from blackbox.faults.nemesis import GROUPS, LEAPS_MS, MILD
+from blackbox.faults.nemesis import GROUPS, INJECTED, LEAPS_MS, MILD, RIVALRY
 from blackbox.faults.readers import lagging_readers
 from blackbox.faults.second_chance import second_chance
 from blackbox.faults.stage import Stage, kill, start
 from blackbox.faults.standbys import standbys
+from blackbox.faults.together import together
 from blackbox.faults.window import past_the_window
 from blackbox.load.world import UNIT
 from blackbox.recorder import PATIENCE_S, Json, StallError, now
@@ -37,6 +39,22 @@ async def one_by_one(stage: Stage) -> None:
     while now() < end:
         await stage.nemesis.strike(stage.random.choice(roles), MILD, stage.random)
         await asyncio.sleep(stage.random.uniform(0, 2))
+    await stage.head_moves()
+
+
+async def rivals(stage: Stage) -> None:
+    """Every builder races for each head, and fails over, while replies to submissions are lost."""
+    builders, end = stage.devnet.of_role("builder"), now() + stage.duration_s
+    await asyncio.gather(*(node.set_fault(INJECTED["rival"], "rival") for node in builders))
+    stage.note("every builder competes")
+    await asyncio.gather(
+        *(
+            stage.nemesis.lane(role, actions | MILD, random.Random(stage.random.random()), end)
+            for role, actions in RIVALRY.items()
+            if stage.devnet.of_role(role)
+        )
+    )
+    await asyncio.gather(*(node.set_fault(None, "rival") for node in builders))
     await stage.head_moves()
 
 
@@ -229,6 +247,8 @@ async def outages(stage: Stage) -> None:
 SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "calm": calm,
     "random": random_faults,
+    "together": together,
+    "rivals": rivals,
     "one-by-one": one_by_one,
     "harrowgate-away": harrowgate_away,
     "builders-down": builders_down,

@@ -133,6 +133,12 @@ class Business:
         times = await self.world.recorder.ask("harrowgate_getHoldTime", {}, party="operator")
         self.world.recorder.write("expected", got=times["capMs"], wanted=cap)
 
+    async def was_a_member(self, bank: str, day: str) -> bool:
+        if any(bank == first["name"] for first in self.world.recorder.cluster["banks"]):
+            return True
+        listed = await self.world.recorder.ask("harrowgate_listDays", {"limit": "0x1"}, party=bank)
+        return any(first["day"] <= day for first in listed["days"])
+
     async def read_statement(self) -> None:
         """Each page may come from another replica."""
         if not self.days:
@@ -143,6 +149,8 @@ class Business:
         params = {"day": day, "limit": hex(world.random.choice([20, 1000]))}
         other = world.banks[world.banks.index(bank) - 1]
         await self.expect(other, "forbidden", "getStatement", params | {"bank": bank})
+        if not await self.was_a_member(bank, day):
+            return
         page = await ask(params)
         entries = page["entries"]
         while page["cursor"]:

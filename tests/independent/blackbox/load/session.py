@@ -41,7 +41,7 @@ class Session:
         self.times = times
         self.opening: Json = None
         self.stopped = asyncio.Event()
-        self.crowd_addresses: list[str] = []
+        self.crowd: Crowd | None = None
         self.more_clients: list[Client] = []
 
     def rotate_tokens_of(self, bank: str) -> None:
@@ -50,13 +50,13 @@ class Session:
         self.more_clients += [(tokens.rotate, 1.0), *[(tokens.try_recent, 2.0)] * 3]
 
     def add_crowd(self, per_s: int) -> None:
-        crowd = Crowd(self.world, per_s)
-        self.crowd_addresses = crowd.addresses
-        self.more_clients.append((crowd.burst, 1.0))
+        self.crowd = Crowd(self.world, per_s)
+        self.more_clients.append((self.crowd.burst, 1.0))
 
     async def prepare(self) -> None:
         world, cluster = self.world, self.world.recorder.cluster
-        accounts = [*self.addresses, *self.spendthrifts.addresses, *self.crowd_addresses]
+        accounts = [*self.addresses, *self.spendthrifts.addresses]
+        accounts += self.crowd.addresses if self.crowd else []
         accounts += [wallet.address for wallet in self.aimed.wallets]
         accounts += [cluster["gateway"], cluster["operator"], *self.amendments.addresses]
         self.opening = await books.opening(world, accounts)
@@ -131,7 +131,7 @@ class Session:
                 poll("logs", "eth_newFilter", past),
             ]
             # One process could not record a crowd's arrivals as well.
-            if not self.crowd_addresses:
+            if not self.crowd:
                 feeds.append(follow("eth_subscribe", "newPendingTransactions"))
             for refusals in (Refusals(world, url) for url in world.recorder.cluster["rpc"]):
                 feeds += [refusals.follow(), refusals.ask_often(), refusals.note_blind_spells()]

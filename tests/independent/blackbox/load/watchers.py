@@ -84,7 +84,7 @@ async def read_cash(world: World) -> None:
 
 async def page_updates(world: World, cursors: dict[str, int]) -> None:
     bank = world.random.choice(world.banks)
-    params = {"after": hex(cursors[bank]), "limit": "0x64"}
+    params = {"after": hex(cursors.get(bank, 0)), "limit": "0x64"}
     call = await world.recorder.call("harrowgate_getUpdates", params, party=bank)
     if updates := call.get("result", {}).get("updates"):
         cursors[bank] = int(updates[-1]["seq"], 16)
