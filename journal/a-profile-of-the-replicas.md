@@ -41,8 +41,17 @@ Figures are the change in a follower's CPU, as the mean of four runs. Under 2% i
 | A poll for at most 16 updates that are in memory is answered on the request's thread. | 0 | | − 12% | |
 | Free descriptors are counted without 16 look-ups in `/proc`. This was timed by leaving the count out. | − 1% | 0 | − 1% | − 3% |
 | A replica's 16 loops are polled only when woken, not all at each tick. | − 1% | − 2% | 0 | 0 |
-| Huge pages from the start, which only a ledger with peers gets | − 7% | − 3%, not taken | − 4%, in two runs | |
-| **All together,** as two builds | **− 10%** | **− 4%** | **− 20%** | **− 11%** |
+| Huge pages from the start, in a ledger with peers. They were [taken out again](#huge-pages-cost-too-much-memory). | − 7% | − 3%, never used | − 4%, in two runs | |
+| All together, as two builds | − 10% | − 4% | − 20% | − 11% |
+| **What is kept,** for the ledger by subtraction | **− 4%** | **− 4%** | **− 17%** | **− 11%** |
+
+A ledger that no bank polls gains less when idle, probably as much as the log.
+
+## Huge pages cost too much memory
+
+Runs of 20 s showed about 40 MiB for each ledger, so they went in, as commit 9f7ddb7b. The reference deployment then ran once on an idle 32-core EPYC without AVX-512. Its ledgers took 1.94 cores where an earlier run had 2.09, and 114 µs a transaction at 20,000 a second where it had 126.
+But they had 2.8 GiB and not about 2.1, and the deployment had 9.66 of its 10 GiB after 36 s. In a run of 45 s here, two followers with huge pages had 366 and 397 MB, one without had 333, and one with only the longer-lived threads had 269.
+A fiftieth of the CPU is not worth up to a twelfth of the memory. Our first runs had been too short to show the cost.
 
 ## What did not pay, or was not kept
 

@@ -80,6 +80,8 @@ Release 0.3.0 has had 0.18 to 0.33 s in [other runs](../docs/performance.md#the-
 
 ## What is left
 
+[A later profile](a-profile-of-the-replicas.md) weighed each of these.
+
 - A Raft log whose files are written in advance would spare each sync the file system's journal. That is about 3,000 switches a second.
 - Pools that wake a second worker only under load would save up to 6,700.
 - A read round asks four followers, where two would do.

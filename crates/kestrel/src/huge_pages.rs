@@ -1,11 +1,8 @@
-//! Gives a node transparent huge pages only if it is large, or is one of several ledger replicas.
+//! Gives a node transparent huge pages only if it is large.
 //!
 //! Each thread's heap touches a little of many 2 MiB pages, which cost a small node over 100 MiB for
 //! nothing. A large one hardly notices that, and updates its state a fifth faster with them. See
 //! `journal/idle-cost.md` and `journal/a-cheaper-trie.md`.
-//!
-//! A ledger replica saves 7% of its CPU for about 40 MiB, but only if it has them from its start. See
-//! `journal/a-profile-of-the-replicas.md`.
 
 use std::time::Duration;
 
@@ -28,9 +25,7 @@ pub fn start_without() {
 pub fn use_when_large(node: &Node) {
     let will_be_large = Role::FOLLOWERS.contains(&node.role)
         && kestrel_follower::stored_bytes(node) >= LARGE_CHECKPOINT_BYTES;
-    let is_replicated_ledger =
-        node.role == Role::Ledger && node.net.topology().of_role(Role::Ledger).count() > 1;
-    if will_be_large || is_replicated_ledger {
+    if will_be_large {
         become_large();
         return;
     }
