@@ -637,3 +637,102 @@ On release 0.2.0, seeds 0 to 9,999 passed. On release 0.3.0, all 23 planted bugs
 
 CI makes two short runs. On a build of release 0.3.0, seed 202 passed all 69 checks under `equal-sends slow-machines lagging-readers random --retain 30s`.
 [The journal](figures-over-time.md#the-simulation-and-the-independent-check-on-release-020) has longer runs, of release 0.2.0 and before.
+
+## Sections that release 0.4.0 measured again
+
+### Memory over 70 minutes
+
+On release 0.3.0, one run played 1,500 transactions and 3,000 edits a second for 70 minutes, with the archive away from minute 40 to minute 50. It had four cores, which other work shared, so the ledger changed its leader six times.
+
+```sh
+kestrel bench workloads/steady.toml --verifiers 1 --ledgers 3 --logs 3 --provers-per-block 1 \
+  --retain 30s --dir cluster --archive file://$PWD/cluster/archive &
+sleep 2400; mv cluster/archive away; touch cluster/archive
+sleep 600; rm cluster/archive; mv away cluster/archive
+```
+
+Each figure is the median over a minute of a process's anonymous memory, in MiB, for the largest process of its kind.
+
+| Minute | 10 | 20 | 30 | 40 | 50 | 55 | 60 | 70 | Peak |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| rpc | 473 | 504 | 468 | 469 | 462 | 506 | 496 | 520 | 611 |
+| Builder | 119 | 133 | 132 | 125 | 129 | 147 | 151 | 154 | 198 |
+| Verifier | 69 | 70 | 75 | 69 | 71 | 76 | 73 | 71 | 108 |
+| Log | 100 | 129 | 127 | 111 | 93 | 153 | 125 | 135 | 180 |
+| Ledger | 393 | 482 | 573 | 569 | 592 | 725 | 723 | 702 | 900 |
+
+An rpc node's heap stays near 280 MiB, which is almost all its last 128 blocks. Each replica has a cache for its tables' blocks, which had 256 MiB in that run and now has 64.
+A ledger's fills as it takes snapshots and sweeps old command IDs. Both wait for the archive, which explains [the step](a-step-in-the-ledgers-memory.md) after its return. `kestrel_raft_tables_cached_bytes` shows how full it is.
+
+### What a record of the log cost
+
+These were measured on release 0.2.0, with `workloads/retention.toml` on three replicas and two rpc nodes, from the nodes' counters and files over 30 s.
+
+| Bytes for each record | At 1,500 a second | At 10,000 |
+| --- | --- | --- |
+| In the archive | 195 | 165 |
+| On a replica's disk, for the window | 220 to 230 | 165 to 170 |
+| Sent to each follower | 196 | 164 |
+| Written to disk by a replica that does not upload | 850 to 960 | 210 to 230 |
+
+Larger batches compress better, and fill more of each page that is synced. A year at 1,500 a second is thus 9.2 TB in the archive, and a day's window 29 GB on each replica.
+
+### What grew for good in the ledger
+
+This is for a year at 3,000 edits and 120 legs a second, from sizes on release 0.2.0.
+
+| Store | Each | A year | Method |
+| --- | --- | --- | --- |
+| A replica's disk: ended allocations | 32 bytes, and 20 more with a named drawer | 0.6 TB | That table's size after 130 million edits, of which a fifth ended an allocation |
+| A replica's disk: settled IDs | About 48 bytes | 0.2 TB | Counted from the rows, not measured |
+| A replica's disk: a `commandId` with no time | About 30 bytes | 2.8 TB, if none has one | The same |
+| The archive: segments | 320 bytes an edit or leg | 31 TB | The folder's size after 100 s of `workloads/harrowgate.toml` |
+| The archive: entries, unless you delete the old ones | 110 bytes | 11 TB | The same |
+
+A wiped replica copies the first three rows, and a restore loads them, so both take longer as the chain ages. After those 130 million edits, on one 8-core virtual machine, a wiped replica voted again in 10 s, and a restore from a folder answered a bank in 41 s.
+At that pace a copy would take a minute after about six days, and a restore ten minutes after about ten.
+
+### What an rpc node's history cost
+
+These are from one run of release 0.2.0 on an 8-core virtual machine, which also held the rest of the cluster and a SeaweedFS server. It was `workloads/retention.toml` with 200,000 wallets, one confirmer and
+300 edits a second, for 210 s, with `--retain 30s`. `python3 scripts/time_old_receipts.py DIR/cluster.json` gives the times of 1,000 reads.
+
+| What | Measured |
+| --- | --- |
+| A node's history, at 10,000 transactions a second | 85 MiB after one minute, and after two |
+| A receipt from the archive, p50 and p99 | 11 and 46 ms under that load; 8 and 13 ms without it, after a restart |
+| `null` for an unknown hash, p50 and p99 | 8 and 30 ms; 6 and 11 ms |
+| A node that has lost its disk answers for all history after | 0.7 s |
+| A new node serves after; answers for all history after | 1.4 s; 64 s, which is 33,000 transactions a second |
+
+A year at 1,500 a second is 47 billion transactions in 16 million blocks. This is projected from the bytes that 2.5 million transactions of the reference mix took:
+
+| Store | Bytes a transaction | After a year |
+| --- | --- | --- |
+| The archive's blocks | 155 | 7.3 TB |
+| The archive's index | 17.5 in each of seven sizes of part | 5.8 TB, of which 0.8 TB is in use |
+| A node's disk | About 280, within the window | 36 GB for a day, and a catalog of under 20 kB |
+| A node's memory | 17.5, for the last 8 blocks | That, and a cache of 32 MiB |
+
+A search would then read about 25 parts, of which 21 at most are in the archive. It reads those at once, and two pages of each in turn, since the pages above are cached. A receipt takes three more reads. So it is
+under 50 ms only if the archive answers in under 9 ms. A new node would read 0.8 TB before it could say `null`, and **would need 17 days for all of that year's receipts**, so give it [a trusted catalog](../docs/history.md#whom-a-node-trusts).
+
+### The payout example
+
+The figures are of release 0.2.0. The runs with faults used a development build, on 32 shared cores that were heavily overloaded. The run without used a release build, with the driver and the whole devnet
+on one 8-core virtual machine. In each, every good payment was made exactly once and the books agreed to the last unit.
+The times are the good payments', from when each was due until the file had it as paid. The floor is 17 s.
+The target without faults is a p99 of 18 s.
+
+| `tests/payout/run` with | Load average | Faults | p50 | p99 |
+| --- | --- | --- | --- | --- |
+| `--faults` | 119 | 101 workers killed, 17 nodes paused and 17 restarted; 21 late sends, 140 lost replies and 218 stale ones | 24.8 s | 49.1 s |
+| `--faults` | 192 | 209 workers killed, 37 nodes paused and 36 restarted; 10 late sends, 68 lost replies and 77 stale ones | 220 s | 316 s |
+| `--no-faults` | 8 | | 16.2 s | 17.2 s |
+
+### Smaller figures
+
+- On release 0.2.0 a reference participant kept pace at 20,000 transactions a second, on about two cores of an 8-core VM. From its CPU time, one with eight cores should reach about 60,000.
+- On release 0.2.0 a block in flight took a builder about 850 bytes for each transaction, by `cargo bench -p kestrel-chain --bench execution -- builder 4000000 400000 30`.
+- Before release 0.2.0, when the log did not compress, `scripts/stored_bytes.sh` showed 530 to 630 bytes for a bad leg in the log's Raft log, and about 150 in Harrowgate's.
+- With `builders-capped.toml` and 3 confirmers, release 0.3.0 finalized 6,100 to 6,800 a second of 11,000, in three runs on four cores. Blocks came up to 21 s apart. Every transaction had its outcome within 70 s of the load's end, and with 390,000 sends open an rpc node reached 2.4 GiB.
