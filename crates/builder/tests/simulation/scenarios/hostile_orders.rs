@@ -51,9 +51,15 @@ type Choice = fn(Vec<BlockHeader>, BlockHeader) -> Vec<BlockHeader>;
 /// For one tick, the first builder posts those blocks, and those of every job younger than `cancel_ms`.
 /// The false block is new each time, so it asks for every prover that is free.
 fn give_orders(world: &mut World, provers: usize, cancel_ms: u64, choose: Choice) {
-    let mut made_up = (*world.promises.truth().head().header).clone();
-    made_up.gas_limit = world.now_ms;
-    let (mut blocks, now_ms) = (choose(unproved(world), made_up.into()), world.now_ms);
+    let (mut blocks, now_ms) = (Vec::new(), world.now_ms);
+    // A job is on its way to its prover for a few ticks, and a post without it would take it back.
+    for ticks_ago in (0..3).rev() {
+        let mut made_up = (*world.promises.truth().head().header).clone();
+        made_up.gas_limit = now_ms - ticks_ago * TICK_MS;
+        let mut chosen = choose(unproved(world), made_up.into());
+        chosen.retain(|it| !blocks.contains(it));
+        blocks.extend(chosen);
+    }
     for prover in names(0..provers) {
         if let Some(Process::Prover(_, Some((job, done_ms)))) = &world.node(&prover).process
             && now_ms < done_ms + cancel_ms - PROOF_MS
@@ -63,10 +69,7 @@ fn give_orders(world: &mut World, provers: usize, cancel_ms: u64, choose: Choice
         }
     }
     blocks.truncate(MAX_BLOCKS);
-    // A job is on its way to its prover for a few ticks, and a post without it would take it back.
-    if now_ms.is_multiple_of(3 * TICK_MS) {
-        post(world, greedy(blocks));
-    }
+    post(world, greedy(blocks));
     world.run_idle(TICK_MS);
 }
 
