@@ -27,7 +27,8 @@ struct Watched {
     replied_ms: u64,
     /// The last two, of which the shorter counts. One long one is as likely this builder's own stall.
     round_trips_ms: [u64; 2],
-    is_slow: bool,
+    slow_since_ms: Option<u64>,
+    answered_ms: u64,
     /// It said so in its last answer.
     is_draining: bool,
 }
@@ -51,11 +52,19 @@ impl LeadWatch {
         let [last_ms, earlier_ms] = watched.round_trips_ms;
         let excess_ms = excess_ms(last_ms.min(earlier_ms).max(overdue_ms), own_round_trip_ms);
         let is_exceeded = self.tolerance.is_exceeded(excess_ms, step_ms);
-        if is_exceeded && !watched.is_slow {
+        if is_exceeded && watched.slow_since_ms.is_none() {
             self.tolerance.grow();
         }
-        watched.is_slow = is_exceeded || (watched.is_slow && excess_ms > 0);
-        watched.is_slow || watched.is_draining
+        let since_ms = watched.slow_since_ms.filter(|_| excess_ms > 0);
+        watched.slow_since_ms = since_ms.or(is_exceeded.then_some(now_ms));
+        watched.slow_since_ms.is_some() || watched.is_draining
+    }
+
+    /// For how long the lead has gone on answering since it was found slow. A distant one does, and
+    /// the standbys that are as far from the log see nothing wrong with it.
+    pub fn slow_for_ms(&self) -> u64 {
+        let slow_for_ms = |it: &Watched| it.answered_ms.checked_sub(it.slow_since_ms?);
+        self.watched.as_ref().and_then(slow_for_ms).unwrap_or(0)
     }
 
     /// `ahead` is how many builders go before this one.
@@ -76,6 +85,7 @@ impl LeadWatch {
         if let Some(asked_ms) = watched.asked_ms.take().filter(|_| is_answered) {
             watched.round_trips_ms = [now_ms - asked_ms, watched.round_trips_ms[0]];
             (watched.unanswered_ms, watched.is_draining) = (None, false);
+            watched.answered_ms = now_ms;
         }
     }
 

@@ -4,6 +4,7 @@
 //! Rank counts round the ring of builders from the lead, which is the one that wrote the end of the
 //! hold list. So a builder's death costs one stagger once, not once a block. A lead that is
 //! [found dead or slow](super::lead) does not count, so the first standby then waits for nothing.
+//! Nor, after a while, do the standbys that leave such a lead in place.
 
 use std::collections::BTreeMap;
 
@@ -97,12 +98,15 @@ impl Turn {
         };
         // One that cannot reach the provers would name ends as if they were down, so it goes last.
         let count = self.ring.len();
-        let ahead =
-            (self.place + count - lead) % count + count * usize::from(provers.are_out_of_reach());
+        let in_ring = (self.place + count - lead) % count;
+        let ahead = in_ring + count * usize::from(provers.are_out_of_reach());
         let watched = (lead != self.place && !holds.is_barred()).then_some(&*self.ring[lead].1);
         let is_lead_slow = self.lead.is_slow(now_ms, watched, round_trip_ms);
         self.lead.ping(now_ms, ahead as u64, out);
-        let rank = ahead as u64 - u64::from(is_lead_slow);
+        // A standby shows that it has taken over only when there is something to add to the list.
+        let patience_ms = chain.params().block_interval_ms + self.stagger_ms;
+        let passed = u64::from(is_lead_slow) + self.lead.slow_for_ms() / patience_ms;
+        let rank = ahead as u64 - passed.min(in_ring as u64);
         self.rank = (!holds.is_barred()).then_some(rank + u64::from(self.is_draining));
         self.holds_lead = lead == self.place;
     }

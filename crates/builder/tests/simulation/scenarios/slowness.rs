@@ -18,6 +18,18 @@ fn a_lead_on_a_slow_link_is_replaced_and_costs_about_a_stagger() {
 }
 
 #[test]
+fn the_lead_comes_to_the_only_near_builder_though_a_far_one_is_ahead_of_it() {
+    let mut world = idle(16);
+    (0..2).for_each(|n| world.node(&format!("builder-{n}")).link_ms = 100);
+    world.run_with_load(5_000);
+    for _ in 0..100 {
+        world.run_with_load(100);
+        let lead = world.ledger.machine.heartbeat().lead;
+        assert_eq!(lead, Some(kestrel_protocol::NodeTag::of("builder-2")));
+    }
+}
+
+#[test]
 fn builders_that_are_all_far_away_keep_their_lead_and_repeat_no_step() {
     let mut world = idle(16);
     (0..3).for_each(|n| world.node(&format!("builder-{n}")).link_ms = 150);
