@@ -1,13 +1,10 @@
-//! The arithmetic with AVX2, on its floating-point multiplier, which reads 53 bits where the one for
-//! integers reads 32. See `journal/whole-numbers-in-doubles.md`.
+//! The arithmetic with AVX2, whose multiplier reads 32 bits of every other lane.
 //!
-//! A number is six limbs that lie 43 bits apart. Each is a whole number of either sign in a double, and
-//! is below 2⁴³ in size after a carry. A product's limbs are below 2⁴⁷, so sums of them are exact.
-//!
-//! Nothing is lost by rounding. A fused multiply-add rounds only its result, so a second one can work out
-//! exactly what the first dropped.
+//! A number is nine limbs of 29 bits, so it may be 32 times the prime. Each is below 2²⁹ + 2¹⁸ after a
+//! carry or a multiplication, and a lane has room for seven such. A product is reduced at once, since
+//! its 17 columns would not stay in registers anyway.
 
-use std::arch::{asm, x86_64::__m256d};
+use std::arch::x86_64::__m256i;
 
 use pulp::cast;
 
@@ -16,24 +13,25 @@ use super::{LANES, LIMB_MASK, Limbs, Packed, Simd, WRAP};
 pulp::simd_type! {
     /// Proof that this processor has the instructions.
     pub struct Avx2 {
-        avx: "avx",
-        avx2: "avx2",
-        fma: "fma",
+        avx: "avx2",
     }
 }
 
-const LIMBS: usize = 6;
-const BITS: usize = 43;
-const MASK: u64 = (1 << BITS) - 1;
-const BASE: f64 = (1u64 << BITS) as f64;
-/// 2²⁵⁸ modulo the prime.
-const TOP_WRAP: u64 = WRAP << (LIMBS * BITS - 256);
-/// The doubles within 2⁹⁴ of this are exactly the multiples of [`BASE`], so adding it rounds to one.
-const ROUNDER: f64 = (3u64 << 51) as f64 * BASE;
+const LIMBS: usize = 9;
+const BITS: i32 = 29;
+const MASK: u32 = (1 << BITS) - 1;
+/// 2²⁶¹ modulo the prime is `WRAP_LOW` in one limb, and 2 to the power `WRAP_SHIFT` in the next.
+const WRAP_LOW: u32 = 977 << 5;
+const WRAP_SHIFT: i32 = 8;
+/// 160 times the prime. Subtracting adds it, and each of its limbs exceeds four of a number's.
+const BIAS: [u32; LIMBS] = {
+    let mut limbs = [5 * MASK; LIMBS];
+    limbs[0] -= 5 * (WRAP_LOW - 1);
+    limbs[1] -= 5 << WRAP_SHIFT;
+    limbs
+};
 
-/// Four lanes' numbers.
-type Half = [__m256d; LIMBS];
-type Vectors = [Half; 2];
+type Vectors = [__m256i; LIMBS];
 
 /// A loop over these values. The compiler does not unroll so much by itself.
 macro_rules! unrolled {
@@ -46,142 +44,132 @@ macro_rules! unrolled {
 }
 
 #[inline(always)]
-fn narrow(number: &Limbs) -> [f64; LIMBS] {
-    let mut limbs = [0.0; LIMBS];
-    unrolled!(at in [0 1 2 3 4 5] {
-        let (word, shift) = (at * BITS / 52, at * BITS % 52);
+fn narrow(number: &Limbs) -> [u32; LIMBS] {
+    let mut limbs = [0; LIMBS];
+    unrolled!(at in [0 1 2 3 4 5 6 7 8] {
+        let (word, shift) = (at * BITS as usize / 52, at * BITS as usize % 52);
         let above = number.get(word + 1).map_or(0, |above| above << (52 - shift));
-        limbs[at] = ((number[word] >> shift | above) & MASK) as f64;
+        limbs[at] = (number[word] >> shift | above) as u32 & MASK;
     });
     limbs
 }
 
-fn widen(limbs: [f64; LIMBS]) -> Limbs {
-    const TOP_BITS: usize = 256 - (LIMBS - 1) * BITS;
-    // Adding eight times the prime leaves no limb below zero.
-    let mut limbs = limbs.map(|limb| (2 * MASK).wrapping_add_signed(limb as i64));
-    limbs[0] -= 2 * (TOP_WRAP - 1);
-    let mut sums = [0u128; 5];
-    sums[0] = u128::from((limbs[LIMBS - 1] >> TOP_BITS) * WRAP);
+fn widen(limbs: [u32; LIMBS]) -> Limbs {
+    const TOP_BITS: usize = 256 - (LIMBS - 1) * BITS as usize;
+    let (mut limbs, mut sums) = (limbs, [0u128; 5]);
+    sums[0] = u128::from(u64::from(limbs[LIMBS - 1] >> TOP_BITS) * WRAP);
     limbs[LIMBS - 1] %= 1 << TOP_BITS;
-    unrolled!(at in [0 1 2 3 4 5] {
-        sums[at * BITS / 52] += u128::from(limbs[at]) << (at * BITS % 52);
+    unrolled!(at in [0 1 2 3 4 5 6 7 8] {
+        sums[at * BITS as usize / 52] += u128::from(limbs[at]) << (at * BITS as usize % 52);
     });
     unrolled!(at in [0 1 2 3] { sums[at + 1] += sums[at] >> 52 });
     sums.map(|sum| sum as u64 & LIMB_MASK)
 }
 
-#[inline(always)]
-fn constant(value: f64) -> __m256d {
-    cast([value; 4])
-}
-
-/// A sum of products, which is exactly `rounded - ROUNDER + rest`.
-#[derive(Clone, Copy)]
-struct Column {
-    rounded: __m256d,
-    rest: __m256d,
-}
-
-/// Gives `value` back, and makes the compiler keep such calls in order. It would otherwise start every
-/// column at once, and spend two fifths of its instructions on moving them to memory and back.
-#[inline]
-#[target_feature(enable = "avx")]
-#[allow(unsafe_code)]
-fn in_order(mut value: __m256d) -> __m256d {
-    // SAFETY: there is no instruction.
-    unsafe { asm!("/* {0} */", inout(ymm_reg) value, options(nomem, nostack, preserves_flags)) };
-    value
-}
-
+/// The operations on four lanes of 64 bits, in which products are made.
 impl Avx2 {
     #[inline(always)]
-    #[allow(unsafe_code)]
-    fn in_order(self, value: __m256d) -> __m256d {
-        // SAFETY: `self` proves that the processor has AVX.
-        unsafe { in_order(value) }
+    fn sum(self, a: __m256i, b: __m256i) -> __m256i {
+        self.avx._mm256_add_epi64(a, b)
     }
 
     #[inline(always)]
-    fn add_product(self, column: &mut Column, a: __m256d, b: __m256d) {
-        let rounded = self.fma._mm256_fmadd_pd(a, b, column.rounded);
-        let taken = self.avx._mm256_sub_pd(rounded, column.rounded);
-        let dropped = self.fma._mm256_fmsub_pd(a, b, taken);
-        *column =
-            Column { rounded, rest: self.in_order(self.avx._mm256_add_pd(column.rest, dropped)) };
+    fn plus_product(self, sum: __m256i, a: __m256i, b: __m256i) -> __m256i {
+        self.sum(sum, self.avx._mm256_mul_epu32(a, b))
     }
 
-    /// What a column carries into the next.
+    /// Moves all but 29 bits of a column into the next.
     #[inline(always)]
-    fn above(self, column: Column) -> __m256d {
-        self.fma._mm256_fmsub_pd(column.rounded, constant(1.0 / BASE), constant(ROUNDER / BASE))
+    fn carry_from(self, columns: &mut [__m256i; 2 * LIMBS], at: usize) {
+        let carry = self.avx._mm256_srli_epi64::<BITS>(columns[at]);
+        columns[at + 1] = self.sum(columns[at + 1], carry);
+        columns[at] = self.avx._mm256_and_si256(columns[at], cast([u64::from(MASK); 4]));
     }
 
-    /// Column `at` of `a·b`. For a square, `b` is twice `a`.
+    /// Moves a column that is below 2³² to the two that lie nine and eight below it.
     #[inline(always)]
-    fn column<const IS_SQUARE: bool>(self, a: &Half, b: &Half, at: usize) -> Column {
-        // The compiler leaves out an addition of this zero, but not one of the other.
-        let mut column = Column { rounded: constant(ROUNDER), rest: constant(-0.0) };
-        unrolled!(i in [0 1 2 3 4 5] {
-            let j = at.wrapping_sub(i);
-            if j < LIMBS && (!IS_SQUARE || i <= j) {
-                self.add_product(&mut column, if IS_SQUARE && i == j { a[i] } else { b[i] }, a[j]);
-            }
+    fn wrap_from(self, columns: &mut [__m256i; 2 * LIMBS], at: usize) {
+        let (column, low) = (std::mem::replace(&mut columns[at], cast([0u64; 4])), at - LIMBS);
+        columns[low] = self.plus_product(columns[low], column, cast([u64::from(WRAP_LOW); 4]));
+        let shifted = self.avx._mm256_slli_epi64::<WRAP_SHIFT>(column);
+        columns[low + 1] = self.sum(columns[low + 1], shifted);
+    }
+
+    /// Takes 17 columns below 2⁶², of which the last is below 2⁵⁹.
+    #[inline(always)]
+    fn reduced(self, mut columns: [__m256i; 2 * LIMBS]) -> Vectors {
+        unrolled!(at in [9 10 11 12 13 14 15 16] { self.carry_from(&mut columns, at) });
+        unrolled!(at in [9 10 11 12 13 14 15 16 17] { self.wrap_from(&mut columns, at) });
+        // The top is cleared first, so that the last pass has little to carry into it.
+        unrolled!(at in [7 8 9] { self.carry_from(&mut columns, at) });
+        unrolled!(at in [9 10] { self.wrap_from(&mut columns, at) });
+        unrolled!(at in [0 1 2 3 4 5 6 7] { self.carry_from(&mut columns, at) });
+        *columns.first_chunk().expect("half of them")
+    }
+
+    #[inline(always)]
+    fn multiply_even(self, a: &Vectors, b: &Vectors) -> Vectors {
+        let mut columns = [cast([0u64; 4]); 2 * LIMBS];
+        unrolled!(i in [0 1 2 3 4 5 6 7 8] {
+            unrolled!(j in [0 1 2 3 4 5 6 7 8] {
+                columns[i + j] = self.plus_product(columns[i + j], a[i], b[j]);
+            });
         });
-        column
+        self.reduced(columns)
     }
 
-    /// Each limb past the sixth wraps into the column that lies six below it, as one more product.
     #[inline(always)]
-    fn multiply<const IS_SQUARE: bool>(self, a: &Half, b: &Half) -> Half {
-        let (wrap, mut limbs) = (constant(TOP_WRAP as f64), *a);
-        // The last limb wraps first, so that what it carries wraps again with the seventh.
-        let last = self.column::<IS_SQUARE>(a, b, 2 * LIMBS - 2);
-        let mut middle = self.column::<IS_SQUARE>(a, b, LIMBS - 1);
-        self.add_product(&mut middle, self.above(last), wrap);
-        let (mut high, mut into_low) = (middle, constant(-0.0));
-        unrolled!(at in [0 1 2 3 4] {
-            let (into_high, is_last) = (self.above(high), at == LIMBS - 2);
-            high = if is_last { last } else { self.column::<IS_SQUARE>(a, b, LIMBS + at) };
-            let wrapping = self.in_order(self.avx._mm256_add_pd(high.rest, into_high));
-            let mut low = self.column::<IS_SQUARE>(a, b, at);
-            self.add_product(&mut low, wrapping, wrap);
-            limbs[at] = self.in_order(self.avx._mm256_add_pd(low.rest, into_low));
-            into_low = self.above(low);
+    fn square_even(self, a: &Vectors) -> Vectors {
+        let mut columns = [cast([0u64; 4]); 2 * LIMBS];
+        unrolled!(i in [0 1 2 3 4 5 6 7 8] {
+            let doubled = self.avx._mm256_add_epi32(a[i], a[i]);
+            columns[2 * i] = self.plus_product(columns[2 * i], a[i], a[i]);
+            unrolled!(j in [1 2 3 4 5 6 7 8] {
+                if j > i {
+                    columns[i + j] = self.plus_product(columns[i + j], doubled, a[j]);
+                }
+            });
         });
-        limbs[LIMBS - 1] = self.avx._mm256_add_pd(middle.rest, into_low);
+        self.reduced(columns)
+    }
+
+    /// The odd lanes, in the places of the even ones.
+    #[inline(always)]
+    fn odd(self, limbs: &Vectors) -> Vectors {
+        let mut limbs = *limbs;
+        for limb in &mut limbs {
+            *limb = self.avx._mm256_srli_epi64::<32>(*limb);
+        }
         limbs
     }
 
-    /// A limb has little to carry, so all can carry at once.
     #[inline(always)]
-    fn carried(self, mut limbs: Half) -> Half {
-        let (avx, rounder, mut excess) = (self.avx, constant(ROUNDER), limbs);
-        unrolled!(at in [0 1 2 3 4 5] {
-            excess[at] = avx._mm256_sub_pd(avx._mm256_add_pd(limbs[at], rounder), rounder);
-        });
-        unrolled!(at in [0 1 2 3 4 5] {
-            let scale = constant(if at == 0 { TOP_WRAP as f64 } else { 1.0 } / BASE);
-            let own = avx._mm256_sub_pd(limbs[at], excess[at]);
-            limbs[at] = self.fma._mm256_fmadd_pd(excess[(at + LIMBS - 1) % LIMBS], scale, own);
-        });
-        limbs
+    fn joined(self, mut even: Vectors, odd: Vectors) -> Vectors {
+        for (even, odd) in even.iter_mut().zip(odd) {
+            *even = self.avx._mm256_or_si256(*even, self.avx._mm256_slli_epi64::<32>(odd));
+        }
+        even
     }
 
-    /// Turns four rows of four lanes into the four columns.
+    /// Turns eight rows of eight lanes into the eight columns.
     #[inline(always)]
-    fn transpose(self, [a, b, c, d]: [__m256d; 4]) -> [__m256d; 4] {
+    fn transpose(self, rows: &[__m256i; LANES]) -> [__m256i; LANES] {
         const LOW_HALVES: i32 = 0x20;
         const HIGH_HALVES: i32 = 0x31;
-        let avx = self.avx;
-        let even = [avx._mm256_unpacklo_pd(a, b), avx._mm256_unpacklo_pd(c, d)];
-        let odd = [avx._mm256_unpackhi_pd(a, b), avx._mm256_unpackhi_pd(c, d)];
-        [
-            avx._mm256_permute2f128_pd::<LOW_HALVES>(even[0], even[1]),
-            avx._mm256_permute2f128_pd::<LOW_HALVES>(odd[0], odd[1]),
-            avx._mm256_permute2f128_pd::<HIGH_HALVES>(even[0], even[1]),
-            avx._mm256_permute2f128_pd::<HIGH_HALVES>(odd[0], odd[1]),
-        ]
+        let (avx, mut pairs, mut fours, mut columns) = (self.avx, *rows, *rows, *rows);
+        unrolled!(at in [0 2 4 6] {
+            pairs[at] = avx._mm256_unpacklo_epi32(rows[at], rows[at + 1]);
+            pairs[at + 1] = avx._mm256_unpackhi_epi32(rows[at], rows[at + 1]);
+        });
+        unrolled!(at in [0 1 4 5] {
+            fours[at + at % 2] = avx._mm256_unpacklo_epi64(pairs[at], pairs[at + 2]);
+            fours[at + at % 2 + 1] = avx._mm256_unpackhi_epi64(pairs[at], pairs[at + 2]);
+        });
+        unrolled!(at in [0 1 2 3] {
+            columns[at] = avx._mm256_permute2x128_si256::<LOW_HALVES>(fours[at], fours[at + 4]);
+            columns[at + 4] = avx._mm256_permute2x128_si256::<HIGH_HALVES>(fours[at], fours[at + 4]);
+        });
+        columns
     }
 }
 
@@ -189,7 +177,7 @@ impl Simd for Avx2 {
     type Vectors = Vectors;
     type Columns = Vectors;
     const KIND: usize = 1;
-    const FEWEST_KEYS: usize = 4;
+    const FEWEST_KEYS: usize = 5;
     const FEWEST_CLAIMS: usize = 40;
 
     #[inline(always)]
@@ -199,87 +187,95 @@ impl Simd for Avx2 {
 
     #[inline(always)]
     fn gather(self, lanes: [&Limbs; LANES]) -> Vectors {
-        let mut halves = [[[0.0; 4]; LIMBS]; 2];
+        let mut limbs = [[0; LANES]; LIMBS];
         for (lane, number) in lanes.into_iter().enumerate() {
             for (at, limb) in narrow(number).into_iter().enumerate() {
-                halves[lane / 4][at][lane % 4] = limb;
+                limbs[at][lane] = limb;
             }
         }
-        cast(halves)
+        cast(limbs)
     }
 
     #[inline(always)]
     fn splat(self, number: Limbs) -> Vectors {
-        self.gather([&number; LANES])
+        let mut limbs = [[0; LANES]; LIMBS];
+        for (at, limb) in narrow(&number).into_iter().enumerate() {
+            limbs[at] = [limb; LANES];
+        }
+        cast(limbs)
     }
 
     fn lane(self, all: &Vectors, lane: usize) -> Limbs {
-        widen(all[lane / 4].map(|limb| cast::<_, [f64; 4]>(limb)[lane % 4]))
+        widen(all.map(|limb| cast::<_, [u32; LANES]>(limb)[lane]))
     }
 
+    /// A lane has eight limbs of each number, and then both top limbs.
     #[inline(always)]
-    fn pack(self, [x, y]: [Vectors; 2]) -> [Packed; LANES] {
-        let mut lanes = [Packed::default(); LANES];
-        for (half, lanes) in lanes.as_chunks_mut::<4>().0.iter_mut().enumerate() {
-            let thirds: [[__m256d; 4]; 3] = cast([x[half], y[half]]);
-            for (third, limbs) in thirds.into_iter().enumerate() {
-                for (Packed(words), part) in lanes.iter_mut().zip(self.transpose(limbs)) {
-                    words.as_flattened_mut().as_chunks_mut::<4>().0[third] = cast(part);
-                }
-            }
+    fn pack(self, [[x @ .., top_x], [y @ .., top_y]]: [Vectors; 2]) -> [Packed; LANES] {
+        let (xs, ys, mut lanes) =
+            (self.transpose(&x), self.transpose(&y), [Packed::default(); LANES]);
+        let tops: [[u32; LANES]; 2] = cast([top_x, top_y]);
+        for (lane, Packed([low, top])) in lanes.iter_mut().enumerate() {
+            *low = cast([xs[lane], ys[lane]]);
+            (top[0], top[1]) = (tops[0][lane].into(), tops[1][lane].into());
         }
         lanes
     }
 
     #[inline(always)]
     fn unpack(self, lanes: [&Packed; LANES]) -> [Vectors; 2] {
-        let mut halves = [[[constant(0.0); 4]; 3]; 2];
-        unrolled!(half in [0 1] {
-            unrolled!(third in [0 1 2] {
-                let rows = &mut halves[half][third];
-                unrolled!(lane in [0 1 2 3] {
-                    let words = lanes[4 * half + lane].0.as_flattened();
-                    rows[lane] = cast(words.as_chunks::<4>().0[third]);
-                });
-                *rows = self.transpose(*rows);
-            });
-        });
-        let [[x0, y0], [x1, y1]]: [[Half; 2]; 2] = cast(halves);
-        [[x0, x1], [y0, y1]]
+        let mut both = [[cast([0u32; LANES]); LIMBS]; 2];
+        for (number, [low @ .., top]) in both.iter_mut().enumerate() {
+            let mut tops = [0; LANES];
+            for (lane, Packed(words)) in lanes.into_iter().enumerate() {
+                low[lane] = cast(words[0].as_chunks::<4>().0[number]);
+                tops[lane] = words[1][number] as u32;
+            }
+            (*low, *top) = (self.transpose(low), cast(tops));
+        }
+        both
     }
 
     #[inline(always)]
     fn blend(self, lanes: u8, mut unset: Vectors, set: Vectors) -> Vectors {
-        const TO_SIGNS: [[u64; 4]; 2] = [[63, 62, 61, 60], [59, 58, 57, 56]];
-        unrolled!(half in [0 1] {
-            let all = cast([u64::from(lanes); 4]);
-            let signs = cast(self.avx2._mm256_sllv_epi64(all, cast(TO_SIGNS[half])));
-            unrolled!(at in [0 1 2 3 4 5] {
-                unset[half][at] = self.avx._mm256_blendv_pd(unset[half][at], set[half][at], signs);
-            });
-        });
+        let bits = cast([1u32, 2, 4, 8, 16, 32, 64, 128]);
+        let own = self.avx._mm256_and_si256(cast([u32::from(lanes); LANES]), bits);
+        let mask = self.avx._mm256_cmpeq_epi32(own, bits);
+        for (limb, other) in unset.iter_mut().zip(set) {
+            *limb = self.avx._mm256_blendv_epi8(*limb, other, mask);
+        }
         unset
     }
 
     #[inline(always)]
     fn add(self, mut a: Vectors, b: Vectors) -> Vectors {
-        for (limb, other) in a.as_flattened_mut().iter_mut().zip(b.as_flattened()) {
-            *limb = self.avx._mm256_add_pd(*limb, *other);
+        for (limb, other) in a.iter_mut().zip(b) {
+            *limb = self.avx._mm256_add_epi32(*limb, other);
         }
         a
     }
 
     #[inline(always)]
     fn negate(self, mut a: Vectors) -> Vectors {
-        for limb in a.as_flattened_mut() {
-            *limb = self.avx._mm256_sub_pd(constant(-0.0), *limb);
+        for (limb, bias) in a.iter_mut().zip(BIAS) {
+            *limb = self.avx._mm256_sub_epi32(cast([bias; LANES]), *limb);
         }
         a
     }
 
+    /// A limb has at most 7 to carry, so all can carry at once.
     #[inline(always)]
-    fn carry(self, [first, second]: Vectors) -> Vectors {
-        [self.carried(first), self.carried(second)]
+    fn carry(self, before: Vectors) -> Vectors {
+        let (avx, mut limbs) = (self.avx, before);
+        let wraps = avx._mm256_srli_epi32::<BITS>(before[LIMBS - 1]);
+        let mut carry = avx._mm256_mullo_epi32(wraps, cast([WRAP_LOW; LANES]));
+        for limb in &mut limbs {
+            let own = avx._mm256_and_si256(*limb, cast([MASK; LANES]));
+            (*limb, carry) =
+                (avx._mm256_add_epi32(own, carry), avx._mm256_srli_epi32::<BITS>(*limb));
+        }
+        limbs[1] = avx._mm256_add_epi32(limbs[1], avx._mm256_slli_epi32::<WRAP_SHIFT>(wraps));
+        limbs
     }
 
     /// One copy of this and of squaring fits the processor's cache of instructions. A dozen would not.
@@ -287,7 +283,12 @@ impl Simd for Avx2 {
     fn times(self, a: &Vectors, b: &Vectors) -> Vectors {
         self.run(
             #[inline(always)]
-            || [self.multiply::<false>(&a[0], &b[0]), self.multiply::<false>(&a[1], &b[1])],
+            || {
+                self.joined(
+                    self.multiply_even(a, b),
+                    self.multiply_even(&self.odd(a), &self.odd(b)),
+                )
+            },
         )
     }
 
@@ -295,10 +296,7 @@ impl Simd for Avx2 {
     fn times_itself(self, a: &Vectors) -> Vectors {
         self.run(
             #[inline(always)]
-            || {
-                let b = self.twice(*a);
-                [self.multiply::<true>(&a[0], &b[0]), self.multiply::<true>(&a[1], &b[1])]
-            },
+            || self.joined(self.square_even(a), self.square_even(&self.odd(a))),
         )
     }
 
@@ -319,6 +317,6 @@ impl Simd for Avx2 {
 
     #[inline(always)]
     fn reduce(self, product: Vectors) -> Vectors {
-        self.carry(product)
+        product
     }
 }

@@ -1,7 +1,6 @@
 use ark_ff::{AdditiveGroup, Field};
 use ark_secp256k1::Fq;
 use pulp::cast;
-use rand::prelude::*;
 
 use super::*;
 use crate::recovery::batch::coordinate;
@@ -46,25 +45,17 @@ fn arithmetic_is_right_for_the_fullest_and_emptiest_limbs() {
     }
 }
 
-/// Its limbs are not those of the numbers outside, and have either sign.
+/// Its limbs are not those of the numbers outside, and have more room.
 #[test]
-fn avx2_is_right_for_its_own_largest_limbs_and_for_those_that_round_either_way() {
-    const MOST: i64 = (1 << 43) - 1;
-    const EDGES: [i64; 7] = [0, 1, 1 << 21, (1 << 42) - 1, 1 << 42, (1 << 42) + 1, MOST];
+fn avx2_is_right_for_its_own_fullest_and_emptiest_limbs() {
+    const MOST: u64 = (1 << 29) + (1 << 18) - 1;
     let Some(simd) = Avx2::try_new() else { return eprintln!("skipped: no AVX2") };
-    let mut rng = StdRng::seed_from_u64(1);
-    for (signs, kind) in (0..1 << 12).flat_map(|signs| [0, 1, 2].map(|kind| (signs, kind))) {
-        let mut size = || [MOST, *EDGES.choose(&mut rng).unwrap(), rng.random_range(0..MOST)][kind];
-        let both: [[i64; 6]; 2] = [signs, signs >> 6]
-            .map(|signs| std::array::from_fn(|at| size() * (1 - 2 * (signs >> at & 1))));
-        let numbers =
-            both.map(|it| Numbers { simd, limbs: [it.map(|it| cast([it as f64; 4])); 2] });
-        let value = |limbs: [i64; 6]| {
-            limbs.iter().rfold(Fq::ZERO, |sum, limb| sum * Fq::from(MOST + 1) + Fq::from(*limb))
-        };
-        for result in extremes(numbers, both.map(value)) {
-            let limbs: [f64; 6 * LANES] = cast(result.limbs);
-            assert!(limbs.iter().all(|limb| limb.fract() == 0.0 && limb.abs() <= MOST as f64));
+    for (a, b) in (0..512).flat_map(|a| [0, 1, 256, 511, a, !a].map(|b| (a, b))) {
+        let both = [a, b].map(|bits| pattern([MOST; 9], bits));
+        let numbers = both.map(|it| Numbers { simd, limbs: it.map(|it| cast([it as u32; LANES])) });
+        for result in extremes(numbers, both.map(|limbs| value(&limbs, 29))) {
+            let mut limbs = result.limbs.into_iter().flat_map(cast::<_, [u32; LANES]>);
+            assert!(limbs.all(|limb| u64::from(limb) <= MOST));
         }
     }
 }
