@@ -45,13 +45,22 @@ Figures are the change in a follower's CPU, as the mean of four runs. Under 2% i
 | All together, as two builds | − 10% | − 4% | − 20% | − 11% |
 | **What is kept,** for the ledger by subtraction | **− 4%** | **− 4%** | **− 17%** | **− 11%** |
 
-A ledger that no bank polls gains less when idle, probably as much as the log.
+A ledger that no bank polls gains less. `scripts/time_devnet.py` idled a devnet of the reference size on those four cores (`--confirmers 40 --banks 40 --provers 20 --proof-latency 1s`), with the four kept changes switched off and on in turn.
+The verifiers are untouched, and show the machine's drift. Beside them, the replicas took **a tenth less**.
+
+| Idle, in ms of CPU a second | Off | On |
+| --- | --- | --- |
+| Ten replicas | 487; 577; 590 | 460; 479; 461 |
+| Verifiers | 492; 564; 562 | 510; 510; 499 |
+| All | 1,089; 1,290; 1,289 | 1,090; 1,112; 1,079 |
+
+The longer-lived threads showed no cost in memory. After 100 s of load, two ledgers with them had 287 and 385 MB, and three without had 317 to 364.
 
 ## Huge pages cost too much memory
 
 Runs of 20 s showed about 40 MiB for each ledger, so they went in, as commit 9f7ddb7b. The reference deployment then ran once on an idle 32-core EPYC without AVX-512. Its ledgers took 1.94 cores where an earlier run had 2.09, and 114 µs a transaction at 20,000 a second where it had 126.
 But they had 2.8 GiB and not about 2.1, and the deployment had 9.66 of its 10 GiB after 36 s. In a run of 45 s here, two followers with huge pages had 366 and 397 MB, one without had 333, and one with only the longer-lived threads had 269.
-A fiftieth of the CPU is not worth up to a twelfth of the memory. Our first runs had been too short to show the cost.
+Equal replicas can differ by 100 MB, so the size of the cost is uncertain. But a fiftieth of the CPU is not worth up to a twelfth of the memory. Our first runs had been too short to show the cost.
 
 ## What did not pay, or was not kept
 
@@ -73,7 +82,7 @@ We had also listed the Raft log and the read rounds as the next steps, and toget
 
 ## What is left
 
-Both targets are missed, and the replicas cannot close either. The verifiers alone take 3 cores when loaded, and nearly 0.4 when idle.
+Both targets are missed, and the replicas cannot close either. The verifiers alone take 3 cores when loaded, and 0.4 to 0.5 when idle.
 
 An idle follower of the log switches about 470 times a second: 215 in its pool, 150 on Raft's thread, 48 to sync, 30 on the main thread and 15 to apply. These are its causes, for a group of five.
 
