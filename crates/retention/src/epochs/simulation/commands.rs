@@ -299,12 +299,14 @@ impl Operator {
             world.given_up.extend(later.events().filter(|it| accepts_loss && !is_kept(it)));
             let lost = later.events().find(|it| !is_kept(it) && !world.may_lose(it, &pair));
             assert_eq!(lost, None, "a restore drops an event that nobody gave up");
-            // A fence has named these on this restore's behalf.
-            let fenced = epoch.iter().flat_map(|it| &it.replaces & &world.named);
-            world.abandoned.extend(Vec::from_iter(fenced));
             world.forks.extend(pair.clone());
         });
-        self.claim(&epoch?).await?;
+        let epoch = epoch?;
+        self.reserve(&epoch).await?;
+        // A fence has named these on this restore's behalf. From here on the claim may take effect,
+        // even if its reply is lost.
+        self.with(|world| world.abandoned.extend(&epoch.replaces & &world.named));
+        confirm(&self.bucket(), &epoch).await.ok()?;
         let is_plain = named.is_empty() && !accepts_loss;
         let outcome = if is_plain { "restored the archive with no flag" } else { "restored" };
         self.start(outcome, pair.into(), lineage);
