@@ -69,6 +69,25 @@ The evidence that the work does not grow is in the tests, which count the same c
 The run found a fault that no test had: `bootstrap` repeated its calls for only 5 s, and refused to start the restored chain. It now waits as a restore does.
 The conversion stores its 9,000 pages one at a time, which is why it is slow.
 
+### The same in a release build, with the calls counted
+
+Those runs left open whether 8.7 s against 20 s was growth. So the proxy now counts calls, and the script restores each archive five times in a row. The load was 130 to 250, on two cores.
+
+| Restore | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Seconds until a payment is final, 5,913 segments | 11.6 | 20.0 | 20.5 | 17.5 | 19.8 |
+| The same, 563,100 segments | 17.7 | 17.1 | 10.7 | 17.3 | 23.3 |
+| Calls answered by then, 5,913 segments | 2,373 | 2,952 | 3,209 | 3,429 | 4,545 |
+| The same, 563,100 segments | 2,446 | 2,604 | 3,196 | 2,985 | 3,236 |
+| Listings by each `restore` command, 5,913 segments | 107 | 152 | 189 | 228 | 267 |
+| The same, 563,100 segments | 109 | 148 | 187 | 224 | 264 |
+| Seconds until the oldest record can be read, 563,100 segments | 112 | 170 | 120 | 140 | 288 |
+
+**It was noise.** A restore takes about 11 s or about 18, whatever the size, which fits its meeting one spell of throttling or two. What does grow is the number of histories, by 40 listings a command for each.
+
+The last row grew with the objects, because the restored leader fetched a page, committed it, and only then took the next. It now has eight under way, which is as many calls as it lets an archive have.
+With 100,760 segments and the two builds in turn, the oldest record could be read after 15, 23 and 15 s, against 30, 28 and 33 s. We did not run the year again. The conversion still stores one page at a time.
+
 ### The number of IDs
 
 An optimised debug build restored a devnet with one replica of each group from a folder. Each allocation was created and revoked with undated command IDs, and so left three IDs.
@@ -83,6 +102,8 @@ The first restore at each size replayed the entries since the size before. The s
 
 That is roughly 1.6 s for each million IDs, nearly all of it on one core, and about 9 s for each million commands that are replayed. A year at the reference load leaves about 23 billion IDs, which at that rate would take ten hours.
 So the IDs are now the limit. A restore reads the snapshot twice and inserts it row by row, and archiving the tables' own files would avoid both.
+
+From the throttling server, a release build took 19.9, 11.5 and 18.6 s until a payment was final with 300,000 IDs, and 26.7, 27.1 and 26.5 s with 3 million. That is about 3 s a million, give or take a spell of throttling.
 
 ### Earlier releases
 

@@ -62,6 +62,24 @@ We did not skip the check for old blocks, since it is also what stops a node fro
 
 anvil did not get through 1.1 million transactions in 480 s, by when it held 5.2 GiB. Kestrel took 153 s with all its roles on the same three cores.
 
+### In a release build
+
+We took the remaining 1.1 to 2.1 ms for the check's round trip, and that was wrong. A release build still gave 1.9 ms for every method, on both chains. But a read that came 5 ms after the last took only 1.0 ms.
+Harrowgate starts its rounds of reads 1 ms apart so that they gather, and the timer adds up to another. A caller that waits for each answer gathers nothing.
+
+So a round now starts at once if the last one had a single read, and nothing came while it ran. A crowd is spaced as before. Each build ran three times in turn, on two busy cores:
+
+| Median on the small chain, ms | Before | After | anvil |
+| --- | --- | --- | --- |
+| `eth_getBalance` | 2.03, 1.87, 1.98 | 0.19, 0.23, 0.47 | 0.20, 0.07, 0.07 |
+| `eth_call` | 1.88, 1.87, 1.93 | 0.31, 0.56, 0.53 | 0.09, 0.27, 0.23 |
+| `debug_traceTransaction` | 2.00, 1.41, 1.94 | 0.35, 0.47, 0.50 | 1.50, 1.27, 1.09 |
+
+The next gap is the check itself, which is about 0.2 ms, and 5 ms once a thousand reads have used up the saved ones. A read of an old block could reuse a check that passed a moment ago, but then only a clock would say that no restore had come between. We left it.
+Tracing a whole block of 100,000 takes 24 to 33 µs a transaction, in a flat profile that is led by the tables' seeks. anvil took over a minute for a block of 10,000, so we left that too.
+
+With both settings on and off in turn, at 1,500 a second, the rpc node took 255 to 273 µs a transaction against 232 to 244. Acceptance at p99 was 26, 27 and 34 ms against 26, 28 and 27. Nobody read the past during those runs.
+
 ## Ponder
 
 We lost time on two of its own habits. Version 0.18 backfills only blocks that are over three minutes old, so on a new chain it found nothing to backfill. Moving the nodes' clocks across a restart did not age the chain, and the test pins 0.16.
