@@ -196,10 +196,12 @@ async def resends(stage: Stage) -> None:
 async def old_journal(stage: Stage) -> None:
     """Cuts short a ledger's journal that has a newer one after it, which is no torn last write."""
     node = stage.devnet.of_role("ledger")[0]
+    # Allocations write so little that a bank reaches its share before a journal is full.
+    deposit = {"wallet": "0x" + "11" * 20, "amount": "0x1", "reference": "x" * 128}
     for _ in range(200):
         if len(journals := sorted(node.data.rglob("*.jnl"))) > 1:
             break
-        await stage.fill_ledger()
+        await stage.fill_ledger("createDeposit", deposit)
     else:
         raise StallError("the ledger never kept two journals, so this scenario tests nothing")
     await asyncio.sleep(2)

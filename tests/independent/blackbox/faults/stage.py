@@ -78,13 +78,13 @@ class Stage:
             await asyncio.sleep(0.5)
         self.recorder.write("command", code=run[0], output=run[1], wanted=0, naming="")
 
-    async def fill_ledger(self) -> None:
-        """The last bank is not in the record, and deals only with itself."""
+    async def fill_ledger(self, method: str = "createAllocation", terms: Json = None) -> None:
+        """The last bank is not in the record, and deals with nobody who is."""
         cluster = self.recorder.cluster
         bank, url = cluster["banks"][-1]["name"], cluster["ledger"][0]
-        terms = {"recipient": bank, "amount": "0x1", "drawer": "any"}
+        terms = terms or {"recipient": bank, "amount": "0x1", "drawer": "any"}
         filler = [[terms | {"commandId": self.random.randbytes(60).hex()}] for _ in range(4000)]
-        await self.recorder.bulk(url, "harrowgate_createAllocation", filler, bank)
+        await self.recorder.bulk(url, f"harrowgate_{method}", filler, bank)
 
     async def bounce(self, role: str) -> None:
         """Restarts a role's last node, perhaps wiped, without waiting for it."""
