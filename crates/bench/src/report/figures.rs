@@ -1,4 +1,4 @@
-//! The report, as `--json` saves it. `docs/workloads.md` defines each field.
+//! The report, as `--json` saves it. `docs/bench.md` defines each field.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
