@@ -57,3 +57,8 @@ The guess of 175,000 was right for the wrong reasons. No machine was full, and t
 
 **That run failed its closing checks, so it proves no promise.** SeaweedFS had put every object on its first machine, because it takes a port of its own number for itself at any address. The rehearsal could not show this, since there all ports differ.
 That disk filled in the last step. Afterwards the generators asked for the statuses of 2.5 million sends that had been turned away, got no answer in 30 s, and reconciled nothing. No other rule was broken.
+
+## One site, for five minutes
+
+**The question.** With the first two limits changed, which rate lasts for five minutes, with every answer checked? Older figures had 12,000 edits a second, where `250k.toml` has 30,000, so how much do the edits decide?
+It takes the same followers for about 20 minutes. Replicas and generators get 4 cores, since none used 3.
