@@ -19,6 +19,6 @@ Writes were spared, because they get `NoQuorum` there. The table of jobs is newe
 | A caller ignores a hint that names the replica which gave it | Chosen. Such a hint is never of use. |
 
 **What it gained.** In the same run, the slow payments' proofs then took 15.4 s at most. That machine had a load average of over 250, so its totals say little: +3.96 s before, and +2.59 s after.
-[The figures of this release](figures-of-release-0-4.md#faults) have the sweep on an idle machine.
+The whole sweep then [cost 0.24 s](figures-of-release-0-4.md#faults). The fault had shown in only half of its tries, and a sweep has one, so the stages are the better evidence.
 
 **What is left.** The old leader serves its own table until it stops leading, which is up to a second after the election. A block that is sealed then may wait that long for a prover.

@@ -35,6 +35,14 @@ That run, `--provers 906` for 40 s, took +0.05 s, 11.6 cores and 19.2 GiB of PSS
 | `sweep-disks` | 0.22 s | **1.78 s** | 6, 6 |
 | `sweep-capacity` | 0.72 s | 0.61 s | 5, 4 |
 
+The next three are of `60fded40`, which has the fix, on four cores of a machine with AVX-512 at a load average of 96 to 170.
+
+| Workload | Before | 0.4.0 |
+| --- | --- | --- |
+| `sweep-disks` | | 0.24 s |
+| `random`, with `--builders 3` | 6.4 to 9.0 s in half an hour, on 0.2.0 | 6.56 s in four minutes of seed 61, with nobody turned away |
+| `builders-capped`: final of 11,000 a second; the longest gap between blocks; an rpc node's memory | 6,100 to 6,800; 21 s; 2.4 GiB, on 0.3.0 | 6,892; 3.6 s; 1.2 GiB. The worst window was +2.0 s. |
+
 ## Floods
 
 Each ran for 40 s on 8 cores, with 3 confirmers and `--ledgers 3 --logs 3`.
@@ -56,7 +64,7 @@ Each ran for 40 s on 8 cores, with 3 confirmers and `--ledgers 3 --logs 3`.
 In `restarts` a builder was ready again in 10.4 s, a verifier in 8.2, an rpc node in **17.4**, a ledger in 4.6 and a log in 2.5. The target is 10 s. Release 0.2.0 had 9.1, 4.3, 7.0, 6.6 and 1.8 s, and up to 17.4 s on a build that filled its eight cores, as this run did.
 
 A run that sheds a payment does not count, and earlier releases shed none. The flood and the load come from one address. Once the flood was shed, the gate took less trouble over every batch from that address,
-and so shed honest sends that had arrived ahead of their nonces. A smaller run on a busy machine shed 15 of 29,953. A batch that is far smaller than the one that was shed is now spared.
+and so shed honest sends that had arrived ahead of their nonces. A smaller run on a busy machine shed 15 of 29,953. A batch that is far smaller than the one that was shed is now spared. On `60fded40` and four busy cores, `large-batches` then shed none of 59,937, at +0.16 s.
 
 ## Leg policies
 
@@ -95,6 +103,11 @@ The three ledgers' folders had 686 MiB together at minute 10, 2,184 when the arc
 | --- | --- | --- |
 | No faults | 8: 16.2 s, 17.2 s | 196: 16.6 s, **19.6 s**. Then at 94: 16.1 s, 17.1 s |
 | Faults | 119: 24.8 s, 49.1 s; 192: 220 s, 316 s | 336: 27.0 s, 189 s |
+
+## Statements
+
+A day of a million entries took 3.0, 7.4 and 7.6 s as CSV, camt.053 and camt.054, and 3.8, 7.7 and 7.6 s from the archive, on `60fded40` and four busy cores.
+An optimised debug build on three had taken 5.1, 10.1 and 9.8 s, and 7.7, 12.5 and 10.6 s. In that build the command needed 45, 88 and 84 MiB for 100,000 entries, and 52, 88 and 87 for a million.
 
 ## Not run again
 
