@@ -162,8 +162,13 @@ def lies_about_transactions(record: Record) -> Iterator[Lie]:
     turned_away = next(hash_ for hash_, status in statuses.items() if status is None)
     yield transactions.sends_tell_the_truth, statuses, turned_away, statuses[payment]
     yield transactions.outages_read_unknown, record.notes("outage noticed")[0], "t", 0
-    for reason in ("allocation_revoked", "nonce_gap", "earlier_transaction_refused"):
-        refusal = statuses[payment] | {"status": "refused", "reason": reason}
+    for reason in (
+        "allocation_revoked",
+        "nonce_gap",
+        "earlier_transaction_refused",
+        "deferred_too_long",
+    ):
+        refusal = statuses[payment] | {"status": "refused", "reason": reason, "nextNonce": "0x0"}
         yield refusals.refusals_have_a_cause, statuses, payment, refusal
     yield transactions.order_is_arrival_order, record.sends[payment][0], "t0", math.inf
     yield transactions.the_door_names_each_flaw, record.signed[payment], "flaw", "underpriced"
