@@ -100,3 +100,16 @@ One lapse remains, since the edits that wait when the slowdown begins have been 
 - **The median of the round trips to the table,** by argument: up to four calls can wait for the same election. It is now the shortest of five.
 - **Stopping every job that nobody had posted, 1 s after an election.** If the builders were restarting just then, that threw away every proof in flight. A new leader now leaves such jobs alone for a minute.
 - **Planning after every renewal,** by argument. The work grew with the square of the number of provers. A renewal with no news now causes one look in 20 ms at most. The leader still answers four calls a second for each prover.
+
+## Three ways to stop the chain
+
+A model that tested the finished table found the first two.
+
+| Fault | Cause | Remedy | Longest standstill, with 2 s proofs |
+| --- | --- | --- | --- |
+| The leader cannot call a prover, whose renewals come by way of another replica. | The reply to a renewal was made before the table looked for work. The job then lapsed 150 ms later, and the next renewal comes after 250. | The table looks first, and always if that prover had lapsed. | 11 to 19 s, and now 3 |
+| Most provers renew their leases and hardly advance. | The median counts unfinished jobs, so the limit for being overdue receded twice as fast as they aged. | The oldest block is judged by the pace of the quickest free prover. | No end, and now 9 s with five of eight stuck |
+| Every prover misses a new key. | Each was distrusted for 60 s. Only a sole prover had been excepted. | All are trusted again once no block has had a prover for 2 s. | Simulated only |
+
+Judging every block by the quickest prover would bring back the hedges that the median had ended. Excepting "all provers are distrusted" would fail as soon as one in the topology was dead.
+The price of the third rule is that a prover which only makes garbage is tried again and again, while nobody else works.

@@ -50,7 +50,11 @@ The restart's worst was 0.94 s, and the upgrade's 1.50 s. There were two causes.
 | Eight to twenty verifiers load their checkpoints at once, with eight threads each, beside the leaders. | In those seconds every stage was slow, and acceptance had a p99 of 0.3 to 0.9 s, against 0.1 to 0.2 s. | A state of over 16 MiB loads on a few threads of lower priority. |
 
 The second cause is inferred from the timing, and belongs to a machine that runs everybody's verifiers. With four participants on 3 busy cores, in one run each, the lower priority took the slowest acceptance from 87 to 43 ms, and the worst window from 0.11 to 0.04 s.
-With both remedies, and a host that was not short of CPU, the restart at the reference load was 0.34 s over. Other changes had also made the replicas cheaper by then. The upgrade was not run again.
+With both remedies, and a host that was not short of CPU, the restart at the reference load was 0.34 s over. Other changes had also made the replicas cheaper by then.
+
+At `53a8738f`, alone on 32 cores, the upgrade was 0.20 s over the floor, with five elections in one group and four in the other. Killing both leaders in the activation raised that window's p99 of acceptance to 0.30 s, and hardly showed in the time until final.
+A few commits earlier, the roll with 1 s blocks ran at 36,000 a second, half of the 72,000 that the machine then carried. It was 0.15 s over, and its slowest payment took 8.35 s. Builders and verifiers were back in 12 s at most, and rpc nodes in 19 s. Nothing had been changed for either run's sake.
+An earlier try of the upgrade, on 16 cores of a host that was short of CPU, lost its report to a time limit.
 
 ## Mistakes
 

@@ -84,3 +84,10 @@ If they do not suffice, the next step is to execute the missed blocks at a lower
 
 At `e0ef596f`, `kestrel bench workloads/faults/participants-away.toml --deputies 20` had a worst window 0.044 s over the floor, in one run on an idle 32-core machine without AVX-512.
 The earlier runs had only 16 threads each, so this does not show how much of the gain is the quicker start's.
+
+## A distant participant
+
+The wait for a present participant was two round trips to the log's leader. Once [the lead builder had moved to that leader's site](round-trips-between-sites.md), that was nothing, so a verifier over 200 ms away was stood in for in every block.
+Each verifier now has its own round trip, the shortest of its last five answers. Answers of over 500 ms are left out, or one slow participant could slow every block in spite of its mandate.
+A new lead has timed nobody, so it allows four times what its calls for holds take, which covers a handshake. Using that time for all would be wrong where two sites are close and the third is far.
+After this change all 26 bugs were planted again, each in its own build, and each was caught.

@@ -32,7 +32,7 @@ A repeated command draws another salt. So rotations compare equal by their kind 
 The key is now an ordinary parameter that changes at a block. Builders and the audit already checked each proof by its block's parameters, and needed no change. The old key is good for the blocks in flight, exactly as under the planned overlap.
 
 A prover asks Harrowgate for the key while it works on each job. If it gets no answer it signs under the last that it heard, and builders discard the proof if that is wrong.
-Waiting for the answer would never give a wrong proof, but would make every prover that is cut off from Harrowgate cost a proof's time. Signing costs that only if a rotation falls inside the cut. Builders then distrust that prover for 60 s, so a chain whose provers had all been cut off would wait that long.
+Waiting for the answer would never give a wrong proof, but would make every prover that is cut off from Harrowgate cost a proof's time. Signing costs that only if a rotation falls inside the cut. Builders then distrust that prover for 60 s, or [until no prover has worked for 2 s](a-table-of-jobs.md#three-ways-to-stop-the-chain).
 
 ## When the ledger's key changes
 

@@ -57,7 +57,7 @@ With the check, the trip cannot go: the proof must reach a verifier at another s
 
 - **Proving before the last holds are answered** would gain 80 ms, but breaks the promise that a bad leg is dropped before the proof.
 - **Followers that infer a commit.** At a site with two of five replicas, those two and the leader are a majority, so they could know 80 ms sooner. That reaches into openraft and the bad-disk rule.
-- **A held receipt with no check of the head at its end** would gain a stock wallet 80 to 100 ms. A check at the start of the hold would keep the promise, but costs one more call for each payment.
+- **A held receipt with no check of the head at its end** would gain a stock wallet 80 to 100 ms. A check at the start of the hold would keep the promise, but costs one more call for each payment. It was built later, as below.
 
 ## Measured
 
@@ -81,6 +81,38 @@ A wrong guess: a stock wallet heard 175 ms after the commit, which looked like t
 
 ## At the reference load
 
-[The manual](../docs/sites.md#what-it-costs) has the release build's figures. Lost sites meet their target, and a calm chain does not.
+In a release build, lost sites met their target. A calm chain did not: it was 0.76 s over with a tenth from stock wallets, which took 0.55 s to prepare and send, and 0.63 s over at 20,000 a second.
 With stock wallets, the slow payment spent 450 to 590 ms until it was accepted, 190 to 205 from cut to seal, 180 to 190 from seal to final beyond the proof, and 165 to 180 hearing of it. So a block is within 80 ms of its roofline, and the rest is the stock wallet's two reads.
 At 20,000 a second, cut to final took about 500 ms beyond the proof, against a roofline of 320. The reference load with no stock wallets was not run.
+
+## The last round trips
+
+A stock wallet at a far site was counted again, with the 2 ms that the injector's timers add to each hop. It pays 41 ms to connect, 286 for its fill and 229 for its send, which makes the 0.55 s that had been measured.
+Of the fill, 44 ms is the wait of the last legs for the call for holds before theirs, and 88 is their commit.
+
+One release build had a switch for each change, and each was turned off in turn. Runs lasted 20 s on four cores of a busy machine, at 300 payments a second, of which 30% had legs and 30% were from stock wallets. Three rounds were planned, and the last was cut short.
+These are the runs in which the lead builder was at the leaders' site.
+
+| Turned off | Prepare and send, median, in ms | Worst window over the floor, in ms |
+| --- | --- | --- |
+| Nothing | 488, 475 | 740, 717 |
+| A held receipt's check of the head begins with its hold | 484, 485 | 818, 800 |
+| Five calls for holds overlap | 525 | 768 |
+| Batches leave every 8 ms, and not after ever longer waits | 493, 484 | 729, 675 |
+
+So the receipt gains about 80 ms, and the holds about 40 in the one run. **The batches were counted at 24 to 30 ms, and gain 7 at most, which is noise.** The early check needs no call of its own after all, since checks are shared and numbered. A front cannot use it, because another rpc node may answer in the end.
+Two more changes were not timed by themselves. The lead hashes a block's state while its last holds are answered, and a second copy of a proof leaves the provers beside the leader to the next block.
+
+**The lead builder stayed at the wrong site in one run of three.** Three of those ten runs were 250 to 280 ms slower, with one round trip more in the seal, one in the commit and one in each fill.
+The first guess was a feed from a far replica. A follower with raised patience could indeed stay on one for good, and that was mended, but the slow runs went on. The second was that Harrowgate's commits took a roll call, but banks' edits were as quick as ever.
+The cause was the ring. Only the builder beside the leaders finds a distant lead slow, and that moved it up one place. If the third site's builder was ahead of it, nothing happened. The logs had hidden this, since the near builder seals first whoever leads.
+A standby now also passes those that leave a slow lead in place, one in each block interval. No slow run was seen in the four that followed, and the simulation has the case.
+
+[The manual](../docs/sites.md#what-it-costs) has the figures at `53a8738f`. At the reference load a block is sealed 177 ms after its cut, and final 185 ms after its proof. With the timers, the roofline is 168 for each. At 20,000 a second they are 189 and 194.
+
+Two runs still miss 0.5 s.
+
+- **With stock wallets,** 0.60 s. The count gives about 0.52 for that mix, so only one round trip less would do. Followers that infer a commit would take one from the fill and one from the send.
+- **At 20,000 a second,** 0.55 s. Five of its six fixed windows were 0.46 to 0.49 s over. In the run one block took 336 ms to seal, probably for wrong predictions among its last legs. One in eight also waits for a far prover, since the bench puts seven at a site where eight are needed.
+
+**Wrong predictions also bound the rate.** The builder's copy is a commit behind Harrowgate, and each mistake costs a call. On separate machines at 100,000 a second, with commits of 140 to 170 ms, about 40% of calls met one, the standbys joined in, and the chain carried about 17,000 a second. Nothing was built for that.
