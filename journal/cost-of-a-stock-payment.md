@@ -57,3 +57,34 @@ A status poll for another node's transaction recovers its sender, as a guard aga
 We did not build it. [A batch's check](batch-signatures.md) costs 15 to 20 µs a signature at 512 to 2,048 of them, and every node would pay that for every record that it did not admit, asked about or not.
 That is a loss with AVX-512. Without, it would about halve the cost at two nodes with 1.6 polls for each transaction, and gain less with each further node. A stock wallet's held receipt recovers nothing, so for it the check would be pure cost.
 These are sums from earlier measurements, and not a comparison of builds.
+
+## A second attempt at 300 µs
+
+**It was missed again.** A profile with call graphs, of one node at 2,000 payments a second on four busy cores, gave these shares. A fifth of it was past state and the generator's setup, which the figures below do not have.
+
+| Part | Share |
+| --- | --- |
+| HTTP/2 and its sockets | 19% |
+| Following the chain | 13% |
+| The estimate's three runs | 7% |
+| Small calls to the log and Harrowgate, and their batchers | 6% |
+| Signatures, nearly all recovered one at a time | 5% |
+| Holding receipts | 3% |
+
+No part is large, so we looked for what made them all slow. Batches formed only while a stage was occupied, so a node with CPU to spare took each payment alone through every thread.
+These were then built behind switches (8424d845), and run once each at 20,000 a second for 16 s, with 11 s proofs, on the idle machine.
+
+| Variant | rpc nodes, µs a payment | Result, p99 |
+| --- | --- | --- |
+| Budgets take their lock once and set no timer if there is room. One task watches for a drain on behalf of all holds. A woken hold reads its receipt at once. | 663 | 0.31 s |
+| Also pacing: fills and lone sends leave in batches every 10 ms, and appends every 4 ms, once a batch would have eight. This run was profiled. | 626 | 0.32 s |
+| **Also 8 request threads for 16, and a block's receipts woken 256 at a time** | 529 | 0.16 s |
+| Pacing, 6 threads that each own a share of the connections, and 3 for the rest | 452 | 0.29 s |
+| The same, and each of the 6 waits out a millisecond before it parks | 475 | 0.44 s |
+
+We expected most from pacing, and it gave 6%. Fewer threads gave more: in the second row 14% of the time was still in two functions that switch and wake threads.
+
+Threads that own their connections were cheapest, and were not chosen. Nothing can take work from such a thread, so parsing one request of 16 MiB would stall a sixth of all clients, and a proxy with one connection would get one core.
+Neither that nor its effect on batches at the peak was measured. It is the next thing to try, for small requests only.
+
+Two nodes' following takes about 110 µs of the total, going by a batched send. What is left of 300 would allow under 50 µs for each of four requests, with the estimate and the signature.

@@ -30,6 +30,9 @@ use crate::{
 
 const SEND: &str = "eth_sendRawTransaction";
 const BLOCK_NUMBER: &str = "eth_blockNumber";
+/// It is not `busy`, which viem repeats so often that refusing a payment would cost more than making it.
+const CROWDED: &str =
+    "overloaded: too many payments are beginning at this node; ask another, or later";
 
 /// Runs a front node until it fails.
 pub async fn run(node: Node) -> anyhow::Result<()> {
@@ -117,10 +120,7 @@ fn add_beginnings(table: &mut Methods, backend: &Arc<dyn Backend>) {
             let (backend, turnstile) = (backend.clone(), turnstile.clone());
             async move {
                 if Caller::current().patient_path.is_some() {
-                    turnstile
-                        .pass()
-                        .await
-                        .or(Err(Error::Busy("too many payments are beginning")))?;
+                    turnstile.pass().await.map_err(|_| Error::Unavailable(CROWDED.into()))?;
                 }
                 backend.read(name, vec![call]).await.remove(0)
             }
