@@ -82,6 +82,9 @@ These were then built behind switches (8424d845), and run once each at 20,000 a 
 | Pacing, 6 threads that each own a share of the connections, and 3 for the rest | 452 | 0.29 s |
 | The same, and each of the 6 waits out a millisecond before it parks | 475 | 0.44 s |
 
+The third row was then timed alternately with the build before all of this (ee3e7276), three times each, with evenly drawn senders. It took 523 to 542 µs against 678 to 680, and a result 0.16 to 0.19 s against 0.30 to 0.44.
+That build also had [a turnstile](a-crowd-of-stock-wallets.md), which refused nobody. The CPU through fronts was not measured again.
+
 We expected most from pacing, and it gave 6%. Fewer threads gave more: in the second row 14% of the time was still in two functions that switch and wake threads.
 
 Threads that own their connections were cheapest, and were not chosen. Nothing can take work from such a thread, so parsing one request of 16 MiB would stall a sixth of all clients, and a proxy with one connection would get one core.
