@@ -102,7 +102,7 @@ They leave out the state trie, receipts, TLS, JSON and storage.
 
 `workloads/transfers.toml`: native transfers from 400,000 senders, with the rate raised in steps until the node falls behind. Three rounds,
 each of `baseline`, 3147d95 (both with `--verifiers 1`) and anvil 1.7.1. anvil had the flags in
-[Workloads](../docs/workloads.md#comparing-with-another-node) and the whole machine. It does not replicate, verify or settle.
+[Workloads](../docs/bench.md#comparing-with-another-node) and the whole machine. It does not replicate, verify or settle.
 
 | Node | Steps, thousands a second | Highest step held | At the next step |
 | --- | --- | --- | --- |

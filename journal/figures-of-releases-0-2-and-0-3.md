@@ -84,7 +84,7 @@ One run each on that second machine, with the default deployment of 114 processe
 
 `workloads/transfers.toml`: native transfers from 400,000 senders, with the rate raised in steps until the node falls behind. Three rounds,
 each of Kestrel with `--verifiers 1` and of anvil 1.7.1. anvil had the flags in
-[Workloads](../docs/workloads.md#comparing-with-another-node) and the whole machine. It does not replicate, verify or settle.
+[Workloads](../docs/bench.md#comparing-with-another-node) and the whole machine. It does not replicate, verify or settle.
 
 | Node | Steps, thousands a second | Highest step held | At the next step |
 | --- | --- | --- | --- |
@@ -153,7 +153,7 @@ a 20 ms round trip, `echo b > /proc/sysrq-trigger` a power cut, and `fallocate` 
 ### The highest rate
 
 Thirty 8-core machines: five with a ledger and four provers each, 5 logs, 2 builders, 6 verifiers for 3 confirmers, and 12 rpc nodes. Four more ran
-[a generator each](../docs/workloads.md#several-generators), and the archive was an S3 server, with a window of 60 s. The load was `100k.toml` at the rate given: the reference mix from 4,000,000 wallets, beside
+[a generator each](../docs/bench.md#several-generators), and the archive was an S3 server, with a window of 60 s. The load was `100k.toml` at the rate given: the reference mix from 4,000,000 wallets, beside
 12,000 edits a second. Each figure is the worst of the four generators'. These machines are shared with other tenants, and some lost a third of their CPU to them at times.
 [The journal](the-rate-on-thirty-machines.md) has the runs of earlier builds.
 
