@@ -5,7 +5,7 @@ Two cores that carried about 2,000 such wallets a second committed 1,050 when of
 
 The queue was the request threads' own. A payment takes dozens of turns there, and so do the node's feeds from the log and Harrowgate. Each turn waited behind the whole crowd.
 
-**It is only partly solved.** Wallets on their own connections now keep most of the rate, but wait too long. Wallets that share connections still collapse.
+**It is only partly solved.** Wallets on their own connections now keep most of the rate, but wait too long. Wallets that share connections wait little, but lose most of the rate.
 
 Every figure is one run with 2 s proofs, which keep the connections within the machine's descriptors. Those on two cores are from a busy machine, and are rough.
 
@@ -48,7 +48,7 @@ Behind a proxy there are few new connections, so the door does nothing. A turnst
 Its first version answered `busy`. viem repeats that three times, and then falls back on other methods and repeats those. So a refused payment made eight calls where a served one makes four, and a debug build committed 215 a second against 368 with -32002.
 Real viem would also read a block, which the generator does not.
 
-So the turnstile bounds the wait, at 28% of the rate. It came too late to be tested with real clients, and **is not in the release**. The commit "Take the turnstile out again" removes it, and reverting that is the place to start.
+So the turnstile bounds the wait, at 28% of the rate. It also turned away 7% at 5,900 a second, about 5% past the capacity. It was kept, since without it those who had already paid lost their receipts, and the node did not recover.
 We expected a refusal to be cheap, but an HTTP/2 request costs about as much whatever its answer. Keeping the rate needs a refusal before a task is spawned, or one at the proxy.
 
 ## Batches

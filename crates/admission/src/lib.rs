@@ -16,6 +16,7 @@ mod recent;
 mod settings;
 mod site;
 mod turns;
+mod turnstile;
 
 pub use budget::{Budget, Busy, Permit, Reserve, Shape};
 pub use caller::{Caller, Client};
@@ -25,3 +26,4 @@ pub use recent::Recent;
 pub use settings::Settings;
 pub use site::{Responding, Site};
 pub use turns::leave_turn;
+pub use turnstile::Turnstile;

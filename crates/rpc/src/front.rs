@@ -11,7 +11,7 @@ use axum::{
 };
 use futures::FutureExt;
 use kestrel_admission::{
-    Budget, Caller, Responding, Site,
+    Budget, Caller, Responding, Site, Turnstile,
     jsonrpc::{Answer, Encoded, Methods, Params, Service},
 };
 use kestrel_node::Node;
@@ -21,6 +21,7 @@ use tower_http::cors::CorsLayer;
 use crate::{
     api::{POLL, STATUS, SUBSCRIPTIONS, answer, answer_hex_calls},
     backend::{Backend, Remote},
+    error::Error,
     hold::{BRIEF_PATH, Holds, RECEIPT, WALLET_URL, add_sync_send},
     limits, page,
     read::head_check::noting_staleness,
@@ -29,6 +30,9 @@ use crate::{
 
 const SEND: &str = "eth_sendRawTransaction";
 const BLOCK_NUMBER: &str = "eth_blockNumber";
+/// It is not `busy`, which viem repeats so often that refusing a payment would cost more than making it.
+const CROWDED: &str =
+    "overloaded: too many payments are beginning at this node; ask another, or later";
 
 /// Runs a front node until it fails.
 pub async fn run(node: Node) -> anyhow::Result<()> {
@@ -84,6 +88,7 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
     add_sync_send(&mut table, admission.clone(), holds.clone());
     table.budget(Budget::new(limits::CALLS));
     add_constants(&mut table, node.genesis.params.chain_id);
+    add_beginnings(&mut table, &backend);
     add_reads(&mut table, &backend);
     let holds = holds.clone();
     table.add(RECEIPT, move |call| {
@@ -106,11 +111,28 @@ fn add_constants(table: &mut Methods, chain_id: u64) {
     }
 }
 
+/// The calls with which stock wallets begin a payment. In an overload they give way to all others.
+fn add_beginnings(table: &mut Methods, backend: &Arc<dyn Backend>) {
+    let turnstile = Arc::new(Turnstile::new("new_payments", limits::BEGINNING_TIME));
+    for name in ["eth_fillTransaction", "eth_getTransactionCount", "eth_estimateGas"] {
+        let (backend, turnstile) = (backend.clone(), turnstile.clone());
+        table.add(name, move |call| {
+            let (backend, turnstile) = (backend.clone(), turnstile.clone());
+            async move {
+                if Caller::current().patient_path.is_some() {
+                    turnstile.pass().await.map_err(|_| Error::Unavailable(CROWDED.into()))?;
+                }
+                backend.read(name, vec![call]).await.remove(0)
+            }
+        });
+    }
+}
+
 /// Any method that is not named here goes to the backend too, so a new one needs no new front.
 fn add_reads(table: &mut Methods, backend: &Arc<dyn Backend>) {
     let reader = backend.clone();
     let read = move |name: &str, call| reader.read(name, vec![call]).map(|mut it| it.remove(0));
-    for name in ["eth_call", "eth_estimateGas", POLL] {
+    for name in ["eth_call", POLL] {
         let read = read.clone();
         table.add(name, move |call| read(name, call));
     }

@@ -29,6 +29,8 @@ pub const CALLS: Shape = Shape {
     reserve: Reserve::for_each(16),
     longest_wait: READ_QUEUE_TIME,
 };
+/// How long a call with which a wallet begins a payment waits for the request threads.
+pub const BEGINNING_TIME: Duration = Duration::from_secs(1);
 /// Sends from their arrival until they are in the log. No read takes any of it.
 pub const SENDS: GateShape = GateShape {
     delay: Duration::from_millis(200),

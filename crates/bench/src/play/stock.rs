@@ -231,7 +231,7 @@ impl Payer {
         self.common.tell(StockNews::Paid(payment, std::mem::take(&mut self.client.mishaps)));
     }
 
-    /// False if nodes closed its connection until its last try. viem then has nothing to sign.
+    /// False if nodes closed its connection until its last try, or were overloaded. viem then has nothing to sign.
     async fn fill(&mut self, from: Address, tx: &TxEip1559) -> bool {
         #[derive(Deserialize)]
         struct Reply {
@@ -244,7 +244,17 @@ impl Payer {
         }
         let request = json!({ "from": from, "to": tx.to, "value": tx.value, "data": tx.input });
         let reply = self.client.read::<Reply>("eth_fillTransaction", &request.to_string()).await;
-        let is_let_in = !matches!(reply, Err(Failure::Broken));
+        let is_overloaded = |it: &Failure| matches!(it, Failure::Rpc(error) if error.message.starts_with("overloaded"));
+        let is_let_in = match &reply {
+            Err(Failure::Broken) => false,
+            // viem falls back on other methods. This one stands for them all.
+            Err(failure) if is_overloaded(failure) => {
+                let params = format!(r#""{from:#x}","pending""#);
+                let nonce = self.client.read::<U64>("eth_getTransactionCount", &params).await;
+                !nonce.as_ref().is_err_and(is_overloaded)
+            }
+            _ => true,
+        };
         self.payment.filled = reply.ok().and_then(|Answered { result, asked, .. }| {
             result.map(|Reply { tx }| Filled { asked, nonce: tx.nonce.to(), gas: tx.gas.to() })
         });
