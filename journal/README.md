@@ -93,6 +93,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [rooflines-of-a-large-state](rooflines-of-a-large-state.md) | What a start with 100 million wallets must cost. | |
 | [starting-with-a-large-state](starting-with-a-large-state.md) | Each range of keys has its own thread and its own peer, and the tries are spliced. | |
 | [buckets-that-split-later](buckets-that-split-later.md) | Buckets of 48 leaves keep a wallet under 150 bytes, at a cost to blocks in flight. | |
+| [whole-numbers-in-doubles](whole-numbers-in-doubles.md) | Curve arithmetic in doubles gained a sixth on a processor that never runs it, and nothing on one that does. | |
 
 ## Replication
 
@@ -130,6 +131,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [frames-in-place-of-grpc](frames-in-place-of-grpc.md) | Calls between nodes are frames on one stream, since a gRPC call touched far more code than its work. | |
 | [sharing-wake-ups](sharing-wake-ups.md) | Periodic work keeps to common ticks, and an entry wakes fewer threads. What each change gains, and what did not pay. | |
 | [one-round-trip-for-a-read](one-round-trip-for-a-read.md) | A replica at the reader's site asks the leader and the voters at once, and a fill shares one round with its forecast. | |
+| [a-profile-of-the-replicas](a-profile-of-the-replicas.md) | The replicas' profile is flat, since each wake-up finds cold caches. Four small changes, and why huge pages, a link order and a prewritten log are not in. | |
 
 ## The log and its followers
 
@@ -198,6 +200,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [a-header-for-web3](a-header-for-web3.md) | Leave the latest block's hashes out only at a URL that asks for it. | |
 | [isolation-within-a-second](isolation-within-a-second.md) | A node tells a partition from an election by whether either group's majority answers. | |
 | [borrowing-an-index](borrowing-an-index.md) | Manifests commit to their hashes, so a new rpc node can check a peer's index. | |
+| [a-crowd-of-stock-wallets](a-crowd-of-stock-wallets.md) | New connections, and the calls that begin a payment, reach the request threads a few at a time. | |
+| [outcomes-before-the-commit](outcomes-before-the-commit.md) | A subscriber can get a block's lists while it waits for its commit, and then only its hash. | |
 
 ## Operating
 
@@ -258,8 +262,10 @@ The last column names the later entry that overturned a decision. Where only a p
 | [many-machines](many-machines.md) | What only separate machines showed, such as both of a block's proofs at one site. | |
 | [floods-and-faults-on-eight-cores](floods-and-faults-on-eight-cores.md) | The first timings of floods and machine faults under version 2, and what they missed. | Floods: [an-income-for-heavy-work](an-income-for-heavy-work.md) |
 | [the-rate-on-thirty-machines](the-rate-on-thirty-machines.md) | Parts that each carry 400,000 a second make a cluster that carries about 200,000, and why. | |
-| [the-highest-rate-of-one-machine](the-highest-rate-of-one-machine.md) | 72,000 a second against 0.3.0's 40,000, where the CPU goes, and the reference deployment's memory. | |
+| [the-highest-rate-of-one-machine](the-highest-rate-of-one-machine.md) | One machine's rate and CPU beside 0.3.0's, and the profile behind each miss. | |
 | [a-bench-of-a-hundred-million-wallets](a-bench-of-a-hundred-million-wallets.md) | Addresses in batches, balances of the touched wallets, and PSS. | |
+| [a-nation-on-many-machines](a-nation-on-many-machines.md) | A hundred million wallets at three sites, and why wrong predictions limit the rate at a distance. | |
+| [figures-of-release-0-4](figures-of-release-0-4.md) | Every run of that release beside the older figure. The runs found three faults. | |
 
 ## Bugs
 
@@ -362,6 +368,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A narrow link carries streams that nobody reads](narrow-links-carry-abandoned-streams.md)
 - [An rpc node stayed unready through an outage of the whole log](an-rpc-node-stayed-unready-through-the-logs-outage.md)
 - [A large command deposed the leader, and a large block was replicated many times](a-large-command-deposed-the-leader.md)
+- [Callers followed a deposed leader that still named itself](a-leader-that-names-itself.md)
 
 ### The archive and history
 
@@ -447,6 +454,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [web3.js got past logs twice](past-logs-came-twice.md)
 - [A story named a refused leg's amount and bank](a-story-named-a-refused-legs-terms.md)
 - [A sole send was called a repeat](a-sole-send-was-called-a-repeat.md)
+- [A front took back a status](a-front-took-back-a-status.md)
 
 ### Banks
 
@@ -497,6 +505,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A bare address in `trusted_proxies` was called an invalid address](a-bare-address-as-a-proxy.md)
 - [Fills forecast for nothing](fills-forecast-for-nothing.md)
 - [A crowd made admission quadratic](a-crowd-made-admission-quadratic.md)
+- [One client, or one rpc node, held up a front](one-client-held-up-a-front.md)
 
 ### The operator's tools and the manual
 

@@ -27,7 +27,7 @@ The replicas' code was sampled in 2,000 different pages. This is why they are ni
 ## How small gains were timed
 
 Equal runs of a whole cluster differ by up to a tenth here. So two followers of each group ran one variant and two ran the other, in the same cluster, and the next run swapped them. Followers do the same work at the same moments, and with no difference between the variants the mean ratio was 1.01.
-Leaders were not compared. The branch `replicas-profile` has the switches and the scripts.
+Leaders were not compared. Commit `ce9ae2e6` has the switches and the scripts.
 
 **A trap.** A replica that ran its own copy of the same binary took 18% more CPU, probably because processes that share a file also share its lines in the processor's cache. That made the first tries look like losses. Two binaries are comparable only if equally many processes run each.
 

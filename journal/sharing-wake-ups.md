@@ -23,7 +23,7 @@ Even the floor would take a core there. The rest is mostly the file system, whic
 ## What each change gains
 
 Three or four clusters ran at once, on eight cores each of an idle AMD EPYC without AVX-512, with their data in memory. Each played the reference rates for about 10 s, with 2 confirmers, 40,000 wallets and proofs of 2 s, and one change switched.
-There were one or two runs of each. CPU varied by 10% between equal runs, so a smaller gain is read against the rpc nodes' CPU in the same run, and is rough. Switches varied by 2%. The branch `replicas-switches` has the switches and the scripts.
+There were one or two runs of each. CPU varied by 10% between equal runs, so a smaller gain is read against the rpc nodes' CPU in the same run, and is rough. Switches varied by 2%. Commit `e727ec4c` has the switches and the scripts.
 
 | Change | Switches a second, in both groups | CPU of the replicas |
 | --- | --- | --- |
@@ -41,8 +41,8 @@ Four small changes were not timed apart. Appends travel as postcard. The banks' 
 
 | Experiment | Result | Why it is not in |
 | --- | --- | --- |
-| Up to 64 legs wait for the next entry of edits (branch `replicas-holds`) | 101 entries a second, not 126. The ledgers had 2,000 fewer switches, and 4 to 8% less CPU. | Sealing took 6 to 18 ms longer at p50, and 46 ms longer on a busy machine with half of the harmful edits aimed. Every wallet would wait for that. |
-| Overlapping callers count as a crowd, so forwards are 3 ms apart (branch `replicas-crowds`) | No change | |
+| Up to 64 legs wait for the next entry of edits (`26c15e5b`) | 101 entries a second, not 126. The ledgers had 2,000 fewer switches, and 4 to 8% less CPU. | Sealing took 6 to 18 ms longer at p50, and 46 ms longer on a busy machine with half of the harmful edits aimed. Every wallet would wait for that. |
+| Overlapping callers count as a crowd, so forwards are 3 ms apart (`4f839abe`) | No change | |
 | The same, 6 ms apart | 600 fewer switches, and no less CPU | Edits' p99 went from 20 to 25 ms. |
 | One worker in each pool | 6,700 fewer switches, and about 10% less CPU | It caps a replica's feeds, and its banks' requests, at one core each. A pool that grows only under load would get this gain safely. |
 | Applying small entries on Raft's thread | Not built | Both machines sometimes read the disk while they apply, and a stuck disk would then stop the heartbeats. |
