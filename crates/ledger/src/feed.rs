@@ -17,7 +17,7 @@ use kestrel_raft::Replica;
 use parking_lot::Mutex;
 use tokio::{
     sync::{OnceCell, watch},
-    time::{Instant, Interval, MissedTickBehavior, interval_at, sleep_until, timeout},
+    time::{Instant, Interval, MissedTickBehavior, interval_at, sleep_until, timeout_at},
 };
 
 use crate::rules::{Ledger, MAX_ENTRIES_PER_UPDATE, SourceFeed, add_commits};
@@ -215,7 +215,7 @@ struct Builder {
 impl Builder {
     async fn next(mut self) -> Result<(SourceBatch, Self), CallError> {
         // With nothing new, an empty batch shows that the replica is alive.
-        let _ = timeout(HEARTBEAT_INTERVAL, self.version.changed()).await;
+        let _ = timeout_at(next_tick(HEARTBEAT_INTERVAL).deadline(), self.version.changed()).await;
         check_source(&self.replica, self.last_resort)?;
         let small = self.replica.read(|ledger, _| {
             self.feed.lacks_at_most(FEW_ITEMS as u64, ledger).then(|| self.feed.next(ledger))

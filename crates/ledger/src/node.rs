@@ -9,7 +9,7 @@ use kestrel_node::{Health, Node};
 use kestrel_raft::Replica;
 use kestrel_retention::{Retention, open_archive};
 use metrics::gauge;
-use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     api, backup, calls, feed, participants,
@@ -62,10 +62,14 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         }
         pending().await
     };
+    // In this task, each entry would wake the main thread on its way to the followers' tasks.
+    let (net, fed) = (node.net.clone(), replica.clone());
+    let feeding = tokio::spawn(async move { feed::serve(&net, &fed, keys).await });
+    let feeding = AbortOnDropHandle::new(feeding);
     tokio::select! {
         (never, ()) = join(retain, migrate(&replica)) => never,
         fatal = replica.failed() => Err(fatal.into()),
-        never = feed::serve(&node.net, &replica, keys) => never,
+        ended = feeding => Ok(ended?),
         never = keep_time(&replica) => never,
         never = report(&replica, &node.health) => never,
     }
@@ -75,7 +79,7 @@ async fn keep_time(replica: &Replica<Ledger>) -> ! {
     let mut status = replica.status();
     loop {
         status.wait_for(|status| status.leading).await.ok();
-        sleep(TICK_CHECK).await;
+        kestrel_net::next_tick(TICK_CHECK).await;
         let due = |ledger: &Ledger| {
             // Every node that can call this one knows version 3. Later ones wait for the operator.
             if !ledger.is_active(3) {

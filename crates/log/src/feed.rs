@@ -12,7 +12,7 @@ use kestrel_protocol::{Position, Role};
 use kestrel_raft::Status;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::{history::Frame, reader::Reader, tail::Tail};
@@ -61,7 +61,7 @@ impl Feed {
     }
 
     /// Wakes followers as the log grows. Never returns.
-    pub async fn pace(&self) {
+    pub async fn pace(self: Arc<Self>) {
         tokio::join!(self.pace_prompt(), self.pace_relaxed());
     }
 
@@ -71,7 +71,12 @@ impl Feed {
             let end = self.release(&self.prompt).await;
             let followers = self.prompt.receiver_count() as u32;
             let gap = (PROMPT_GAP_PER_FOLLOWER * followers).min(LONGEST_PROMPT_GAP);
-            let _cut_short = timeout(gap, progress.wait_for(|now| now.urgent_end > end)).await;
+            let due = Instant::now() + gap;
+            // The gap has mostly passed before there is more, and then no timer has to fire.
+            drop(progress.wait_for(|now| now.end != end).await);
+            if Instant::now() < due {
+                drop(timeout_at(due, progress.wait_for(|now| now.urgent_end > end)).await);
+            }
         }
     }
 
@@ -109,7 +114,7 @@ impl Feed {
         let (stream, heartbeat) = match role {
             // Just after the gap, so that a heartbeat is sent only when no records are.
             Role::Verifier => {
-                (&self.relaxed, HEARTBEAT.max(self.relaxed_gap() + SHORTEST_RELAXED_GAP / 2))
+                (&self.relaxed, HEARTBEAT.max(self.relaxed_gap() + SHORTEST_RELAXED_GAP))
             }
             _ => (&self.prompt, HEARTBEAT),
         };
@@ -145,6 +150,10 @@ impl Follower {
             self.heartbeat_at = Instant::now() + self.heartbeat;
             match frame {
                 Some(frame) => {
+                    if frame.next == next {
+                        // Idle followers are all told at once.
+                        self.heartbeat_at = kestrel_net::next_tick(self.heartbeat).deadline();
+                    }
                     self.next = frame.next;
                     return frame.bytes;
                 }

@@ -18,6 +18,7 @@ use kestrel_protocol::{
 use kestrel_raft::Replica;
 use kestrel_retention::{Retention, open_archive};
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Command, Config, Log, Request,
@@ -59,9 +60,11 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
             tokio::join!(retention.run(), tail, epoch);
         }
     };
+    // In this task, each entry would wake the main thread on its way to the followers' tasks.
+    let pacing = AbortOnDropHandle::new(tokio::spawn(feed.clone().pace()));
     let work = async {
         tokio::join!(
-            feed.pace(),
+            pacing,
             tick(&replica, &tail, rest),
             report(&replica, &health, &feed, &tail),
             migrate(&replica),

@@ -1,15 +1,22 @@
-//! One beat for a process's periodic work.
+//! One beat for all periodic work.
 
-use std::{sync::LazyLock, time::Duration};
+use std::{
+    sync::LazyLock,
+    time::{Duration, SystemTime},
+};
 
 use tokio::time::{Instant, Sleep, sleep_until};
 
 /// Sleeps until the next multiple of `period`, so for at most that long.
 ///
 /// Waking a thread costs far more than a look at some state. Loops that each slept for their own
-/// period would drift apart, and these share their wake-ups.
+/// period would drift apart, and these share their wake-ups. The multiples are those of the wall clock
+/// as it stood at the start, so other nodes' periodic messages mostly arrive in the same moment.
 pub fn next_tick(period: Duration) -> Sleep {
-    static ORIGIN: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+    static ORIGIN: LazyLock<std::time::Instant> = LazyLock::new(|| {
+        let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        std::time::Instant::now() - Duration::from_nanos(unix.subsec_nanos().into())
+    });
     let (origin, now) = (Instant::from_std(*ORIGIN), Instant::now());
     // A test's paused clock can be behind the origin.
     let since_ns = (now - origin).as_nanos() as i128 - (origin - now).as_nanos() as i128;

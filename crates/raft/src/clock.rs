@@ -270,7 +270,8 @@ async fn follow_members<M: Machine>(replica: &Replica<M>, net: &Net, role: Role)
         let heard = tokio::select! {
             Some(heard) = asking.next() => heard,
             () = sleep_until(due) => {
-                due = Instant::now() + if clock.is_set() { ASK_INTERVAL } else { ASK_INTERVAL_UNTIL_SET };
+                let interval = if clock.is_set() { ASK_INTERVAL } else { ASK_INTERVAL_UNTIL_SET };
+                due = kestrel_net::next_tick(interval).deadline();
                 voters = voter_names(replica, net, role);
                 let others = voters.iter().filter(|name| *name != net.name());
                 asking.extend(others.map(|name| ask(net, name.clone())));

@@ -44,7 +44,8 @@ pub async fn run<M: Machine>(
     min_kept_bytes: u64,
 ) -> Result<(), Fatal> {
     loop {
-        kestrel_net::next_tick(INTERVAL).await;
+        // Not on the common tick, or all replicas would delete files at once.
+        tokio::time::sleep(INTERVAL).await;
         // A flush locks its table for several syncs.
         let applier = replica.0.applier.clone();
         let tables_bytes = blocking(move || {

@@ -21,7 +21,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use itertools::Itertools;
-use kestrel_net::{Net, Peer};
+use kestrel_net::{Net, Peer, next_tick};
 use kestrel_node::{Health, Slowness};
 use kestrel_protocol::{Role, call};
 use openraft::{async_runtime::WatchReceiver, raft::TransferLeaderRequest};
@@ -128,11 +128,10 @@ impl Elections {
     /// Waits until the policy should move on from the step that began at `last`.
     async fn next_step(&self, last: Instant, is_idle: bool) {
         let stirred = self.stirred.notified();
-        let (is_calm, now_ms) = self.with(|policy, now_ms| (policy.is_calm(now_ms), now_ms));
-        if is_calm && is_idle {
+        if self.with(|policy, now_ms| policy.is_calm(now_ms)) && is_idle {
             // Steps fall on the times of the probes.
-            let end = Duration::from_millis((now_ms + 1).next_multiple_of(CALM_STEP_MS));
-            tokio::time::timeout_at(self.started + end, stirred).await.ok();
+            let end = next_tick(Duration::from_millis(CALM_STEP_MS)).deadline();
+            tokio::time::timeout_at(end, stirred).await.ok();
         } else {
             sleep_until(last + STEP).await;
         }
@@ -259,7 +258,8 @@ async fn stand_when_due<M: Machine>(replica: &Replica<M>, turn: &Notify) -> Resu
 /// which a stuck disk can block.
 async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health, turn: &Notify) -> ! {
     let (elections, mut meter) = (&replica.0.elections, Meter::default());
-    let (mut stepped, mut probes, mut probed_ms) = (Instant::now(), FuturesUnordered::new(), 0);
+    let (mut stepped, mut probes, mut probe_at) =
+        (Instant::now(), FuturesUnordered::new(), Instant::now());
     let mut told = (None, None);
     loop {
         let is_idle = meter.syncing.is_empty() && meter.applying.is_empty();
@@ -288,8 +288,8 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health, t
             }
             let stance = (policy.peers.own.opposes, policy.peers.own.resigns);
             let is_news = std::mem::replace(&mut told, stance) != stance;
-            (is_news || now_ms / PROBE_INTERVAL_MS > probed_ms / PROBE_INTERVAL_MS).then(|| {
-                probed_ms = now_ms;
+            (is_news || stepped >= probe_at).then(|| {
+                probe_at = next_tick(Duration::from_millis(PROBE_INTERVAL_MS)).deadline();
                 let commit_ms = policy.peers.commit_ms(policy.peers.me);
                 metrics::gauge!("kestrel_raft_expected_commit_seconds").set(commit_ms as f64 / 1e3);
             })

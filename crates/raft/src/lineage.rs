@@ -7,12 +7,12 @@
 use std::{future::ready, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use kestrel_net::Net;
+use kestrel_net::{Net, next_tick};
 use kestrel_node::{Alarm, Health};
 use kestrel_protocol::{Role, call};
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{Identity, Machine, Replica, forced, types::LogId, witness::Witness};
 
@@ -80,8 +80,7 @@ pub async fn run<M: Machine>(
         Some(theirs.forced_s)
             .filter(|it| *it > 0 && of != role && theirs.identity.id == identity.id)
     };
-    let (mut rounds, mut asking) = (interval(ASK_INTERVAL), FuturesUnordered::new());
-    rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut due, mut asking) = (Instant::now(), FuturesUnordered::new());
     loop {
         tokio::select! {
             Some(forced_s) = asking.next() => {
@@ -90,7 +89,7 @@ pub async fn run<M: Machine>(
                 }
                 continue;
             }
-            _ = rounds.tick() => {}
+            () = sleep_until(due) => due = next_tick(ASK_INTERVAL).deadline(),
         }
         let topology = net.topology();
         let replicas = topology.of_role(Role::Log).chain(topology.of_role(Role::Ledger));

@@ -18,7 +18,7 @@ use kestrel_protocol::{Position, Role, call};
 use kestrel_raft::{Machine, Replica};
 use metrics::{Gauge, counter, gauge};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::{Progress, Segment, Step, segments};
 
@@ -84,7 +84,7 @@ impl<O: Owner> Retention<O> {
     async fn work(&self) {
         let mut last_problem = None;
         loop {
-            sleep(ROUND).await;
+            kestrel_net::next_tick(ROUND).await;
             let is_leading = self.replica.status().borrow().leading;
             let round = match self.progress().await.filter(|_| is_leading) {
                 Some(progress) => self.round(progress, last_problem.is_some()).await,
@@ -118,7 +118,7 @@ impl<O: Owner> Retention<O> {
             self.gauge("archive_lag_seconds").set(waited_ms as f64 / 1e3);
             self.gauge("archived_records").set(archived_end.0 as f64);
             self.gauge("dropped_records").set(kept_from.0 as f64);
-            sleep(ROUND).await;
+            kestrel_net::next_tick(ROUND).await;
         }
     }
 

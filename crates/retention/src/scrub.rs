@@ -44,7 +44,7 @@ impl<O: Owner> Retention<O> {
     pub(crate) async fn scrub(&self) {
         let until_leading_is = async |wanted| {
             while self.replica.status().borrow().leading != wanted {
-                sleep(LEAST_PAUSE).await;
+                kestrel_net::next_tick(LEAST_PAUSE).await;
             }
         };
         loop {

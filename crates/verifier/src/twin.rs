@@ -77,10 +77,11 @@ pub fn serve(node: &Node, shared: &Arc<Shared>) {
         Update { generation: own.data.generation(), progress, verdicts }
     };
     node.net.handle_stream(move |caller, FollowTwin| {
-        let updates = stream::unfold((update.clone(), Duration::ZERO), async |(update, pause)| {
-            sleep(pause).await;
-            Some((Ok(update()), (update, TICK)))
-        });
+        let updates =
+            stream::unfold((update.clone(), sleep(Duration::ZERO)), async |(update, pause)| {
+                pause.await;
+                Some((Ok(update()), (update, kestrel_net::next_tick(TICK))))
+            });
         ready(admit(&caller).map(|()| updates))
     });
 }
@@ -182,7 +183,7 @@ impl Watcher {
     async fn each_tick<T>(&self, mut decide: impl FnMut(&mut Standby, Duration) -> Option<T>) -> T {
         loop {
             let before = Instant::now();
-            sleep(TICK).await;
+            kestrel_net::next_tick(TICK).await;
             self.standby.lock().1 += before.elapsed().min(2 * TICK);
             if self.shared.take_missed() {
                 self.tell(Standby::on_missed);

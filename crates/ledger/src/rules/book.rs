@@ -209,7 +209,7 @@ impl Book {
     }
 
     pub fn len(&self) -> usize {
-        self.shards.iter().map(|shard| shard.open.len()).sum()
+        self.owned.values().map(|count| *count as usize).sum()
     }
 
     pub fn owned_by(&self, bank: BankId) -> u32 {

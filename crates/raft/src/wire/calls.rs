@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kestrel_disk::{FileId, Listing};
-use kestrel_protocol::{Role, call};
+use kestrel_protocol::{Role, call, encoding};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse,
 };
@@ -29,7 +29,7 @@ pub struct Answer<T> {
 /// Entries or a commit index. They flow in order on one stream, without waiting for replies.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Append {
-    Here(AppendEntriesRequest<Types>),
+    Here(#[serde(with = "encoding::packed")] AppendEntriesRequest<Types>),
     /// Stands for the [`Parcel`] with this ticket.
     Ticket(u64),
 }
@@ -42,12 +42,12 @@ call!(Parcel => (), "/raft/Parcel", REPLICAS);
 
 /// Sent beside the stream of appends, so that it never waits behind them.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Heartbeat(pub AppendEntriesRequest<Types>);
+pub struct Heartbeat(#[serde(with = "encoding::packed")] pub AppendEntriesRequest<Types>);
 call!(Heartbeat => Appended, "/raft/Heartbeat", REPLICAS);
 
 #[derive(Serialize, Deserialize)]
 pub enum Appended {
-    Synced(Option<LogId>),
+    Synced(#[serde(with = "encoding::packed")] Option<LogId>),
     Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
     HigherVote(Vote),
 }
