@@ -149,6 +149,16 @@ impl Store {
         self.tables.iter().map(Keyspace::disk_space).chain(segments).sum()
     }
 
+    /// The memory of the blocks that have been read and kept.
+    pub fn cached_bytes(&self) -> u64 {
+        self.db.cache_size()
+    }
+
+    /// The memory of the rows that are yet to be written to the tables' files.
+    pub fn buffered_bytes(&self) -> u64 {
+        self.db.write_buffer_size()
+    }
+
     pub fn snapshot(&self) -> Snapshot {
         self.latest.read().clone()
     }

@@ -7,7 +7,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::stream;
-use kestrel_net::{CallError, Caller, Encoded, HEARTBEAT_INTERVAL, Net, blocking};
+use kestrel_net::{CallError, Caller, Encoded, HEARTBEAT_INTERVAL, Net, blocking, next_tick};
 use kestrel_protocol::{
     Role, SecretKey,
     judge::{FollowSources, SourceBatch},
@@ -17,7 +17,7 @@ use kestrel_raft::Replica;
 use parking_lot::Mutex;
 use tokio::{
     sync::{OnceCell, watch},
-    time::{Instant, Interval, MissedTickBehavior, interval, sleep_until, timeout},
+    time::{Instant, Interval, MissedTickBehavior, interval_at, sleep_until, timeout},
 };
 
 use crate::rules::{Ledger, MAX_ENTRIES_PER_UPDATE, SourceFeed, add_commits};
@@ -97,8 +97,8 @@ fn verifier_gap(ledger: &Ledger) -> Duration {
 }
 
 fn ticks(period: Duration) -> Interval {
-    let mut ticks = interval(period);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut ticks = interval_at(next_tick(period).deadline(), period);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     ticks
 }
 

@@ -125,7 +125,7 @@ async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
         health.set("activeVersion", heartbeat.active_version);
         report_hold_time(replica.read(|ledger, _| ledger.hold_time()), health);
         barred = report_bars(replica, health, &barred);
-        sleep(REPORT_INTERVAL).await;
+        kestrel_net::next_tick(REPORT_INTERVAL).await;
     }
 }
 

@@ -182,6 +182,6 @@ async fn report(replica: &Replica<Log>, health: &Health, feed: &Feed, tail: &Tai
         metrics::gauge!("kestrel_log_backlog_bytes").set(now.backlog_bytes as f64);
         metrics::gauge!("kestrel_log_followers").set(feed.followers() as f64);
         health.set("activeVersion", replica.read(|log, _| log.activated()));
-        sleep(REPORT_INTERVAL).await;
+        kestrel_net::next_tick(REPORT_INTERVAL).await;
     }
 }

@@ -11,7 +11,6 @@ use kestrel_protocol::{
     ledger::{GetHead, LogRecovery, NoteLogRecovery},
 };
 use kestrel_raft::Replica;
-use tokio::time::sleep;
 
 use crate::{Command, Log, Request};
 
@@ -26,7 +25,7 @@ pub(crate) async fn keep_reporting(net: &Net, replica: &Replica<Log>) {
         if let Err(error) = report(net, replica, &heard).await {
             tracing::debug!(%error, "cannot compare the log's history with Harrowgate's");
         }
-        sleep(PERIOD).await;
+        kestrel_net::next_tick(PERIOD).await;
     }
 }
 

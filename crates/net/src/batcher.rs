@@ -7,11 +7,9 @@ use std::{future::Future, sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::{
     sync::{Semaphore, mpsc, oneshot},
-    time::{sleep, timeout},
+    time::sleep,
 };
 
-/// How far apart calls leave while one is unanswered. Each costs both ends far more than a request in it.
-const CALL_SPACING: Duration = Duration::from_millis(4);
 const WAIT_PER_EXTRA_SLOT: Duration = Duration::from_millis(4);
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
 
@@ -61,8 +59,7 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
 
     /// As [`Batcher::spawn`], for calls whose replies can be far away or lost. While every slot is
     /// occupied, up to `extra_slots` more batches still leave, each after a longer wait. Each batch
-    /// is answered as soon as it can be. One that is not full also waits a little for company, but only
-    /// while another is unanswered.
+    /// is answered as soon as it can be.
     pub fn spawn_overtaking<Run, Running>(shape: Shape, extra_slots: usize, run: Run) -> Self
     where
         Run: Fn(Vec<Request>) -> Running + Send + 'static,
@@ -84,13 +81,10 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
                     return;
                 };
                 let running = run(requests);
-                let answered = tokio::spawn(async move {
+                tokio::spawn(async move {
                     answer(callers, running.await);
                     drop(slot);
                 });
-                if waiting.len() < shape.batch {
-                    timeout(CALL_SPACING, answered).await.ok();
-                }
             }
         });
         Self { queue }
@@ -185,27 +179,6 @@ mod tests {
             _ = join_all([0; 5].map(|lost| batcher.submit(lost))) => panic!("they have no replies"),
             reply = batcher.submit(7) => assert_eq!(reply, Ok(7)),
         }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_lone_caller_never_waits_for_company_but_a_stream_of_them_shares_calls() {
-        const TRIP: Duration = Duration::from_millis(2);
-        let run = async |batch: Vec<u32>| {
-            sleep(TRIP * batch[0]).await;
-            vec![batch.len(); batch.len()]
-        };
-        let batcher = Batcher::spawn_overtaking(Shape { queue: 100, batch: 8, slots: 8 }, 0, run);
-        let began = tokio::time::Instant::now();
-        for _ in 0..5 {
-            assert_eq!(batcher.submit(1).await, Ok(1));
-        }
-        assert_eq!(began.elapsed(), 5 * TRIP);
-
-        let after = async |ms| {
-            sleep(Duration::from_millis(ms)).await;
-            batcher.submit(10).await.unwrap()
-        };
-        assert_eq!(join_all([0, 1, 2, 3].map(after)).await, [1, 3, 3, 3]);
     }
 
     #[tokio::test]

@@ -1,13 +1,9 @@
-//! [Messages](message) as a gRPC codec.
+//! [Messages](message) as the bytes that are sent, so that a retry or a second follower encodes nothing.
 
 use std::marker::PhantomData;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
-use tonic::{
-    Status,
-    codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
-};
 
 use crate::{CallError, message};
 
@@ -46,52 +42,4 @@ pub(crate) fn encode(value: &(impl Serialize + DeserializeOwned)) -> Result<Byte
         return Err(CallError::Invalid(format!("{size} bytes; the limit is {MAX_MESSAGE_BYTES}")));
     }
     Ok(bytes.into())
-}
-
-/// Sends bytes from [`encode`], so that a retry encodes nothing, and receives `T`.
-pub(crate) struct Messages<T>(PhantomData<fn() -> T>);
-
-impl<T> Default for Messages<T> {
-    fn default() -> Self {
-        Self(PhantomData)
-    }
-}
-
-impl<T: DeserializeOwned + Send + 'static> Codec for Messages<T> {
-    type Encode = Bytes;
-    type Decode = T;
-    type Encoder = Self;
-    type Decoder = Self;
-
-    fn encoder(&mut self) -> Self {
-        Self::default()
-    }
-
-    fn decoder(&mut self) -> Self {
-        Self::default()
-    }
-}
-
-impl<T> Encoder for Messages<T> {
-    type Item = Bytes;
-    type Error = Status;
-
-    fn encode(&mut self, item: Bytes, buffer: &mut EncodeBuf<'_>) -> Result<(), Status> {
-        metrics::counter!("kestrel_net_sent_bytes_total").increment(item.len() as u64);
-        buffer.put_slice(&item);
-        Ok(())
-    }
-}
-
-impl<T: DeserializeOwned> Decoder for Messages<T> {
-    type Item = T;
-    type Error = Status;
-
-    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<T>, Status> {
-        let bytes = buffer.copy_to_bytes(buffer.remaining());
-        metrics::counter!("kestrel_net_received_bytes_total").increment(bytes.len() as u64);
-        message::decode(&bytes)
-            .map(Some)
-            .map_err(|error| Status::internal(format!("undecodable message: {error}")))
-    }
 }

@@ -2,9 +2,7 @@
 
 use std::{io, net::SocketAddr, path::PathBuf};
 
-use kestrel_protocol::encoding;
 use serde::{Deserialize, Serialize};
-use tonic::{Code, Status};
 
 /// Why a call has no reply. Handlers return these too, and the caller gets them unchanged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -29,26 +27,6 @@ pub enum CallError {
 impl CallError {
     pub fn may_have_applied(&self) -> bool {
         matches!(self, Self::InDoubt(_))
-    }
-}
-
-impl From<CallError> for Status {
-    fn from(error: CallError) -> Self {
-        let code = match error {
-            CallError::NotLeader { .. } | CallError::Unavailable(_) => Code::Unavailable,
-            CallError::InDoubt(_) => Code::Unknown,
-            CallError::Denied(_) => Code::PermissionDenied,
-            CallError::Invalid(_) => Code::InvalidArgument,
-        };
-        Status::with_details(code, "", encoding::encode(&error).unwrap_or_default().into())
-    }
-}
-
-impl From<Status> for CallError {
-    /// A status that no node wrote comes from the transport, which cannot know what was applied.
-    fn from(status: Status) -> Self {
-        encoding::decode(status.details())
-            .unwrap_or_else(|_| Self::InDoubt(status.message().to_owned()))
     }
 }
 

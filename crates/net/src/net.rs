@@ -10,7 +10,6 @@ use std::{
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt};
-use http::HeaderValue;
 use kestrel_faults::Injector;
 use kestrel_protocol::{
     Call, Params, Role,
@@ -21,12 +20,11 @@ use kestrel_protocol::{
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 use tokio_util::sync::CancellationToken;
-use tonic::metadata::AsciiMetadataValue;
 
 use crate::{
     CallError, Caller, Encoded, Feed, Group, Peer, SetupError, Topology,
     contact::Contact,
-    server::Routes,
+    routes::Routes,
     suspects::Offence,
     tls::{self, Certificate, Credentials, Identity},
     versions::Refusals,
@@ -54,23 +52,13 @@ pub(crate) struct Link {
     pub contact: Mutex<Contact>,
     pub slow_bytes: AtomicU64,
     /// The leader of this replica's group, which each of its replies names.
-    pub leader: Mutex<Option<HeaderValue>>,
+    pub leader: Mutex<Option<Arc<str>>>,
     /// The only generation of the chain that this node's feeds take, once it has chosen one.
     pub generation: OnceLock<u64>,
     pub terms: Mutex<Option<kestrel_protocol::terms::Terms>>,
-    pub group: OnceLock<AsciiMetadataValue>,
+    pub group: OnceLock<String>,
     /// This replica's role, and the thread for its connections with the others that have it.
     pub group_thread: OnceLock<(Role, Handle)>,
-}
-
-/// Runs HTTP/2's own tasks, which hold the sockets, until the node closes.
-#[derive(Clone)]
-pub(crate) struct Tasks(pub CancellationToken);
-
-impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Tasks {
-    fn execute(&self, task: F) {
-        tokio::spawn(self.0.clone().run_until_cancelled_owned(task));
-    }
 }
 
 impl Net {
@@ -148,13 +136,13 @@ impl Net {
     /// Names this replica's group in each of its calls from now on, as [`Caller::group`] shows. It
     /// takes effect once.
     pub fn set_group(&self, identity: &str) {
-        self.link.group.get_or_init(|| identity.parse().expect("an identity is printable ASCII"));
+        self.link.group.get_or_init(|| identity.to_owned());
     }
 
     /// Names the leader of this replica's group in each reply, so that a caller whose call was
     /// passed on goes straight there next time.
     pub fn name_leader(&self, leader: Option<&str>) {
-        *self.link.leader.lock() = leader.and_then(|name| name.parse().ok());
+        *self.link.leader.lock() = leader.map(Into::into);
     }
 
     /// How many bytes have come in large requests that took a while to arrive.
@@ -184,7 +172,7 @@ impl Net {
         C: Call,
         F: Future<Output = Result<C::Reply, CallError>> + Send + 'static,
     {
-        self.routes.unary(self.link.injector.clone(), handler);
+        self.routes.unary(handler);
     }
 
     /// Serves `C` with a stream of replies, which is polled only as fast as the caller reads.

@@ -1,83 +1,54 @@
 //! Calls to one node, over a connection that is made when needed. Large requests have a second one,
 //! and feeds a third, since a small call would wait behind their megabytes on a slow link.
 
-use std::{
-    error::Error,
-    sync::{Arc, LazyLock},
-    time::Duration,
-};
+use std::{error::Error, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, Stream, StreamExt, TryFutureExt,
+    FutureExt, Stream, StreamExt,
     future::{BoxFuture, Shared},
     stream::{self, BoxStream},
 };
-use http::{
-    HeaderValue,
-    uri::{PathAndQuery, Uri},
-};
-use hyper::{
-    body::Incoming,
-    client::conn::http2::{self, SendRequest},
-};
-use hyper_util::rt::TokioIo;
 use kestrel_faults::Remote;
 use kestrel_protocol::{Call, call};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     net::TcpStream,
     runtime::Handle,
     time::{Instant, timeout, timeout_at},
 };
 use tokio_rustls::rustls::pki_types::ServerName;
-use tokio_util::io::InspectReader;
-use tonic::{Status, body::Body, client::Grpc, metadata::MetadataValue};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    CallError, MAX_MESSAGE_BYTES,
-    codec::{self, Messages},
+    CallError, codec,
     connect::{DIAL_TIMEOUT, Unfinished},
+    connection::{Client, Connection, End, Keepalive, Kind, Outgoing},
     listen::HANDSHAKE_TIMEOUT,
-    net::{Link, Tasks},
-    progress::{PingTimer, Progress, Wait},
-    receipts,
+    net::Link,
+    progress::{Progress, Wait},
     resolve::resolve,
-    stripes, versions,
+    server::Head,
+    stripes::StripeId,
 };
 
-/// A stream's window covers 100 ms at 80 MB/s. A connection's is far larger, so that a stream that
-/// is not being read never holds up the others.
-pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
-pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
-/// A transfer is seen to move a frame at a time.
-pub(crate) const FRAME_BYTES: u32 = 64 << 10;
 /// A request counts as large from this size.
 const LARGE_BYTES: usize = 128 << 10;
-/// Names HTTP/2 in the handshake of a connection that must stay off a group's thread.
+/// In the handshake, it marks a connection that must stay off a group's thread.
 pub(crate) const BULK: &[u8] = b"kestrel-bulk";
-pub(crate) const GROUP: &str = "kestrel-group";
-pub(crate) const LEADER: &str = "kestrel-leader";
-pub(crate) const LAST_RESORT: &str = "kestrel-last-resort";
 
 /// After a failed dial, calls fail at once for this long.
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
-/// A silent connection with calls open is replaced, not left to TCP's ever longer retransmissions.
-const PING_AFTER: Duration = Duration::from_secs(1);
-const PING_TIMEOUT: Duration = Duration::from_secs(3);
+const KNOCK_LIMIT: Duration = Duration::from_secs(3);
 /// A node that has sent nothing for this long since it was called, and for two round trips, is out
 /// of reach.
 const OUT_OF_REACH_AFTER: Duration = Duration::from_millis(750);
 
-static ORIGIN: LazyLock<Uri> = LazyLock::new(|| {
-    format!("https://kestrel{}", versions::PATH_PREFIX).parse().expect("a constant that parses")
-});
-
 /// The items of a streamed reply. It ends after an error.
 pub type Replies<T> = BoxStream<'static, Result<T, CallError>>;
 
-type Dial = Shared<BoxFuture<'static, Result<SendRequest<Body>, (Instant, String)>>>;
+type Dial = Shared<BoxFuture<'static, Result<Arc<Client>, (Instant, String)>>>;
 type Slot = Arc<Mutex<Option<Dial>>>;
 
 /// No node serves it, and the refusal shows that the node can be reached.
@@ -137,15 +108,24 @@ impl<T> Download<T> {
     }
 }
 
-/// What kind of request an exchange carries.
-#[derive(Clone, Copy, PartialEq)]
-enum Kind {
-    Small,
-    Large,
-    /// Its replies keep coming.
-    Download,
-    /// So do further requests.
-    Duplex,
+/// A call that has been opened.
+struct Attempt {
+    call: Outgoing,
+    /// Sends what did not leave with the opening.
+    sender: Option<AbortOnDropHandle<Result<(), CallError>>>,
+}
+
+impl Attempt {
+    /// The call lasts as long as this stream does.
+    fn replies<T: DeserializeOwned>(
+        self,
+        progress: Progress,
+    ) -> impl Stream<Item = Result<T, CallError>> + Unpin {
+        self.call.exchange.clone().messages(move |bytes| {
+            let _attempt = &self;
+            progress.note(bytes);
+        })
+    }
 }
 
 /// One node, by name. Clones share the connection.
@@ -158,11 +138,11 @@ pub struct Peer {
     for_feeds: Slot,
     is_bulk: bool,
     is_last_resort: bool,
-    stripe: Option<String>,
+    stripe: Option<StripeId>,
     reach: Arc<Mutex<Reach>>,
     unfinished: Arc<Unfinished<std::net::TcpStream>>,
     /// The leader that its last reply named.
-    leader: Arc<Mutex<Option<HeaderValue>>>,
+    leader: Arc<Mutex<Option<Arc<str>>>>,
 }
 
 impl Peer {
@@ -199,9 +179,9 @@ impl Peer {
         Self { is_last_resort, ..self.clone() }
     }
 
-    /// The same connection, with this [`stripes::HEADER`] on each call.
-    pub(crate) fn with_stripe(&self, header: String) -> Self {
-        Self { stripe: Some(header), ..self.clone() }
+    /// The same connection, for this one of a feed's streams.
+    pub(crate) fn with_stripe(&self, stripe: StripeId) -> Self {
+        Self { stripe: Some(stripe), ..self.clone() }
     }
 
     pub fn name(&self) -> &str {
@@ -209,7 +189,7 @@ impl Peer {
     }
 
     pub(crate) fn named_leader(&self) -> Option<String> {
-        Some(self.leader.lock().as_ref()?.to_str().ok()?.to_owned())
+        self.leader.lock().as_deref().map(str::to_owned)
     }
 
     /// Whether the node has left this one's calls without any answer. If so it is asked again, in the
@@ -222,7 +202,7 @@ impl Peer {
         if is_out && reach.knocked_at.is_none_or(is_long) {
             reach.knocked_at = Some(Instant::now());
             let peer = self.clone();
-            tokio::spawn(async move { peer.call(&Knock, PING_TIMEOUT).await });
+            tokio::spawn(async move { peer.call(&Knock, KNOCK_LIMIT).await });
         }
         is_out
     }
@@ -269,10 +249,17 @@ impl Peer {
         requests: impl Stream<Item = C> + Send + 'static,
         limit: Duration,
     ) -> Result<Replies<C::Reply>, CallError> {
-        let encode = |_: &mut (), request| std::future::ready(codec::encode(&request).ok());
-        let (requests, mut wait) =
-            (requests.scan((), encode).boxed(), Wait::new(limit, &Progress::default()));
-        Ok(self.exchange::<C>(requests, Kind::Duplex, &mut wait).await?.0)
+        let mut wait = Wait::new(limit, &Progress::default());
+        let (mut attempt, mut abandonment) = self.begin(C::PATH, None, &mut wait).await?;
+        let exchange = attempt.call.exchange.clone();
+        attempt.sender = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            let mut requests = pin!(requests.map(|request| codec::encode(&request)));
+            while let Some(Ok(request)) = requests.next().await {
+                exchange.send(Kind::Message, &request).await?;
+            }
+            exchange.send(Kind::End, &[]).await
+        })));
+        self.until_accepted::<C>(attempt, &mut abandonment, &wait).await
     }
 
     pub(crate) async fn call_encoded<C: Call>(
@@ -280,13 +267,12 @@ impl Peer {
         request: Bytes,
         mut wait: Wait,
     ) -> Result<C::Reply, CallError> {
-        let kind = if request.len() < LARGE_BYTES { Kind::Small } else { Kind::Large };
-        let (mut replies, mut abandonment) =
-            self.exchange::<C>(stream::iter([request]).boxed(), kind, &mut wait).await?;
-        let reply = wait.on(replies.next()).await.flatten().ok_or_else(|| self.silent())?;
+        let (attempt, mut abandonment) = self.begin(C::PATH, Some(request), &mut wait).await?;
+        let (connection, sent) = (attempt.call.exchange.connection.clone(), Instant::now());
+        let reply = wait.on(attempt.replies(wait.progress.clone()).next()).await;
+        let reply = reply.flatten().ok_or_else(|| self.silent())?;
+        self.note_answer(&connection, C::PATH, sent);
         abandonment.is_clogged = false;
-        // Reading on to the trailers closes the stream; dropping it before them would reset it.
-        wait.on(replies.next()).await;
         reply
     }
 
@@ -297,8 +283,9 @@ impl Peer {
         mut wait: Wait,
         item_limit: Option<Duration>,
     ) -> Result<Replies<C::Reply>, CallError> {
-        let (replies, abandonment) =
-            self.exchange::<C>(stream::iter([request]).boxed(), Kind::Download, &mut wait).await?;
+        let (attempt, mut abandonment) = self.begin(C::PATH, Some(request), &mut wait).await?;
+        abandonment.is_clogged = true;
+        let replies = self.until_accepted::<C>(attempt, &mut abandonment, &wait).await?;
         let progress = wait.progress;
         let download = Download { replies, abandonment, progress };
         let state = (download, self.clone());
@@ -309,17 +296,19 @@ impl Peer {
         Ok(replies.fuse().boxed())
     }
 
-    async fn exchange<C: Call>(
+    /// Opens a call, on a connection that is made if need be.
+    async fn begin(
         &self,
-        requests: BoxStream<'static, Bytes>,
-        kind: Kind,
+        path: &str,
+        request: Option<Bytes>,
         wait: &mut Wait,
-    ) -> Result<(Replies<C::Reply>, Abandonment), CallError> {
-        let (started, is_large) = (Instant::now(), kind == Kind::Large);
+    ) -> Result<(Attempt, Abandonment), CallError> {
+        let started = Instant::now();
+        let is_large = request.as_ref().is_some_and(|request| request.len() >= LARGE_BYTES);
         self.reach.lock().unanswered_since.get_or_insert(started);
         let slot = if is_large { &self.for_large } else { &self.dial };
         let dial = self.connection(slot, self.is_bulk || is_large);
-        let mut sender = match timeout_at(wait.until, dial.clone()).await {
+        let client = match timeout_at(wait.until, dial.clone()).await {
             Ok(dialled) => dialled.map_err(|(_, cause)| cause),
             Err(_) => Err("no connection in time".to_owned()),
         }
@@ -328,49 +317,51 @@ impl Peer {
             // These connections do not outlast a failure, so every attempt would spend its time here.
             wait.until += started.elapsed();
         }
-        let is_clogged = is_large || kind == Kind::Download;
-        let mut abandonment = Abandonment { slot: slot.clone(), dial, is_clogged };
-        let progress = &wait.progress;
-        let transport = tower::service_fn(|mut request: http::Request<Body>| {
-            versions::state_ours(request.headers_mut());
-            if is_large {
-                request.headers_mut().insert(receipts::HEADER, receipts::YES);
-            }
-            let (mut same, sent) = (sender.clone(), Instant::now());
-            let watch = move |response| {
-                self.reach.lock().answered(C::PATH, sent.elapsed());
-                receipts::watch(response, is_large, progress.clone(), move || knock(&mut same))
-            };
-            sender.send_request(request).map_ok(|it| self.unless_incompatible(it)).map_ok(watch)
+        let abandonment = Abandonment { slot: slot.clone(), dial, is_clogged: is_large };
+        let (last_resort, group) = (self.is_last_resort, self.link.group.get().map(String::as_str));
+        let head = Head { path, is_large, last_resort, group, stripe: self.stripe };
+        let head = postcard::to_extend(&head, Vec::with_capacity(128)).expect("a head encodes");
+        let mut unsent = request.as_deref();
+        let call =
+            wait.on(client.open(&head, &mut unsent)).await.ok_or_else(|| self.silent())??;
+        let sender = unsent.and(request.clone()).map(|request| {
+            let exchange = call.exchange.clone();
+            let send = async move { exchange.send(Kind::Message, &request).await };
+            AbortOnDropHandle::new(tokio::spawn(send))
         });
-        let mut grpc = Grpc::with_origin(transport, ORIGIN.clone())
-            .max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let mut request = tonic::Request::new(requests);
-        if self.is_last_resort {
-            request.metadata_mut().insert(LAST_RESORT, MetadataValue::from_static("1"));
-        }
-        if let Some(stripe) = self.stripe.as_ref().and_then(|stripe| stripe.parse().ok()) {
-            request.metadata_mut().insert(stripes::HEADER, stripe);
-        }
-        if let Some(group) = self.link.group.get() {
-            request.metadata_mut().insert(GROUP, group.clone());
-        }
-        let path = PathAndQuery::from_static(C::PATH);
-        let exchange = grpc.streaming(request, path, Messages::<C::Reply>::default());
-        let Some(response) = wait.on(exchange).await else {
-            abandonment.is_clogged = kind != Kind::Small;
-            return Err(self.silent());
-        };
-        // A stream that was refused has nothing on its way.
-        abandonment.is_clogged &= is_large || response.is_ok();
-        Ok((response?.into_inner().map(|reply| Ok(reply?)).boxed(), abandonment))
+        Ok((Attempt { call, sender }, abandonment))
     }
 
-    fn unless_incompatible(&self, response: http::Response<Incoming>) -> http::Response<Body> {
-        *self.leader.lock() = response.headers().get(LEADER).cloned();
-        match self.link.refusals.check(&self.link.name, &self.name, response.headers()) {
-            Ok(()) => response.map(Body::new),
-            Err(refusal) => Status::from(refusal).into_http(),
+    async fn until_accepted<C: Call>(
+        &self,
+        attempt: Attempt,
+        abandonment: &mut Abandonment,
+        wait: &Wait,
+    ) -> Result<Replies<C::Reply>, CallError> {
+        let (exchange, sent) = (attempt.call.exchange.clone(), Instant::now());
+        let mut replies = attempt.replies(wait.progress.clone());
+        let refusal = async {
+            match exchange.is_accepted().await {
+                true => None,
+                false => replies.next().await,
+            }
+        };
+        let Some(refusal) = wait.on(refusal).await else {
+            abandonment.is_clogged = true;
+            return Err(self.silent());
+        };
+        self.note_answer(&exchange.connection, C::PATH, sent);
+        let Some(only_reply) = refusal else { return Ok(replies.boxed()) };
+        // A stream that was refused has nothing on its way.
+        abandonment.is_clogged = false;
+        Ok(stream::iter([Ok(only_reply?)]).boxed())
+    }
+
+    fn note_answer(&self, connection: &Connection, path: &str, sent: Instant) {
+        // Otherwise the "answer" may be only the news that the connection has ended.
+        if !connection.is_closed() {
+            self.reach.lock().answered(path, sent.elapsed());
+            *self.leader.lock() = connection.leader();
         }
     }
 
@@ -390,7 +381,7 @@ impl Peer {
         let mut slot = slot.lock();
         slot.take_if(|dial| match dial.peek() {
             None => false,
-            Some(Ok(sender)) => sender.is_closed(),
+            Some(Ok(client)) => client.connection.is_closed(),
             Some(Err((failed_at, _))) => failed_at.elapsed() >= REDIAL_AFTER,
         });
         let start = || {
@@ -412,12 +403,24 @@ impl Peer {
     }
 }
 
-/// Sends a [`Knock`] over this very connection. Its refusal may be far behind, and is not needed.
-fn knock(sender: &mut SendRequest<Body>) {
-    let request = http::Request::post(format!("{}{}", *ORIGIN, Knock::PATH)).body(Body::empty());
-    let mut request = request.expect("constants that parse");
-    versions::state_ours(request.headers_mut());
-    tokio::spawn(timeout(PING_TIMEOUT, sender.send_request(request)));
+/// This node's end of a connection to the node with this name.
+struct Dialler {
+    link: Arc<Link>,
+    name: Arc<str>,
+    reach: Arc<Mutex<Reach>>,
+}
+
+impl End for Dialler {
+    /// A silent connection that is in use is replaced, not left to TCP's ever longer retransmissions.
+    const KEEPALIVE: Keepalive = Keepalive { before_ping_s: 1, after_ping_s: 3, while_idle: false };
+
+    fn greet(&self, hello: Option<&[u8]>) -> Result<(), CallError> {
+        self.link.refusals.check(&self.link.name, &self.name, hello)
+    }
+
+    fn heard(&self) {
+        self.reach.lock().unanswered_since = None;
+    }
 }
 
 async fn dial(
@@ -426,7 +429,7 @@ async fn dial(
     is_bulk: bool,
     reach: Arc<Mutex<Reach>>,
     unfinished: Arc<Unfinished<std::net::TcpStream>>,
-) -> Result<SendRequest<Body>, Box<dyn Error + Send + Sync>> {
+) -> Result<Arc<Client>, Box<dyn Error + Send + Sync>> {
     if link.closed.is_cancelled() {
         return Err("this node has stopped".into());
     }
@@ -448,33 +451,14 @@ async fn dial(
     };
     let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     let distrusted = crate::tls::until_distrusted(admitted, stream.get_ref().1);
-    let closed = link.closed.child_token();
     let stream = kestrel_faults::wrap(injector, remote, stream);
-    let heard = Progress::default();
-    let timer = PingTimer(heard.clone());
-    let open = closed.clone().drop_guard();
-    let stream = InspectReader::new(stream, move |bytes: &[u8]| {
-        let _until_the_socket_is_dropped = &open;
-        if !bytes.is_empty() {
-            heard.note(bytes.len());
-            reach.lock().unanswered_since = None;
+    Ok(Client::spawn(|connection| {
+        let closed = link.closed.clone().cancelled_owned();
+        let driver = connection.drive(stream, Dialler { link, name, reach });
+        async {
+            tokio::select! { biased; () = closed => {}, () = distrusted => {}, _ = driver => {} }
         }
-    });
-    let (sender, connection) = http2::Builder::new(Tasks(closed.clone()))
-        .timer(timer)
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(FRAME_BYTES)
-        .keep_alive_interval(PING_AFTER)
-        .keep_alive_timeout(PING_TIMEOUT)
-        .handshake(TokioIo::new(stream))
-        .await?;
-    tokio::spawn(connection);
-    tokio::spawn(async move {
-        closed.run_until_cancelled(distrusted).await;
-        closed.cancel();
-    });
-    Ok(sender)
+    }))
 }
 
 impl std::fmt::Debug for Peer {

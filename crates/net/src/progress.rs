@@ -3,15 +3,10 @@
 //! A time limit here is a limit on silence. A peer that is dead or frozen moves nothing, and is
 //! noticed after the limit. One that is slow is waited for, since a retry would start from nothing.
 
-use std::{
-    pin::{Pin, pin},
-    sync::Arc,
-    task::{Context, Poll, ready},
-    time::Duration,
-};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 /// When a transfer last moved, and how much has arrived. Clones share it, so that several calls
 /// can be judged as one transfer.
@@ -77,47 +72,6 @@ impl Wait {
                 Err(_) if self.end() <= Instant::now() => return None,
                 Err(_) => {}
             }
-        }
-    }
-}
-
-/// The timer for HTTP/2's pings, which starts again whenever the connection receives anything. The
-/// answer to a ping queues behind the data, so it is late on a connection that is merely full.
-pub(crate) struct PingTimer(pub Progress);
-
-impl hyper::rt::Timer for PingTimer {
-    fn sleep(&self, duration: Duration) -> Pin<Box<dyn hyper::rt::Sleep>> {
-        let wait = Wait::new(duration, &self.0);
-        Box::pin(Waiting { sleep: Box::pin(sleep_until(wait.until)), wait })
-    }
-
-    fn sleep_until(&self, deadline: std::time::Instant) -> Pin<Box<dyn hyper::rt::Sleep>> {
-        self.sleep(deadline.saturating_duration_since(self.now()))
-    }
-
-    fn now(&self) -> std::time::Instant {
-        Instant::now().into_std()
-    }
-}
-
-struct Waiting {
-    sleep: Pin<Box<Sleep>>,
-    wait: Wait,
-}
-
-impl hyper::rt::Sleep for Waiting {}
-
-impl Future for Waiting {
-    type Output = ();
-
-    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
-        loop {
-            ready!(self.sleep.as_mut().poll(cx));
-            let end = self.wait.end();
-            if end <= self.sleep.deadline() {
-                return Poll::Ready(());
-            }
-            self.sleep.as_mut().reset(end);
         }
     }
 }

@@ -1,39 +1,38 @@
-//! The serving end: who is calling, whether they may, and which handler answers.
+//! The serving end: who is calling, and whether they may.
 
-use std::{collections::HashMap, convert::Infallible, error::Error, sync::Arc, time::Duration};
+use std::{error::Error, sync::Arc};
 
-use futures::{FutureExt, Stream, StreamExt, future::BoxFuture};
-use hyper::body::Incoming;
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use kestrel_faults::{Injector, Remote};
-use kestrel_protocol::{Call, Role};
-use parking_lot::RwLock;
+use futures::{FutureExt, future::BoxFuture};
+use kestrel_faults::Remote;
+use kestrel_protocol::Role;
+use serde::{Deserialize, Serialize};
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::Notify,
 };
 use tokio_rustls::server::TlsStream;
-use tokio_util::{io::InspectReader, task::AbortOnDropHandle};
-use tonic::{Status, body::Body, server::Grpc};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    CallError, MAX_MESSAGE_BYTES, Net, Replies,
-    codec::{Encoded, Messages},
+    CallError, Net,
+    connection::{Connection, End, Exchange, Keepalive},
     listen,
-    peer::{
-        BULK, CONNECTION_WINDOW_BYTES, FRAME_BYTES, GROUP, LAST_RESORT, LEADER, STREAM_WINDOW_BYTES,
-    },
-    progress::{PingTimer, Progress},
-    receipts,
-    stripes::{self, Invited},
-    threads, tls, versions,
+    peer::BULK,
+    routes::Incoming,
+    stripes::StripeId,
+    threads, tls,
 };
 
-/// Calls in progress on one connection. Further ones wait at the caller.
-const MAX_CALLS: u32 = 8192;
-/// A caller that is silent for twice this long is dropped, with all that was queued for it.
-const KEEPALIVE: Duration = Duration::from_secs(15);
+/// What opens a call, as postcard. A later release may put more after it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Head<'a> {
+    pub path: &'a str,
+    /// The caller wants [receipts](crate::receipts).
+    pub is_large: bool,
+    pub last_resort: bool,
+    pub group: Option<&'a str>,
+    pub stripe: Option<StripeId>,
+}
 
 /// Who made a call, as its certificate says.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,126 +43,20 @@ pub struct Caller {
     /// away, with any error, unless this is set. A [`Group`](crate::Group) sets it on a call to
     /// another replica when the leader is out of its reach.
     pub last_resort: bool,
-    group: Option<http::HeaderValue>,
-    stripe: Option<http::HeaderValue>,
+    group: Option<Arc<str>>,
+    pub(crate) stripe: Option<StripeId>,
 }
 
 impl Caller {
     /// What the caller gave [`Net::set_group`].
     pub fn group(&self) -> Option<&str> {
-        self.group.as_ref()?.to_str().ok()
+        self.group.as_deref()
     }
 }
 
 /// The one call that a node outside the topology may make. A replica that was given up learns by it
 /// that its chain has gone on without it.
 const OPEN_PATH: &str = "/raft/Lineage";
-
-type Request = http::Request<Body>;
-type Response = http::Response<Body>;
-
-struct Route {
-    callers: &'static [Role],
-    prolonged: Arc<Notify>,
-    serve: Box<dyn Fn(Caller, Request) -> BoxFuture<'static, Response> + Send + Sync>,
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct Routes(Arc<RwLock<HashMap<&'static str, Arc<Route>>>>);
-
-impl Routes {
-    /// To gRPC, a single reply is a stream of one.
-    pub fn unary<C, F>(
-        &self,
-        injector: Option<Injector>,
-        handler: impl Fn(Caller, C) -> F + Send + Sync + 'static,
-    ) where
-        C: Call,
-        F: Future<Output = Result<C::Reply, CallError>> + Send + 'static,
-    {
-        self.streaming(move |caller, request| {
-            let (reply, injector) = (handler(caller, request), injector.clone());
-            async move {
-                let reply = reply.await?;
-                if injector.is_some_and(|injector| injector.drops_reply(C::PATH)) {
-                    std::future::pending::<()>().await;
-                }
-                Ok(futures::stream::iter([Encoded::new(&reply)]))
-            }
-        });
-    }
-
-    /// A single request is a stream of one, too.
-    pub fn streaming<C, F, S>(&self, handler: impl Fn(Caller, C) -> F + Send + Sync + 'static)
-    where
-        C: Call,
-        F: Future<Output = Result<S, CallError>> + Send + 'static,
-        S: Stream<Item = Result<Encoded<C::Reply>, CallError>> + Send + 'static,
-    {
-        let (handler, invited) = (Arc::new(handler), Invited::default());
-        self.duplex(move |mut caller: Caller, mut requests: Replies<C>| {
-            let (handler, invited) = (handler.clone(), invited.clone());
-            async move {
-                let request = requests.next().await;
-                let request = request.ok_or_else(|| CallError::Invalid("no request".into()))??;
-                // Reading on to the end closes the stream; dropping it sooner would reset it.
-                requests.next().await;
-                let Some(stripe) = caller.stripe.take() else {
-                    return Ok(handler(caller, request).await?.left_stream());
-                };
-                let (name, stripe) = (caller.name.clone(), stripe.to_str().unwrap_or_default());
-                Ok(invited
-                    .serve(name, stripe, move || handler(caller, request))
-                    .await?
-                    .right_stream())
-            }
-        });
-    }
-
-    pub fn duplex<C, F, S>(&self, handler: impl Fn(Caller, Replies<C>) -> F + Send + Sync + 'static)
-    where
-        C: Call,
-        F: Future<Output = Result<S, CallError>> + Send + 'static,
-        S: Stream<Item = Result<Encoded<C::Reply>, CallError>> + Send + 'static,
-    {
-        let handler = Arc::new(handler);
-        let serve = move |caller: Caller, request| {
-            let handler = handler.clone();
-            let service = tower::service_fn(move |request: tonic::Request<tonic::Streaming<C>>| {
-                let (handler, caller) = (handler.clone(), caller.clone());
-                async move {
-                    let requests = request.into_inner().map(|request| Ok(request?)).boxed();
-                    let replies = handler(caller, requests).await?;
-                    Ok::<_, Status>(tonic::Response::new(replies.map(|reply| Ok(reply?.0))))
-                }
-            });
-            let mut grpc =
-                Grpc::new(Messages::<C>::default()).max_decoding_message_size(MAX_MESSAGE_BYTES);
-            async move { grpc.streaming(service, request).await }.boxed()
-        };
-        let route =
-            Route { callers: C::CALLERS, prolonged: Arc::default(), serve: Box::new(serve) };
-        self.0.write().insert(C::PATH, Arc::new(route));
-    }
-
-    pub fn prolong_except(&self, except: &str) {
-        for (_, route) in self.0.read().iter().filter(|(path, _)| **path != except) {
-            route.prolonged.notify_waiters();
-        }
-    }
-
-    pub fn clear(&self) {
-        self.0.write().clear();
-    }
-
-    fn find(&self, path: &str, role: Role) -> Result<Arc<Route>, CallError> {
-        match self.0.read().get(path) {
-            None => Err(CallError::Unavailable(format!("{path} is not served here, or not yet"))),
-            Some(route) if route.callers.contains(&role) => Ok(route.clone()),
-            Some(_) => Err(CallError::Denied(format!("the role {role} may not call {path}"))),
-        }
-    }
-}
 
 /// Callers with the role in `group` are served on its thread.
 pub(crate) async fn serve(net: Net, listener: TcpListener, group: Option<(Role, Handle)>) {
@@ -211,57 +104,41 @@ async fn serve_calls(
     if !admitted && role == Role::Operator {
         tracing::warn!(name, "refusing an operator's certificate that the topology does not name");
     }
-    let caller =
-        Caller { name: name.as_str().into(), role, last_resort: false, group: None, stripe: None };
-    let service = hyper::service::service_fn(move |request: http::Request<Incoming>| {
-        let request = request.map(Body::new);
-        let path = request.uri().path().strip_prefix(versions::PATH_PREFIX).unwrap_or_default();
-        let route = match admitted || path == OPEN_PATH {
-            true => (net.link.refusals.check(net.name(), &caller.name, request.headers()))
-                .and_then(|()| net.routes.find(path, role)),
-            false => Err(CallError::Unavailable(format!(
-                "{} is not in {}'s topology",
-                caller.name,
-                net.name()
-            ))),
-        };
-        let caller = Caller {
-            last_resort: request.headers().contains_key(LAST_RESORT),
-            group: request.headers().get(GROUP).cloned(),
-            stripe: request.headers().get(stripes::HEADER).cloned(),
-            ..caller.clone()
-        };
-        let link = net.link.clone();
-        async move {
-            let mut response = match route {
-                Ok(route) => {
-                    let serve = |request| (route.serve)(caller, request);
-                    receipts::answer(request, &link, &route.prolonged, serve).await
-                }
-                Err(error) => Status::from(error).into_http(),
-            };
-            versions::state_ours(response.headers_mut());
-            if let Some(leader) = link.leader.lock().clone() {
-                response.headers_mut().insert(LEADER, leader);
-            }
-            Ok::<_, Infallible>(response)
-        }
-    });
-    let heard = Progress::default();
-    let timer = PingTimer(heard.clone());
-    let stream = InspectReader::new(stream, move |bytes: &[u8]| heard.note(bytes.len()));
-    let connection = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
-        .timer(timer)
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(FRAME_BYTES)
-        .max_concurrent_streams(MAX_CALLS)
-        .max_pending_accept_reset_streams(MAX_CALLS as usize)
-        .keep_alive_interval(KEEPALIVE)
-        .keep_alive_timeout(KEEPALIVE)
-        .serve_connection(TokioIo::new(stream), service);
+    let callee = Callee { net, name: name.as_str().into(), role, admitted };
     tokio::select! {
-        ended = connection => Ok(ended?),
+        error = Connection::new().drive(stream, callee) => Err(error.into()),
         true = async { topology.wait_for(|now| is_member(now) != admitted).await.is_ok() } => Ok(()),
+    }
+}
+
+/// This node's end of a connection from the node with this name and role.
+struct Callee {
+    net: Net,
+    name: Arc<str>,
+    role: Role,
+    admitted: bool,
+}
+
+impl End for Callee {
+    /// A caller that has gone is dropped, with all that was queued for it.
+    const KEEPALIVE: Keepalive =
+        Keepalive { before_ping_s: 15, after_ping_s: 15, while_idle: true };
+
+    fn greet(&self, hello: Option<&[u8]>) -> Result<(), CallError> {
+        self.net.link.refusals.check(self.net.name(), &self.name, hello)
+    }
+
+    fn serve(&self, head: &[u8], exchange: Exchange) -> Option<BoxFuture<'static, ()>> {
+        let Head { path, is_large, last_resort, group, stripe } =
+            postcard::from_bytes(head).ok()?;
+        let (net, name, role) = (&self.net, self.name.clone(), self.role);
+        let route = match self.admitted || path == OPEN_PATH {
+            true => net.routes.find(path, role),
+            false => {
+                Err(CallError::Unavailable(format!("{name} is not in {}'s topology", net.name())))
+            }
+        };
+        let caller = Caller { name, role, last_resort, group: group.map(Into::into), stripe };
+        Some(Incoming::new(exchange, net.link.clone()).answer(route, caller, is_large).boxed())
     }
 }

@@ -17,14 +17,21 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{CallError, Encoded, Peer, Progress, Replies, codec, progress::Wait};
 
-/// Its value is the feed's random ID, and for a stripe also a slash and the stripe's number.
-pub(crate) const HEADER: &str = "kestrel-stripe";
 const STRIPES: u8 = 4;
 /// A feed is fast once it has sent this much within a second, which is half of what the slowest
 /// connection between machines was seen to carry.
 const FAST_BYTES: usize = 16 << 20;
 const LEAST_STRIPED_BYTES: usize = 32 << 10;
 const OPEN_LIMIT: Duration = Duration::from_secs(5);
+
+/// Which of a feed's streams a call is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StripeId {
+    /// The follower draws it at random.
+    feed: u64,
+    /// `None` for the first stream.
+    number: Option<u8>,
+}
 
 /// What a feed's first stream carries. `T` is a struct with named fields.
 #[derive(Serialize, Deserialize)]
@@ -72,13 +79,13 @@ pub(crate) async fn open<C: Call>(
     limit: Duration,
     progress: Progress,
 ) -> Result<Replies<C::Reply>, CallError> {
-    let id: u64 = rand::random();
-    let first = peer.for_feeds().with_stripe(id.to_string());
+    let feed = rand::random();
+    let first = peer.for_feeds().with_stripe(StripeId { feed, number: None });
     let wait = Wait::new(limit, &progress);
     let items = first.open::<Striped<C>>(request.clone(), wait, Some(limit)).await?;
     let open_stripe = move |number| {
-        let (peer, request) =
-            (peer.for_bulk().with_stripe(format!("{id}/{number}")), request.clone());
+        let stripe = StripeId { feed, number: Some(number) };
+        let (peer, request) = (peer.for_bulk().with_stripe(stripe), request.clone());
         let wait = Wait::new(OPEN_LIMIT, &progress);
         let open = async move { peer.open::<C>(request, wait, Some(limit)).await };
         Stripe::Opening(AbortOnDropHandle::new(tokio::spawn(open)))
@@ -112,20 +119,18 @@ type Outlets = Vec<(u8, mpsc::Sender<Bytes>)>;
 pub(crate) struct Invited(Arc<Mutex<HashMap<Key, Outlets>>>);
 
 impl Invited {
-    /// Serves a call that has the [`HEADER`]. Only a feed's first stream calls for its `replies`.
+    /// Serves one of a feed's streams. Only the first calls for its `replies`.
     pub async fn serve<T: Serialize + 'static, S, F>(
         self,
         follower: Arc<str>,
-        header: &str,
+        StripeId { feed, number }: StripeId,
         replies: impl FnOnce() -> F,
     ) -> Result<Items<T>, CallError>
     where
         F: Future<Output = Result<S, CallError>>,
         S: Stream<Item = Result<Encoded<T>, CallError>> + Send + 'static,
     {
-        let invalid = |_| CallError::Invalid(format!("{HEADER} is malformed"));
-        let (id, number) = header.split_once('/').map_or((header, None), |(id, it)| (id, Some(it)));
-        let key = (follower, id.parse().map_err(invalid)?);
+        let key = (follower, feed);
         let Some(number) = number else {
             let (since, bytes, turn) = (Instant::now(), Some(0), 0);
             return Ok(Spreader { invited: self, key, since, bytes, turn }
@@ -134,7 +139,7 @@ impl Invited {
         let (outlet, mut items) = mpsc::channel(1);
         let mut invited = self.0.lock();
         let outlets = invited.get_mut(&key).filter(|outlets| outlets.len() < STRIPES.into());
-        outlets.ok_or_else(broken)?.push((number.parse().map_err(invalid)?, outlet));
+        outlets.ok_or_else(broken)?.push((number, outlet));
         let items = stream::poll_fn(move |cx| items.poll_recv(cx));
         Ok(items.map(|item| Ok(Encoded::from_bytes(item))).boxed())
     }

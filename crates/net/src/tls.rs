@@ -98,6 +98,7 @@ impl Identity {
             .with_root_certificates(roots(&self.authority)?)
             .with_client_auth_cert(chain, key)
             .map_err(bad)?;
+        // No call uses HTTP/2, but a node of an earlier release must get far enough to be named.
         config.alpn_protocols = vec![b"h2".to_vec()];
         Ok(Arc::new(config).into())
     }

@@ -1,18 +1,15 @@
-//! The protocol versions that each end of a call supports, and refusing an end that shares none.
+//! The protocol versions that each end of a connection supports, and refusing an end that shares none.
 //!
-//! Both the request and the response carry a header. Release 0.1.0 sends none, which stands for
-//! version 1. It would also ignore ours, so every path has a prefix under which it serves nothing.
+//! Each end's first frame has its range. Releases up to 0.3.0 spoke HTTP/2, and so begin otherwise. They
+//! can make nothing of our frames either, so no call passes between the two.
 
-use std::{collections::HashMap, fmt, ops::RangeInclusive, sync::LazyLock, time::Duration};
+use std::{collections::HashMap, fmt, ops::RangeInclusive, time::Duration};
 
-use http::{HeaderMap, HeaderValue};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::CallError;
 
-pub(crate) const PATH_PREFIX: &str = "/kestrel";
-const HEADER: &str = "kestrel-protocol";
 /// A refused node keeps trying, so one that has not for this long has gone or been upgraded.
 const REPORTED_FOR: Duration = Duration::from_secs(15);
 
@@ -23,10 +20,10 @@ const OURS: Versions = Versions(4..=4);
 struct Versions(RangeInclusive<u32>);
 
 impl Versions {
-    /// A header that cannot be read names no version.
-    fn of(headers: &HeaderMap) -> Self {
-        let Some(header) = headers.get(HEADER) else { return Self(1..=1) };
-        let range = header.to_str().ok().and_then(|text| text.split_once('-'));
+    /// A hello that cannot be read names no version. A later release may add lines to it.
+    fn of(hello: Option<&[u8]>) -> Self {
+        let Some(hello) = hello else { return Self(1..=3) };
+        let range = str::from_utf8(hello).ok().and_then(|it| it.lines().next()?.split_once('-'));
         let range = range.and_then(|(from, to)| Some(from.parse().ok()?..=to.parse().ok()?));
         Self(range.unwrap_or(0..=0))
     }
@@ -46,11 +43,8 @@ impl fmt::Display for Versions {
 }
 
 /// Says which versions this node supports.
-pub(crate) fn state_ours(headers: &mut HeaderMap) {
-    static VALUE: LazyLock<HeaderValue> = LazyLock::new(|| {
-        format!("{}-{}", OURS.0.start(), OURS.0.end()).try_into().expect("digits make a header")
-    });
-    headers.insert(HEADER, VALUE.clone());
+pub(crate) fn hello() -> String {
+    format!("{}-{}", OURS.0.start(), OURS.0.end())
 }
 
 /// The nodes that this one has lately refused, each with the reason.
@@ -58,12 +52,13 @@ pub(crate) fn state_ours(headers: &mut HeaderMap) {
 pub(crate) struct Refusals(Mutex<HashMap<String, (Instant, String)>>);
 
 impl Refusals {
-    /// Refuses `peer`, unless its headers name a version that the node `own` supports too.
-    pub fn check(&self, own: &str, peer: &str, headers: &HeaderMap) -> Result<(), CallError> {
-        let theirs = Versions::of(headers);
+    /// Refuses `peer`, unless its hello names a version that the node `own` supports too.
+    pub fn check(&self, own: &str, peer: &str, hello: Option<&[u8]>) -> Result<(), CallError> {
+        let theirs = Versions::of(hello);
         if theirs.overlap(&OURS) {
             return Ok(());
         }
+        let theirs = hello.map_or("protocol version 3 or earlier".into(), |_| theirs.to_string());
         let why = format!(
             "{own} and {peer} cannot work together: {own} supports {OURS}, and {peer} supports {theirs}"
         );

@@ -24,7 +24,7 @@ impl Heartbeats {
         let last = Arc::new(Mutex::new(Instant::now()));
         self.0.lock().push(Arc::downgrade(&last));
         loop {
-            tokio::time::sleep(INTERVAL).await;
+            kestrel_net::next_tick(INTERVAL).await;
             *last.lock() = Instant::now();
         }
     }

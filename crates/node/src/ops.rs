@@ -26,7 +26,7 @@ static METRICS: LazyLock<PrometheusHandle> = LazyLock::new(|| {
     let histograms = handle.clone();
     tokio::spawn(async move {
         loop {
-            tokio::time::sleep(UPKEEP_INTERVAL).await;
+            kestrel_net::next_tick(UPKEEP_INTERVAL).await;
             histograms.run_upkeep();
         }
     });
@@ -62,7 +62,7 @@ pub(crate) async fn report_peers(net: Net, health: Health) {
         }
         health.set("outputProblem", output::problem(net.name()));
         health.set_cut_off(net.is_cut_off());
-        tokio::time::sleep(REPORT_INTERVAL).await;
+        kestrel_net::next_tick(REPORT_INTERVAL).await;
     }
 }
 

@@ -42,6 +42,10 @@ use crate::{
 
 /// Drawn for each checkpoint, so that replicas do not all sync theirs at once.
 const CHECKPOINT_INTERVAL_MS: Range<u64> = 200..300;
+/// A checkpoint costs a thread and several syncs whatever its size. So with less than this to write,
+/// it waits for this many intervals.
+const LITTLE_BYTES: usize = 1 << 20;
+const INTERVALS_FOR_LITTLE: u32 = 4;
 /// With this much unwritten, applying waits for the disk.
 const MAX_OPEN_BYTES: usize = 128 << 20;
 /// A reader that has waited this long for an entry to be applied hands its other tasks over.
@@ -83,12 +87,26 @@ struct Writer {
     interval: Duration,
     at: Checkpoint,
     thread: Option<JoinHandle<()>>,
+    /// A copy or a backup waits for the next one.
+    is_awaited: bool,
 }
 
 impl Writer {
     fn new(at: Checkpoint, thread: Option<JoinHandle<()>>) -> Self {
         let interval = Duration::from_millis(rand::random_range(CHECKPOINT_INTERVAL_MS));
-        Self { started: Instant::now(), interval, at, thread }
+        Self { started: Instant::now(), interval, at, thread, is_awaited: false }
+    }
+
+    fn is_due<M: Machine>(&self, state: &State<M>) -> bool {
+        let intervals = match state.machine.would_checkpoint_slowly() {
+            true => 2,
+            false if state.tables.open_bytes() < LITTLE_BYTES && !self.is_awaited => {
+                INTERVALS_FOR_LITTLE
+            }
+            false => 1,
+        };
+        self.thread.as_ref().is_none_or(JoinHandle::is_finished)
+            && self.started.elapsed() >= self.interval * intervals
     }
 
     fn finish(&mut self) {
@@ -230,15 +248,9 @@ impl<M: Machine> Applier<M> {
             self.checkpoint(&mut writer);
             return writer.finish();
         }
-        let idle = writer.thread.as_ref().is_none_or(JoinHandle::is_finished);
-        let state = self.state.read();
-        let intervals = if state.machine.would_checkpoint_slowly() { 2 } else { 1 };
-        let due = idle && writer.started.elapsed() >= writer.interval * intervals;
-        if !due && !is_full {
-            return;
+        if is_full || writer.is_due(&self.state.read()) {
+            self.checkpoint(&mut writer);
         }
-        drop(state);
-        self.checkpoint(&mut writer);
     }
 
     fn checkpoint(&self, writer: &mut Writer) {
@@ -292,6 +304,11 @@ impl<M: Machine> Applier<M> {
         drop(state);
         self.publish(applied);
         self.checkpoint_now();
+    }
+
+    /// Has the next checkpoint come soon, however little it has to write.
+    pub fn hurry_checkpoint(&self) {
+        self.writer.lock().is_awaited = true;
     }
 
     /// Returns once all that has been applied is on disk.

@@ -199,7 +199,7 @@ impl Clock {
                 let written = spawn_blocking(move || file.write_all_at(line.as_bytes(), 0)).await;
                 saved_ms = matches!(written, Ok(Ok(()))).then_some(offset_ms);
             }
-            sleep(SAVE_INTERVAL).await;
+            kestrel_net::next_tick(SAVE_INTERVAL).await;
         }
     }
 

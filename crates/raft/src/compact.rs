@@ -44,10 +44,15 @@ pub async fn run<M: Machine>(
     min_kept_bytes: u64,
 ) -> Result<(), Fatal> {
     loop {
-        tokio::time::sleep(INTERVAL).await;
+        kestrel_net::next_tick(INTERVAL).await;
         // A flush locks its table for several syncs.
         let applier = replica.0.applier.clone();
-        let tables_bytes = blocking(move || applier.disk().size_bytes()).await;
+        let tables_bytes = blocking(move || {
+            let disk = applier.disk();
+            disk.report_memory();
+            disk.size_bytes()
+        });
+        let tables_bytes = tables_bytes.await;
         let (span, bytes) = (log.span(), log.size_bytes());
         let entries = span.end - span.start;
         metrics::gauge!("kestrel_raft_log_bytes").set(bytes as f64);

@@ -48,7 +48,7 @@ impl Copies {
     /// Frees the files that copies no longer need.
     pub async fn tidy(&self, status: &watch::Sender<Status>) -> ! {
         loop {
-            tokio::time::sleep(TIDY_INTERVAL).await;
+            kestrel_net::next_tick(TIDY_INTERVAL).await;
             self.pins.end_idle();
             if status.borrow().in_touch {
                 self.fetcher.forget().await;

@@ -36,8 +36,11 @@ pub fn check_enough_for_copy() -> Result<(), CallError> {
 
 pub async fn keep_reserve() -> ! {
     loop {
-        tokio::task::spawn_blocking(adjust_reserve).await.ok();
-        tokio::time::sleep(CHECK_INTERVAL).await;
+        // Counting never waits, but opening many files can, while the kernel grows its table.
+        if RESERVE.try_lock().is_none_or(|reserve| reserve.is_empty()) || spare(SHORT) < SHORT {
+            tokio::task::spawn_blocking(adjust_reserve).await.ok();
+        }
+        kestrel_net::next_tick(CHECK_INTERVAL).await;
     }
 }
 

@@ -62,7 +62,7 @@ pub trait Machine: Sized + Send + Sync + 'static {
     }
 
     /// Writes whatever lives only in memory, so that [`Machine::load`] would rebuild this state.
-    /// Each replica calls it a few times a second at moments of its own, so it must not change
+    /// Each replica calls it up to five times a second, at moments of its own, so it must not change
     /// any later reply.
     fn checkpoint(&mut self, _tables: &mut dyn Tables) {}
 

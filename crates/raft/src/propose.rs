@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use kestrel_net::Net;
+use kestrel_net::{Net, next_tick};
 use kestrel_protocol::{Call, encoding};
 use openraft::{
     async_runtime::WatchReceiver,
@@ -32,6 +32,8 @@ pub const PATIENCE: Duration = Duration::from_secs(3);
 const ENTRY_SPACING: Duration = Duration::from_millis(3);
 const FORWARD_SPACING: Duration = Duration::from_millis(1);
 const RETRY_AFTER: Duration = Duration::from_millis(10);
+/// A little under a [`TICK`], which allows for the time that the last tick took to commit.
+const IDLE_AFTER: Duration = Duration::from_millis(85);
 
 type Outcome<M> = Result<Done<<M as Machine>::Reply>, Error>;
 
@@ -111,14 +113,11 @@ impl<M: Machine> Proposer<M> {
     /// Commits an empty batch whenever the leader has been idle for a [`TICK`]. It proves the
     /// quorum to every replica, moves the time, and lets recovering replicas rejoin.
     pub async fn tick(&self, raft: &Raft<M>, applier: &Applier<M>) -> ! {
-        let mut applied = applier.applied.subscribe();
         loop {
-            applied.mark_unchanged();
-            sleep(TICK / 2).await;
-            if has_taken_office(raft) && !applied.has_changed().unwrap_or(false) {
+            next_tick(TICK / 2).await;
+            if applier.applied_at.lock().elapsed() >= IDLE_AFTER && has_taken_office(raft) {
                 // A tick that fails shows in the status, and the next one tries again.
                 self.to_raft.push(Vec::new(), Priority::Urgent).await.ok();
-                sleep(TICK / 2).await;
             }
         }
     }

@@ -1,13 +1,15 @@
 //! Group commit: gathers commands into batches, and keeps several batches in flight.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot},
     time::{Instant, timeout_at},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Error, types::LogId};
 
@@ -23,9 +25,10 @@ const MAX_BATCHES_IN_FLIGHT: usize = 128;
 /// How far apart batches start, however urgent. A command that finds the queue idle does not wait.
 const URGENT_SPACING: Duration = Duration::from_millis(1);
 
-/// A batch is crowded if it has more than one routine request, or more than this many routine bytes.
-/// The next one then waits this many times as long. A batch costs much the same whatever its size,
-/// and a lone caller, who waits for each answer, never makes a crowd.
+/// A batch is crowded if it has more than one routine request, or one that came while another was
+/// unanswered, or more than this many routine bytes. The next one then waits this many times as long.
+/// A batch costs much the same whatever its size, and a lone caller, who waits for each answer, never
+/// makes a crowd.
 const CROWDED_BYTES: usize = 2 << 10;
 const CROWDED_SPREAD: u32 = 3;
 
@@ -57,9 +60,68 @@ struct Request<R> {
     room: OwnedSemaphorePermit,
 }
 
+struct Waiting<R> {
+    requests: VecDeque<Request<R>>,
+    bytes: usize,
+    urgent: usize,
+}
+
+impl<R> Waiting<R> {
+    /// How long after the last batch the next is due, if any is.
+    fn spacing(&self, routine_spacing: Duration) -> Option<Duration> {
+        match self {
+            Self { bytes: 0, .. } => None,
+            Self { bytes: BATCH_BYTES.., .. } => Some(Duration::ZERO),
+            Self { urgent: 1.., .. } => Some(URGENT_SPACING),
+            _ => Some(routine_spacing),
+        }
+    }
+
+    /// True if the next batch is now due sooner. Only then is it worth waking the sender's thread.
+    fn add(&mut self, request: Request<R>) -> bool {
+        let before = self.spacing(Duration::MAX);
+        self.bytes += request.room.num_permits();
+        self.urgent += usize::from(request.priority == Priority::Urgent);
+        self.requests.push_back(request);
+        self.spacing(Duration::MAX) != before
+    }
+
+    fn take_batch(&mut self) -> Vec<Request<R>> {
+        let (mut batch, left_bytes) = (Vec::new(), self.bytes.saturating_sub(BATCH_BYTES));
+        while self.bytes > left_bytes
+            && let Some(request) = self.requests.pop_front()
+        {
+            self.bytes -= request.room.num_permits();
+            self.urgent -= usize::from(request.priority == Priority::Urgent);
+            batch.push(request);
+        }
+        batch
+    }
+}
+
+struct Shared<R> {
+    waiting: Mutex<Waiting<R>>,
+    is_sooner: Notify,
+}
+
+impl<R> Shared<R> {
+    async fn until_due(&self, last_sent: Instant, routine_spacing: Duration) {
+        loop {
+            let due = self.waiting.lock().spacing(routine_spacing).map(|it| last_sent + it);
+            match due {
+                None => self.is_sooner.notified().await,
+                // A timer fires up to a millisecond late, so none is set for a time that has passed.
+                Some(due) if due <= Instant::now() => return,
+                Some(due) => drop(timeout_at(due, self.is_sooner.notified()).await),
+            }
+        }
+    }
+}
+
 pub struct Queue<R> {
-    requests: mpsc::UnboundedSender<Request<R>>,
+    shared: Arc<Shared<R>>,
     room: Arc<Semaphore>,
+    _sender: AbortOnDropHandle<()>,
 }
 
 impl<R: Send + 'static> Queue<R> {
@@ -71,9 +133,11 @@ impl<R: Send + 'static> Queue<R> {
     where
         F: Future<Output = Result<Done<R>, Error>> + Send + 'static,
     {
-        let (requests, waiting) = mpsc::unbounded_channel();
-        tokio::spawn(send_batches(waiting, routine_spacing, send));
-        Self { requests, room: Arc::new(Semaphore::new(MAX_WAITING_BYTES)) }
+        let waiting = Waiting { requests: VecDeque::new(), bytes: 0, urgent: 0 }.into();
+        let shared = Arc::new(Shared { waiting, is_sooner: Notify::new() });
+        let sender = tokio::spawn(send_batches(shared.clone(), routine_spacing, send));
+        let room = Arc::new(Semaphore::new(MAX_WAITING_BYTES));
+        Self { shared, room, _sender: AbortOnDropHandle::new(sender) }
     }
 
     /// Sends `commands` in one batch. With none, it still waits for an entry to commit.
@@ -82,59 +146,47 @@ impl<R: Send + 'static> Queue<R> {
         let bytes = u32::try_from(bytes).map_err(|_| Error::Busy)?;
         let room = self.room.clone().try_acquire_many_owned(bytes).map_err(|_| Error::Busy)?;
         let (answer, answered) = oneshot::channel();
-        self.requests
-            .send(Request { commands, priority, answer, room })
-            .map_err(|_| Error::NoQuorum)?;
+        if self.shared.waiting.lock().add(Request { commands, priority, answer, room }) {
+            self.shared.is_sooner.notify_one();
+        }
         answered.await.unwrap_or(Err(Error::InDoubt))
     }
 }
 
 async fn send_batches<R: Send + 'static, F>(
-    mut waiting: mpsc::UnboundedReceiver<Request<R>>,
+    shared: Arc<Shared<R>>,
     routine_spacing: Duration,
     send: impl Fn(Vec<Bytes>, Priority) -> F,
 ) where
     F: Future<Output = Result<Done<R>, Error>> + Send + 'static,
 {
     let in_flight = Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT));
+    // Each unanswered batch of routine requests has a clone.
+    let routine = Arc::new(());
     let (mut last_sent, mut spread) = (Instant::now(), 1);
-    while let Ok(slot) = in_flight.clone().acquire_owned().await
-        && let Some(first) = waiting.recv().await
-    {
-        let (mut bytes, mut priority) = (first.room.num_permits(), first.priority);
-        let mut requests = vec![first];
-        let routine_spacing = routine_spacing * spread;
-        while bytes < BATCH_BYTES {
-            let spacing =
-                if priority == Priority::Routine { routine_spacing } else { URGENT_SPACING };
-            let Some(request) = next_before(last_sent + spacing, &mut waiting).await else { break };
-            (bytes, priority) =
-                (bytes + request.room.num_permits(), priority.max(request.priority));
-            requests.push(request);
-        }
-        spread = if is_crowded(&requests) { CROWDED_SPREAD } else { 1 };
+    while let Ok(slot) = in_flight.clone().acquire_owned().await {
+        shared.until_due(last_sent, routine_spacing * spread).await;
+        let requests = shared.waiting.lock().take_batch();
+        let priority = requests.iter().map(|it| it.priority).fold(Priority::Routine, Ord::max);
+        spread =
+            if is_crowded(&requests, Arc::strong_count(&routine) > 1) { CROWDED_SPREAD } else { 1 };
         last_sent = Instant::now();
         let commands = requests.iter().flat_map(|request| request.commands.iter().cloned());
         let sent = send(commands.collect(), priority);
+        let routine = (priority == Priority::Routine).then(|| routine.clone());
         tokio::spawn(async move {
-            answer(requests, sent.await);
+            let outcome = sent.await;
+            drop(routine);
+            answer(requests, outcome);
             drop(slot);
         });
     }
 }
 
-fn is_crowded<R>(requests: &[Request<R>]) -> bool {
+fn is_crowded<R>(requests: &[Request<R>], overlaps: bool) -> bool {
     let routine = || requests.iter().filter(|request| request.priority == Priority::Routine);
     let bytes: usize = routine().flat_map(|request| &request.commands).map(Bytes::len).sum();
-    routine().count() > 1 || bytes > CROWDED_BYTES
-}
-
-/// A timer fires up to a millisecond late, so none is set for a deadline that has passed.
-async fn next_before<T>(deadline: Instant, waiting: &mut mpsc::UnboundedReceiver<T>) -> Option<T> {
-    match waiting.try_recv() {
-        Err(_) if Instant::now() < deadline => timeout_at(deadline, waiting.recv()).await.ok()?,
-        ready => ready.ok(),
-    }
+    routine().count() + usize::from(overlaps) > 1 || bytes > CROWDED_BYTES
 }
 
 fn answer<R>(requests: Vec<Request<R>>, outcome: Result<Done<R>, Error>) {

@@ -125,6 +125,7 @@ impl<M: Machine> Replica<M> {
                     applier.checkpoint_now();
                     break;
                 }
+                applier.hurry_checkpoint();
                 std::thread::sleep(CHECKPOINT_POLL);
             }
             applier.disk()

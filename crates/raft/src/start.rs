@@ -40,6 +40,8 @@ const MIN_KEPT_LOG_BYTES: u64 = 64 << 20;
 fn raft_config() -> openraft::Config {
     openraft::Config {
         heartbeat_interval: 50,
+        // A follower that has just acknowledged an append needs none.
+        heartbeat_min_interval: Some(25),
         // `elect` decides when.
         enable_elect: false,
         // What is left to these is the lease: a leader takes no write once a majority's last answers

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_node::{Health, Slowness};
 use openraft::{RaftMetrics, async_runtime::WatchReceiver};
-use tokio::{sync::watch, time::timeout};
+use tokio::{sync::watch, time::timeout_at};
 
 use crate::{Fatal, Machine, Replica, rejoin::Sender, types::Types};
 
@@ -219,7 +219,8 @@ pub async fn run<M: Machine>(
         earlier_sync = peers.quorum_sync;
         // Raft tells of a new role just before its other metrics show it.
         let is_calm = is_calm && !has_new_role && peers.slowness.is_none();
-        let woken = timeout(if is_calm { CALM_POLL } else { POLL }, roles.changed()).await;
+        let due = kestrel_net::next_tick(if is_calm { CALM_POLL } else { POLL }).deadline();
+        let woken = timeout_at(due, roles.changed()).await;
         has_new_role = woken.is_ok();
         woken.unwrap_or(Ok(())).map_err(|_| Fatal::raft("Raft has shut down"))?;
     }

@@ -91,7 +91,7 @@ impl Watch {
         node.health.set("archivePending", true);
         node.health.set("hasArchive", true);
         loop {
-            sleep(REPORT_INTERVAL).await;
+            kestrel_net::next_tick(REPORT_INTERVAL).await;
             if !replica.status().borrow().leading {
                 self.0.send_replace(Found::default());
             }

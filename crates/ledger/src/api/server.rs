@@ -83,7 +83,6 @@ pub fn router(
         genesis_config: genesis_config.clone(),
         keys,
         writer: Writer::spawn(
-            net,
             replica,
             reader.clone(),
             settings.live_state_bytes() / ALLOCATION_BYTES,

@@ -10,7 +10,7 @@ use kestrel_admission::{
     jsonrpc::{Push, Sink, push},
 };
 use kestrel_net::blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{
     error::Error,
@@ -66,7 +66,7 @@ impl Subscription {
             let stalled = "this replica has lost touch with its leader; subscribe at another";
             timeout(STALL, applied.changed()).await.context(stalled)??;
             self.api.still_admits(self.credential, self.caller)?;
-            sleep(WATCH_INTERVAL).await;
+            kestrel_net::next_tick(WATCH_INTERVAL).await;
         }
     }
 
@@ -107,7 +107,7 @@ impl Subscription {
                 after = numbering.number(place);
             }
             if place >= last {
-                sleep(GATHER).await;
+                kestrel_net::next_tick(GATHER).await;
                 applied.changed().await?;
             }
         }

@@ -2,13 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use kestrel_net::{
-    Net,
     batcher::{Batcher, Shape},
     blocking,
 };
 use kestrel_raft::Replica;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::{Mutex, watch},
+    time::timeout,
+};
 
 use super::{
     error::Error,
@@ -47,17 +50,14 @@ pub struct Writer {
     batcher: Batcher<Write, Reply>,
     /// Reads first results. After a failover thousands come at once, and most share their rows.
     repeats: Batcher<Write, Option<Outcome>>,
-    edit_waits_ended: watch::Receiver<u64>,
+    edit_waits_ended: watch::Sender<u64>,
+    /// Held by the one queued write that keeps that current. With none, an entry wakes nobody here.
+    watching: Mutex<()>,
 }
 
 impl Writer {
     /// All banks together may have `most_open` allocations and deposits.
-    pub fn spawn(
-        net: &Net,
-        replica: &Replica<Ledger>,
-        reader: Arc<Reader>,
-        most_open: usize,
-    ) -> Self {
+    pub fn spawn(replica: &Replica<Ledger>, reader: Arc<Reader>, most_open: usize) -> Self {
         let shape =
             Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, slots: ENTRIES_IN_FLIGHT };
         let answering = replica.clone();
@@ -72,9 +72,8 @@ impl Writer {
                     .read_here(|tables| writes.iter().map(|it| it.first_outcome(tables)).collect())
             })
         });
-        let (ended, edit_waits_ended) = watch::channel(0);
-        net.spawn(count_edit_waits(replica.clone(), ended));
-        Self { replica: replica.clone(), batcher, repeats, edit_waits_ended }
+        let (edit_waits_ended, watching) = Default::default();
+        Self { replica: replica.clone(), batcher, repeats, edit_waits_ended, watching }
     }
 
     /// A write that the machine queues waits here, and not in the batcher, so that it does not
@@ -100,22 +99,31 @@ impl Writer {
             Written::Applied(outcome) => return Ok(Answered::Now(outcome)),
             Written::Repeated => {}
             Written::Queued { wait } => {
-                let mut ended = self.edit_waits_ended.clone();
-                let waited = timeout(QUEUED_TIMEOUT, ended.wait_for(|ended| *ended >= wait)).await;
-                waited.ok().and_then(Result::ok).ok_or(kestrel_raft::Error::InDoubt)?;
+                let waited = timeout(QUEUED_TIMEOUT, self.until_ended(wait)).await;
+                waited.ok().flatten().ok_or(kestrel_raft::Error::InDoubt)?;
             }
         }
         // The write may have applied just now, so even a full queue leaves it to the caller.
         let outcome = self.repeats.submit(write).await.ok().flatten();
         Ok(Answered::Earlier { outcome, may_be_own: was_retried || written != Written::Repeated })
     }
-}
 
-async fn count_edit_waits(replica: Replica<Ledger>, count: watch::Sender<u64>) {
-    let mut applied = replica.applied();
-    while applied.changed().await.is_ok() {
-        let ended = replica.read(|ledger, _| ledger.edit_waits_ended());
-        count.send_if_modified(|old| std::mem::replace(old, ended) != ended);
+    /// Returns once this replica has applied the end of the edits' wait with this number.
+    async fn until_ended(&self, wait: u64) -> Option<()> {
+        let (mut ended, mut applied) = (self.edit_waits_ended.subscribe(), self.replica.applied());
+        let watch_for_all = async {
+            let _turn = self.watching.lock().await;
+            loop {
+                let now = self.replica.read(|ledger, _| ledger.edit_waits_ended());
+                self.edit_waits_ended.send_if_modified(|old| std::mem::replace(old, now) != now);
+                applied.changed().await.ok()?;
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = ended.wait_for(|ended| *ended >= wait).map(|it| it.ok().map(drop)) => ended,
+            stopped = watch_for_all => stopped,
+        }
     }
 }
 

@@ -140,7 +140,7 @@ impl BackingUp {
         loop {
             if !self.is_leading() {
                 (stored, *self.shared.lock()) = Default::default();
-                sleep(LEADER_POLL).await;
+                kestrel_net::next_tick(LEADER_POLL).await;
                 continue;
             }
             let (began, round) = (Instant::now(), self.round(&mut stored, is_retry).await);
@@ -182,7 +182,7 @@ impl BackingUp {
         loop {
             if !self.is_leading() {
                 is_broken = false;
-                sleep(LEADER_POLL).await;
+                kestrel_net::next_tick(LEADER_POLL).await;
                 continue;
             }
             let (began, own) = (Instant::now(), lineage_of(&self.replica));

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kestrel_net::blocking;
 use kestrel_node::Node;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::{QuorumTracker, mark::MarkFile};
 use crate::Identity;
@@ -30,7 +30,7 @@ pub async fn run(quorum: QuorumTracker, node: Node, identity: Identity) -> ! {
     let (name, mut deleted_at) = (&node.name, None);
     let mut was_in_place = refresh();
     loop {
-        sleep(CHECK_INTERVAL).await;
+        kestrel_net::next_tick(CHECK_INTERVAL).await;
         let mut failure = None;
         if !refresh() {
             if was_in_place {

@@ -160,6 +160,12 @@ impl Disk {
         self.store.size_bytes()
     }
 
+    pub fn report_memory(&self) {
+        metrics::gauge!("kestrel_raft_tables_cached_bytes").set(self.store.cached_bytes() as f64);
+        metrics::gauge!("kestrel_raft_tables_buffered_bytes")
+            .set(self.store.buffered_bytes() as f64);
+    }
+
     pub fn snapshot(&self) -> Snapshot {
         self.store.snapshot()
     }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use super::staged::Staged;
 
-/// With four checkpoints a second, 100 million rows take about 25 minutes.
+/// With one to four checkpoints a second, 100 million rows take 25 to 100 minutes.
 const ROWS_PER_STEP: usize = if cfg!(test) { 8 } else { 16_384 };
 /// More than a group can write between two checkpoints.
 const EXPIRED_PER_STEP: usize = 4 * ROWS_PER_STEP;

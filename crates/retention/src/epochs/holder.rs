@@ -54,7 +54,7 @@ pub async fn hold_epoch<M: Machine, Reading: Future<Output = Result<Extents, Err
             led.send_replace(None);
             report = Report::default();
             report.publish(node);
-            sleep(LEADER_POLL).await;
+            kestrel_net::next_tick(LEADER_POLL).await;
             continue;
         }
         let own = read_own();
