@@ -45,7 +45,8 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     participants::serve(&node.net, &replica);
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
-        let banks = threads::pool("banks", BANK_THREADS)?;
+        let banks =
+            threads::pool("banks", kestrel_net::knob!("K_BANKS", BANK_THREADS as u64) as usize)?;
         let _inside = banks.enter();
         node.serve_public(api::router(&node, &replica, &genesis_config, reader, keys.clone()))?;
     }
@@ -64,8 +65,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     };
     // In this task, each entry would wake the main thread on its way to the followers' tasks.
     let (net, fed) = (node.net.clone(), replica.clone());
-    let feeding = tokio::spawn(async move { feed::serve(&net, &fed, keys).await });
-    let feeding = AbortOnDropHandle::new(feeding);
+    let feeding = async move { if kestrel_net::knob!("K_TASK",1)==0 { feed::serve(&net, &fed, keys).await } else { AbortOnDropHandle::new(tokio::spawn(async move { feed::serve(&net, &fed, keys).await; })).await } };
     tokio::select! {
         (never, ()) = join(retain, migrate(&replica)) => never,
         fatal = replica.failed() => Err(fatal.into()),

@@ -61,7 +61,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         }
     };
     // In this task, each entry would wake the main thread on its way to the followers' tasks.
-    let pacing = AbortOnDropHandle::new(tokio::spawn(feed.clone().pace()));
+    let pacing = async { if kestrel_net::knob!("K_TASK",1)==0 { feed.clone().pace().await } else { AbortOnDropHandle::new(tokio::spawn(feed.clone().pace())).await.unwrap() } };
     let work = async {
         tokio::join!(
             pacing,

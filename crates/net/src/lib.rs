@@ -68,3 +68,11 @@ pub use progress::Progress;
 pub use server::Caller;
 pub use ticks::next_tick;
 pub use topology::{FAR, NodeInfo, Topology};
+
+#[macro_export]
+macro_rules! knob {
+    ($n:literal, $d:expr) => {{
+        static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap()));
+        *V
+    }};
+}

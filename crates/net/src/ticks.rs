@@ -15,7 +15,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 pub fn next_tick(period: Duration) -> Sleep {
     static ORIGIN: LazyLock<std::time::Instant> = LazyLock::new(|| {
         let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        std::time::Instant::now() - Duration::from_nanos(unix.subsec_nanos().into())
+        std::time::Instant::now() - Duration::from_nanos(unix.subsec_nanos() as u64 * crate::knob!("K_WALL",1))
     });
     let (origin, now) = (Instant::from_std(*ORIGIN), Instant::now());
     // A test's paused clock can be behind the origin.

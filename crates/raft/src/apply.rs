@@ -100,7 +100,11 @@ impl Writer {
     fn is_due<M: Machine>(&self, state: &State<M>) -> bool {
         let intervals = match state.machine.would_checkpoint_slowly() {
             true => 2,
-            false if state.tables.open_bytes() < LITTLE_BYTES && !self.is_awaited => {
+            false
+                if state.tables.open_bytes() < LITTLE_BYTES
+                    && !self.is_awaited
+                    && kestrel_net::knob!("K_CKPT", 1) == 1 =>
+            {
                 INTERVALS_FOR_LITTLE
             }
             false => 1,

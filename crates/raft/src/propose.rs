@@ -53,21 +53,27 @@ impl<M: Machine> Proposer<M> {
         status: watch::Receiver<Status>,
     ) -> Self {
         let leading = status.clone();
-        let to_raft = Queue::start(ENTRY_SPACING, move |commands, priority| {
-            let is_held = !elections.takes_writes();
-            let (clock_ms, (rejoining, incarnations)) =
-                (applier.clock.now_ms(), quorum.take_rejoining());
-            let batch = Batch { clock_ms, priority, rejoining, commands, incarnations };
-            let written = replicate(raft.clone(), batch, leading.clone());
-            async move { if is_held { Err(Error::NoQuorum) } else { written.await } }
-        });
+        let to_raft = Queue::start(
+            ENTRY_SPACING / 3 * kestrel_net::knob!("K_ENT", 3) as u32,
+            move |commands, priority| {
+                let is_held = !elections.takes_writes();
+                let (clock_ms, (rejoining, incarnations)) =
+                    (applier.clock.now_ms(), quorum.take_rejoining());
+                let batch = Batch { clock_ms, priority, rejoining, commands, incarnations };
+                let written = replicate(raft.clone(), batch, leading.clone());
+                async move { if is_held { Err(Error::NoQuorum) } else { written.await } }
+            },
+        );
         let leader = status.clone();
-        let to_leader = Queue::start(FORWARD_SPACING, move |commands, priority| {
-            let done = ask_leader(net.clone(), Forward(commands, priority), leader.clone());
-            let decode =
-                |reply: Bytes| encoding::decode(&reply).expect("it answers a known command");
-            async move { Ok(done.await?.map(decode)) }
-        });
+        let to_leader = Queue::start(
+            FORWARD_SPACING * kestrel_net::knob!("K_FWD", 1) as u32,
+            move |commands, priority| {
+                let done = ask_leader(net.clone(), Forward(commands, priority), leader.clone());
+                let decode =
+                    |reply: Bytes| encoding::decode(&reply).expect("it answers a known command");
+                async move { Ok(done.await?.map(decode)) }
+            },
+        );
         Self { to_raft, to_leader, status }
     }
 

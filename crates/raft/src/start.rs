@@ -41,7 +41,7 @@ fn raft_config() -> openraft::Config {
     openraft::Config {
         heartbeat_interval: 50,
         // A follower that has just acknowledged an append needs none.
-        heartbeat_min_interval: Some(25),
+        heartbeat_min_interval: Some(kestrel_net::knob!("K_HB", 25)),
         // `elect` decides when.
         enable_elect: false,
         // What is left to these is the lease: a leader takes no write once a majority's last answers

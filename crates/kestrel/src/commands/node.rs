@@ -149,6 +149,13 @@ async fn run_role(node: Node) -> anyhow::Result<()> {
         kestrel_retention::serve_probes(&node);
     }
     match node.role {
+        Role::Ledger if kestrel_net::knob!("K_SPAWN", 0) > 0 => {
+            tokio::spawn(kestrel_ledger::run(node)).await?
+        }
+        Role::Log if kestrel_net::knob!("K_SPAWN", 0) > 0 => tokio::select! {
+            ended = tokio::spawn(kestrel_log::run(node.clone())) => ended?,
+            ended = kestrel_follower::archive_states(node) => ended,
+        },
         Role::Ledger => kestrel_ledger::run(node).await,
         Role::Log => tokio::select! {
             ended = kestrel_log::run(node.clone()) => ended,
@@ -174,13 +181,13 @@ fn threads(config: &Config) -> (usize, usize) {
     let cores = config.cores();
     let (io, compute) = match config.role {
         Role::Prover | Role::Operator => (1, 1),
-        Role::Log => (4, 4),
-        Role::Ledger => (2, 4),
+        Role::Log => (kestrel_net::knob!("K_IO", 4) as usize, 4),
+        Role::Ledger => (kestrel_net::knob!("K_IO", 2) as usize, 4),
         // Idle threads of this pool spin, so more of them would take cores from the other roles.
-        Role::Builder => (4, 16),
+        Role::Builder => (kestrel_net::knob!("K_FIO", 4) as usize, 16),
         // It has a whole proof's time, so it leaves a shared machine's other cores to the seals.
-        Role::Verifier => (2, 8),
-        Role::Rpc => (16, 8),
+        Role::Verifier => (kestrel_net::knob!("K_FIO", 2) as usize, 8),
+        Role::Rpc => (kestrel_net::knob!("K_RIO", 16) as usize, 8),
         Role::Front => (16, 1),
     };
     (io.min(cores), compute.min(cores))

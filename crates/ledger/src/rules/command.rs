@@ -96,6 +96,7 @@ impl Command {
     pub(crate) fn is_routine(&self) -> bool {
         match self {
             Self::Screened(_, command) => command.is_routine(),
+            Self::Extend { call, .. } => super::extend::can_wait(call),
             command => matches!(command, Self::Writes(_)),
         }
     }

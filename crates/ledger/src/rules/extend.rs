@@ -29,6 +29,16 @@ pub fn extension_size(call: &ExtendHolds) -> usize {
     call.predictions.iter().map(size).sum()
 }
 
+/// Whether a call may wait for the next entry of banks' edits, and so cost no entry of its own. A block's
+/// end may not, and nor may a builder that is behind, since it makes only one call at a time.
+pub(super) fn can_wait(call: &ExtendHolds) -> bool {
+    const MOST_LEGS: usize = 64;
+    call.is_caught_up
+        && kestrel_net::knob!("K_HOLDS", 0) == 1
+        && (1..=MOST_LEGS).contains(&extension_size(call))
+        && call.predictions.iter().all(|(question, _)| matches!(question, Question::Legs { .. }))
+}
+
 impl Ledger {
     pub(super) fn extend(
         &mut self,

@@ -99,7 +99,7 @@ pub struct LegFacts<'a> {
 impl SettledLeg {
     pub(super) fn new(leg: &Leg, tx: Option<&TxHash>, block_number: u64) -> Self {
         let (id, wallet) = (leg.id, leg.sender);
-        match (tx, leg.details.clone()) {
+        match (tx.filter(|_| kestrel_net::knob!("K_TRACED", 1) == 1), leg.details.clone()) {
             (Some(&tx), details) => {
                 Self::Traced(TracedLeg { id, block_number, wallet, tx, details })
             }

@@ -134,13 +134,13 @@ impl BlankDisk {
 
 impl Disk {
     pub fn open(path: PathBuf, schema: Schema) -> Result<Self, Fatal> {
-        let store = Store::open(&path, &layout(schema), CACHE_BYTES);
+        let store = Store::open(&path, &layout(schema), kestrel_net::knob!("K_CACHE", 64) << 20);
         Self::of(store, schema, Home { path, keep: true.into() })
     }
 
     /// Empty tables at an unused path, which are deleted when dropped unless they are kept.
     pub fn create(path: PathBuf, schema: Schema) -> Result<Self, Fatal> {
-        let store = Store::create(&path, &layout(schema), CACHE_BYTES);
+        let store = Store::create(&path, &layout(schema), kestrel_net::knob!("K_CACHE", 64) << 20);
         Self::of(store, schema, Home { path, keep: false.into() })
     }
 
