@@ -45,7 +45,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     participants::serve(&node.net, &replica);
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
-        let banks = threads::pool("banks", BANK_THREADS)?;
+        let banks = threads::pool("banks", kestrel_net::k!("K_BANKS", BANK_THREADS))?;
         let _inside = banks.enter();
         node.serve_public(api::router(&node, &replica, &genesis_config, reader, keys.clone()))?;
     }

@@ -68,3 +68,6 @@ pub use progress::Progress;
 pub use server::Caller;
 pub use ticks::next_tick;
 pub use topology::{FAR, NodeInfo, Topology};
+
+#[macro_export]
+macro_rules! k { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())); *V }} }

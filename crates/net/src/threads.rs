@@ -16,6 +16,15 @@ use tokio::{
 pub fn runtime() -> Builder {
     const IDLE_LIMIT: Duration = Duration::from_millis(100);
     let mut runtime = Builder::new_multi_thread();
+    runtime.thread_keep_alive(IDLE_LIMIT * crate::k!("K_KEEP", 1) as u32);
+    runtime
+}
+
+/// As [`runtime`], but its threads outlast the half second between a replica's looks at its disk, each of
+/// which would otherwise start one. A replica has little other blocking work, so few are kept.
+pub fn runtime_for_replica() -> Builder {
+    const IDLE_LIMIT: Duration = Duration::from_millis(600);
+    let mut runtime = runtime();
     runtime.thread_keep_alive(IDLE_LIMIT);
     runtime
 }

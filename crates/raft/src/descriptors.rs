@@ -37,7 +37,7 @@ pub fn check_enough_for_copy() -> Result<(), CallError> {
 pub async fn keep_reserve() -> ! {
     loop {
         // Counting never waits, but opening many files can, while the kernel grows its table.
-        if RESERVE.try_lock().is_none_or(|reserve| reserve.is_empty()) || spare(SHORT) < SHORT {
+        if RESERVE.try_lock().is_none_or(|reserve| reserve.is_empty()) || (kestrel_net::k!("K_FD", 0) == 0 && spare(SHORT) < SHORT) {
             tokio::task::spawn_blocking(adjust_reserve).await.ok();
         }
         kestrel_net::next_tick(CHECK_INTERVAL).await;

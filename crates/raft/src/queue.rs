@@ -172,7 +172,7 @@ async fn send_batches<R: Send + 'static, F>(
         shared.until_due(last_sent, routine_spacing * spread).await;
         let requests = shared.waiting.lock().take_batch();
         let priority = requests.iter().map(|it| it.priority).fold(Priority::Routine, Ord::max);
-        spread = if is_crowded(&requests) { CROWDED_SPREAD } else { 1 };
+        spread = if is_crowded(&requests) { if routine_spacing > URGENT_SPACING { kestrel_net::k!("K_SPREAD", 3) as u32 } else { CROWDED_SPREAD } } else { 1 };
         last_sent = Instant::now();
         let commands = requests.iter().flat_map(|request| request.commands.iter().cloned());
         let (sent, shared) = (send(commands.collect(), priority), Arc::downgrade(&shared));

@@ -157,7 +157,7 @@ async fn confirm<M: Machine>(
         Some(tokio::spawn(async move { (id, peer.call(&ReadBallot, CALL_LIMIT).await) }))
     };
     let others = members.voter_ids().filter(|id| *id != me);
-    let mut asked: FuturesUnordered<_> = others.filter_map(ask).collect();
+    let mut asked: FuturesUnordered<_> = others.take(kestrel_net::k!("K_ASK", 9)).filter_map(ask).collect();
     let own = Some((me, asker.quorum.sender())).filter(|_| asker.quorum.ballot() == Some(leader));
     let mut loyal = BTreeMap::from_iter(own);
     while !is_quorum(members, &loyal) {

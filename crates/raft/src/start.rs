@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use kestrel_node::Node;
 use openraft::{RaftLogReader, SnapshotPolicy, storage::RaftLogStorage};
-use tokio::{sync::watch, task::spawn_blocking};
+use tokio::{
+    sync::watch,
+    task::{JoinHandle, spawn_blocking},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -186,24 +190,26 @@ impl<M: Machine> Replica<M> {
         let (net, role, data_dir) = (node.net.clone(), node.role, node.data_dir.clone());
         let keep_mark = keeper::run(replica.0.quorum.clone(), node.clone(), identity);
         tokio::spawn(async move {
-            let stopped = tokio::select! {
-                stopped = status::run(&this, &set_status, &health) => stopped,
-                stopped = compact::run(&this, &log, &copies.catch_ups, min_kept_log_bytes) => stopped,
-                stopped = AbortOnDropHandle::new(roll_calls) => stopped.map_err(Fatal::raft).flatten(),
-                stopped = AbortOnDropHandle::new(electing) => stopped.map_err(Fatal::raft).flatten(),
-                alarm = health.alarmed() => Err(Fatal::Alarm(alarm)),
-                never = keep_mark => never,
-                never = health.heartbeat() => never,
-                ended = AbortOnDropHandle::new(clocks) => ended.map_err(Fatal::raft),
-                never = this.0.applier.clock.keep_saved() => never,
-                never = members::finish_changes(&this) => never,
-                never = release_once_led(holds, this.status()) => never,
-                never = lineage::run(&this, &net, role, &health, witness) => never,
-                never = scrub::run(&this, data_dir) => never,
-                never = descriptors::keep_reserve() => never,
-                never = copies.tidy(&set_status) => never,
-                never = this.0.proposer.tick(&this.0.raft, &this.0.applier) => never,
-            };
+            let parts: [BoxFuture<Result<(), Fatal>>; _] = [
+                status::run(&this, &set_status, &health).boxed(),
+                compact::run(&this, &log, &copies.catch_ups, min_kept_log_bytes).boxed(),
+                joined(roll_calls).map(Result::flatten).boxed(),
+                joined(electing).map(Result::flatten).boxed(),
+                joined(clocks).boxed(),
+                health.alarmed().map(|alarm| Err(Fatal::Alarm(alarm))).boxed(),
+                async { keep_mark.await }.boxed(),
+                async { health.heartbeat().await }.boxed(),
+                async { this.0.applier.clock.keep_saved().await }.boxed(),
+                async { members::finish_changes(&this).await }.boxed(),
+                async { release_once_led(holds, this.status()).await }.boxed(),
+                async { lineage::run(&this, &net, role, &health, witness).await }.boxed(),
+                async { scrub::run(&this, data_dir).await }.boxed(),
+                async { descriptors::keep_reserve().await }.boxed(),
+                async { copies.tidy(&set_status).await }.boxed(),
+                async { this.0.proposer.tick(&this.0.raft, &this.0.applier).await }.boxed(),
+            ];
+            // Unlike `select!`, this polls only the parts that have been woken.
+            let stopped = if kestrel_net::k!("K_PARTS", 0) == 1 { FuturesUnordered::from_iter(parts).select_next_some().await } else { futures::future::select_all(parts).await.0 };
             set_status.send_replace(Status::default());
             if health.alarm().is_some() {
                 this.0.raft.shutdown().await.ok();
@@ -212,6 +218,11 @@ impl<M: Machine> Replica<M> {
         });
         Ok(replica)
     }
+}
+
+/// The end of a task, which is aborted if this is dropped.
+fn joined<T>(task: JoinHandle<T>) -> impl Future<Output = Result<T, Fatal>> {
+    AbortOnDropHandle::new(task).map(|ended| ended.map_err(Fatal::raft))
 }
 
 /// Finds out whether the disk is as an earlier process of this boot left it.

@@ -2,6 +2,7 @@
 
 use alloy_primitives::B256;
 use jsonrpsee::types::Params;
+use kestrel_raft::ReadTables;
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -15,9 +16,12 @@ use super::{
     views::{self, Quantity, render},
 };
 use crate::rules::{
-    BankId, CommandError, Ledger, Party, Payee, Settlement, read_context, read_memo, read_parties,
-    read_return, read_settlement, read_stand_ins, read_submission,
+    BankId, CommandError, Ledger, Party, Payee, Registry, Settlement, read_context, read_memo,
+    read_parties, read_return, read_settlement, read_stand_ins, read_submission,
 };
+
+/// A bank that keeps up gets so few updates that they cost less to show than to hand to another thread.
+const FEW_UPDATES: u64 = 16;
 
 impl Api {
     pub async fn read(&self, method: Read, credential: Credential, params: &Params<'_>) -> Answer {
@@ -213,7 +217,8 @@ impl Api {
         fields.finish()?;
         let (numbering, recent) =
             self.replica.read(|ledger, _| (ledger.numbering(party), ledger.updates(party, after)));
-        let answer = self.history(move |view, registry| {
+        let is_small = recent.is_in_memory() && recent.last.saturating_sub(after) <= FEW_UPDATES;
+        let page = move |view: &dyn ReadTables, registry: &Registry| {
             let last = numbering.number(recent.last).into();
             let updates = recent.read(limit, view);
             render(&update_views::UpdatePage {
@@ -221,8 +226,11 @@ impl Api {
                 updates: update_views::updates(party, &numbering, after, &updates, registry),
                 last,
             })
-        });
-        answer.await
+        };
+        match is_small && kestrel_net::k!("K_INLINE", 0) == 1 {
+            true => Ok(page(&self.replica.view(), &self.registry())),
+            false => self.history(page).await,
+        }
     }
 }
 
