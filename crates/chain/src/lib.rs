@@ -19,6 +19,7 @@ mod derive;
 mod executors;
 mod forecast;
 mod genesis;
+mod leisure;
 mod pending;
 mod roots;
 mod seal;
@@ -48,6 +49,7 @@ pub use kestrel_rules::{
     AccountView, Ancestors, Answers, BlockEnv, Boundary, Chunked, PriceFloor, Receipt, Refusal,
     StateView, Step, Stop, TombstoneChanges, Tx, block_timestamp, block_work, blocked, next_cut_ms,
 };
+pub use leisure::seal_at_leisure;
 pub use pending::PendingBlock;
 pub use roots::{prefetch_results, receipts_root, transactions_root};
 pub use tree::{

@@ -34,7 +34,7 @@ impl Unsealed {
 
     pub fn seal(self, parent: &Block, keeps_receipts: bool) -> Block {
         let manifest = |outcome: &Outcome| Manifest::V2(outcome.manifest(&parent.manifest));
-        self.seal_with(parent, keeps_receipts, manifest)
+        crate::leisure::run(|| self.seal_with(parent, keeps_receipts, manifest))
     }
 
     pub fn seal_with(

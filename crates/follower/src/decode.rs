@@ -55,11 +55,16 @@ pub(super) async fn decode_log(
     let decode = move |LogBatch { first, records, end, .. }| async move {
         let is_confirmed = first.0 + records.len() as u64 <= checks_from.0;
         let mode = if is_confirmed { Mode::Speculate } else { mode };
+        let age_ms =
+            records.last().map_or(0, |it| kestrel_net::unix_ms().saturating_sub(it.timestamp_ms));
+        let is_on = || std::fs::exists("/tmp/yield").unwrap_or(false);
+        let has_time = records.len() == BATCH_SIGNATURES && age_ms < 2_000 && is_on();
+        kestrel_chain::seal_at_leisure(has_time, kestrel_net::threads::yielding());
         let (count, work) = (records.len(), move || Decoded::batch(first, records, mode));
         // Not on rayon's threads: one that took a long batch while waiting would hold up a seal.
         let few = if mode == Mode::Verify { FEW_SIGNATURES } else { FEW_RECORDS };
         let records = match count > few {
-            true if !is_confirmed && checks_from < committed && first < committed => {
+            true if has_time || (!is_confirmed && checks_from < committed && first < committed) => {
                 yielding(work).await
             }
             true => blocking(work).await,
