@@ -22,7 +22,7 @@ So we expect to hold about 175,000 in the first run, and to be at the rpc nodes'
 
 ## The machines
 
-All were rented AMD EPYC (Zen 5) VMs with AVX-512, 4 GiB for each core and 32 GiB of disk. They were joined by software tunnels, which took 0.2 to 1.4 cores of each and gave a round trip of 2 ms at least.
+All were rented AMD EPYC VMs, Zen 5 but for the last section's, with AVX-512, 4 GiB for each core and 32 GiB of disk. They were joined by software tunnels, which took 0.2 to 1.4 cores of each and gave a round trip of 2 ms at least.
 They were not dedicated: at any time several lost one to two and a half cores to their hosts. The archive was SeaweedFS with a window of 60 s. Each row is one run. A wait is the worst generator's worst 10 s at p99, less the floor of 17 s.
 CPU was read for each thread from `/proc` every 10 s.
 
@@ -57,6 +57,54 @@ The guess of 175,000 was right for the wrong reasons. No machine was full, and t
 
 **That run failed its closing checks, so it proves no promise.** SeaweedFS had put every object on its first machine, because it takes a port of its own number for itself at any address. The rehearsal could not show this, since there all ports differ.
 That disk filled in the last step. Afterwards the generators asked for the statuses of 2.5 million sends that had been turned away, got no answer in 30 s, and reconciled nothing. No other rule was broken.
+
+## Three sites, and 100 million wallets
+
+This was `workloads/nation.toml` on 41 machines with 224 cores, on 281f4cf3 with the two changes above. The round trips were 20 ms from east to west, 70 from east to north, and 90 from west to north.
+The generators and the archive were at no distance from any site. Followers had 8 cores and 31.3 GiB, replicas 4 cores, and `backlog_mib` was 9,216. From empty disks the cluster was ready in 130 s.
+
+| Phase | Wait | Committed, a second | Turned away | Target |
+| --- | --- | --- | --- | --- |
+| 30,000 a second for 30 minutes | +0.40 s; +0.21 s over the whole phase | 30,000 | None of 54 million | +0.5 s, met |
+| 100,000 for 50 s | +0.72 s | 100,000 | 0.09% | |
+| 100,000 for 100 s, with east cut off for 30 of them | +10.6 s | About 17,000 while it was cut off | 3.8 million | 2 s, **missed** |
+| 30,000 for 90 s | +0.45 s | 30,000 | None | |
+| 150,000 for five minutes | +3.0 s | 106,000 | 29% | +1 s, **missed** |
+
+| Cores; most resident GiB | Lead builder | A verifier | An rpc node | Ledger's leader | Log's leader |
+| --- | --- | --- | --- | --- | --- |
+| At 30,000 | 1.0; 16.6 | 0.9 to 1.2; 15.6 to 20.5 | 1.4 to 1.6; 16.3 to 22.8 | 0.7; 1.2 | 0.45; 0.3 |
+| At 100,000 | 2.8; 18.9 | 2.5 to 3.9; 17.2 to 20.9 | 3.4 to 3.8; 20.5 to 26.5 | 1.0; 1.6 | 0.6; 0.6 |
+| Offered 150,000 | 4.0; 22.5 | 2.9 to 3.8; 20.2 to 27.7 | 4.1 to 4.7; 25.1 to over 31 | 1.4; 4.1 | 0.6; 0.8 |
+
+Cores are of two sampled nodes of a role, and memory of all. Checkpoints took up to 21.7 GiB of disk, as calculated.
+
+**The run as a whole failed its closing checks.** The two misses left 16.7 million sends in doubt. A status for an unknown hash searches the archive, and the archive, on one 4-core server and six of one core, then answered nothing for up to 48 s.
+So no generator got all its statuses. One of the six reconciled both ledgers. The others timed out on 4,000 archived receipts at once, which the bench now asks for 128 at a time. No other rule was broken by any of 117 million transactions, and no block was lost.
+
+### An rpc node kept its first state
+
+Every rpc node grew from 12.2 to 25 GiB in 13 minutes, along the curve of a verifier that was sending a snapshot. So something held an old state. It was the recorder of past state, which when it is off waited for ever with the starting block in a local variable.
+With 4 million wallets that is half a GiB, and nobody had noticed. `/status` now has `holdsStartingState`, and a test waits for it to go.
+
+The nodes would not have lasted, so **all nine were restarted on the fixed build during the first phase,** one at a time, from minute 8 to minute 16. The table includes that. Each drained in a second.
+It was ready after 13 to 27 s from a snapshot, or after 28 to 39 s from genesis and deltas. Those that started in the second way stayed at 21 to 23 GiB, against 16, as did the verifier that had sent a snapshot.
+They did not grow further at that rate. We suspect that the replaced leaves left their pages half empty, and did not test it.
+
+### Distance limits the rate through wrong predictions
+
+No thread was full at 150,000: the lead's took 0.63 of a core. But it met 3 wrong predictions a second in 11 calls, and ran 93,000 records a second again.
+A wrong prediction costs its call's round trip, a wait for a fresher copy of the allocations, and the work since. At one site that was about 9,000 records, and here about 30,000.
+At times the other builders found the hold list too slow and joined in, and then all three rewound.
+
+With east cut off, every commit crossed 90 ms. Elections took about a second, but Harrowgate's commits then took 140 to 170 ms, under a new leader that had lost over half of its CPU to its host. The log's took 3.4 s on average for the first 10 s.
+A third of the lead's 3 calls a second met a wrong prediction, and the other builder competed. The builders went on competing until the load fell, 50 s after east had returned.
+The longest gap between commits was 5.6 s, and the surviving rpc nodes saw waits of up to +3.7 s, as means over 10 s.
+
+We had expected the rpc nodes' cores to be the limit. Their memory was a second one: in the last phase the kernel killed three at 31 GiB. They were started again about a minute later, and caught up.
+
+**Not tried.** These calls have thousands of entries, so the later overlapping of small calls should not change them. Fewer edits would help in proportion. A cure must make a wrong prediction cheap or rare at a distance.
+Harrowgate could announce a harmful edit a round trip before it applies, or judge the rest of a call past a denial that touches none of it.
 
 ## One site, for five minutes
 
