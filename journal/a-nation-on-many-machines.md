@@ -77,7 +77,7 @@ The generators and the archive were at no distance from any site. Followers had 
 | At 100,000 | 2.8; 18.9 | 2.5 to 3.9; 17.2 to 20.9 | 3.4 to 3.8; 20.5 to 26.5 | 1.0; 1.6 | 0.6; 0.6 |
 | Offered 150,000 | 4.0; 22.5 | 2.9 to 3.8; 20.2 to 27.7 | 4.1 to 4.7; 25.1 to over 31 | 1.4; 4.1 | 0.6; 0.8 |
 
-Cores are of two sampled nodes of a role, and memory of all. Checkpoints took up to 21.7 GiB of disk, as calculated.
+Cores are of two sampled nodes of a role, and memory of all. Checkpoints took up to 21.7 GiB of disk, near what was calculated.
 
 **The run as a whole failed its closing checks.** The two misses left 16.7 million sends in doubt. A status for an unknown hash searches the archive, and the archive, on one 4-core server and six of one core, then answered nothing for up to 48 s.
 So no generator got all its statuses. One of the six reconciled both ledgers. The others timed out on 4,000 archived receipts at once, which the bench now asks for 128 at a time. No other rule was broken by any of 117 million transactions, and no block was lost.
@@ -99,9 +99,9 @@ At times the other builders found the hold list too slow and joined in, and then
 
 With east cut off, every commit crossed 90 ms. Elections took about a second, but Harrowgate's commits then took 140 to 170 ms, under a new leader that had lost over half of its CPU to its host. The log's took 3.4 s on average for the first 10 s.
 A third of the lead's 3 calls a second met a wrong prediction, and the other builder competed. The builders went on competing until the load fell, 50 s after east had returned.
-The longest gap between commits was 5.6 s, and the surviving rpc nodes saw waits of up to +3.7 s, as means over 10 s.
+The longest gap between commits was 5.6 s, and a surviving rpc node saw waits of up to +3.7 s, as means over 10 s.
 
-We had expected the rpc nodes' cores to be the limit. Their memory was a second one: in the last phase the kernel killed three at 31 GiB. They were started again about a minute later, and caught up.
+We had expected the rpc nodes' cores to be the limit. Their memory was a second one: in the last phase the kernel killed three at 31 GiB. They were started again, and caught up.
 
 **Not tried.** These calls have thousands of entries, so the later overlapping of small calls should not change them. Fewer edits would help in proportion. A cure must make a wrong prediction cheap or rare at a distance.
 Harrowgate could announce a harmful edit a round trip before it applies, or judge the rest of a call past a denial that touches none of it.
@@ -110,3 +110,27 @@ Harrowgate could announce a harmful edit a round trip before it applies, or judg
 
 **The question.** With the first two limits changed, which rate lasts for five minutes, with every answer checked? Older figures had 12,000 edits a second, where `250k.toml` has 30,000, so how much do the edits decide?
 It takes the same followers for about 20 minutes. Replicas and generators get 4 cores, since none used 3.
+
+This was da606fc9. The machines were Zen 4 this time, and less even: the same work took one rpc node 4.4 cores and another 6.2. So these rows cannot be compared with the steps. Each had a new chain, and 12,000 edits a second.
+
+| Offered | Followers | Result |
+| --- | --- | --- |
+| 250,000 | As before | Stopped after two minutes. It finalized 240,000 a second from the 20th to the 50th, with the lead's thread at 0.71. But three rpc nodes fell over 10 s behind, a fourth was not ready, and a sixth of the sends had been turned away by then. |
+| 200,000 | As before | Stopped after about 90 s. It finalized 98,000 a second. The builders' hosts now took 1.6 and 3.0 of their 8 cores, and the two competed. |
+| 175,000 for 300 s | **The builders moved to the two quietest machines,** and nine rpc nodes | +1.08 s, or +0.67 s over the whole run. 0.5% were turned away, all by the four rpc nodes that at some time fell over 13 s behind. |
+
+**So the target was missed, and no rate was shown to hold for five minutes.** The highest that held is 175,000, for 50 s. Time ran out before a run at 150,000, and before the comparison of edit rates.
+
+- **Early outcomes work.** At 175,000 a second, telling the wallet took 0.03 to 0.05 s on average, and at most 0.27 s. In the steps it had taken 0.58 and 0.76 s for the slow payments. The worst window now came from 0.9 s in confirming and committing.
+- **The wider excuse for a slow rpc node was not timed by itself, and is not enough.** Nodes that were up to 2 s behind shed nothing. Those that were far behind shed 0.3 to 1.7% of their share. We did not find out which limit closed.
+- **The closing check failed again,** in one rule. All six generators reconciled both ledgers, but none got the statuses of its 46,000 or so sends in doubt. As before, rpc nodes logged that the archive gave no answer for 12 to 24 s,
+  and this time its server was not full of work: it used 2.4 of 6 cores. So a burst of lookups of unknown hashes can make a SeaweedFS archive unusable for minutes. Whether the fault is in the server or in how the nodes retry is open.
+
+## What we got wrong
+
+- We sized by cores, and no role ran out of them on a quiet machine. The limits were a message's size, a threshold, wrong predictions, a leak and the slowest machine.
+- We rehearsed on ports that all differed, and so missed the archive's fault.
+- We put phases that might overload in the same run as one that had to pass. Their waits are separate, but the closing checks are not. A rate that is to count needs a run of its own.
+- We tried the highest rate first, twice, and had no time left for one that would surely hold.
+
+The three clusters took 12, 52 and 21 minutes, and 315 core-hours.

@@ -15,3 +15,6 @@ A lost block, a late node and a front that resumes at another node therefore nee
 
 It is off by default, because a client of release 0.3.0 would not know the new message. The bench uses it. So its waits are those of a client that does, and **a comparison with an older release's bench includes this gain**.
 Stock wallets, which wait for one receipt each, gain nothing.
+
+**Measured,** once each at 175,000 a second, on different machines. Before, the slow payment of each half of the step waited 0.76 and 0.58 s in this stage. After, each generator's waited 0.01 to 0.09 s, and no payment over 0.27 s.
+The two builds were not run alternately.
