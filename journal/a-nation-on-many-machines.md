@@ -126,6 +126,10 @@ This was da606fc9. The machines were Zen 4 this time, and less even: the same wo
 - **The closing check failed again,** in one rule. All six generators reconciled both ledgers, but none got the statuses of its 46,000 or so sends in doubt. As before, rpc nodes logged that the archive gave no answer for 12 to 24 s,
   and this time its server was not full of work: it used 2.4 of 6 cores. So a burst of lookups of unknown hashes can make a SeaweedFS archive unusable for minutes. Whether the fault is in the server or in how the nodes retry is open.
 
+## A run that should pass
+
+**The question.** No run above passed every check. Does one at 150,000 a second, for five minutes and with nothing else in it? It takes the same 36 machines for about 10 minutes, as they come.
+
 ## What we got wrong
 
 - We sized by cores, and no role ran out of them on a quiet machine. The limits were a message's size, a threshold, wrong predictions, a leak and the slowest machine.
