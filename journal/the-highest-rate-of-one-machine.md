@@ -76,3 +76,80 @@ An open transaction still takes about 2 KB in each executing node. By count, mos
   5 to 8 s late and turned 3 and 11% away, against none and 3%. With the verifiers' alone, it was +1.3 and +3.0 s, the latter while other work took a third of the cores. So nothing was kept, and it needs an idle machine.
 - A node that took its results from another would save its 17 µs, but could no longer say anything by itself.
 - [A profile-guided build](a-profile-guided-build.md) gains about the tenth that is missing, but is not the build that the aim names.
+
+## The profile
+
+A second pass began with `perf record` of the whole machine, for 6 s while it was saturated: a Zen 3, offered 92,000 a second. These are shares of all 32 virtual cores, from the 90 largest functions.
+
+| Share | What | How far it is from its limit |
+| --- | --- | --- |
+| 12.5% | Idle | [See below](#the-cores-that-go-unused). |
+| 13% | Curve arithmetic | A recovery is about 2,200 multiplications. [Doubles](whole-numbers-in-doubles.md) did not make one cheaper. |
+| 12% | Keccak | Four rounds compile to about 740 vector operations, and need 720. Only fewer permutations would help. Keeping each leaf's hash would save about 7 of 35, and take a wallet from 142 bytes to over 200. |
+| 9% | Reading, updating and freeing the trie | Mostly cache misses, which are already fetched ahead. [Flat pages](a-cheaper-trie.md#removing-the-counts) are the next step. |
+| 6% | `memmove` and its like | In a smaller run with stacks, a third was the curve's numbers. No other caller had a twentieth. |
+| 6% | The EVM, speculation and their tables | |
+| 4% | The allocator | |
+| 3% | The kernel, copying to files and clearing pages | Every record is written by five logs, two rpc nodes and the archive. |
+| 3% | The kernel, switching threads | |
+| 31% | Everything else | No function has 0.6%. |
+
+So a quarter is arithmetic at its limit, and the rest is flat. Twice the rate needs fewer copies of the work, and each copy is there so that its node need trust no other.
+
+## What the second pass changed
+
+Two small clusters ran side by side on six cores of a busy Zen 5, with AVX-512 off, three times: 7,000 a second from 1,000,000 wallets, with two rpc nodes, a builder and a verifier. Each change is read from the stacks of the function that it touched,
+in µs a transaction for all four nodes. Keccak is the control, at 22.5, 24.0 and 23.8 before, and 22.7, 22.7 and 25.6 after.
+
+| Change | Before | After |
+| --- | --- | --- |
+| A checkpoint skips a bucket's unchanged leaves as bytes. | 4.6, 4.4, 4.3 | **2.2, 2.1, 2.5** |
+| A rewrite copies them in runs. This is the whole update. | 37.5, 44.3, 39.8 | 35.4, 43.6, 40.3: no sure gain |
+| Admission asks the tombstones' filter before their maps. | 2.5, 2.7, 2.7 | **1.9, 2.0, 2.0** |
+| Execution fetches that filter's cell three steps early. The fetch itself is not counted. | 0.45, 0.55, 0.64 | 0.05, 0.11, 0.05 |
+| Arrivals visit each table in a pass of its own. | 3.0, 3.5, 3.5 | 3.0, 3.0, 3.5: no sure gain |
+| The history fetches 128 outcomes ahead. | 2.3, 2.2, 1.9 | 2.0, 2.3, 1.8: no sure gain |
+| A batch of polls fetches its entries together. | | Not timed, since the compiler merged it into its caller |
+| A request that is all printable skips the search for long text. | | Not timed, since only requests of over 64 KiB get there |
+
+That is about 1% of the cluster. We had expected 10% from these and the doubles together.
+
+| Try | Result |
+| --- | --- |
+| mimalloc keeps its full pages (`MIMALLOC_PAGE_FULL_RETAIN=-1`) | The benchmark of execution took 17.0 µs, against 13.4 and 13.6 beside it. |
+| It never takes a page over when it frees (`MIMALLOC_PAGE_RECLAIM_ON_FREE=-1`) | 14.4 µs in the same run |
+| Each process copies its code to huge pages | 4 to 10% dearer in every role, in one pair of runs. The copies no longer share a cache, so this says little about huge pages of the file itself. |
+| Polls wait to share a larger sum | Argued: at 80,000 a second a batch already has about 400 signatures, and at 20,000 it would wait 100 ms to save 3 µs. |
+
+## The cores that go unused
+
+We guessed that lower priorities would put the last 4.5 cores to work. These are steps of 26 s in one run on an idle Zen 3, in this order. All were overloads.
+
+| Offered | Verifiers | Committed | Wait | Cores |
+| --- | --- | --- | --- | --- |
+| 84,000, twice | As they are | 72,400; 72,600 | +1.24; +1.25 s | 26.5; 27.0 |
+| 84,000, twice | Check and seal at niceness 5, while they are on time | 74,800; 71,700 | +1.25; +1.17 s | 27.4; 27.7 |
+| 92,000 | The same | 76,100 | +0.86 s | 27.5 |
+| 92,000 | Every thread at niceness 10 | 90,600 | +1.13 s | 27.4 |
+| 92,000 | As they are | 77,400 | +1.36 s | 27.9 |
+
+The fourth row looks like a gain, and is a loan. Its verifiers took 73 µs for each transaction where they need about 100, so they fell some 7 s behind, which a 15 s proof hides for one step. In a longer overload they would be late by seconds before admission noticed.
+The second design avoids that, and gained too little to tell from noise, so neither was kept. Its code is on the branch `peak-yielding`.
+
+The cores stayed idle even while verifiers had a backlog. The likely cause is that Linux stops searching for an idle core when a cache's cores are 85% busy, which is 27.2 of 32. We did not test that.
+They are also worth little: these virtual cores [behave as two threads of a core](whole-numbers-in-doubles.md#on-a-machine-that-needs-it), so an idle one mostly makes its twin faster.
+
+## Why the reference deployment misses
+
+Its nodes took 6.8 cores on the Zen 3: verifiers 2.95, ledgers 1.94, logs 0.81, rpc nodes 0.75 and builders 0.26. The aim is 3.5. A profile of ten participants' verifiers on the busy Zen 5, with AVX-512 off, gave 50 µs a transaction for each participant:
+
+| µs | What |
+| --- | --- |
+| 11 | Signatures, in batches of about 850 |
+| 14 | Sealing. A block of 3,000 shares few of its branches, so a transaction costs twice what it does in a block of 160,000. |
+| 10 | Execution, with cold caches |
+| 3.5 | Checkpoints and freeing |
+| 11.5 | Feeds, the standby and the rest |
+
+About 7 µs of all that is the kernel taking free memory back and clearing it again, which keeps the deployment within 10 GiB. Even at their floor of 18.6 µs the verifiers would take 1.1 cores, and the replicas alone take 2.75,
+since they [pay for messages](sharing-wake-ups.md) and not for transactions.
