@@ -69,7 +69,7 @@ verifiers 5.5 and ledgers 2.1. Ledgers and rpc nodes [go on growing](../docs/per
 
 An open transaction still takes about 2 KB in each executing node. By count, most of it is the trie's version for each block.
 
-## Left
+## Left after the first pass
 
 - About 4.5 cores go unused at saturation. All seven followers seal at the same moment, on 72 threads, though only the lead's seal is urgent.
   We lowered the others' priority by 10 with `renice`, on four saturated cores of a busy machine, twice each. With the verifiers' and rpc nodes' pools lowered, the wait fell from +1.1 to +0.8 s, but the rpc nodes sealed
@@ -134,14 +134,28 @@ We guessed that lower priorities would put the last 4.5 cores to work. These are
 | 92,000 | As they are | 77,400 | +1.36 s | 27.9 |
 
 The fourth row looks like a gain, and is a loan. Its verifiers took 73 µs for each transaction where they need about 100, so they fell some 7 s behind, which a 15 s proof hides for one step. In a longer overload they would be late by seconds before admission noticed.
-The second design avoids that, and gained too little to tell from noise, so neither was kept. Its code is on the branch `peak-yielding`.
+The second design avoids that, and gained too little to tell from noise, so neither was kept. Its code is in `e819a172`.
 
 The cores stayed idle even while verifiers had a backlog. The likely cause is that Linux stops searching for an idle core when a cache's cores are 85% busy, which is 27.2 of 32. We did not test that.
 They are also worth little: these virtual cores [behave as two threads of a core](whole-numbers-in-doubles.md#on-a-machine-that-needs-it), so an idle one mostly makes its twin faster.
 
+## CPU at 20,000 a second
+
+µs a transaction in all 17 nodes, over the second of two steps of 18 s. The builds alternated on 12 cores of the busy Zen 5, with AVX-512. The last kept its frame pointers.
+
+| Build | Offered | Wait | CPU |
+| --- | --- | --- | --- |
+| The first working version (`6af06e9`), which has no archive | 20,000, twice | +5.4 and +7.9 s, with 45 and 54% turned away | |
+| | 12,000 | +0.30 s | 804 |
+| Release 0.3.0 | 20,000 | +0.10, +0.13, +0.17 s | 399, 384, 374 |
+| After the second pass | 20,000 | +0.08, +0.08, +0.12 s | 317, 318, 291 |
+
+**The aim of 180 was missed.** Most of this release's gain is in code for AVX2, which this processor does not run. The ten replicas alone take 142, and the seven executing nodes 175 against floors of 75.
+At this rate a request carries 20 sends, so much of an rpc node's time goes on passing small batches between threads. On the idle Zen 3, with the doubles and the ledgers' huge pages, one such run took 444.
+
 ## Why the reference deployment misses
 
-Its nodes took 6.8 cores on the Zen 3: verifiers 2.95, ledgers 1.94, logs 0.81, rpc nodes 0.75 and builders 0.26. The aim is 3.5. A profile of ten participants' verifiers on the busy Zen 5, with AVX-512 off, gave 50 µs a transaction for each participant:
+Its nodes took 6.8 cores on the Zen 3, with huge pages for the ledgers that were [later dropped](a-profile-of-the-replicas.md): verifiers 2.95, ledgers 1.94, logs 0.81, rpc nodes 0.75 and builders 0.26. The aim is 3.5. A profile of ten participants' verifiers on the busy Zen 5, with AVX-512 off, gave 50 µs a transaction for each participant:
 
 | µs | What |
 | --- | --- |
