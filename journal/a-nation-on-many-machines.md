@@ -22,7 +22,7 @@ So we expect to hold about 175,000 in the first run, and to be at the rpc nodes'
 
 ## The machines
 
-All were rented AMD EPYC VMs, Zen 5 but for the last section's, with AVX-512, 4 GiB for each core and 32 GiB of disk. They were joined by software tunnels, which took 0.2 to 1.4 cores of each and gave a round trip of 2 ms at least.
+All were rented AMD EPYC VMs, Zen 5 unless a section says otherwise, with AVX-512, 4 GiB for each core and 32 GiB of disk. They were joined by software tunnels, which took 0.2 to 1.4 cores of each and gave a round trip of 2 ms at least.
 They were not dedicated: at any time several lost one to two and a half cores to their hosts. The archive was SeaweedFS with a window of 60 s. Each row is one run. A wait is the worst generator's worst 10 s at p99, less the floor of 17 s.
 CPU was read for each thread from `/proc` every 10 s.
 
@@ -119,7 +119,7 @@ This was da606fc9. The machines were Zen 4 this time, and less even: the same wo
 | 200,000 | As before | Stopped after about 90 s. It finalized 98,000 a second. The builders' hosts now took 1.6 and 3.0 of their 8 cores, and the two competed. |
 | 175,000 for 300 s | **The builders moved to the two quietest machines,** and nine rpc nodes | +1.08 s, or +0.67 s over the whole run. 0.5% were turned away, all by the four rpc nodes that at some time fell over 13 s behind. |
 
-**So the target was missed, and no rate was shown to hold for five minutes.** The highest that held is 175,000, for 50 s. Time ran out before a run at 150,000, and before the comparison of edit rates.
+**So the target was missed.** The highest rate that held is 175,000, for 50 s. For the third row, the three noisiest machines were dropped. Edit rates were not compared.
 
 - **Early outcomes work.** At 175,000 a second, telling the wallet took 0.03 to 0.05 s on average, and at most 0.27 s. In the steps it had taken 0.58 and 0.76 s for the slow payments. The worst window now came from 0.9 s in confirming and committing.
 - **The wider excuse for a slow rpc node was not timed by itself, and is not enough.** Nodes that were up to 2 s behind shed nothing. Those that were far behind shed 0.3 to 1.7% of their share. We did not find out which limit closed.
@@ -130,11 +130,14 @@ This was da606fc9. The machines were Zen 4 this time, and less even: the same wo
 
 **The question.** No run above passed every check. Does one at 150,000 a second, for five minutes and with nothing else in it? It takes the same 36 machines for about 10 minutes, as they come.
 
+It does. On 44912005, with 12,000 edits a second, it gave **+0.61 s,** or +0.29 s over the whole run. None of 45 million sends was turned away, and all six generators found every promise kept and both ledgers reconciled.
+No machine was replaced or chosen, and CPU was not sampled. Release 0.2.0 took +1.17 s for that load, on other machines. The difference is about what early outcomes gain.
+
 ## What we got wrong
 
 - We sized by cores, and no role ran out of them on a quiet machine. The limits were a message's size, a threshold, wrong predictions, a leak and the slowest machine.
 - We rehearsed on ports that all differed, and so missed the archive's fault.
 - We put phases that might overload in the same run as one that had to pass. Their waits are separate, but the closing checks are not. A rate that is to count needs a run of its own.
-- We tried the highest rate first, twice, and had no time left for one that would surely hold.
+- We tried the highest rates first, and so needed a fourth cluster for one that would hold.
 
-The three clusters took 12, 52 and 21 minutes, and 315 core-hours.
+The four clusters took 12, 52, 21 and 11 minutes, and 354 core-hours.
