@@ -172,10 +172,12 @@ async fn a_clients_filters_count_against_its_share_after_a_restart_too() {
     let (world, mut installed) = (World::new(kestrel_chain::testing::params()).await, 0);
     for _ in 0..2 {
         let rpc = launch_small(&world).await;
-        for _ in 0..100 {
-            installed += usize::from(rpc.try_call("eth_newBlockFilter", json!([])).await.is_ok());
-        }
+        // Separate calls could take a second connection, which has a reserve of its own.
+        let calls = Vec::from_iter((0..100).map(|id| request(id, "eth_newBlockFilter", json!([]))));
+        let replies = rpc.post(json!(calls).to_string()).await;
+        installed += replies.as_array().unwrap().iter().filter_map(|it| it.get("result")).count();
         rpc.stop().await;
     }
-    assert!(installed <= 128 + 8, "a restart gave a client a second share");
+    assert!(installed >= 128, "a client got {installed}, which is less than its share");
+    assert!(installed <= 128 + 8, "a restart gave a client a second share: {installed}");
 }
