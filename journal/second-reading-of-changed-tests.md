@@ -85,3 +85,31 @@ A model that wrote none of these changes read each hunk that removes an assertio
 
 Another model read the changes that came with business days. Two checks had become weaker: one chose replies by their ID, and one left out any update with no state. They now choose by method and by kind.
 It also found that nothing tried a bank's new token before its approval, or an approval by the operator. Both are now tried.
+
+## The last reading before release 0.4.0
+
+The model that ran [the release's independent check](independent-check-of-release-0-4.md) read every hunk that removes a line from a test between commits `f2351298` and `44912005`, and the changes to the search over epochs since `5af2b862`.
+For unit tests inside source files, it read only the assertions that were removed. It ran none of these tests, and found no change that hides a fault of the product.
+
+| Change | Verdict |
+| --- | --- |
+| The search over epochs counts a history as given up once a fence has named it for a restore | A little weaker. It does so before the restore's claim succeeds, so a restore that fails still excuses that history's loss. `--replace` was already modelled in this way. The search over moves is new, and no seed or assertion has changed. |
+| A hostile builder posts blocks in every third tick, where it gave orders in each | A little weaker, with reason: a quicker post would take back its own job. The limit on waits is the same, and one test now requires that the attack took provers. |
+| A block that every prover has spoiled is tried again 2 s after each bad proof, and not just twice | It follows a change of design, and the count is still exact. |
+| Four unit tests of the old scheduler of provers, and one of the batcher's wait | They went with their code. The limit on a job's blocks moved to the log's tests. |
+| A caller of an earlier release is no longer told why it is refused | Weaker, since the two share no transport. That no handler runs is now asserted. |
+| The simulation's provers take their jobs from the table | As strict. The new messages are lost, and renewals and assignments come again up to 20 s late. Every block of a post must have had its legs judged, where only a job's last block was checked. |
+| The simulation's hold list takes its parameters from the operator's replies | As strict. Deadlines are still exact. |
+| `a_verifier_goes_back_to_its_key_when_a_forced_ledger_undoes_a_change` waits for a commit before it pays | As strict. Neither the commit nor the payment can come without the old key, and the manual allows the doubt that it no longer meets. |
+| The test of a prover that misses a rotation got a second prover after it timed out | That did hide a stall of a minute, for a time. The product was then fixed, and the case of a sole prover is back. Its sleep of 3 s does not show that the bad proof was refused, so on a busy machine it can pass without that. |
+| `any_flipped_bit_or_torn_end_falls_back_to_the_block_before` lets a start reach the newest block | As strict. That block's hash and root must be the true ones, and the fallback is still required once the delta is gone. |
+| The ledger's tests of rotations | Stricter. Each old case remains, two lost rotations now pass, and a broken line of handovers must not. |
+| `a_relay_cannot_name_another_key` offers no handover | As strict, since a relayed head no longer has a place for one. |
+| The ledger's tests of the archive wait until a call needs it; a starting rpc node refuses connections, and does not hang | Stricter. |
+| `a_node_that_has_not_read_the_log_denies_nothing` waits 1.1 s after its send | As strict. The manual promises a head within that second. |
+| `underpriced` in place of `invalid_transaction`; a filled transaction of type 0; a bad leg from a wallet of its own | As strict. |
+| The verifier's check of the proof, and the wait of `two_of_seven_delay_one_block_by_a_moment…` | They were loosened for a design that was taken back, and are as they were. |
+| The bench's stock wallets keep their address, and give up a payment whose fill is turned away | Another workload, and a lighter one in an overload, so its figures do not compare with earlier ones. Such a payment counts as turned away. |
+| A restore can be repeated and timed on another build; the listings of every wallet are checked | As strict, and stricter. |
+
+The first two were then tightened, and read again. The search gives a history up only once the restore's epoch is reserved, and the hostile builder posts in every tick.
