@@ -110,6 +110,8 @@ For unit tests inside source files, it read only the assertions that were remove
 | `underpriced` in place of `invalid_transaction`; a filled transaction of type 0; a bad leg from a wallet of its own | As strict. |
 | The verifier's check of the proof, and the wait of `two_of_seven_delay_one_block_by_a_moment…` | They were loosened for a design that was taken back, and are as they were. |
 | The bench's stock wallets keep their address, and give up a payment whose fill is turned away | Another workload, and a lighter one in an overload, so its figures do not compare with earlier ones. Such a payment counts as turned away. |
+| `a_clients_filters_count_against_its_share_after_a_restart_too` installs its filters in one batch, after it failed by chance | Stricter. The test was wrong, since each connection has a reserve. Its upper limit is the same, and it now has a lower one. |
+| The bench asks for its closing receipts 128 at a time | As strict. It still reads each one. But nothing now shows that thousands of archived receipts at once all time out, and that is unchanged. |
 | A restore can be repeated and timed on another build; the listings of every wallet are checked | As strict, and stricter. |
 
 The first two were then tightened, and read again. The search gives a history up only once the restore's epoch is reserved, and the hostile builder posts in every tick.
