@@ -167,3 +167,22 @@ Its nodes took 6.8 cores on the Zen 3, with huge pages for the ledgers that were
 
 About 7 µs of all that is the kernel taking free memory back and clearing it again, which keeps the deployment within 10 GiB. Even at their floor of 18.6 µs the verifiers would take 1.1 cores, and the replicas alone take 2.75,
 since they [pay for messages](sharing-wake-ups.md) and not for transactions.
+
+## Five minutes beside 0.3.0
+
+The builds alternated on one idle Zen 3, in this order, after most of its memory had been touched once. Each rate rose by 8% after a run that held. A run was stopped once 3% of its sends were refused in 10 s. The new build is `8f6e253b`.
+
+| Build | Seed | Offered | Wait | Cores | rpc | Verifiers | Builders | Ledgers | Logs | Generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 41 | 38,000 | +0.35 s | 24.3 | 215 | 186 | 89 | 91 | 38 | 21 |
+| New | 41 | 72,000 | +0.22 s | 24.1 | 110 | 92 | 52 | 46 | 22 | 12.4 |
+| 0.3.0 | 42 | 41,000 | +0.36 s | 25.0 | 208 | 181 | 86 | 81 | 34 | 19 |
+| New | 42 | 78,000 | +0.28 s | 24.8 | 106 | 88 | 50 | 42 | 21 | 11.5 |
+| 0.3.0 | 43 | 44,000 | Stopped at 120 s, with 4% refused | | | | | | | |
+| New | 43 | 84,000 | Stopped at 10 s, with 17% refused | | | | | | | |
+| 0.3.0 | 44 | 42,000 | +0.37 s | 24.5 | 199 | 174 | 82 | 78 | 33 | 18 |
+
+**The ratio is 1.86, so the aim of twice was missed.** CPU for each transaction gives the same ratio. In the two stopped runs the virtual cores waited 92 and 83 s for their host, against 28 s in the first run and under 2 s in the rest.
+So neither shows a limit for certain. There was no time to try the new build between 78,000 and 84,000. Its generator asks for early outcomes, which lowers its waits and not its CPU.
+
+On the same machine, the 17 nodes took 410 µs at 20,000 a second, against 667 for 0.3.0. That is 0.61, as it was before the second pass, when another machine gave 502 and 822. The reference deployment took 6.3 cores and 9.2 GiB.
