@@ -24,3 +24,7 @@ The misplaced bug shows a gap. The search does not notice if a recovery of one g
 | `a_clients_filters_count_against_its_share_after_a_restart_too` | 12 of 551, and one run of CI | Its HTTP client sometimes opened a second connection, which has its own reserve of filters. | It sends one batch, and also checks a lower bound. Then 1,274 of 1,274 passed. |
 
 A second reader found each as strict as before. The second race shows how little a few passes of the pool prove: a test that fails once in fifty survives five of them nine times in ten.
+
+**Five passes in a row were not shown.** The pool passed alone in 447 s, and then failed on the second race. To save time we next ran two whole pools at once, which took the load average past 1,800.
+One passed in 756 s. In the other, `generators_that_share_a_workload_each_reconcile_their_part` and `a_wallet_whose_large_transactions_are_all_refused_gets_only_its_allowance_into_the_log` ran out of time.
+We did not look further, and left their limits alone. Run one pool at a time.
