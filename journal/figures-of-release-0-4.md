@@ -109,6 +109,20 @@ The three ledgers' folders had 686 MiB together at minute 10, 2,184 when the arc
 A day of a million entries took 3.0, 7.4 and 7.6 s as CSV, camt.053 and camt.054, and 3.8, 7.7 and 7.6 s from the archive, on `60fded40` and four busy cores.
 An optimised debug build on three had taken 5.1, 10.1 and 9.8 s, and 7.7, 12.5 and 10.6 s. In that build the command needed 45, 88 and 84 MiB for 100,000 entries, and 52, 88 and 87 for a million.
 
+## The last runs
+
+These are of `022ad87e`, which has all three fixes, on the idle machine. No run shed a payment.
+
+| Workload | Cores | Wait, s | Besides |
+| --- | --- | --- | --- |
+| `large-batches` | 8 | 0.11 | Acceptance had a p99 of 145 ms, where the first run had 68. |
+| `heavy-paid-10k`, `refused-crowd`, `idle-connections` | 8 | 0.11, 0.07, 0.06 | |
+| `all`, twice | 8 | **0.56**, 0.42 | The target is 0.5 s. |
+| `restarts` | 8 | 0.22 | Ready again: builder 8.2 s, verifier 5.3, rpc 6.1, ledger 3.2, log 1.7 |
+| `machine-lost` | 16 | 0.22 | Accepted within 411 ms |
+| `contracts-20k`: p99 of payments, and of deferred calls | 16 | 0.14, 2.13 | Release 0.2.0 had 0.16 and 2.1 s on 32 cores. In the first phase they were 0.08 and 2.49 s. |
+| 20,000 a second with a reference participant | 16 | 0.14 | The three verifiers took 3.9 cores together. |
+
 ## Not run again
 
 These left the manual: half an hour of random faults, the faults at 100,000 a second on thirty machines, the ledger after 130 million edits, old receipts from an S3 server, a new rpc node's pace through old blocks, and the memory of a block in flight.
