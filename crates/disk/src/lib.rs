@@ -173,7 +173,11 @@ impl Store {
         table: usize,
         (from, to): (Bound<&[u8]>, Bound<&[u8]>),
     ) -> impl DoubleEndedIterator<Item = Result<(Slice, Slice), Error>> + use<> {
-        let to = if to == Bound::Unbounded { Bound::Excluded(KEYS_END.as_slice()) } else { to };
+        // A bound may be made from a client's input, and must not reach the marks.
+        let end = KEYS_END.as_slice();
+        let from = from.map(|key| key.min(end));
+        let to =
+            if to == Bound::Unbounded { Bound::Excluded(end) } else { to.map(|key| key.min(end)) };
         at.rows.range::<&[u8], _>(&self.tables[table], (from, to)).map(|row| Ok(row.into_inner()?))
     }
 

@@ -333,3 +333,20 @@ fn a_new_store_is_laid_out_before_it_waits_for_a_sync_and_outlasts_a_power_cut()
     machine.cut_power().unwrap();
     assert_eq!(rows(&Store::open(&path, &APPEND_ONLY, 1 << 20).unwrap()), [3; 2]);
 }
+
+#[test]
+fn no_bound_that_a_caller_gives_reaches_the_marks() {
+    use std::ops::Bound::{Excluded, Included};
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(folder.path()).unwrap();
+    write(&store, 0..5, 10);
+    let count = |from, to| store.range(&store.snapshot(), SMALL, (from, to)).count();
+    let highest = [0xff; 64];
+    for length in [39, 40, 41, 44, 48, 64] {
+        for bound in [Included(&highest[..length]), Excluded(&highest[..length])] {
+            assert_eq!(count(Unbounded, bound), 5, "up to {bound:?}");
+            assert_eq!(count(bound, Unbounded), 0, "from {bound:?}");
+            assert_eq!(count(bound, Included(&highest)), 0, "from {bound:?}");
+        }
+    }
+}
