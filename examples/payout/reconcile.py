@@ -81,7 +81,6 @@ def against_statements(
 
 
 def matches(row: dict[str, str], payment: Payment, block: int) -> bool:
-    # A statement puts an apostrophe before text that a spreadsheet would take for a formula.
     texts = {
         "recipient": payment.to,
         "reference": payment.reference,
@@ -90,5 +89,10 @@ def matches(row: dict[str, str], payment: Payment, block: int) -> bool:
     return (
         base_units(row["amount"]) == payment.amount
         and row["blocknumber"] == str(block)
-        and all(row[name] in (text.strip(), f"'{text}".strip()) for name, text in texts.items())
+        and all(unguarded(row[name]) == text.strip() for name, text in texts.items())
     )
+
+
+def unguarded(cell: str) -> str:
+    """A statement puts an apostrophe before text that a spreadsheet would take for a formula."""
+    return cell.removeprefix("'").replace(";'", ";").strip()

@@ -81,7 +81,13 @@ fn hex(value: Option<impl LowerHex>) -> String {
     value.map(|value| format!("{value:#x}")).unwrap_or_default()
 }
 
-/// Keeps a spreadsheet from taking a text for a formula. Dropping one leading apostrophe undoes it.
+/// Keeps a spreadsheet from taking a text for a formula. Many also start a cell at each semicolon,
+/// whatever the quotes around it. Dropping one apostrophe at the start and after each semicolon
+/// undoes this.
 pub fn as_text(cell: String) -> String {
-    if cell.trim_start().starts_with(FORMULA_STARTS) { format!("'{cell}") } else { cell }
+    let guarded = |part| {
+        let bare = str::trim_start_matches(part, |it: char| it.is_whitespace() || it == '"');
+        [if bare.starts_with(FORMULA_STARTS) { "'" } else { "" }, part]
+    };
+    cell.split_inclusive(';').flat_map(guarded).collect()
 }

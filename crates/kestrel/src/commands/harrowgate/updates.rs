@@ -188,4 +188,18 @@ mod tests {
             ["'=1+1", "' @a", "1.5"]
         );
     }
+
+    #[test]
+    fn a_spreadsheet_that_splits_at_semicolons_finds_no_formula() {
+        for (text, written) in [
+            ("x;=6*7;y", "x;'=6*7;y"),
+            ("=1; +2;@3", "'=1;' +2;'@3"),
+            ("x;\"=6*7&\";y", "x;'\"=6*7&\";y"),
+            ("x;'y;＝z", "x;''y;'＝z"),
+            ("a; b;", "a; b;"),
+        ] {
+            let update = json!({ "details": { "reference": text } });
+            assert_eq!(row(&update)[STATEMENT.len()], written);
+        }
+    }
 }
