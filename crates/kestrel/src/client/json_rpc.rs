@@ -139,6 +139,11 @@ impl JsonRpc {
         params: Value,
     ) -> Result<T, ClientError> {
         let is_read = token.is_some() && params[0].get("commandId").is_none();
+        // Only a refusal that Harrowgate has recorded under a command's ID also ends its other copies.
+        let is_for_one_attempt = |error: &RpcError| match token.is_some() && !is_read {
+            true => error.data["recorded"] != true,
+            false => TURNED_AWAY.contains(&error.code),
+        };
         let body = request(method, params);
         let preferred = || self.preferred.lock().expect("nothing panics with the lock");
         let kind = usize::from(token.is_some());
@@ -183,8 +188,7 @@ impl JsonRpc {
                     return Err(ClientError::Refused(error));
                 }
                 Ok(Err(error))
-                    if TURNED_AWAY.contains(&error.code)
-                        && (is_in_doubt || !attempts.is_empty()) =>
+                    if is_for_one_attempt(&error) && (is_in_doubt || !attempts.is_empty()) =>
                 {
                     turned_away = Some(error);
                 }
@@ -368,5 +372,28 @@ mod tests {
         let (slow, _) = endpoint(HEAD_START * 2, 200, result("applied")).await;
         let (busy, _) = endpoint(Duration::ZERO, 200, error(-32005)).await;
         assert_eq!(call(&JsonRpc::new(None).unwrap(), &[slow, busy]).await.unwrap(), "applied");
+    }
+
+    #[tokio::test]
+    async fn while_a_copy_of_a_command_is_out_only_a_recorded_refusal_is_final() {
+        let refusal = |data| {
+            let mut refusal = error(-32000);
+            refusal["error"]["data"] = data;
+            endpoint(Duration::ZERO, 200, refusal)
+        };
+        let (unknown, _) = refusal(json!({ "reason": "unknown_bank" })).await;
+        let (recorded, _) = refusal(json!({ "reason": "same_bank", "recorded": true })).await;
+        let (lost, _) = endpoint(Duration::ZERO, 504, Value::Null).await;
+        let (slow, _) = endpoint(HEAD_START * 2, 200, result("applied")).await;
+        let write = async |urls: &[&String]| {
+            let (rpc, params) = (JsonRpc::new(None).unwrap(), json!([{ "commandId": "once" }]));
+            let urls = Vec::from_iter(urls.iter().copied().cloned());
+            rpc.call::<Value>(&urls, Some("token"), "method", params).await
+        };
+        let doubt = write(&[&lost, &unknown]).await;
+        assert!(matches!(doubt, Err(ClientError::InDoubt { .. })), "{doubt:?}");
+        assert_eq!(write(&[&slow, &unknown]).await.unwrap(), "applied");
+        assert!(matches!(write(&[&unknown]).await, Err(ClientError::Refused(_))));
+        assert!(matches!(write(&[&lost, &recorded]).await, Err(ClientError::Refused(_))));
     }
 }

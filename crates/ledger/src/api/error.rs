@@ -19,6 +19,9 @@ pub enum Error {
     Unknown { field: &'static str, what: &'static str, name: String },
     #[error(transparent)]
     Refused(#[from] CommandError),
+    /// A refusal that is on record under its command ID, so that no copy of the command can apply.
+    #[error(transparent)]
+    Recorded(CommandError),
     #[error(
         "{field}: Harrowgate has been restored or recovered, which undid that update. Discard \
          everything past number {0}, and resume with {field} = {0:#x}",
@@ -53,6 +56,18 @@ pub enum Error {
 }
 
 impl Error {
+    /// The machine's refusal of a command.
+    pub fn of_command(refusal: CommandError) -> Self {
+        match refusal {
+            CommandError::Unauthenticated
+            | CommandError::CommandExpired
+            | CommandError::NotActivated
+            | CommandError::UnknownBank
+            | CommandError::ClosedForReview => Self::Refused(refusal),
+            _ => Self::Recorded(refusal),
+        }
+    }
+
     pub fn invalid(field: impl Into<String>, problem: impl ToString) -> Self {
         Self::InvalidParams { field: field.into(), problem: problem.to_string() }
     }
@@ -85,7 +100,7 @@ impl From<Error> for ErrorObjectOwned {
             Error::Undone { field, .. } => (-32000, "history_restored", Some(*field)),
             Error::CloseUndone { .. } => (-32000, "history_restored", Some("cursor")),
             Error::Unwritable(amount) => (-32000, amount.into(), Some("format")),
-            Error::Refused(refusal) => {
+            Error::Refused(refusal) | Error::Recorded(refusal) => {
                 let (code, field) = match refusal {
                     CommandError::Unauthenticated => (-32001, None),
                     CommandError::Forbidden
@@ -137,7 +152,10 @@ impl From<Error> for ErrorObjectOwned {
         if let Some(field) = field {
             data["field"] = field.into();
         }
-        if let Error::Refused(
+        if let Error::Recorded(_) = error {
+            data["recorded"] = true.into();
+        }
+        if let Error::Recorded(
             CommandError::InsufficientFunds { free: available }
             | CommandError::AllocationInsufficient { reducible: available },
         ) = error

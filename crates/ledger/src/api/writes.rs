@@ -72,7 +72,7 @@ impl Api {
     async fn write(&self, write: Write) -> Result<Done, Error> {
         let (credential, party) = (Credential(write.token_hash), write.party);
         let (outcome, may_be_own) = match self.writer.write(write.clone()).await {
-            Ok(Answered::Now(outcome)) => return Ok(outcome?),
+            Ok(Answered::Now(outcome)) => return outcome.map_err(Error::of_command),
             Ok(Answered::Earlier { outcome: Some(outcome), may_be_own }) => {
                 (Ok(outcome), may_be_own)
             }
@@ -85,7 +85,7 @@ impl Api {
         // The machine has not checked the token for this answer, which may be another request's.
         let admitted = self.admit(credential, |now| now == party).await;
         match admitted.and(outcome) {
-            Ok(outcome) => Ok(outcome?),
+            Ok(outcome) => outcome.map_err(Error::of_command),
             Err(Error::Refused(_) | Error::Busy) if may_be_own => {
                 Err(kestrel_raft::Error::InDoubt.into())
             }

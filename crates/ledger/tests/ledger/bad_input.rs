@@ -122,3 +122,17 @@ async fn a_long_error_that_is_withheld_calls_no_other_write_of_its_batch_busy() 
     assert!(replies[GOOD..].iter().any(is_withheld), "no error was withheld");
     assert!(!replies[..GOOD].iter().any(is_withheld), "{:?}", &replies[..GOOD]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_refusal_that_is_on_record_says_so() {
+    let group = Group::start().await;
+    for (recipient, reason, recorded) in
+        [("elm", "unknown_bank", Value::Null), ("alder", "same_bank", json!(true))]
+    {
+        let transfer = group.command(json!({ "recipient": recipient, "amount": "0x1" }));
+        for _copy in 0..2 {
+            let data = group.send(Some("alder"), "transfer", json!([transfer])).await.unwrap_err();
+            assert_eq!((&data["reason"], &data["recorded"]), (&json!(reason), &recorded));
+        }
+    }
+}
