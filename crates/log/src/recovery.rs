@@ -17,7 +17,6 @@ use crate::{Command, Log, Request};
 /// Harrowgate builds nothing after its own recovery until the log has reported, so the leader looks
 /// this often.
 const PERIOD: Duration = Duration::from_millis(250);
-const CALL_LIMIT: Duration = Duration::from_secs(2);
 
 pub(crate) async fn keep_reporting(net: &Net, replica: &Replica<Log>) {
     let (mut status, heard) = (replica.status(), Heard::serve(net));
@@ -31,7 +30,7 @@ pub(crate) async fn keep_reporting(net: &Net, replica: &Replica<Log>) {
 
 async fn report(net: &Net, replica: &Replica<Log>, heard: &Heard) -> Result<(), CallError> {
     let ledger = net.group(Role::Ledger);
-    let head = ledger.call(&GetHead, CALL_LIMIT).await?;
+    let head = ledger.call_patiently(&GetHead).await?;
     heard.note(head);
     if head.generation != replica.identity().generation {
         return Ok(());
@@ -46,5 +45,5 @@ async fn report(net: &Net, replica: &Replica<Log>, heard: &Heard) -> Result<(), 
     // A leader that has been deposed, or has yet to apply its own recovery, must not speak for the log.
     replica.barrier().await?;
     let log = LogRecovery { forced_s: replica.forced_s(), now_ms: replica.now_ms() };
-    ledger.call(&NoteLogRecovery(Some(log)), CALL_LIMIT).await
+    ledger.call_patiently(&NoteLogRecovery(Some(log))).await
 }

@@ -103,6 +103,16 @@ impl Group {
         self.call_noting_repeats(request, limit).await.map(|(reply, _)| reply)
     }
 
+    /// As [`Group::call`], for a caller that tries again for as long as it takes. The limit is 2 s at
+    /// first, and doubles up to 16 s while calls of this kind run out of time.
+    pub async fn call_patiently<C: Call>(&self, request: &C) -> Result<C::Reply, CallError> {
+        self.call(request, 2 * self.hedging::<C>().timeout()).await
+    }
+
+    fn hedging<C: Call>(&self) -> Hedging {
+        self.experience.lock().hedging.get(&(self.role, C::PATH)).copied().unwrap_or_default()
+    }
+
     /// As [`Group::call`], and says whether another attempt may have been applied too, or may yet be.
     pub async fn call_noting_repeats<C: Call>(
         &self,
@@ -110,8 +120,7 @@ impl Group {
         limit: Duration,
     ) -> Result<(C::Reply, bool), CallError> {
         let request = codec::encode(request)?;
-        let hedging =
-            self.experience.lock().hedging.get(&(self.role, C::PATH)).copied().unwrap_or_default();
+        let hedging = self.hedging::<C>();
         let mut search = Search::new(self, request.len(), hedging.timeout(), limit);
         let near = self.first_choice();
         search.first.clone_from(&near);

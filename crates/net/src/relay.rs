@@ -42,7 +42,7 @@ impl Net {
 
 async fn relay_both(net: &Net, key: LedgerKey) {
     let head = loop {
-        match net.group(Role::Ledger).call(&GetHead, Duration::from_secs(5)).await {
+        match net.group(Role::Ledger).call_patiently(&GetHead).await {
             Ok(head) if net.link.generation.get().is_none_or(|own| *own == head.generation) => {
                 break head;
             }

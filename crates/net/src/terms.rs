@@ -3,8 +3,6 @@
 //! Only a replica of Harrowgate can name a new ledger key, over a connection that shows its certificate.
 //! A relay cannot, even under the old key's signature, since that key may have been stolen.
 
-use std::time::Duration;
-
 use kestrel_protocol::{
     Role,
     ledger::{GetHead, Heartbeat},
@@ -12,8 +10,6 @@ use kestrel_protocol::{
 };
 
 use crate::Net;
-
-const CALL_LIMIT: Duration = Duration::from_secs(2);
 
 impl Net {
     /// `None` until Harrowgate has been heard.
@@ -39,7 +35,7 @@ impl Net {
     pub(crate) fn ask_for_terms(&self) {
         let net = self.clone();
         self.spawn(async move {
-            let head = net.group(Role::Ledger).call(&GetHead, CALL_LIMIT).await;
+            let head = net.group(Role::Ledger).call_patiently(&GetHead).await;
             head.map(|head| net.note_terms(&head))
         });
     }

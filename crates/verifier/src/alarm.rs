@@ -9,8 +9,6 @@ use kestrel_chain::{DeriveError, Diverged};
 use kestrel_node::{Alarm, Node};
 use kestrel_protocol::{Role, ledger::Heartbeat, mandates::Suspend};
 
-/// The longest that an alarm's connections stay open for this. The call is repeated afterwards.
-const SUSPEND_LIMIT: Duration = Duration::from_secs(2);
 const REPEAT_PAUSE: Duration = Duration::from_secs(1);
 
 /// Without mandates this participant has confirmed every block, so one that it cannot derive shows a
@@ -27,7 +25,7 @@ pub fn false_block(diverged: &Diverged, ledger: &Heartbeat) -> Option<Alarm> {
 pub async fn suspend_mandate(node: &Node) {
     let call = Suspend { generation: node.data.generation() };
     if node.role == Role::Verifier
-        && let Err(error) = node.net.group(Role::Ledger).call(&call, SUSPEND_LIMIT).await
+        && let Err(error) = node.net.group(Role::Ledger).call_patiently(&call).await
     {
         tracing::warn!(%error, "cannot suspend this participant's mandate yet");
     }

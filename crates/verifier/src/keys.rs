@@ -19,7 +19,6 @@ use crate::node::Shared;
 
 const FILE: &str = "participant.keys";
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Has the verifier sign with whichever of the participant's keys Harrowgate names. The result is false
 /// until Harrowgate has answered, and whenever it names a key that this node lacks.
@@ -35,7 +34,7 @@ pub fn follow(
     node.net.spawn(async move {
         let mut version = shared.confirmers_version.subscribe();
         loop {
-            let Ok(confirmers) = ledger.call(&GetConfirmers, CHECK_TIMEOUT).await else {
+            let Ok(confirmers) = ledger.call_patiently(&GetConfirmers).await else {
                 tokio::time::sleep(RETRY_PAUSE).await;
                 continue;
             };

@@ -29,7 +29,6 @@ use crate::standby::{Progress, Standby};
 use crate::twin::{self, Watcher};
 use crate::{Report, Reporter, SealRecorder, Verifier, false_block};
 
-const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_TURN: Duration = Duration::from_secs(1);
 /// With a proof too short for turns this long, a verifier executes whatever arrives at once.
 const SHORTEST_TURN: Duration = Duration::from_millis(25);
@@ -257,7 +256,7 @@ pub(crate) fn report_head(node: &Node, number: u64) {
 /// `log_forced_s` names the history of the log that this node's copy of the hold list is for.
 async fn send(net: Net, report: Report, log_forced_s: Option<u64>) {
     let sent = match report {
-        Report::Forged(call) => net.group(Role::Log).call(&call, REPORT_TIMEOUT).await,
+        Report::Forged(call) => net.group(Role::Log).call_patiently(&call).await,
         Report::FalseEntry(call) => object(&net, call, log_forced_s).await,
     };
     if let Err(error) = sent {
@@ -266,7 +265,7 @@ async fn send(net: Net, report: Report, log_forced_s: Option<u64>) {
 }
 
 async fn record(net: Net, call: RecordSeals, recorder: Arc<Mutex<SealRecorder>>, started: Instant) {
-    let reply = net.group(Role::Ledger).call(&call, REPORT_TIMEOUT).await;
+    let reply = net.group(Role::Ledger).call_patiently(&call).await;
     let reply = reply.inspect_err(|error| tracing::warn!(%error, "cannot record a seal yet"));
     recorder.lock().on_reply(started.elapsed().as_millis() as u64, reply.ok());
 }
@@ -274,12 +273,12 @@ async fn record(net: Net, call: RecordSeals, recorder: Arc<Mutex<SealRecorder>>,
 /// An entry for records that the log has since lost is no lie. Harrowgate drops it as soon as it hears
 /// of that recovery.
 async fn object(net: &Net, call: Object, log_forced_s: Option<u64>) -> Result<(), CallError> {
-    let log = net.group(Role::Log).call(&CheckLog { before: Position(0) }, REPORT_TIMEOUT).await?;
+    let log = net.group(Role::Log).call_patiently(&CheckLog { before: Position(0) }).await?;
     if Some(log.forced_s) != log_forced_s {
         return Ok(());
     }
     tracing::error!(index = call.entry.len - 1, "objecting to an entry of the hold list");
-    net.group(Role::Ledger).call(&call, REPORT_TIMEOUT).await
+    net.group(Role::Ledger).call_patiently(&call).await
 }
 
 fn accuse(net: &Net, origin: NodeTag) {

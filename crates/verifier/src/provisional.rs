@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use crate::node::Shared;
 
-const ASK_LIMIT: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// A block in flight commits within the floor, unless something is wrong. It is given this many.
 const FLOORS: u64 = 2;
 
@@ -69,8 +69,8 @@ async fn until_verdicts_lack(
     loop {
         let has_log_answered = log_forced_s.borrow_and_update().is_some();
         if *has_key.borrow_and_update() && has_log_answered {
-            let Ok(head) = node.net.group(Role::Ledger).call(&GetHead, ASK_LIMIT).await else {
-                sleep(ASK_LIMIT / 10).await;
+            let Ok(head) = node.net.group(Role::Ledger).call_patiently(&GetHead).await else {
+                sleep(RETRY_PAUSE).await;
                 continue;
             };
             if !shared.verifier.read().has_taken(head.number, &start) {

@@ -44,17 +44,15 @@ async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
             }
             Reply::Extended(call, Some(reply))
         }
-        Request::SettledIds(call) => {
-            Reply::SettledIds(Some(ledger.call(&call, GROUP_LIMIT).await?))
-        }
+        Request::SettledIds(call) => Reply::SettledIds(Some(ledger.call_patiently(&call).await?)),
         Request::Post(call) => {
             let answer = Some(net.group(Role::Log).call(&call, GROUP_LIMIT).await?);
             Reply::Posted { sent_ms: call.sent_ms, answer }
         }
         Request::Confirmers { epoch, with_mandates } => {
-            let keys = ledger.call(&GetConfirmers, GROUP_LIMIT).await?;
+            let keys = ledger.call_patiently(&GetConfirmers).await?;
             let covers = match with_mandates {
-                true => ledger.call(&GetMandates {}, GROUP_LIMIT).await?.covers,
+                true => ledger.call_patiently(&GetMandates {}).await?.covers,
                 false => Covers::new(),
             };
             Reply::Confirmers { epoch, confirmers: Some(Confirmers { keys, covers }) }
@@ -70,7 +68,7 @@ async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
             }
         }
         Request::ProvingLate => {
-            ledger.call(&ProvingLate, GROUP_LIMIT).await?;
+            ledger.call_patiently(&ProvingLate).await?;
             Reply::ProvingLate
         }
         Request::Submit(submission) => {

@@ -241,3 +241,15 @@ async fn an_rpc_node_whose_disk_hangs_before_any_sync_is_named_and_not_ready() {
     until_shown(&devnet, "rpc-1", "state", "not_ready").await;
     devnet.kill("rpc-1").await;
 }
+
+#[tokio::test]
+async fn provers_that_are_far_from_harrowgate_learn_a_rotated_key() {
+    let devnet = Devnet::start(&["--faults"]).await;
+    let nodes = &devnet.client.cluster.nodes;
+    for prover in devnet.client.cluster.of_role(Role::Prover) {
+        let near = nodes.iter().filter(|node| node.role != Role::Ledger);
+        let except = near.map(|node| node.name.clone()).collect();
+        set_fault(&devnet, &prover.name, Some(Fault::SlowLink { delay_ms: 800, except })).await;
+    }
+    crate::amending::change(&devnet, "rotate-key prover").await;
+}
