@@ -15,7 +15,7 @@ use kestrel_protocol::{
     BlockHash,
     result::{Ending, Outcome},
 };
-use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
+use lz4_flex::block::{compress_prepend_size, decompress_size_prepended, uncompressed_size};
 use postcard::Error::DeserializeBadEncoding;
 use serde::{Deserialize, Serialize};
 
@@ -185,11 +185,15 @@ impl StoredBlock {
         let page = |chunk| Page::parse(&mut &self.chunks[chunk as usize * Page::BYTES..]);
         let (object, pages) =
             (self.record.object(storage), Vec::from_iter(chunks.clone().map(page)));
+        reach.may_hold(pages.iter().map(|page| page.len as usize).sum())?;
         let read = match pages[..] {
             // An outcome is read to see that it is the one sought, and then again for the reply.
             [page] => vec![storage.page(object, page, reach).await?],
             _ => storage.pages(object, pages, reach).await?,
         };
+        reach.may_hold(
+            read.iter().flat_map(|it| uncompressed_size(it)).map(|(size, _)| size).sum(),
+        )?;
         for (chunk, packed) in chunks.zip(read) {
             let unpacked = decompress_size_prepended(&packed).or(Err(DeserializeBadEncoding))?;
             let mut rest = &unpacked[..];

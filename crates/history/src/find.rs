@@ -55,7 +55,7 @@ impl History {
                 break;
             }
             match ceiling(part, least, reach.min(Reach::Disk)) {
-                Err(HistoryError::OutOfReach) if reach == Reach::Archive => archived.push(part),
+                Err(HistoryError::OutOfReach) if reach > Reach::Disk => archived.push(part),
                 first => search.visit(first, |next| ceiling(part, next, reach)),
             }
         }

@@ -31,10 +31,21 @@ pub(crate) fn hash(bytes: &[u8]) -> Hash {
 pub enum Reach {
     Memory,
     Disk,
+    /// The archive, for outcomes of up to [`Reach::SMALL_BYTES`] at a time. Many such reads can wait
+    /// at once without filling the memory.
+    SmallArchived,
     Archive,
 }
 
 impl Reach {
+    pub const SMALL_BYTES: usize = 4 << 20;
+
+    /// Fails if a read with this reach may not hold so much.
+    pub fn may_hold(self, bytes: usize) -> Result<()> {
+        let is_too_much = self == Self::SmallArchived && bytes > Self::SMALL_BYTES;
+        if is_too_much { Err(HistoryError::OutOfReach) } else { Ok(()) }
+    }
+
     pub(crate) fn needs(self, needed: Self) -> Result<()> {
         (self >= needed).then_some(()).ok_or(HistoryError::OutOfReach)
     }
@@ -42,7 +53,7 @@ impl Reach {
     /// Reads are futures only so that several can wait for the archive at once.
     pub(crate) fn wait<T>(self, read: impl Future<Output = T>) -> T {
         match self {
-            Self::Archive => futures::executor::block_on(read),
+            Self::SmallArchived | Self::Archive => futures::executor::block_on(read),
             _ => read.now_or_never().expect("only the archive makes a read pend"),
         }
     }
@@ -163,7 +174,7 @@ impl Storage {
         reach.needs(Reach::Disk)?;
         match (read_local(&object, &pages), &self.remote) {
             (Err(local), Some(remote)) => {
-                reach.needs(Reach::Archive)?;
+                reach.needs(Reach::SmallArchived)?;
                 let read = remote.read(object.name, span(&pages), move |it| split(it, &pages));
                 // The archive may not have it yet, and this disk's copy may be good.
                 read.await.map_err(|error| if local.is_passing() { local } else { error })

@@ -97,6 +97,8 @@ pub fn spawn(parts: &Parts, node: &Node) -> Local {
     }
 }
 
+const NO_ROOM_FOR_RESULT: Error = Error::Busy("too many large results are waiting at this node");
+
 type ReadMethod = Box<dyn Fn(Vec<RawParams>) -> Answers + Send + Sync>;
 
 /// Every read, filter and subscription.
@@ -152,6 +154,7 @@ struct Api {
     /// The memory of subscriptions and filters.
     subscriptions: Budget,
     old_statuses: Budget,
+    results: Budget,
     block_replies: blocks::Replies,
     head_outcomes: Memo<Json>,
     brief_head_outcomes: Memo<Json>,
@@ -182,6 +185,7 @@ impl Api {
             filters: Filters::new(node),
             subscriptions: jsonrpc::subscription_budget(settings),
             old_statuses: Budget::new(subscriptions::OLD_STATUSES),
+            results: Budget::new(limits::RESULTS),
             block_replies: Default::default(),
             head_outcomes: Memo::default(),
             brief_head_outcomes: Memo::default(),
@@ -202,6 +206,11 @@ impl Api {
     fn room_to_watch(&self, terms: usize) -> Result<Permit> {
         let crowded = Error::Busy("this client has all the subscriptions and filters that fit");
         self.subscriptions.try_take(watch_bytes(terms)).or(Err(crowded))
+    }
+
+    /// Room for a result of up to this size, which must be taken before the result is made.
+    async fn room_for_result(&self, bytes: usize) -> Result<Permit> {
+        self.results.take(bytes).await.or(Err(NO_ROOM_FOR_RESULT))
     }
 
     /// Does a read that takes real work, and serializes its result, on a worker's thread.

@@ -56,6 +56,29 @@ pub const ARCHIVE_READS: Shape = Shape {
     reserve: Reserve { capacity: 8, per_connection: 1, longest_use: Some(Duration::from_secs(1)) },
     longest_wait: READ_QUEUE_TIME,
 };
+/// Those of them that hold more than a few MiB, which may be as much as a reply and a block take.
+pub const LARGE_ARCHIVE_READS: Shape = Shape {
+    name: "large_archive",
+    capacity: 3,
+    client_share: 2,
+    reserve: Reserve::NONE,
+    longest_wait: READ_QUEUE_TIME,
+};
+/// The bytes of results that may wait between two turns of the workers, or for Harrowgate to check
+/// their legs. Until a result is a reply, nothing else counts it.
+pub const RESULTS: Shape = Shape {
+    name: "results",
+    capacity: 6 * TRACE_BYTES,
+    client_share: 4 * TRACE_BYTES,
+    reserve: Reserve {
+        capacity: 2 * TRACE_BYTES,
+        per_connection: TRACE_BYTES,
+        longest_use: Some(Duration::from_secs(1)),
+    },
+    longest_wait: READ_QUEUE_TIME,
+};
+/// A call's output of up to this size is bounded well enough by [`CALLS`].
+pub const SMALL_RESULT_BYTES: usize = 4 << 10;
 /// A larger transaction counts as several sends, one for each this many bytes.
 pub const SEND_UNIT_BYTES: usize = 4_096;
 /// Towards its sender's quota, a transaction counts once for each this many bytes.

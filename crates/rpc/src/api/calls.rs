@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     error::{Error, Rejection, Result},
-    limits::CHECK_LEGS_TIME,
+    limits::{CHECK_LEGS_TIME, SMALL_RESULT_BYTES},
     read::head_check::mark_stale,
 };
 
@@ -33,6 +33,10 @@ async fn call(api: Arc<Api>, params: Params) -> Result<Json> {
         Ok((json(&called.output)?, called.legs))
     });
     let (output, legs) = called.await?;
+    let waiting =
+        Some(output.get().len()).filter(|it| !legs.is_empty() && *it > SMALL_RESULT_BYTES);
+    let room = waiting.map(|bytes| api.results.try_take(bytes));
+    let _room = room.transpose().or(Err(super::NO_ROOM_FOR_RESULT))?;
     api.check_legs(id, legs).await.map(|()| output)
 }
 

@@ -9,7 +9,7 @@ use super::{Json, json};
 use crate::{
     error::{Error, Result},
     limits::SERVER,
-    read::block_reader::BlockReader,
+    read::{block_reader::BlockReader, reach},
 };
 
 /// More than a reply has around its list.
@@ -29,7 +29,9 @@ impl ReplyCapacity {
     pub fn json(&self, block: &BlockReader, item: &impl Serialize) -> Result<Json> {
         let item = json(item)?;
         let (bytes, limit) = (item.get().len() + 1, SERVER.response_bytes);
-        if self.used_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > limit {
+        let used_bytes = self.used_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
+        reach::current().may_hold(used_bytes)?;
+        if used_bytes > limit {
             let (number, mib, advice) = (block.header().number, limit >> 20, self.advice);
             let problem = format!("block {number:#x} does not fit a reply of {mib} MiB; {advice}");
             return Err(Error::Limit(problem));

@@ -124,6 +124,8 @@ pub struct ReceiptReply {
 
 /// A refused transaction gets a failed receipt that used no gas, so that wallets stop waiting.
 pub fn receipt(outcome: &Outcome, place: Place) -> Result<ReceiptReply> {
+    let all_logs = outcome.ending.executed().into_iter().flat_map(|executed| &executed.logs);
+    crate::read::reach::current().may_hold(logs_bytes(all_logs))?;
     let (header, index) = place;
     let envelope = decode(&outcome.raw)?;
     let (executed, cause) = (outcome.ending.executed(), Cause::of(&outcome.ending));

@@ -1,4 +1,4 @@
-//! geth's `debug_` traces. Each takes one turn of the workers.
+//! geth's `debug_` traces. A traced call takes a second turn of the workers, once its legs are checked.
 
 mod refusal;
 
@@ -21,7 +21,13 @@ use super::{
 use crate::{
     error::{Error, Result},
     limits::{BLOCK_TRACE_TIME, CHECK_LEGS_TIME, TRACE_BYTES},
-    read::{blocks::Blocks, head_check::mark_stale, index::FoundTx, index::TxIndex, reach::Source},
+    read::{
+        blocks::Blocks,
+        head_check::mark_stale,
+        index::FoundTx,
+        index::TxIndex,
+        reach::{self, Source},
+    },
 };
 
 const ADVICE: &str = "call debug_traceTransaction for its transactions in batches";
@@ -47,6 +53,7 @@ impl Options {
     }
 
     fn tracer(&self) -> Result<Tracer> {
+        reach::current().may_hold(TRACE_BYTES)?;
         Ok(Tracer::new(&self.0, TRACE_BYTES)?)
     }
 
@@ -67,14 +74,15 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Json> {
     let find = move |txs: &TxIndex| {
         let gap = txs.blocks.history_gap();
         match txs.find_tx(hash)? {
-            Some(FoundTx::Final(block, index)) => Ok((block.id(), index, block.outcome(index)?)),
+            Some(FoundTx::Final(block, index)) => Ok((block.id(), index)),
             _ => gap.and(Err(Error::NotFound(format!("finalized or refused transaction {hash}")))),
         }
     };
-    let (block, index, outcome) = api.txs.read(find).await?;
+    let (block, index) = api.txs.read(find).await?;
     api.blocks.await_state(block.number - 1).await;
-    let blocks = api.blocks.clone();
-    let trace = move || {
+    let trace = move |blocks: &Blocks| {
+        // An outcome can be large, so none waits for a worker.
+        let outcome = blocks.finalized(&blocks.view(), block.number)?.outcome(index)?;
         let run_at = |before| {
             blocks.read_at(Moment::Before(block.number, before), |state| {
                 options.trace(&mut Rerun::new(state), &outcome, (block.hash, index))
@@ -85,7 +93,7 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Json> {
             None => refusal::trace(&options.0, &outcome, run_at),
         }
     };
-    api.blocks.workers.run(trace).await
+    api.blocks.work(trace).await
 }
 
 async fn block(
@@ -137,6 +145,7 @@ async fn call(api: Arc<Api>, params: Params) -> Result<Json> {
     let (subjects, own) = (Subjects::call(&request), options.clone());
     let run =
         move |state: &dyn StateView| Ok(kestrel_chain::trace_call(state, &request, own.tracer()?)?);
+    let room = api.room_for_result(TRACE_BYTES).await?;
     let (trace, result) = match tx_index {
         None => api.read_state(id, subjects, run).await?,
         Some(index) => {
@@ -155,9 +164,12 @@ async fn call(api: Arc<Api>, params: Params) -> Result<Json> {
         Err(error @ CallError::Refused(_)) => Some(error.into()),
         Err(_) => None,
     };
-    let render = move || match refused {
-        Some(error) => refusal::mark(trace, error),
-        None => json(&trace),
+    let render = move || {
+        let _room = room;
+        match refused {
+            Some(error) => refusal::mark(trace, error),
+            None => json(&trace),
+        }
     };
     api.blocks.workers.run(render).await
 }

@@ -20,6 +20,9 @@ use crate::{
 /// How many outcomes a scan of a block holds at once.
 const PAGE: u32 = 1_024;
 
+/// About what a transaction takes in the briefest list of a block's, which is of their hashes.
+const LEAST_ITEM_BYTES: usize = 100;
+
 /// One block, wherever it is kept.
 pub struct BlockReader<'a> {
     pub summary: Summary,
@@ -95,6 +98,7 @@ impl BlockReader<'_> {
 
     /// Converts each included transaction.
     pub fn map<T>(&self, convert: impl Fn(u32, &Outcome) -> Result<T>) -> Result<Vec<T>> {
+        reach::current().may_hold(self.summary.included as usize * LEAST_ITEM_BYTES)?;
         let mut converted = Vec::with_capacity(self.summary.included as usize);
         self.scan(
             |_| true,
@@ -109,7 +113,7 @@ impl BlockReader<'_> {
         convert: impl Fn(u32, &Outcome) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         // The threads are shared, so they never wait for the archive.
-        if reach::current() == Reach::Archive {
+        if reach::current() > Reach::Disk {
             return self.map(convert);
         }
         let included = self.summary.included;

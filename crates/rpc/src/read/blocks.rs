@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use crate::{
     error::{Error, Result},
     history::writer,
-    limits::ARCHIVE_READS,
+    limits::{ARCHIVE_READS, LARGE_ARCHIVE_READS},
     read::{
         block_reader::BlockReader,
         live_block::{BlockStage, LiveBlock},
@@ -43,6 +43,7 @@ pub struct Blocks {
     /// Where a read waits for the disk.
     pub workers: Workers,
     pub(super) archive_reads: Budget,
+    pub(super) large_archive_reads: Budget,
 }
 
 /// The number that a tag names. `pending` has none, so ranges end at the head.
@@ -73,6 +74,7 @@ impl Blocks {
             past: Past::default(),
             workers: Workers::new(),
             archive_reads: Budget::new(ARCHIVE_READS),
+            large_archive_reads: Budget::new(LARGE_ARCHIVE_READS),
         })
     }
 

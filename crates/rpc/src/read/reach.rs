@@ -5,6 +5,7 @@
 
 use std::{cell::Cell, sync::Arc};
 
+use kestrel_admission::Permit;
 use kestrel_history::{HistoryError, Reach};
 
 use crate::{
@@ -32,7 +33,7 @@ pub fn with<T>(reach: Reach, read: impl FnOnce() -> T) -> T {
     result
 }
 
-/// A read that may be run up to three times, so it must change nothing before it fails.
+/// A read that may be run up to four times, so it must change nothing before it fails.
 pub trait Read<S, T>: Fn(&S) -> Result<T> + Send + Sync + 'static {}
 
 impl<S, T, F: Fn(&S) -> Result<T> + Send + Sync + 'static> Read<S, T> for F {}
@@ -85,7 +86,7 @@ async fn beyond_memory<S: Source, T: Send + 'static>(
     read: impl Read<S, T>,
     is_patient: bool,
 ) -> Result<T> {
-    let Blocks { workers, archive_reads, history, .. } = source.blocks();
+    let Blocks { workers, archive_reads, large_archive_reads, history, .. } = source.blocks();
     let (source, read) = (source.clone(), Arc::new(read));
     let run = move || read(&source);
     let result = match is_patient {
@@ -96,8 +97,15 @@ async fn beyond_memory<S: Source, T: Send + 'static>(
         return result;
     }
     let slow = || Error::Unavailable("cannot tell: too many reads wait for the archive".into());
+    let wait = |turn: Permit, reach| {
+        let run = run.clone();
+        history.on_archive_thread(move || with(reach, run).inspect(|_| turn.note_success()))
+    };
     let turn = archive_reads.take(1).await.map_err(|_| slow())?;
-    let reading = history
-        .on_archive_thread(move || with(Reach::Archive, run).inspect(|_| turn.note_success()));
-    reading.await?
+    let result = wait(turn, Reach::SmallArchived).await?;
+    if !is_out_of_reach(&result) {
+        return result;
+    }
+    let turn = large_archive_reads.take(1).await.map_err(|_| slow())?;
+    wait(turn, Reach::Archive).await?
 }
