@@ -1,5 +1,7 @@
 //! Listing a bank's deposits, and making the one that returns a withdrawal.
 
+use std::collections::BTreeMap;
+
 use alloy_primitives::B256;
 use kestrel_raft::{ReadTables, Replica};
 use serde::Deserialize;
@@ -14,12 +16,14 @@ use super::{
     views::{self, Quantity, render},
 };
 use crate::rules::{
-    Action, Allocation, BankId, CommandError, Ledger, Party, Payee, Registry, Return, Returned,
-    SHARDS, State, read_memo, read_proposal,
+    Action, Allocation, BankId, CommandError, Ledger, Party, Payee, Return, Returned, SHARDS,
+    State, read_memo, read_proposal,
 };
 
 /// What ISO 20022 takes as a return's reason.
 const LONGEST_REASON: usize = 35;
+
+type Deposits = Vec<(B256, Allocation)>;
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -74,53 +78,63 @@ impl Api {
         if let Some(state @ (State::Live | State::Closing)) = state {
             let after = fields.optional("cursor", Fields::hash)?.unwrap_or_default();
             fields.finish()?;
-            let answer = self.history(move |tables, registry| {
-                let found = open_deposits(&replica, bank, state, after, limit);
-                let cursor = found.get(limit - 1).map(|(id, _)| *id);
-                page(found, json!(cursor), tables, registry)
+            let answer = self.history(move |tables, _| {
+                let (found, cursor) = open_deposits(&replica, bank, state, after, limit)?;
+                Some(page(found, json!(cursor), tables, &replica))
             });
-            return answer.await;
+            // More has changed during the search than the ledger remembers.
+            return answer.await?.ok_or(Error::Busy);
         }
         let after = self.resume(Party::Bank(bank), &mut fields, "cursor")?;
         fields.finish()?;
         let query = Query { bank, of_deposits: true, state, side: None, after, limit };
-        let answer = self.history(move |tables, registry| {
+        let answer = self.history(move |tables, _| {
             let listed = query.in_statement(&replica, tables);
             let numbering = replica.read(|ledger, _| ledger.numbering(Party::Bank(bank)));
             let cursor = listed.cursor.map(|place| Quantity::from(numbering.number(place)));
             let found = listed.found.into_iter().map(|(_, id, deposit)| (id, deposit));
-            page(found.collect(), json!(cursor), tables, registry)
+            page(found.collect(), json!(cursor), tables, &replica)
         });
         answer.await
     }
 }
 
-/// Shards lie in the order of their IDs, and the machine is held for one at a time.
+/// Shards lie in the order of their IDs, and the machine is held for one at a time. As with
+/// allocations, that search only chooses what is then read at one moment.
 fn open_deposits(
     replica: &Replica<Ledger>,
     bank: BankId,
     state: State,
     after: B256,
     limit: usize,
-) -> Vec<(B256, Allocation)> {
-    let (mut found, mut shards) = (Vec::new(), usize::from(after[0])..SHARDS);
-    while let Some(shard) = shards.next().filter(|_| found.len() < limit) {
-        replica.read(|ledger, _| {
-            let deposits = ledger.open_deposits(bank, shard);
-            found.extend(deposits.filter(|(id, deposit)| *id > after && deposit.state() == state));
-        });
+) -> Option<(Deposits, Option<B256>)> {
+    let wants = |(id, deposit): &(B256, Allocation)| *id > after && deposit.state() == state;
+    let version = replica.read(|ledger, _| ledger.sources_version());
+    let (mut ids, mut shards) = (Vec::new(), usize::from(after[0])..SHARDS);
+    while let Some(shard) = shards.next().filter(|_| ids.len() < limit) {
+        replica
+            .read(|it, _| ids.extend(it.open_deposits(bank, shard).filter(wants).map(|it| it.0)));
     }
-    found.sort_unstable_by_key(|(id, _)| *id);
-    found.truncate(limit);
-    found
+    ids.sort_unstable();
+    ids.truncate(limit);
+    let searched = ids.get(limit - 1).copied();
+    let now: BTreeMap<_, _> = replica.read(|ledger, _| {
+        Some(ledger.deposits_again(bank, ids.into_iter(), version)?.filter(wants).collect())
+    })?;
+    let is_searched = |(id, _): &(B256, _)| searched.is_none_or(|last| *id <= last);
+    let found = Vec::from_iter(now.into_iter().take_while(is_searched).take(limit));
+    let cursor = found.get(limit - 1).map(|(id, _)| *id).or(searched);
+    Some((found, cursor))
 }
 
 fn page(
-    found: Vec<(B256, Allocation)>,
+    found: Deposits,
     cursor: Value,
     tables: &dyn ReadTables,
-    registry: &Registry,
+    replica: &Replica<Ledger>,
 ) -> Box<RawValue> {
+    // The page is newer than the tables, and may name a bank that their registry lacks.
+    let registry = &replica.read(|ledger, _| ledger.registry().clone());
     let view = |(id, deposit)| {
         views::allocation_or_deposit(
             id,

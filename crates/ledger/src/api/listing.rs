@@ -57,11 +57,13 @@ impl Api {
 
         let query = Query { bank, of_deposits: false, state, side, after, limit };
         let replica = self.replica.clone();
-        let answer = self.history(move |tables, registry| {
+        let answer = self.history(move |tables, _| {
             let Page { found, cursor } =
                 query.among_open(&replica).unwrap_or_else(|| query.in_statement(&replica, tables));
-            let found = found.iter().map(|(_, id, found)| views::allocation(*id, found, registry));
-            let numbering = replica.read(|ledger, _| ledger.numbering(Party::Bank(bank)));
+            // The page is newer than the tables, and may name a bank that their registry lacks.
+            let (registry, numbering) =
+                replica.read(|it, _| (it.registry().clone(), it.numbering(Party::Bank(bank))));
+            let found = found.iter().map(|(_, id, found)| views::allocation(*id, found, &registry));
             let cursor = cursor.map(|cursor| Quantity::from(numbering.number(cursor)));
             render(&json!({ "allocations": found.collect::<Vec<_>>(), "cursor": cursor }))
         });

@@ -26,9 +26,12 @@ const FEW_UPDATES: u64 = 16;
 impl Api {
     pub async fn read(&self, method: Read, credential: Credential, params: &Params<'_>) -> Answer {
         let party = self.admit(credential, |party| method.allows(party)).await?;
+        let history = || self.replica.read(|ledger, _| ledger.recovery());
+        let began_in = history();
         let answer = self.read_for(party, credential, method, Fields::new(params)?).await;
         self.still_admits(credential, party)?;
-        answer
+        // A recovery may undo a bank's admission, and its number may then be another's.
+        if history() == began_in { answer } else { Err(Error::Busy) }
     }
 
     async fn read_for(

@@ -79,6 +79,7 @@ impl Subscription {
             status.wait_for(|status| status.in_touch).await?;
             applied.mark_unchanged();
             // A forced recovery changes how later updates are numbered.
+            let began_in = api.replica.read(|ledger, _| ledger.recovery());
             let read = api.replica.read(|ledger, _| {
                 let numbering = ledger.numbering(*party);
                 numbering.place(after).map(|at| (numbering, at, ledger.updates(*party, at)))
@@ -99,7 +100,11 @@ impl Subscription {
                     updates = read.await?;
                     turn = sink.turn().await;
                 }
-                let registry = api.registry();
+                let (registry, history) =
+                    api.replica.read(|it, _| (it.registry().clone(), it.recovery()));
+                if history != began_in {
+                    continue;
+                }
                 let view = update_views::updates(*party, &numbering, place, &updates, &registry);
                 sink.send(render(&view)).await;
                 drop(turn);

@@ -69,8 +69,26 @@ impl Ledger {
         ids: impl Iterator<Item = B256>,
         version: u64,
     ) -> Option<impl Iterator<Item = Listed>> {
-        let changed = self.book.changes.since(version)?.flatten().copied();
-        Some(ids.chain(changed).filter_map(move |id| self.book.listed(bank, id)))
+        Some(
+            ids.chain(self.changed_since(version)?)
+                .filter_map(move |id| self.book.listed(bank, id)),
+        )
+    }
+
+    /// As [`Self::relisting`], for the open deposits of `bank`.
+    pub fn deposits_again(
+        &self,
+        bank: BankId,
+        ids: impl Iterator<Item = B256>,
+        version: u64,
+    ) -> Option<impl Iterator<Item = (B256, Allocation)>> {
+        let ids = ids.chain(self.changed_since(version)?);
+        let open = ids.filter_map(|id| Some((id, *self.book.open(id)?)));
+        Some(open.filter(move |(_, it)| it.owner == bank && it.payee == Payee::Backing))
+    }
+
+    fn changed_since(&self, version: u64) -> Option<impl Iterator<Item = B256>> {
+        Some(self.book.changes.since(version)?.flatten().copied())
     }
 
     /// How far history has been archived and dropped, once there is any.

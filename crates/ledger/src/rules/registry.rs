@@ -109,14 +109,14 @@ impl Registry {
         [Party::Operator, Party::Builder].into_iter().chain(self.banks().map(Party::Bank))
     }
 
-    /// # Panics
-    /// Unless the registry [has](Self::has) that bank.
+    /// It is empty unless the registry [has](Self::has) that bank. Only a read that spans a recovery
+    /// can ask for such a bank, and its answer is discarded.
     pub fn name(&self, party: Party) -> &str {
         match party {
             Party::Operator => OPERATOR,
             Party::Builder => BUILDER,
             Party::Approver => APPROVER,
-            Party::Bank(bank) => &self.judged_bank(bank.0, false).name,
+            Party::Bank(bank) => self.banks.get(bank.index()).map_or("", |[bank, _]| &bank.name),
         }
     }
 
