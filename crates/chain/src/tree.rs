@@ -26,7 +26,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Waker;
 
-use kestrel_protocol::holds::HoldUpdate;
+use kestrel_protocol::holds::{HoldUpdate, latest_end_ms};
 use kestrel_protocol::ledger::{Heartbeat, LedgerUpdate};
 use kestrel_protocol::log::ControlRecord;
 use kestrel_protocol::{BlockHash, HoldPoint, Params, Position, Proof, Proposal, Question};
@@ -229,15 +229,22 @@ impl Chain {
     }
 
     /// Whether to read more of the log. While replaying, the log waits for execution.
+    ///
+    /// The limit on the backlog only bounds how far a node reads on a guess. The log may have taken
+    /// its records under another limit, and a restore may have undone the blocks that covered them.
+    /// So a node always reads the next committed block, and all that is known to be uncommitted.
     pub fn has_capacity(&self) -> bool {
-        // The log may hold a full backlog past a head that this node has yet to hear of, and more
-        // after an outage. Whatever lies before the next block's end must always fit.
-        let is_stuck = self.is_waiting
-            && self.question.is_none()
-            && self.branch.is_empty()
-            && !self.is_sealing();
+        let is_needed = match self.commits.front() {
+            Some(commit) => self.log_end() < commit.manifest.end(),
+            // This time stands still for a node that hears nothing from Harrowgate.
+            None => {
+                !self.is_behind_ledger()
+                    && self.log_time_ms() <= latest_end_ms(self.params(), self.ledger.time_ms)
+            }
+        };
+        // The log may hold a full backlog past a head that this node has yet to hear of.
         let has_room = self.window.len() < 3 * self.params().limits.backlog_records;
-        !self.commit_is_ready() && (has_room || is_stuck)
+        !self.commit_is_ready() && (has_room || is_needed)
     }
 
     /// Whether to read more of Harrowgate's feed.

@@ -1,5 +1,6 @@
 //! Particular failures, and what each may cost in simulated time.
 
+mod backlog;
 mod ends;
 mod hostile_orders;
 mod legs;

@@ -57,11 +57,16 @@ impl Store<Log> {
 
     /// Every record from `from` on.
     pub fn read(&self, from: Position) -> LogBatch {
+        self.read_at_most(from, usize::MAX)
+    }
+
+    pub fn read_at_most(&self, from: Position, most: usize) -> LogBatch {
         let end = self.machine.end();
         let mut batch = LogBatch { first: from, records: Vec::new(), end, generation: 0 };
         loop {
             let next = Position(from.0 + batch.records.len() as u64);
-            if next >= end {
+            if next >= end || batch.records.len() >= most {
+                batch.records.truncate(most);
                 return batch;
             }
             let more = self.machine.read(next, &self.tables);

@@ -117,6 +117,8 @@ pub struct World {
     pub promises: Promises,
     pub weather: Weather,
     pub is_chaotic: bool,
+    /// If set, a follower gets at most this many records at once, and only while it asks for more.
+    pub log_batch: Option<usize>,
     pub stand_in: StandIn,
     /// Everything that reached a store, with its time.
     pub trace: Keccak256,
@@ -156,6 +158,7 @@ impl World {
             promises: Promises::new(block, &ledger),
             weather: Weather::default(),
             is_chaotic: false,
+            log_batch: None,
             stand_in: StandIn::new(&genesis.params, testing::prover_key()),
             trace: Keccak256::new(),
             params: Arc::new(genesis.params),

@@ -16,8 +16,10 @@ impl World {
         let Some(chain) = node.chain().filter(|_| node.is_reachable(self.now_ms)) else { return };
         let (life, from, cursor) = (node.life, chain.log_end(), node.ledger_cursor);
         let hears_ledger = self.now_ms >= node.until.no_ledger_ms;
-        if self.weather.log_is_up(self.now_ms) && from < self.log.machine.end() {
-            self.send(Message::Log { to, life, batch: self.log.read(from) });
+        let wants_log = self.log_batch.is_none() || chain.has_capacity();
+        if self.weather.log_is_up(self.now_ms) && from < self.log.machine.end() && wants_log {
+            let batch = self.log.read_at_most(from, self.log_batch.unwrap_or(usize::MAX));
+            self.send(Message::Log { to, life, batch });
         }
         let (epoch, tip) = self.ledger.machine.holds_tip();
         let is_due = cursor.commit <= self.ledger.machine.record().number
