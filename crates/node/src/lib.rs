@@ -51,7 +51,6 @@ pub mod participants;
 pub mod ports;
 mod pulse;
 pub mod resting;
-pub mod set_aside;
 pub mod stopping;
 pub mod survey;
 pub mod testing;

@@ -4,7 +4,6 @@ mod amended;
 mod choosing;
 pub mod converting;
 mod drawing;
-mod last_copies;
 mod late_epochs;
 mod long_archive;
 mod lost_objects;
