@@ -371,6 +371,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [An rpc node stayed unready through an outage of the whole log](an-rpc-node-stayed-unready-through-the-logs-outage.md)
 - [A large command deposed the leader, and a large block was replicated many times](a-large-command-deposed-the-leader.md)
 - [Callers followed a deposed leader that still named itself](a-leader-that-names-itself.md)
+- [A distant prover never learnt a rotated key](distant-provers-and-a-new-key.md)
 
 ### The archive and history
 
@@ -391,6 +392,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [An rpc node's catalog named what the archive had lost](a-catalog-named-what-the-archive-had-lost.md)
 - [A restart hid from an rpc node what the archive had lost](a-restart-hid-what-the-archive-had-lost.md)
 - [`status` named a lost block of the history, and exited with 0](status-passed-with-a-hole-in-the-history.md)
+- [One listing deleted a node's index of wallets](a-listing-deleted-the-index.md)
 
 ### Rules of the chain
 
@@ -408,6 +410,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Long calls that paid timed out short ones](long-calls-that-paid-timed-out-short-ones.md)
 - [An outage of the log refused a call that had never had a turn](an-outage-timed-out-the-queue.md)
 - [Sends behind a refused leg were told that a nonce had not arrived](a-refusal-was-called-a-gap.md)
+- [A backlog over its limit stopped the chain](a-backlog-over-its-limit.md)
 
 ### Wallets
 
@@ -479,6 +482,10 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A restore revived a request that had been approved](a-restore-revived-a-request.md)
 - [A drill's update number got silence at the real chain](a-drills-number-got-silence.md)
 - [A return to its own payer broke a statement and the audit](a-return-to-its-own-payer.md)
+- [A payer could put a formula in a bank's CSV](a-formula-after-a-semicolon.md)
+- [A listing aborted a ledger while a bank was admitted](a-listing-aborted-a-ledger.md)
+- [`bank transfer` reported a refusal, and the transfer was made later](a-refusal-with-a-copy-still-out.md)
+- [A page of open deposits showed part of a block](open-deposits-at-several-moments.md)
 
 ### Admission and load
 
@@ -508,6 +515,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Fills forecast for nothing](fills-forecast-for-nothing.md)
 - [A crowd made admission quadratic](a-crowd-made-admission-quadratic.md)
 - [One client, or one rpc node, held up a front](one-client-held-up-a-front.md)
+- [Traced calls and archived blocks filled an rpc node's memory](reads-that-filled-the-memory.md)
 
 ### The operator's tools and the manual
 
