@@ -47,18 +47,32 @@ impl HoldTimer {
         tables.get(ROOT, ROW).map(|row| *decode::<Extensible<Self>>(&row)).unwrap_or_default()
     }
 
-    fn times(&self, genesis_ms: u64) -> HoldTime {
+    /// `least_ms` overrides both of the operator's choices.
+    fn times(&self, genesis_ms: u64, least_ms: u64) -> HoldTime {
         let usual_ms = self.chosen.usual_ms.unwrap_or(genesis_ms);
         let usual_cap_ms = usual_ms.saturating_mul(USUAL_CAP).min(LONGEST_MS).max(usual_ms);
         let cap_ms = self.chosen.cap_ms.unwrap_or(usual_cap_ms);
         let present_ms = usual_ms.saturating_mul(2u64.saturating_pow(self.doublings)).min(cap_ms);
-        HoldTime { present_ms, usual_ms, cap_ms }
+        HoldTime { present_ms: present_ms.max(least_ms), usual_ms, cap_ms }
     }
 }
 
 impl Ledger {
     pub fn hold_time(&self) -> HoldTime {
-        self.hold_timer.times(self.params().hold_ms)
+        let least_ms = if self.is_active(5) { self.hold_for_slower_blocks_ms() } else { 0 };
+        self.hold_timer.times(self.params().hold_ms, least_ms)
+    }
+
+    /// The operator's times are checked against the newest proofs, but the blocks before an
+    /// amendment keep their longer ones, however often they are rebuilt.
+    fn hold_for_slower_blocks_ms(&self) -> u64 {
+        let floor_ms = self.schedule.longest_floor_ms(self.head.number);
+        if floor_ms > self.schedule.newest().params.floor_ms() { 2 * floor_ms } else { 0 }
+    }
+
+    /// Whether a block that has yet to commit needs a longer time than `new`.
+    pub(super) fn outlasts(&self, new: NewHoldTime) -> bool {
+        new.usual_ms.is_some_and(|ms| ms < 2 * self.schedule.longest_floor_ms(self.head.number))
     }
 
     pub(super) fn double_hold_time(&mut self, tables: &mut dyn Tables) {
@@ -98,7 +112,7 @@ impl Ledger {
         let old = self.hold_timer.chosen;
         let (usual_ms, cap_ms) = (new.usual_ms.or(old.usual_ms), new.cap_ms.or(old.cap_ms));
         let timer = HoldTimer { chosen: NewHoldTime { usual_ms, cap_ms }, ..self.hold_timer };
-        let (times, least_ms) = (timer.times(self.params().hold_ms), 2 * floor_ms);
+        let (times, least_ms) = (timer.times(self.params().hold_ms, 0), 2 * floor_ms);
         let is_tighter =
             new.usual_ms.is_some() || floor_ms > self.schedule.newest().params.floor_ms();
         if is_tighter && times.usual_ms < least_ms {

@@ -76,6 +76,12 @@ impl Schedule {
         self.waiting.iter().rfind(|it| it.first_block <= block).unwrap_or(&self.head)
     }
 
+    /// The longest finality time of any block that has yet to commit.
+    pub(super) fn longest_floor_ms(&self, head: u64) -> u64 {
+        let floors = self.waiting.iter().map(|it| it.params.floor_ms());
+        floors.fold(self.at(head + 1).params.floor_ms(), u64::max)
+    }
+
     /// The edition for a change that is made while `next_block` is the next to open. Changes keep
     /// their order, so each was checked against exactly what precedes it.
     pub(super) fn open(&mut self, next_block: u64) -> Result<&mut Edition, CommandError> {

@@ -62,6 +62,17 @@ impl Ledger {
         is_known.then_some(()).ok_or(CommandError::NotActivated)
     }
 
+    /// Whether only protocol version 5 makes this write safe, and that is not active. The earlier
+    /// rules are frozen, so it is the API that turns such a write away.
+    pub fn awaits_version_5(&self, write: &Write) -> bool {
+        !self.is_active(5)
+            && match &write.action {
+                Action::SetHoldTime(new) => self.outlasts(**new),
+                Action::Amend(new) => self.outlasts(new.hold_time),
+                _ => false,
+            }
+    }
+
     pub(super) fn has_applied(
         &self,
         write: &Write,

@@ -1,6 +1,7 @@
 //! The hold time doubles while holds lapse, and comes down when blocks commit.
 
-use kestrel_ledger::rules::{Action, CommandError, Done, Edit, NewHoldTime, State};
+use kestrel_ledger::rules::{Action, Command, CommandError, Done, Edit, NewHoldTime, NewParams, State};
+use kestrel_protocol::parameter::Parameter::{LongestProofMs, ShortestProofMs};
 
 use crate::{
     version_3::under_version_3,
@@ -79,4 +80,24 @@ fn a_cap_that_the_operator_has_not_set_is_never_over_a_day() {
     let (mut world, day_ms) = (under_version_4(), 86_400_000);
     set(&mut world, Some(day_ms * 3 / 4), None).unwrap();
     assert_eq!([(); 2].map(|()| lapse(&mut world)), [day_ms * 3 / 4, day_ms]);
+}
+
+#[test]
+fn a_shorter_hold_time_waits_for_the_blocks_that_keep_their_longer_proofs() {
+    for is_one_command in [true, false] {
+        let mut world = under_version_4();
+        world.execute(Command::activate(5.try_into().unwrap()));
+        let needed_ms = 2 * world.ledger.params().floor_ms();
+        world.open();
+        let short = NewHoldTime { usual_ms: Some(6_000), cap_ms: Some(6_000) };
+        let values = [(ShortestProofMs, 1_000), (LongestProofMs, 1_000)].into();
+        let hold_time = if is_one_command { short } else { NewHoldTime::default() };
+        world.write("operator", Action::Amend(NewParams { values, hold_time }.into())).unwrap();
+        if !is_one_command {
+            set(&mut world, short.usual_ms, short.cap_ms).unwrap();
+        }
+        assert_eq!([(); 2].map(|()| lapse(&mut world)), [needed_ms; 2]);
+        world.settle(&[]);
+        assert_eq!(lapse(&mut world), 6_000);
+    }
 }
