@@ -1,6 +1,8 @@
 //! The hold time doubles while holds lapse, and comes down when blocks commit.
 
-use kestrel_ledger::rules::{Action, Command, CommandError, Done, Edit, NewHoldTime, NewParams, State};
+use kestrel_ledger::rules::{
+    Action, Command, CommandError, Done, Edit, NewHoldTime, NewParams, State,
+};
 use kestrel_protocol::parameter::Parameter::{LongestProofMs, ShortestProofMs};
 
 use crate::{
