@@ -56,7 +56,8 @@ impl Incoming {
     }
 
     fn name_leader(&self) {
-        self.exchange.connection.name_leader(&self.link.leader.lock());
+        let leader = self.link.leader.lock().clone();
+        self.exchange.connection.name_leader(&leader);
     }
 
     fn requests<C: Call>(&mut self) -> impl Stream<Item = Result<C, CallError>> + Unpin + use<C> {
@@ -163,7 +164,9 @@ impl Routes {
     }
 
     pub fn clear(&self) {
-        self.0.write().clear();
+        // What the handlers own may take locks as it is dropped.
+        let routes = std::mem::take(&mut *self.0.write());
+        drop(routes);
     }
 
     pub fn find(&self, path: &str, role: Role) -> Result<Arc<Route>, CallError> {

@@ -296,7 +296,8 @@ impl Health {
     /// Whether it can do its job, as a node that drains still can.
     pub fn is_ready(&self) -> bool {
         let is_cut_off = self.noticed.lock().is_cut_off;
-        self.status.lock().ready && !is_cut_off && !self.is_stuck()
+        let ready = self.status.lock().ready;
+        ready && !is_cut_off && !self.is_stuck()
     }
 
     pub fn status(&self) -> Status {

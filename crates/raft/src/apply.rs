@@ -58,11 +58,20 @@ pub struct Applied {
     pub index: u64,
     /// The group's time at that entry. It moves about ten times a second, even with no commands.
     pub now_ms: u64,
+    entry: Option<LogId>,
+}
+
+impl Applied {
+    /// Whether this is at or after the committed `entry`. A history that was undone may be longer
+    /// than the one that replaced it, but its terms are lower.
+    pub(crate) fn includes(self, entry: LogId) -> bool {
+        self.index >= entry.index && self.entry >= Some(entry)
+    }
 }
 
 impl From<&Checkpoint> for Applied {
     fn from(at: &Checkpoint) -> Self {
-        Self { index: at.applied.map_or(0, |id| id.index), now_ms: at.now_ms }
+        Self { index: at.applied.map_or(0, |id| id.index), now_ms: at.now_ms, entry: at.applied }
     }
 }
 
@@ -323,9 +332,12 @@ impl<M: Machine> Applier<M> {
         writer.finish();
         self.folder.select(&disk).unwrap_or_else(|fatal| fatal.stop());
         let state = State::load(&self.config, disk);
-        self.quorum.applied(&state.at, &[]);
         let applied = Applied::from(&state.at);
-        let replaced = std::mem::replace(&mut *self.state.write(), state);
+        // Whoever has seen the copy's history named must not read the replaced state afterwards.
+        let mut current = self.state.write();
+        self.quorum.applied(&state.at, &[]);
+        let replaced = std::mem::replace(&mut *current, state);
+        drop(current);
         replaced.tables.disk().keep(false);
         self.publish(applied);
         // Deleting large tables takes seconds.

@@ -30,13 +30,6 @@ pub fn is_bootstrapping(last: Option<LogId>) -> bool {
     last.is_none_or(|last| last.leader_id.node_id & BOOTSTRAP_AUTHOR != 0)
 }
 
-/// Whether `vote` is that of a replica which has been forced, and `applied` of the history that it
-/// replaces. A majority with that history could otherwise take the new term, and elect one of its own.
-pub fn awaits_forced_replica(vote: Vote, applied: Option<LogId>) -> bool {
-    vote.leader_id.node_id & BOOTSTRAP_AUTHOR != 0
-        && applied.is_none_or(|last| last.leader_id < vote.leader_id)
-}
-
 /// The group's first members, and an author for an entry that lists them. Another list gets
 /// another author, so Raft replaces the entry if the leader's differs.
 fn first_members(node: &Node, mut voters: Vec<String>) -> Result<(MemberId, Membership), Fatal> {

@@ -24,7 +24,7 @@ use itertools::Itertools;
 use kestrel_net::{Net, Peer, next_tick};
 use kestrel_node::{Health, Slowness};
 use kestrel_protocol::{Role, call};
-use openraft::{async_runtime::WatchReceiver, raft::TransferLeaderRequest};
+use openraft::{RaftMetrics, async_runtime::WatchReceiver, raft::TransferLeaderRequest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -33,10 +33,9 @@ use tokio::{
 };
 
 use crate::{
-    Fatal, Machine, Replica,
-    bootstrap::awaits_forced_replica,
-    replica::Raft,
-    types::{LeaderId, LogId, MemberId, Vote, member_id},
+    Applied, Fatal, Machine, Replica,
+    replica::{Raft, metrics_of},
+    types::{LeaderId, LogId, MemberId, Types, Vote, member_id},
     wire::{calls::Parcel, client::CALL_LIMIT},
 };
 use backlog::TimedBacklog;
@@ -223,23 +222,21 @@ async fn stand_when_due<M: Machine>(replica: &Replica<M>, turn: &Notify) -> Resu
         if !is_due || elections.holder().is_some() {
             continue;
         }
-        let [applied, committed] = {
-            let metrics = raft.metrics();
-            let metrics = metrics.borrow_watched();
-            [metrics.last_applied, metrics.local_committed].map(index)
-        };
+        let metrics = metrics_of(raft);
+        let [applied, committed] = [metrics.last_applied, metrics.local_committed].map(index);
         // This waits while Raft syncs a vote, which may be this replica's own from the last attempt.
-        let me = *raft.node_id();
+        let (me, waived_term) = (*raft.node_id(), replica.0.quorum.waived_term());
         let read = raft.with_raft_state(move |state| {
             let (vote, last) = (*state.vote_ref(), state.log_ids.last().copied());
             let voters = state.membership_state.effective().voter_ids();
             let is_replaying =
                 standing::lacks_a_commit(vote, last, state.cluster_committed().copied())
+                    || standing::awaits_forced_history(vote, last, waived_term)
                     || (voters.eq([me]) && standing::has_a_later_leader(me, vote, last));
             (vote, is_replaying)
         });
         let (vote, is_replaying) = read.await.map_err(Fatal::raft)?;
-        if is_replaying || awaits_forced_replica(vote, replica.0.quorum.last_applied()) {
+        if is_replaying {
             continue;
         }
         let stands = elections.with(|policy, now_ms| {
@@ -274,8 +271,9 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health, t
         let is_stuck = health.is_stuck();
         let sends_parcels =
             replica.0.carriers.have_moved_within(Duration::from_millis(TURN_ON_LINK_MS));
+        let readings = Readings::of(replica);
         let is_due = elections.with(|policy, now_ms| {
-            meter.read(replica, policy, now_ms);
+            meter.note(readings, policy, now_ms);
             let own = &mut policy.peers.own;
             (own.is_stuck, own.sends_parcels) = (is_stuck, sends_parcels);
             own.inflow = meter.inflow.observe(net.slow_bytes(), now_ms);
@@ -322,7 +320,35 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health, t
     }
 }
 
-/// Tells the policy what this replica's own Raft and disk are doing.
+/// What this replica's own Raft and disk are doing. Each has a lock, so they are read before the
+/// policy's is taken.
+struct Readings {
+    raft: RaftMetrics<Types>,
+    applied: Applied,
+    ballot: Option<LeaderId>,
+    synced: Option<LogId>,
+    vouches: bool,
+    vote_wait: Duration,
+}
+
+impl Readings {
+    fn of<M: Machine>(replica: &Replica<M>) -> Self {
+        let (raft, quorum) = (metrics_of(&replica.0.raft), &replica.0.quorum);
+        let applied = *replica.0.applier.applied.borrow();
+        let (ballot, synced, vouches) =
+            (quorum.ballot(), quorum.last_synced(), quorum.sender().vouches());
+        Self {
+            raft,
+            applied,
+            ballot,
+            synced,
+            vouches,
+            vote_wait: replica.0.applier.log().vote_wait(),
+        }
+    }
+}
+
+/// Tells the policy of those readings.
 #[derive(Default)]
 struct Meter {
     syncing: TimedBacklog,
@@ -331,22 +357,20 @@ struct Meter {
 }
 
 impl Meter {
-    fn read<M: Machine>(&mut self, replica: &Replica<M>, policy: &mut Policy, now_ms: u64) {
-        let (quorum, applied) = (&replica.0.quorum, *replica.0.applier.applied.borrow());
-        let metrics = replica.0.raft.metrics();
-        let raft = metrics.borrow_watched();
+    fn note(&mut self, readings: Readings, policy: &mut Policy, now_ms: u64) {
+        let Readings { raft, applied, ballot, synced, vouches, vote_wait } = readings;
         policy.peers.set_voters(&raft.membership_config.voter_ids().collect::<Vec<_>>(), now_ms);
         policy.peers.votes_as_committed =
             raft.committed_membership_config.voter_ids().contains(&raft.id);
         if raft.state.is_leader() {
             policy.listens_to(raft.vote.leader_id, now_ms);
         }
-        quorum.ballot().inspect(|ballot| policy.saw(*ballot, now_ms));
-        self.syncing.waited(replica.0.applier.log().vote_wait().as_millis() as u64);
+        ballot.inspect(|ballot| policy.saw(*ballot, now_ms));
+        self.syncing.waited(vote_wait.as_millis() as u64);
         let (own, written) = (&mut policy.peers.own, raft.last_log_index.unwrap_or(0));
-        own.sync_ms = self.syncing.observe(written, index(quorum.last_synced()), now_ms);
+        own.sync_ms = self.syncing.observe(written, index(synced), now_ms);
         own.apply_ms = self.applying.observe(index(raft.local_committed), applied.index, now_ms);
-        (own.applied_ms, own.vouches) = (applied.now_ms, quorum.sender().vouches());
+        (own.applied_ms, own.vouches) = (applied.now_ms, vouches);
     }
 }
 

@@ -70,5 +70,10 @@ pub fn unix_s(term: u64) -> u64 {
 
 /// Whether the group was forced to go on between these two neighbouring entries.
 pub fn lies_between(before: LogId, after: LogId) -> bool {
-    after.leader_id.term.saturating_sub(before.leader_id.term) >= LEAP
+    leaps(before.leader_id.term, after.leader_id.term)
+}
+
+/// The same for two terms.
+pub fn leaps(before: u64, after: u64) -> bool {
+    after.saturating_sub(before) >= LEAP
 }

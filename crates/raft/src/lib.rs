@@ -24,6 +24,17 @@
 //! - The tables on disk are exactly the result of the log up to the index stored with them.
 //! - A replica that sees a committed entry contradicted stops with an alarm: see `evidence`.
 //! - Bytes that fail a checksum are never applied, served or sent. The process stops instead.
+//! - A command is applied only in the history whose state it was made from: see `propose`.
+//!
+//! # Locks
+//!
+//! The borrow of a watch is a lock too, and a waiting writer blocks new readers. So values are copied
+//! out, and no guard is held while another is taken. The exceptions always come in these orders:
+//!
+//! - The applier's `writer`, its `state`, and then any one lock of the tables or the quorum tracker.
+//! - The list of pins or of carriers, and then one of its items.
+//! - A folder's `changing`, and then its state. An order's findings, and then the network's peers.
+//! - `voting`, `resigning` and a copy's `attempts` are turns, which are awaited with nothing held.
 //!
 //! # Crash recovery
 //!

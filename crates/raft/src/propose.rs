@@ -1,14 +1,15 @@
 //! Gets commands into the Raft log, from the leader or from a follower.
+//!
+//! A command may hold numbers, such as a bank's, that its replica looked up. After a forced recovery
+//! they can mean something else. So each command carries the [number](crate::Replica::forced_s) of the
+//! history in which it was made, and the leader of any other refuses it.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kestrel_net::{Net, next_tick};
 use kestrel_protocol::{Call, encoding};
-use openraft::{
-    async_runtime::WatchReceiver,
-    errors::{ClientWriteError, RaftError},
-};
+use openraft::errors::{ClientWriteError, RaftError};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -20,7 +21,7 @@ use crate::{
     elect::Elections,
     queue::{Done, Priority, Queue},
     quorum::QuorumTracker,
-    replica::Raft,
+    replica::{Raft, metrics_of},
     status::{TICK, deposed, has_applied_own_term},
     types::Batch,
     wire::calls::Forward,
@@ -40,6 +41,7 @@ type Outcome<M> = Result<Done<<M as Machine>::Reply>, Error>;
 pub struct Proposer<M: Machine> {
     to_raft: Queue<M::Reply>,
     to_leader: Queue<M::Reply>,
+    quorum: QuorumTracker,
     status: watch::Receiver<Status>,
 }
 
@@ -52,52 +54,65 @@ impl<M: Machine> Proposer<M> {
         net: Net,
         status: watch::Receiver<Status>,
     ) -> Self {
-        let leading = status.clone();
-        let to_raft = Queue::start(ENTRY_SPACING, move |commands, priority| {
-            let is_held = !elections.takes_writes();
-            let (clock_ms, (rejoining, incarnations)) =
-                (applier.clock.now_ms(), quorum.take_rejoining());
-            let batch = Batch { clock_ms, priority, rejoining, commands, incarnations };
-            let written = replicate(raft.clone(), batch, leading.clone());
-            async move { if is_held { Err(Error::NoQuorum) } else { written.await } }
+        let (leading, own) = (status.clone(), quorum.clone());
+        let to_raft = Queue::start(ENTRY_SPACING, move |commands, priority, forced_s| {
+            let written = (elections.takes_writes() && forced_s == own.forced_s()).then(|| {
+                let (clock_ms, (rejoining, incarnations)) =
+                    (applier.clock.now_ms(), own.take_rejoining());
+                let batch = Batch { clock_ms, priority, rejoining, commands, incarnations };
+                replicate(raft.clone(), batch, leading.clone())
+            });
+            async move { written.ok_or(Error::NoQuorum)?.await }
         });
         let leader = status.clone();
-        let to_leader = Queue::start(FORWARD_SPACING, move |commands, priority| {
-            let done = ask_leader(net.clone(), Forward(commands, priority), leader.clone());
+        let to_leader = Queue::start(FORWARD_SPACING, move |commands, priority, forced_s| {
+            let forward = Forward { batch: (commands, priority), forced_s: Some(forced_s) };
+            let done = ask_leader(net.clone(), forward, leader.clone());
             let decode =
                 |reply: Bytes| encoding::decode(&reply).expect("it answers a known command");
             async move { Ok(done.await?.map(decode)) }
         });
-        Self { to_raft, to_leader, status }
+        Self { to_raft, to_leader, quorum, status }
     }
 
     /// One attempt, as the leader.
     pub async fn lead(&self, commands: Vec<Bytes>, priority: Priority) -> Outcome<M> {
+        self.lead_in(self.quorum.forced_s(), commands, priority).await
+    }
+
+    /// The same for commands that were made in the history `forced_s`.
+    pub async fn lead_in(
+        &self,
+        forced_s: u64,
+        commands: Vec<Bytes>,
+        priority: Priority,
+    ) -> Outcome<M> {
         match &*self.status.borrow() {
             Status { leading: true, .. } => {}
             Status { recovering: true, .. } => return Err(Error::Recovering),
             Status { in_touch: false, .. } => return Err(Error::NoQuorum),
             Status { leader, .. } => return Err(Error::NotLeader { hint: leader.clone() }),
         }
-        self.to_raft.push(commands, priority).await
+        self.to_raft.push(commands, priority, forced_s).await
     }
 
     /// Attempts through whoever leads, until one succeeds or [`PATIENCE`] runs out. Also says
     /// whether an attempt before that one was left in doubt.
     pub async fn anywhere(
         &self,
+        forced_s: u64,
         commands: Vec<Bytes>,
         priority: Priority,
     ) -> Result<(Done<M::Reply>, bool), Error> {
         let (deadline, mut in_doubt) = (Instant::now() + PATIENCE, false);
         loop {
             let Status { leading, recovering, .. } = *self.status.borrow();
-            let queue = match (recovering, leading) {
+            let queue = match (recovering || forced_s != self.quorum.forced_s(), leading) {
                 (true, _) => return Err(if in_doubt { Error::InDoubt } else { Error::Recovering }),
                 (false, true) => &self.to_raft,
                 (false, false) => &self.to_leader,
             };
-            match queue.push(commands.clone(), priority).await {
+            match queue.push(commands.clone(), priority, forced_s).await {
                 Ok(done) => return Ok((done, in_doubt)),
                 Err(Error::InDoubt) => in_doubt = true,
                 Err(Error::Busy) if !in_doubt => return Err(Error::Busy),
@@ -117,7 +132,7 @@ impl<M: Machine> Proposer<M> {
             next_tick(TICK / 2).await;
             if applier.applied_at.lock().elapsed() >= IDLE_AFTER && has_taken_office(raft) {
                 // A tick that fails shows in the status, and the next one tries again.
-                self.to_raft.push(Vec::new(), Priority::Urgent).await.ok();
+                self.to_raft.push(Vec::new(), Priority::Urgent, self.quorum.forced_s()).await.ok();
             }
         }
     }
@@ -125,8 +140,7 @@ impl<M: Machine> Proposer<M> {
 
 /// Until a leader's first entry is applied, a tick would only make the first commands wait for its sync.
 fn has_taken_office<M: Machine>(raft: &Raft<M>) -> bool {
-    let metrics = raft.metrics();
-    let now = metrics.borrow_watched();
+    let now = metrics_of(raft);
     now.state.is_leader() && has_applied_own_term(&now)
 }
 

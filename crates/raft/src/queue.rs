@@ -55,6 +55,7 @@ impl<R> Done<R> {
 struct Request<R> {
     commands: Vec<Bytes>,
     priority: Priority,
+    forced_s: u64,
     answer: oneshot::Sender<Result<Done<R>, Error>>,
     room: OwnedSemaphorePermit,
 }
@@ -92,8 +93,9 @@ impl<R> Waiting<R> {
     fn take_batch(&mut self) -> Vec<Request<R>> {
         let (mut batch, left_bytes) = (Vec::new(), self.bytes.saturating_sub(BATCH_BYTES));
         self.follows_lone_read = false;
+        let forced_s = self.requests.front().map(|first| first.forced_s);
         while self.bytes > left_bytes
-            && let Some(request) = self.requests.pop_front()
+            && let Some(request) = self.requests.pop_front_if(|it| Some(it.forced_s) == forced_s)
         {
             self.bytes -= request.room.num_permits();
             self.urgent -= usize::from(request.priority == Priority::Urgent);
@@ -132,7 +134,7 @@ impl<R: Send + 'static> Queue<R> {
     /// Starts a queue whose batches go to `send`, until the queue is dropped.
     pub fn start<F>(
         routine_spacing: Duration,
-        send: impl Fn(Vec<Bytes>, Priority) -> F + Send + 'static,
+        send: impl Fn(Vec<Bytes>, Priority, u64) -> F + Send + 'static,
     ) -> Self
     where
         F: Future<Output = Result<Done<R>, Error>> + Send + 'static,
@@ -147,12 +149,18 @@ impl<R: Send + 'static> Queue<R> {
     }
 
     /// Sends `commands` in one batch. With none, it still waits for an entry to commit.
-    pub async fn push(&self, commands: Vec<Bytes>, priority: Priority) -> Result<Done<R>, Error> {
+    /// They share it only with others that were made in the same history, which `forced_s` names.
+    pub async fn push(
+        &self,
+        commands: Vec<Bytes>,
+        priority: Priority,
+        forced_s: u64,
+    ) -> Result<Done<R>, Error> {
         let bytes = REQUEST_BYTES + commands.iter().map(Bytes::len).sum::<usize>();
         let bytes = u32::try_from(bytes).map_err(|_| Error::Busy)?;
         let room = self.room.clone().try_acquire_many_owned(bytes).map_err(|_| Error::Busy)?;
         let (answer, answered) = oneshot::channel();
-        if self.shared.waiting.lock().add(Request { commands, priority, answer, room }) {
+        if self.shared.waiting.lock().add(Request { commands, priority, forced_s, answer, room }) {
             self.shared.is_sooner.notify_one();
         }
         answered.await.unwrap_or(Err(Error::InDoubt))
@@ -162,7 +170,7 @@ impl<R: Send + 'static> Queue<R> {
 async fn send_batches<R: Send + 'static, F>(
     shared: Arc<Shared<R>>,
     routine_spacing: Duration,
-    send: impl Fn(Vec<Bytes>, Priority) -> F,
+    send: impl Fn(Vec<Bytes>, Priority, u64) -> F,
 ) where
     F: Future<Output = Result<Done<R>, Error>> + Send + 'static,
 {
@@ -175,7 +183,9 @@ async fn send_batches<R: Send + 'static, F>(
         spread = if is_crowded(&requests) { CROWDED_SPREAD } else { 1 };
         last_sent = Instant::now();
         let commands = requests.iter().flat_map(|request| request.commands.iter().cloned());
-        let (sent, shared) = (send(commands.collect(), priority), Arc::downgrade(&shared));
+        let forced_s = requests.first().map_or(0, |first| first.forced_s);
+        let (sent, shared) =
+            (send(commands.collect(), priority, forced_s), Arc::downgrade(&shared));
         tokio::spawn(async move {
             let outcome = sent.await;
             if matches!(&requests[..], [only] if only.commands.is_empty())
@@ -223,7 +233,7 @@ mod tests {
     const SPACING: Duration = Duration::from_millis(3);
 
     fn instant_queue() -> Queue<()> {
-        Queue::start(SPACING, |commands, _| {
+        Queue::start(SPACING, |commands, _, _| {
             let entry = LogId::new(LeaderId::new(1, 1), 1);
             ready(Ok(Done { entry, replies: vec![(); commands.len()] }))
         })
@@ -234,7 +244,7 @@ mod tests {
         let queue = instant_queue();
         for (callers, waits) in [(1, 1), (1, 0), (1, 0), (2, 0), (2, 1), (1, 1), (1, 0)] {
             let began = Instant::now();
-            join_all((0..callers).map(|_| queue.push(Vec::new(), Priority::Urgent))).await;
+            join_all((0..callers).map(|_| queue.push(Vec::new(), Priority::Urgent, 0))).await;
             assert_eq!(began.elapsed(), waits * URGENT_SPACING);
         }
     }
@@ -244,7 +254,8 @@ mod tests {
         let queue = instant_queue();
         let wait = async |callers: usize, bytes: usize, priority| {
             let began = Instant::now();
-            join_all((0..callers).map(|_| queue.push(vec![vec![0; bytes].into()], priority))).await;
+            join_all((0..callers).map(|_| queue.push(vec![vec![0; bytes].into()], priority, 0)))
+                .await;
             began.elapsed()
         };
         for (callers, bytes) in [(2, 1), (1, CROWDED_BYTES + 1)] {

@@ -17,6 +17,7 @@ use openraft::EntryPayload;
 use tokio::sync::watch;
 
 use crate::{
+    forced,
     rejoin::{BootId, Sender},
     store::disk::Checkpoint,
     types::{Entry, LeaderId, LogId, MemberId, Position},
@@ -40,6 +41,8 @@ struct State {
     /// The followers that have answered since the last batch.
     rejoining: BTreeMap<MemberId, Sender>,
     waiver: Roll,
+    /// The term with which the operator gave that.
+    waived_term: Option<u64>,
 }
 
 impl State {
@@ -99,6 +102,7 @@ impl QuorumTracker {
             followers: BTreeMap::new(),
             rejoining: BTreeMap::new(),
             waiver: Roll::new(),
+            waived_term: None,
         }))
     }
 
@@ -132,6 +136,11 @@ impl QuorumTracker {
 
     pub fn last_applied(&self) -> Option<LogId> {
         self.0.borrow().applied
+    }
+
+    /// See [`Replica::forced_s`](crate::Replica::forced_s).
+    pub fn forced_s(&self) -> u64 {
+        self.last_applied().map_or(0, |last| forced::unix_s(last.leader_id.term))
     }
 
     /// See [`OwnDisk::missing`].
@@ -215,8 +224,12 @@ impl QuorumTracker {
     }
 
     /// Lets these processes stand for every voter. That ends when one of them does.
-    pub fn waive(&self, present: Roll) {
-        self.0.send_modify(|state| state.waiver = present);
+    pub fn waive(&self, present: Roll, term: u64) {
+        self.0.send_modify(|state| (state.waiver, state.waived_term) = (present, Some(term)));
+    }
+
+    pub fn waived_term(&self) -> Option<u64> {
+        self.0.borrow().waived_term
     }
 
     /// Counts a candidate's vote for itself. True if that begins the round.

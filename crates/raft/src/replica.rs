@@ -7,6 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use kestrel_net::blocking;
+use openraft::{RaftMetrics, async_runtime::WatchReceiver};
 use tokio::{sync::watch, time::timeout};
 
 use crate::{
@@ -22,7 +23,7 @@ use crate::{
     quorum::QuorumTracker,
     read_index::Reads,
     store::disk::Disk,
-    types::Types,
+    types::{LogId, Types},
     wire::parcels::Carriers,
 };
 
@@ -31,6 +32,11 @@ const NEXT_CHECKPOINT: Duration = Duration::from_millis(700);
 const CHECKPOINT_POLL: Duration = Duration::from_millis(10);
 
 pub type Raft<M> = openraft::Raft<Types, StateMachine<M>>;
+
+/// A copy, since Raft stands still for as long as its metrics are borrowed.
+pub fn metrics_of<M: Machine>(raft: &Raft<M>) -> RaftMetrics<Types> {
+    raft.metrics().borrow_watched().clone()
+}
 
 pub struct Parts<M: Machine> {
     pub identity: Identity,
@@ -66,16 +72,20 @@ impl<M: Machine> Replica<M> {
     /// Like [`Replica::propose`], on any replica: forwards to the leader and retries through
     /// elections for a few seconds. The command may be applied twice, so it must be idempotent.
     pub async fn submit(&self, command: M::Command) -> Result<M::Reply, Error> {
-        Ok(self.submit_noting_doubt(command).await?.0)
+        Ok(self.submit_in(self.forced_s(), command).await?.0)
     }
 
-    /// Like [`Replica::submit`], and says whether an earlier attempt may have been applied too.
-    pub async fn submit_noting_doubt(
+    /// Like [`Replica::submit`], for a command that was made from state which was read after
+    /// [`Replica::forced_s`] gave `forced_s`. No other history applies it. Also says whether an earlier
+    /// attempt may have been applied too.
+    pub async fn submit_in(
         &self,
+        forced_s: u64,
         command: M::Command,
     ) -> Result<(M::Reply, bool), Error> {
         let priority = priority::<M>(&command);
-        let (done, in_doubt) = self.0.proposer.anywhere(vec![checked(command)?], priority).await?;
+        let (done, in_doubt) =
+            self.0.proposer.anywhere(forced_s, vec![checked(command)?], priority).await?;
         Ok((only_reply(done), in_doubt))
     }
 
@@ -85,7 +95,7 @@ impl<M: Machine> Replica<M> {
         let Status { leading, in_touch, .. } = *self.0.status.borrow();
         let read = if in_touch { self.0.reads.last_commit(leading).await.ok() } else { None };
         match read {
-            Some(entry) => self.until(|applied| applied.index >= entry.index).await,
+            Some(entry) => self.until(|applied| applied.includes(entry)).await,
             None => self.apply_an_empty_entry().await,
         }
     }
@@ -101,15 +111,14 @@ impl<M: Machine> Replica<M> {
     }
 
     async fn apply_an_empty_entry(&self) -> Result<(), Error> {
-        let index = self.commit_an_empty_entry().await?;
-        self.until(|applied| applied.index >= index).await
+        let entry = self.commit_an_empty_entry().await?;
+        self.until(|applied| applied.includes(entry)).await
     }
 
-    /// Returns its index.
-    async fn commit_an_empty_entry(&self) -> Result<u64, Error> {
-        match self.0.proposer.anywhere(Vec::new(), Priority::Urgent).await {
+    async fn commit_an_empty_entry(&self) -> Result<LogId, Error> {
+        match self.0.proposer.anywhere(self.forced_s(), Vec::new(), Priority::Urgent).await {
             Err(Error::InDoubt) => Err(Error::NoQuorum),
-            written => Ok(written?.0.entry.index),
+            written => Ok(written?.0.entry),
         }
     }
 
@@ -171,7 +180,7 @@ impl<M: Machine> Replica<M> {
     /// When the applied history was last restored or forced to go on, in Unix seconds, or 0. It
     /// rises each time.
     pub fn forced_s(&self) -> u64 {
-        self.0.quorum.last_applied().map_or(0, |last| forced::unix_s(last.leader_id.term))
+        self.0.quorum.forced_s()
     }
 
     /// What [`Replica::forced_s`] was before that restore or recovery, if there has been one.
@@ -191,7 +200,7 @@ impl<M: Machine> Replica<M> {
     /// Whether this replica has heard that its group counts it in, with a vote or on the way to one.
     pub fn is_member(&self) -> bool {
         let metrics = self.0.raft.server_metrics();
-        let known = openraft::async_runtime::WatchReceiver::borrow_watched(&metrics);
+        let known = metrics.borrow_watched();
         known.membership_config.get_node(&known.id).is_some()
     }
 

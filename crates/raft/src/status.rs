@@ -10,7 +10,7 @@ use kestrel_node::{Health, Slowness};
 use openraft::{RaftMetrics, async_runtime::WatchReceiver};
 use tokio::{sync::watch, time::timeout_at};
 
-use crate::{Fatal, Machine, Replica, rejoin::Sender, types::Types};
+use crate::{Fatal, Machine, Replica, rejoin::Sender, replica::metrics_of, types::Types};
 
 pub const TICK: Duration = Duration::from_millis(100);
 /// Longer than an election, so that a change of leader does not put every replica out of touch. The
@@ -183,7 +183,7 @@ pub async fn run<M: Machine>(
     status: &watch::Sender<Status>,
     health: &Health,
 ) -> Result<(), Fatal> {
-    let (all, mut roles) = (replica.0.raft.metrics(), replica.0.raft.server_metrics());
+    let mut roles = replica.0.raft.server_metrics();
     let (mut applied, mut moved, mut slow) = (None, Instant::now(), Settled::default());
     let (mut in_touch_for, mut members) = (IN_TOUCH_FOR, None);
     let (mut earlier_sync, mut has_new_role) = (Duration::ZERO, true);
@@ -191,7 +191,7 @@ pub async fn run<M: Machine>(
     loop {
         let peers = replica.0.elections.compare();
         let is_calm = {
-            let raft = all.borrow_watched();
+            let raft = metrics_of(&replica.0.raft);
             raft.running_state.as_ref().map_err(Fatal::raft)?;
             if std::mem::replace(&mut applied, raft.last_applied) != applied {
                 // Fixed now, since to a replica that is cut off the others seem ever slower.

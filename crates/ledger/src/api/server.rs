@@ -60,9 +60,9 @@ pub struct Api {
     pub keys: Arc<ServiceKeys>,
     pub writer: Writer,
     /// Tokens that were valid a moment ago, and when.
-    recent_tokens: Mutex<B256Map<(Holder, Instant)>>,
+    recent_tokens: Mutex<B256Map<(Holder, Seen)>>,
     /// A copy that saves most writes a wait for the machine, and when it was taken.
-    recent_registry: Mutex<Option<(Arc<Registry>, Instant)>>,
+    recent_registry: Mutex<Option<(Arc<Registry>, Seen)>>,
     pub subscriptions: Budget,
     pub old_repeats: Budget,
     pub old_updates: Budget,
@@ -194,6 +194,23 @@ impl Tokens for Api {
     }
 }
 
+/// When something was read from the machine, and in which history.
+#[derive(Clone, Copy)]
+struct Seen {
+    at: Instant,
+    forced_s: u64,
+}
+
+impl Seen {
+    fn now(replica: &Replica<Ledger>) -> Self {
+        Self { at: Instant::now(), forced_s: replica.forced_s() }
+    }
+
+    fn is_recent(self, now: Self) -> bool {
+        self.forced_s == now.forced_s && now.at < self.at + TOKEN_MEMORY
+    }
+}
+
 impl Api {
     /// The token's holder as this replica has it, which may be out of date.
     fn holder(&self, Credential(hash): Credential) -> Result<Holder, Error> {
@@ -212,12 +229,13 @@ impl Api {
     /// As [`Api::holder`], but it seldom waits for the machine. Only for sharing out the replica,
     /// and for writes, whose tokens are checked again before any answer.
     pub fn likely_holder(&self, credential: Credential) -> Result<Holder, Error> {
+        let now = Seen::now(&self.replica);
         let recent = self.recent_tokens.lock().get(&credential.0).copied();
-        if let Some((holder, _)) = recent.filter(|(_, seen)| seen.elapsed() < TOKEN_MEMORY) {
+        if let Some((holder, _)) = recent.filter(|(_, seen)| seen.is_recent(now)) {
             return Ok(holder);
         }
         let holder = self.holder(credential)?;
-        self.recent_tokens.lock().insert(credential.0, (holder, Instant::now()));
+        self.recent_tokens.lock().insert(credential.0, (holder, now));
         Ok(holder)
     }
 
@@ -228,12 +246,13 @@ impl Api {
 
     /// As [`Api::registry`], but it seldom waits for the machine, and may lack the newest banks.
     pub fn likely_registry(&self) -> Arc<Registry> {
+        let now = Seen::now(&self.replica);
         let recent = self.recent_registry.lock().clone();
-        if let Some((registry, _)) = recent.filter(|(_, seen)| seen.elapsed() < TOKEN_MEMORY) {
+        if let Some((registry, _)) = recent.filter(|(_, seen)| seen.is_recent(now)) {
             return registry;
         }
         let registry = self.registry();
-        *self.recent_registry.lock() = Some((registry.clone(), Instant::now()));
+        *self.recent_registry.lock() = Some((registry.clone(), now));
         registry
     }
 

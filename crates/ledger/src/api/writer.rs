@@ -47,7 +47,8 @@ pub enum Answered {
 
 pub struct Writer {
     replica: Replica<Ledger>,
-    batcher: Batcher<Write, Reply>,
+    /// Each write comes with the history in which its banks were looked up.
+    batcher: Batcher<(Write, u64), Reply>,
     /// Reads first results. After a failover thousands come at once, and most share their rows.
     repeats: Batcher<Write, Option<Outcome>>,
     edit_waits_ended: watch::Sender<u64>,
@@ -62,7 +63,7 @@ impl Writer {
             Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, slots: ENTRIES_IN_FLIGHT };
         let answering = replica.clone();
         let batcher = Batcher::spawn_overtaking(shape, EXTRA_ENTRIES_IN_FLIGHT, move |writes| {
-            answer(answering.clone(), writes, most_open)
+            answer_current(answering.clone(), writes, most_open)
         });
         let shape = Shape { queue: QUEUED_WRITES, batch: REPEATS_PER_READ, slots: REPEAT_READERS };
         let repeats = Batcher::spawn(shape, move |writes: Vec<Write>| {
@@ -78,8 +79,10 @@ impl Writer {
 
     /// A write that the machine queues waits here, and not in the batcher, so that it does not
     /// hold up the operator's.
-    pub async fn write(&self, write: Write) -> Result<Answered, Error> {
-        let submit = async || self.batcher.submit(write.clone()).await.map_err(|_| Error::Busy)?;
+    pub async fn write(&self, write: Write, forced_s: u64) -> Result<Answered, Error> {
+        let submit = async || {
+            self.batcher.submit((write.clone(), forced_s)).await.map_err(|_| Error::Busy)?
+        };
         let written = match submit().await {
             // This replica may not have applied the write's first copy, or what made room for it.
             Err(Error::OverShare) => {
@@ -127,11 +130,34 @@ impl Writer {
     }
 }
 
+/// Turns away the writes that have waited through a forced recovery, and answers the rest.
+async fn answer_current(
+    replica: Replica<Ledger>,
+    writes: Vec<(Write, u64)>,
+    most_open: usize,
+) -> Vec<Reply> {
+    let forced_s = replica.forced_s();
+    let are_current = Vec::from_iter(writes.iter().map(|(_, made_in)| *made_in == forced_s));
+    let current = writes.into_iter().filter(|(_, made_in)| *made_in == forced_s);
+    let current = current.map(|(write, _)| write).collect();
+    let mut replies = answer(replica, forced_s, current, most_open).await.into_iter();
+    let reply = |is_current| match is_current {
+        true => replies.next(),
+        false => Some(Err(kestrel_raft::Error::Recovering.into())),
+    };
+    are_current.into_iter().filter_map(reply).collect()
+}
+
 /// Replicates the writes that are new. A resend of one that has applied costs one read.
-async fn answer(replica: Replica<Ledger>, mut writes: Vec<Write>, most_open: usize) -> Vec<Reply> {
+async fn answer(
+    replica: Replica<Ledger>,
+    forced_s: u64,
+    mut writes: Vec<Write>,
+    most_open: usize,
+) -> Vec<Reply> {
     // A replica that is cut off cannot tell whether a token still stands.
     if !replica.status().borrow().in_touch {
-        return replicate(replica, writes, None).await;
+        return replicate(replica, forced_s, writes, None).await;
     }
     let (screened, banks) =
         replica.read(|ledger, _| (Some(ledger.screened()), ledger.registry().banks().len()));
@@ -145,9 +171,12 @@ async fn answer(replica: Replica<Ledger>, mut writes: Vec<Write>, most_open: usi
     drop(view);
     let mut outcomes = known.iter();
     writes.retain(|_| outcomes.next().is_some_and(Option::is_none));
-    let mut rest =
-        if writes.is_empty() { Vec::new() } else { replicate(replica, writes, screened).await }
-            .into_iter();
+    let mut rest = if writes.is_empty() {
+        Vec::new()
+    } else {
+        replicate(replica, forced_s, writes, screened).await
+    }
+    .into_iter();
     known.into_iter().filter_map(|known| known.or_else(|| rest.next())).collect()
 }
 
@@ -181,6 +210,7 @@ fn over_share(replica: &Replica<Ledger>, writes: &[Write], room: Room) -> Vec<bo
 
 async fn replicate(
     replica: Replica<Ledger>,
+    forced_s: u64,
     writes: Vec<Write>,
     screened: Option<Screened>,
 ) -> Vec<Reply> {
@@ -189,7 +219,7 @@ async fn replicate(
         command = Command::Screened(screened, command.into());
     }
     let written = async {
-        let (reply, was_retried) = replica.submit_noting_doubt(command.into()).await?;
+        let (reply, was_retried) = replica.submit_in(forced_s, command.into()).await?;
         let written = reply.written();
         // The leader may have the first copy before this replica does.
         if written.contains(&Written::Repeated) {

@@ -30,6 +30,8 @@ impl Api {
         credential: Credential,
         params: &Params<'_>,
     ) -> Answer {
+        // This comes first, since a bank's number means something only in one history.
+        let forced_s = self.replica.forced_s();
         // Only a refusal needs this replica to be up to date.
         let party = match self.likely_holder(credential) {
             Ok(Holder { party, may_write: true }) if method.allows(party) => party,
@@ -50,7 +52,12 @@ impl Api {
 
         self.check_version(&action).await?;
         let write = Write { party, token_hash: credential.0, command_id, action };
-        let done = self.write(write).await?;
+        let done = self.write(write, forced_s).await;
+        // A first result may have been read from tables that have been replaced since.
+        if self.replica.forced_s() != forced_s {
+            return Err(kestrel_raft::Error::InDoubt.into());
+        }
+        let done = done?;
         // The leader's answer can name a bank whose admission this replica has yet to apply.
         if let Some(bank) = done.newest_bank().filter(|bank| !registry.has(*bank)) {
             let newer = self.replica.barrier().await.ok().map(|_| self.registry());
@@ -69,9 +76,9 @@ impl Api {
         Ok(())
     }
 
-    async fn write(&self, write: Write) -> Result<Done, Error> {
+    async fn write(&self, write: Write, forced_s: u64) -> Result<Done, Error> {
         let (credential, party) = (Credential(write.token_hash), write.party);
-        let (outcome, may_be_own) = match self.writer.write(write.clone()).await {
+        let (outcome, may_be_own) = match self.writer.write(write.clone(), forced_s).await {
             Ok(Answered::Now(outcome)) => return outcome.map_err(Error::of_command),
             Ok(Answered::Earlier { outcome: Some(outcome), may_be_own }) => {
                 (Ok(outcome), may_be_own)

@@ -118,7 +118,7 @@ pub(crate) async fn go_on<M: Machine>(replica: &Replica<M>, order: GoOn) -> Resu
         AppendEntriesRequest { vote, prev_log_id: None, entries: vec![], leader_commit: None };
     // If it is refused, the replica is past that term already.
     raft.append_entries(raise).await.map_err(stopped)?.ok();
-    quorum.waive(order.present);
+    quorum.waive(order.present, order.term);
     tracing::warn!(term = order.term, "an operator lets the group go on with the running replicas");
     Ok(())
 }

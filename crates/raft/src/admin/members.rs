@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kestrel_net::{CallError, Net};
 use kestrel_protocol::{Role, call};
-use openraft::{ChangeMembers, Precondition, RaftMetrics, async_runtime::WatchReceiver};
+use openraft::{ChangeMembers, Precondition, RaftMetrics};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -13,7 +13,7 @@ use crate::{
     Machine, Replica,
     elect::resign,
     queue::Priority,
-    replica::Raft,
+    replica::{Raft, metrics_of},
     types::{LogId, Member, MemberId, StoredMembership, Types, member_id},
 };
 
@@ -68,7 +68,7 @@ pub enum Replacing {
 
 pub(crate) async fn list<M: Machine>(replica: &Replica<M>) -> Result<Vec<MemberState>, CallError> {
     replica.0.proposer.lead(Vec::new(), Priority::Urgent).await?;
-    let raft = replica.0.raft.metrics().borrow_watched().clone();
+    let raft = metrics_of(&replica.0.raft);
     let voters: BTreeSet<_> = raft.membership_config.voter_ids().collect();
     let state = |(id, member): (_, &Member)| {
         let matched = raft.replication.as_ref().and_then(|matched| *matched.get(id)?);
@@ -136,8 +136,7 @@ impl<'a, M: Machine> Step<'a, M> {
         role: Role,
     ) -> Result<Option<Self>, CallError> {
         let fresh = replica.0.proposer.lead(Vec::new(), Priority::Urgent).await?.entry;
-        let metrics = replica.0.raft.metrics();
-        let now = metrics.borrow_watched();
+        let now = metrics_of(&replica.0.raft);
         let members = now.membership_config.clone();
         let is_current = members.log_id().is_none_or(|changed| changed < fresh);
         Ok((is_settled(&now) && is_current).then_some(Self { replica, net, role, members, fresh }))
@@ -238,7 +237,7 @@ pub(crate) async fn finish_changes<M: Machine>(replica: &Replica<M>) -> ! {
     let (raft, mut seen) = (&replica.0.raft, None);
     loop {
         sleep(FINISH_AFTER).await;
-        let members = raft.metrics().borrow_watched().committed_membership_config.clone();
+        let members = metrics_of(raft).committed_membership_config;
         let has_lasted = std::mem::replace(&mut seen, *members.log_id()) == seen;
         if let [_, new] = &members.get_joint_config()[..]
             && has_lasted

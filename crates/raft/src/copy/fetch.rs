@@ -25,12 +25,13 @@ use super::{PIECES_AHEAD, source::Sources};
 use crate::{
     Fatal, Machine,
     apply::Applier,
+    forced,
     store::{
         disk::{BlankDisk, Disk, fatal},
         folder::Folder,
     },
     wire::{
-        calls::{FetchFile, Holdings, KeepLog, PinFiles, Survey},
+        calls::{FetchFile, Holdings, KeepLog, OrderCopy, PinFiles, Survey},
         client::CALL_LIMIT,
         server::stopped,
     },
@@ -94,12 +95,12 @@ impl Fetcher {
         }
     }
 
-    /// Makes one attempt at tables that have applied entry `at_least`. It goes on if the caller
+    /// Makes one attempt at tables that have the entry in the `order`. It goes on if the caller
     /// gives up, as a deposed leader does, and the next attempt then has little left to fetch.
-    pub async fn fetch(self: &Arc<Self>, at_least: u64) -> Result<(Disk, KeptLogs), CallError> {
+    pub async fn fetch(self: &Arc<Self>, order: OrderCopy) -> Result<(Disk, KeptLogs), CallError> {
         let (this, mut attempts) = (self.clone(), self.attempts.clone().lock_owned().await);
         let attempt = async move {
-            let copied = this.attempt(&mut attempts, at_least).await;
+            let copied = this.attempt(&mut attempts, &order).await;
             if let Err(error) = &copied {
                 tracing::warn!(%error, "the copy of the tables has to wait");
                 sleep(RETRY_AFTER).await;
@@ -112,7 +113,7 @@ impl Fetcher {
     async fn attempt(
         self: &Arc<Self>,
         Attempts { sources, blank }: &mut Attempts,
-        at_least: u64,
+        order: &OrderCopy,
     ) -> Result<(Disk, KeptLogs), CallError> {
         if blank.is_none() {
             // The leader goes on from the entry in its order, however much newer the copy is.
@@ -123,10 +124,10 @@ impl Fetcher {
         }
         let source = match sources.current() {
             Some(source) => source,
-            None => self.choose(sources, at_least).await?,
+            None => self.choose(sources, order).await?,
         };
         let limits = Limits { pin: sources.stretch(PIN_LIMIT), silence: sources.stretch(SILENCE) };
-        self.copy(&self.net.peer(&source), blank, at_least, limits).await.map_err(|error| {
+        self.copy(&self.net.peer(&source), blank, order.at_least, limits).await.map_err(|error| {
             if error.may_have_applied() {
                 sources.timed_out();
             }
@@ -175,15 +176,23 @@ impl Fetcher {
     }
 
     /// What the members hold, and why the others do not say.
-    async fn survey(&self, at_least: u64) -> (Vec<(String, Holdings)>, Vec<String>) {
+    async fn survey(&self, order: &OrderCopy) -> (Vec<(String, Holdings)>, Vec<String>) {
+        // Of the tables from before a forced recovery, only the leader's are known not to be undone.
+        let may_be_undone = |it: &Holdings| {
+            !it.leading
+                && it.term.is_some_and(|term| forced::leaps(term, order.vote.leader_id.term))
+        };
         let ask = async |peer: Peer| (peer.name().to_owned(), peer.call(&Survey, CALL_LIMIT).await);
         let mut answers = FuturesUnordered::from_iter(self.others().into_iter().map(ask));
         let (mut members, mut refusals) = (Vec::new(), Vec::new());
         let mut deadline = tokio::time::Instant::now() + CALL_LIMIT;
         while let Ok(Some((name, answer))) = timeout_at(deadline, answers.next()).await {
             match answer {
+                Ok(holdings) if may_be_undone(&holdings) => {
+                    refusals.push(format!("{name}: its tables are from before a forced recovery"));
+                }
                 Ok(holdings) => {
-                    if holdings.applied >= at_least {
+                    if holdings.applied >= order.at_least {
                         deadline = deadline.min(tokio::time::Instant::now() + SURVEY_GRACE);
                     }
                     members.push((name, holdings));
@@ -199,9 +208,9 @@ impl Fetcher {
     async fn choose(
         self: &Arc<Self>,
         sources: &mut Sources,
-        at_least: u64,
+        order: &OrderCopy,
     ) -> Result<String, CallError> {
-        let (members, refusals) = self.survey(at_least).await;
+        let (members, refusals) = self.survey(order).await;
         let files = members.iter().flat_map(|(_, holdings)| holdings.files.clone());
         let mut arrived: HashSet<_> = files.collect();
         let look = move |this: &Self| {
@@ -209,7 +218,7 @@ impl Fetcher {
             Ok((arrived, this.own_files().ids().collect()))
         };
         let (arrived, own) = self.on_disk(look).await?;
-        let source = sources.choose(members, at_least, [&arrived, &own], Instant::now());
+        let source = sources.choose(members, order.at_least, [&arrived, &own], Instant::now());
         source.ok_or_else(|| {
             stopped(format!("no member that is far enough on can serve it: {refusals:?}"))
         })

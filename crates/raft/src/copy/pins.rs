@@ -29,8 +29,9 @@ const IDLE: Duration = Duration::from_secs(30);
 pub async fn holdings<M: Machine>(replica: &Replica<M>) -> Result<Holdings, CallError> {
     let applier = replica.0.applier.clone();
     let (leading, applied) = (replica.0.raft.is_leader(), applier.applied.borrow().index);
+    let term = replica.0.quorum.last_applied().map(|last| last.leader_id.term);
     let files = if_affordable(move || Ok(applier.disk().files()?.ids().collect())).await?;
-    Ok(Holdings { leading, applied, files })
+    Ok(Holdings { leading, applied, files, term })
 }
 
 /// Runs `work` off the runtime, unless it could leave this replica short of descriptors.

@@ -87,7 +87,10 @@ mod tests {
     fn members() -> Vec<(String, Holdings)> {
         let members = [("leader", 9), ("behind", 4), ("one", 9), ("two", 9)].into_iter().zip(0..);
         let member = |((name, applied), number): ((&str, u64), u128)| {
-            (name.into(), Holdings { leading: number == 0, applied, files: vec![file(number)] })
+            (
+                name.into(),
+                Holdings { leading: number == 0, applied, files: vec![file(number)], term: None },
+            )
         };
         members.map(member).collect()
     }

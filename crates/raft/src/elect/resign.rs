@@ -9,11 +9,10 @@ use std::time::Duration;
 use kestrel_net::Net;
 use kestrel_node::drain::Hold;
 use kestrel_protocol::Role;
-use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep};
 
 use super::{STEP, index, policy::Resignation};
-use crate::{Machine, Replica, types::MemberId};
+use crate::{Machine, Replica, replica::metrics_of, types::MemberId};
 
 /// After this many that bring no successor, its exit is left to cause the election.
 const ATTEMPTS: usize = 3;
@@ -105,12 +104,11 @@ async fn resign<M: Machine>(
         });
     };
     let has_successor = || {
-        let status = replica.0.status.borrow();
+        let status = replica.0.status.borrow().clone();
         !raft.is_leader() && status.leader.is_some() && status.in_touch
     };
     let is_all_committed = || {
-        let metrics = raft.metrics();
-        let now = metrics.borrow_watched();
+        let now = metrics_of(raft);
         now.last_log_index <= Some(index(now.last_applied))
     };
     let (_only, began) = (elections.resigning.lock().await, Instant::now());

@@ -143,7 +143,8 @@ impl Log {
 
     fn push(&self, entries: Vec<Entry>) {
         entries.iter().for_each(|entry| self.quorum.appended(entry));
-        let (synced_end, mut newest) = (self.writer.index.lock().end(), self.newest.lock());
+        let synced_end = self.writer.index.lock().end();
+        let mut newest = self.newest.lock();
         newest.last = entries.last().map(|last| last.log_id).or(newest.last);
         newest.cache_bytes += entries.iter().map(command_bytes).sum::<usize>();
         newest.cache.extend(entries.iter().cloned());

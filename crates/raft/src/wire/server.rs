@@ -67,8 +67,9 @@ pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
         server.history.append(&request)?;
         Ok(server.replica.0.raft.append_entries(request).await.map_err(stopped)?.into())
     });
-    server.handle(|server, _, Forward(commands, priority)| async move {
-        let done = server.replica.0.proposer.lead(commands, priority).await;
+    server.handle(|server, _, Forward { batch: (commands, priority), forced_s }| async move {
+        let forced_s = forced_s.unwrap_or_else(|| server.replica.forced_s());
+        let done = server.replica.0.proposer.lead_in(forced_s, commands, priority).await;
         Ok(done.map(|done| done.map(|reply| encoding::encode(&reply).expect("it encodes").into())))
     });
     server.handle(|server, _, ReadIndex| async move {
@@ -219,7 +220,7 @@ impl<M: Machine> Server<M> {
     }
 
     async fn install(&self, order: OrderCopy) -> Result<Vote, CallError> {
-        let (disk, kept_logs) = self.copies.fetcher.fetch(order.at_least).await?;
+        let (disk, kept_logs) = self.copies.fetcher.fetch(order.clone()).await?;
         let (at, disk) = blocking(move || (disk.checkpoint(&disk.snapshot()), disk)).await;
         let applier = &self.replica.0.applier;
         let own_order = applier.folder.order().map_err(stopped)?;

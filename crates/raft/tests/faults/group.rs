@@ -185,6 +185,17 @@ impl Group {
         self.start_after(member, ":");
     }
 
+    /// Starts a member with a topology of its own, in which another has this one's address.
+    pub fn start_without_a_way_to(&mut self, member: usize, other: usize) {
+        let (mut wrong, topology) =
+            (self.cluster.topology.clone(), self.file(&format!("topology-{member}.json")));
+        wrong.nodes[other].address = wrong.nodes[member].address.clone();
+        files::write_json(&topology, &wrong, Access::Everyone).unwrap();
+        let config = toml::to_string(&Config { topology, ..self.config(member) }).unwrap();
+        fs::write(self.file(&format!("{}.toml", name(member))), config).unwrap();
+        self.start(member);
+    }
+
     /// Starts a member from a shell that first runs `setup`.
     pub fn start_after(&mut self, member: usize, setup: &str) {
         let output = self.file(&format!("{}.out", name(member)));

@@ -46,6 +46,11 @@ call!(List => Vec<u64>, "/test/List", &[Role::Operator]);
 pub struct Freeze;
 call!(Freeze => (), "/test/Freeze", &[Role::Operator]);
 
+/// Has a thread borrow the replica's status for good, like one that is never scheduled again.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BorrowStatus;
+call!(BorrowStatus => (), "/test/BorrowStatus", &[Role::Operator]);
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Look;
 call!(Look => Seen, "/test/Look", &[Role::Operator]);
@@ -153,6 +158,16 @@ async fn run(path: &Path) -> Result<(), Box<dyn std::error::Error>> {
         // From outside, so that each task goes to the queue that all workers share.
         std::thread::spawn(move || (0..WORKERS).for_each(|_| drop(runtime.spawn(block()))));
         Ok(())
+    });
+    let status = replica.status();
+    node.net.handle(move |_, BorrowStatus| {
+        let (status, (tell, borrowed)) = (status.clone(), tokio::sync::oneshot::channel());
+        std::thread::spawn(move || {
+            let _guard = status.borrow();
+            tell.send(Ok(())).ok();
+            std::thread::sleep(Duration::MAX);
+        });
+        async { borrowed.await.unwrap() }
     });
     let status = replica.status();
     node.net.handle(move |_, Look| {

@@ -1,0 +1,111 @@
+//! Replicas that still have a history which a forced recovery has undone.
+
+use std::time::Duration;
+
+use kestrel_faults::{Fault, Syncs};
+use kestrel_net::unix_ms;
+use kestrel_protocol::Role;
+use kestrel_raft::admin::{self, GroupSurvey};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    group::{ATTEMPT, Group, eventually},
+    member::Numbering,
+};
+
+/// Longer than the others are held for a forced replica that is silent.
+const PAST_THE_HOLD: Duration = Duration::from_secs(12);
+
+/// Undoes entries that a paused member has applied, and has the leader that it knows lead again.
+/// That member can call the others, but they have a wrong address for it, so it never hears of this.
+async fn recover_without_a_paused_member() -> (Group, usize) {
+    let mut group = Group::of(3).await;
+    let (_, followers) = group.roles().await;
+    let behind = followers[0];
+    group.kill(behind);
+    for _ in 0..1_000 {
+        group.client.put(1, 100).await;
+    }
+    group.verify().await;
+    let (leader, followers) = group.roles().await;
+    let paused = followers[0];
+    group.signal(paused, "STOP");
+    group.kill(leader);
+    group.wipe(leader);
+    group.client.acknowledged.lock().clear();
+    let operator = group.client.net.clone();
+    group.start_without_a_way_to(leader, paused);
+    group.start_without_a_way_to(behind, paused);
+    let survey = async || Some(GroupSurvey::take(&operator, Role::Log).await);
+    let survey = eventually("a majority", async || survey().await.filter(GroupSurvey::can_go_on));
+    survey.await.go_on(&operator, unix_ms() / 1000).await.unwrap();
+    group.client.aim_at(leader);
+    group.client.put(1, 100).await;
+    // Of two members that are left, one that has just been silent gives way only now and then.
+    while !group.client.look(leader).await.is_some_and(|seen| seen.leading) {
+        group.kill(behind);
+        sleep(Duration::from_millis(rand::random_range(600..1_200))).await;
+        group.start(behind);
+        eventually("it to rejoin", async || group.client.try_read(behind).await.ok()).await;
+    }
+    group.client.put(1, 100).await;
+    (group, paused)
+}
+
+/// Wakes a member once a call waits for it.
+async fn wake(group: &Group, member: usize) {
+    sleep(Duration::from_millis(200)).await;
+    group.signal(member, "CONT");
+}
+
+#[tokio::test]
+async fn a_member_that_slept_through_a_recovery_reads_nothing_from_the_undone_history() {
+    let (group, paused) = recover_without_a_paused_member().await;
+    let (read, ()) = tokio::join!(group.client.try_read(paused), wake(&group, paused));
+    assert!(read.is_err() && group.client.try_read(paused).await.is_err());
+}
+
+#[tokio::test]
+async fn no_command_that_was_made_in_an_undone_history_is_applied() {
+    let (mut group, paused) = recover_without_a_paused_member().await;
+    let (put, ()) = tokio::join!(group.client.try_put(paused, ATTEMPT), wake(&group, paused));
+    assert!(put.is_err(), "the leader took a command from the undone history");
+    group.kill(paused);
+    let leader = group.leader().await;
+    let ids = eventually("a read", async || group.client.try_read(leader).await.ok()).await;
+    assert_eq!(ids.len(), 2);
+}
+
+#[tokio::test]
+async fn the_history_that_was_given_up_elects_nobody_while_the_forced_member_is_away() {
+    let mut group = Group::of(3).await;
+    group.client.put(10, 100).await;
+    group.verify().await;
+    (0..3).for_each(|member| group.kill(member));
+    // An order within milliseconds of a write may lapse.
+    sleep(Duration::from_millis(300)).await;
+    admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+    let said_before = [1, 2].map(|member| (member, group.output(member).len()));
+    for member in 1..3 {
+        group.inject(member, Fault::StuckSync { only: Syncs::of(".partial") });
+    }
+    (0..3).for_each(|member| group.start(member));
+    for (member, from) in said_before {
+        eventually("a copy", async || group.output(member)[from..].find("copying tables")).await;
+    }
+    // Their restart ends every hold, so only their disks can tell them to wait.
+    (0..3).for_each(|member| group.kill(member));
+    for member in 1..3 {
+        group.heal(member);
+        group.start(member);
+    }
+    let end = Instant::now() + PAST_THE_HOLD;
+    while Instant::now() < end {
+        let put = group.client.try_put(1, ATTEMPT).await;
+        assert!(put.is_err(), "the history that was given up has elected a leader");
+        sleep(Duration::from_millis(100)).await;
+    }
+    group.start(0);
+    group.client.put(10, 100).await;
+    group.verify().await;
+}
