@@ -17,6 +17,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// The code with which a node says that it cannot tell.
 pub const UNAVAILABLE: i32 = -32002;
+/// How the message of [`Error::NonceLost`] starts.
+pub const NO_RECEIPT_YET: &str = "no receipt yet";
 const OVERLOADED: &str = "in doubt: overloaded; send the same bytes again later: ";
 
 /// Why admission does not accept a transaction.
@@ -55,8 +57,8 @@ pub enum Error {
     /// Another send of the same bytes was accepted. A client that has reused a nonce by mistake must
     /// not take that for a second payment, nor one that has retried for a failure.
     #[error(
-        "already known: {0} is accepted, and runs only once; if this was a retry, do not pay again, \
-         but wait for its receipt; only a further payment needs the next nonce"
+        "already known: {0} is accepted, and runs only once; a library or a proxy may have sent it \
+         twice, so do not pay again, but wait for its receipt"
     )]
     Repeat(TxHash),
     /// A lost block could still let it run, so this does not promise that it never will.
@@ -75,6 +77,13 @@ pub enum Error {
          for that"
     )]
     NotFinal(TxHash),
+    /// A stock client that hears `null` for this receipt takes the other transaction's in its place.
+    /// With this code viem asks again by itself.
+    #[error(
+        "{NO_RECEIPT_YET}: another transaction has finally spent the nonce of {0}, which will never \
+         run and is about to be refused; ask again shortly"
+    )]
+    NonceLost(TxHash),
     /// This call added nothing to the log. Nobody has looked for a copy from another call.
     #[error("{OVERLOADED}{1}")]
     Overloaded(TxHash, Cow<'static, str>),
@@ -147,7 +156,7 @@ impl Error {
             Self::History(error) if error.is_local() => -32603,
             Self::Unavailable(_) | Self::History(_) => UNAVAILABLE,
             Self::Rejected(_) | Self::AlreadyRefused(_) => -32003,
-            Self::Busy(_) | Self::Limit(_) => -32005,
+            Self::Busy(_) | Self::Limit(_) | Self::NonceLost(_) => -32005,
             Self::InDoubt(_)
             | Self::Overloaded(..)
             | Self::Repeat(_)
@@ -172,6 +181,7 @@ impl Error {
             }
             Self::NotFinal(hash) => json!(hash),
             Self::Busy(_) => json!({ "reason": "busy" }),
+            Self::NonceLost(_) => json!({ "reason": "nonce_used" }),
             Self::History(error) if error.is_damage() => json!({ "reason": "damaged" }),
             Self::Call(CallError::Reverted(output)) => json!(output),
             Self::LegDenied(Denial { reason, .. }) | Self::Call(CallError::Refused(reason)) => {

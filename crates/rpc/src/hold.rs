@@ -1,5 +1,5 @@
 //! Calls that wait until a transaction is final: `eth_sendRawTransactionSync`, and a receipt that is
-//! asked for at [`WALLET_URL`].
+//! asked for at [`WALLET_URL`], or whose transaction has lost its nonce to another.
 //!
 //! A stock wallet that hears `null` for its receipt downloads every block whole, to look for a
 //! replacement. A held call spares it that, and all its polls. Holding decides only when a call is
@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::FutureExt;
 use kestrel_admission::{
     Budget,
-    jsonrpc::{Answer, Encoded, Params, Patience, is_patient},
+    jsonrpc::{Answer, Encoded, Params, Patience, has_room_to_wait, is_patient},
     leave_turn,
 };
 use kestrel_node::drain::Drain;
@@ -28,6 +28,7 @@ pub use self::sync_send::add_sync_send;
 use crate::{
     api::Args,
     backend::{Backend, Unfinished},
+    error::NO_RECEIPT_YET,
     limits::{HELD_CALLS, LONGEST_HOLD, SHORTEST_HOLD},
     read::head_check::counting_on,
 };
@@ -97,8 +98,17 @@ impl Holds {
 
     pub async fn receipt(&self, call: Params) -> Answer<Encoded> {
         let arrived = Instant::now();
-        let hash = Args::only_hex(&call, "transactionHash").ok().filter(|_| is_patient());
-        self.receipt_once_final(call, hash, |age| arrived + hold_time(age)).await
+        let hash = Args::only_hex(&call, "transactionHash").ok();
+        if is_patient() {
+            return self.receipt_once_final(call, hash, |age| arrived + hold_time(age)).await;
+        }
+        match self.backend.read(RECEIPT, vec![call.clone()]).await.remove(0) {
+            // Its refusal is near, and an error would end a stock client's wait.
+            Err(error) if error.message().starts_with(NO_RECEIPT_YET) && has_room_to_wait() => {
+                Box::pin(self.receipt_once_final(call, hash, |_| arrived + SHORTEST_HOLD)).await
+            }
+            answer => answer,
+        }
     }
 
     /// With a `hash`, it first waits until that is final, or its caller would do better to ask elsewhere,

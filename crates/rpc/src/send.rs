@@ -17,7 +17,6 @@ mod check;
 mod checker;
 pub mod judge;
 mod pace;
-mod retries;
 mod search;
 mod senders_head;
 mod unfunded;
@@ -29,7 +28,7 @@ use std::{
 
 use alloy_primitives::Bytes;
 use futures::{StreamExt, stream};
-use kestrel_admission::{Caller, Gate, Permit, Ticket};
+use kestrel_admission::{Gate, Permit, Ticket};
 use kestrel_crypto::keccak_each;
 use kestrel_net::Group;
 use kestrel_protocol::TxHash;
@@ -37,11 +36,10 @@ use tokio::time::timeout_at;
 
 use self::{
     append::Appender,
-    case::{Case, Fate, Verdict, among},
+    case::{Case, Verdict, among},
     checker::Checker,
     judge::Step,
     pace::RejectionPace,
-    retries::Retries,
     senders_head::SendersHead,
 };
 use crate::{
@@ -67,7 +65,6 @@ pub struct Admission {
     backend: Arc<dyn Backend>,
     gate: Gate,
     pub senders_head: SendersHead,
-    retries: Retries,
     pace: RejectionPace,
     checker: Checker,
     appender: Appender,
@@ -78,7 +75,6 @@ impl Admission {
         Self {
             gate: Gate::new(SENDS),
             senders_head: SendersHead::new(backend.clone()),
-            retries: Retries::default(),
             pace: RejectionPace::new(),
             checker: Checker::spawn(backend.clone()),
             appender: Appender::spawn(backend.clone(), log),
@@ -185,11 +181,12 @@ impl Admission {
             for case in among(cases, Verdict::may_be_rejected) {
                 case.verdict = Verdict::Shed(UNJUDGED.into());
             }
-            return self.confirm(cases, arrived, Instant::now() + CROWDED_TIME).await;
+            self.judge(Step::Confirm, cases, Instant::now() + CROWDED_TIME).await;
+            return;
         }
         let counted = self.judge(Step::AdmitAfresh, cases, deadline).await;
         self.appender.append(cases, counted, None, deadline).await;
-        self.confirm(cases, arrived, deadline).await;
+        self.judge(Step::Confirm, cases, deadline).await;
     }
 
     async fn judge(
@@ -200,15 +197,6 @@ impl Admission {
     ) -> Option<Counted> {
         let cases = Some(among(cases, |it| step.concerns(it))).filter(|it| !it.is_empty())?;
         self.backend.judge(step, cases, deadline).await
-    }
-
-    async fn confirm(&self, cases: &mut [&mut Case], arrived: Instant, deadline: Instant) {
-        self.judge(Step::Confirm, cases, deadline).await;
-        for case in among(cases, |it| *it == Verdict::Known(Fate::Finalized)) {
-            if self.retries.count(Caller::current().client, case.tx.record.hash, arrived) {
-                case.verdict = Verdict::Accepted;
-            }
-        }
     }
 }
 

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
-use alloy_primitives::U64;
+use alloy_primitives::{Address, U64};
 use alloy_rpc_types_eth::{BlockTransactions, Index, Transaction};
 use kestrel_admission::jsonrpc::{Answer, Encoded};
+use kestrel_chain::StateView;
 use kestrel_history::{HistoryError, Reach};
 use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
 
 use super::{Api, Args, Json, Methods, Params, capacity::ReplyCapacity, json, memo::Memo, render};
 use crate::{
-    error::Result,
+    error::{Error, Result},
     limits::{BRIEF_RECEIPT_BYTES, SHARED_BLOCK_BYTES, SHARED_BLOCKS},
     read::{
         block_reader::BlockReader,
@@ -192,11 +193,19 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Option<Transaction
             outcome => placed(&block, index, &outcome),
         },
     };
-    api.statuses.find_tx(hash, true, render).await
+    api.statuses.find_tx(hash, render).await
 }
 
+/// `null` also says that no other transaction has finally spent its nonce, since viem would return
+/// that one's receipt as this one's.
 async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<Json>> {
+    enum Found {
+        Receipt(Json),
+        Open { sender: Address, nonce: u64 },
+    }
     let hash: TxHash = Args::new(&params).required("transactionHash")?;
+    // This comes first, so that a transaction that is open below has not spent its own nonce here.
+    let head = api.blocks.view().head().block.clone();
     let render = |found: FoundTx| match found {
         FoundTx::Final(block, index) => {
             let outcome = block.outcome(index)?;
@@ -204,11 +213,17 @@ async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<Json>> {
                 // This has the read run again on a worker.
                 return Err(HistoryError::OutOfReach.into());
             }
-            json(&render::receipt(&outcome, (block.header(), index))?).map(Some)
+            json(&render::receipt(&outcome, (block.header(), index))?).map(Found::Receipt)
         }
-        FoundTx::Open(_) => Ok(None),
+        FoundTx::Open(open) => Ok(Found::Open { sender: open.tx.sender, nonce: open.tx.nonce }),
     };
-    Ok(api.statuses.find_tx(hash, false, render).await?.flatten())
+    match api.statuses.find_tx(hash, render).await? {
+        Some(Found::Receipt(receipt)) => Ok(Some(receipt)),
+        Some(Found::Open { sender, nonce }) if nonce < head.account(sender).nonce => {
+            Err(Error::NonceLost(hash))
+        }
+        _ => Ok(None),
+    }
 }
 
 fn has_brief_receipt(outcome: &Outcome) -> bool {

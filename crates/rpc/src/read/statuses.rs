@@ -190,11 +190,10 @@ impl Statuses {
     }
 
     /// Finds a transaction for the `eth_` methods. It fails if the transaction may be in an old block
-    /// that this node cannot read or, where an open one counts, in the log that it has yet to read.
+    /// that this node cannot read, or in the log that it has yet to read.
     pub async fn find_tx<T: Send + 'static>(
         &self,
         hash: TxHash,
-        even_if_open: bool,
         render: fn(FoundTx) -> Result<T>,
     ) -> Result<Option<T>> {
         let look = move |txs: &TxIndex| {
@@ -206,7 +205,7 @@ impl Statuses {
         };
         self.authenticator.check([hash].into_iter()).await;
         match self.txs.read(look).await {
-            Ok(found) if found.is_some() || !even_if_open => Ok(found),
+            Ok(found) if found.is_some() => Ok(found),
             unfound => {
                 let read = Box::pin(self.barrier.read_log()).await;
                 let unfound = unfound.and_then(|none| read.map(|_| none));

@@ -48,7 +48,7 @@ pub enum Verdict {
     Doubtful,
     /// It is to be appended.
     Passes,
-    /// This send put the first copy in the log, or ends a long run of retries.
+    /// This send put the first copy in the log.
     Accepted,
     /// The log has a copy from another send.
     Known(Fate),

@@ -233,3 +233,36 @@ async fn a_socket_that_is_never_quiet_does_not_hold_up_a_drain() {
         _ = traffic => panic!("the drain outlasted its client"),
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_receipt_is_never_null_once_another_transaction_has_finally_spent_its_nonce() {
+    let (world, rpc) = World::start().await;
+    let front = world.front("front-1", 1).await;
+    let (winner, loser) = (alice().pay(0, PAYEE, 1), alice().pay(0, PAYEE, 2));
+    rpc.send(&winner).await;
+    world.finalize(&rpc).await;
+    // A node that was behind took it, and this one has yet to read it.
+    let end = world.stores().end();
+    world.stores().feed_stops_at = Some(end);
+    world.stores().append(loser.clone());
+    assert_eq!(rpc.error(RECEIPT, json!([loser.hash])).await["code"], -32002);
+    world.stores().feed_stops_at = None;
+    rpc.wait_for_status(&loser, "refusing").await;
+
+    let call = request(0, RECEIPT, json!([loser.hash]));
+    let ask_everywhere = async || {
+        let plain = join_all([&rpc, &front].map(|node| node.post(call.to_string())));
+        let patient = join_all([&rpc, &front].map(|node| at_wallet_url(node, call.clone())));
+        <[_; 2]>::from(tokio::join!(plain, patient)).concat()
+    };
+    for reply in ask_everywhere().await {
+        assert_eq!(reply["error"]["code"], -32005, "{reply}");
+        assert_eq!(reply["error"]["data"]["reason"], "nonce_used");
+    }
+    let mut replies = pin!(ask_everywhere());
+    assert_waits(&mut replies).await;
+    world.finalize(&rpc).await;
+    for reply in replies.await {
+        assert_eq!(reply["result"]["refusalReason"], "nonce_used", "{reply}");
+    }
+}

@@ -1,4 +1,4 @@
-//! Only the first send of any bytes gets the hash, unless a client keeps resending.
+//! Only the first send of any bytes gets the hash.
 
 use std::time::Duration;
 
@@ -133,7 +133,6 @@ async fn of_two_equal_payments_only_one_succeeds_however_late_the_second_arrives
         assert_already_known(&rpc.resend(&payment).await.unwrap_err(), &payment);
     };
     first.send(&payment).await;
-    // Until it is final, no number of repeats gets the hash.
     for _ in 0..7 {
         tokio::time::sleep(Duration::from_millis(1_200)).await;
         repeat(&first).await;
@@ -150,18 +149,18 @@ async fn of_two_equal_payments_only_one_succeeds_however_late_the_second_arrives
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_program_that_takes_already_known_for_a_doubt_gets_the_hash_once_its_payment_is_final() {
+async fn no_number_of_repeats_gets_a_final_payment_a_second_hash() {
     let (world, first) = World::start().await;
-    let second = world.launch("rpc-2").await.ready().await;
+    let front = world.front("front-1", 1).await;
     let payment = alice().pay(0, PAYEE, 1);
-    // The program never sees this reply.
     first.send(&payment).await;
     world.finalize(&first).await;
-    let hash = Ok(json!(payment.hash));
-    until(async || {
-        first.try_send(&payment).await == hash || second.try_send(&payment).await == hash
-    })
-    .await;
+    for _ in 0..13 {
+        tokio::time::sleep(Duration::from_millis(1_100)).await;
+        for node in [&first, &front] {
+            assert_already_known(&node.resend(&payment).await.unwrap_err(), &payment);
+        }
+    }
     assert_eq!(first.pending_nonce(alice()).await, hex(1));
 }
 

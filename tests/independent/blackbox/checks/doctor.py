@@ -288,9 +288,8 @@ def lies_about_sends(record: Record) -> Iterator[Lie]:
     # The hash's only send is then one that was shed.
     shed = {"code": -32010, "message": "in doubt: overloaded", "data": sole[0]["hash"]}
     yield transactions.sends_tell_the_truth, sole[0], "error", shed
-    # Five errors earn a second hash only once the transaction is finalized.
     first = next(call for call in sole if statuses[call["hash"]]["status"] == "refused")
-    yield transactions.a_second_hash_is_for_a_final_payment, sole[-1], "hash", first["hash"]
+    yield transactions.a_repeat_is_no_success, sole[-1], "hash", first["hash"]
     for status in [status for _, status in refusals.behind_a_refusal(record)][:1]:
         yield refusals.a_refused_nonce_is_no_gap, status, "reason", "nonce_gap"
 

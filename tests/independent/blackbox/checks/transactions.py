@@ -10,8 +10,6 @@ from blackbox.recorder import Json, is_accepted, is_definite, is_shed, reason_of
 
 # The ledger's clock and the recorder's may differ by this much.
 SKEW_S = 5
-# How often, and how far apart, a client hears `already known` before a resend gets the hash.
-TIMES_TOLD, SPACING_S = 5, 1
 CARRY_S, PARKED_BYTES, LEAST_PARKED_BYTES = 30, 32 * 2**20, 256
 
 
@@ -95,30 +93,10 @@ def sends_tell_the_truth(record: Record) -> Findings:
 
 
 def a_repeat_is_no_success(record: Record) -> Findings:
-    """One send of any bytes gets the hash. Each further one takes five errors from its node."""
+    """At most one send of any bytes gets the hash."""
     for calls in record.sends.values():
-        unearned = 0
-        for url in {call["url"] for call in calls}:
-            accepted = [call for call in calls if call["url"] == url and is_accepted(call)]
-            hashes = sum("result" in call for call in accepted)
-            lost = sum(call["url"] == url and "lost" in call for call in calls)
-            unearned += max(0, hashes - (len(accepted) - hashes + lost) // TIMES_TOLD)
-        early = min(call["t0"] for call in calls) + TIMES_TOLD * SPACING_S
-        if unearned > 1 or sum("result" in call and call["t"] < early for call in calls) > 1:
+        if sum("result" in call for call in calls) > 1:
             yield f"two equal payments both looked made: {calls}"
-
-
-def a_second_hash_is_for_a_final_payment(record: Record) -> Findings:
-    """Those five errors, a second apart, count only from the transaction's commit."""
-    for hash_, calls in record.sends.items():
-        if len(times := sorted(call["t"] for call in calls if "result" in call)) > 1:
-            status = record.kestrel["statuses"][hash_]
-            commit_ms = record.committed_at[num(status["blockNumber"])] - record.opening["skewMs"]
-            if (
-                status["status"] != "finalized"
-                or times[1] < commit_ms / 1000 + TIMES_TOLD * SPACING_S
-            ):
-                yield f"it ended as {status}, after {commit_ms}: {calls}"
 
 
 def a_send_gets_a_stated_answer(record: Record) -> Findings:

@@ -79,7 +79,6 @@ CHECKS: list[Check] = [
     times.timestamps_keep_their_rules,
     times.the_ledgers_time_never_leaps,
     transactions.a_repeat_is_no_success,
-    transactions.a_second_hash_is_for_a_final_payment,
     transactions.a_send_gets_a_stated_answer,
     transactions.a_nonce_too_low_is_final,
     transactions.refusals_give_the_next_nonce,
