@@ -349,10 +349,8 @@ impl FeedWitness {
     }
 }
 
-/// A drill has the highest generation, but any real chain that takes over its hosts comes after it.
 fn has_been_restored(node: &Node, head: &Heartbeat) -> bool {
-    let own = node.data.generation();
-    head.generation > own || node.is_drill() && head.generation != own
+    Node::must_leave(node.data.generation(), head.generation)
 }
 
 /// Harrowgate's head now. It waits while Harrowgate is away, or is of another generation.

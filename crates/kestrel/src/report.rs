@@ -45,7 +45,7 @@ pub struct Report {
     upgrade: Option<upgrade::Upgrade>,
     /// Nodes that cannot work together, or that have sent false data.
     refusals: Vec<String>,
-    /// The highest that a node reports. Each restore raises it.
+    /// Harrowgate's, or else the highest that a node reports. Each restore raises it.
     generation: Option<u64>,
     /// The leaders' epochs in the archive, which `--replace` takes.
     epochs: BTreeSet<u64>,
@@ -126,6 +126,11 @@ impl Report {
         if pipeline.is_none() {
             missing.push("an rpc node (none answers)".into());
         }
+        let fronts = Vec::from_iter(nodes.iter().filter(|node| node.role == Role::Front));
+        // Fronts wait for the other roles, so naming them as well would mislead.
+        if missing.is_empty() && !fronts.is_empty() && !fronts.iter().any(|it| it.is_ready()) {
+            missing.push("a front (none is ready, so no wallet is served)".into());
+        }
         let (mut pipeline, unarchived) = (pipeline.unwrap_or_default(), archive::problems(&nodes));
         if pipeline.waiting_for == "confirmations" && has_confirmations(&nodes) {
             pipeline.waiting_for = COMMIT.into();
@@ -138,10 +143,7 @@ impl Report {
                     .iter()
                     .any(|key| nodes.iter().any(|node| node.details.contains_key(*key))),
             open_transactions: pipeline.head.is_some().then_some(pipeline.open_transactions),
-            generation: nodes
-                .iter()
-                .filter_map(|node| node.details.get("generation")?.as_u64())
-                .max(),
+            generation: generation(&nodes),
             epochs: nodes.iter().filter_map(|node| node.details.get("epoch")?.as_u64()).collect(),
             version: kestrel_node::RELEASE,
             protocol_version,
@@ -155,6 +157,15 @@ impl Report {
             nodes,
         })
     }
+}
+
+/// The highest may be that of a node which a drill has left behind, so the ledger's leader comes first.
+fn generation(nodes: &[NodeReport]) -> Option<u64> {
+    let ranked = nodes.iter().filter_map(|node| {
+        let is_ledger = node.role == Role::Ledger;
+        Some((is_ledger, node.leads(), node.details.get("generation")?.as_u64()?))
+    });
+    ranked.max().map(|(.., generation)| generation)
 }
 
 /// Whether the next block has them all. An rpc node cannot tell, since only builders see them.

@@ -86,6 +86,12 @@ impl Node {
         self.data.generation() == Self::DRILL_GENERATION
     }
 
+    /// Whether a node of generation `own` must start over once Harrowgate has `found`. A drill has the
+    /// highest generation, but any real chain that takes over its hosts comes after it.
+    pub fn must_leave(own: u64, found: u64) -> bool {
+        found > own || own == Self::DRILL_GENERATION && found != own
+    }
+
     /// The block interval and the proof time, as Harrowgate last gave them.
     pub fn timing(&self) -> Timing {
         self.net.terms().map_or_else(|| self.genesis.params.timing(), |terms| terms.log.timing)

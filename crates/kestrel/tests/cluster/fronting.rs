@@ -40,3 +40,18 @@ async fn a_front_takes_the_generation_of_a_restored_chain() {
     assert!(generation > before);
     assert_generation(&net, generation).await;
 }
+
+#[tokio::test]
+async fn the_status_fails_while_no_front_serves_wallets() {
+    let mut net = Devnet::start(&["--fronts", "1"]).await;
+    net.kill("front-1").await;
+    let names_it = async || {
+        let ran = net.run(&["status"]).await;
+        assert_eq!(ran.code, Some(1), "{ran:?}");
+        ran.stdout.find("a front (none is ready")
+    };
+    eventually("the cause", names_it).await;
+    net.restart("front-1");
+    eventually("a good status", async || net.run(&["status"]).await.code.filter(|it| *it == 0))
+        .await;
+}

@@ -73,7 +73,8 @@ struct Shared {
     /// The same for what is not final. An rpc node waits to reach it before it answers.
     floor: Arc<Mutex<Floor>>,
     has_checked_head: AtomicBool,
-    newest_generation: watch::Sender<u64>,
+    /// The generation that has taken the place of this front's.
+    restored_to: watch::Sender<Option<u64>>,
     is_stranded: watch::Sender<bool>,
     hears_log_until: Mutex<Instant>,
     /// The end of the latest append.
@@ -97,7 +98,7 @@ impl Remote {
             shown_head: AtomicU64::default(),
             floor: Arc::default(),
             has_checked_head: false.into(),
-            newest_generation: watch::Sender::default(),
+            restored_to: watch::Sender::default(),
             is_stranded: watch::Sender::new(true),
             hears_log_until: Instant::now().into(),
             appended: Arc::default(),
@@ -109,13 +110,13 @@ impl Remote {
     /// Keeps in touch with the rpc nodes. Once they show that the chain was restored, it has the node
     /// start over, as a follower does.
     pub async fn run(&self) -> anyhow::Result<()> {
-        let (Self(shared), mut newest) = (self, self.0.newest_generation.subscribe());
-        let restored = newest.wait_for(|newest| *newest > shared.data.generation());
+        let (Self(shared), mut restored_to) = (self, self.0.restored_to.subscribe());
+        let restored = restored_to.wait_for(Option::is_some).map(|it| *it.ok()?);
         tokio::select! {
             never = shared.keep_sessions() => never,
             never = shared.watch_log() => never,
             never = shared.report() => never,
-            generation = restored.map(|it| it.map(|it| *it)) => shared.data.leave_for(generation?)?,
+            Some(generation) = restored => shared.data.leave_for(generation)?,
         }
         std::future::pending().await
     }

@@ -225,3 +225,19 @@ async fn an_old_record_gives_no_generation_twice_even_while_the_archive_is_away(
     net.until_ready("ledger-1").await;
     assert_eq!(net.status().await["generation"], json!(2));
 }
+
+#[tokio::test]
+async fn a_front_follows_a_real_restore_that_takes_over_a_drills_hosts() {
+    let mut net = start_small(&["--logs", "1", "--fronts", "1"]).await;
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    bring_back(&mut net, &["--drill"]).await;
+    until_status_says(&net, 0, "This is a DRILL").await;
+    net.stop().await;
+
+    REPLICAS.iter().for_each(|name| fs::remove_dir_all(&net.node(name).data_dir).unwrap());
+    bring_back(&mut net, &[]).await;
+    assert!(is_final(&net, paid).await);
+    until_status_says(&net, 0, "Generation 1:").await;
+}

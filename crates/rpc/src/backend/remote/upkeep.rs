@@ -8,7 +8,7 @@ use std::{
 
 use futures::StreamExt;
 use kestrel_net::Replies;
-use kestrel_node::{Ping, Slowness};
+use kestrel_node::{Node, Ping, Slowness};
 use kestrel_protocol::{Position, Role};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -84,8 +84,18 @@ impl Shared {
         let (mut last_recovery, mut doubted_head) = (None, None);
         while let Some(Ok(ToFront { generation, recovery, head, shown, items })) =
             messages.next().await
-            && self.is_the_chain(generation, recovery)
         {
+            if generation != self.data.generation() {
+                for item in items {
+                    if let Told::Condition(condition) = item.told {
+                        return self.note_other_generation(generation, condition.fitness);
+                    }
+                }
+                continue;
+            }
+            if !self.is_of_last_recovery(recovery) {
+                return;
+            }
             // A node hears of a recovery a moment before it finds that its own head was undone.
             if last_recovery.replace(recovery).is_some_and(|last| last != recovery) {
                 doubted_head = Some(head);
@@ -100,13 +110,19 @@ impl Shared {
         }
     }
 
+    /// A drill and a real chain can each follow the other. So between those, only a node that hears
+    /// Harrowgate can tell which runs now.
+    fn note_other_generation(&self, found: u64, fitness: Fitness) {
+        let own = self.data.generation();
+        let can_tell = fitness < Fitness::Unsure || own.max(found) != Node::DRILL_GENERATION;
+        if can_tell && Node::must_leave(own, found) {
+            self.restored_to.send_replace(Some(found));
+        }
+    }
+
     /// Every reply names the front's generation and recovery, so it takes nothing from a node that
     /// has yet to hear of them.
-    fn is_the_chain(&self, generation: u64, recovery: u64) -> bool {
-        if generation != self.data.generation() {
-            self.newest_generation.send_modify(|newest| *newest = generation.max(*newest));
-            return false;
-        }
+    fn is_of_last_recovery(&self, recovery: u64) -> bool {
         if recovery > self.data.recovery() {
             self.data.note_recovery(recovery);
             // It may have undone all of these.
