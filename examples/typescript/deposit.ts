@@ -1,7 +1,7 @@
 // Claims a deposit that a bank has made for this wallet on Harrowgate.
 
-import { formatEther, isHash, parseEther } from "viem";
-import { GATEWAY, connect, gatewayAbi, untilFinal } from "./kestrel.ts";
+import { encodeFunctionData, formatEther, isHash, parseEther } from "viem";
+import { GATEWAY, connect, gatewayAbi, send, untilFinal } from "./kestrel.ts";
 
 const [deposit, coins] = process.argv.slice(2);
 if (!coins || !isHash(deposit)) {
@@ -10,12 +10,12 @@ if (!coins || !isHash(deposit)) {
 }
 
 const wallet = connect();
-const hash = await wallet.writeContract({
-  address: GATEWAY,
+const data = encodeFunctionData({
   abi: gatewayAbi,
   functionName: "claim",
   args: [deposit, parseEther(coins)],
 });
+const hash = await send(wallet, { to: GATEWAY, data });
 console.log(`accepted ${hash}`);
 const block = await untilFinal(wallet, hash);
 const balance = await wallet.getBalance({ address: wallet.account.address });

@@ -1,9 +1,12 @@
-// What a viem wallet needs for Kestrel: the chain, the gateway, and waiting for an outcome.
+// What a viem wallet needs for Kestrel: the chain, the gateway, sending once, and waiting for an outcome.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import {
   type Address,
+  BaseError,
   type Hex,
+  RpcRequestError,
+  TransactionRejectedRpcError,
   createWalletClient,
   defineChain,
   encodeAbiParameters,
@@ -51,6 +54,34 @@ export function connect(
 export function withdrawalId(sender: Address, reference: Hex) {
   const types = parseAbiParameters("uint256, address, bytes32");
   return keccak256(encodeAbiParameters(types, [BigInt(kestrel.id), sender, reference]));
+}
+
+/** Signs once, and sends those bytes until the answer is clear. */
+export async function send(
+  wallet: ReturnType<typeof connect>,
+  call: { to: Address; data?: Hex; value?: bigint },
+) {
+  const request = await wallet.prepareTransactionRequest(call);
+  const serializedTransaction = await wallet.signTransaction(request);
+  while (true) {
+    try {
+      return await wallet.sendRawTransaction({ serializedTransaction });
+    } catch (cause) {
+      const answer =
+        cause instanceof BaseError && cause.walk((it) => it instanceof RpcRequestError);
+      if (answer instanceof RpcRequestError) {
+        const { reason } = (answer.data ?? {}) as { reason?: string };
+        // Transports and proxies repeat requests unseen, so even the first try can be a resend.
+        if (answer.details.startsWith("already known") || reason === "refused") {
+          return keccak256(serializedTransaction);
+        }
+        if (answer.code === TransactionRejectedRpcError.code) {
+          throw new Error(`rejected; keep nonce ${request.nonce} for another try`, { cause });
+        }
+      }
+      await sleep(wallet.pollingInterval);
+    }
+  }
 }
 
 /** Returns the block in which a transaction became final. Throws if it was refused or reverted. */

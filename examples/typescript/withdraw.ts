@@ -1,7 +1,7 @@
 // Pays a bank on Harrowgate, out of an allocation that it has accepted.
 
-import { type Hex, isHash, keccak256, parseEther, toHex } from "viem";
-import { GATEWAY, connect, gatewayAbi, untilFinal, withdrawalId } from "./kestrel.ts";
+import { type Hex, encodeFunctionData, isHash, keccak256, parseEther, toHex } from "viem";
+import { GATEWAY, connect, gatewayAbi, send, untilFinal, withdrawalId } from "./kestrel.ts";
 
 const [allocation, recipient, coins, invoice] = process.argv.slice(2);
 if (!invoice || !isHash(allocation)) {
@@ -12,13 +12,12 @@ if (!invoice || !isHash(allocation)) {
 const wallet = connect();
 // A reference settles once, so running this again cannot pay the same invoice twice.
 const reference: Hex = keccak256(toHex(invoice));
-const hash = await wallet.writeContract({
-  address: GATEWAY,
+const data = encodeFunctionData({
   abi: gatewayAbi,
   functionName: "withdraw",
   args: [reference, allocation, recipient],
-  value: parseEther(coins),
 });
+const hash = await send(wallet, { to: GATEWAY, data, value: parseEther(coins) });
 console.log(`accepted ${hash}`);
 const block = await untilFinal(wallet, hash);
 console.log(

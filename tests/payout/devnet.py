@@ -39,6 +39,8 @@ def call(url: str, method: str, *params: Any, token: str = "") -> Any:
             reply = post(url, method, *params, token=token)
             if "result" in reply:
                 return reply["result"]
+            if reply["error"]["message"].startswith("already known"):
+                return reply["error"]["data"]
             if reply["error"]["code"] not in (-32002, -32005, -32010):
                 raise RuntimeError(f"{method}: {reply['error']}")
         time.sleep(0.2)
