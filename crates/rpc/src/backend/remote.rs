@@ -1,5 +1,6 @@
 //! The backend of a front node, which asks rpc nodes.
 
+mod generations;
 mod nodes;
 mod reading;
 mod session;
@@ -35,6 +36,7 @@ use tokio::{
 };
 
 use self::{
+    generations::Generations,
     nodes::{Nodes, RpcNode},
     reading::SharedResults,
     session::{Question, Session},
@@ -73,8 +75,7 @@ struct Shared {
     /// The same for what is not final. An rpc node waits to reach it before it answers.
     floor: Arc<Mutex<Floor>>,
     has_checked_head: AtomicBool,
-    /// The generation that has taken the place of this front's.
-    restored_to: watch::Sender<Option<u64>>,
+    generations: Generations,
     is_stranded: watch::Sender<bool>,
     hears_log_until: Mutex<Instant>,
     /// The end of the latest append.
@@ -98,7 +99,7 @@ impl Remote {
             shown_head: AtomicU64::default(),
             floor: Arc::default(),
             has_checked_head: false.into(),
-            restored_to: watch::Sender::default(),
+            generations: Generations::load(node),
             is_stranded: watch::Sender::new(true),
             hears_log_until: Instant::now().into(),
             appended: Arc::default(),
@@ -110,13 +111,12 @@ impl Remote {
     /// Keeps in touch with the rpc nodes. Once they show that the chain was restored, it has the node
     /// start over, as a follower does.
     pub async fn run(&self) -> anyhow::Result<()> {
-        let (Self(shared), mut restored_to) = (self, self.0.restored_to.subscribe());
-        let restored = restored_to.wait_for(Option::is_some).map(|it| *it.ok()?);
+        let Self(shared) = self;
         tokio::select! {
             never = shared.keep_sessions() => never,
             never = shared.watch_log() => never,
             never = shared.report() => never,
-            Some(generation) = restored => shared.data.leave_for(generation)?,
+            left = shared.generations.until_replaced(|it| shared.data.leave_for(it)) => left?,
         }
         std::future::pending().await
     }

@@ -9,10 +9,12 @@ use nix::sys::signal::Signal;
 use serde_json::json;
 
 use super::{
-    bring_back, choosing::RAN_AGAIN, destroy, is_final, objects, restore, restore_backup,
-    restore_with, start_small, until_archived, until_archived_by, until_status_says,
+    bring_back,
+    choosing::{RAN_AGAIN, move_disks, start_a_drill},
+    destroy, is_final, objects, restore, restore_backup, restore_with, start_small, until_archived,
+    until_archived_by, until_status_says,
 };
-use crate::harness::{Devnet, eventually, pay};
+use crate::harness::{Devnet, eventually, outcome, pay};
 
 const PAYEE: Address = Address::repeat_byte(1);
 const REPLICAS: [&str; 2] = ["ledger-1", "log-1"];
@@ -240,4 +242,35 @@ async fn a_front_follows_a_real_restore_that_takes_over_a_drills_hosts() {
     bring_back(&mut net, &[]).await;
     assert!(is_final(&net, paid).await);
     until_status_says(&net, 0, "Generation 1:").await;
+}
+
+#[tokio::test]
+async fn a_front_that_keeps_its_folder_follows_a_restore_that_is_undone() {
+    let mut net = start_small(&["--logs", "1", "--fronts", "1"]).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&net).await;
+    start_a_drill(&mut net).await;
+    net.run(&["bootstrap", "--replace", "1"]).await.succeeded();
+    until_archived(&net).await;
+    net.stop().await;
+
+    let front = &net.node("front-1").data_dir;
+    fs::remove_dir_all(front.with_extension("live")).unwrap();
+    fs::rename(front, front.with_extension("live")).unwrap();
+    move_disks(&net, "live", "");
+    for name in REPLICAS {
+        let config = net.node(name).config.to_str().unwrap();
+        let force = ["replica", "recover", "--config", config, "--force", "--replace", "3"];
+        net.run(&force).await.succeeded();
+        net.restart(name);
+        net.until_ready(name).await;
+    }
+    for name in ["rpc-1", "front-1"] {
+        net.restart(name);
+        net.until_ready(name).await;
+    }
+    let front = net.client.node_status(net.node("front-1")).await.unwrap();
+    assert_eq!(front.details["generation"], 0);
+    assert_eq!(outcome(&net.client, paid).await.status, "finalized");
 }

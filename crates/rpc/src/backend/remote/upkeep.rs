@@ -8,7 +8,7 @@ use std::{
 
 use futures::StreamExt;
 use kestrel_net::Replies;
-use kestrel_node::{Node, Ping, Slowness};
+use kestrel_node::{Ping, Slowness};
 use kestrel_protocol::{Position, Role};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -88,7 +88,8 @@ impl Shared {
             if generation != self.data.generation() {
                 for item in items {
                     if let Told::Condition(condition) = item.told {
-                        return self.note_other_generation(generation, condition.fitness);
+                        let hears_harrowgate = condition.fitness < Fitness::Unsure;
+                        return self.generations.note_other(generation, recovery, hears_harrowgate);
                     }
                 }
                 continue;
@@ -110,21 +111,12 @@ impl Shared {
         }
     }
 
-    /// A drill and a real chain can each follow the other. So between those, only a node that hears
-    /// Harrowgate can tell which runs now.
-    fn note_other_generation(&self, found: u64, fitness: Fitness) {
-        let own = self.data.generation();
-        let can_tell = fitness < Fitness::Unsure || own.max(found) != Node::DRILL_GENERATION;
-        if can_tell && Node::must_leave(own, found) {
-            self.restored_to.send_replace(Some(found));
-        }
-    }
-
     /// Every reply names the front's generation and recovery, so it takes nothing from a node that
     /// has yet to hear of them.
     fn is_of_last_recovery(&self, recovery: u64) -> bool {
         if recovery > self.data.recovery() {
             self.data.note_recovery(recovery);
+            self.generations.note_recovery(recovery);
             // It may have undone all of these.
             self.appended.store(0, SeqCst);
             self.shown_head.store(0, SeqCst);
