@@ -59,3 +59,12 @@ async fn a_second_store_that_is_away_holds_up_no_upload_and_proves_no_loss() {
     places.stores[0].objects().remove(KEY);
     assert!(matches!(read(&archive, "history").await, Err(Error::Unavailable(_))));
 }
+
+#[tokio::test]
+async fn the_second_stores_copy_does_not_make_an_upload_count() {
+    let places = Places::new(2, "chain");
+    places.stores[1].archive("chain").store("a", "good".into()).await.unwrap();
+    places.stores[0].set_faults(|_, key| key.ends_with("/a").then_some(Fault::Unreadable));
+    let stored = places.follow_with_second(0, 1).store("a", "good".into()).await;
+    assert!(matches!(stored, Err(Error::Unreadable(..))), "{stored:?}");
+}

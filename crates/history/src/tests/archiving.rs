@@ -449,3 +449,23 @@ fn a_part_that_only_the_archive_had_is_missed_between_passes_and_is_made_again_b
     assert!(history.merge_again(&part).unwrap());
     assert_eq!(objects(), whole);
 }
+
+#[test]
+fn a_second_store_that_hangs_holds_up_no_upload() {
+    use kestrel_archive::testing::{Fault, Places};
+
+    let (site, places) = (Site::new(), Places::new(2, "chain"));
+    let (asked, asks) = std::sync::mpsc::channel();
+    places.stores[1].set_faults(move |_, _| {
+        asked.send(()).ok();
+        Some(Fault::Slow(Duration::from_secs(3600)))
+    });
+    let archive = places.follow_with_second(0, 1).with_limits(8, Duration::from_secs(3600));
+    let (history, _upkeep) = start(Setup { archive: Some(archive), ..site.setup("a") });
+    put(&history, 0..56);
+    until("the first uploads", || history.contents().archived_below >= 8);
+    asks.recv().unwrap();
+    put(&history, 56..120);
+    until("the later uploads", || history.contents().archived_below == 120);
+    assert_eq!(local_blocks(&history), Vec::from_iter(0..120));
+}

@@ -1,5 +1,7 @@
 //! The archive holds several histories, and a restore takes the chain's or none.
 
+mod witnesses;
+
 use std::{collections::HashSet, fs, path::PathBuf, process::Command, time::Duration};
 
 use alloy_primitives::Address;

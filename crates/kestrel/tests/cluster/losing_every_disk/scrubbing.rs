@@ -120,3 +120,24 @@ async fn a_second_store_mends_a_dropped_segment_and_stands_in_for_it_in_a_restor
     until_mended(&segment).await;
     until_status(&net, 0, "").await;
 }
+
+#[tokio::test]
+async fn a_second_store_that_hangs_holds_up_no_upload() {
+    let second = tempfile::tempdir().unwrap();
+    let flag = format!("--second-archive={}", second.path().display());
+    let net = start_small(&["--logs", "1", "--retain", "30s", &flag]).await;
+    let segment = eventually("a segment", async || objects(&net, "/log/0").pop()).await;
+    let name = segment.strip_prefix(net.home().join(".kestrel/archive")).unwrap();
+    let (copy, pipe) = (second.path().join(name), net.home().join("pipe"));
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    eventually("its copy", async || copy.exists().then_some(())).await;
+    replace_with_link(&copy, &pipe);
+    // Its drop hangs from the fifth segment on, and is reported only when that call times out.
+    let uploads = async || {
+        let count = objects(&net, "/log/0").len();
+        let status = net.client.node_status(net.node("log-1")).await?;
+        assert_eq!(status.details.get("archiveProblem"), None, "uploads waited at segment {count}");
+        (count >= 7).then_some(())
+    };
+    eventually("later segments", uploads).await;
+}
