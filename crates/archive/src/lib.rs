@@ -133,10 +133,12 @@ impl Archive {
         }
     }
 
-    /// Stores an object durably, and reads it back.
+    /// Stores an object durably in the first store, and reads it back from there.
     pub async fn store(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
         self.put(name, bytes.clone(), IfPresent::Replace).await?;
-        self.fetch(name, bytes.len() as u64, move |found| (found == bytes).then_some(())).await
+        self.first()
+            .fetch(name, bytes.len() as u64, move |found| (found == bytes).then_some(()))
+            .await
     }
 
     /// Stores an object durably unless one has that name, and says whose bytes it has then.

@@ -53,6 +53,8 @@ impl Upkeep {
             let mut retention = Retention::default();
             let retain = move |history: &History, _: &Jobs| retention.step(history);
             upkeep.spawn("retention", "archive its history, so its disk keeps growing", retain)?;
+            let drop_old = |history: &History, _: &Jobs| retention::drop_old(history);
+            upkeep.spawn("drop", "drop its old history, so its disk keeps growing", drop_old)?;
         }
         Ok(upkeep)
     }

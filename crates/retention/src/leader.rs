@@ -2,6 +2,9 @@
 //!
 //! It only proposes commands, each of which names its segment and does nothing a second time. So a
 //! new leader goes on from the group's state, and nothing else waits for any of it.
+//!
+//! A drop needs the second store, the other replicas and the other group, any of which may hang. So
+//! drops have a loop of their own, and an upload waits only for the first store.
 
 use std::{future::ready, time::Duration};
 
@@ -17,10 +20,11 @@ use kestrel_node::Node;
 use kestrel_protocol::{Position, Role, call};
 use kestrel_raft::{Machine, Replica};
 use metrics::{Gauge, counter, gauge};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{Progress, Segment, Step, segments};
+use crate::{Progress, Segment, Step, problem, segments};
 
 const ROUND: Duration = Duration::from_millis(500);
 const CALL_LIMIT: Duration = Duration::from_secs(10);
@@ -78,30 +82,46 @@ impl<O: Owner> Retention<O> {
             let archive = archive.clone();
             async move { Ok(archive.size(&name).await.ok()) }
         });
-        tokio::join!(self.work(), self.report(), self.scrub());
+        let problems = Mutex::new([None, None]);
+        let note = |job: usize, problem: Option<String>| {
+            let mut problems = problems.lock();
+            problems[job] = problem;
+            let first = problems.iter().flatten().next();
+            self.gauge("archive_failing").set(u8::from(first.is_some()));
+            self.node.health.set("archiveProblem", first);
+        };
+        tokio::join!(
+            self.repeat(
+                |progress, is_retry| self.archive_due(progress, is_retry),
+                |it| note(0, it)
+            ),
+            self.repeat(|progress, _| self.drop_due(progress), |it| note(1, it)),
+            self.report(),
+            self.scrub()
+        );
     }
 
-    async fn work(&self) {
-        let mut last_problem = None;
+    /// Runs `round` again and again while this replica leads, and tells it whether the last failed.
+    async fn repeat<Round: Future<Output = anyhow::Result<()>>>(
+        &self,
+        round: impl Fn(Progress, bool) -> Round,
+        note: impl Fn(Option<String>),
+    ) {
+        let (role, mut has_failed) = (self.node.role, false);
         loop {
             kestrel_net::next_tick(ROUND).await;
             let is_leading = self.replica.status().borrow().leading;
             let progress = if is_leading { self.progress().await } else { None };
-            let round = match progress {
-                Some(progress) => self.round(progress, last_problem.is_some()).await,
-                None => Ok(()),
+            let why = match progress {
+                Some(progress) => problem(round(progress, has_failed).await),
+                None => None,
             };
-            // A lost election is no fault of the archive's.
-            let problem = round.err().filter(|error| !error.is::<kestrel_raft::Error>());
-            let role = self.node.role;
-            let problem =
-                problem.map(|error| format!("the {role}'s disks keep growing: {error:#}"));
-            if let Some(problem) = problem.as_ref().filter(|_| last_problem.is_none()) {
+            let problem = why.map(|why| format!("the {role}'s disks keep growing: {why}"));
+            if let Some(problem) = problem.as_ref().filter(|_| !has_failed) {
                 tracing::warn!("{problem}");
             }
-            self.gauge("archive_failing").set(u8::from(problem.is_some()));
-            self.node.health.set("archiveProblem", &problem);
-            last_problem = problem;
+            has_failed = problem.is_some();
+            note(problem);
         }
     }
 
@@ -123,25 +143,35 @@ impl<O: Owner> Retention<O> {
         }
     }
 
-    async fn round(
+    fn age(&self, time_ms: u64) -> Duration {
+        Duration::from_millis(self.replica.now_ms().saturating_sub(time_ms))
+    }
+
+    async fn archive_due(
         &self,
-        Progress { open, archived_end, kept_from, .. }: Progress,
+        Progress { open, archived_end, .. }: Progress,
         is_retry: bool,
     ) -> anyhow::Result<()> {
-        let age = |time_ms| Duration::from_millis(self.replica.now_ms().saturating_sub(time_ms));
         let waiting = self.sealed(archived_end, SEGMENTS_PER_ROUND).await;
         let is_old =
-            open.bytes > 0 && age(open.first_ms) >= LONGEST_OPEN.min(self.window / OPEN_SHARE);
+            open.bytes > 0 && self.age(open.first_ms) >= LONGEST_OPEN.min(self.window / OPEN_SHARE);
         if is_old {
             self.propose(Step::Seal(open.first)).await?;
         }
         if is_retry {
             self.archive.probe().await?;
         }
-        self.for_each(waiting, async |segment| self.upload(segment).await, Step::Archived).await?;
+        self.for_each(waiting, async |segment| self.upload(segment).await, Step::Archived).await
+    }
 
+    async fn drop_due(
+        &self,
+        Progress { archived_end, kept_from, .. }: Progress,
+    ) -> anyhow::Result<()> {
         let mut due = self.sealed(kept_from, SEGMENTS_PER_ROUND).await;
-        due.retain(|segment| segment.end <= archived_end && age(segment.last_ms) >= self.window);
+        due.retain(|segment| {
+            segment.end <= archived_end && self.age(segment.last_ms) >= self.window
+        });
         if !due.is_empty() {
             let needed_from_ms = self.owner.needed_from_ms().await?;
             due.retain(|segment| segment.last_ms < needed_from_ms);

@@ -40,17 +40,22 @@ struct Step<'a> {
     contents: Arc<Contents>,
 }
 
+/// It waits for the second store, so it must not share a thread with the uploads.
+pub(super) fn drop_old(history: &History) -> Result<Duration> {
+    let step = Step::new(history);
+    let has_more = step.drop_blocks()?;
+    step.drop_parts()?;
+    Ok(if has_more { Duration::ZERO } else { ROUND })
+}
+
 impl Retention {
     pub fn step(&mut self, history: &History) -> Result<Duration> {
-        let remote = history.storage.remote.as_ref().expect("it runs only with an archive");
-        let has_more_to_upload =
-            Step { history, remote, contents: history.contents() }.upload_blocks()?;
-        let step = Step { history, remote, contents: history.contents() };
-        let published = if step.upload_parts()? { self.publish(&step) } else { Ok(()) };
-        let has_more_to_drop = step.drop_blocks()?;
-        step.drop_parts()?;
-        published?;
-        Ok(if has_more_to_upload || has_more_to_drop { Duration::ZERO } else { ROUND })
+        let has_more = Step::new(history).upload_blocks()?;
+        let step = Step::new(history);
+        if step.upload_parts()? {
+            self.publish(&step)?;
+        }
+        Ok(if has_more { Duration::ZERO } else { ROUND })
     }
 
     /// Records in the archive what this node would need if it lost its disk.
@@ -80,7 +85,12 @@ impl Retention {
     }
 }
 
-impl Step<'_> {
+impl<'a> Step<'a> {
+    fn new(history: &'a History) -> Self {
+        let remote = history.storage.remote.as_ref().expect("it runs only with an archive");
+        Self { history, remote, contents: history.contents() }
+    }
+
     /// The parts whose blocks are all in the archive.
     fn archived_parts(&self) -> impl Iterator<Item = &Arc<Part>> {
         self.contents.prefix().iter().filter(|part| part.blocks.end <= self.contents.archived_below)
