@@ -61,7 +61,7 @@ pub use mirror::{Mirror, share_checkpoints};
 pub use missed::Trust;
 pub use provisional::Fate;
 pub use replay::{Replay, Replayed};
-pub use signed_head::show_signed_head;
+pub use signed_head::{LastHeard, show_signed_head};
 pub use snapshot::{archive_states, archived_state};
 pub use start::{Follower, Options, StartError, load_genesis, start, stored_bytes};
 pub use store::discard_provisional;

@@ -3,23 +3,49 @@
 //! A majority that has rebooted on old disks cannot tell that it has lost anything. A follower's alarm
 //! stops only that follower, but it also starts the process over. The signature then proves the loss
 //! to Harrowgate, which closes for review. A follower that lies can prove nothing.
+//!
+//! The node's status gives the same head as [`LastHeard`], so that `kestrel bootstrap` can tell when
+//! the chain got further than the archive from which it was restored.
 
 use std::path::PathBuf;
 
 use alloy_primitives::B256;
 use kestrel_net::VerifiedUpdate;
-use kestrel_node::Node;
+use kestrel_node::{Health, Node};
 use kestrel_protocol::{
     Role,
-    ledger::{Recovery, ShowSignedHead, SignedUpdate},
+    ledger::{Heartbeat, Recovery, ShowSignedHead, SignedUpdate},
     terms::{GetHandovers, Handover},
 };
+use serde::{Deserialize, Serialize};
 use tokio::{fs, sync::watch};
 
 use crate::watchdog::ask;
 
 /// A larger update is not kept. Heartbeats follow it, with the same head and little else.
 const MOST_BYTES: usize = 64 << 10;
+
+/// While no block commits, the head is kept again after this much of Harrowgate's time.
+const REFRESH_MS: u64 = 1000;
+
+/// The latest that a follower has heard from Harrowgate, in this process or an earlier one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct LastHeard {
+    pub generation: u64,
+    pub recovery: u64,
+    pub head: u64,
+    pub time_ms: u64,
+}
+
+impl LastHeard {
+    pub const STATUS_KEY: &str = "lastHeard";
+
+    fn report(health: &Health, heartbeat: &Heartbeat) {
+        let &Heartbeat { generation, forced_s: recovery, number: head, time_ms, .. } = heartbeat;
+        health.set(Self::STATUS_KEY, Self { generation, recovery, head, time_ms });
+    }
+}
 
 fn path(node: &Node) -> PathBuf {
     node.data_dir.join("signed-head")
@@ -35,6 +61,9 @@ pub fn show_signed_head(node: &Node) {
         key.is_some_and(|key| signed.is_signed_by(params.chain_id, key))
     };
     if let Some(kept) = kept.filter(is_whole) {
+        if let Some((update, _)) = kept.signed.claims() {
+            LastHeard::report(&node.health, &update.heartbeat);
+        }
         let asker = node.clone();
         node.net.spawn(async move { ask(&asker, Role::Ledger, &kept).await });
     }
@@ -42,7 +71,8 @@ pub fn show_signed_head(node: &Node) {
 
 /// Writes the newest head to disk, without making the feed wait for that.
 pub(super) struct Keeper {
-    newest: Option<(Recovery, u64)>,
+    health: Health,
+    newest: Option<(Recovery, u64, u64)>,
     /// An update, and the key that signed it unless that is the key of genesis.
     to_write: watch::Sender<Option<(SignedUpdate, Option<B256>)>>,
     key_of_genesis: B256,
@@ -51,6 +81,7 @@ pub(super) struct Keeper {
 impl Keeper {
     pub fn spawn(node: &Node) -> Self {
         let ((to_write, mut changes), path) = (watch::channel(None), path(node));
+        let health = node.health.clone();
         let (key_of_genesis, node) = (node.genesis.params.ledger_key.into(), node.clone());
         node.net.clone().spawn(async move {
             let (draft, mut handovers) = (path.with_extension("new"), Vec::new());
@@ -72,13 +103,15 @@ impl Keeper {
                 }
             }
         });
-        Self { newest: None, to_write, key_of_genesis }
+        Self { health, newest: None, to_write, key_of_genesis }
     }
 
     pub fn offer(&mut self, VerifiedUpdate { update, signed }: &VerifiedUpdate) {
-        let head = Some((update.heartbeat.recovery(), update.heartbeat.number));
+        let heartbeat = &update.heartbeat;
+        let head = Some((heartbeat.recovery(), heartbeat.number, heartbeat.time_ms / REFRESH_MS));
         if head > self.newest && signed.encoded.len() <= MOST_BYTES {
             self.newest = head;
+            LastHeard::report(&self.health, heartbeat);
             let key = update.heartbeat.terms.map(|terms| terms.ledger_key);
             let key = key.filter(|key| *key != self.key_of_genesis);
             self.to_write.send_replace(Some((signed.clone(), key)));

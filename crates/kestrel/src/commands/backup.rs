@@ -112,6 +112,7 @@ impl RestoreArgs {
         Ok(Provenance {
             is_drill,
             must_be_current,
+            accepts_loss: self.accept_loss,
             parents: reached,
             seen: past.map(Past::reaches),
         })

@@ -8,6 +8,7 @@
 mod plan;
 mod record;
 mod start;
+mod witnesses;
 
 use std::{
     collections::BTreeSet,
@@ -25,6 +26,7 @@ use kestrel_retention::epochs::{AskTimeline, Declare, Intent, Reaches, Source};
 use plan::{Plan, Replica, Seen};
 pub use record::{Record, last_epoch, note_epoch};
 use start::Start;
+use witnesses::Witnesses;
 
 use crate::{
     client::Client,
@@ -71,7 +73,8 @@ pub async fn run(client: &Client, options: Options, wait: Duration) -> anyhow::R
     };
     // A chain that runs already does not wait for the archive.
     let Plan::AlreadyStarted(identity) = plan::make(&replicas, record, seen)? else {
-        let start = Start { net: &net, folder, replicas: &replicas, options: &options };
+        let witnesses = Witnesses::among(statuses.iter().flatten());
+        let start = Start { net: &net, folder, replicas: &replicas, witnesses, options: &options };
         return start.run(record, seen).await;
     };
     if identity.generation == Node::DRILL_GENERATION {

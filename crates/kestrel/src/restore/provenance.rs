@@ -25,6 +25,9 @@ pub struct Provenance {
     pub parents: Reaches,
     /// For a restore from the archive, how far every history there had got.
     pub seen: Option<Reaches>,
+    /// The operator has given `--accept-loss`.
+    #[serde(default)]
+    pub accepts_loss: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

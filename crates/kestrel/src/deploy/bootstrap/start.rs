@@ -16,7 +16,7 @@ use kestrel_retention::{
 };
 
 use super::{
-    Options, Outcome, Record, last_epoch, note_epoch,
+    Options, Outcome, Record, Witnesses, last_epoch, note_epoch,
     plan::{self, InArchive, Plan, Replica, Seen},
     record::{FILE, last_begun},
 };
@@ -33,6 +33,7 @@ pub struct Start<'a> {
     /// The deployment's.
     pub folder: &'a Path,
     pub replicas: &'a [Replica],
+    pub witnesses: Witnesses,
     pub options: &'a Options,
 }
 
@@ -69,6 +70,7 @@ impl Start<'_> {
                     "warning: there is no {FILE}, so this takes generation {generation} to be unused"
                 );
             }
+            self.check_witnesses(&provenance)?;
             self.claim(&inquiry, &order, forced_s, provenance).await?;
         }
         for name in first_members {
@@ -110,6 +112,26 @@ impl Start<'_> {
              ledger's blocks. Move the log's data folder aside, and restore it again"
         );
         Ok(all.pop().unwrap_or_default())
+    }
+
+    /// A backup is known to lose all that came after it, so this judges only the archive.
+    fn check_witnesses(&self, provenance: &Provenance) -> anyhow::Result<()> {
+        let Some(seen) = &provenance.seen else { return Ok(()) };
+        let is_accepted = provenance.accepts_loss || self.options.accept_loss;
+        if let Some(loss) = self.witnesses.loss(&provenance.parents, seen) {
+            ensure!(
+                is_accepted,
+                "{loss}.\nNothing was changed. Restore from the current archive, or give \
+                 `kestrel bootstrap` --accept-loss"
+            );
+            eprintln!("warning: {loss}");
+        } else if self.witnesses.is_empty() && !provenance.must_be_current && !is_accepted {
+            eprintln!(
+                "warning: no follower says how far the chain had got, and `kestrel restore` had no \
+                 --not-before, so nothing shows that the archive was current"
+            );
+        }
+        Ok(())
     }
 
     async fn claim(
