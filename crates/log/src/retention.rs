@@ -6,14 +6,13 @@ use anyhow::Context;
 use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_node::Node;
-use kestrel_protocol::{Role, ledger::GetHead};
+use kestrel_protocol::{Position, Role, ledger::GetHead};
 use kestrel_raft::{Identity, Replica};
 use kestrel_retention::{
-    Keeper, Life, Lineage, Owner, PIECE_INTERVAL, Progress, Step, Tail, Watch, Witness,
+    ASK_LIMIT, Keeper, Life, Lineage, Listener, Owner, PIECE_INTERVAL, Progress, Step, Tail, Watch,
     epochs::{self, Declare, Own, Timeline},
-    holding, log_extents,
+    holding, last_witness, log_extents,
 };
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::{Command, Log, Request, ancestry::Ancestry, reader::Reader, segments::Segments};
@@ -53,8 +52,10 @@ pub(crate) async fn hold_epoch(node: Node, replica: &Replica<Log>) {
 
 /// While this replica leads, keeps the archive within seconds of the log's end.
 pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Archive) {
-    let (mut tail, watch) = (Tail::new(archive.clone()), Watch::default());
-    let witness = Mutex::new(Witness::NotHeard);
+    // Mending a piece or a head must not wait for the second store, which has neither.
+    let first = archive.first();
+    let (mut tail, watch) = (Tail::new(first.clone()), Watch::default());
+    let witness = Listener::<Life>::default();
     let store = async {
         let mut is_retry = false;
         loop {
@@ -69,7 +70,7 @@ pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Ar
                 watch.upload_problem(Some(error.to_string()));
                 continue;
             }
-            let of = (Lineage::of(replica), *witness.lock(), applied);
+            let of = (Lineage::of(replica), witness.last_word().into(), applied);
             let mut stored = tail.store(of, progress, replica.view()).await;
             if let Ok(is_current) = stored {
                 // With sealed segments on their way, the archive is as old as their first record.
@@ -85,33 +86,37 @@ pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Ar
         }
     };
     let manifest = Keeper::<LogOwner> { replica, archive: &archive, watch: &watch };
+    let writer = Keeper::<LogOwner> { archive: &first, ..manifest };
     tokio::join!(
         store,
-        manifest.write(&witness),
+        writer.write(&witness),
         manifest.load(|entries| Command::V2(Request::Expand(entries))),
         watch.run(&node, replica),
-        witness_ledger(&node, replica, &witness)
+        witness_ledger(&node, replica, &first, &witness)
     );
 }
 
 /// Notes until when Harrowgate ran, so that a restore can tell if its newest entries are missing.
-async fn witness_ledger(node: &Node, replica: &Replica<Log>, witness: &Mutex<Witness>) {
-    let ledger = node.net.group(Role::Ledger);
-    loop {
-        sleep(PIECE_INTERVAL).await;
-        if replica.status().borrow().leading
-            && let Ok(head) = ledger.call(&GetHead, CALL_LIMIT).await
-        {
-            let identity = Identity { generation: head.generation, ..replica.identity() };
-            let (lineage, last_ms) = (Lineage { identity, forced_s: head.forced_s }, head.time_ms);
-            let mut witness = witness.lock();
-            let first_ms = match *witness {
-                Witness::Heard(life) if life.lineage == lineage => life.first_ms,
-                _ => last_ms,
-            };
-            *witness = Witness::Heard(Life { lineage, first_ms, last_ms });
-        }
-    }
+async fn witness_ledger(
+    node: &Node,
+    replica: &Replica<Log>,
+    archive: &Archive,
+    witness: &Listener<Life>,
+) {
+    let archived = || async {
+        let end = state(replica).await.map_or(0, |it| it.progress.archived_end.0);
+        let view = replica.view();
+        let last = blocking(move || holding(&view, Position(end.checked_sub(1)?))).await;
+        last_witness(archive, Lineage::of(replica), last.unwrap_or_default().first).await
+    };
+    let ask = || async {
+        let head = node.net.group(Role::Ledger).call(&GetHead, ASK_LIMIT).await.ok()?;
+        let identity = Identity { generation: head.generation, ..replica.identity() };
+        let (lineage, last_ms) = (Lineage { identity, forced_s: head.forced_s }, head.time_ms);
+        let known = witness.last_word().filter(|life| life.lineage == lineage);
+        Some(Life { lineage, first_ms: known.map_or(last_ms, |life| life.first_ms), last_ms })
+    };
+    witness.run(replica, archived, ask).await
 }
 
 async fn state(replica: &Replica<Log>) -> Option<Segments> {

@@ -18,7 +18,8 @@ pub struct Survey {
     pub histories: Vec<Archived>,
     /// The times of rows that the archive has had, and that no history reaches.
     pub stranded: Vec<(Lineage, u64)>,
-    pub witnesses: Vec<(Lineage, Witness)>,
+    /// What each history had heard of the ledger, by the time of which row.
+    pub witnesses: Vec<(Lineage, Witness, u64)>,
     /// What is wrong with each object that might have taken a history further.
     pub lost: Vec<Error>,
 }
@@ -32,7 +33,8 @@ impl Survey {
     pub async fn take_until(archive: &Archive, stop: Option<Position>) -> Result<Self, Error> {
         let (Tips { all, old_pieces }, mut survey) = (Tips::find(archive).await?, Self::default());
         for tip in all {
-            survey.witnesses.extend(tip.lineage.zip(Some(tip.head.witness)));
+            let time_ms = tip.head.entries().next_back().map_or(0, |last| last.last_ms);
+            survey.witnesses.extend(tip.lineage.map(|of| (of, tip.head.witness, time_ms)));
             survey.add(archive, tip, &old_pieces, stop).await?;
         }
         Ok(survey)
@@ -63,7 +65,8 @@ impl Survey {
                     self.lost.push(error);
                 }
             }
-            self.witnesses.extend(pieces.iter().map(|piece| (piece.lineage, piece.witness)));
+            self.witnesses
+                .extend(pieces.iter().map(|it| (it.lineage, it.witness, it.open.last_ms)));
             let (ends, known) = (self.join(pieces).into_iter(), self.histories.len());
             self.histories.extend(ends.filter_map(|(open, rows)| {
                 let last_row = rows.last()?.1.clone();

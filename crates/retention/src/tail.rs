@@ -50,8 +50,21 @@ pub(crate) struct Piece {
 pub enum Witness {
     #[default]
     NotRecorded,
+    /// The other group may have run until this was stored.
     NotHeard,
     Heard(Life),
+}
+
+impl From<Option<Life>> for Witness {
+    fn from(heard: Option<Life>) -> Self {
+        heard.map_or(Self::NotHeard, Self::Heard)
+    }
+}
+
+impl Witness {
+    pub fn heard(self) -> Option<Life> {
+        if let Self::Heard(life) = self { Some(life) } else { None }
+    }
 }
 
 impl Piece {
@@ -163,6 +176,19 @@ pub async fn last_stored(archive: &Archive) -> Result<BTreeMap<Lineage, (u64, u6
         }
     }
     Ok(all)
+}
+
+/// What the newest piece had heard, and its time, if there is one of a segment from `from` on.
+pub async fn last_witness(
+    archive: &Archive,
+    of: Lineage,
+    from: Position,
+) -> Result<Option<(Life, u64)>, Error> {
+    let Some(start) = starts(archive, of, from).await?.pop() else { return Ok(None) };
+    let folder = segment_folder(of, start);
+    let Some((name, Some(size))) = archive.list(&folder).await?.pop() else { return Ok(None) };
+    let piece = Piece::fetch(archive, &format!("{folder}/{name}"), size).await?;
+    Ok(piece.witness.heard().map(|life| (life, piece.open.last_ms)))
 }
 
 fn segment_folder(lineage: Lineage, (first, before): Point) -> String {

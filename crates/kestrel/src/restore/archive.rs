@@ -121,7 +121,7 @@ impl Archives {
 
         // The next generation must be above every one that clients may have seen.
         let lineages = histories.iter().map(|history| history.life.lineage);
-        let lineages = lineages.chain(logs.witnesses.iter().map(|(of, _)| *of));
+        let lineages = lineages.chain(logs.witnesses.iter().map(|(of, ..)| *of));
         let generation = lineages.map(|it| it.identity.generation).max().unwrap_or(0);
         let digest = keccak256(encode(&(log.digest(), life.lineage, stop)));
         let of = Identity { generation, ..life.lineage.identity };

@@ -23,6 +23,8 @@ pub struct History {
     pub snapshots: Vec<Snapshot>,
     /// The furthest that its leaders heard the log get.
     pub log_reach: Option<LogReach>,
+    /// Whether its last piece says so. If not, the log may have run for as long as this ledger.
+    pub has_watched_log: bool,
     /// Its last Raft entry in the archive.
     pub last_index: u64,
 }
@@ -106,7 +108,14 @@ impl History {
         let last_index = indexes.chain(newest.iter().map(|piece| piece.last)).max();
         let life = Life { lineage: of, first_ms, last_ms };
         let log_reach = newest.iter().filter_map(Piece::log_reach).max();
-        Ok(last_index.map(|last_index| Self { life, snapshots, log_reach, last_index }))
+        let has_watched_log = newest.last().and_then(Piece::log_reach).is_some();
+        Ok(last_index.map(|last_index| Self {
+            life,
+            snapshots,
+            log_reach,
+            has_watched_log,
+            last_index,
+        }))
     }
 
     /// All its snapshots, the newest first. The older ones are listed only if the caller gets to them.

@@ -11,7 +11,9 @@ use kestrel_protocol::{
     log::{GetLogReach, LogReach},
 };
 use kestrel_raft::{Replica, admin::Origin};
-use kestrel_retention::{Lineage, PIECE_INTERVAL, Watch, problem, while_leading};
+use kestrel_retention::{
+    ASK_LIMIT, Lineage, Listener, PIECE_INTERVAL, Watch, problem, while_leading,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -26,7 +28,6 @@ use super::{
 use crate::rules::{Command, Ledger};
 
 const LEADER_POLL: Duration = Duration::from_millis(100);
-const CALL_LIMIT: Duration = Duration::from_secs(10);
 /// The pause after a check is this many times as long as it took, within these bounds.
 const CHECK_PAUSE_FACTOR: u32 = 4;
 const LONGEST_CHECK_PAUSE: Duration = Duration::from_secs(60);
@@ -43,7 +44,9 @@ const LEAST_PIECE_BYTES: u64 = 64 << 10;
 pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive: Archive) -> ! {
     let (origin, watch) =
         (Origin { role: node.role, genesis: node.genesis.hash }, Watch::default());
-    let (replica, shared, log_reach) = (replica.clone(), Mutex::default(), Mutex::default());
+    let (replica, shared, log_reach) = (replica.clone(), Mutex::default(), Listener::default());
+    // Replacing a lost piece or snapshot must not wait for the second store, which has neither.
+    let archive = archive.first();
     let backing_up = BackingUp { archive, replica, origin, watch, shared, log_reach };
     tokio::select! {
         never = backing_up.upload() => never,
@@ -60,7 +63,7 @@ struct BackingUp {
     origin: Origin,
     watch: Watch,
     shared: Mutex<Shared>,
-    log_reach: Mutex<Option<LogReach>>,
+    log_reach: Listener<LogReach>,
 }
 
 /// What passes between the uploads and the checks.
@@ -166,15 +169,13 @@ impl BackingUp {
 
     /// Notes how far the log has got, so that a restore can tell if its newest pieces are missing.
     async fn witness_log(&self, node: &Node) -> ! {
-        let log = node.net.group(Role::Log);
-        loop {
-            if self.is_leading()
-                && let Ok(reach) = log.call(&GetLogReach, CALL_LIMIT).await
-            {
-                *self.log_reach.lock() = Some(reach);
-            }
-            sleep(PIECE_INTERVAL).await;
-        }
+        let archived = || async {
+            let history = History::read(&self.archive, lineage_of(&self.replica)).await?;
+            let watched = history.filter(|it| it.has_watched_log);
+            Ok(watched.and_then(|it| Some((it.log_reach?, it.life.last_ms))))
+        };
+        let ask = || async { node.net.group(Role::Log).call(&GetLogReach, ASK_LIMIT).await.ok() };
+        self.log_reach.run(&self.replica, archived, ask).await
     }
 
     async fn check(&self) -> ! {
@@ -231,7 +232,7 @@ impl BackingUp {
         while stored.last < applied {
             match replica.entries_after(stored.last, PIECE_BYTES).await {
                 Some(entries) => {
-                    let log = *self.log_reach.lock();
+                    let log = self.log_reach.last_word();
                     let piece = Piece::store(archive, lineage, entries, log).await?;
                     (stored.last, stored.entry_bytes) =
                         (piece.last, stored.entry_bytes + piece.bytes.max(LEAST_PIECE_BYTES));

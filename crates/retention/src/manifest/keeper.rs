@@ -8,7 +8,6 @@ use kestrel_archive::Archive;
 use kestrel_net::{blocking, next_tick};
 use kestrel_protocol::Position;
 use kestrel_raft::{Machine, Replica};
-use parking_lot::Mutex;
 use tokio::{
     sync::SetOnce,
     time::{Instant, sleep},
@@ -19,7 +18,7 @@ use super::{
     writer::{Writer, convert},
 };
 use crate::{
-    Lineage, Owner, PIECE_INTERVAL, Segment, Watch, Witness, problem, sealed, while_leading,
+    Life, Lineage, Listener, Owner, PIECE_INTERVAL, Segment, Watch, problem, sealed, while_leading,
 };
 
 /// Well under [`PIECE_INTERVAL`], so that a head usually comes before the next segment's first piece.
@@ -43,7 +42,7 @@ pub struct Keeper<'a, O: Owner> {
 
 impl<O: Owner> Keeper<'_, O> {
     /// Keeps this history's manifest current and whole, and gives one to any history that has none.
-    pub async fn write(&self, witness: &Mutex<Witness>) -> ! {
+    pub async fn write(&self, witness: &Listener<Life>) -> ! {
         while_leading(self.replica, || async {
             let has_head = SetOnce::new();
             let convert_others = async {
@@ -64,7 +63,7 @@ impl<O: Owner> Keeper<'_, O> {
         }
     }
 
-    async fn keep_writing(&self, witness: &Mutex<Witness>, has_head: &SetOnce<()>) {
+    async fn keep_writing(&self, witness: &Listener<Life>, has_head: &SetOnce<()>) {
         let (mut writer, mut checked) = (None, Instant::now());
         loop {
             let round = self.round(&mut writer, witness, &mut checked).await;
@@ -80,7 +79,7 @@ impl<O: Owner> Keeper<'_, O> {
     async fn round(
         &self,
         writer: &mut Option<Writer>,
-        witness: &Mutex<Witness>,
+        witness: &Listener<Life>,
         checked: &mut Instant,
     ) -> anyhow::Result<()> {
         let (replica, lineage) = (self.replica, Lineage::of(self.replica));
@@ -90,7 +89,7 @@ impl<O: Owner> Keeper<'_, O> {
             None => writer.insert(Writer::resume(self.archive, lineage, committed).await?),
         };
         let (heard, reading) =
-            ((*witness.lock(), replica.applied().borrow().index), replica.clone());
+            ((witness.last_word().into(), replica.applied().borrow().index), replica.clone());
         let progress = blocking(move || reading.read(|machine, _| O::progress(machine))).await;
         writer.extend(heard, progress.unwrap_or_default().archived_end, replica.view()).await?;
         if checked.elapsed() >= PIECE_INTERVAL {
