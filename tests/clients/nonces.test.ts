@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { NonceManager, Wallet } from "ethers";
 import { eventually, request, startDevnet } from "../devnet.ts";
 import { clientsOf } from "./clients.ts";
@@ -61,7 +62,7 @@ test("equal payments in a row pay as often as they succeed", async () => {
   for (const error of errors) assert.match(error, /already known|replacement|already been used/);
 });
 
-test("an equal payment fails after the first is final, and a program that keeps resending ends", async () => {
+test("an equal payment fails after the first is final, however often it is sent", async () => {
   const wallet = viem();
   const serializedTransaction = await wallet.signTransaction(
     await wallet.prepareTransactionRequest({ to: PAYEE, value: 1n }),
@@ -70,8 +71,10 @@ test("an equal payment fails after the first is final, and a program that keeps 
   const hash = await send();
   await receipt(hash);
   await receipt(await wallet.sendTransaction({ to: PAYEE }));
-  await assert.rejects(send(), /already known/);
-  assert.equal(await eventually("the hash", () => send().catch(() => null)), hash);
+  for (let repeat = 0; repeat < 7; repeat++) {
+    await assert.rejects(send(), new RegExp(`already known: ${hash}`));
+    await sleep(1100);
+  }
 });
 
 test("a nonce that is only pending is not called too low", () =>
