@@ -31,6 +31,7 @@ class Deployment(House):
         self.home, self.shape, self.funded, self.base_port = home, shape, funded, base_port
         self.init(hosts=3)
         super().__init__(home / "deployment")
+        self.approver = "--token-file approver.token"
 
     def local(self, *words: str) -> str:
         """Runs a command that names files, and no cluster."""
@@ -54,8 +55,27 @@ class Deployment(House):
         return self.folder / str(node["config"])
 
     def amend(self, line: str) -> None:
-        first = self.json(f"operator {line}")["blockNumber"]
+        done = self.json(f"operator {line}")
+        if done.get("state") == "pending":
+            done = self.json(f"operator approve {done['id']} {self.approver}")["result"]
+        first = done["blockNumber"]
         wait_for("its block", lambda: self.rpc("eth_getBlockByNumber", first, False))
+
+    def replace_banks_tokens(self) -> Path:
+        """Returns a copy of cluster.json that has the new ones."""
+        banks = []
+        for name in (bank["name"] for bank in self.cluster["banks"]):
+            self.run(f"bank --as {name} rotate-token --new-token-file {name}.token")
+            token = (self.folder / f"{name}.token").read_text().strip()
+            banks.append({"name": name, "token": token})
+        listed = json.loads((self.folder / "cluster.json").read_text())
+        copy = self.folder / "load.json"
+        copy.write_text(json.dumps(listed | {"banks": banks}))
+        return copy
+
+    def replace_approvers_token(self) -> None:
+        self.run(f"operator rotate-token approver {self.approver} --new-token-file next.token")
+        self.approver = "--token-file next.token"
 
     def insist(self, *words: str) -> None:
         """Repeats a command that refuses until the nodes are ready for it."""

@@ -51,7 +51,6 @@ def changes(house: Deployment, payer: Wallet) -> dict[str, Callable[[], object]]
         house.amend(f"amend --min-gas-price {GWEI + 1}")
         require("underpriced", ending(house, *payment(house, payer, 1, GWEI)))
 
-    token = "rotate-token approver --token-file approver.token --new-token-file next.token"
     return {
         "a higher price": raise_the_price,
         "the ledger's key": partial(house.amend, "rotate-key ledger"),
@@ -59,7 +58,7 @@ def changes(house: Deployment, payer: Wallet) -> dict[str, Callable[[], object]]
         "the prover's key": partial(house.amend, "rotate-key prover"),
         "the fees' key": partial(house.amend, "rotate-key fees"),
         "a participant's key": house.replace_participants_key,
-        "an officer's token": partial(house.run, f"operator {token}"),
+        "an officer's token": house.replace_approvers_token,
         "the authority": house.replace_authority,
         "three replicas": house.shrink,
         "the old price": partial(house.amend, f"amend --min-gas-price {GWEI}"),
@@ -82,7 +81,7 @@ def beside(command: list[str]) -> Iterator[subprocess.Popen[bytes]]:
 
 
 def load_command(house: Deployment, args: argparse.Namespace) -> list[str]:
-    cluster = str(house.folder / "cluster.json")
+    cluster = str(house.replace_banks_tokens())
     if args.workload:
         return [PROGRAM, "bench", str(args.workload), "--cluster", cluster]
     times = f"--interval {SHORT.block_ms} --proof {SHORT.proof_ms}ms --pace 0.2 --until-input-ends"

@@ -57,8 +57,8 @@ def keep_transferring(house: House, stop: threading.Event) -> None:
         house.run(f"bank --as bank-03 transfer 1.25 --to bank-01 --reference={reference}")
 
 
-def with_two_officers(house: House, order: str) -> None:
-    request = house.json(f"operator {order} --reference 'RTGS 20417'")
+def with_two_officers(house: House, order: str, flags: str = "--reference 'RTGS 20417'") -> None:
+    request = house.json(f"operator {order} {flags}")
     expect(request["state"], "pending", order)
     house.run(f"operator approve {request['id']} --token-file approver.token")
 
@@ -70,7 +70,7 @@ def updates(house: House, bank: str, kind: str) -> list[Any]:
 
 def serve_a_customer(house: House, sponsor: Wallet) -> None:
     """A new bank funds a new wallet, which pays, is refused, is paid back and is blocked."""
-    house.run(f"operator add-bank {shlex.quote(ELM)} --new-token-file elm.token")
+    with_two_officers(house, f"add-bank {shlex.quote(ELM)}", "--new-token-file elm.token")
     with_two_officers(house, f"pay-in {shlex.quote(ELM)} 1000")
     customer = Wallet()
     deposit = house.json(f"{AS_ELM} deposit 100 --wallet {customer.address} --reference Gehalt")

@@ -200,7 +200,8 @@ impl fmt::Display for Report {
         write!(f, "{}", self.mandates)?;
         let leaders = self.nodes.iter().filter(|node| node.leads());
         leaders
-            .filter_map(|it| it.detail("holdTimeNote"))
+            .flat_map(|it| ["holdTimeNote", "officersNote"].map(|note| it.detail(note)))
+            .flatten()
             .try_for_each(|it| writeln!(f, "{it}"))?;
         self.strays.iter().try_for_each(|stray| writeln!(f, "{stray}"))?;
         self.refusals.iter().take(SHOWN).try_for_each(|refusal| writeln!(f, "{refusal}"))?;

@@ -35,4 +35,5 @@ pub mod rules;
 mod service_keys;
 pub mod statement;
 
+pub use api::Change;
 pub use node::run;

@@ -133,6 +133,7 @@ async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
         let heartbeat = replica.read(|ledger, _| ledger.heartbeat());
         health.set("versionInForce", heartbeat.protocol_version);
         health.set("activeVersion", heartbeat.active_version);
+        health.set("officersNote", replica.read(|ledger, _| ledger.officers_note()));
         report_hold_time(replica.read(|ledger, _| ledger.hold_time()), health);
         barred = report_bars(replica, health, &barred);
         kestrel_net::next_tick(REPORT_INTERVAL).await;

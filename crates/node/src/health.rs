@@ -239,6 +239,7 @@ impl Health {
     /// | `activeVersion`, `versionInForce` | ledger | the active protocol version, and that of the next block to commit; a log shows the first after an activation |
     /// | `barredBuilders` | ledger | the names of the builders that may not extend the hold list |
     /// | `holdTimeNote` | ledger | that lapses have raised the hold time |
+    /// | `officersNote` | ledger | what is left to do before no one officer can take cash |
     /// | `mandates` | ledger | the mandates in force, and who is being stood in for, once anybody has signed one |
     /// | `dissenter` | builder | the participant whose recorded seal keeps the next block from committing |
     /// | `reference` | verifier | true if it runs only the reference executor and library cryptography |

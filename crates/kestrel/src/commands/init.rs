@@ -97,7 +97,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let approver = folder.path.join(Folder::APPROVER_TOKEN);
     let hand_over = approver.exists().then(|| {
         format!(
-            "Move {} to a second officer, who approves each pay-in and pay-out with it.",
+            "Move {} to a second officer, who approves each pay-in and pay-out with it.\n\
+             cluster.json has each bank's first token. Have the banks replace theirs, and then the \
+             approver its own: from then on a first token only reads.",
             approver.display()
         )
     });

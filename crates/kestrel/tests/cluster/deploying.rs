@@ -148,8 +148,7 @@ async fn status_needs_no_secret_and_still_knows_who_must_confirm() {
     fs::write(hosts.home().join("monitor.json"), text).unwrap();
     let _core = hosts.start(&cluster, "core").await;
     stalled_saying(hosts.home(), "monitor.json", "a verifier of birch").await;
-    let remove = ["operator", "--cluster", "deployment", "remove-confirmer", "birch"];
-    kestrel(hosts.home(), &remove).await.succeeded();
+    hosts.run_as_both(&["operator", "remove-confirmer", "birch"]).await;
     let status = async || kestrel(hosts.home(), &["status", "--cluster", "monitor.json"]).await;
     eventually("status finds the chain well", async || {
         (status().await.code == Some(0)).then_some(())

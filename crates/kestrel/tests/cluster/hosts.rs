@@ -69,6 +69,14 @@ impl Hosts {
         Cluster::read(&self.home().join("deployment")).unwrap()
     }
 
+    /// Runs a command of the operator's, and approves the request that it makes.
+    pub async fn run_as_both(&self, args: &[&str]) -> Ran {
+        let asked = self.run(args).await;
+        let (id, token) = (crate::banking::field(&asked.stdout, "id"), "deployment/approver.token");
+        self.run(&["operator", "approve", id, "--token-file", token]).await.succeeded();
+        asked
+    }
+
     /// Runs a command on the deployment.
     pub async fn run(&self, args: &[&str]) -> Ran {
         kestrel(self.home(), &[args, &["--cluster", "deployment"]].concat()).await

@@ -83,7 +83,14 @@ async fn on_a_deployment_cash_moves_in_and_out_only_with_the_second_officer() {
     run(rotate).await.failed_naming(&["forbidden"]);
     ok(&format!("{rotate} --token-file deployment/approver.token")).await;
     fs::write(hosts.home().join("elm"), "elm's-own").unwrap();
-    ok(&format!("operator add-bank elm --token-hash {}", token_hash("elm's-own"))).await;
+    let hash = token_hash("elm's-own").to_string();
+    let asked = ok(&format!("operator add-bank elm --token-hash {hash}")).await;
+    run("operator pay-in elm 1").await.failed_naming(&["unknown_bank"]);
+    assert!(ok("operator requests --token-file second").await.contains(&hash));
+    ok(&format!("operator approve {} --token-file second", field(&asked, "id"))).await;
+    for theft in ["transfer 1 --to elm", "rotate-token --new-token-file stolen"] {
+        run(&format!("bank --as bank-01 {theft}")).await.failed_naming(&["first_token"]);
+    }
 
     for (order, before, after) in [("pay-in elm 10", "0", "10"), ("pay-out elm 2.5", "10", "7.5")] {
         // Each officer has its own command IDs.

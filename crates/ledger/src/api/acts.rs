@@ -11,7 +11,7 @@ use super::{
     views::{Quantity, render},
     writes::result,
 };
-use crate::rules::{Act, Action, Deed, Party, Payment, Registry, read_acts};
+use crate::rules::{Act, Action, Deed, Order, Party, Payment, Registry, Stage, read_acts};
 
 impl Api {
     pub async fn list_acts(&self, mut fields: Fields<'_>) -> Answer {
@@ -34,9 +34,8 @@ fn view(Act { number, time_ms, deed }: Act, registry: &Registry) -> Value {
     let mut view = match deed {
         Deed::Command { by, token_hash, id, action, outcome } => {
             let (method, params) = call(&action, registry);
-            let name = <&str>::from(method).trim_start_matches("harrowgate_");
             let mut view = json!({
-                "act": name, "params": params, "by": registry.name(by), "byToken": token_hash, "commandId": id,
+                "act": name(method), "params": params, "by": registry.name(by), "byToken": token_hash, "commandId": id,
             });
             match *outcome {
                 Ok(done) => view["result"] = json!(result(done, registry)),
@@ -56,6 +55,16 @@ fn view(Act { number, time_ms, deed }: Act, registry: &Registry) -> Value {
     };
     (view["seq"], view["time"]) = (json!(Quantity::from(number)), json!(Quantity::from(time_ms)));
     view
+}
+
+/// It has every term of the call, since the approver answers for them.
+pub fn order(order: &Order, state: Stage, registry: &Registry) -> Value {
+    let (method, params) = call(&order.action, registry);
+    json!({ "id": order.id, "kind": name(method), "params": params, "state": state })
+}
+
+fn name(method: Change) -> &'static str {
+    <&str>::from(method).trim_start_matches("harrowgate_")
 }
 
 /// The call that gave a privileged action.

@@ -19,4 +19,5 @@ mod views;
 mod writer;
 mod writes;
 
+pub use methods::Change;
 pub use server::router;

@@ -164,6 +164,7 @@ fn with_subject<'a>(
         About::Takeover { id, bank, by } => {
             UpdateView { id: Some(id), party: bank_name(bank), by: Some(registry.name(by)), ..view }
         }
+        About::Order { id, by } => UpdateView { id: Some(id), by: Some(registry.name(by)), ..view },
         About::Reader(ref name) => UpdateView { name: Some(name), ..view },
         About::Party(party) => UpdateView { party: Some(registry.name(party)), ..view },
         About::Confirmer(ref name) => UpdateView { participant: Some(name), ..view },

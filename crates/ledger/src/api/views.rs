@@ -114,6 +114,7 @@ pub fn read_tokens(party: Party, ledger: &Ledger) -> Value {
 pub fn requests(ledger: &Ledger) -> Value {
     let view = |request: &Waiting| match request {
         Waiting::Movement(it) => json!(movement(it, Stage::Pending, ledger.registry())),
+        Waiting::Order(it) => super::acts::order(it, Stage::Pending, ledger.registry()),
         Waiting::Takeover(it) => takeover(it, Stage::Pending, ledger.registry()),
     };
     json!({ "requests": Vec::from_iter(ledger.requests().iter().map(view)) })

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     calls,
-    rules::{Action, Done, Outcome, Party, Registry, Write},
+    rules::{Action, CommandError, Done, Outcome, Party, Registry, Write},
 };
 
 impl Api {
@@ -52,6 +52,9 @@ impl Api {
 
         self.check_version(&action).await?;
         let write = Write { party, token_hash: credential.0, command_id, action };
+        if party == Party::Operator {
+            self.check_safe(&write).await?;
+        }
         let done = self.write(write, forced_s).await;
         // A first result may have been read from tables that have been replaced since.
         if self.replica.forced_s() != forced_s {
@@ -72,6 +75,21 @@ impl Api {
         if action.needs_version().is_some() && check().is_err() {
             self.replica.barrier().await?;
             check()?;
+        }
+        Ok(())
+    }
+
+    /// A repeat passes, since it only fetches its first result.
+    async fn check_safe(&self, write: &Write) -> Result<(), Error> {
+        let must_wait = || {
+            self.replica
+                .read(|it, tables| it.awaits_version_5(&write.action) && !write.is_repeat(tables))
+        };
+        if must_wait() {
+            self.replica.barrier().await?;
+            if must_wait() {
+                return Err(CommandError::NotActivated.into());
+            }
         }
         Ok(())
     }
@@ -145,6 +163,13 @@ pub fn result(done: Done, registry: &Registry) -> Box<RawValue> {
             views::allocation_or_deposit(id, &found, Some(&memo), registry)
         }
         Done::Takeover(takeover, stage) => render(&views::takeover(&takeover, stage, registry)),
+        Done::Order(order, stage, done) => {
+            let mut view = super::acts::order(&order, stage, registry);
+            if let Some(done) = done {
+                view["result"] = json!(result(*done, registry));
+            }
+            render(&view)
+        }
         Done::Reader(name) => render(&json!({ "name": name })),
         Done::Frozen(bank, frozen) => {
             render(&json!({ "bank": registry.name(Party::Bank(bank)), "frozen": frozen }))

@@ -11,7 +11,7 @@
 //! | `follow`, `sources` | what followers and builders are sent |
 //! | `allocation`, `book`, `closed` | allocations, while they are open and afterwards |
 //! | `history`, `settled`, `updates`, `blocks`, `command_id`, `screening` | what has happened, and how it is stored and looked up |
-//! | `requests`, `acts` | what waits for the second officer, and the record of privileged acts |
+//! | `requests`, `orders`, `acts` | what waits for the second officer, and the record of privileged acts |
 //! | `days` | business days, and the currency |
 //! | `restores`, `log_recovery` | going on after either group has lost history |
 //! | `amend`, `schedule`, `blocked`, `rotation` | the active protocol version, and amendments of parameters, wallets and keys |
@@ -47,6 +47,7 @@ mod ledger;
 mod log_recovery;
 mod mandates;
 mod movements;
+mod orders;
 mod outcome;
 mod policies;
 mod queries;
@@ -92,6 +93,7 @@ pub use hold_time::{HoldTime, NewHoldTime};
 pub use ledger::{Account, Ledger};
 pub use mandates::Novelty;
 pub use movements::{Movement, Payment, Route};
+pub use orders::Order;
 pub use outcome::{CommandError, Done, Outcome};
 pub use readers::{NewReader, ReaderName};
 pub use registry::{BankId, NewBank, Party, Registry, Retirement};

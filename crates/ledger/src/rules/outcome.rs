@@ -10,7 +10,7 @@ use kestrel_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Allocation, BankId, Date, HoldTime, Memo, Movement, Party, ServiceKey, Stage, Takeover,
+    Allocation, BankId, Date, HoldTime, Memo, Movement, Order, Party, ServiceKey, Stage, Takeover,
     WalletRow, blocked::MAX_BLOCKED, readers::MAX_READERS, registry::MAX_BANKS,
     requests::MAX_REQUESTS, schedule::MAX_WAITING, tokens::OWN_ROTATIONS_PER_DAY,
     writes::MAX_CONFIRMERS,
@@ -47,6 +47,8 @@ pub enum Done {
         key: ServiceKey,
         first_block: u64,
     },
+    /// Once it has been approved, it has the result of its act.
+    Order(Order, Stage, Option<Box<Done>>),
 }
 
 impl Done {
@@ -62,6 +64,7 @@ impl Done {
             | Self::BankAdded(bank)
             | Self::BankRetired(bank) => Some(*bank),
             Self::Movement(movement, _) => movement.payer().max(movement.recipient()),
+            Self::Order(_, _, done) => done.as_ref()?.newest_bank(),
             Self::TokenRotated(_)
             | Self::DayClosed { .. }
             | Self::Currency(_)
@@ -223,6 +226,11 @@ pub enum CommandError {
     WalletNeeded,
     #[error("fees cannot go to the gateway, the zero address or a blocked wallet")]
     BadFeeAccount,
+    #[error(
+        "the operator's files have this first token, so it only reads; make a token, and ask both \
+         officers to install its hash with `kestrel operator rotate-token`"
+    )]
+    FirstToken,
 }
 
 pub type Outcome = Result<Done, CommandError>;

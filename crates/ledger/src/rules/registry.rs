@@ -181,7 +181,7 @@ impl Ledger {
         if free + allocated > 0 {
             return Err(CommandError::BankHasCash);
         }
-        if self.requests.iter().any(|request| request.bank() == bank)
+        if self.requests.iter().any(|request| request.bank() == Some(bank))
             || self.open_allocations().any(|(_, open)| open.involves(bank))
         {
             return Err(CommandError::BankInUse);

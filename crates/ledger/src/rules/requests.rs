@@ -6,7 +6,9 @@ use alloy_primitives::B256;
 use kestrel_raft::Tables;
 use serde::{Deserialize, Serialize};
 
-use super::{About, BankId, CommandError, Done, Kind, Ledger, Movement, Outcome, Party, Route};
+use super::{
+    About, BankId, CommandError, Done, Kind, Ledger, Movement, Order, Outcome, Party, Route,
+};
 
 pub(super) const MAX_REQUESTS: usize = 1_024;
 
@@ -36,6 +38,7 @@ pub struct Takeover {
 pub enum Waiting {
     Movement(Movement),
     Takeover(Takeover),
+    Order(Order),
 }
 
 impl Waiting {
@@ -43,13 +46,15 @@ impl Waiting {
         match self {
             Self::Movement(movement) => movement.id,
             Self::Takeover(takeover) => takeover.id,
+            Self::Order(order) => order.id,
         }
     }
 
-    pub(super) fn bank(&self) -> BankId {
+    pub(super) fn bank(&self) -> Option<BankId> {
         match self {
-            Self::Movement(movement) => movement.terms.bank,
-            Self::Takeover(takeover) => takeover.bank,
+            Self::Movement(movement) => Some(movement.terms.bank),
+            Self::Takeover(takeover) => Some(takeover.bank),
+            Self::Order(_) => None,
         }
     }
 
@@ -57,6 +62,7 @@ impl Waiting {
         match self {
             Self::Movement(movement) => Done::Movement(movement.into(), stage),
             Self::Takeover(takeover) => Done::Takeover(takeover, stage),
+            Self::Order(order) => Done::Order(order, stage, None),
         }
     }
 }
@@ -97,6 +103,7 @@ impl Ledger {
             Waiting::Movement(Movement { route: Route::PayIn, .. }) => Kind::PayInRequested,
             Waiting::Movement(_) => Kind::PayOutRequested,
             Waiting::Takeover(_) => Kind::TakeoverRequested,
+            Waiting::Order(_) => Kind::ActRequested,
         };
         self.tell_of_request(&request, kind, Party::Operator, tables);
         Ok(request.at(Stage::Pending))
@@ -113,6 +120,10 @@ impl Ledger {
             Waiting::Takeover(takeover) => {
                 self.rotate_token(Party::Bank(takeover.bank), takeover.token_hash, tables)?;
                 Done::Takeover(takeover, Stage::Settled)
+            }
+            Waiting::Order(order) => {
+                let done = self.act_for_operator(&order.action, order.id, tables)?;
+                Done::Order(order, Stage::Settled, Some(done.into()))
             }
         };
         self.take_request(index, tables);
@@ -153,6 +164,9 @@ impl Ledger {
         match *request {
             Waiting::Movement(ref movement) => {
                 self.tell(Party::Operator, kind, 0, movement.done_by(by), tables);
+            }
+            Waiting::Order(Order { id, .. }) => {
+                self.tell(Party::Operator, kind, 0, About::Order { id, by }, tables);
             }
             Waiting::Takeover(Takeover { id, bank, .. }) => {
                 for party in [Party::Operator, Party::Bank(bank)] {

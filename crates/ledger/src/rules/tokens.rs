@@ -44,6 +44,50 @@ struct RotationsRow {
 }
 
 impl Ledger {
+    /// Whether `init` made this token, and so wrote it to the deployment's files.
+    fn is_first_token(&self, hash: &B256) -> bool {
+        self.genesis_config.tokens.contains_key(hash)
+    }
+
+    /// Until the approver has a token of its own, whoever ran `init` can be both officers.
+    fn has_two_officers(&self) -> bool {
+        self.tokens.iter().any(|(hash, it)| *it == Party::Approver && !self.is_first_token(hash))
+    }
+
+    /// The operator's files have each bank's first token, so it only reads once there are two officers.
+    pub(super) fn is_spent_first_token(&self, hash: &B256) -> bool {
+        self.is_active(5)
+            && !self.genesis_config.single_officer
+            && self.is_first_token(hash)
+            && self.has_two_officers()
+    }
+
+    /// What is left to do before no one officer can take a bank's cash, and every bank can use its own.
+    pub fn officers_note(&self) -> Option<String> {
+        if self.genesis_config.single_officer {
+            return None;
+        }
+        let is_unclaimed = |(hash, party): &(&B256, &Party)| {
+            matches!(party, Party::Bank(bank) if !self.is_retired(*bank))
+                && self.is_first_token(hash)
+        };
+        let mut unclaimed = self.tokens.iter().filter(is_unclaimed);
+        let banks = unclaimed.next().map(|(hash, bank)| {
+            let (count, name) = (1 + unclaimed.count(), self.registry.name(*bank));
+            let advice = match self.is_spent_first_token(hash) {
+                true => "It only reads; both officers replace it with `kestrel operator rotate-token`",
+                false => "The operator can spend with it, until the bank runs `kestrel bank rotate-token`",
+            };
+            format!("Banks with the token that `init` made: {count}, such as {name}. {advice}")
+        });
+        let approver = match (self.has_approver(), self.has_two_officers()) {
+            (false, _) => Some("There is no approver; run `kestrel operator appoint approver`"),
+            (_, false) => Some("The approver has yet to replace the token that `init` made"),
+            _ => None,
+        };
+        approver.map(str::to_owned).into_iter().chain(banks).reduce(|a, b| format!("{a}. {b}"))
+    }
+
     pub(super) fn check_new_token(
         &self,
         hash: B256,

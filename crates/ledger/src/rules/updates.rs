@@ -64,6 +64,7 @@ pub enum Kind {
     Returned,
     ReturnClaimed,
     ReturnCancelled,
+    ActRequested,
 }
 
 /// The ID of the leg that an update reports as settled, and its block's number. The first two
@@ -170,6 +171,10 @@ pub enum About {
         wallet: Address,
         amount: Amount,
         returned: Box<Returned>,
+    },
+    Order {
+        id: B256,
+        by: Party,
     },
 }
 

@@ -62,17 +62,6 @@ impl Ledger {
         is_known.then_some(()).ok_or(CommandError::NotActivated)
     }
 
-    /// Whether only protocol version 5 makes this write safe, and that is not active. The earlier
-    /// rules are frozen, so it is the API that turns such a write away.
-    pub fn awaits_version_5(&self, write: &Write) -> bool {
-        !self.is_active(5)
-            && match &write.action {
-                Action::SetHoldTime(new) => self.outlasts(**new),
-                Action::Amend(new) => self.outlasts(new.hold_time),
-                _ => false,
-            }
-    }
-
     pub(super) fn has_applied(
         &self,
         write: &Write,
@@ -102,7 +91,10 @@ impl Ledger {
         }
         let outcome = match write.party {
             Party::Bank(bank) => self.act_for_bank(bank, write, tables),
-            Party::Operator => self.act_for_operator(write, tables),
+            Party::Operator if self.is_active(5) && self.is_order(&write.action) => {
+                self.request_order(write, tables)
+            }
+            Party::Operator => self.act_for_operator(&write.action, write.token_hash, tables),
             Party::Approver => self.act_for_approver(&write.action, tables),
             Party::Builder => Err(CommandError::Forbidden),
         };
@@ -136,6 +128,7 @@ impl Ledger {
             Action::RemoveReader(ref old) => self.remove_reader(write.party, &old.name, tables),
             _ if self.is_retired(bank) => Err(CommandError::BankRetired),
             _ if self.account(bank).frozen => Err(CommandError::BankFrozen),
+            _ if self.is_spent_first_token(&secret) => Err(CommandError::FirstToken),
             Action::CreateAllocation { recipient, amount, drawer, expiry } => {
                 self.check_member(recipient)?;
                 let (payee, expires_at_ms) = (Payee::Bank(recipient), expiry.time_ms(self.now_ms));
@@ -159,24 +152,32 @@ impl Ledger {
         }
     }
 
-    fn act_for_operator(&mut self, write: &Write, tables: &mut dyn Tables) -> Outcome {
-        match &write.action {
+    pub(super) fn act_for_operator(
+        &mut self,
+        action: &Action,
+        secret: B256,
+        tables: &mut dyn Tables,
+    ) -> Outcome {
+        match action {
             Action::SetFrozen(bank, frozen) => Ok(self.set_frozen(*bank, *frozen, tables)),
             Action::SetConfirmer(name, key) => self.set_confirmer(name, key.as_deref(), tables),
             // The operator could otherwise make itself the second officer.
             Action::RotateToken(Party::Approver, _) => Err(CommandError::Forbidden),
             &Action::RotateToken(Party::Bank(bank), hash)
-                if self.is_active(4) && self.has_approver() =>
+                if (self.is_active(4) && self.has_approver())
+                    || (self.is_active(5) && !self.genesis_config.single_officer) =>
             {
-                self.request_takeover(bank, hash, write.token_hash, tables)
+                self.request_takeover(bank, hash, secret, tables)
             }
             Action::RotateToken(party, hash) => self.rotate_token(*party, *hash, tables),
             Action::LiftBar(builder) => self.lift_bar(builder, tables),
             Action::AddBank(new) => self.add_bank(new, tables),
             Action::RetireBank(terms) => self.retire_bank(terms.bank, tables),
-            Action::PayIn(terms) => self.order(Route::PayIn, terms, write.token_hash, tables),
-            Action::PayOut(terms) => self.order(Route::PayOut, terms, write.token_hash, tables),
-            Action::CancelRequest(request) => self.cancel_request(request.id, write.party, tables),
+            Action::PayIn(terms) => self.order(Route::PayIn, terms, secret, tables),
+            Action::PayOut(terms) => self.order(Route::PayOut, terms, secret, tables),
+            Action::CancelRequest(request) => {
+                self.cancel_request(request.id, Party::Operator, tables)
+            }
             Action::SetHoldTime(new) => self.set_hold_time(**new, tables),
             Action::Amend(new) => self.amend(new, tables),
             Action::SetBlocked(change) => self.set_blocked(**change, tables),
@@ -184,8 +185,8 @@ impl Ledger {
             Action::CloseDay(day) => self.close_day(day.date, tables),
             Action::SetCurrency(new) => self.set_currency(new.currency, tables),
             Action::AppointOfficer(new) => self.appoint(new, tables),
-            Action::AddReader(new) => self.add_reader(write.party, new, tables),
-            Action::RemoveReader(old) => self.remove_reader(write.party, &old.name, tables),
+            Action::AddReader(new) => self.add_reader(Party::Operator, new, tables),
+            Action::RemoveReader(old) => self.remove_reader(Party::Operator, &old.name, tables),
             Action::Approve(_) => Err(CommandError::NotApprover),
             Action::CreateAllocation { .. }
             | Action::CreateDeposit { .. }

@@ -77,16 +77,27 @@ impl Group {
         Self::configured(|node| node.limits = limits.clone()).await
     }
 
+    /// It has a single officer, as a devnet does.
     pub async fn configured(configure: impl Fn(&mut Node)) -> Self {
+        let genesis = Genesis { version: VERSION, single_officer: true, ..blocks::genesis() };
+        Self::of(genesis, &[], configure).await
+    }
+
+    /// The `officers` get tokens too.
+    pub async fn of(
+        genesis: Genesis,
+        officers: &[&'static str],
+        configure: impl Fn(&mut Node),
+    ) -> Self {
         let dir = folder();
         std::fs::remove_dir_all(&dir).ok();
         std::fs::create_dir_all(&dir).unwrap();
         let others =
             [("builder-1", Role::Builder), ("rpc-1", Role::Rpc), ("verifier-1", Role::Verifier)];
         let layout = [&LEDGERS.map(|name| (name, Role::Ledger))[..], &others].concat();
-        let genesis = Genesis { version: VERSION, ..blocks::genesis() };
         let cluster = TestCluster::new(&dir, &genesis, &layout);
-        let names = BANKS.into_iter().chain(["operator", "builder"]);
+        let names =
+            BANKS.into_iter().chain(["operator", "builder"]).chain(officers.iter().copied());
         let token_hashes = Some(names.map(|name| (name.to_owned(), token_hash(name))).collect());
         let secrets =
             Secrets { ledger_key: Some(key("ledger")), token_hashes, ..Default::default() };

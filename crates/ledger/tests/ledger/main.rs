@@ -25,6 +25,7 @@ mod migration;
 mod movements;
 mod nodes;
 mod officers;
+mod one_officer;
 mod payments;
 mod properties;
 mod registry;

@@ -138,8 +138,12 @@ class Record:
     @cached_property
     def changes(self) -> list[Json]:
         """The acts that amended the chain, since genesis."""
-        acts = self.lines["acts"][0]["acts"]
-        changes = [act for act in acts if act["act"] in CHANGES and "result" in act]
+        acts = [act for act in self.lines["acts"][0]["acts"] if "result" in act]
+        # A request changes nothing. Its approval has the terms and the result.
+        approved = [act | act["result"] for act in acts if act["act"] == "approve"]
+        acts += [act | {"act": act["kind"]} for act in approved]
+        changes = [act for act in acts if act["act"] in CHANGES and "state" not in act["result"]]
+        changes.sort(key=lambda act: num(act.get("seq", "0x0")))
         return sorted(changes, key=lambda act: num(act["result"]["blockNumber"]))
 
     @cached_property

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use kestrel_protocol::parameter::Parameter::{LongestProofMs, ShortestProofMs};
 use serde_json::{Value, json};
 
-use super::{output::number, session::Session};
+use super::{operator::note_if_pending, output::number, session::Session};
 use crate::deploy::{LimitSpec, Millis, MillisRange};
 
 #[derive(clap::Args)]
@@ -42,7 +42,10 @@ pub async fn run(session: &Session, args: Args) -> anyhow::Result<()> {
     for (parameter, value) in values {
         terms[<&str>::from(parameter)] = json!(U64::from(value));
     }
-    Ok(session.output.record(&session.write("amend", terms).await?, &["blockNumber"])?)
+    let reply = session.write("amend", terms).await?;
+    session.output.record(&reply, &["blockNumber", "id", "state"])?;
+    note_if_pending(&reply, "no parameter changes");
+    Ok(())
 }
 
 pub async fn show(session: &Session) -> anyhow::Result<()> {

@@ -28,8 +28,18 @@ use super::{
 /// A review is timed from the ledger's first command, which may come this long after it is ready.
 const FIRST_TICK: Duration = Duration::from_secs(1);
 const REOPEN_LIMIT: Duration = Duration::from_secs(30);
-const REQUEST: &[&str] =
-    &["id", "kind", "owner", "recipient", "amount", "reference", "party", "tokenHash", "state"];
+const REQUEST: &[&str] = &[
+    "id",
+    "kind",
+    "owner",
+    "recipient",
+    "amount",
+    "reference",
+    "party",
+    "tokenHash",
+    "params",
+    "state",
+];
 const ACT: &[&str] = &["seq", "time", "by", "act", "refusal", "params"];
 
 /// The operator's business on Harrowgate: banks, cash, days, freezes, confirming participants, bars, tokens, parameters and keys
@@ -205,7 +215,8 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
             output.table(reply["banks"].as_array().context("the reply has no banks")?, BALANCE)?;
         }
         Command::AddBank { bank, token } => {
-            session.write_token("addBank", json!({ "bank": bank }), &token).await?;
+            let reply = session.write_token("addBank", json!({ "bank": bank }), &token).await?;
+            note_if_pending(&reply, "the bank is not admitted");
         }
         Command::RetireBank { bank } => {
             output.record(&session.write("retireBank", json!({ "bank": bank })).await?, BALANCE)?;
@@ -214,7 +225,8 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
         Command::PayOut(payment) => pay(&session, "payOut", payment).await?,
         Command::Requests => list_requests(&session).await?,
         Command::Approve { id } => {
-            output.record(&session.write("approve", json!({ "id": id })).await?, REQUEST)?;
+            let reply = session.write("approve", json!({ "id": id })).await?;
+            output.record(&reply, &[REQUEST, &["result"]].concat())?;
         }
         Command::CancelRequest { id } => {
             output.record(&session.write("cancelRequest", json!({ "id": id })).await?, REQUEST)?;
@@ -250,14 +262,12 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
         }
         Command::SetConfirmer { participant, key, .. } => {
             confirmer::note_replacement(&session, &participant, key).await?;
-            session
-                .write("setConfirmer", json!({ "participant": participant, "key": key }))
-                .await?;
-            list_confirmers(&session, None).await?;
+            let terms = json!({ "participant": participant, "key": key });
+            change_confirmers(&session, "setConfirmer", terms).await?;
         }
         Command::RemoveConfirmer { participant } => {
-            session.write("removeConfirmer", json!({ "participant": participant })).await?;
-            list_confirmers(&session, None).await?;
+            let terms = json!({ "participant": participant });
+            change_confirmers(&session, "removeConfirmer", terms).await?;
         }
         Command::RotateToken { party, token } => rotate_token(&session, &party, &token).await?,
         Command::Appoint { officer, token, secrets } => {
@@ -310,6 +320,16 @@ async fn list_bars(session: &Session) -> anyhow::Result<()> {
     Ok(session.output.table(bars, &["builder", "participant", "entry", "time"])?)
 }
 
+async fn change_confirmers(session: &Session, method: &str, terms: Value) -> anyhow::Result<()> {
+    let reply = session.write(method, terms).await?;
+    if reply["state"] != "pending" {
+        return list_confirmers(session, None).await;
+    }
+    session.output.record(&reply, REQUEST)?;
+    note_if_pending(&reply, "the same participants confirm");
+    Ok(())
+}
+
 async fn list_confirmers(session: &Session, block: Option<u64>) -> anyhow::Result<()> {
     let reply =
         session.read("getConfirmers", json!({ "blockNumber": block.map(U64::from) })).await?;
@@ -350,7 +370,7 @@ async fn rotate_token(session: &Session, party: &str, token: &NewToken) -> anyho
     Ok(())
 }
 
-fn note_if_pending(reply: &Value, meanwhile: &str) {
+pub(super) fn note_if_pending(reply: &Value, meanwhile: &str) {
     if let Some(id) = reply["id"].as_str().filter(|_| reply["state"] == "pending") {
         eprintln!(
             "note: {meanwhile} until the second officer runs `kestrel operator approve {id}`"

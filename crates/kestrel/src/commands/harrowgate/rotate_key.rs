@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use kestrel_net::files::{self, Access};
 use serde_json::json;
 
-use super::session::Session;
+use super::{operator::note_if_pending, session::Session};
 use crate::wallet;
 
 #[derive(clap::Args)]
@@ -41,7 +41,11 @@ pub async fn run(session: &Session, args: Args) -> anyhow::Result<()> {
     address.inspect(|address| terms["address"] = json!(address));
     let mut reply = session.write("rotateKey", terms).await?;
     file.inspect(|file| reply["keyFile"] = file.display().to_string().into());
-    session.output.record(&reply, &["key", "publicKey", "address", "keyFile", "blockNumber"])?;
+    session.output.record(
+        &reply,
+        &["key", "publicKey", "address", "keyFile", "blockNumber", "id", "state"],
+    )?;
+    note_if_pending(&reply, "fees go to the old account");
     if address.is_some() {
         eprintln!("note: earlier fees stay in the old account, so move them with the old key");
     }

@@ -28,11 +28,11 @@ async fn a_later_participant_that_has_its_own_key_is_left_alone() {
     fs::write(verifier.config.with_file_name("participant.keys"), seed.to_string()).unwrap();
     let _new = hosts.start(&cluster, "new").await;
     let own = B256::from(SecretKey::from(seed).public()).to_string();
-    hosts.run(&["operator", "set-confirmer", "birch", &own]).await.succeeded();
+    hosts.run_as_both(&["operator", "set-confirmer", "birch", &own]).await;
     let said = hosts.try_init(&layout, &[]).await.succeeded();
     assert!(!said.contains("confirms nothing") && !said.contains(issued), "{said}");
 
-    let undone = hosts.run(&["operator", "set-confirmer", "birch", issued]).await;
+    let undone = hosts.run_as_both(&["operator", "set-confirmer", "birch", issued]).await;
     assert!(undone.stderr.contains(&format!("replaces birch's key {own}")), "{undone:?}");
     Hosts::kill(&mut running).await;
     let said = hosts.try_init(&layout, &[]).await.succeeded();
