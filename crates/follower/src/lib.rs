@@ -26,7 +26,8 @@
 //! the archive that matches Harrowgate's header, or genesis. Losing or damaging checkpoints costs time and nothing else.
 //!
 //! It follows one generation of the chain, and stops on evidence that either group has lost history:
-//! see `watchdog`. [`Replay`] derives old blocks, for a reader that needs no uncommitted ones.
+//! see `watchdog`, and `restored` for what it keeps across a restore.
+//! [`Replay`] derives old blocks, for a reader that needs no uncommitted ones.
 
 #[cfg(test)]
 use kestrel_virtual_time as _;
@@ -42,6 +43,7 @@ mod mirror;
 mod missed;
 mod provisional;
 mod replay;
+mod restored;
 mod signed_head;
 mod snapshot;
 mod start;
@@ -61,8 +63,9 @@ pub use mirror::{Mirror, share_checkpoints};
 pub use missed::Trust;
 pub use provisional::Fate;
 pub use replay::{Replay, Replayed};
+pub use restored::delete_old_checkpoints;
 pub use signed_head::{LastHeard, show_signed_head};
-pub use snapshot::{archive_states, archived_state};
+pub use snapshot::{ArchivedStates, archive_states, archived_state, backup as state_backup};
 pub use start::{Follower, Options, StartError, load_genesis, start, stored_bytes};
 pub use store::discard_provisional;
 pub use thread::on_own_thread;

@@ -5,8 +5,10 @@
 //!
 //! Followers `serve` their newest block. The log's replicas, which alone need keys to the archive,
 //! `upload` one now and then to one of its `slots`, and serve those. A starting node `fetch`es either,
-//! and takes the `spans` of a large one from several peers.
+//! and takes the `spans` of a large one from several peers. After a restore it can also get that of a `backup`.
 
+mod archived;
+pub mod backup;
 mod fetch;
 mod pace;
 mod read;
@@ -24,6 +26,7 @@ use kestrel_protocol::{Position, Role, call};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+pub use archived::ArchivedStates;
 pub use fetch::archived_state;
 pub(super) use fetch::{Wanted, fetch};
 pub(super) use read::Reader;

@@ -19,7 +19,7 @@ use super::cores::Cores;
 use super::snapshot::{self, GetSnapshot, Wanted};
 use super::store::{self, Offer, ProvisionalStart, Store};
 use super::watchdog::{Watchdog, ask};
-use super::{Checkpoints, Fate, Inputs, missed};
+use super::{Checkpoints, Fate, Inputs, missed, restored};
 
 /// A node that is further behind than this many records looks for a snapshot.
 const LONGEST_REPLAY: u64 = 300_000;
@@ -86,6 +86,7 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
     let checkpoints = Checkpoints::spawn(store, offer, block_interval, last);
     let inputs = Inputs::spawn(node, &head, fate, (options.mode, to_check), watchdog);
     serve_once_committed(node, inputs.fate_of_start(), checkpoints.offered());
+    node.net.spawn(restored::get_past_a_gap(node.clone(), options.mode, checkpoints.offered()));
     Ok(Follower { head, note, inputs, checkpoints })
 }
 
@@ -102,9 +103,13 @@ fn last_committed(head: &Block, provisional: Option<&ProvisionalStart>) -> Optio
 
 /// The node's own last block, or a snapshot if that would save time.
 async fn choose(node: &Node, options: Options) -> Result<(Start, Watchdog), StartError> {
-    let (latest, bytes) = (options.latest_start.unwrap_or(u64::MAX), stored_bytes(node));
-    let (cores, folder) = (Cores::for_state(bytes, node.cores), store::folder(node));
+    let (latest, folder) = (options.latest_start.unwrap_or(u64::MAX), store::folder(node));
+    if let Err(error) = restored::take_back_checkpoints(node, latest).await {
+        tracing::warn!(%error, "cannot use the checkpoints from before the restore");
+    }
     std::fs::create_dir_all(&folder).map_err(SetupError::io(&folder))?;
+    let bytes = stored_bytes(node);
+    let cores = Cores::for_state(bytes, node.cores);
     let mut own = match bytes < LARGE_BYTES || store::has_checkpoint(&folder) {
         true => Some(load(node, &cores, latest).await?),
         false => None,

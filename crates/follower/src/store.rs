@@ -268,6 +268,38 @@ pub fn discard_provisional(node: &Node) -> io::Result<()> {
     paths.filter(|path| is_provisional(path)).try_for_each(fs::remove_file)
 }
 
+/// The folder's checkpoints, each with its block's number, the oldest first.
+pub(super) fn numbered(folder: &Path) -> io::Result<impl Iterator<Item = (u64, PathBuf)> + use<>> {
+    let with_number =
+        |path: PathBuf| Some((number(&path, SNAPSHOT).or(number(&path, DELTA))?, path));
+    Ok(list(folder)?.into_iter().filter_map(with_number))
+}
+
+/// The last committed block that the folder has a file for, or 0.
+pub(super) fn last_committed(folder: &Path) -> u64 {
+    let files = numbered(folder).into_iter().flatten();
+    files.filter(|(_, path)| !is_provisional(path)).last().map_or(0, |(number, _)| number)
+}
+
+/// Replaces `folder` with one that has the checkpoint `last`, whose block is committed, and those
+/// before it. They stay in their own folder too.
+pub(super) fn link_up_to(last: &Path, folder: &Path) -> io::Result<()> {
+    let draft = folder.with_extension("new");
+    if draft.exists() {
+        fs::remove_dir_all(&draft)?;
+    }
+    fs::create_dir(&draft)?;
+    for (_, path) in numbered(&last.with_file_name(""))?.filter(|(_, path)| **path <= *last) {
+        fs::hard_link(&path, draft.join(name(&path).trim_end_matches(PROVISIONAL)))?;
+    }
+    File::open(&draft)?.sync_all()?;
+    if folder.exists() {
+        fs::remove_dir_all(folder)?;
+    }
+    fs::rename(draft, folder)?;
+    File::open(folder.join(".."))?.sync_all()
+}
+
 fn name(path: &Path) -> Cow<'_, str> {
     path.file_name().unwrap_or_default().to_string_lossy()
 }
@@ -276,7 +308,7 @@ fn is_provisional(path: &Path) -> bool {
     name(path).ends_with(PROVISIONAL)
 }
 
-fn summary(path: &Path) -> io::Result<Summary> {
+pub(super) fn summary(path: &Path) -> io::Result<Summary> {
     Summary::read(BufReader::new(File::open(path)?)).map_err(io::Error::other)
 }
 

@@ -91,6 +91,11 @@ impl History {
         Ok(history)
     }
 
+    /// Those of `numbers` that have a file on this disk, in order.
+    pub fn blocks_on_disk(&self, numbers: std::ops::Range<u64>) -> Result<Vec<u64>> {
+        Ok(self.storage.blocks_in(numbers)?.collect())
+    }
+
     fn remove_unlisted_parts(&self) -> Result<()> {
         let (folder, contents) = (&self.storage.folder, self.contents());
         let listed: Vec<_> = contents.parts.iter().map(|part| folder.join(part.name())).collect();

@@ -16,15 +16,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::Health;
+use crate::{Health, set_aside::SetAside};
 
 pub const FILE: &str = "stamp.json";
 const VERSION: u32 = 2;
 /// It had no generation, and is read as generation 0.
 const VERSION_WITHOUT_GENERATION: u32 = 1;
-/// All that a builder, a verifier or an rpc node keeps. Whatever else lies in its folder is not
-/// this program's to delete.
-const FOLLOWER_DATA: [&str; 4] = ["checkpoints", "history", "settled-ids", crate::alarm::FILE];
+/// What a restore deletes from a follower's folder, since it can never be the last copy of anything.
+const DISPOSABLE: [&str; 2] = ["settled-ids", crate::alarm::FILE];
 const DAMAGED: &str =
     "is damaged; move the data folder aside, and the node will copy what it needs";
 const MISSING: &str = "is missing, so nothing says which chain and node this replica's data is of; \
@@ -38,7 +37,7 @@ struct IdentityFile {
     genesis: BlockHash,
     #[serde(default)]
     generation: u64,
-    /// A follower has found the chain restored to this generation, and has yet to drop its data.
+    /// A follower has found the chain restored to this generation, and has yet to set its data aside.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     restored_to: Option<u64>,
 }
@@ -106,7 +105,7 @@ impl DataIdentity {
         Ok(())
     }
 
-    /// Records, durably, that a follower's next start must drop its data and take `generation`.
+    /// Records, durably, that a follower's next start must set its data aside and take `generation`.
     /// Its files are open until then, so `kestrel node` starts over at once.
     pub fn leave_for(&self, generation: u64) -> Result<(), SetupError> {
         let left = IdentityFile { restored_to: Some(generation), ..self.stored.lock().clone() };
@@ -186,7 +185,13 @@ pub(crate) fn open(
         });
     }
     if let Some(generation) = stored.restored_to.take() {
-        FOLLOWER_DATA.iter().try_for_each(|name| remove(&path.join(name)))?;
+        if Role::FOLLOWERS.contains(&role) {
+            SetAside::checkpoints(path).take_current().map_err(SetupError::io(path))?;
+        }
+        if role == Role::Rpc {
+            SetAside::history(path).take_current().map_err(SetupError::io(path))?;
+        }
+        DISPOSABLE.iter().try_for_each(|name| remove(&path.join(name)))?;
         lock.sync_all().map_err(SetupError::io(path))?;
         stored.generation = generation;
         stored.store(&file)?;

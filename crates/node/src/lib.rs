@@ -51,6 +51,7 @@ pub mod participants;
 pub mod ports;
 mod pulse;
 pub mod resting;
+pub mod set_aside;
 pub mod stopping;
 pub mod survey;
 pub mod testing;

@@ -92,7 +92,7 @@ pub struct Recovery {
 /// Reads, linearizably, what Harrowgate is closed for, and for how many milliseconds it has been.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetReview;
-call!(GetReview => Option<(Recovery, u64)>, "/ledger/GetReview", &[Role::Operator]);
+call!(GetReview => Option<(Recovery, u64)>, "/ledger/GetReview", Role::FOLLOWERS);
 
 /// Ends the review that follows this recovery, and no other. It takes the operator's certificate,
 /// because the operator's token is one of those that the recovery may have brought back.

@@ -57,6 +57,7 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
         kestrel_follower::start(&node, options).await?;
     node.health.set("waitingFor", "Harrowgate");
     committed::check(&node, &history).await?;
+    history::restored::take_back(&node, &history, head.header.number).await;
     let (chain, (pending, questions)) = (Chain::new(head.clone()), pending::pair());
     let (doubted, doubts) = tokio::sync::mpsc::channel(doubts::QUEUED_DOUBTS);
     let parts = Parts::new(&node, head, history, pending, doubted)?;

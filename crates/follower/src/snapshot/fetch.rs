@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::read::{FetchError, Reader, SourcePace};
 use super::slots::{GetArchived, ListArchived};
-use super::{GetOutline, GetSnapshot, LONGEST_ARCHIVE_LIMIT, OPEN_LIMIT, Part, STALL};
+use super::{GetOutline, GetSnapshot, LONGEST_ARCHIVE_LIMIT, OPEN_LIMIT, Part, STALL, backup};
 use crate::cores::Cores;
 
 const PEERS_PER_ROUND: usize = 16;
@@ -72,6 +72,16 @@ pub(crate) async fn fetch(reader: Reader<'_>, wanted: &Wanted) -> Option<Block> 
         let mut ask_again = round < BUSY_ROUNDS && is_busy || round < FAILED_ROUNDS && has_failed;
         // The log's replicas have payments to carry, so a busy peer is waited for a little first.
         if !is_busy || round >= FAILED_ROUNDS {
+            let restored = match wanted.from_peer.generation {
+                0 => Ok(None),
+                _ => backup::take(reader, &archive.wanted).await,
+            };
+            match restored {
+                Ok(Some(block)) => return Some(block),
+                Ok(None) => {}
+                Err(FetchError::Busy) => ask_again |= round < BUSY_ROUNDS,
+                Err(error) => tracing::warn!(%error, "cannot take the state of the backup"),
+            }
             match archive.take().await {
                 Ok(Some(block)) => return Some(block),
                 Ok(None) => {}

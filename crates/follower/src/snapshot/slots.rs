@@ -40,7 +40,7 @@ pub(crate) struct Label {
 
 impl Label {
     /// The magic, four numbers, and the hash of those.
-    const BYTES: usize = MAGIC.len() + 4 * 8 + 32;
+    pub const BYTES: usize = MAGIC.len() + 4 * 8 + 32;
 
     pub fn name(&self) -> String {
         slot_name(self.sequence.trailing_zeros().min(SLOTS - 1))
@@ -81,7 +81,11 @@ pub(crate) struct Slots(pub Archive);
 
 impl Slots {
     pub fn open(node: &Node) -> Result<Option<Self>, Error> {
-        Ok(node.open_archive()?.map(|chain| Self(chain.part("state").apart())))
+        Ok(node.open_archive()?.map(|chain| Self::of_chain(&chain)))
+    }
+
+    pub fn of_chain(chain: &Archive) -> Self {
+        Self(chain.part("state").apart())
     }
 
     /// A slot whose label is damaged or cannot be read counts as empty, so that it hides no other.

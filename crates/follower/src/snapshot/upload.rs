@@ -23,6 +23,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::backup::Restored;
 use super::slots::{Label, Slots};
 use super::{AwaitSnapshot, OPEN_LIMIT, Part, STALL, next_part};
 
@@ -67,6 +68,7 @@ impl Fitness {
 pub async fn archive_states(node: Node) -> anyhow::Result<()> {
     let slots = Slots::open(&node)?;
     Slots::serve(slots.clone(), &node.net);
+    let restored = Restored::serve(&node);
     let Some(slots) = slots else { return pending().await };
     let mut uploader = Uploader::new(node, slots);
     let mut failures = 0;
@@ -78,6 +80,9 @@ pub async fn archive_states(node: Node) -> anyhow::Result<()> {
             Ok(Progress::Current) => None,
             Err(error) => Some(format!("the state is not being archived: {error:#}")),
         };
+        if uploader.has_archived_this_generation() {
+            restored.delete();
+        }
         problem.iter().for_each(|problem| tracing::warn!("{problem}"));
         failures = if problem.is_some() { failures + 1 } else { 0 };
         let problem = problem.filter(|_| failures >= FAILURES_TO_REPORT);
@@ -136,6 +141,12 @@ impl Uploader {
         upload(&net, &self.slots, sequence, &head, interval_ms).await?;
         self.look().await?;
         Ok(Progress::Current)
+    }
+
+    /// A restored replica has generation 0 until the chain is started.
+    fn has_archived_this_generation(&self) -> bool {
+        let own = self.node.data.generation();
+        own > 0 && self.newest.is_some_and(|(label, _)| label.generation == own)
     }
 
     /// With no head, only the log's window shows it.

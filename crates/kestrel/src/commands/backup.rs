@@ -3,17 +3,19 @@
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use alloy_primitives::{B128, keccak256};
 use anstream::{eprintln, println};
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use chrono::{DateTime, FixedOffset};
+use kestrel_follower::state_backup;
 use kestrel_ledger::rules::Ledger;
 use kestrel_log::Log;
-use kestrel_net::{blocking, files};
+use kestrel_net::{Net, blocking, files};
 use kestrel_node::{Node, config::Config};
-use kestrel_protocol::{Genesis, Position, Role};
+use kestrel_protocol::{Genesis, Position, Role, log::GetLogStart};
 use kestrel_raft::{
     BackupId, Machine,
     admin::{self, Origin},
@@ -26,23 +28,28 @@ use super::cluster_arg::ClusterArg;
 use crate::past::{ChainArchive, Inquiry};
 use crate::restore::{
     archive::{Archives, Plan, last_record_ms},
-    backup::Checked,
+    backup::{Checked, Files},
     damage, date,
     fence::stop_old_hosts,
     provenance::Provenance,
+    state,
 };
 
-/// Copy the ledger and the log from a running cluster into a new folder
+/// Copy the ledger, the log and the wallets' state from a running cluster into a new folder
 ///
 /// The copy holds all that was acknowledged before the command began, and no key: keep the
-/// deployment's folder with it.
+/// deployment's folder with it. It restores a working chain without the archive, which alone has the
+/// history from before the window. The state is checked in memory, so it must fit on this machine.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
   kestrel backup backups/monday --cluster deployment")]
 pub struct BackupArgs {
-    /// The folder to write ledger.backup and log.backup to
+    /// The folder to write the backup's files to
     folder: PathBuf,
+    /// Leave out the wallets' state. Such a backup can be restored only together with the archive
+    #[arg(long)]
+    without_state: bool,
     #[command(flatten)]
     cluster: ClusterArg,
 }
@@ -68,8 +75,9 @@ pub struct RestoreArgs {
     /// Take the newest of what the archive in the node's config holds, instead of a backup
     #[arg(long, conflicts_with = "folder")]
     from_archive: bool,
-    /// Restore from the archive even if that loses more than the last 10 s, or part of old history
-    #[arg(long, requires = "from_archive", conflicts_with = "folder")]
+    /// Restore from the archive even if that loses more than the last 10 s, or part of old history.
+    /// Restore a backup even if only followers may still have the wallets' state
+    #[arg(long)]
     accept_loss: bool,
     /// Restore this one of the archive's histories, and lose all that only the others hold
     #[arg(long, value_name = "NAME", requires = "from_archive", conflicts_with = "folder")]
@@ -144,49 +152,90 @@ impl RestoreArgs {
     }
 }
 
-/// The ledger is copied first, so that the log's copy holds every block that the ledger's commits.
 const ROLES: [Role; 2] = [Role::Ledger, Role::Log];
 
-fn file(folder: &Path, role: Role) -> PathBuf {
-    folder.join(format!("{role}.backup"))
+/// The log's window may move past the state while a backup is taken.
+const COPY_ATTEMPTS: usize = 3;
+const LOG_WAIT: Duration = Duration::from_secs(10);
+
+fn files_in(folder: &Path) -> Files {
+    let [ledger, log, state] =
+        ["ledger", "log", "state"].map(|name| folder.join(format!("{name}.backup")));
+    Files { ledger, log, state }
 }
 
 fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
     Ok(files::read_genesis(path)?)
 }
 
-/// The files get their names only once both have been synced and read back. A failure removes them.
-pub async fn backup(BackupArgs { folder, cluster }: BackupArgs) -> anyhow::Result<()> {
+/// The files get their names only once all have been synced and read back. A failure removes them.
+pub async fn backup(args: BackupArgs) -> anyhow::Result<()> {
+    let BackupArgs { folder, without_state, cluster } = args;
     let cluster = cluster.read()?;
     let (net, genesis) = (cluster.operator_net()?, read_genesis(&cluster.genesis)?);
     let in_folder = || folder.display().to_string();
     fs::create_dir_all(&folder).with_context(in_folder)?;
     let directory = File::open(&folder).with_context(in_folder)?;
     ensure!(directory.try_lock().is_ok(), "another backup is being written to {}", in_folder());
-    let paths = ROLES.map(|role| file(&folder, role));
+    let Files { ledger, log, state } = files_in(&folder);
+    // The log's file gets its name last, so a backup that has that one is whole.
+    let paths = [state, ledger, log];
     let partial = |path: &PathBuf| path.with_added_extension("partial");
-    // A command that was killed between its two renames has left half a backup.
-    if paths[0].exists() && !paths[1].exists() && partial(&paths[1]).exists() {
-        fs::rename(&paths[0], partial(&paths[0])).with_context(in_folder)?;
+    // A command that was killed between its renames has left part of a backup.
+    if !paths[2].exists() && partial(&paths[2]).exists() {
+        let mut named = paths.iter().filter(|path| path.exists());
+        named.try_for_each(|path| fs::rename(path, partial(path))).with_context(in_folder)?;
     }
     for path in &paths {
         ensure!(!path.exists(), "{} exists; a backup never overwrites another", path.display());
     }
 
-    let partial = |path: &PathBuf| TempPath::try_from_path(partial(path));
-    let (ledger, log) = (partial(&paths[0])?, partial(&paths[1])?);
-    let (id, origin) =
-        (B128::from(rand::random::<u128>()), |role| Origin { role, genesis: genesis.hash });
-    let copied = admin::backup::<Ledger>(&net, origin(Role::Ledger), id, &ledger).await;
-    copied.context("backing up the ledger")?;
-    let copied = admin::backup::<Log>(&net, origin(Role::Log), id, &log).await;
-    copied.context("backing up the log")?;
-    let (checked, _) = Checked::read(&ledger, &log, &genesis)?;
+    let [state, ledger, log] = paths.each_ref().map(partial);
+    let drafts = [&state, &ledger, &log].map(TempPath::try_from_path);
+    let drafts = drafts.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let checked = copy(&net, &genesis, &Files { ledger, log, state }, without_state).await?;
 
-    [ledger, log].into_iter().zip(&paths).try_for_each(|(file, path)| file.persist(path))?;
+    let mut written = drafts.into_iter().zip(&paths).filter(|(draft, _)| draft.exists());
+    written.try_for_each(|(draft, path)| draft.persist(path))?;
     directory.sync_all().and_then(|()| File::open(folder.join(".."))?.sync_all())?;
     println!("Wrote {}: {checked}", folder.display());
     Ok(())
+}
+
+/// The state comes first, so that the ledger's copy has its block. The ledger comes next, so that the
+/// log's copy holds every block that it commits.
+async fn copy(
+    net: &Net,
+    genesis: &Genesis,
+    files: &Files,
+    without_state: bool,
+) -> anyhow::Result<Checked> {
+    const ADVICE: &str = "give --without-state for a backup that needs the archive";
+    let origin = |role| Origin { role, genesis: genesis.hash };
+    for _ in 0..COPY_ATTEMPTS {
+        if files.state.exists() {
+            fs::remove_file(&files.state)?;
+        }
+        let log_start = net.group(Role::Log).call(&GetLogStart, LOG_WAIT).await;
+        let log_start = log_start.context("backing up the log")?;
+        if log_start > Position(0) && !without_state {
+            let copied = state_backup::back_up(net, &genesis.params, log_start, &files.state).await;
+            copied.with_context(|| format!("backing up the wallets' state ({ADVICE})"))?;
+        }
+        let id = B128::from(rand::random::<u128>());
+        let copied = admin::backup::<Ledger>(net, origin(Role::Ledger), id, &files.ledger).await;
+        copied.context("backing up the ledger")?;
+        let copied = admin::backup::<Log>(net, origin(Role::Log), id, &files.log).await;
+        copied.context("backing up the log")?;
+        let backup = files.check(genesis)?;
+        if backup.needs_no_archive() || without_state {
+            return Ok(backup.checked);
+        }
+    }
+    bail!(
+        "the records after the wallets' state left the log's window before they were copied; raise \
+         `retain` under [archive], or {ADVICE}"
+    )
 }
 
 pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
@@ -199,7 +248,9 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let genesis = read_genesis(&config.genesis)?;
     let runtime = tokio::runtime::Runtime::new()?;
     let source = match &args.folder {
-        Some(folder) => from_backup(&args, folder, &config, &genesis)?.to_string(),
+        Some(folder) => {
+            runtime.block_on(from_backup(&args, folder, &config, &genesis))?.to_string()
+        }
         None => runtime.block_on(from_archive(&args, &config, &genesis))?,
     };
     println!(
@@ -215,29 +266,43 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn from_backup(
+async fn from_backup(
     args: &RestoreArgs,
     folder: &Path,
     config: &Config,
     genesis: &Genesis,
 ) -> anyhow::Result<Checked> {
     let Config { name, role, data_dir, .. } = config;
-    let [ledger, log] = ROLES.map(|role| file(folder, role));
-    for path in [&ledger, &log] {
+    let files = files_in(folder);
+    for path in [&files.ledger, &files.log] {
         ensure!(path.exists(), "{} is missing, so this is not a whole backup", path.display());
     }
-    let (checked, reached) = Checked::read(&ledger, &log, genesis)?;
+    let backup = files.check(genesis)?;
     ensure!(
-        args.drill || checked.id.of.generation != Node::DRILL_GENERATION,
+        args.drill || backup.checked.id.of.generation != Node::DRILL_GENERATION,
         "this is the backup of a drill, so it can be restored only with --drill"
     );
-    let provenance = args.provenance(reached, None)?;
+    let provenance = args.provenance(backup.reached.clone(), None)?;
     admin::check_unused::<Log>(data_dir)?;
+    if !backup.needs_no_archive() && !args.accept_loss {
+        let missing = state::missing(&backup, &files, config.archive.as_ref(), genesis).await;
+        if let Some(cause) = missing.unwrap_or_else(|error| Some(format!("{error:#}"))) {
+            bail!(
+                "this backup needs the archive for the wallets' state, but {cause}.\nNothing was \
+                 changed. Put back what the archive has lost. Or, if a builder, a verifier or an \
+                 rpc node still has a checkpoint of that time, give both groups' commands --accept-loss"
+            );
+        }
+    }
     provenance.write(data_dir)?;
+    if *role == Role::Log && backup.state_end.is_some() {
+        state_backup::install(&files.state, data_dir).context("copying the wallets' state")?;
+    }
+    let checked = backup.checked;
     let source = (Origin { role: *role, genesis: genesis.hash }, checked.id);
     match role {
-        Role::Ledger => admin::restore::<Ledger>(&ledger, source, name, data_dir)?,
-        _ => admin::restore::<Log>(&log, source, name, data_dir)?,
+        Role::Ledger => admin::restore::<Ledger>(&files.ledger, source, name, data_dir)?,
+        _ => admin::restore::<Log>(&files.log, source, name, data_dir)?,
     }
     Ok(checked)
 }

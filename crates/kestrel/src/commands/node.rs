@@ -103,6 +103,7 @@ async fn until_alarm(
     let is_follower = Role::FOLLOWERS.contains(&node.role);
     if is_follower {
         kestrel_follower::show_signed_head(&node);
+        node.net.spawn(kestrel_follower::delete_old_checkpoints(node.clone()));
     }
     if node.health.alarm().is_some() {
         node.net.spawn(kestrel_verifier::keep_mandate_suspended(node.clone()));

@@ -1,20 +1,22 @@
-//! Checks that a backup's two files are whole, and belong together.
+//! Checks that a backup's files are whole, and belong together.
 
-use std::{fmt, path::Path};
+use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use kestrel_follower::state_backup;
 use kestrel_ledger::{
     backup::{Picker, Summary},
-    rules::Ledger,
+    rules::{Ledger, read_proposal},
 };
 use kestrel_log::Log;
-use kestrel_protocol::{Genesis, Position, Role};
+use kestrel_protocol::{Genesis, Position, Proposal, Role};
 use kestrel_raft::{
     BackupId, Machine,
     admin::{Contents, Origin, Place},
+    decode,
 };
 use kestrel_retention::{
-    Lineage, SEGMENTS,
+    Lineage, SEGMENT_LIST, SEGMENTS, Segment,
     epochs::{Reach, Reaches, Timeline},
 };
 
@@ -26,22 +28,72 @@ pub struct Checked {
     pub at_ms: u64,
 }
 
-impl Checked {
-    /// Also returns where in their histories the two copies were taken.
-    pub fn read(
-        ledger_file: &Path,
-        log_file: &Path,
+pub struct Files {
+    pub ledger: PathBuf,
+    pub log: PathBuf,
+    /// A backup that has the whole log has no such file, and nor has one of release 0.4.0 or earlier.
+    pub state: PathBuf,
+}
+
+pub struct Backup {
+    pub checked: Checked,
+    /// Where in their histories the two groups were copied.
+    pub reached: Reaches,
+    /// The log's segments that only the archive has, the oldest first.
+    pub dropped: Vec<Segment>,
+    /// Where the block of its state ends in the log.
+    pub state_end: Option<Position>,
+}
+
+impl Backup {
+    /// Whether it has a state, or else genesis, and every record after that.
+    pub fn needs_no_archive(&self) -> bool {
+        self.dropped.last().is_none_or(|last| Some(last.end) <= self.state_end)
+    }
+}
+
+impl Files {
+    /// Those of the blocks with these numbers that the ledger has committed.
+    pub fn blocks(&self, genesis: &Genesis, numbers: &[u64]) -> anyhow::Result<Vec<Proposal>> {
+        let ledger = self.scan_ledger(genesis, numbers, &Picker::default())?;
+        Ok(numbers.iter().filter_map(|number| read_proposal(*number, &ledger.tables)).collect())
+    }
+
+    fn scan_ledger(
+        &self,
         genesis: &Genesis,
-    ) -> anyhow::Result<(Self, Reaches)> {
-        let origin = |role| Origin { role, genesis: genesis.hash };
-        let (input, picker) = ((Contents::open(ledger_file)?, ledger_file), Picker::default());
-        let ledger = Contents::scan::<Ledger>(input, origin(Role::Ledger), |table, key, row| {
+        blocks: &[u64],
+        picker: &Picker,
+    ) -> anyhow::Result<Contents> {
+        let input = (Contents::open(&self.ledger)?, &*self.ledger);
+        let origin = Origin { role: Role::Ledger, genesis: genesis.hash };
+        Ok(Contents::scan::<Ledger>(input, origin, |table, key, row| {
+            let is_wanted = |number: &u64| **key == number.to_be_bytes();
             picker.keep(table, key, row)
-        })?;
+                || table == Ledger::PROPOSALS && blocks.iter().any(is_wanted)
+        })?)
+    }
+
+    pub fn check(&self, genesis: &Genesis) -> anyhow::Result<Backup> {
+        let (ledger_file, log_file) = (&*self.ledger, &*self.log);
+        let state = self.state.try_exists()?.then(|| state_backup::check(&self.state));
+        let state = state.transpose().with_context(|| self.state.display().to_string())?;
+        let (number, picker) = (state.as_ref().map(|it| it.header.number), Picker::default());
+        let ledger = self.scan_ledger(genesis, number.as_slice(), &picker)?;
+        ensure!(
+            number.and_then(|number| read_proposal(number, &ledger.tables)) == state,
+            "{} and {} are from different backups",
+            ledger_file.display(),
+            self.state.display()
+        );
+        let (origin, mut dropped) = (Origin { role: Role::Log, genesis: genesis.hash }, Vec::new());
         let Summary { blocks, forced_s, .. } = Summary::of(&ledger, picker, genesis)?;
         let (last_blocks, mut rows) = (LastBlocks::of(&blocks), Vec::<(Position, _)>::new());
         let (input, wanted) = ((Contents::open(log_file)?, log_file), last_blocks.records());
-        let log = Contents::scan::<Log>(input, origin(Role::Log), |table, key, row| {
+        let log = Contents::scan::<Log>(input, origin, |table, key, row| {
+            if table == SEGMENT_LIST {
+                dropped.extend(Some(decode::<Segment>(row)).filter(|segment| segment.is_dropped));
+            }
             let end = key.last_chunk().map(|end| Position(u64::from_be_bytes(*end)));
             if let Some(end) = end.filter(|end| table == SEGMENTS && *end > wanted.start)
                 && rows.last().is_none_or(|(last, _)| *last < wanted.end)
@@ -74,7 +126,12 @@ impl Checked {
         };
         let points =
             [(Role::Ledger, forced_s, ledger.place), (Role::Log, log.place.forced_s(), log.place)];
-        Ok((Self { id, head, at_ms: ledger.place.now_ms }, points.map(point).into()))
+        Ok(Backup {
+            checked: Checked { id, head, at_ms: ledger.place.now_ms },
+            reached: points.map(point).into(),
+            dropped,
+            state_end: state.map(|block| block.manifest.end()),
+        })
     }
 }
 

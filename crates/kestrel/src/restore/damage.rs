@@ -11,7 +11,7 @@ pub async fn of_log(archive: &Archive, log: &Archived) -> Result<Vec<String>, Er
     let lost = find_damage(archive, log.sealed.clone()).await?;
     let advice = lost.last().map(|(Segment { first, .. }, _)| {
         format!(
-            "every later block is kept, but unless the archive has a later snapshot of the state, \
+            "every later block is kept, but unless the archive or a follower has a later state, \
              followers wait for those records. If they are lost for good and followers do wait, \
              restore again with --stop-at-segment {first}, which gives up all that follows"
         )

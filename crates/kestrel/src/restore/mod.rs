@@ -4,7 +4,8 @@
 //! | --- | --- |
 //! | `pairing` | whether a log has the very records that a ledger's blocks were made from |
 //! | `damage` | reads the newest segments, and says what each lost one costs |
-//! | `backup` | checks a backup's two files |
+//! | `backup` | checks a backup's files |
+//! | `state` | whether the archive makes up for a backup that lacks the wallets' state |
 //! | `unused` | whether a restored chain took nothing from any client |
 //! | `archive` | picks a ledger and a log from the archive |
 //! | `losses` | says what that pair would lose |
@@ -18,6 +19,7 @@ pub mod fence;
 mod losses;
 mod pairing;
 pub mod provenance;
+pub mod state;
 mod unused;
 
 pub use kestrel_retention::epochs::date;

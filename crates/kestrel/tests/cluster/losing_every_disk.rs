@@ -4,6 +4,7 @@ mod amended;
 mod choosing;
 pub mod converting;
 mod drawing;
+mod last_copies;
 mod late_epochs;
 mod long_archive;
 mod lost_objects;

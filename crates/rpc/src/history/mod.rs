@@ -7,12 +7,14 @@ pub mod committed;
 pub mod mend;
 mod recall;
 pub mod recorder;
+pub mod restored;
 mod verify;
 pub mod writer;
 
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Context;
+use kestrel_archive::Archive;
 use kestrel_history::{History, Key, Setup, Upkeep};
 use kestrel_net::blocking;
 use kestrel_node::Node;
@@ -25,25 +27,29 @@ use crate::{
 
 /// Opens the history, and starts its work in the background.
 pub async fn open(node: &Node) -> anyhow::Result<(Arc<History>, Upkeep)> {
-    let (chain, chain_id) = (node.genesis.hash, node.genesis.params.chain_id);
-    let (folder, settings) = (node.data_dir.join("history"), node.archive.as_ref());
+    let folder = node.data_dir.join("history");
     let in_folder = format!("cannot use {}", folder.display());
+    let setup = setup(node, folder, node.open_archive()?);
+    let history = Arc::new(blocking(move || History::open(setup)).await.context(in_folder)?);
+    Ok((history.clone(), Upkeep::start(history)?))
+}
+
+fn setup(node: &Node, folder: PathBuf, archive: Option<Archive>) -> Setup {
+    let (chain, chain_id) = (node.genesis.hash, node.genesis.params.chain_id);
     let topology = node.net.topology();
     let names = Vec::from_iter(topology.of_role(Role::Rpc).map(|it| &it.name));
     let before = names.iter().filter(|name| ***name < node.name).count();
-    let setup = Setup {
+    Setup {
         folder,
         chain,
         node: node.name.clone(),
         secret: node.own_secret,
-        archive: node.open_archive()?,
+        archive,
         may_upload: !node.is_drill(),
-        window: settings.map(|it| it.retain).unwrap_or_default().0,
+        window: node.archive.as_ref().map(|it| it.retain).unwrap_or_default().0,
         turn: (before as u64, names.len() as u64),
         more_keys: Box::new(move |outcome| leg_keys(chain_id, outcome)),
-    };
-    let history = Arc::new(blocking(move || History::open(setup)).await.context(in_folder)?);
-    Ok((history.clone(), Upkeep::start(history)?))
+    }
 }
 
 fn leg_keys(chain_id: u64, outcome: &Outcome) -> Vec<Key> {

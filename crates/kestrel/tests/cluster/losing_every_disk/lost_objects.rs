@@ -53,13 +53,13 @@ impl Destroyed {
     }
 }
 
-async fn next_segment(net: &Devnet) -> PathBuf {
+pub async fn next_segment(net: &Devnet) -> PathBuf {
     let newest = || objects(net, "/log/0").into_iter().next();
     let known = newest();
     eventually("another segment", async || newest().filter(|it| Some(it) != known.as_ref())).await
 }
 
-fn remove_all(net: &Devnet, part: &str) {
+pub fn remove_all(net: &Devnet, part: &str) {
     objects(net, part).into_iter().for_each(|object| fs::remove_file(object).unwrap());
 }
 
