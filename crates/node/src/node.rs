@@ -38,7 +38,7 @@ pub struct Node {
     pub name: String,
     pub role: Role,
     /// The role's own, apart from the file `stamp.json`. Whatever a follower keeps here must be
-    /// listed in `data_dir::FOLLOWER_DATA`, so that a restore drops it.
+    /// known to `data_dir::open`, which clears it away after a restore.
     pub data_dir: PathBuf,
     pub data: DataIdentity,
     pub genesis: Arc<Genesis>,
@@ -59,6 +59,8 @@ pub struct Node {
     pub keeps_wallet_index: bool,
     pub rests_when_idle: bool,
     pub archive: Option<kestrel_archive::Settings>,
+    /// Where its config was read from, if from a file. That may have been edited since.
+    pub config_file: Option<PathBuf>,
     pub net: Net,
     pub health: Health,
     /// For a log or a ledger, the one thread that serves the other replicas. Tasks that talk to them
@@ -182,6 +184,7 @@ impl Node {
             rests_when_idle: config.rests_when_idle.unwrap_or(false),
             keeps_wallet_index: config.wallet_index.unwrap_or(false),
             archive: config.archive.clone(),
+            config_file: None,
             opened_archive: Arc::default(),
             net,
             health,

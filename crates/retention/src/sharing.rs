@@ -8,10 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kestrel_archive::{Archive, Error, Location};
-use kestrel_net::{CallError, Caller, Net, NodeInfo};
+use kestrel_net::{CallError, Caller, Net, NodeInfo, blocking};
 use kestrel_node::{
     Node,
     archive::{HISTORY, folder_of},
+    config::Config,
 };
 use kestrel_protocol::{Role, call};
 use serde::{Deserialize, Serialize};
@@ -145,8 +146,12 @@ pub(crate) async fn problem(node: &Node) -> Option<String> {
 /// What would keep a restore from finding the archive. A running node has long passed the marks of
 /// earlier moves, and would never notice their loss.
 pub(crate) async fn lost_way(node: &Node) -> Option<String> {
+    // A restore reads the config as it is now, and a move changes that without a restart.
+    let file = node.config_file.clone();
+    let on_disk = blocking(move || Config::read(&file?).ok()?.archive).await;
+    let settings = on_disk.as_ref().or(node.archive.as_ref())?;
     for role in [Role::Log, Role::Rpc] {
-        let anew = Archive::follow(node.archive.as_ref()?, &folder_of(role, node.genesis.hash));
+        let anew = Archive::follow(settings, &folder_of(role, node.genesis.hash));
         if let Err(error) = anew.ok()?.list(PROBES).await
             && node.open_archive().ok()??.probe().await.is_ok()
         {

@@ -77,7 +77,8 @@ fn run_to_end(args: Args) -> anyhow::Result<()> {
     };
     let runtime = runtime.worker_threads(io_threads).enable_all().build()?;
     let ended = runtime.block_on(async {
-        let node = Node::open(&config, injector)?;
+        let mut node = Node::open(&config, injector)?;
+        node.config_file = Some(args.config.clone());
         DRAIN.get_or_init(|| node.health.drain().clone());
         #[cfg(target_os = "linux")]
         crate::huge_pages::use_when_large(&node);

@@ -16,9 +16,15 @@ use crate::{
     harness::{Devnet, eventually, pay},
 };
 
+/// It prints what it saw now and then, which a failed test shows.
 pub(super) async fn until_status(net: &Devnet, code: i32, words: &str) {
-    eventually(words, async || {
+    let mut looks = 0;
+    eventually(&format!("a status of {code} that says {words:?}"), async || {
         let ran = net.run(&["status"]).await;
+        looks += 1;
+        if looks % 200 == 0 {
+            eprintln!("{}{}", ran.stdout, ran.stderr);
+        }
         (ran.code == Some(code) && ran.stdout.contains(words)).then_some(())
     })
     .await;

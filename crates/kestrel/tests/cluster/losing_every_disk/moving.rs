@@ -136,6 +136,28 @@ async fn status_fails_when_a_node_leaves_the_archive_under_a_leader_that_stays()
 }
 
 #[tokio::test]
+async fn the_old_place_may_be_deleted_once_the_configs_name_the_new_one() {
+    let net = start_small(&["--logs", "1", "--archive", "old"]).await;
+    let [old, new] = ["old", ".kestrel/archive"].map(|path| net.home().join(path));
+    until_status(&net, 0, "").await;
+    fs::create_dir(&new).unwrap();
+    net.run(&["archive", "move", ".kestrel/archive"]).await.succeeded();
+    fs::remove_dir_all(&old).unwrap();
+    // Each of the leader's checks stores a token. The second began after the deletion, and has ended
+    // by the third.
+    let token = || fs::read(objects(&net, "/probe/ledger-1-for-log-1").pop()?).ok();
+    for _ in 0..3 {
+        let before = token();
+        eventually("another check", async || (token() != before).then_some(())).await;
+    }
+    until_status(&net, 0, "").await;
+
+    // A restore on this host would not find the archive.
+    point_at(&net, "log-1", &old);
+    until_status(&net, 1, "the log cannot be restored").await;
+}
+
+#[tokio::test]
 async fn status_fails_when_the_marks_of_a_move_are_lost() {
     let mut net = start_small(&["--logs", "1"]).await;
     until_status(&net, 0, "").await;
