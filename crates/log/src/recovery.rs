@@ -1,6 +1,6 @@
 //! Telling Harrowgate which history the log has, so that no block commits over lost records. The
-//! leader also passes on the head that it reads, to rpc nodes that reach nobody else, and takes
-//! the log's limits from it.
+//! leader also takes the log's limits from the head that it reads. Every replica passes that head on,
+//! to rpc nodes that reach nobody else.
 
 use std::time::Duration;
 
@@ -19,8 +19,8 @@ use crate::{Command, Log, Request};
 const PERIOD: Duration = Duration::from_millis(250);
 
 pub(crate) async fn keep_reporting(net: &Net, replica: &Replica<Log>) {
-    let (mut status, heard) = (replica.status(), Heard::serve(net));
-    while status.wait_for(|status| status.leading).await.is_ok() {
+    let heard = Heard::serve(net);
+    loop {
         if let Err(error) = report(net, replica, &heard).await {
             tracing::debug!(%error, "cannot compare the log's history with Harrowgate's");
         }
@@ -32,7 +32,7 @@ async fn report(net: &Net, replica: &Replica<Log>, heard: &Heard) -> Result<(), 
     let ledger = net.group(Role::Ledger);
     let head = ledger.call_patiently(&GetHead).await?;
     heard.note(head);
-    if head.generation != replica.identity().generation {
+    if !replica.status().borrow().leading || head.generation != replica.identity().generation {
         return Ok(());
     }
     // Whatever a late copy of this sets is put right by the next.

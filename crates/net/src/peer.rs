@@ -449,6 +449,7 @@ async fn dial(
         return Err("this node has stopped".into());
     }
     let address = link.topology.borrow().node(&name).ok_or("not in the topology")?.address.clone();
+    let unlisted = until_unlisted(link.clone(), name.clone(), address.clone());
     let (injector, remote) = (link.injector.as_ref(), Remote::Node(name.clone()));
     if let Some(injector) = injector {
         timeout(DIAL_TIMEOUT, injector.until_reachable(&remote)).await?;
@@ -471,9 +472,25 @@ async fn dial(
         let closed = link.closed.clone().cancelled_owned();
         let driver = connection.drive(stream, Dialler { link, name, reach });
         async {
-            tokio::select! { biased; () = closed => {}, () = distrusted => {}, _ = driver => {} }
+            tokio::select! {
+                biased;
+                () = closed => {}
+                () = distrusted => {}
+                () = unlisted => {}
+                _ = driver => {}
+            }
         }
     }))
+}
+
+/// Returns once the topology no longer has this node at this address. Its certificate is still good,
+/// so it would otherwise go on getting whatever is sent to it.
+async fn until_unlisted(link: Arc<Link>, name: Arc<str>, address: String) {
+    let mut topology = link.topology.clone();
+    let unlisted = topology.wait_for(|now| now.node(&name).is_none_or(|it| it.address != address));
+    if unlisted.await.is_err() {
+        std::future::pending().await
+    }
 }
 
 impl std::fmt::Debug for Peer {

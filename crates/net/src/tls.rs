@@ -17,6 +17,7 @@ use tokio_rustls::{
     TlsAcceptor, TlsConnector,
     rustls::{
         self, ClientConfig, CommonState, RootCertStore, ServerConfig,
+        client::Resumption,
         crypto::CryptoProvider,
         pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
         server::{WebPkiClientVerifier, danger::ClientCertVerifier},
@@ -100,6 +101,8 @@ impl Identity {
             .map_err(bad)?;
         // No call uses HTTP/2, but a node of an earlier release must get far enough to be named.
         config.alpn_protocols = vec![b"h2".to_vec()];
+        // A resumed session shows no certificate, so one that has expired would still be good.
+        config.resumption = Resumption::disabled();
         Ok(Arc::new(config).into())
     }
 
@@ -112,6 +115,7 @@ impl Identity {
             .with_single_cert(chain, key)
             .map_err(bad)?;
         config.alpn_protocols = vec![b"h2".to_vec(), crate::peer::BULK.to_vec()];
+        config.send_tls13_tickets = 0;
         Ok(Arc::new(config).into())
     }
 
@@ -177,4 +181,27 @@ pub fn provider() -> Arc<CryptoProvider> {
 
 pub(crate) fn bad(error: impl ToString) -> SetupError {
     SetupError::Tls(error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn every_connection_checks_the_certificates_afresh() {
+        let identity = Authority::generate().unwrap().issue("log-1", Role::Log).unwrap();
+        let ends = Credentials::new(&identity).unwrap();
+        for _ in 0..2 {
+            let (near, far) = duplex(1 << 16);
+            let connecting = ends.connector.connect("log-1".try_into().unwrap(), near);
+            let (mut caller, mut callee) =
+                tokio::try_join!(connecting, ends.acceptor.accept(far)).unwrap();
+            // A ticket for the next connection would arrive before this.
+            callee.write_u8(0).await.unwrap();
+            caller.read_u8().await.unwrap();
+            assert_eq!(callee.get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
+        }
+    }
 }

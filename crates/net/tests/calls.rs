@@ -188,6 +188,22 @@ async fn a_node_taken_out_of_the_topology_is_shut_out() {
 }
 
 #[tokio::test]
+async fn a_node_taken_out_of_the_topology_is_called_no_more() {
+    let mut rig = Rig::start().await;
+    let caller = rig.cluster.open("rpc", Secrets::default(), None).await;
+    let peer = caller.net.peer("log-0");
+    peer.call(&Echo::default(), LONG).await.unwrap();
+    rig.cluster.topology.nodes.retain(|node| node.name != "log-0");
+    rig.cluster.publish_topology();
+    let hung_up = async {
+        while peer.call(&Echo::default(), LONG).await.is_ok() {
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+    };
+    timeout(LONG, hung_up).await.unwrap();
+}
+
+#[tokio::test]
 async fn large_messages_pass_and_oversized_ones_are_not_sent() {
     let rig = Rig::start().await;
     let send = async |size| rig.rpc.peer("log-0").call(&Echo(vec![1; size].into()), LONG).await;

@@ -22,7 +22,7 @@ pub const HEARING_LASTS: Duration = Duration::from_secs(1);
 pub const RECOVERED: u64 = u64::MAX;
 
 /// Asks for the number of Harrowgate's head, in the history that the caller last heard of. It is 0 if
-/// the node does not hear that history, or [`RECOVERED`] if it hears a later one.
+/// the node does not hear that history, or [`RECOVERED`] if it last heard a later one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetHeardHead(pub Recovery);
 call!(GetHeardHead => u64, "/node/GetHeardHead", &[Role::Rpc]);
@@ -36,8 +36,10 @@ impl Heard {
         let heard = Self::default();
         let last = heard.0.clone();
         net.handle(move |_, GetHeardHead(known)| {
-            ready(Ok(match last.lock().filter(|(_, at)| at.elapsed() < HEARING_LASTS) {
-                Some((head, _)) if head.recovery() == known => head.number,
+            ready(Ok(match *last.lock() {
+                Some((head, at)) if head.recovery() == known && at.elapsed() < HEARING_LASTS => {
+                    head.number
+                }
                 Some((head, _)) if head.forced_s > known.forced_s => RECOVERED,
                 _ => 0,
             }))

@@ -57,6 +57,15 @@ call!(ConfirmTime => (), "/raft/ConfirmTime", &[Role::Operator]);
 
 /// Tells each replica of both groups that this machine's clock is right, and returns its answer.
 pub async fn confirm_time(net: &Net) -> Vec<(String, Result<(), CallError>)> {
+    confirm_time_by(net, unix_ms).await
+}
+
+/// The same for a test's clock.
+#[doc(hidden)]
+pub async fn confirm_time_by(
+    net: &Net,
+    unix_ms: fn() -> u64,
+) -> Vec<(String, Result<(), CallError>)> {
     let topology = net.topology();
     let replicas = topology.of_role(Role::Ledger).chain(topology.of_role(Role::Log));
     let tell = async |name: String| {
@@ -66,12 +75,33 @@ pub async fn confirm_time(net: &Net) -> Vec<(String, Result<(), CallError>)> {
     join_all(replicas.map(|node| tell(node.name.clone()))).await
 }
 
-/// Answers the other group and the operator.
+/// The last word of an operator that this replica's own wall clock agreed with.
+pub type OperatorsClock = Arc<Mutex<Option<Outside>>>;
+
+/// It is served from the start of the process, so that a restored replica can be told before it opens.
+pub fn hear_operator(net: &Net) -> OperatorsClock {
+    let heard = OperatorsClock::default();
+    let last = heard.clone();
+    net.handle(move |_, ConfirmTime(said_ms)| {
+        std::future::ready(if_agreed(said_ms).map(|clock| *last.lock() = Some(clock)))
+    });
+    heard
+}
+
+fn if_agreed(said_ms: u64) -> Result<Outside, CallError> {
+    let (wall_ms, now_ms) = (unix_ms() as i64, uptime_ms());
+    let sent_ms = now_ms.saturating_sub(ASK_LIMIT.as_millis() as u64);
+    let operator = Outside::new([said_ms; 2], [sent_ms, now_ms]);
+    operator.confirms(wall_ms - now_ms as i64).then_some(operator).ok_or_else(|| {
+        let ahead_s = (wall_ms - said_ms as i64) / 1000;
+        CallError::Invalid(format!("its clock differs from yours by {ahead_s:+} s"))
+    })
+}
+
+/// Answers the other group.
 pub fn serve<M: Machine>(replica: &Replica<M>, net: &Net) {
     let applier = replica.0.applier.clone();
     net.handle(move |_, WitnessClock| std::future::ready(Ok(applier.clock.reading(false))));
-    let applier = replica.0.applier.clone();
-    net.handle(move |_, ConfirmTime(said_ms)| std::future::ready(applier.clock.confirm(said_ms)));
 }
 
 /// The time since this machine's boot, in any process. It counts the time spent suspended.
@@ -127,16 +157,6 @@ impl Clock {
             if let Some(offset_ms) = Saved::decode_format_1(&saved).filter(is_plausible) {
                 state.limit_step(offset_ms);
             }
-            if file.metadata()?.len() == 0 {
-                // An operator has put these tables here, by a restore or an upgrade, or has deleted
-                // the file. No power cut may look like that.
-                if last_ms > 0 {
-                    state.confirm();
-                }
-                file.write_all_at(FORMAT.to_string().as_bytes(), 0)?;
-                file.sync_all()?;
-                kestrel_disk::sync_folder(path.parent().unwrap_or(path))?;
-            }
             Ok(Self { state: state.into(), file: file.into() })
         };
         open().map_err(|error| Fatal::io(path, &error))
@@ -173,18 +193,8 @@ impl Clock {
         self.state.lock().reading(unix_ms(), leads, uptime_ms())
     }
 
-    fn confirm(&self, said_ms: u64) -> Result<(), CallError> {
-        let (wall_ms, now_ms) = (unix_ms() as i64, uptime_ms());
-        let sent_ms = now_ms.saturating_sub(ASK_LIMIT.as_millis() as u64);
-        let operator = Outside::new([said_ms; 2], [sent_ms, now_ms]);
-        if !operator.confirms(wall_ms - now_ms as i64) {
-            let ahead_s = (wall_ms - said_ms as i64) / 1000;
-            return Err(CallError::Invalid(format!(
-                "its clock differs from yours by {ahead_s:+} s"
-            )));
-        }
-        self.state.lock().hear_operator(operator);
-        Ok(())
+    pub fn found_group(&self) {
+        self.state.lock().found_group();
     }
 
     /// Keeps the file current. If it cannot be written, the next start asks the other members.
@@ -224,9 +234,15 @@ impl Clock {
 }
 
 /// Reads the other members' clocks for ever. It makes connections, so it runs on the group's thread.
-pub async fn follow<M: Machine>(replica: Replica<M>, net: Net, role: Role, health: Health) {
+pub async fn follow<M: Machine>(
+    replica: Replica<M>,
+    net: Net,
+    role: Role,
+    health: Health,
+    operator: OperatorsClock,
+) {
     tokio::join!(
-        follow_members(&replica, &net, role),
+        follow_members(&replica, &net, role, &operator),
         until_set(&replica, &net, role, &health),
         sources::follow(&replica.0.applier.clock, &net, &health),
     );
@@ -242,28 +258,32 @@ async fn until_set<M: Machine>(replica: &Replica<M>, net: &Net, role: Role, heal
             clock.state.lock().hear_witness(reading, asked_ms);
         }
     };
-    loop {
+    while !clock.is_set() {
+        join_all(net.topology().of_role(other).map(|node| ask(node.name.clone()))).await;
+        clock.state.lock().asked_witnesses();
         sleep(ASK_INTERVAL).await;
         let voters = voter_names(replica, net, role).len();
         let step_ms = clock.state.lock().unconfirmed_step_ms(voters, uptime_ms());
         let problem = step_ms.map(|step_ms| {
             format!(
-                "{}'s group has rebooted, and no time source confirms its clocks, which show {:+} s \
-                 since its last entry: correct them, or if they are right run `kestrel replica \
-                 confirm-time`",
+                "{}'s group has rebooted or been restored, and no time source confirms its clocks, \
+                 which show {:+} s since its last entry: correct them, or if they are right run \
+                 `kestrel replica confirm-time`",
                 net.name(),
                 step_ms / 1000
             )
         });
         health.set("timeProblem", problem);
-        if clock.is_set() {
-            return health.set("timeProblem", ());
-        }
-        join_all(net.topology().of_role(other).map(|node| ask(node.name.clone()))).await;
     }
+    health.set("timeProblem", ());
 }
 
-async fn follow_members<M: Machine>(replica: &Replica<M>, net: &Net, role: Role) {
+async fn follow_members<M: Machine>(
+    replica: &Replica<M>,
+    net: &Net,
+    role: Role,
+    operator: &OperatorsClock,
+) {
     let clock = &replica.0.applier.clock;
     let (mut asking, mut due, mut voters) = (FuturesUnordered::new(), Instant::now(), Vec::new());
     loop {
@@ -286,6 +306,8 @@ async fn follow_members<M: Machine>(replica: &Replica<M>, net: &Net, role: Role)
         if replica.0.quorum.sender().has_rejoined() {
             clock.state.lock().rejoined(uptime_ms());
         }
+        let said = operator.lock().take();
+        said.inspect(|said| clock.state.lock().hear_operator(*said));
         clock.adjust(net.name(), &voters, heard);
     }
 }

@@ -9,6 +9,7 @@
 //! A leader that drains [asks for the same treatment](resign).
 
 mod backlog;
+mod outgrown;
 mod peers;
 mod policy;
 pub mod resign;
@@ -197,7 +198,7 @@ pub async fn run<M: Machine>(replica: Replica<M>, net: Net, health: Health) -> R
     tokio::select! {
         never = resign::when_draining(&replica, health.drain().hold("another leader")) => never,
         never = resign::to_join_ledger(&replica, &net) => never,
-        stopped = stand_when_due(&replica, &turn) => stopped,
+        stopped = stand_when_due(&replica, &net, &health, &turn) => stopped,
         never = measure(&replica, &net, &health, &turn) => never,
         never = name_leader(&replica, &net) => never,
     }
@@ -214,8 +215,15 @@ async fn name_leader<M: Machine>(replica: &Replica<M>, net: &Net) -> ! {
     }
 }
 
-async fn stand_when_due<M: Machine>(replica: &Replica<M>, turn: &Notify) -> Result<(), Fatal> {
+async fn stand_when_due<M: Machine>(
+    replica: &Replica<M>,
+    net: &Net,
+    health: &Health,
+    turn: &Notify,
+) -> Result<(), Fatal> {
     let (raft, elections) = (&replica.0.raft, &replica.0.elections);
+    turn.notified().await;
+    outgrown::rule_out(replica, net, health).await;
     loop {
         turn.notified().await;
         let is_due = elections.with(|policy, now_ms| policy.should_stand(now_ms));

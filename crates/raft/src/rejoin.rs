@@ -21,7 +21,8 @@
 //!    its marks carry from then on. A mark counts only if the log of the candidate or leader that
 //!    asks names no later one.
 //! 7. **Membership.** Changes are joint, and rules 1 and 2 hold in each half. A removed replica
-//!    counts toward f until it can no longer be heard.
+//!    counts toward f until it can no longer be heard. `elect::outgrown` covers a group that has
+//!    grown so far that all of an earlier membership may be bad.
 //!
 //! Beyond the promise, an election is refused if more than f voters *know* that they lost data.
 //!

@@ -8,6 +8,7 @@ use std::{
 use bytes::Bytes;
 use kestrel_net::blocking;
 use openraft::{RaftMetrics, async_runtime::WatchReceiver};
+use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 
 use crate::{
@@ -48,7 +49,7 @@ pub struct Parts<M: Machine> {
     pub carriers: Carriers,
     pub quorum: QuorumTracker,
     pub elections: Elections,
-    pub newcomer: Newcomer,
+    pub newcomer: Mutex<Option<Newcomer>>,
     pub status: watch::Receiver<Status>,
     pub failure: watch::Receiver<Option<Fatal>>,
 }

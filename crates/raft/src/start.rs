@@ -84,6 +84,7 @@ impl<M: Machine> Replica<M> {
         node.health.alarm().map_or(Ok(()), |alarm| Err(Fatal::Alarm(alarm)))?;
         let folder = Folder::of::<M>(&node.data_dir);
         let witness = Witness::serve(node);
+        let operators_clock = clock::hear_operator(&node.net);
         let identity = identity::establish(node, &folder).await?;
         let id = member_id(&node.name);
         let (elections, order) = (Elections::new(id), folder.order()?);
@@ -112,6 +113,7 @@ impl<M: Machine> Replica<M> {
             bootstrap::by_force(node, log.clone(), &applier, nothing).await?;
         } else if applier.folder.is_first_member()? {
             bootstrap::from_nothing(node, &log, applier.folder.founders()?).await?;
+            applier.clock.found_group();
             applier.folder.set_state(
                 FolderState::Member(identity),
                 node.genesis.hash,
@@ -185,6 +187,7 @@ impl<M: Machine> Replica<M> {
             node.net.clone(),
             node.role,
             health.clone(),
+            operators_clock,
         ));
         let electing = thread.spawn(elect::run(replica.clone(), node.net.clone(), health.clone()));
         let (net, role, data_dir) = (node.net.clone(), node.role, node.data_dir.clone());
@@ -200,7 +203,7 @@ impl<M: Machine> Replica<M> {
                 async { keeper::run(this.0.quorum.clone(), node, identity).await }.boxed(),
                 async { health.heartbeat().await }.boxed(),
                 async { this.0.applier.clock.keep_saved().await }.boxed(),
-                async { members::finish_changes(&this).await }.boxed(),
+                async { members::finish_changes(&this, &net).await }.boxed(),
                 async { release_once_led(holds, this.status()).await }.boxed(),
                 async { lineage::run(&this, &net, role, &health, witness).await }.boxed(),
                 async { scrub::run(&this, data_dir).await }.boxed(),

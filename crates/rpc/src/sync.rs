@@ -67,7 +67,7 @@ pub struct SyncState {
     is_stranded: watch::Sender<bool>,
     /// See [`Health::is_isolated`].
     pub is_isolated: watch::Sender<bool>,
-    /// The last head that the log's leader has named to this node.
+    /// The highest head that a replica of the log has named to this node.
     pub logs_head: Mutex<u64>,
     /// The highest that a client has been told by [`Self::name_trusted_head`].
     named_head: AtomicU64,

@@ -46,7 +46,7 @@ enum Action {
     Add {
         /// The log or ledger node to add
         name: String,
-        /// Grow a group of fewer than three voters, whose first members must then be replaced
+        /// Grow a group of fewer than three voters or of six or more, which may then have more than doubled
         #[arg(long)]
         allow_unsafe: bool,
         #[command(flatten)]

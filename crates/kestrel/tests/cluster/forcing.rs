@@ -6,6 +6,7 @@ use std::{fs, time::Duration};
 use alloy_primitives::{Address, B256};
 use kestrel::wallet::DEV_KEYS;
 use kestrel_faults::{Control, Fault};
+use kestrel_node::heard::{GetHeardHead, RECOVERED};
 use kestrel_protocol::{Role, SecretKey, ledger::GetHead};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
@@ -264,4 +265,21 @@ async fn a_reopen_that_was_waiting_does_not_open_the_recovery_that_ends_its_wait
     assert_eq!(balance().await.unwrap_err()["reason"], "closed_for_review");
     net.run(&["operator", "reopen"]).await.succeeded();
     balance().await.unwrap();
+}
+
+/// An rpc node may reach only one of them.
+#[tokio::test]
+async fn every_replica_of_the_log_tells_of_a_forced_ledger() {
+    let mut net = start().await;
+    let (rpc, limit) = (net.acting_as("rpc-1"), Duration::from_secs(5));
+    let ask_head = async || rpc.group(Role::Ledger).call(&GetHead, limit).await.ok();
+    let question = GetHeardHead(eventually("the head", ask_head).await.recovery());
+    net.kill("ledger-1").await;
+    force(&mut net, Role::Ledger, "ledger-1").await;
+    for name in names(&net, Role::Log) {
+        let tells = async || {
+            rpc.peer(&name).call(&question, limit).await.ok().filter(|it| *it == RECOVERED)
+        };
+        eventually("a replica tell of the recovery", tells).await;
+    }
 }

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Identity,
+    clock::confirm_time,
     identity::{Bootstrap, Found},
 };
 
@@ -17,12 +18,16 @@ const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// Makes the replica `name` its group's first member, waiting up to a minute for it to answer. The
 /// caller answers for the group's never having started from that point before. The voters
-/// are the replicas of that group in the caller's topology.
+/// are the replicas of that group in the caller's topology. A restored group goes by the caller's clock.
 pub async fn bootstrap(net: &Net, name: &str, order: &Bootstrap) -> Result<(), CallError> {
     let (deadline, topology) = (Instant::now() + LIMIT, net.topology());
     let group = topology.node(name).into_iter().flat_map(|it| topology.of_role(it.role));
     let order = &Found(order.clone(), group.map(|it| it.name.clone()).collect());
     loop {
+        // Replicas whose clocks disagree wait, and say so in their status.
+        if order.0.from.is_some() {
+            confirm_time(net).await;
+        }
         match net.peer(name).call(order, LIMIT).await {
             Err(CallError::Unavailable(_) | CallError::InDoubt(_)) if Instant::now() < deadline => {
                 sleep(RETRY_AFTER).await;

@@ -5,7 +5,6 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use kestrel_net::{CallError, Net};
 use kestrel_protocol::{Role, call};
 use openraft::{ChangeMembers, Precondition, RaftMetrics};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -14,7 +13,7 @@ use crate::{
     elect::resign,
     queue::Priority,
     replica::{Raft, metrics_of},
-    types::{LogId, Member, MemberId, StoredMembership, Types, member_id},
+    types::{LeaderId, LogId, Member, MemberId, StoredMembership, Types, member_id},
 };
 
 /// How long one step waits for the newcomer's acknowledgement.
@@ -89,7 +88,11 @@ pub(crate) async fn list<M: Machine>(replica: &Replica<M>) -> Result<Vec<MemberS
 }
 
 /// The newcomer that an operator is bringing in, and when the leader was last asked about it.
-pub(crate) type Newcomer = Mutex<Option<(String, Instant)>>;
+pub(crate) struct Newcomer {
+    name: String,
+    asked: Instant,
+    leader: LeaderId,
+}
 
 pub(crate) async fn replace<M: Machine>(
     replica: &Replica<M>,
@@ -165,27 +168,37 @@ impl<'a, M: Machine> Step<'a, M> {
             let problem = format!("{new} and {} hash alike; pick another name", twin.name);
             return Err(CallError::Invalid(problem));
         }
-        {
-            let mut newcomer = self.replica.0.newcomer.lock();
-            let is_awaited = |(name, asked): &&(String, Instant)| {
-                name != new && !self.votes(name) && asked.elapsed() < ABANDONED_AFTER
-            };
-            if let Some((other, _)) = newcomer.as_ref().filter(is_awaited) {
-                return Ok(Some(Replacing::Behind(other.clone())));
-            }
-            *newcomer = Some((new.to_owned(), Instant::now()));
+        if let Some(other) = self.take_turn(new) {
+            return Ok(Some(Replacing::Behind(other)));
         }
         if !self.is_member(new) {
             // A newcomer whose command was abandoned makes way.
-            let abandoned = self.members.nodes().filter(|(_, member)| !self.votes(&member.name));
             let add = ChangeMembers::Batch(vec![
-                ChangeMembers::RemoveNodes(abandoned.map(|(id, _)| *id).collect()),
+                ChangeMembers::RemoveNodes(joining(&self.members).map(member_id).collect()),
                 ChangeMembers::AddNodes([(id, Member { name: new.to_owned() })].into()),
             ]);
             return self.change(add).await.map(|()| Some(Replacing::CatchingUp));
         }
         let is_ready = has_caught_up(self.replica, id, self.fresh).await;
         Ok((!is_ready).then_some(Replacing::CatchingUp))
+    }
+
+    /// Makes `new` the awaited newcomer, or returns the one whose turn it still is.
+    fn take_turn(&self, new: &str) -> Option<String> {
+        let (mut newcomer, leader) = (self.replica.0.newcomer.lock(), self.fresh.leader_id);
+        let asked_now = |name: &str| Newcomer { name: name.into(), asked: Instant::now(), leader };
+        // The last leader may have been asked a moment ago.
+        if newcomer.as_ref().is_none_or(|it| it.leader != leader) {
+            *newcomer = joining(&self.members).next().map(asked_now);
+        }
+        let is_awaited = |it: &&Newcomer| {
+            it.name != new && !self.votes(&it.name) && it.asked.elapsed() < ABANDONED_AFTER
+        };
+        if let Some(other) = newcomer.as_ref().filter(is_awaited) {
+            return Some(other.name.clone());
+        }
+        *newcomer = Some(asked_now(new));
+        None
     }
 
     /// If this leader is the one that is `leaving`, it leaves the change to a successor. Retiring itself
@@ -197,6 +210,12 @@ impl<'a, M: Machine> Step<'a, M> {
     pub async fn change(&self, to: ChangeMembers<MemberId, Member>) -> Result<(), CallError> {
         change(&self.replica.0.raft, &self.members, to).await
     }
+}
+
+/// The members that have no vote.
+fn joining(members: &StoredMembership) -> impl Iterator<Item = &str> {
+    let others = members.nodes().filter(|(id, _)| members.voter_ids().all(|voter| voter != **id));
+    others.map(|(_, member)| member.name.as_str())
 }
 
 /// Whether no change of members is under way.
@@ -232,19 +251,23 @@ async fn change<M: Machine>(
 }
 
 /// Takes the second step of a change whose caller or leader has gone after the first. The group
-/// would otherwise need a majority of both the old voters and the new, for good.
-pub(crate) async fn finish_changes<M: Machine>(replica: &Replica<M>) -> ! {
+/// would otherwise need a majority of both the old voters and the new, for good. It also drops a
+/// newcomer that has left the topology, which no command can name any more.
+pub(crate) async fn finish_changes<M: Machine>(replica: &Replica<M>, net: &Net) -> ! {
     let (raft, mut seen) = (&replica.0.raft, None);
     loop {
         sleep(FINISH_AFTER).await;
         let members = metrics_of(raft).committed_membership_config;
         let has_lasted = std::mem::replace(&mut seen, *members.log_id()) == seen;
-        if let [_, new] = &members.get_joint_config()[..]
-            && has_lasted
-            && replica.0.status.borrow().leading
-        {
+        let unlisted = joining(&members).find(|name| net.topology().node(name).is_none());
+        let step = match (&members.get_joint_config()[..], unlisted) {
+            ([_, new], _) => ChangeMembers::ReplaceAllVoters(new.clone()),
+            (_, Some(name)) => ChangeMembers::RemoveNodes([member_id(name)].into()),
+            _ => continue,
+        };
+        if has_lasted && replica.0.status.borrow().leading {
             // If it fails, this leader or the next tries again.
-            change(raft, &members, ChangeMembers::ReplaceAllVoters(new.clone())).await.ok();
+            change(raft, &members, step).await.ok();
         }
     }
 }

@@ -22,7 +22,7 @@ pub use replay::{Entries, Export, Place, Replay};
 pub use resize::{Add, Remove};
 
 pub use crate::{
-    clock::confirm_time,
+    clock::{confirm_time, confirm_time_by},
     forced::{last_recovery, number_recovery},
     identity::{Bootstrap, Identify},
     quorum::mark::{erase_mark, mark_path},

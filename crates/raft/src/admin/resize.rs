@@ -16,7 +16,7 @@ const FEWEST_SAFE: usize = 3;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Add {
     pub new: String,
-    /// Whether it may grow a group of fewer than three voters.
+    /// Whether it may grow a group of fewer than three voters, or of six or more.
     pub allow_unsafe: bool,
 }
 call!(Add => Replacing, "/raft/Add", &[Role::Operator]);
@@ -49,6 +49,14 @@ pub(crate) async fn add<M: Machine>(
             "the {role} group has fewer than three voters, and their disks from today could later \
              go on without the others; give --allow-unsafe, and once the group has grown, \
              `replica replace` each of them"
+        )));
+    }
+    // Their hosts may come back with the topology of that time too, and then nothing tells them.
+    if step.members.voter_ids().count() >= 2 * FEWEST_SAFE && !allow_unsafe {
+        return Err(CallError::Invalid(format!(
+            "if the {role} group once had fewer than half of the voters that it would have, images \
+             of their hosts from that time could go on without the others; give --allow-unsafe, and \
+             destroy any such images"
         )));
     }
     if let Some(waiting) = step.bring_in(&new).await? {

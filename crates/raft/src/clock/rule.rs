@@ -7,9 +7,10 @@
 //! - It is *set* from them when no replica has one, which is so only after they have all rebooted.
 //!   That step goes no further than the other group's time. If that group has none either,
 //!   nothing on these machines can tell an outage from a leap. So a step of more than a few seconds
-//!   waits until an *outside* clock agrees: the time sources', or an operator's.
+//!   waits until an *outside* clock agrees: the time sources', or an operator's. So does any step that
+//!   the sources or the other group contradict. Only a new group takes its wall clocks as they are.
 
-use std::collections::BTreeMap;
+use std::{cmp::Ordering, collections::BTreeMap};
 
 use serde::{Deserialize, Serialize};
 
@@ -91,10 +92,11 @@ pub struct GroupClock {
     adjusted_ms: u64,
     /// The most that the offset of the other group's time can be.
     witness_ms: Option<i64>,
-    is_confirmed: bool,
+    has_asked_witnesses: bool,
+    is_founder: bool,
     operator: Option<Outside>,
     /// The time sources that answered when they were last asked.
-    sources: Vec<Outside>,
+    sources: Option<Vec<Outside>>,
     /// When this replica was first seen to have rejoined.
     rejoined_ms: Option<u64>,
 }
@@ -102,7 +104,7 @@ pub struct GroupClock {
 impl GroupClock {
     /// `offset_ms` is what an earlier process had, in this boot.
     pub fn new(offset_ms: Option<i64>, uptime_ms: u64) -> Self {
-        let (floor_ms, walls, witness_ms, is_confirmed, rejoined_ms) = Default::default();
+        let (floor_ms, walls, witness_ms, rejoined_ms) = Default::default();
         Self {
             offset_ms,
             answer: None,
@@ -110,16 +112,22 @@ impl GroupClock {
             walls,
             adjusted_ms: uptime_ms,
             witness_ms,
-            is_confirmed,
+            has_asked_witnesses: false,
+            is_founder: false,
             operator: None,
-            sources: Vec::new(),
+            sources: None,
             rejoined_ms,
         }
     }
 
-    /// Takes the wall clocks for right, whatever they show.
-    pub fn confirm(&mut self) {
-        self.is_confirmed = true;
+    /// Notes that this process has started its group from nothing.
+    pub fn found_group(&mut self) {
+        self.is_founder = true;
+    }
+
+    /// Notes that each replica of the other group has answered, or has had its time to.
+    pub fn asked_witnesses(&mut self) {
+        self.has_asked_witnesses = true;
     }
 
     pub fn hear_operator(&mut self, clock: Outside) {
@@ -127,7 +135,7 @@ impl GroupClock {
     }
 
     pub fn hear_sources(&mut self, sources: Vec<Outside>) {
-        self.sources = sources;
+        self.sources = Some(sources);
     }
 
     /// Notes that this replica has rejoined, so its group can go on without whoever is still away.
@@ -238,18 +246,24 @@ impl GroupClock {
             return self.answered_offset(uptime_ms);
         }
         let offset_ms = self.wall_offset(voters, uptime_ms)?;
-        let is_confirmed =
-            self.is_confirmed || self.operator.is_some_and(|it| it.confirms(offset_ms));
-        match self.witness_ms {
-            _ if is_confirmed || self.floor_ms == 0 => Some(offset_ms),
-            Some(witness_ms) => Some(offset_ms.min(witness_ms)),
-            None => {
-                let is_short =
-                    self.step_ms(offset_ms, uptime_ms).unsigned_abs() <= SHORT_DOWNTIME_MS;
-                let agreeing = self.sources.iter().filter(|it| it.confirms(offset_ms)).count();
-                (is_short || 2 * agreeing > self.sources.len()).then_some(offset_ms)
-            }
+        // An empty disk has no dated entry either. One that has rejoined has all that there are.
+        let is_new = self.floor_ms == 0 && (self.is_founder || self.rejoined_ms.is_some());
+        if is_new || self.operator.is_some_and(|it| it.confirms(offset_ms)) {
+            return Some(offset_ms);
         }
+        let is_reached = |witness_ms: &i64| offset_ms + SHORT_DOWNTIME_MS as i64 >= *witness_ms;
+        if let Some(witness_ms) = self.witness_ms.filter(is_reached) {
+            return Some(offset_ms.min(witness_ms));
+        }
+        let sources = self.sources.as_ref()?;
+        let agreeing = sources.iter().filter(|it| it.confirms(offset_ms)).count();
+        let is_short = self.step_ms(offset_ms, uptime_ms).unsigned_abs() <= SHORT_DOWNTIME_MS;
+        let may_step = match (2 * agreeing).cmp(&sources.len()) {
+            Ordering::Greater => true,
+            Ordering::Equal => is_short && self.has_asked_witnesses && self.witness_ms.is_none(),
+            Ordering::Less => false,
+        };
+        may_step.then_some(offset_ms)
     }
 
     /// How far an offset would take the time past the last entry's.

@@ -56,6 +56,7 @@ impl World {
             source_errors_ms: Vec::new(),
         };
         (0..size).for_each(|index| world.start(index));
+        world.machines[0].clock.as_mut().unwrap().found_group();
         world.run(1_000);
         assert!(world.error_ms().unwrap().abs() <= 2 * DELAY_MS as i64);
         world
@@ -83,6 +84,13 @@ impl World {
     fn set_walls(&mut self, errors_ms: &[i64]) {
         for (machine, error_ms) in self.machines.iter_mut().zip(errors_ms.iter().cycle()) {
             machine.wall_error_ms = *error_ms;
+        }
+    }
+
+    fn hear_true_witness(&mut self) {
+        let reading = Reading { wall_ms: 0, group_ms: self.true_ms, is_set: true, leads: false };
+        for Machine { clock, booted_ms, .. } in &mut self.machines {
+            clock.as_mut().unwrap().hear_witness(reading, self.true_ms - *booted_ms);
         }
     }
 
@@ -121,6 +129,7 @@ impl World {
                     Outside::new([self.true_ms.saturating_add_signed(*error_ms); 2], [uptime_ms; 2])
                 };
                 clock.hear_sources(self.source_errors_ms.iter().map(read).collect());
+                clock.asked_witnesses();
                 clock.adjust(&self.names, uptime_ms);
                 machine.saved_offset_ms = clock.offset_ms();
             }
@@ -269,7 +278,8 @@ fn a_long_step_waits_for_the_clocks_to_be_corrected_or_for_an_operator() {
         assert_eq!(world.error_ms(), None);
     }
     leapt.set_walls(&[0]);
-    long.machines[3].clock.as_mut().unwrap().confirm();
+    let operator = Outside::new([long.true_ms; 2], [long.true_ms - long.machines[3].booted_ms; 2]);
+    long.machines[3].clock.as_mut().unwrap().hear_operator(operator);
     for world in [&mut leapt, &mut long] {
         world.run(STEADY_TO_SET_MS + 2 * STEP_MS);
         assert!(world.error_ms().unwrap().abs() < 50);
@@ -280,10 +290,7 @@ fn a_long_step_waits_for_the_clocks_to_be_corrected_or_for_an_operator() {
 fn the_other_groups_time_tells_a_leap_from_an_outage() {
     for (down_ms, error_ms) in [(60_000, 8 * HOUR_MS), (60_000, 60_000), (8 * HOUR_MS as u64, 0)] {
         let mut world = after_downtime(down_ms, &[error_ms; 5]);
-        let reading = Reading { wall_ms: 0, group_ms: world.true_ms, is_set: true, leads: false };
-        for Machine { clock, booted_ms, .. } in &mut world.machines {
-            clock.as_mut().unwrap().hear_witness(reading, world.true_ms - *booted_ms);
-        }
+        world.hear_true_witness();
         world.run(STEADY_TO_SET_MS + 2 * STEP_MS);
         assert!(world.error_ms().unwrap().abs() < 50);
     }
@@ -330,6 +337,7 @@ fn a_slow_answer_does_not_leave_the_time_behind() {
         let group_ms = if is_set { START_MS } else { 0 };
         let slow = Reading { wall_ms: START_MS, group_ms, is_set, leads: false };
         let mut clock = GroupClock::new(None, 0);
+        clock.found_group();
         clock.hear("own", clock.reading(START_MS + 1_000, false, 1_000), [1_000; 2]);
         clock.hear("slow", slow, [0, 1_000]);
         clock.adjust(&names, 1_000);
@@ -353,7 +361,6 @@ async fn no_flipped_bit_in_the_file_gives_another_time() {
         flipped[bit / 8] ^= 1 << (bit % 8);
         std::fs::write(&path, &flipped).unwrap();
         assert!(reopened().is_none_or(|found_ms| found_ms == offset_ms), "bit {bit}");
-        // An empty file would count as an operator's word for the wall clocks.
         assert_eq!(std::fs::read(&path).unwrap(), flipped);
     }
 }
@@ -463,8 +470,57 @@ fn after_a_reboot_the_time_is_at_most_ten_seconds_ahead_unless_most_sources_shar
 
 #[test]
 fn each_reboot_adds_at_most_ten_seconds_to_the_lead_of_the_time() {
-    let mut world = World::new(3, 5).with_sources(&[0]);
-    for (wall_ms, lead_s) in [(9_500, Some(9)), (18_500, Some(18)), (29_000, None)] {
+    reboot_thrice(&[], [(9_500, Some(9)), (18_500, Some(18)), (29_000, None)]);
+}
+
+#[test]
+fn with_a_source_quick_reboots_do_not_add_up() {
+    reboot_thrice(&[0], [(2_500, Some(2)), (4_500, Some(4)), (6_500, None)]);
+}
+
+#[test]
+fn replicas_with_no_entries_do_not_take_their_group_for_new() {
+    let mut world = after_downtime(60_000, &[]).with_sources(&[0]);
+    (world.entry_ms, world.needs_every_voter) = (0, true);
+    world.set_walls(&[8 * HOUR_MS]);
+    (0..3).for_each(|index| world.start(index));
+    world.run(2 * STEADY_MS);
+    assert_eq!(world.error_ms(), None);
+}
+
+#[test]
+fn clocks_that_are_far_behind_the_other_groups_time_do_not_set_the_time() {
+    // The second is a clock that goes on from where it stopped.
+    for error_ms in [-24 * HOUR_MS, -44_000] {
+        let mut world = after_downtime(45_000, &[error_ms; 5]);
+        world.hear_true_witness();
+        world.run(2 * STEADY_TO_SET_MS);
+        assert_eq!(world.error_ms(), None);
+        world.set_walls(&[0]);
+        world.run(STEADY_TO_SET_MS + 2 * STEP_MS);
+        assert!(world.error_ms().unwrap().abs() < 50);
+    }
+}
+
+#[test]
+fn restored_tables_are_no_word_for_the_wall_clocks() {
+    let (folder, now_ms) = (tempfile::tempdir().unwrap(), super::uptime_ms());
+    let clock = super::Clock::open(&folder.path().join("clock"), START_MS).unwrap();
+    let mut clock = clock.state.into_inner();
+    clock.hear_sources(Vec::new());
+    clock.asked_witnesses();
+    for passed_ms in (0..=2 * STEADY_TO_SET_MS).step_by(STEP_MS as usize) {
+        let (at_ms, wall_ms) = (now_ms + passed_ms, START_MS + HOUR_MS as u64 + passed_ms);
+        clock.hear("own", clock.reading(wall_ms, false, at_ms), [at_ms; 2]);
+        clock.adjust(&["own".to_owned()], at_ms);
+    }
+    assert_eq!(clock.offset_ms(), None);
+}
+
+/// Each step has the wall clocks' error, and the lead that the time must then have, if it is set.
+fn reboot_thrice(source_errors_ms: &[i64], steps: [(i64, Option<i64>); 3]) {
+    let mut world = World::new(3, 5).with_sources(source_errors_ms);
+    for (wall_ms, lead_s) in steps {
         (0..5).for_each(|index| world.stop(index, true));
         world.set_walls(&[wall_ms]);
         (0..5).for_each(|index| world.start(index));

@@ -31,7 +31,7 @@ pub async fn holdings<M: Machine>(replica: &Replica<M>) -> Result<Holdings, Call
     let (leading, applied) = (replica.0.raft.is_leader(), applier.applied.borrow().index);
     let term = replica.0.quorum.last_applied().map(|last| last.leader_id.term);
     let files = if_affordable(move || Ok(applier.disk().files()?.ids().collect())).await?;
-    Ok(Holdings { leading, applied, files, term })
+    Ok(Holdings { leading, applied, files, term, synced: replica.0.quorum.last_synced() })
 }
 
 /// Runs `work` off the runtime, unless it could leave this replica short of descriptors.

@@ -89,7 +89,13 @@ mod tests {
         let member = |((name, applied), number): ((&str, u64), u128)| {
             (
                 name.into(),
-                Holdings { leading: number == 0, applied, files: vec![file(number)], term: None },
+                Holdings {
+                    leading: number == 0,
+                    applied,
+                    files: vec![file(number)],
+                    term: None,
+                    synced: None,
+                },
             )
         };
         members.map(member).collect()

@@ -6,9 +6,13 @@
 //! `incarnations`. A mark that is deleted under a running replica is made again by `keeper`.
 
 use std::{
+    ffi::OsStr,
     fs::{self, DirEntry, File},
     io::{self, ErrorKind, Read},
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{FileExt, MetadataExt},
+    },
     path::{Path, PathBuf},
 };
 
@@ -19,10 +23,10 @@ use serde::{Deserialize, Serialize};
 use crate::{Fatal, clock::uptime_ms, encode, rejoin::BootId, types::Position};
 
 const FORMAT: u32 = 1;
-/// More than the longest record.
-const FILE_BYTES: u64 = 256;
-/// Tests and devnets leave their marks behind, so one is deleted once no process has written it for
-/// this much uptime. No safety depends on that.
+/// More than the longest record. The data folder's path follows.
+const RECORD_BYTES: usize = 256;
+/// Tests and devnets leave their marks behind, so one whose data folder is gone is deleted once no
+/// process has written it for this much uptime. No safety depends on that.
 const LIFETIME_MS: u64 = 60 * 60 * 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,11 +74,14 @@ fn unless_gone(result: io::Result<()>) -> io::Result<()> {
     }
 }
 
-/// Deletes the marks that have outlived [`LIFETIME_MS`], unless a process holds them.
+/// Deletes the marks that have outlived [`LIFETIME_MS`], unless a replica may still want them.
 fn sweep(folder: &Path, uptime_ms: u64) -> io::Result<()> {
     let delete = |entry: DirEntry| {
-        let written_ms = parse(&fs::read(entry.path())?).map(|(_, at_ms)| at_ms);
+        let bytes = fs::read(entry.path())?;
+        let data_dir = Path::new(OsStr::from_bytes(bytes.get(RECORD_BYTES..).unwrap_or_default()));
+        let written_ms = parse(&bytes).map(|(_, at_ms)| at_ms);
         if written_ms.is_some_and(|at_ms| uptime_ms.saturating_sub(at_ms) > LIFETIME_MS)
+            && !data_dir.exists()
             && File::open(entry.path())?.try_lock().is_ok()
         {
             fs::remove_file(entry.path())?;
@@ -116,7 +123,9 @@ impl MarkFile {
             |(mark, at_ms): &(Mark, u64)| bytes.starts_with(&this.record(mark, *at_ms));
         let mark = parse(&bytes).filter(is_whole_and_own).map(|(mark, _)| mark);
         // This takes the file's one page, so no later write can find the memory full.
-        this.file.write_all_at(&[0], FILE_BYTES - 1)?;
+        let place = std::path::absolute(data_dir)?.into_os_string();
+        this.file.write_all_at(place.as_bytes(), RECORD_BYTES as u64)?;
+        this.file.set_len((RECORD_BYTES + place.len()) as u64)?;
         Ok((this, mark))
     }
 
@@ -201,6 +210,14 @@ mod tests {
         let found = MarkFile::open_in(memory.path(), "dead".as_ref(), &"dead", "boot", later);
         assert_eq!(found.unwrap().1, None);
         assert!(living.path.exists());
+    }
+
+    #[test]
+    fn a_replica_that_was_stopped_for_hours_finds_its_mark() {
+        let [memory, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let open = |at_ms| MarkFile::open_in(memory.path(), data.path(), &"log-1", "boot", at_ms);
+        open(uptime_ms()).unwrap().0.write(&mark(5));
+        assert_eq!(open(uptime_ms() + 2 * LIFETIME_MS).unwrap().1, Some(mark(5)));
     }
 
     #[test]

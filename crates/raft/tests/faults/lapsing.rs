@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kestrel_faults::{Fault, Syncs};
+use kestrel_net::unix_ms;
 use kestrel_raft::admin;
 
 use crate::{
@@ -125,6 +126,11 @@ async fn a_step_of_the_groups_time_does_not_make_a_write_seem_older_than_an_orde
         group.inject(member, Fault::Clock { offset_ms: 600_000 });
         group.start(member);
     }
+    let confirm = async || {
+        let answers = admin::confirm_time_by(&group.client.net, || unix_ms() + 600_000).await;
+        answers.into_iter().find_map(|(_, answer)| answer.ok())
+    };
+    eventually("the step to be confirmed", confirm).await;
     group.verify().await;
     group.start(0);
     group.verify().await;

@@ -4,7 +4,7 @@ use std::fs;
 
 use kestrel_raft::admin::mark_path;
 
-use crate::group::{Group, eventually};
+use crate::group::{ATTEMPT, Group, eventually};
 
 async fn until_reported(group: &Group, member: usize, words: &str) {
     let url = format!("http://{}/status", group.config(member).ops_listen);
@@ -36,4 +36,18 @@ async fn a_deleted_mark_is_made_again_so_a_restart_beside_a_dead_replica_does_no
     (0..2).for_each(|member| group.start(member));
     group.client.put(20, 100).await;
     group.verify().await;
+}
+
+/// A known issue. Without its mark, the replica may be on an old disk, and may have committed entries
+/// with the dead one. No rule that keeps those can go on here.
+#[tokio::test]
+#[should_panic(expected = "the group has halted")]
+async fn a_mark_that_is_deleted_during_a_restart_beside_a_dead_replica_does_not_halt_the_group() {
+    let mut group = Group::of(3).await;
+    group.kill(2);
+    group.kill(1);
+    fs::remove_file(mark_path(&group.data(1)).unwrap()).unwrap();
+    group.start(1);
+    let put = tokio::time::timeout(2 * ATTEMPT, group.client.put(1, 100));
+    put.await.expect("the group has halted");
 }

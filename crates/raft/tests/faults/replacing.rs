@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     disks::files_named,
-    group::{Group, eventually, name},
+    group::{Group, copy_folder, eventually, name},
 };
 
 const LIMIT: Duration = Duration::from_secs(30);
@@ -228,4 +228,56 @@ async fn a_leader_that_is_to_be_removed_leaves_that_to_its_successor() {
     assert_ne!(step, Ok(Replacing::Done));
     group.resize_until(&remove, Replacing::Done).await;
     assert_eq!(group.voters().await.len(), 3);
+}
+
+#[tokio::test]
+async fn the_first_member_of_a_grown_group_does_not_go_on_alone_from_an_old_disk() {
+    let mut group = Group::with_spares(1, 2).await;
+    group.client.put(10, 100).await;
+    group.kill(0);
+    copy_folder(&group.data(0), &group.file("old"));
+    (0..3).for_each(|member| group.start(member));
+    for new in [1, 2].map(name) {
+        group.resize_until(&Add { new, allow_unsafe: true }, Replacing::Done).await;
+    }
+    group.client.put(10, 100).await;
+    group.verify().await;
+
+    (0..3).for_each(|member| group.kill(member));
+    group.wipe(0);
+    fs::rename(group.file("old"), group.data(0)).unwrap();
+    admin::erase_mark(&group.data(0)).unwrap();
+    // One that answers with more must hold it back as a silent one does.
+    for member in 0..2 {
+        group.start(member);
+        eventually("it to start", async || group.client.look(member).await).await;
+        sleep(ELECTIONS).await;
+        assert!(group.client.try_put(0, ELECTIONS).await.is_err(), "the group has forked");
+    }
+    group.start(2);
+    group.client.put(10, 100).await;
+    group.verify().await;
+}
+
+/// Otherwise two leaders that are both being replaced hand the lead back and forth.
+#[tokio::test]
+async fn a_new_leader_keeps_the_newcomer_of_the_last() {
+    let mut group = Group::with_spares(3, 2).await;
+    group.step_until(0, 3, Replacing::CatchingUp).await;
+    (0..3).for_each(|member| group.kill(member));
+    (0..3).for_each(|member| group.start(member));
+    let step = async || group.step(1, 4).await.ok().filter(|at| *at != Replacing::Changing);
+    assert_eq!(eventually("a step", step).await, Replacing::Behind(name(3)));
+    group.start(4);
+    group.step_until(1, 4, Replacing::Done).await;
+}
+
+#[tokio::test]
+async fn a_newcomer_that_leaves_the_topology_leaves_the_group() {
+    let mut group = Group::with_spares(3, 1).await;
+    group.step_until(0, 3, Replacing::CatchingUp).await;
+    group.cluster.topology.nodes.pop();
+    group.cluster.publish_topology();
+    let list = async || group.client.net.group(Role::Log).call(&ListMembers, LIMIT).await.ok();
+    eventually("three members", async || list().await.filter(|it| it.len() == 3)).await;
 }

@@ -1,6 +1,6 @@
 //! Whether Harrowgate is away, or only out of this node's reach.
 //!
-//! Every interval has a block, so a builder, the log's leader or another rpc node that still hears it
+//! Every interval has a block, so a builder, a replica of the log or another rpc node that still hears it
 //! soon knows of a higher head, or of a recovery. One that lies can only make a node which has lost
 //! Harrowgate say that it cannot tell.
 
@@ -27,7 +27,8 @@ pub async fn watch(blocks: &Blocks, sync: &SyncState, net: &Net) -> ! {
                 let mut heads = ask_peers(net, role, GetHeardHead(known)).map(from_wire);
                 while let Some(head) = heads.next().await {
                     if let (Role::Log, PeersHead::At(number)) = (role, head) {
-                        *sync.logs_head.lock() = number;
+                        let mut highest = sync.logs_head.lock();
+                        *highest = number.max(*highest);
                     }
                     if head != PeersHead::Unknown && !sync.hears_harrowgate() {
                         *sync.peers_told_at.lock() = Some(Instant::now());

@@ -1,0 +1,15 @@
+# A restart without its mark halted a group
+
+**Found by** a model that tested, from outside, the limits that the manual admitted. It found the second way by reading.
+
+**How it showed.** With one ledger of three dead, another restarted without its mark, and Harrowgate halted. Another program can delete a mark. Replicas also deleted any that was an hour old, even their own.
+
+**Cause.** The sweep was meant for what tests and devnets leave behind, and could not tell that from a replica that had been stopped for long.
+
+**Fix.** A mark names its data folder, and is swept only if that is gone.
+
+**What has no fix.** A replica whose mark another program has deleted may be on an old disk. It and the dead one may have committed entries that the third lacks, so going on could lose them. The group halts, and `replica recover` ends that.
+
+**Tests.** In `crates/raft`: `a_replica_that_was_stopped_for_hours_finds_its_mark`, and `a_mark_that_is_deleted_during_a_restart_beside_a_dead_replica_does_not_halt_the_group`, which is expected to fail.
+
+**Cost.** A page of memory for each stopped replica's folder, until the next boot.
