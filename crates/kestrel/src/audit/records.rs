@@ -202,6 +202,15 @@ impl Records {
         Ok(self.ledger::<UpdatePage>("harrowgate_getUpdates", params).await?.base.to())
     }
 
+    pub async fn is_drill(&self) -> anyhow::Result<bool> {
+        #[derive(Deserialize)]
+        struct Head {
+            generation: U64,
+        }
+        let head: Head = self.ledger("harrowgate_getHead", json!({})).await?;
+        Ok(head.generation == U64::from(kestrel_node::Node::DRILL_GENERATION))
+    }
+
     /// Whether the chain began under protocol version 1, and had not left it by this Unix time. It
     /// holds only while the updates' numbers have never jumped.
     pub async fn had_version_1_at(&self, unix_s: u64) -> anyhow::Result<bool> {

@@ -47,9 +47,12 @@ pub async fn audit(
     let genesis: Genesis = files::read_genesis(&client.cluster.genesis)?;
     let (cluster, records) = (client.cluster.clone(), Records::new(client)?);
     let (mut report, numbers_base) = (Report::default(), records.numbers_base().await?);
+    // All drills have one generation, so a point could not tell them apart, and it would replace the
+    // real chain's if they share a folder.
+    let is_drill = records.is_drill().await?;
     let saved = if resume.from_genesis { None } else { point::read(&resume.path, &genesis)? };
     let (saved, earlier) = saved.unzip();
-    let saved = still_standing(saved, numbers_base, &records, &mut report).await?;
+    let saved = still_standing(saved, (numbers_base, is_drill), &records, &mut report).await?;
     let earlier = earlier.as_ref().filter(|_| saved.is_some());
     let (Summary { counts, carried, mut statements, mut served, .. }, first) = match saved {
         Some(saved) => saved,
@@ -98,7 +101,7 @@ pub async fn audit(
         Ok(())
     })?;
 
-    if report.is_clean() && report.unreadable.is_empty() {
+    if report.is_clean() && report.unreadable.is_empty() && !is_drill {
         let ((carried, head), counts) = (blocks.finish(), report.counts);
         let summary =
             Summary { genesis: genesis.hash, numbers_base, counts, carried, statements, served };
@@ -130,7 +133,7 @@ fn at_genesis(genesis: &Genesis, folder: &Path) -> anyhow::Result<Point> {
 /// chain then leaves protocol version 1 a second time, after the point's block was made.
 async fn still_standing(
     saved: Option<Point>,
-    numbers_base: u64,
+    (numbers_base, is_drill): (u64, bool),
     records: &Records,
     report: &mut Report,
 ) -> anyhow::Result<Option<Point>> {
@@ -139,7 +142,7 @@ async fn still_standing(
     if number > 0 && records.hash(number).await? != Some(hash) {
         let went_back =
             numbers_base == 0 && records.had_version_1_at(block.header.timestamp).await?;
-        if summary.numbers_base == numbers_base && !went_back {
+        if summary.numbers_base == numbers_base && !went_back && !is_drill {
             report.find(
                 Check::Chain,
                 format!("block {number} was {hash} at the last audit, and is not now"),

@@ -2,13 +2,14 @@
 
 use std::{fs, process::Command};
 
-use alloy_primitives::U64;
+use alloy_primitives::{Address, U64};
+use kestrel::wallet::DEV_KEYS;
 use kestrel_node::config::Config;
 use kestrel_raft::admin::{last_recovery, number_recovery};
 use serde_json::json;
 
 use super::{bring_back, destroy, objects, restore_backup, start_small, until_archived};
-use crate::harness::{Devnet, eventually};
+use crate::harness::{Devnet, eventually, pay};
 
 async fn until_recovery_is_above(net: &Devnet, least: u64) -> u64 {
     let recovery = async || {
@@ -95,4 +96,16 @@ async fn with_no_archive_a_survivor_that_missed_a_recovery_still_outnumbers_it()
     net.restart("log-1");
     net.until_ready("ledger-1").await;
     assert!(last_recovery(&ledger.data_dir).unwrap() > Some(seen), "the recovery's number fell");
+}
+
+#[tokio::test]
+async fn the_audit_of_a_second_drill_finds_no_fork_although_both_have_one_generation() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    until_archived(&net).await;
+    for payee in [1, 2] {
+        destroy(&mut net).await;
+        bring_back(&mut net, &["--drill"]).await;
+        pay(&net.client, DEV_KEYS[0], Address::repeat_byte(payee)).await;
+        net.run(&["audit"]).await.succeeded();
+    }
 }
