@@ -66,6 +66,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if !args.change_archive {
         node_files::check_archives(&folder, &nodes)?;
     }
+    node_files::check_tls(&folder, &nodes)?;
     voters::check_removals(&folder, &nodes, &args.lost).await?;
     let replaces_operator = !before.is_empty() && !folder.has_operator_keys();
     let published = folder.cluster_file();

@@ -11,13 +11,13 @@ use kestrel_net::{
 };
 use kestrel_node::{
     Participant, Secrets,
-    config::{Config, Keys},
+    config::{Config, Keys, PublicConfig},
 };
 use kestrel_protocol::Role;
 
 use super::{
     Folder, Placement,
-    certificates::{Issuing, issued_public},
+    certificates::{Issuing, PUBLIC_CERTIFICATE, PUBLIC_KEY, issued_public},
     chain::ChainSecrets,
 };
 
@@ -91,6 +91,31 @@ pub fn check_archives(folder: &Folder, nodes: &[Placement]) -> anyhow::Result<()
     Ok(())
 }
 
+/// Fails if the description would list a node that has the operator's own TLS under an `http` URL.
+pub fn check_tls(folder: &Folder, nodes: &[Placement]) -> anyhow::Result<()> {
+    for node in nodes.iter().filter(|node| node.role.serves_wallets() && !node.public_tls) {
+        let path = folder.node_dir(&node.name).join("config.toml");
+        let config = path.exists().then(|| files::read_toml::<Config>(&path)).transpose()?;
+        if let Some(tls) = config.and_then(|it| it.public).as_ref().and_then(own_tls) {
+            bail!(
+                "{}'s config serves TLS with {}, but its host lacks rpc_tls = true. Nothing was \
+                 changed. Add that, or take [public.tls] out of the config",
+                node.name,
+                tls.certificate.display()
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Files other than those that `init` names by itself.
+fn own_tls(public: &PublicConfig) -> Option<&TlsFiles> {
+    let is_usual = |it: &TlsFiles| {
+        (&*it.certificate, &*it.key) == (Path::new(PUBLIC_CERTIFICATE), Path::new(PUBLIC_KEY))
+    };
+    public.tls.as_ref().filter(|it| !is_usual(it))
+}
+
 fn write_public_certificate(
     dir: &Path,
     paths: &TlsFiles,
@@ -116,10 +141,8 @@ fn write_public_certificate(
 fn keep_edits(mut fresh: Config, edited: &Config) -> Config {
     if let Some((public, edited)) = fresh.public.as_mut().zip(edited.public.as_ref()) {
         public.limits = edited.limits.clone();
-    }
-    let tls = edited.public.as_ref().and_then(|public| public.tls.clone());
-    if let Some(public) = fresh.public.as_mut().filter(|_| tls.is_some()) {
-        public.tls = tls;
+        let own = own_tls(edited).cloned();
+        public.tls = own.or(public.tls.take());
     }
     Config {
         listen: fresh.listen,

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use crate::{
     harness::{Ran, kestrel},
-    hosts::{REPLICAS, WORKERS},
+    hosts::{self, REPLICAS, WORKERS},
 };
 
 const FUNDED: &str = "chain.accounts.0x00000000000000000000000000000000000000aa = '5'\n";
@@ -162,4 +162,23 @@ async fn a_contract_goes_into_genesis_only_if_it_is_well_formed_and_then_cannot_
     assert_eq!(block.account(to).balance.to::<u128>(), 2 * COIN);
     let changed = description.replace("0x2a", "0x2b");
     init(home.path(), &changed, &[]).await.failed_naming(&["contracts", "cannot change"]);
+}
+
+#[tokio::test]
+async fn tls_is_turned_off_with_its_url_but_never_the_operators_own() {
+    let home = TempDir::new().unwrap();
+    let (home, path) = (home.path(), home.path().join("deployment/nodes/rpc-1/config.toml"));
+    let host =
+        |is_on| format!("[[host]]\nname = 'one'\nrpc_tls = {is_on}\n{REPLICAS}\n{WORKERS}\n");
+    let config = || fs::read_to_string(&path).unwrap();
+    for is_on in [true, false, true] {
+        let cluster = hosts::init(home, &host(is_on)).await;
+        assert_eq!(
+            [cluster.rpc[0].starts_with("https"), config().contains("public.pem")],
+            [is_on; 2]
+        );
+    }
+    fs::write(&path, config().replace("public.pem", "own.pem")).unwrap();
+    fs::write(home.join("hosts.toml"), host(false)).unwrap();
+    kestrel(home, &["init", "hosts.toml"]).await.failed_naming(&["rpc-1", "own.pem", "rpc_tls"]);
 }
