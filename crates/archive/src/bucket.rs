@@ -5,8 +5,8 @@ use std::{collections::HashMap, error::Error as StdError, iter::successors};
 use async_trait::async_trait;
 use bytes::Bytes;
 use object_store::{
-    GetOptions, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, RetryError,
-    aws::AmazonS3,
+    GetOptions, MultipartUpload, ObjectStore, ObjectStoreExt, RetryError,
+    aws::{AmazonS3, AmazonS3Builder},
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
@@ -15,13 +15,16 @@ use parking_lot::Mutex;
 use crate::{
     Error, Stamp,
     error::{if_present, unavailable},
+    puts::Puts,
     store::{Extent, IfPresent, Page, Store},
+    votes,
 };
 
 const PART_DEPTH: usize = 2;
 
 pub(crate) struct Bucket {
     s3: AmazonS3,
+    puts: Puts,
     /// The URL's path as release 0.2.0 read it, which escaped it a second time.
     escaped: Path,
     /// What the path means, if that differs.
@@ -31,10 +34,13 @@ pub(crate) struct Bucket {
 }
 
 impl Bucket {
-    pub fn new(s3: AmazonS3, path: &str) -> Self {
+    pub fn new(builder: AmazonS3Builder, path: &str) -> Result<Self, Error> {
+        let unusable = |error: object_store::Error| Error::Setup(error.to_string());
+        let s3 = builder.clone().build().map_err(unusable)?;
+        let puts = Puts::new(s3.clone(), builder).map_err(unusable)?;
         let escaped = Path::from(path);
         let plain = Path::from_url_path(path).ok().filter(|plain| *plain != escaped);
-        Self { s3, escaped, plain, roots: Mutex::default() }
+        Ok(Self { s3, puts, escaped, plain, roots: Mutex::default() })
     }
 
     /// The whole key in the bucket. What release 0.2.0 has stored under its path stays in use.
@@ -144,23 +150,20 @@ impl Store for Bucket {
     }
 
     async fn put(&self, name: &Path, bytes: Bytes, if_taken: IfPresent) -> Result<(), Error> {
-        let mode = match if_taken {
-            IfPresent::Replace => PutMode::Overwrite,
-            // Some servers ignore the condition on a put. Looking first leaves only a race to them.
-            IfPresent::Keep => match if_present(self.get(name, Extent::Whole(0)).await)? {
-                Some(_) => return Ok(()),
-                None => PutMode::Create,
-            },
-        };
-        match self.s3.put_opts(&self.locate(name).await?, bytes.into(), mode.into()).await {
-            // The library also says "already exists" for a 409, after which nothing need exist.
-            Err(error) if matches!(reply(&error), Some((304 | 412, _))) => Ok(()),
-            put => put.map(drop).map_err(unavailable),
+        let only_if_absent = if_taken != IfPresent::Replace;
+        if only_if_absent && if_present(self.get(name, Extent::Whole(0)).await)?.is_some() {
+            return Ok(());
         }
+        // Release 0.4.0 does not vote, so the put still has its condition.
+        let bytes = match if_taken {
+            IfPresent::Lose => votes::agree(self, name, bytes).await?,
+            IfPresent::Replace | IfPresent::Keep => bytes,
+        };
+        self.puts.put(&self.locate(name).await?, bytes, only_if_absent).await.map_err(unavailable)
     }
 
     async fn begin_upload(&self, name: &Path) -> Result<Box<dyn MultipartUpload>, Error> {
-        self.s3.put_multipart(&self.locate(name).await?).await.map_err(unavailable)
+        self.puts.begin_upload(&self.locate(name).await?).await.map_err(unavailable)
     }
 
     async fn list(&self, folder: &Path, after: &str, token: Option<String>) -> Result<Page, Error> {
@@ -184,7 +187,7 @@ pub(crate) fn as_prefix(folder: &Path) -> String {
 }
 
 /// The status and body of the server's last reply, if the failure was one.
-fn reply(error: &object_store::Error) -> Option<(u16, &str)> {
+pub(crate) fn reply(error: &object_store::Error) -> Option<(u16, &str)> {
     let mut causes = successors(Some(error as &(dyn StdError + 'static)), |&it| it.source());
     let failure = causes.find_map(|cause| cause.downcast_ref::<RetryError>())?;
     Some((failure.status()?.as_u16(), failure.body().unwrap_or_default()))

@@ -155,7 +155,7 @@ impl Store for Folder {
             let file = folder.stage(target)?;
             let put = file.as_file().write_all_at(&bytes, 0).and_then(|()| match if_present {
                 IfPresent::Replace => replace(file, target),
-                IfPresent::Keep => folder.create(file, target),
+                IfPresent::Keep | IfPresent::Lose => folder.create(file, target),
             });
             put.map_err(|error| failed(target, &error))
         })

@@ -116,7 +116,7 @@ impl Store for Following {
             match if_present {
                 IfPresent::Replace => route.at_target(put).await.map(drop),
                 // Only the home decides a claim. The read that follows copies the winner.
-                IfPresent::Keep => Ok(()),
+                IfPresent::Keep | IfPresent::Lose => Ok(()),
             }
         })
         .await

@@ -2,8 +2,8 @@
 
 use std::{io, pin::pin};
 
-use bytes::Bytes;
-use futures::{Stream, TryStreamExt, stream};
+use bytes::{Bytes, BytesMut};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::MultipartUpload;
 
 use crate::{
@@ -12,15 +12,29 @@ use crate::{
     store::Extent,
 };
 
-/// The size of each part of an upload but the last. S3 takes none below 5 MiB.
+/// The size of each part that is read, and the least of an upload's. S3 takes none below 5 MiB.
 pub const PART_BYTES: usize = 8 << 20;
+/// S3 takes no more in one upload.
+const MOST_PARTS: u64 = 10_000;
 /// One request to S3 brings under 100 MB/s.
 const PARTS_AHEAD: usize = 4;
 
 impl Archive {
     /// Stores an object durably, reads it back, and returns its size. Whatever had that name stays
     /// until the last part is in, and so for good if `parts` fails.
+    ///
+    /// The bytes are cut anew, so that an object of `most_bytes` fits one upload. The parts cannot
+    /// just grow on the way, since some servers take only equal ones.
     pub async fn store_parts(
+        &self,
+        name: &str,
+        most_bytes: u64,
+        parts: impl Stream<Item = io::Result<Bytes>>,
+    ) -> Result<u64, Error> {
+        self.upload(name, cut(parts, PART_BYTES, most_bytes)).await
+    }
+
+    async fn upload(
         &self,
         name: &str,
         parts: impl Stream<Item = io::Result<Bytes>>,
@@ -95,5 +109,48 @@ impl Archive {
             if_present(store.get(&key, Extent::Part(0..len)).await)
         });
         Ok(read.await?.flatten())
+    }
+}
+
+fn cut(
+    bytes: impl Stream<Item = io::Result<Bytes>>,
+    least_part: usize,
+    most_bytes: u64,
+) -> impl Stream<Item = io::Result<Bytes>> {
+    let len = least_part.max(most_bytes.div_ceil(MOST_PARTS) as usize);
+    let start = (Box::pin(bytes.fuse()), Bytes::new());
+    stream::try_unfold(start, move |(mut bytes, mut rest)| async move {
+        let mut part = BytesMut::new();
+        loop {
+            part.extend_from_slice(&rest.split_to(rest.len().min(len - part.len())));
+            if part.len() == len {
+                break;
+            }
+            let Some(more) = bytes.try_next().await? else { break };
+            rest = more;
+        }
+        Ok((!part.is_empty()).then(|| (part.freeze(), (bytes, rest))))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Memory;
+
+    /// Each byte stands for a MiB, and the store has S3's own limit on the number of parts.
+    #[tokio::test]
+    async fn an_object_of_any_size_that_s3_holds_fits_one_upload() {
+        let (store, least_part) = (Memory::default(), PART_BYTES >> 20);
+        for size in [1, 80_000, 80_001, 840_000, 5 << 20] {
+            let object = Vec::from_iter((0..size).map(|index| (index % 251) as u8));
+            let bytes =
+                || stream::iter(object.chunks(least_part).map(Bytes::copy_from_slice).map(Ok));
+            let archive = store.archive("chain");
+            let unsized_upload = archive.upload("large", cut(bytes(), least_part, 0)).await;
+            assert_eq!(unsized_upload.is_ok(), size <= 80_000);
+            assert_eq!(archive.upload("large", cut(bytes(), least_part, size)).await, Ok(size));
+            assert!(store.objects()["chain/large"] == object);
+        }
     }
 }

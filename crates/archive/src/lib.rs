@@ -17,11 +17,13 @@ mod calls;
 mod error;
 mod folder;
 mod following;
+mod key_file;
 mod large;
 mod listings;
 mod marks;
 mod moving;
 mod patience;
+mod puts;
 mod route;
 mod s3;
 mod second;
@@ -31,6 +33,7 @@ mod store;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod votes;
 
 use std::{ops::Range, sync::Arc};
 
@@ -119,7 +122,7 @@ impl Archive {
         Ok(match location {
             Location::Folder(path) => Self::over(Folder::new(path.clone()), prefix),
             Location::S3 { bucket, path } => {
-                Self::over(Bucket::new(access(bucket)?.connect(bucket)?, path), prefix)
+                Self::over(Bucket::new(access(bucket)?.builder(bucket), path)?, prefix)
             }
         })
     }
@@ -147,7 +150,21 @@ impl Archive {
     /// is repeated. So callers who must be told apart need different bytes. After an error the object
     /// may still appear: call again with the same bytes.
     pub async fn create(&self, name: &str, bytes: Bytes) -> Result<Created, Error> {
-        self.put(name, bytes.clone(), IfPresent::Keep).await?;
+        self.put_new(name, bytes, IfPresent::Lose).await
+    }
+
+    /// As [`Archive::create`] in fewer calls, where it does no harm if two callers at once both win.
+    pub async fn fill(&self, name: &str, bytes: Bytes) -> Result<Created, Error> {
+        self.put_new(name, bytes, IfPresent::Keep).await
+    }
+
+    async fn put_new(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        if_taken: IfPresent,
+    ) -> Result<Created, Error> {
+        self.put(name, bytes.clone(), if_taken).await?;
         let vanished = || unavailable(format!("{} was stored but is not there", self.key(name)));
         let found = self.read(name).await?.ok_or_else(vanished)?;
         Ok(if found == bytes { Created::Ours } else { Created::Taken(found) })
@@ -188,6 +205,16 @@ impl Archive {
         let fits = move |bytes: &Bytes| size.is_none_or(|size| bytes.len() as u64 == size);
         let check = move |bytes| Some(bytes).filter(fits).and_then(check);
         self.checked(name, Extent::Whole(size.unwrap_or(MOST_UNSIZED_BYTES)), check).await
+    }
+
+    /// As [`Archive::fetch`], where only a listing gives the size, which damage may have changed.
+    pub async fn fetch_listed<T: Send + 'static>(
+        &self,
+        name: &str,
+        size: u64,
+        check: impl FnOnce(Bytes) -> Option<T> + Clone + Send + 'static,
+    ) -> Result<T, Error> {
+        self.checked(name, Extent::Whole(size.max(MOST_UNSIZED_BYTES)), check).await
     }
 
     /// As [`Archive::fetch`], for one part of an object.

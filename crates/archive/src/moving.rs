@@ -10,12 +10,13 @@ use crate::{
     error::if_present,
     marks::{self, Mark, MoveId, Open, Place, Step, overtaken},
     route::Route,
+    votes,
 };
 
 const COPIES_AT_ONCE: usize = 8;
 /// An object up to this size is copied in one piece.
 const WHOLE_BYTES: u64 = 3 * PART_BYTES as u64;
-/// How often an object is copied before the move gives up on it, as one that keeps changing.
+/// How often an object is copied before the move gives up on it, as one that keeps changing or failing.
 const MOST_COPIES: usize = 8;
 /// The folder of the objects that say which history is the chain.
 const CLAIMS: &str = "epochs";
@@ -94,6 +95,7 @@ impl Move {
                 match size {
                     Some(size) => objects.push((name, size)),
                     None if [marks::FOLDER, PROBES].contains(&&*name)
+                        || name.ends_with(votes::SUFFIX)
                         || left_out.contains(&&*name) => {}
                     None => folders.push(name + "/"),
                 }
@@ -136,12 +138,13 @@ impl Move {
         let is_replaceable = name.split('/').any(|folder| REPLACEABLE.contains(&folder));
         if size <= WHOLE_BYTES {
             let bytes = from.fetch(name, None, Some).await?;
-            match to.create(name, bytes).await {
+            match to.fill(name, bytes).await {
                 Ok(Created::Ours) => return Ok(true),
                 Err(error) if !error.is_loss() => return Err(of_target(error)),
                 _ => {}
             }
         }
+        let mut failure = Error::Setup(format!("{name} keeps changing while it is copied"));
         for _ in 0..MOST_COPIES {
             let wanted = from.digest(name).await?;
             match if_present(to.digest(name).await) {
@@ -155,11 +158,15 @@ impl Move {
                 }
                 _ => {
                     let parts = from.read_parts(name).await?.map_err(std::io::Error::other);
-                    to.store_parts(name, parts).await.map_err(of_target)?;
+                    match to.store_parts(name, size, parts).await {
+                        // The call that completes an upload can be repeated only with all its parts.
+                        Err(error @ Error::Unavailable(_)) => failure = of_target(error),
+                        stored => drop(stored.map_err(of_target)?),
+                    }
                 }
             }
         }
-        Err(Error::Setup(format!("{name} keeps changing while it is copied")))
+        Err(failure)
     }
 
     /// Call it only after [`Move::copy`] has succeeded.

@@ -1,8 +1,8 @@
 //! Where the [marks](crate::marks) say that the archive is now.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use tokio::sync::OnceCell;
+use tokio::{sync::OnceCell, time::timeout};
 
 use crate::{
     Error,
@@ -13,6 +13,8 @@ use crate::{
 
 /// The most moves that are followed in a row. Marks that were edited could lead in a circle.
 const MOST_MOVES: usize = 16;
+/// How long the new place of an unfinished move has to answer. It may be gone for good.
+const TARGET_WAIT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Route {
     /// The place that has every object, and that decides claims.
@@ -67,7 +69,8 @@ async fn successor(place: &Place) -> Result<Option<Place>, Error> {
         }),
         // The mark that followed may be lost. If the new place is away, writes and claims will fail.
         Step::Leaving => {
-            let target = place.read_other(&id.to).await.ok();
+            let target = timeout(TARGET_WAIT, place.read_other(&id.to)).await;
+            let target = target.ok().and_then(Result::ok);
             Ok(target.filter(|target| target.step_of(id) == Some(Step::Arrived)))
         }
         Step::Incoming => match (other_end(place, id, &id.from).await, place.last_departure()) {

@@ -1,14 +1,14 @@
 //! How a bucket is reached.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use object_store::{
-    ClientOptions, RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder},
+    ClientOptions, RetryConfig, StaticCredentialProvider,
+    aws::{AmazonS3Builder, AwsCredential, AwsCredentialProvider},
 };
 use url::Url;
 
-use crate::{Error, listings::CheckListings};
+use crate::{Error, key_file::KeyFile, listings::CheckListings};
 
 /// Few, because a node tries again by itself and reports the failure meanwhile, and a command uses
 /// [`crate::Archive::insisting`].
@@ -18,10 +18,8 @@ const RETRY_FOR: Duration = Duration::from_secs(10);
 /// The endpoint and the keys are always given, so that no cloud's metadata address is ever asked.
 pub struct S3Access {
     endpoint: String,
-    key_id: String,
-    secret: String,
+    keys: AwsCredentialProvider,
     region: Option<String>,
-    token: Option<String>,
 }
 
 impl S3Access {
@@ -58,33 +56,35 @@ impl S3Access {
                 "AWS_ENDPOINT_URL{ending} must start with https:// or http://"
             )));
         }
-        Ok(Self {
-            endpoint,
-            key_id: required("AWS_ACCESS_KEY_ID")?,
-            secret: required("AWS_SECRET_ACCESS_KEY")?,
-            region: optional("AWS_REGION").or_else(|| optional("AWS_DEFAULT_REGION")),
-            token: optional("AWS_SESSION_TOKEN"),
-        })
+        let keys: AwsCredentialProvider = match optional("AWS_SHARED_CREDENTIALS_FILE") {
+            Some(path) if optional("AWS_ACCESS_KEY_ID").is_none() => {
+                Arc::new(KeyFile::open(path, optional("AWS_PROFILE").unwrap_or("default".into()))?)
+            }
+            _ => Arc::new(StaticCredentialProvider::new(AwsCredential {
+                key_id: required("AWS_ACCESS_KEY_ID")?,
+                secret_key: required("AWS_SECRET_ACCESS_KEY")?,
+                token: optional("AWS_SESSION_TOKEN"),
+            })),
+        };
+        let region = optional("AWS_REGION").or_else(|| optional("AWS_DEFAULT_REGION"));
+        Ok(Self { endpoint, keys, region })
     }
 
     #[allow(deprecated, reason = "it is the provider that the nodes use among themselves")]
-    pub(crate) fn connect(self, bucket: &str) -> Result<AmazonS3, Error> {
+    pub(crate) fn builder(self, bucket: &str) -> AmazonS3Builder {
         // It fails only if the process has a provider already.
         tokio_rustls::rustls::crypto::ring::default_provider().install_default().ok();
         let retry =
             RetryConfig { max_retries: RETRIES, retry_timeout: RETRY_FOR, ..Default::default() };
-        let mut builder = AmazonS3Builder::new()
+        let builder = AmazonS3Builder::new()
             // Each call has the archive's own limit.
             .with_client_options(ClientOptions::new().with_timeout_disabled())
             .with_http_connector(CheckListings)
             .with_bucket_name(bucket)
             .with_allow_http(self.endpoint.starts_with("http://"))
             .with_endpoint(self.endpoint)
-            .with_access_key_id(self.key_id)
-            .with_secret_access_key(self.secret)
+            .with_credentials(self.keys)
             .with_retry(retry);
-        builder = self.region.into_iter().fold(builder, AmazonS3Builder::with_region);
-        builder = self.token.into_iter().fold(builder, AmazonS3Builder::with_token);
-        builder.build().map_err(|error| Error::Setup(error.to_string()))
+        self.region.into_iter().fold(builder, AmazonS3Builder::with_region)
     }
 }

@@ -1,4 +1,5 @@
-//! The optional second store, which has a copy of each object that no node keeps any more.
+//! The optional second store, which has a copy of each object that no node keeps any more, and of the
+//! newest pieces and snapshots.
 //!
 //! No upload waits for it, and it decides no claim. [`Archive::scrub`] fills it, and mends either store
 //! from the other.
@@ -6,7 +7,7 @@
 use std::hash::{BuildHasher, RandomState};
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
+use futures::{TryStreamExt, future::OptionFuture};
 
 use crate::{Archive, Error, error::unavailable};
 
@@ -42,6 +43,19 @@ impl Archive {
     /// The same without its second store.
     pub fn first(&self) -> Self {
         Self { second: None, ..self.clone() }
+    }
+
+    /// Its second store alone.
+    pub fn second(&self) -> Option<&Self> {
+        self.second.as_deref()
+    }
+
+    /// Copies a large object from the first store to the second. The caller must check the copy.
+    pub async fn copy_to_second(&self, name: &str) -> Result<(), Error> {
+        let Some(second) = &self.second else { return Ok(()) };
+        let (size, parts) = (self.size(name).await?, self.first().read_parts(name).await?);
+        let stored = second.store_parts(name, size, parts.map_err(std::io::Error::other)).await;
+        stored.map(drop).map_err(of_second)
     }
 
     /// Succeeds once each store has a copy of the object that `is_good`. `size` is as for

@@ -40,8 +40,10 @@ impl Extent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum IfPresent {
     Replace,
-    /// The put succeeds and changes nothing.
+    /// The put succeeds and changes nothing. Of two at once, a bucket may let either replace the other.
     Keep,
+    /// As `Keep`, and of two at once only one ever takes effect.
+    Lose,
 }
 
 /// Part of a listing, in any order. A folder has no stamp.

@@ -19,6 +19,7 @@ use crate::{
 
 /// As in S3.
 const PAGE_ENTRIES: usize = 1000;
+const MOST_PARTS: usize = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Op {
@@ -178,7 +179,7 @@ impl Store for Memory {
     }
 
     async fn put(&self, key: &Path, bytes: Bytes, if_present: IfPresent) -> Result<(), Error> {
-        let op = if if_present == IfPresent::Keep { Op::Create } else { Op::Put };
+        let op = if if_present == IfPresent::Replace { Op::Put } else { Op::Create };
         let fault = self.fault(op, key).await.filter(|fault| *fault != Fault::Unreadable);
         match fault {
             Some(Fault::Away) => {}
@@ -189,7 +190,7 @@ impl Store for Memory {
     }
 
     async fn begin_upload(&self, key: &Path) -> Result<Box<dyn MultipartUpload>, Error> {
-        Ok(Box::new(Upload { store: self.clone(), key: key.clone(), bytes: Vec::new() }))
+        Ok(Box::new(Upload { store: self.clone(), key: key.clone(), parts: Vec::new() }))
     }
 
     async fn list(&self, folder: &Path, after: &str, token: Option<String>) -> Result<Page, Error> {
@@ -218,7 +219,7 @@ impl Store for Memory {
 struct Upload {
     store: Memory,
     key: Path,
-    bytes: Vec<u8>,
+    parts: Vec<Bytes>,
 }
 
 impl std::fmt::Debug for Upload {
@@ -230,12 +231,17 @@ impl std::fmt::Debug for Upload {
 #[async_trait]
 impl MultipartUpload for Upload {
     fn put_part(&mut self, data: PutPayload) -> UploadPart {
-        self.bytes.extend_from_slice(&Bytes::from(data));
+        self.parts.push(data.into());
         ready(Ok(())).boxed()
     }
 
     async fn complete(&mut self) -> object_store::Result<PutResult> {
-        let put = self.store.put(&self.key, take(&mut self.bytes).into(), IfPresent::Replace).await;
+        let parts = take(&mut self.parts);
+        let are_equal = parts.iter().rev().skip(1).all(|part| part.len() == parts[0].len());
+        let put = match are_equal && parts.len() <= MOST_PARTS {
+            true => self.store.put(&self.key, parts.concat().into(), IfPresent::Replace).await,
+            false => Err(unavailable("the parts are too many, or of several sizes")),
+        };
         put.map_err(|it| object_store::Error::Generic { store: "memory", source: it.into() })?;
         Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
     }

@@ -1,10 +1,12 @@
 use std::{mem::take, time::Duration};
 
+use tokio::sync::oneshot;
+
 use super::{
     NAME, read,
     server::{Fault, Server},
 };
-use crate::{Created, Error};
+use crate::{Archive, Created, Error, S3Access};
 
 const URL: &str = "s3://bucket";
 
@@ -126,4 +128,87 @@ async fn a_reply_that_is_no_whole_listing_is_not_taken_for_an_empty_folder() {
         let listed = server.archive(URL, "chain").list("log").await;
         assert!(matches!(listed, Err(Error::Unavailable(_))), "{body} gave {listed:?}");
     }
+}
+
+#[tokio::test]
+async fn of_two_creates_at_once_only_one_wins_at_a_server_that_ignores_its_condition() {
+    let server = Server::start().await;
+    let ((release, held), (arrive, arrived)) = (oneshot::channel(), oneshot::channel::<()>());
+    let mut first = Some((held, arrive));
+    server.set_faults(move |method, key| {
+        let first = first.take_if(|_| (method, key) == ("PUT", "chain/log/first"));
+        Some(first.map_or(Fault::IgnoreCondition, |(held, _)| Fault::IgnoreConditionAfter(held)))
+    });
+    let archive = server.archive(URL, "chain");
+    let overtake = async {
+        let (_, _release) = (arrived.await, release);
+        archive.create(NAME, "quick".into()).await
+    };
+    let both = tokio::join!(archive.create(NAME, "slow".into()), overtake);
+    assert_eq!(both, (Ok(Created::Ours), Ok(Created::Taken("slow".into()))));
+}
+
+#[tokio::test]
+async fn a_create_works_at_a_server_that_refuses_its_condition() {
+    for status in [400, 501] {
+        let server = Server::start().await;
+        server.set_faults(move |_, _| Some(Fault::RefuseCondition(status)));
+        let archive = server.archive(URL, "chain");
+        assert_eq!(archive.create(NAME, "a".into()).await, Ok(Created::Ours));
+        assert_eq!(archive.create(NAME, "b".into()).await, Ok(Created::Taken("a".into())));
+    }
+}
+
+async fn store_in_parts(archive: &Archive) -> Result<u64, Error> {
+    archive.store_parts(NAME, 7, futures::stream::iter([Ok("history".into())])).await
+}
+
+#[tokio::test]
+async fn a_throttled_part_does_not_end_its_upload() {
+    let server = Server::start().await;
+    let mut faults = Vec::from_iter((0..4).map(|_| Fault::Refuse(503, "SlowDown")));
+    server.set_faults(move |method, _| (method == "PUT").then(|| faults.pop())?);
+    assert_eq!(store_in_parts(&server.archive(URL, "chain")).await, Ok(7));
+}
+
+#[tokio::test]
+async fn a_bucket_with_object_lock_gets_the_checksums_that_it_demands() {
+    let server = Server::start().await;
+    let words = "Content-MD5 OR x-amz-checksum- HTTP header is required";
+    server.set_faults(move |method, _| {
+        (method == "PUT").then_some(Fault::Demand("x-amz-checksum-sha256", "=", words))
+    });
+    let archive = server.archive(URL, "chain");
+    assert_eq!(archive.probe().await, Ok(()));
+    assert_eq!(store_in_parts(&archive).await, Ok(7));
+}
+
+#[tokio::test]
+async fn keys_that_are_renewed_in_their_file_are_used_with_no_restart() {
+    let (server, file) = (Server::start().await, tempfile::NamedTempFile::new().unwrap());
+    let write = |token: &str| {
+        let keys = "aws_access_key_id = test\naws_secret_access_key=test\naws_session_token =";
+        std::fs::write(&file, format!("[other]\n{keys} wrong\n[default]\n{keys} {token}\n"))
+            .unwrap();
+    };
+    let access = |_: &str| {
+        S3Access::read(|name| match name {
+            "AWS_ENDPOINT_URL" => Some(server.endpoint.clone()),
+            "AWS_SHARED_CREDENTIALS_FILE" => Some(file.path().display().to_string()),
+            _ => None,
+        })
+    };
+    assert!(matches!(access(""), Err(Error::Setup(_))));
+    write("expired");
+    let archive = Archive::open_with(&URL.parse().unwrap(), "chain", access).unwrap();
+    for token in ["first==", "second=="] {
+        server.set_faults(move |_, _| {
+            Some(Fault::Demand("x-amz-security-token", token, "ExpiredToken"))
+        });
+        assert!(matches!(archive.probe().await, Err(Error::Unavailable(_))));
+        write(token);
+        assert_eq!(archive.probe().await, Ok(()));
+    }
+    std::fs::write(&file, "").unwrap();
+    assert_eq!(archive.probe().await, Ok(()));
 }

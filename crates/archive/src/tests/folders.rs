@@ -50,7 +50,7 @@ async fn a_volume_that_has_gone_away_is_not_made_anew_or_taken_for_empty() {
         for call in [
             archive.store(NAME, "history".into()).await,
             archive.create(NAME, "history".into()).await.map(drop),
-            archive.store_parts(NAME, stream::empty()).await.map(drop),
+            archive.store_parts(NAME, 0, stream::empty()).await.map(drop),
             archive.read(NAME).await.map(drop),
             archive.list("log").await.map(drop),
         ] {

@@ -134,15 +134,26 @@ async fn large_objects_move_between_folders_and_a_folder_does_not_move_to_itself
     let [old, new, alias] = [old, new, alias].map(Location::Folder);
     let node = Archive::follow(&Settings::new(old.clone(), Retention::default()), "chain").unwrap();
     let parts = |count| stream::iter((0..count).map(|it| Ok(Bytes::from(vec![it; PART_BYTES]))));
-    node.store_parts("before", parts(4)).await.unwrap();
+    node.store_parts("before", 0, parts(4)).await.unwrap();
 
     assert_refused(Move::begin(&old, "chain", &alias).await, "under another name");
     let moving = Move::begin(&old, "chain", &new).await.unwrap().unwrap();
     moving.copy(&[], drop).await.unwrap();
-    node.store_parts("during", parts(2)).await.unwrap();
+    node.store_parts("during", 0, parts(2)).await.unwrap();
     moving.finish().await.unwrap();
     for name in ["before", "during"] {
         let digest = async |at| Archive::open(at, "chain").unwrap().digest(name).await.unwrap();
         assert_eq!(digest(&new).await, digest(&old).await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelling_a_move_does_not_wait_out_a_call_to_the_dead_place() {
+    let places = Places::new(2, "chain");
+    places.begin_move(0, 1).await.unwrap().unwrap();
+    places.stores[1].set_faults(|_, _| Some(Fault::Slow(100 * crate::calls::TIMEOUT)));
+    let began = tokio::time::Instant::now();
+    assert!(places.begin_move(0, 0).await.unwrap().is_none());
+    assert_eq!(places.follow(0).probe().await, Ok(()));
+    assert!(began.elapsed() < crate::calls::TIMEOUT);
 }

@@ -13,7 +13,7 @@ use axum::{
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, sync::oneshot};
 
 use crate::Archive;
 
@@ -24,6 +24,11 @@ pub(super) enum Fault {
     /// A put takes effect, and a gateway then answers 502.
     LoseReply,
     IgnoreCondition,
+    /// As `IgnoreCondition`, once the sender is dropped.
+    IgnoreConditionAfter(oneshot::Receiver<()>),
+    /// Status 400 with the last text, unless the header of the first name contains the second.
+    Demand(&'static str, &'static str, &'static str),
+    RefuseCondition(u16),
     Hang,
     /// Status 200, with this body.
     Answer(&'static str),
@@ -35,7 +40,9 @@ type Faults = Box<dyn FnMut(&str, &str) -> Option<Fault> + Send>;
 pub(super) struct Server {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     faults: Mutex<Faults>,
-    endpoint: String,
+    pub endpoint: String,
+    /// Those of the one upload, by number.
+    parts: Mutex<BTreeMap<u32, Bytes>>,
 }
 
 impl Server {
@@ -43,6 +50,7 @@ impl Server {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let server = Arc::new(Self {
             objects: Mutex::default(),
+            parts: Mutex::default(),
             faults: Mutex::new(Box::new(|_, _| None)),
             endpoint: format!("http://{}", listener.local_addr().unwrap()),
         });
@@ -103,18 +111,44 @@ async fn list(
 async fn object(
     State(server): State<Arc<Server>>,
     Path(key): Path<String>,
+    Query(query): Query<HashMap<String, String>>,
     method: Method,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, Response> {
-    let fault = server.fault(method.as_str(), &key).await?;
+    let mut fault = server.fault(method.as_str(), &key).await?;
+    match &mut fault {
+        Some(Fault::IgnoreConditionAfter(release)) => _ = release.await,
+        Some(Fault::Demand(name, part, code)) => {
+            let found = headers.get(*name).filter(|it| it.to_str().unwrap().contains(*part));
+            found.ok_or_else(|| refusal(400, code))?;
+        }
+        _ => {}
+    }
     let (mut objects, etag) = (server.objects.lock(), [("etag", "\"1\"")]);
+    if let Some(number) = query.get("partNumber") {
+        server.parts.lock().insert(number.parse().unwrap(), body);
+        return Ok(etag.into_response());
+    }
+    if method == Method::POST {
+        let parts = std::mem::take(&mut *server.parts.lock()).into_values();
+        objects.extend(query.contains_key("uploadId").then(|| (key, parts.flatten().collect())));
+        return Ok("<Result><UploadId>1</UploadId><ETag>1</ETag></Result>".into_response());
+    }
     if method != Method::PUT {
         let found = objects.get(&key).ok_or_else(|| refusal(404, "NoSuchKey"))?;
+        let all = format!("0-{}", found.len().saturating_sub(1));
+        if headers.get("range").is_some_and(|range| *range == format!("bytes={all}")) {
+            let range = [("content-range", format!("bytes {all}/{}", found.len()))];
+            return Ok((StatusCode::PARTIAL_CONTENT, etag, range, found.clone()).into_response());
+        }
         return Ok((etag, found.clone()).into_response());
     }
-    let is_conditional =
-        headers.contains_key("if-none-match") && !matches!(fault, Some(Fault::IgnoreCondition));
+    let is_conditional = headers.contains_key("if-none-match")
+        && !matches!(fault, Some(Fault::IgnoreCondition | Fault::IgnoreConditionAfter(_)));
+    if is_conditional && let Some(Fault::RefuseCondition(status)) = fault {
+        return Err(refusal(status, "NotImplemented"));
+    }
     if is_conditional && objects.contains_key(&key) {
         return Err(refusal(412, "PreconditionFailed"));
     }

@@ -35,6 +35,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const REST: Duration = Duration::from_secs(60);
 /// After a large one the rest is longer, so that uploads average no more than this.
 const MEAN_BYTES_PER_S: u64 = 8_000_000;
+/// An upload has room for a snapshot this many times as large as any earlier one.
+const MOST_GROWTH: u64 = 4;
 /// An attempt fails whenever one of its sources is busy or restarts, so only a run of them is reported.
 const FAILURES_TO_REPORT: u32 = 3;
 /// The block that is asked for is about this far off, so that no source has passed it yet.
@@ -207,7 +209,9 @@ pub(crate) async fn upload(
         let next = ([a, b], Vec::new());
         Ok((!part.is_empty()).then(|| (Bytes::from([&front[..], &part].concat()), next)))
     });
-    let bytes = slots.0.store_parts(&label.name(), parts).await?;
+    let largest = slots.0.list("").await?.into_iter().filter_map(|(_, size)| size).max();
+    let most_bytes = MOST_GROWTH * largest.unwrap_or(0);
+    let bytes = slots.0.store_parts(&label.name(), most_bytes, parts).await?;
     tracing::info!(number, bytes, "archived the state");
     metrics::gauge!("kestrel_state_archived_block").set(number as f64);
     Ok(())

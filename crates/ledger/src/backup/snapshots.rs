@@ -118,15 +118,18 @@ impl Snapshot {
             return Err(kestrel_raft::Error::Recovering.into());
         }
         let label = Label { lineage, index: export.index, now_ms: export.now_ms };
-        let (sender, mut parts) = mpsc::channel(1);
+        let measure = move || (write(Counter(0), &export, label, origin, archived_end), export);
+        let (measured, export) = blocking(measure).await;
+        let (Counter(size), (sender, mut parts)) = (measured?, mpsc::channel(1));
         spawn_blocking(move || {
             let parts = Parts { sender: sender.clone(), part: Vec::new() };
-            if let Err(error) = write(parts, &export, label, origin, archived_end) {
+            let written = write(parts, &export, label, origin, archived_end);
+            if let Err(error) = written.and_then(|mut parts| parts.flush()) {
                 sender.blocking_send(Err(error)).ok();
             }
         });
-        let name = label.name();
-        let bytes = archive.store_parts(&name, stream::poll_fn(|cx| parts.poll_recv(cx))).await?;
+        let (name, parts) = (label.name(), stream::poll_fn(|cx| parts.poll_recv(cx)));
+        let bytes = archive.store_parts(&name, size, parts).await?;
         tracing::info!(index = label.index, bytes, "archived a snapshot of the ledger");
         Ok(Self { name, bytes, label })
     }
@@ -173,17 +176,32 @@ impl Snapshot {
     }
 }
 
-fn write(
-    mut parts: Parts,
+fn write<W: Write>(
+    mut out: W,
     export: &Export,
     label: Label,
     origin: Origin,
     archived_end: Position,
-) -> io::Result<()> {
-    parts.part.extend(seal(&label));
-    parts.part.resize(LABEL_BYTES, 0);
+) -> io::Result<W> {
+    let mut front = seal(&label).to_vec();
+    front.resize(LABEL_BYTES, 0);
+    out.write_all(&front)?;
     let id = BackupId { id: B128::ZERO, of: label.lineage.identity };
-    export.write(parts, (origin, id), (SEGMENTS, &segment_key(archived_end.0, 0)))?.flush()
+    export.write(out, (origin, id), (SEGMENTS, &segment_key(archived_end.0, 0)))
+}
+
+/// Finds a snapshot's size, on which that of its parts depends.
+struct Counter(u64);
+
+impl Write for Counter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Cuts what is written into the parts of an upload. Only the last may be flushed.

@@ -62,7 +62,7 @@ async fn store(archive: &Archive, entries: &[Segment]) -> Result<Segment, Error>
     let (first, last) = (entries[0], entries[entries.len() - 1]);
     let span = Segment { last_ms: last.last_ms, ..Segment::span(first.start(), last.point()) };
     // A page that is there already covers the same rows, whoever stored it.
-    match archive.create(&name(&span), seal(&entries)).await {
+    match archive.fill(&name(&span), seal(&entries)).await {
         Err(error) if error.is_loss() => archive.store(&name(&span), seal(&entries)).await?,
         created => drop(created?),
     }
