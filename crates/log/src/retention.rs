@@ -10,8 +10,9 @@ use kestrel_protocol::{Position, Role, ledger::GetHead};
 use kestrel_raft::{Identity, Replica};
 use kestrel_retention::{
     ASK_LIMIT, Keeper, Life, Lineage, Listener, Owner, PIECE_INTERVAL, Progress, Step, Tail, Watch,
+    copy_pieces,
     epochs::{self, Declare, Own, Timeline},
-    holding, last_witness, log_extents,
+    holding, last_witness, list_pieces, log_extents, while_leading,
 };
 use tokio::time::{Instant, sleep};
 
@@ -52,7 +53,7 @@ pub(crate) async fn hold_epoch(node: Node, replica: &Replica<Log>) {
 
 /// While this replica leads, keeps the archive within seconds of the log's end.
 pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Archive) {
-    // Mending a piece or a head must not wait for the second store, which has neither.
+    // Mending a piece or a head must not wait for the second store.
     let first = archive.first();
     let (mut tail, watch) = (Tail::new(first.clone()), Watch::default());
     let witness = Listener::<Life>::default();
@@ -87,8 +88,13 @@ pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Ar
     };
     let manifest = Keeper::<LogOwner> { replica, archive: &archive, watch: &watch };
     let writer = Keeper::<LogOwner> { archive: &first, ..manifest };
+    let list = || async {
+        let open = state(replica).await.map(|it| it.progress.open);
+        list_pieces(&first, Lineage::of(replica), open.unwrap_or_default()).await
+    };
     tokio::join!(
         store,
+        while_leading(replica, || copy_pieces(&archive, &watch, list)),
         writer.write(&witness),
         manifest.load(|entries| Command::V2(Request::Expand(entries))),
         watch.run(&node, replica),

@@ -5,10 +5,10 @@
 //! upload replaces one piece with another, however late it is and whoever sends it. The index is of a
 //! Raft entry that the group had committed by then.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream};
+use futures::{StreamExt, stream};
 use kestrel_archive::{Archive, Error};
 use kestrel_net::blocking;
 use kestrel_protocol::Position;
@@ -16,7 +16,7 @@ use kestrel_raft::{ReadTables, encode, push_segment_row};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Life, Lineage, Progress, Segment,
+    Life, Lineage, Listed, Progress, Rota, Segment,
     archived::OBJECTS_AT_ONCE,
     checksum::digest,
     holding,
@@ -28,8 +28,7 @@ const FOLDER: &str = "tail";
 const FORMAT: u32 = 2;
 /// Release 0.2.0 stored these as `tail/REPLICA/N`.
 const FORMAT_WITHOUT_WITNESS: u32 = 1;
-/// A check reads pieces until it has either of these.
-const PIECES_PER_CHECK: usize = 4;
+/// Few, since the next upload waits for the check.
 const BYTES_PER_CHECK: u64 = 1 << 20;
 
 /// Stored with its hash in front, and its witness behind.
@@ -83,7 +82,7 @@ impl Piece {
             }
             Some(piece)
         };
-        match archive.fetch(name, size, parse).await? {
+        match archive.fetch_listed(name, size, parse).await? {
             piece @ Piece { format: FORMAT | FORMAT_WITHOUT_WITNESS, .. } => Ok(piece),
             Piece { format, .. } => {
                 Err(Error::Setup(format!("{name} has the unknown format {format}")))
@@ -119,19 +118,32 @@ pub(crate) async fn old_pieces(archive: &Archive) -> Result<Vec<Piece>, Error> {
     Ok(pieces)
 }
 
+/// The pieces of one segment.
+pub async fn list_pieces(
+    archive: &Archive,
+    of: Lineage,
+    open: Segment,
+) -> Result<Vec<Listed>, Error> {
+    list_from(archive, of, open.start()).await
+}
+
+async fn list_from(archive: &Archive, of: Lineage, start: Point) -> Result<Vec<Listed>, Error> {
+    let folder = segment_folder(of, start);
+    let listed = archive.list_stamped(&folder).await?.into_iter();
+    Ok(listed.filter_map(|(name, stamp)| Some((format!("{folder}/{name}"), stamp?))).collect())
+}
+
 /// The whole pieces of the segment that goes on from `start`, and the time and fault of each lost one.
 pub(crate) async fn read_pieces(
     archive: &Archive,
     lineage: Lineage,
     start: Point,
 ) -> Result<(Vec<Piece>, Vec<(Option<u64>, Error)>), Error> {
-    let folder = segment_folder(lineage, start);
-    let listed = archive.list(&folder).await?.into_iter();
-    let objects = listed.filter_map(|(name, size)| Some((format!("{folder}/{name}"), size?)));
-    let fetch = |(name, size): (String, u64)| async move {
-        (Piece::fetch(archive, &name, size).await, named_time_ms(&name))
+    let fetch = |(name, stamp): Listed| async move {
+        (Piece::fetch(archive, &name, stamp.bytes).await, named_time_ms(&name))
     };
-    let mut fetched = stream::iter(Vec::from_iter(objects)).map(fetch).buffered(OBJECTS_AT_ONCE);
+    let listed = list_from(archive, lineage, start).await?;
+    let mut fetched = stream::iter(listed).map(fetch).buffered(OBJECTS_AT_ONCE);
     let (mut whole, mut lost) = (Vec::new(), Vec::new());
     while let Some((piece, time_ms)) = fetched.next().await {
         match piece {
@@ -211,13 +223,14 @@ pub struct Tail {
     archive: Archive,
     /// How far they take the segment.
     stored: Option<(Lineage, Segment)>,
-    /// The names and sizes of that segment's pieces, in the order in which they are checked next.
-    pieces: VecDeque<(String, u64)>,
+    /// The names of that segment's pieces.
+    pieces: BTreeSet<String>,
+    rota: Rota,
 }
 
 impl Tail {
     pub fn new(archive: Archive) -> Self {
-        Self { archive, stored: None, pieces: VecDeque::new() }
+        Self { archive, stored: None, pieces: BTreeSet::new(), rota: Rota::new(BYTES_PER_CHECK) }
     }
 
     /// Stores the next piece, if there is anything new. `tables` are no older than `progress`.
@@ -236,34 +249,32 @@ impl Tail {
             Some((open, piece.name(&object, index), object))
         });
         if let Some((open, name, object)) = next.await {
-            let size = object.len() as u64;
             self.archive.store(&name, object).await?;
             if stored.is_none_or(|stored| stored.emptied() != open.emptied()) {
                 self.pieces.clear();
             }
-            self.pieces.push_back((name, size));
+            self.pieces.insert(name);
             self.stored = Some((lineage, open));
         }
         Ok(self.stored.is_some_and(|(_, stored)| stored.end == progress.open.end))
     }
 
-    /// Reads a few pieces again, in turn. If one is lost, the next holds the segment from its start.
+    /// Lists the pieces, and reads a few. If one is lost, the next holds the segment from its start.
     pub async fn check(&mut self) -> Result<(), Error> {
-        let mut bytes = 0;
-        let has_room = |(_, size): &&(String, u64)| {
-            bytes += size;
-            bytes - size < BYTES_PER_CHECK
+        let Self { archive, stored: Some((lineage, open)), pieces, rota } = self else {
+            return Ok(());
         };
-        let due = self.pieces.iter().take(PIECES_PER_CHECK).take_while(has_room);
-        let read = join_all(due.map(|(name, size)| Piece::fetch(&self.archive, name, *size))).await;
-        for piece in read {
-            if piece.as_ref().is_err_and(Error::is_loss) {
-                (self.stored, self.pieces) = (None, VecDeque::new());
-            }
-            piece?;
-            self.pieces.rotate_left(1);
-        }
-        Ok(())
+        let (archive, mut listed) = (&*archive, list_pieces(archive, *lineage, *open).await?);
+        listed.retain(|(name, _)| pieces.contains(name));
+        let missing = pieces.iter().find(|own| listed.iter().all(|(name, _)| name != *own));
+        let read = |name: String| async move { Piece::fetch(archive, &name, 0).await.map(drop) };
+        let loss = match missing {
+            Some(name) => Some(Error::Missing(name.clone())),
+            None => rota.round(&listed, read).await?.pop().map(|(_, loss)| loss),
+        };
+        let Some(loss) = loss else { return Ok(()) };
+        (self.stored, self.pieces) = Default::default();
+        Err(loss)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Tells the operator while a restore from the archive would not work.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kestrel_node::Node;
 use kestrel_protocol::Role;
@@ -33,6 +33,8 @@ struct Found {
     check: Option<String>,
     manifest: Option<String>,
     sharing: Option<String>,
+    /// Why each kind of object is not being copied to the second store.
+    copies: BTreeMap<&'static str, Option<String>>,
 }
 
 impl Default for Found {
@@ -44,6 +46,7 @@ impl Default for Found {
             check: None,
             manifest: None,
             sharing: None,
+            copies: BTreeMap::new(),
         }
     }
 }
@@ -66,6 +69,10 @@ impl Watch {
 
     pub fn manifest_problem(&self, problem: Option<String>) {
         self.0.send_modify(|found| found.manifest = problem);
+    }
+
+    pub fn copy_problem(&self, objects: &'static str, problem: Option<String>) {
+        self.0.send_modify(|found| _ = found.copies.insert(objects, problem));
     }
 
     /// It is apart from the work, so that an upload which hangs is reported as one that fails is.
@@ -105,7 +112,13 @@ impl Watch {
             let problem = problem
                 .map(|why| format!("the {} cannot be restored from the archive: {why}", node.role));
             failing.set(u8::from(problem.is_some()));
-            node.health.set("archiveTailProblem", problem);
+            let uncopied = found.copies.into_iter().find_map(|(objects, why)| {
+                Some(format!(
+                    "the {}'s newest {objects} may have only one copy: {}",
+                    node.role, why?
+                ))
+            });
+            node.health.set("archiveTailProblem", problem.or(uncopied));
         }
     }
 }

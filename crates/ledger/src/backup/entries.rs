@@ -5,10 +5,10 @@
 //! Two leaders' pieces may overlap, and then agree, since all their entries were committed.
 
 use futures::{Stream, StreamExt, stream};
-use kestrel_archive::{Archive, Error};
+use kestrel_archive::{Archive, Error, Stamp};
 use kestrel_protocol::log::LogReach;
 use kestrel_raft::admin::Entries;
-use kestrel_retention::{Lineage, seal, unseal};
+use kestrel_retention::{Lineage, Listed, seal, unseal};
 
 const FOLDER: &str = "entries";
 /// About an hour's worth, so that finding the pieces after a snapshot lists few others.
@@ -21,6 +21,8 @@ pub(super) struct Piece {
     pub last: u64,
     pub name: String,
     pub bytes: u64,
+    /// As a listing gives it, or else 0.
+    written_us: i64,
 }
 
 impl Piece {
@@ -39,7 +41,11 @@ impl Piece {
         let name = format!("{FOLDER}/{of}/{folder:014}/{after:020}-{last:020}-{digest}{log}");
         let bytes = object.len() as u64;
         archive.store(&name, object).await?;
-        Ok(Self { name, after, last, bytes })
+        Ok(Self { name, after, last, bytes, written_us: 0 })
+    }
+
+    pub fn listed(&self) -> Listed {
+        (self.name.clone(), Stamp { written_us: self.written_us, bytes: self.bytes })
     }
 
     /// How far the log had got when it was stored.
@@ -50,12 +56,12 @@ impl Piece {
         Some(LogReach { generation, forced_s, last_ms: numbers.next()?? })
     }
 
-    async fn fetch(&self, archive: &Archive) -> Result<Entries, Error> {
+    pub async fn fetch(&self, archive: &Archive) -> Result<Entries, Error> {
         let span = (self.after, self.last);
         let check = move |object: kestrel_raft::Bytes| {
             unseal::<Entries>(&object).filter(|entries| entries.span() == span)
         };
-        archive.fetch(&self.name, self.bytes, check).await
+        archive.fetch_listed(&self.name, self.bytes, check).await
     }
 
     /// `None` if it is lost. An archive that is only away is an error.
@@ -94,6 +100,23 @@ impl Piece {
         Ok(pieces)
     }
 
+    /// As [`Piece::after`], with the second store's too if there is a gap.
+    pub async fn in_either_store(
+        archive: &Archive,
+        of: Lineage,
+        index: u64,
+    ) -> Result<Vec<Self>, Error> {
+        let mut pieces = Self::after(archive, of, index).await?;
+        let reached = reach(index, &pieces).last().map_or(index, |piece| piece.last);
+        if let Some(second) = archive.second().filter(|_| pieces.iter().any(|it| it.last > reached))
+        {
+            pieces.extend(Self::after(second, of, index).await?);
+            pieces.sort();
+            pieces.dedup_by(|a, b| a.name == b.name);
+        }
+        Ok(pieces)
+    }
+
     /// Those of the first folder, in the order of their ends.
     pub async fn oldest(archive: &Archive, of: Lineage) -> Result<Vec<Self>, Error> {
         Self::within(archive, of, folders(archive, of, 0).await?.first()).await
@@ -112,17 +135,17 @@ impl Piece {
     ) -> Result<Vec<Self>, Error> {
         let Some(number) = number else { return Ok(Vec::new()) };
         let folder = format!("{FOLDER}/{of}/{number:014}");
-        let listed = archive.list(&folder).await?.into_iter();
+        let listed = archive.list_stamped(&folder).await?.into_iter();
         let mut found =
-            Vec::from_iter(listed.flat_map(|(name, size)| Self::named(&folder, &name, size)));
+            Vec::from_iter(listed.flat_map(|(name, stamp)| Self::named(&folder, &name, stamp?)));
         found.sort_by_key(|piece| piece.last);
         Ok(found)
     }
 
-    fn named(folder: &str, name: &str, bytes: Option<u64>) -> Option<Self> {
+    fn named(folder: &str, name: &str, Stamp { written_us, bytes }: Stamp) -> Option<Self> {
         let mut numbers = name.split('-').map(|number| number.parse().ok());
         let (after, last) = (numbers.next()??, numbers.next()??);
-        Some(Self { name: format!("{folder}/{name}"), after, last, bytes: bytes? })
+        Some(Self { name: format!("{folder}/{name}"), after, last, bytes, written_us })
     }
 }
 
@@ -155,7 +178,8 @@ mod tests {
 
     #[test]
     fn a_chain_passes_through_overlaps_and_ends_at_a_gap() {
-        let piece = |(after, last)| Piece { name: String::new(), after, last, bytes: 0 };
+        let piece =
+            |(after, last)| Piece { name: String::new(), after, last, bytes: 0, written_us: 0 };
         let found = [(0, 4), (4, 9), (4, 12), (9, 11), (12, 20), (21, 30), (30, 31)].map(piece);
         let chain = |index| Vec::from_iter(reach(index, &found).cloned());
         assert_eq!(chain(6), [(4, 9), (4, 12), (12, 20)].map(piece));

@@ -8,11 +8,13 @@
 //! | `extents` | what the epochs need to know of them |
 //! | `upload` | the leader stores snapshots and entries |
 //! | `check` | the leader checks that a restore would work |
+//! | `copies` | the leader copies them to the second store |
 //! | `commits` | which blocks the entries commit |
 //! | `restore` | a snapshot and the entries after it become a replica's folder |
 
 mod check;
 mod commits;
+mod copies;
 mod entries;
 mod extents;
 mod history;

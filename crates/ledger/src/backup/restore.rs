@@ -87,6 +87,8 @@ pub struct Source {
     /// Where the entries stand before each of those commits, and then where they end.
     stops: Vec<Place>,
     snapshot: Snapshot,
+    /// The store whose copy of the snapshot is whole.
+    holder: Archive,
     pieces: Vec<Piece>,
 }
 
@@ -97,11 +99,12 @@ impl Source {
         genesis: &Genesis,
         snapshot: &Snapshot,
     ) -> anyhow::Result<Result<Self, String>> {
-        let (picker, origin) = (Picker::default(), origin(genesis));
-        let picking = picker.clone();
-        let keep = move |table, key: &Bytes, value: &Bytes| picking.keep(table, key, value);
-        let contents = match snapshot.scan(archive, origin, keep).await? {
-            Ok(contents) => contents,
+        let mut scanned = scan(archive.first(), genesis, snapshot).await?;
+        if let (Err(damage), Some(second)) = (&scanned, archive.second()) {
+            scanned = scan(second.clone(), genesis, snapshot).await?.or(Err(damage.clone()));
+        }
+        let (holder, contents, picker) = match scanned {
+            Ok(whole) => whole,
             Err(damage) => return Ok(Err(damage)),
         };
         let (ledger, mut at) = (Ledger::load(&config(genesis)?, &contents.tables), contents.place);
@@ -109,7 +112,7 @@ impl Source {
             (Summary::of_ledger(&ledger, at, picker), Commits::after(&ledger));
         let (mut stops, mut pieces, mut unread) = (Vec::new(), Vec::new(), Vec::new());
         let (closed_ms, mut has_changes) = (ledger.review().map(|(_, age_ms)| age_ms), false);
-        let listed = Piece::after(archive, snapshot.label.lineage, at.index()).await?;
+        let listed = Piece::in_either_store(archive, snapshot.label.lineage, at.index()).await?;
         let (mut fetched, mut listed_end) = (Piece::fetch_each(archive, listed), at.index());
         while let Some((piece, entries)) = fetched.try_next().await? {
             if piece.after > listed_end {
@@ -152,6 +155,7 @@ impl Source {
             has_changes,
             stops,
             snapshot: snapshot.clone(),
+            holder,
             pieces,
         }))
     }
@@ -172,7 +176,7 @@ impl Source {
         (name, data_dir): (&str, &Path),
     ) -> anyhow::Result<(Replay<Ledger>, Vec<Segment>)> {
         let (config, origin) = (config(genesis)?, origin(genesis));
-        let (input, source) = (self.snapshot.open(archive).await?, self.snapshot.name);
+        let (input, source) = (self.snapshot.open(&self.holder).await?, self.snapshot.name);
         let (name, data_dir) = (name.to_owned(), data_dir.to_owned());
         let begin =
             move || Replay::begin(&config, (input, source.as_ref()), origin, (&name, &data_dir));
@@ -190,6 +194,18 @@ impl Source {
         let (dropped, replay) = blocking(move || (replay.edit(dropped), replay)).await;
         Ok((replay, dropped))
     }
+}
+
+async fn scan(
+    store: Archive,
+    genesis: &Genesis,
+    snapshot: &Snapshot,
+) -> anyhow::Result<Result<(Archive, Contents, Picker), String>> {
+    let picker = Picker::default();
+    let picking = picker.clone();
+    let keep = move |table, key: &Bytes, value: &Bytes| picking.keep(table, key, value);
+    let scanned = snapshot.scan(&store, origin(genesis), keep).await?;
+    Ok(scanned.map(|contents| (store, contents, picker)))
 }
 
 fn origin(genesis: &Genesis) -> Origin {

@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     check::Checker,
+    copies::keep_copies,
     entries::{Piece, reach},
     history::{History, announce, update_manifests},
     lineage_of,
@@ -45,10 +46,12 @@ pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive
     let (origin, watch) =
         (Origin { role: node.role, genesis: node.genesis.hash }, Watch::default());
     let (replica, shared, log_reach) = (replica.clone(), Mutex::default(), Listener::default());
-    // Replacing a lost piece or snapshot must not wait for the second store, which has neither.
-    let archive = archive.first();
+    // Replacing a lost piece or snapshot must not wait for the second store.
+    let (both, archive) = (&archive, archive.first());
     let backing_up = BackingUp { archive, replica, origin, watch, shared, log_reach };
+    let copy = || keep_copies((both, origin), &backing_up.replica, &backing_up.watch);
     tokio::select! {
+        never = while_leading(&backing_up.replica, copy) => never,
         never = backing_up.upload() => never,
         never = backing_up.check() => never,
         never = while_leading(&backing_up.replica, || backing_up.keep_manifests()) => never,

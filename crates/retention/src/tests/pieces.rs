@@ -125,3 +125,19 @@ async fn the_leader_finds_a_lost_piece_and_stores_its_rows_again() {
     assert_eq!(tail.check().await, Ok(()));
     assert_eq!(log.longest().await, [1, 2, 3, 4, 5, 6, 7]);
 }
+
+#[tokio::test]
+async fn a_piece_that_is_cut_short_or_removed_is_found_by_the_next_check() {
+    for remains in [Some("cut"), None] {
+        let mut log = Log::new();
+        let mut tail = log.tail();
+        for byte in 1..=100 {
+            log.add(byte, &mut tail).await;
+        }
+        assert_eq!(tail.check().await, Ok(()));
+        let just_read = piece(&log, 1);
+        log.store.objects().remove(&just_read);
+        log.store.objects().extend(remains.map(|bytes| (just_read, bytes.into())));
+        assert!(tail.check().await.is_err_and(|error| error.is_loss()));
+    }
+}

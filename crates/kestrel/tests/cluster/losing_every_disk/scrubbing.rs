@@ -6,14 +6,17 @@ use std::{
     path::Path,
 };
 
+use alloy_primitives::Address;
+use kestrel::wallet::DEV_KEYS;
+
 use super::{
-    bring_back, destroy,
+    bring_back, destroy, is_final,
     mending::{first_segments, until_status},
     objects, start_small, until_archived,
 };
 use crate::{
     archiving::flip_a_bit,
-    harness::{Devnet, eventually},
+    harness::{Devnet, eventually, pay},
 };
 
 /// Changes a bit so that no listing shows it.
@@ -140,4 +143,48 @@ async fn a_second_store_that_hangs_holds_up_no_upload() {
         (count >= 7).then_some(())
     };
     eventually("later segments", uploads).await;
+}
+
+#[tokio::test]
+async fn a_second_store_stands_in_for_pieces_and_snapshots_that_are_lost_with_the_disks() {
+    let second = tempfile::tempdir().unwrap();
+    let flag = format!("--second-archive={}", second.path().display());
+    let mut net = start_small(&["--logs", "1", &flag]).await;
+    let snapshot =
+        eventually("a snapshot", async || objects(&net, "/ledger/snapshots/").pop()).await;
+    until_archived(&net).await;
+    let [log, ledger] = ["/log/tail/", "/ledger/entries/"].map(|part| objects(&net, part));
+    let (cut, removed) = ([&snapshot, &log[0], &ledger[0]], [&log[1], &ledger[1]]);
+    let paid = pay(&net.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
+    until_archived(&net).await;
+    for object in cut.iter().chain(&removed) {
+        let name = object.strip_prefix(net.home().join(".kestrel/archive")).unwrap();
+        eventually("a second copy", async || second.path().join(name).exists().then_some(())).await;
+    }
+    destroy(&mut net).await;
+    cut.iter().for_each(|object| fs::write(object, "cut").unwrap());
+    removed.iter().for_each(|object| fs::remove_file(object).unwrap());
+    bring_back(&mut net, &[]).await;
+    assert!(is_final(&net, paid).await);
+}
+
+#[tokio::test]
+async fn the_manuals_way_to_remove_old_pieces_spares_a_chain_that_is_down() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    let paid = pay(&net.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    let pieces = objects(&net, "/log/tail/");
+    for piece in &pieces {
+        fs::File::open(piece).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    let (chain, _) = pieces[0].to_str().unwrap().split_once("/log/tail/").unwrap();
+    let manual = include_str!("../../../../../docs/archive.md");
+    let advice = manual.lines().find(|line| line.ends_with("-delete")).unwrap();
+    let script = advice.replace("/mnt/kestrel/GENESIS_HASH", chain);
+    let script = format!("kestrel() {{ '{}' \"$@\"; }}\n{script}", crate::harness::program());
+    let mut shell = tokio::process::Command::new("sh");
+    shell.args(["-c", &script]).current_dir(net.home()).output().await.unwrap();
+    bring_back(&mut net, &[]).await;
+    assert!(is_final(&net, paid).await);
 }
