@@ -58,7 +58,12 @@ impl S3Access {
         }
         let keys: AwsCredentialProvider = match optional("AWS_SHARED_CREDENTIALS_FILE") {
             Some(path) if optional("AWS_ACCESS_KEY_ID").is_none() => {
-                Arc::new(KeyFile::open(path, optional("AWS_PROFILE").unwrap_or("default".into()))?)
+                let file = KeyFile::open(path, optional("AWS_PROFILE").unwrap_or("default".into()));
+                Arc::new(file.map_err(|error| {
+                    Error::Setup(format!(
+                        "with no AWS_ACCESS_KEY_ID{ending}, the keys come from {error}"
+                    ))
+                })?)
             }
             _ => Arc::new(StaticCredentialProvider::new(AwsCredential {
                 key_id: required("AWS_ACCESS_KEY_ID")?,
