@@ -6,6 +6,7 @@ mod hostile_orders;
 mod legs;
 mod lies;
 mod mandates;
+mod order;
 mod provers;
 mod slow_proofs;
 mod slowness;
