@@ -29,7 +29,14 @@ GAS = 200_000
 # These reasons are no fault of the payment, so it is sent again. Any other makes it fail.
 BEHIND_ANOTHER = {"earlier_transaction_refused", "nonce_gap"}
 OVER_ALLOWANCE = {"sender_backoff", "sender_quota"}
-NEEDS_NEW_COPY = {"nonce_used", "deferred_too_long", "price_floor", "underpriced", "below_base_fee"}
+NEEDS_NEW_COPY = {
+    "nonce_used",
+    "deferred_too_long",
+    "too_heavy_to_rebuild",
+    "price_floor",
+    "underpriced",
+    "below_base_fee",
+}
 PASSING = BEHIND_ANOTHER | OVER_ALLOWANCE | NEEDS_NEW_COPY
 # These rejections only say that some copy has been accepted, which the next reads will show.
 ALREADY_SENT = {"nonce_pending", "nonce_too_low", "refused"}

@@ -242,7 +242,7 @@ impl Builder {
 
     fn execute(&mut self, now_ms: u64, predicts: bool) -> Result<Vec<Event>, Diverged> {
         let opens_block =
-            predicts && self.chain.pending().entries().is_empty() && !self.waits_for_log(now_ms);
+            predicts && self.chain.pending().end_ms().is_none() && !self.waits_for_log(now_ms);
         let ends = opens_block
             .then(|| Ends::new(&self.chain, &self.provers, &self.pace, &self.lost_ends))
             .flatten();
@@ -253,6 +253,7 @@ impl Builder {
         self.chain.advance_with(&mut Predictions {
             book: &mut self.book,
             judges_legs,
+            closes_block: predicts,
             leg_policy,
             ends,
             amendment,

@@ -97,21 +97,28 @@ fn derive_v2(
     let steps = with_voids(parent.end(), steps, &manifest.voids)?;
     let steps = Vec::from_iter(steps.iter().map(Cow::as_ref));
     let denials = HashMap::<_, _>::from_iter(manifest.denials.iter().copied());
+    let kept_orders = HashMap::<_, _>::from_iter(manifest.kept_orders.iter().cloned());
     let (end_ms, amendment) = (manifest.end_ms, &manifest.amendment);
     let mut pending = PendingBlock::on(kind, parent);
-    let stop = pending.run(&steps, steps.len(), &mut |index, question| match question {
+    let answers = &mut |index, question: &Question| match question {
+        _ if let Some(order) = kept_orders.get(&index) => Some(Answer::Keep(order.clone())),
+        Question::Close(_) | Question::Rebuild => Some(Answer::Closed),
         Question::Open { .. } => Some(Answer::End { end_ms, amendment: amendment.clone() }),
         Question::Legs { .. } => {
             Some(denials.get(&index).map_or(Answer::Held, |it| Answer::Denied(*it)))
         }
-    });
+    };
+    let stop = pending.run(&steps, steps.len(), answers);
     match stop {
         Stop::UnknownVersion(version) => Err(DeriveError::UnknownVersion(version)),
         _ if pending.end() < manifest.end => Err(DeriveError::EndsEarlier { at: pending.end() }),
         Stop::OutOfSteps if next.is_some_and(|next| next.timestamp_ms() < end_ms) => {
             Err(DeriveError::EndsLater)
         }
-        _ => Ok(pending.seal()),
+        _ => {
+            pending.close(answers);
+            Ok(pending.seal())
+        }
     }
 }
 

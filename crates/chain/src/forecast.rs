@@ -129,10 +129,11 @@ impl Scenario {
         let (first, assumed) = (self.pending.end(), self.answer.clone());
         let mut answers = |index: u64, question: &Question| {
             let entry = listed.get((index - first_listed) as usize);
-            Some(match (entry.filter(|it| it.question == question.digest()), question) {
+            Some(match (entry.filter(|it| it.answers(question)), question) {
                 (Some(entry), _) => entry.answer.clone(),
                 (None, Question::Open { .. }) => Answer::End { end_ms, amendment: None },
                 (None, Question::Legs { .. }) => assumed.clone(),
+                (None, Question::Close(_) | Question::Rebuild) => Answer::Closed,
             })
         };
         loop {

@@ -59,6 +59,10 @@ impl PendingBlock {
         self.execution.run_for(work, steps, most, answers)
     }
 
+    pub(crate) fn close(&mut self, answers: &mut Answers) {
+        self.execution.close(answers);
+    }
+
     pub fn correct_denial(&mut self, index: u64, denial: Denial) {
         self.execution.correct_denial(index, denial);
     }

@@ -97,6 +97,7 @@ pub fn hold_all(params: &Params, question: &Question) -> Answer {
             Answer::End { end_ms: next_cut_ms(params, *timestamp_ms), amendment: None }
         }
         Question::Legs { .. } => Answer::Held,
+        Question::Close(_) | Question::Rebuild => Answer::Closed,
     }
 }
 
@@ -109,6 +110,7 @@ pub fn child_with(parent: Arc<Block>, steps: &[Step]) -> Block {
     pending.run(&Vec::from_iter(steps), usize::MAX, &mut |_, question| match question {
         Question::Open { .. } => Some(Answer::End { end_ms, amendment: None }),
         Question::Legs { .. } => Some(Answer::Held),
+        Question::Close(_) | Question::Rebuild => Some(Answer::Closed),
     });
     pending.seal()
 }

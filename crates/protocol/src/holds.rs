@@ -5,12 +5,15 @@
 //! the list with [`ExtendHolds`], every follower executes as far as the list answers, and only a
 //! block that the list starts with can commit. A hold is an entry whose legs are [`Answer::Held`].
 
+use std::sync::Arc;
+
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
+use crate::order::RunOrder;
 use crate::{Amendment, Params, Position, Reason, Role, TxLegs, call, encoding};
 
-/// The most legs and block ends in one [`ExtendHolds`].
+/// The largest total [size](Question::size) of the questions in one [`ExtendHolds`].
 pub const MAX_EXTENSION: usize = 16_384;
 
 /// How far the log's clock may be ahead of Harrowgate's before that delays blocks.
@@ -35,6 +38,10 @@ pub enum Question {
     Open { position: Position, timestamp_ms: u64 },
     /// Can these legs settle? The timestamp is the transaction's own in the log.
     Legs { legs: TxLegs, timestamp_ms: u64 },
+    /// The block has ended, and ran its transactions in this order.
+    Close(Arc<RunOrder>),
+    /// Nobody asks this. It stands in the entry of an [`Answer::Keep`], which answers any question.
+    Rebuild,
 }
 
 impl Question {
@@ -43,6 +50,17 @@ impl Question {
         match self {
             Self::Open { position, .. } => *position,
             Self::Legs { legs, .. } => legs.position,
+            Self::Close(order) => Position(order.end.0.saturating_sub(1)),
+            Self::Rebuild => Position(0),
+        }
+    }
+
+    /// About how many legs would take as much room.
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Open { .. } | Self::Rebuild => 1,
+            Self::Legs { legs, .. } => legs.legs.len().max(1),
+            Self::Close(order) => order.size_in_legs(),
         }
     }
 
@@ -60,6 +78,10 @@ pub enum Answer {
     },
     Held,
     Denied(Denial),
+    Closed,
+    /// The list leaves that of lost blocks here, and this was their order.
+    /// Execution takes that, and asks again.
+    Keep(Arc<RunOrder>),
 }
 
 impl Answer {
@@ -87,7 +109,13 @@ pub struct HoldEntry {
 
 impl HoldEntry {
     pub fn new(question: &Question, answer: Answer) -> Self {
+        let question = if let Answer::Keep(_) = answer { &Question::Rebuild } else { question };
         Self { question: question.digest(), answer }
+    }
+
+    /// Whether execution can go on with this entry, where it asks `question`.
+    pub fn answers(&self, question: &Question) -> bool {
+        matches!(self.answer, Answer::Keep(_)) || self.question == question.digest()
     }
 }
 

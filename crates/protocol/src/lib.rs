@@ -34,6 +34,7 @@ pub mod log;
 pub mod mandates;
 mod manifest;
 pub mod money;
+pub mod order;
 pub mod parameter;
 pub mod payout;
 pub mod proving;

@@ -1,10 +1,12 @@
 //! What a node needs, besides the log and the parent, to derive a committed block.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use alloy_primitives::{B256, keccak256};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::order::RunOrder;
 use crate::{Amendment, Denial, HoldPoint, Position, v1};
 
 /// A header's `extraData` is its manifest's [hash](Manifest::hash).
@@ -47,7 +49,13 @@ pub struct ManifestV2 {
     /// it is zero, the manifest is encoded and hashed as earlier versions did.
     #[serde(skip)]
     pub hashes: B256,
+    /// The orders of lost blocks that the hold list gave it, by their index there. While there are
+    /// none, the manifest is encoded and hashed as earlier versions did.
+    #[serde(skip)]
+    pub kept_orders: KeptOrders,
 }
+
+pub type KeptOrders = Vec<(u64, Arc<RunOrder>)>;
 
 impl Manifest {
     pub fn hash(&self) -> B256 {
@@ -58,6 +66,9 @@ impl Manifest {
                 let mut bytes = postcard::to_stdvec(&labelled).expect("a manifest can be encoded");
                 if !manifest.hashes.is_zero() {
                     bytes.extend(manifest.hashes);
+                }
+                if !manifest.kept_orders.is_empty() {
+                    bytes = postcard::to_extend(&manifest.kept_orders, bytes).expect("so can they");
                 }
                 keccak256(bytes)
             }
@@ -99,6 +110,7 @@ enum Tagged<'a> {
     V1(Cow<'a, v1::Manifest>),
     V2(Cow<'a, ManifestV2>),
     WithHashes(Cow<'a, ManifestV2>, B256),
+    WithKeptOrders(Cow<'a, ManifestV2>, B256, KeptOrders),
 }
 
 /// In JSON a manifest is a plain object, whose fields tell its version.
@@ -112,6 +124,8 @@ enum Untagged<'a> {
         rest: Cow<'a, ManifestV2>,
         #[serde(default, skip_serializing_if = "B256::is_zero")]
         hashes: B256,
+        #[serde(default, rename = "keptOrders", skip_serializing_if = "Vec::is_empty")]
+        kept_orders: KeptOrders,
     },
 }
 
@@ -121,9 +135,14 @@ impl Serialize for Manifest {
         match (self, to.is_human_readable()) {
             (Self::V1(it), true) => Untagged::V1(Borrowed(it)).serialize(to),
             (Self::V2(it), true) => {
-                Untagged::V2 { rest: Borrowed(it), hashes: it.hashes }.serialize(to)
+                let kept_orders = it.kept_orders.clone();
+                Untagged::V2 { rest: Borrowed(it), hashes: it.hashes, kept_orders }.serialize(to)
             }
             (Self::V1(it), false) => Tagged::V1(Borrowed(it)).serialize(to),
+            (Self::V2(it), false) if !it.kept_orders.is_empty() => {
+                Tagged::WithKeptOrders(Borrowed(it), it.hashes, it.kept_orders.clone())
+                    .serialize(to)
+            }
             (Self::V2(it), false) if it.hashes.is_zero() => Tagged::V2(Borrowed(it)).serialize(to),
             (Self::V2(it), false) => Tagged::WithHashes(Borrowed(it), it.hashes).serialize(to),
         }
@@ -135,7 +154,9 @@ impl<'de> Deserialize<'de> for Manifest {
         let tagged = match from.is_human_readable() {
             true => match Untagged::deserialize(from)? {
                 Untagged::V1(it) => Tagged::V1(it),
-                Untagged::V2 { rest, hashes } => Tagged::WithHashes(rest, hashes),
+                Untagged::V2 { rest, hashes, kept_orders } => {
+                    Tagged::WithKeptOrders(rest, hashes, kept_orders)
+                }
             },
             false => Tagged::deserialize(from)?,
         };
@@ -144,6 +165,9 @@ impl<'de> Deserialize<'de> for Manifest {
             Tagged::V2(it) => Self::V2(it.into_owned()),
             Tagged::WithHashes(rest, hashes) => {
                 Self::V2(ManifestV2 { hashes, ..rest.into_owned() })
+            }
+            Tagged::WithKeptOrders(rest, hashes, kept_orders) => {
+                Self::V2(ManifestV2 { hashes, kept_orders, ..rest.into_owned() })
             }
         })
     }
@@ -159,7 +183,11 @@ mod tests {
             Manifest::V2(ManifestV2 { hashes: B256::repeat_byte(byte), ..Default::default() })
         });
         assert_ne!(old.hash(), new.hash());
-        for manifest in [&old, &new] {
+        let kept_orders =
+            vec![(3, RunOrder { unrun: vec![Position(7)], ..Default::default() }.into())];
+        let rebuilt = Manifest::V2(ManifestV2 { kept_orders, ..new.v2().unwrap().clone() });
+        assert_ne!(new.hash(), rebuilt.hash());
+        for manifest in [&old, &new, &rebuilt] {
             let bytes = postcard::to_stdvec(manifest).unwrap();
             assert_eq!(&postcard::from_bytes::<Manifest>(&bytes).unwrap(), manifest);
             let mut json = serde_json::to_value(manifest).unwrap();

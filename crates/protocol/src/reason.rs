@@ -58,6 +58,8 @@ pub enum Reason {
     Underpriced,
     Oversized,
     GasCap,
+
+    TooHeavyToRebuild,
 }
 
 impl Reason {
@@ -102,6 +104,9 @@ impl Reason {
             }
             Self::DeferredTooLong => {
                 "The transaction was deferred as heavy, and its turn did not come in time; sign again."
+            }
+            Self::TooHeavyToRebuild => {
+                "Its block was lost, and the new one had no time left to run it in its place; sign again."
             }
             Self::WalletBlocked => {
                 "The operator has blocked a wallet that sends this, authorizes it, or would pay or be paid by it."

@@ -53,6 +53,8 @@ pub(crate) enum Funding {
     Debt,
     /// The budget for deferred work.
     Deferred,
+    /// It has a place from a lost block, where it runs whatever the budgets say.
+    KeptPlace,
 }
 
 impl Funding {
@@ -133,10 +135,13 @@ impl Budgets {
         }
     }
 
-    /// The most work that the next transaction may do. No budget stops a deferred one.
+    /// The most work that the next transaction may do. No budget stops a deferred one. A changed
+    /// answer can make every call of a lost block heavy, so there the overdraft has a bound.
     pub fn limit(&self, params: &Params, funding: Funding) -> Work {
         match funding {
             Funding::Deferred => Work::MAX,
+            Funding::KeptPlace if self.overdraft < block_work(params) => Work::MAX,
+            Funding::KeptPlace => LARGE,
             _ if self.debt < debt_limit(params) => LARGE,
             _ => funding.brought(),
         }

@@ -1,5 +1,5 @@
 //! What passes from block to block besides the state: queued transactions, tombstones, blocked
-//! and deferred senders, and the budgets for work.
+//! and deferred senders, the budgets for work, and the order of lost blocks.
 
 mod changes;
 mod outages;
@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, Keccak256, keccak256};
+use kestrel_protocol::order::RunOrder;
 use kestrel_protocol::{Position, TxHash};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,7 @@ pub(crate) enum Edit {
     Standing(Address, Standing),
     Served(Served),
     Outage { end_ms: u64, excused_ms: Option<u64> },
+    KeptOrder(Option<Arc<RunOrder>>),
 }
 
 /// It is serialized as the edits that build it.
@@ -57,6 +59,8 @@ pub struct CrossBlockState {
     pub(crate) turns: Turns,
     pub(crate) budgets: Budgets,
     pub(crate) v1_limits: v1::SenderLimits,
+    /// What is left to follow of the order of lost blocks.
+    pub(crate) kept_order: Option<Arc<RunOrder>>,
 }
 
 impl CrossBlockState {
@@ -153,6 +157,7 @@ impl CrossBlockState {
             Edit::Outage { end_ms, excused_ms } => {
                 Edit::Outage { end_ms, excused_ms: self.outages.set(end_ms, excused_ms) }
             }
+            Edit::KeptOrder(new) => Edit::KeptOrder(std::mem::replace(&mut self.kept_order, new)),
         }
     }
 
@@ -170,6 +175,9 @@ impl CrossBlockState {
         if !self.outages.by_end.is_empty() {
             let outages = ("outages", &self.outages.by_end);
             hasher.update(postcard::to_stdvec(&outages).expect("they can be encoded"));
+        }
+        if let Some(order) = &self.kept_order {
+            hasher.update(postcard::to_stdvec(&("order", order)).expect("it can be encoded"));
         }
         hasher.finalize()
     }
@@ -216,7 +224,8 @@ impl From<CrossBlockState> for Edits {
         let outages = (state.outages.by_end.iter())
             .map(|(&end_ms, &excused_ms)| Edit::Outage { end_ms, excused_ms: Some(excused_ms) });
         let edits = queued.chain(limits).chain(blocked).chain(floors).chain(tombstones);
-        Self(edits.chain(turns).chain(budgets).chain(served).chain(outages).collect())
+        let order = state.kept_order.clone().map(|order| Edit::KeptOrder(Some(order)));
+        Self(edits.chain(turns).chain(budgets).chain(served).chain(outages).chain(order).collect())
     }
 }
 
@@ -242,7 +251,8 @@ impl TryFrom<Edits> for CrossBlockState {
                 | Edit::Budgets(_)
                 | Edit::Standing(..)
                 | Edit::Served(_)
-                | Edit::Outage { .. } => true,
+                | Edit::Outage { .. }
+                | Edit::KeptOrder(_) => true,
             };
             is_sound.then(|| state.apply(edit)).ok_or("the cross-block state is damaged")?;
         }

@@ -1,5 +1,6 @@
 //! One block's execution: where it starts and ends, and the order of work inside a step.
 
+mod order;
 mod rewind;
 mod transactions;
 mod waiting;
@@ -20,6 +21,7 @@ use crate::{
     BlockEnv, Body, Chunked, CrossBlockState, Executor, Outcome, Step, Tx, block_timestamp,
     blocked, next_cut_ms,
 };
+use order::KeptOrder;
 use rewind::{Asked, Mark};
 use transactions::Ran;
 
@@ -102,6 +104,8 @@ pub struct Execution<E: Executor> {
     step_marks: Chunked<Mark>,
     /// One for each of the body's entries.
     asked: Vec<Asked>,
+    /// The last is being followed. Those before it are for rewinds.
+    kept_orders: Vec<KeptOrder>,
 }
 
 /// The scalars of an execution, which a rewind restores by copying.
@@ -117,6 +121,8 @@ struct Progress {
     work: Work,
     /// The cross-block state gets these back when the block ends.
     budgets: Budgets,
+    /// How many of the kept order's late runs are over.
+    late_runs_passed: usize,
 }
 
 /// What counts towards a block's limits. Refused transactions count too, except for their gas.
@@ -171,6 +177,9 @@ impl<E: Executor> Execution<E> {
             unanswered: None,
             step_marks: Chunked::default(),
             asked: Vec::new(),
+            kept_orders: vec![
+                parent.cross_block.kept_order.clone().map(KeptOrder::new).unwrap_or_default(),
+            ],
             env,
         }
     }
@@ -190,10 +199,20 @@ impl<E: Executor> Execution<E> {
         answers: &mut Answers,
     ) -> Stop {
         self.pause_at = self.progress.work.saturating_add(work);
-        match self.run_steps(steps, most.min(steps.len()), answers) {
-            Err(stop) => stop,
-            Ok(()) if self.has_ended() => Stop::Ended,
-            Ok(()) => Stop::OutOfSteps,
+        let (first, most) = (self.end().0, most.min(steps.len()));
+        loop {
+            let (done, entries) = ((self.end().0 - first) as usize, self.body.entries.len());
+            let stop = match self.run_steps(&steps[done..], most - done, answers) {
+                Err(stop) => stop,
+                Ok(()) if self.takes_no_more() => {
+                    self.report_order(answers).err().unwrap_or(Stop::Ended)
+                }
+                Ok(()) => Stop::OutOfSteps,
+            };
+            match (stop, self.body.entries[entries..].last()) {
+                (Stop::Unanswered, Some((Question::Rebuild, _))) => self.unanswered = None,
+                _ => return stop,
+            }
         }
     }
 
@@ -215,7 +234,7 @@ impl<E: Executor> Execution<E> {
             if index == own {
                 self.progress.phase = Phase::PastEnd;
             }
-            if self.has_ended() {
+            if self.takes_no_more() {
                 break;
             }
             self.pause_if_due()?;
@@ -231,7 +250,7 @@ impl<E: Executor> Execution<E> {
     /// Asks where the block ends, which fixes its timestamp and its rules.
     fn open(&mut self, timestamp_ms: u64, answers: &mut Answers) -> Result<u64, Stop> {
         let question = Question::Open { position: self.end(), timestamp_ms };
-        let Some(Answer::End { end_ms, amendment }) = answers(self.next_entry(), &question) else {
+        let Some(Answer::End { end_ms, amendment }) = self.answer(&question, answers) else {
             return Err(Stop::Unanswered);
         };
         if let Some(Amendment { version, params, .. }) = amendment.clone() {
@@ -292,6 +311,12 @@ impl<E: Executor> Execution<E> {
         (self.progress.phase, self.progress.end) = (Phase::NotBegun, self.end().next());
     }
 
+    /// Ends the block at [`Execution::end`], for a caller that lacks the record after it.
+    pub fn close(&mut self, answers: &mut Answers) {
+        self.progress.phase = Phase::PastEnd;
+        self.run(&[], 0, answers);
+    }
+
     /// Pays the operator what the base fee has burnt, in whole gwei, and ends the block. Only the
     /// executor is of any use afterwards.
     ///
@@ -299,6 +324,8 @@ impl<E: Executor> Execution<E> {
     /// If it is in the middle of a step.
     pub fn finish(&mut self) -> Outcome {
         assert!(matches!(self.progress.phase, Phase::NotBegun | Phase::PastEnd));
+        self.close(&mut |_, _| Some(Answer::Closed));
+        self.cross_block.kept_order = self.rest_of_kept_order().map(Arc::new);
         let owed = self.start.unpaid_fees + self.env.base_fee() * self.body.gas_used();
         let withdrawal = (owed >= GWEI_TO_WEI).then(|| Withdrawal {
             index: self.env.number(),
@@ -326,10 +353,14 @@ impl<E: Executor> Execution<E> {
     /// It does not depend on what comes next in the log, so a block can be checked from its own range.
     pub fn is_full(&self) -> bool {
         let (Progress { used, work, .. }, params) = (&self.progress, &self.env.params);
-        used.fills(&params.limits) || *work >= block_work(params)
+        used.fills(&params.limits) || *work >= block_work(params) || self.is_order_full()
     }
 
     pub fn has_ended(&self) -> bool {
+        self.takes_no_more() && !self.owes_its_order()
+    }
+
+    fn takes_no_more(&self) -> bool {
         match self.progress.phase {
             Phase::NotBegun => self.is_full() && self.end() > self.start.position,
             Phase::Leftovers | Phase::Arriving | Phase::Releasing => false,
@@ -361,7 +392,7 @@ impl<E: Executor> Execution<E> {
     pub fn timestamp_at(&self, now_ms: u64) -> u64 {
         let BlockEnv { params, timestamp, .. } = &self.env;
         match self.progress.end_ms {
-            Some(end_ms) if now_ms < end_ms && !self.has_ended() => *timestamp,
+            Some(end_ms) if now_ms < end_ms && !self.takes_no_more() => *timestamp,
             _ => block_timestamp(params, *timestamp, next_cut_ms(params, now_ms)),
         }
     }

@@ -46,6 +46,10 @@ pub enum Fork {
     /// A transaction that is outside a limit which can be amended is refused by that limit's name, and
     /// at its sender's next nonce it takes the later ones with it. Before, it got `invalid_transaction`.
     LimitsHaveReasons,
+
+    /// A block ends by putting its order on the hold list, and a rebuilt one keeps that. Before, it
+    /// decided anew when each transaction ran.
+    OrderIsKept,
 }
 
 impl Fork {
@@ -67,6 +71,7 @@ impl Fork {
             | Self::StandardContracts
             | Self::LimitsHaveReasons
             | Self::TextsInUtf8 => 4,
+            Self::OrderIsKept => 5,
         }
     }
 }

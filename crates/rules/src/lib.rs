@@ -14,6 +14,8 @@
 //!   has a tombstone. A queued one ends once the log has been up for `carry_ms` after it.
 //! - Every operation is [metered](meter). What is too heavy to run at once is deferred until after a
 //!   cut, so the work between a payment and the end of its block is bounded.
+//! - Transactions that ran in a lost block run again in the same order, or are refused. That comes
+//!   before the bound above, which it may exceed by one block's work.
 //! - A hash that has been refused is never included.
 //! - A refused transaction leaves no trace in the state or the receipts, so the included ones alone
 //!   are a valid Ethereum block.

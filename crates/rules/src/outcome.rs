@@ -6,6 +6,7 @@ use alloy_eips::eip4895::Withdrawal;
 use alloy_primitives::{Address, B256, Bloom, Log};
 use kestrel_protocol::hashes::{self, BlockDigest};
 use kestrel_protocol::holds::HoldEntry;
+use kestrel_protocol::order::LateRun;
 use kestrel_protocol::result::{self, DeniedLegs, Grounds};
 use kestrel_protocol::{Answer, Manifest, ManifestV2, Position, Question, Reason, TxLegs, VERSION};
 
@@ -77,6 +78,9 @@ pub struct Body {
     pub raised_nonces: Vec<(usize, Address)>,
     /// One for each step that has been executed to its end.
     pub(crate) records: Chunked<Summary>,
+    /// The two lists of its [order](kestrel_protocol::order::RunOrder).
+    pub(crate) unrun: Vec<Position>,
+    pub(crate) late: Vec<LateRun>,
 }
 
 impl Body {
@@ -127,7 +131,10 @@ impl Outcome {
                     (manifest.end_ms, manifest.amendment) = (*end_ms, amendment.clone());
                 }
                 Answer::Denied(denial) => manifest.denials.push((manifest.holds.len, *denial)),
-                Answer::Held => {}
+                Answer::Keep(order) => {
+                    manifest.kept_orders.push((manifest.holds.len, order.clone()))
+                }
+                Answer::Held | Answer::Closed => {}
             }
             manifest.holds = manifest.holds.then(&HoldEntry::new(question, answer.clone()));
         }

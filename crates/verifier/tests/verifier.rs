@@ -29,6 +29,7 @@ impl Predictor for Scene {
         Some(match question {
             Question::Open { .. } => testing::hold_all(&self.genesis.params, question),
             Question::Legs { .. } => self.answer.clone(),
+            Question::Close(_) | Question::Rebuild => Answer::Closed,
         })
     }
 
@@ -208,7 +209,7 @@ fn a_taken_verdict_is_handed_out_only_if_its_records_survived_the_logs_last_reco
 fn objects_to_a_hold_that_execution_did_not_ask_for_and_blames_the_builder() {
     let larger = Wallet::new(2).withdraw(0, B256::ZERO, B256::repeat_byte(1), "birch", 10);
     let (list, block) = Scene::new().with(|s| s.log[2] = Entry::Transaction(larger)).build();
-    let entry = list.entries.iter().fold(HoldPoint::default(), HoldPoint::then);
+    let entry = list.entries[..2].iter().fold(HoldPoint::default(), HoldPoint::then);
     let chain = Scene::new().verified(list).0;
     assert_eq!(objection(&chain), Some(Object { entry, blames_builder: true }));
     assert_eq!(ask(&chain, &call(&block)), Err(Unconfirmed::Unknown));

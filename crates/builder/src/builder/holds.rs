@@ -153,7 +153,7 @@ impl Holds {
             }
             Some(Stopped::WrongPrediction) => {
                 self.sent_to = None;
-                if !matches!(reply.answers.last(), Some(Answer::End { .. })) {
+                if matches!(reply.answers.last(), Some(Answer::Held | Answer::Denied(_))) {
                     let until_ms =
                         self.awaited.map_or(now_ms + FRESH_COPY_MS, |last| last.until_ms);
                     self.awaited = Some(Awaited { version: reply.sources_version, until_ms });
@@ -181,10 +181,7 @@ impl Holds {
 fn fitting(predictions: &[(Question, Answer)]) -> &[(Question, Answer)] {
     let mut size = 0;
     let fits = |(question, _): &&(Question, Answer)| {
-        size += match question {
-            Question::Open { .. } => 1,
-            Question::Legs { legs, .. } => legs.legs.len(),
-        };
+        size += question.size();
         size <= MAX_EXTENSION
     };
     &predictions[..predictions.iter().take_while(fits).count()]

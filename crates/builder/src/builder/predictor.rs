@@ -10,6 +10,7 @@ use super::ends::Ends;
 pub struct Predictions<'a> {
     pub book: &'a mut Book,
     pub judges_legs: bool,
+    pub closes_block: bool,
     pub leg_policy: LegPolicy,
     pub ends: Option<Ends>,
     pub amendment: Option<Amendment>,
@@ -39,6 +40,7 @@ impl Predictor for Predictions<'_> {
                 self.book.rewind(index);
                 self.book.judge(&legs.legs, *timestamp_ms, self.leg_policy)
             }),
+            Question::Close(_) | Question::Rebuild => self.closes_block.then_some(Answer::Closed),
         }
     }
 

@@ -1,5 +1,7 @@
 //! A builder that writes false entries to the hold list, and an rpc node that forges records.
 
+use std::sync::Arc;
+
 use alloy_primitives::{Address, B256, U256};
 use kestrel_chain::testing::Wallet;
 use kestrel_ledger::rules::{Action, Party};
@@ -79,11 +81,13 @@ impl World {
             (3, Question::Open { timestamp_ms, .. } | Question::Legs { timestamp_ms, .. }) => {
                 *timestamp_ms = 0;
             }
+            (2 | 3, Question::Close(order)) => Arc::make_mut(order).last_ms += 1,
             _ => {}
         }
         let answer = match question {
             Question::Open { .. } => self.draw_end(),
             Question::Legs { .. } => Answer::Held,
+            Question::Close(_) | Question::Rebuild => Answer::Closed,
         };
         (question, answer)
     }

@@ -49,6 +49,9 @@ pub struct Promises {
     last_ready_at: Position,
     /// What a sender sent before this position may have waited behind a heavy transaction of its own.
     deferred_until: BTreeMap<Address, Position>,
+    /// For each loss, where the transactions of the blocks in flight stood, and the last such place
+    /// that has been committed.
+    lost_orders: Vec<(BTreeMap<TxHash, usize>, usize)>,
     /// The wait that holds banks' writes, and when the first of them came.
     write_wait: Option<(u64, u64)>,
     cash: Amount,
@@ -89,6 +92,7 @@ impl Promises {
             ready_at: BTreeMap::new(),
             last_ready_at: Position(0),
             deferred_until: BTreeMap::new(),
+            lost_orders: Vec::new(),
             write_wait: None,
             cash: cash(ledger),
         }
@@ -196,6 +200,13 @@ impl Promises {
         chain.on_log(batch.first, Decoded::batch(batch.first, batch.records, Mode::Verify));
         let update = ledger.machine.ledger_update(cursor, &ledger.tables);
         assert!(cursor.advance(&update), "P4: Harrowgate's feed has a gap");
+        if update.holds.epoch > chain.holds().0 {
+            let txs = chain.branch().iter().flat_map(|sealed| &sealed.block.txs);
+            self.lost_orders.push((txs.map(|tx| tx.hash).zip(0..).collect(), 0));
+        }
+        if std::mem::take(&mut self.list.has_voided_order) {
+            self.lost_orders.clear();
+        }
         chain.on_ledger(update);
         advance(chain, usize::MAX);
         let is_explained = self.first_false_entry().is_none_or(|entry| {

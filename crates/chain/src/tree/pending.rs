@@ -48,7 +48,7 @@ fn answer(
     question: &Question,
 ) -> Option<Answer> {
     match list.get(index) {
-        Some((entry, _)) => (entry.question == question.digest()).then(|| entry.answer.clone()),
+        Some((entry, _)) => entry.answers(question).then(|| entry.answer.clone()),
         None if index >= list.end().len => predictor.predict(index, question),
         None => None,
     }
@@ -84,7 +84,7 @@ impl Chain {
         // A builder that took a forged record on trust may have written entries well past it.
         let is_recent = |block: u64| block + MAX_DEPTH as u64 > self.head.header.number;
         let was_misled = self.window.has_void() || self.last_void_block.is_some_and(is_recent);
-        (entry.question != question.digest() && !self.is_behind_ledger())
+        (!entry.answers(question) && !self.is_behind_ledger())
             .then_some(Object { entry: *after, blames_builder: !was_misled })
     }
 

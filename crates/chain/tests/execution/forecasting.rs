@@ -63,6 +63,7 @@ fn answering<'a>(source: &'a Harness, legs: &'a Answer) -> impl Fn(&Question) ->
     |question| match question {
         Question::Open { .. } => hold_all(&source.params, question),
         Question::Legs { .. } => legs.clone(),
+        Question::Close(_) | Question::Rebuild => Answer::Closed,
     }
 }
 
@@ -83,7 +84,7 @@ fn each_scenario_comes_true_if_harrowgate_answers_as_it_assumed() {
             for _ in 0..3_usize.saturating_sub(round) {
                 follower.answer(|it| match it {
                     Question::Open { .. } => hold_all(&source.params, it),
-                    Question::Legs { .. } => source.answer(it),
+                    _ => source.answer(it),
                 });
             }
             foreseen = follower.foresee(&payees);

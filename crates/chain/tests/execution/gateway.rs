@@ -174,7 +174,7 @@ fn legs_that_depend_on_a_contracts_counter_are_each_asked_about_once() {
         chain.send(wallet.pay_out(0, (RefFrom::Counter, B256::ZERO), &[allocation], "bank-02", 9));
     }
     let block = chain.block();
-    assert_eq!((block.holds().len, block.txs.len(), denials(&block)), (301, 100, 200));
+    assert_eq!((block.holds().len, block.txs.len(), denials(&block)), (302, 100, 200));
     let id = |count: u64| gateway::withdrawal_id(7447, payout::ADDRESS, U256::from(count).into());
     assert!(block.legs.iter().map(|tx| tx.legs[0].id).eq((0..100).map(id)));
     assert!(block.refusals.iter().all(|it| it.denied.as_ref().unwrap().caller == payout::ADDRESS));

@@ -16,6 +16,7 @@ mod known_issues;
 mod old_versions;
 mod probe;
 mod properties;
+mod rebuilding;
 mod sample;
 mod speculating;
 mod standard_contracts;

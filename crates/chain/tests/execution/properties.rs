@@ -75,6 +75,7 @@ fn a_block_with_drops_equals_a_fresh_execution_of_what_it_includes() {
             serial_child(&parent, &Vec::from_iter(steps), &mut |_, question| match question {
                 Question::Open { .. } => Some(Answer::End { end_ms, amendment: None }),
                 Question::Legs { .. } => Some(Answer::Held),
+                Question::Close(_) | Question::Rebuild => Some(Answer::Closed),
             });
         assert_eq!(fresh.refusals, []);
         assert_eq!(fresh.header.state_root, block.header.state_root);
@@ -97,6 +98,7 @@ fn run_on_guesses(chain: &Harness, pending: &mut PendingBlock, rng: &mut impl Rn
             Answer::End { end_ms, amendment } => Answer::End { end_ms: end_ms + 4000, amendment },
             Answer::Held => Answer::Denied(Denial { leg: 0, reason: Reason::BankFrozen }),
             Answer::Denied(_) => Answer::Held,
+            Answer::Closed | Answer::Keep(_) => right,
         })
     });
     first_wrong
@@ -117,7 +119,7 @@ fn a_rewound_pending_block_equals_one_that_never_went_further() {
             }
             // What waits for an answer must go with the rewind too.
             chain.run(&mut pending, usize::MAX, |_, it| {
-                rng.random_bool(0.7).then(|| chain.answer(it))
+                (rng.random_bool(0.7) || matches!(it, Question::Close(_))).then(|| chain.answer(it))
             });
             let to = rng.random_range(block.start.0..=pending.end().0);
             pending.rewind(Position(to));

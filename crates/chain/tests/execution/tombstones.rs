@@ -50,7 +50,7 @@ fn a_copy_disturbs_nothing_that_is_queued() {
     let queued = [&early, &bad, &early].map(|tx| chain.send(tx.clone()))[0].clone();
     let block = chain.block();
     assert_eq!((Vec::from_iter(block.queued()), refused(&block)), (vec![&queued], vec![]));
-    assert_eq!(block.holds().len, 3, "only the first copy of the leg was asked about");
+    assert_eq!(block.holds().len, 5, "only the first copy of the leg was asked about");
 }
 
 #[test]

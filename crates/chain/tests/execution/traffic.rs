@@ -55,7 +55,7 @@ impl Traffic {
         for _ in 0..count {
             chain.run(&mut pending, usize::MAX, |_, question| match question {
                 Question::Open { .. } => Some(no_end.clone()),
-                Question::Legs { .. } => Some(chain.answer(question)),
+                _ => Some(chain.answer(question)),
             });
             let copy = self.sent.iter().nth_back(self.rng.random_range(0..20)).cloned();
             let tx = copy.filter(|_| self.rng.random_bool(0.15));

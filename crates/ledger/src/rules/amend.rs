@@ -124,6 +124,6 @@ impl Ledger {
 fn amendment_in(listed: &Listed) -> Option<&Amendment> {
     match &listed.entry.answer {
         Answer::End { amendment, .. } => amendment.as_ref(),
-        Answer::Held | Answer::Denied(_) => None,
+        _ => None,
     }
 }

@@ -117,7 +117,7 @@ impl Ledger {
         self.check_stand_ins(submission, tables)
     }
 
-    /// Checks that the list starts with this one block: its end, its denials and its legs.
+    /// Checks that the list starts with this one block: its end, orders, denials and legs.
     fn check_listed(&self, submission: &Submission, legs: &[Leg]) -> Result<(), Rejection> {
         let manifest = submission.manifest.v2().ok_or(Rejection::WrongManifest)?;
         if !self.list.reaches(manifest.holds) {
@@ -127,12 +127,16 @@ impl Ledger {
         let listed = self.list.range(indexes.clone());
         let answers = || listed.clone().map(|listed| &listed.entry.answer);
         let end = Answer::End { end_ms: manifest.end_ms, amendment: manifest.amendment.clone() };
+        let kept_orders = (indexes.clone().zip(listed.clone()))
+            .filter_map(|(index, listed)| Some((index, listed.kept_order()?.clone())));
+        let mut asked = listed.clone().filter(|listed| listed.kept_order().is_none());
         let denials = indexes.zip(answers()).filter_map(|(index, answer)| match answer {
             Answer::Denied(denial) => Some((index, *denial)),
-            Answer::End { .. } | Answer::Held => None,
+            _ => None,
         });
-        let is_listed = answers().next() == Some(&end)
-            && listed.clone().skip(1).all(|listed| listed.end_ms().is_none())
+        let is_listed = asked.next().is_some_and(|first| first.entry.answer == end)
+            && asked.all(|listed| listed.end_ms().is_none())
+            && kept_orders.eq(manifest.kept_orders.iter().cloned())
             && denials.eq(manifest.denials.iter().copied())
             && listed.flat_map(|listed| &listed.legs).map(|held| &held.leg).eq(legs);
         is_listed.then_some(()).ok_or(Rejection::NotHeld)

@@ -62,7 +62,8 @@ impl Ledger {
         let index = call.entry.len - 1;
         let writer = self.list.range(index..index + 1).next().expect("the list has the entry");
         let builder = writer.builder.to_string();
-        self.cut_back(index, tables);
+        let removed = self.end_holds_from(index, tables);
+        self.remember_lost(&removed, false, tables);
         // They were named for blocks that no true execution makes.
         self.list.root.kept_ends_ms.clear();
         if call.blames_builder && !self.bars.contains_key(&builder) {
@@ -79,16 +80,22 @@ impl Ledger {
         Ok(Done::BarLifted(builder.into()))
     }
 
-    /// Removes the entries from `index` on, ends their holds, and keeps their blocks' ends.
+    /// Removes the entries from `index` on, and keeps their blocks' ends and order for the rebuild.
     pub(super) fn cut_back(&mut self, index: u64, tables: &mut dyn Tables) {
-        let removed = self.list.truncate(index);
-        self.list.root.epoch += 1;
+        let removed = self.end_holds_from(index, tables);
         for end_ms in removed.iter().rev().filter_map(Listed::end_ms) {
             self.list.root.kept_ends_ms.push_front(end_ms);
         }
+        self.remember_lost(&removed, true, tables);
+    }
+
+    fn end_holds_from(&mut self, index: u64, tables: &mut dyn Tables) -> Vec<Listed> {
+        let removed = self.list.truncate(index);
+        self.list.root.epoch += 1;
         removed
             .iter()
             .flat_map(|listed| &listed.legs)
             .for_each(|held| self.release(&held.leg, tables));
+        removed
     }
 }

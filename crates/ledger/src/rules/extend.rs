@@ -20,13 +20,9 @@ const FULL_BLOCKS_IN_LIST: usize = 32;
 /// For a leg's payment reference and beneficiary together. The gateway allows less.
 const MAX_DETAILS_BYTES: usize = 512;
 
-/// The legs and block ends of a call, of which only so many may be replicated.
+/// The size of a call, of which only so much may be replicated.
 pub fn extension_size(call: &ExtendHolds) -> usize {
-    let size = |(question, _): &(Question, Answer)| match question {
-        Question::Open { .. } => 1,
-        Question::Legs { legs, .. } => legs.legs.len().max(1),
-    };
-    call.predictions.iter().map(size).sum()
+    call.predictions.iter().map(|(question, _)| question.size()).sum()
 }
 
 impl Ledger {
@@ -56,7 +52,14 @@ impl Ledger {
         let builder = Arc::<str>::from(builder);
         let extended =
             call.predictions.into_iter().skip(skipped).try_for_each(|(question, predicted)| {
-                let answer = self.answer(&question, &predicted, screened, tables)?;
+                let mut answer = self.answer(&question, &predicted, screened, tables)?;
+                if let Some(order) = self.order_to_keep(&question, &answer, tables) {
+                    // The question will be asked again.
+                    if let Answer::End { end_ms, .. } = answer {
+                        self.list.root.kept_ends_ms.push_front(end_ms);
+                    }
+                    answer = Answer::Keep(order);
+                }
                 let is_predicted = answer.agrees_with(&predicted);
                 self.append(question, answer.clone(), builder.clone(), tables);
                 reply.answers.push(answer);
@@ -139,6 +142,7 @@ impl Ledger {
                 let judged = judged.and_then(|()| self.check_leg_budget(&legs.legs));
                 Ok(judged.map_or_else(Answer::Denied, |()| Answer::Held))
             }
+            (Question::Close(_), Answer::Closed) if self.is_active(5) => Ok(Answer::Closed),
             _ => Err(Stopped::BadQuestion),
         }
     }
@@ -203,6 +207,7 @@ impl Ledger {
             (Question::Legs { legs, .. }, Answer::Denied(denial)) => {
                 self.note_denial(&legs.legs, *denial, tables).unwrap_or_default()
             }
+            (Question::Close(order), _) => Note::Ran(order.clone()),
             _ => Note::None,
         };
         let entry = HoldEntry::new(&question, answer);

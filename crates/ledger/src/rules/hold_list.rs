@@ -11,7 +11,7 @@ use std::{
 };
 
 use alloy_primitives::{B256, map::B256Set};
-use kestrel_protocol::{Amount, Answer, HoldPoint, Leg, TxHash, holds::HoldEntry};
+use kestrel_protocol::{Amount, Answer, HoldPoint, Leg, TxHash, holds::HoldEntry, order::RunOrder};
 use kestrel_raft::{Bytes, ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +45,7 @@ impl PartialEq for Held {
 pub(super) struct Listed {
     pub entry: HoldEntry,
     /// The list's hash after this entry.
-    hash: B256,
+    pub hash: B256,
     /// The legs that it holds. It has none unless its answer is [`Answer::Held`].
     pub legs: Vec<Held>,
     pub builder: Arc<str>,
@@ -54,8 +54,8 @@ pub(super) struct Listed {
     pub note: Note,
 }
 
-/// What banks will be told of an entry if it commits. Entries have one from protocol version 4 on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// What is kept of an entry's question, from protocol version 4 on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) enum Note {
     #[default]
     None,
@@ -65,6 +65,8 @@ pub(super) enum Note {
         id: B256,
         banks: [BankId; 2],
     },
+    /// The order of the block that the entry closes.
+    Ran(Arc<RunOrder>),
 }
 
 impl Listed {
@@ -77,8 +79,18 @@ impl Listed {
     pub fn end_ms(&self) -> Option<u64> {
         match self.entry.answer {
             Answer::End { end_ms, .. } => Some(end_ms),
-            Answer::Held | Answer::Denied(_) => None,
+            _ => None,
         }
+    }
+
+    /// The order of the block that it closes.
+    pub fn own_order(&self) -> Option<&Arc<RunOrder>> {
+        if let Note::Ran(order) = &self.note { Some(order) } else { None }
+    }
+
+    /// The order of the blocks that were lost in its place.
+    pub fn kept_order(&self) -> Option<&Arc<RunOrder>> {
+        if let Answer::Keep(order) = &self.entry.answer { Some(order) } else { None }
     }
 }
 
@@ -110,7 +122,7 @@ pub(super) struct HoldList {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Counts {
     legs: isize,
-    /// Entries that open a block, and entries that hold nothing.
+    /// Entries that open a block, and the size of those that hold nothing.
     blocks: isize,
     without_legs: isize,
 }
@@ -120,7 +132,8 @@ impl Counts {
         for listed in entries {
             self.legs += times * listed.legs.len() as isize;
             self.blocks += times * isize::from(listed.end_ms().is_some());
-            self.without_legs += times * isize::from(listed.legs.is_empty());
+            let size = listed.own_order().map_or(1, |order| order.size_in_legs() as isize);
+            self.without_legs += times * size * isize::from(listed.legs.is_empty());
         }
         self
     }
@@ -221,7 +234,7 @@ impl HoldList {
         self.past_head.blocks as usize
     }
 
-    /// One for each held leg, and for each entry that has none.
+    /// One for each held leg, and for each entry that has none. A long order counts for more.
     pub fn size(&self) -> usize {
         self.held_legs() + self.past_head.without_legs as usize
     }

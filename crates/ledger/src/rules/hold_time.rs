@@ -59,7 +59,8 @@ impl HoldTimer {
 
 impl Ledger {
     pub fn hold_time(&self) -> HoldTime {
-        let least_ms = if self.is_active(5) { self.hold_for_slower_blocks_ms() } else { 0 };
+        let is_chosen = self.is_active(5) && self.hold_timer.chosen.usual_ms.is_some();
+        let least_ms = if is_chosen { self.hold_for_slower_blocks_ms() } else { 0 };
         self.hold_timer.times(self.params().hold_ms, least_ms)
     }
 

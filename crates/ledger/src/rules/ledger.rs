@@ -21,6 +21,7 @@ use super::{
     hold_list::HoldList,
     hold_time::HoldTimer,
     log_recovery::Fencing,
+    lost_blocks::LostBlocks,
     mandates::Standings,
     read_memo,
     readers::Reader,
@@ -108,6 +109,7 @@ pub struct Ledger {
     pub(super) list: HoldList,
     pub(super) edit_wait: EditWait,
     pub(super) hold_timer: HoldTimer,
+    pub(super) lost_blocks: Option<LostBlocks>,
     /// Whether a builder's word has emptied the hold list since the last commit.
     pub(super) has_lapsed_early: bool,
 
@@ -209,6 +211,7 @@ impl Ledger {
             list: HoldList::default(),
             edit_wait: EditWait::default(),
             hold_timer: HoldTimer::default(),
+            lost_blocks: None,
             has_lapsed_early: false,
             history: History::default(),
             feeds: genesis_config.registry.parties().map(|party| Feed::after(party, 0)).collect(),

@@ -61,6 +61,7 @@ impl Ledger {
         }
         self.cut_back(self.list.root.head.len, tables);
         self.list.root.kept_ends_ms.clear();
+        self.store_lost_blocks(None, tables);
         self.schedule.bring_forward(self.next_block());
     }
 }

@@ -45,6 +45,7 @@ mod hold_time;
 mod judging;
 mod ledger;
 mod log_recovery;
+mod lost_blocks;
 mod mandates;
 mod movements;
 mod orders;

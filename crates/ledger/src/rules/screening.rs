@@ -41,7 +41,7 @@ impl Ledger {
 pub fn has_only_new_ids(call: &ExtendHolds, tables: &dyn ReadTables) -> bool {
     let mut legs = call.predictions.iter().flat_map(|(question, _)| match question {
         Question::Legs { legs, .. } => &legs.legs[..],
-        Question::Open { .. } => &[],
+        Question::Open { .. } | Question::Close(_) | Question::Rebuild => &[],
     });
     !legs.any(|leg| Key(Subject::Settlement, leg.id.as_slice()).exists(tables))
 }

@@ -27,6 +27,7 @@ use super::{
     hold_list::{HoldList, ListRoot},
     hold_time::HoldTimer,
     ledger::{Cash, Confirmers},
+    lost_blocks::LostBlocks,
     readers::Reader,
     restores::Jump,
     sources::Changes,
@@ -156,6 +157,7 @@ impl Ledger {
         }
         self.read_standings(tables);
         self.hold_timer = HoldTimer::read(tables);
+        self.lost_blocks = LostBlocks::read(tables);
         self.schedule.read(tables);
     }
 

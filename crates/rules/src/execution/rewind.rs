@@ -20,6 +20,9 @@ pub(super) struct Mark {
     legs: usize,
     refusals: usize,
     entries: usize,
+    unrun: usize,
+    late: usize,
+    kept_orders: usize,
 }
 
 /// Where a question was asked. If its legs were denied, their refusal is the first after `mark`.
@@ -40,6 +43,9 @@ impl<E: Executor> Execution<E> {
             legs: self.body.legs.len(),
             refusals: self.body.refusals.len(),
             entries: self.body.entries.len(),
+            unrun: self.body.unrun.len(),
+            late: self.body.late.len(),
+            kept_orders: self.kept_orders.len(),
         }
     }
 
@@ -93,6 +99,11 @@ impl<E: Executor> Execution<E> {
             self.rewind_to_entry(0);
         } else if let Some(mark) = self.step_marks.get((to.0 - self.start.position.0) as usize) {
             self.restore(*mark);
+        } else if to == self.end()
+            && !self.is_full()
+            && let Some((Question::Close(_), _)) = self.body.entries.last()
+        {
+            self.rewind_to_entry(self.next_entry() - 1);
         }
     }
 
@@ -104,16 +115,19 @@ impl<E: Executor> Execution<E> {
         }
         self.step_marks.truncate(mark.steps);
         self.asked.truncate(mark.entries);
+        self.kept_orders.truncate(mark.kept_orders);
         let (body, end) = (&mut self.body, mark.progress.end);
         body.txs.truncate(mark.txs);
         body.receipts.truncate(mark.txs);
         body.legs.truncate(mark.legs);
         body.refusals.truncate(mark.refusals);
         body.entries.truncate(mark.entries);
+        body.unrun.truncate(mark.unrun);
+        body.late.truncate(mark.late);
         body.voids.retain(|position| *position < end);
         body.raised_nonces.retain(|(index, _)| *index < mark.txs);
         body.records.truncate((end.0 - self.start.position.0) as usize);
-        if mark.entries == 0 {
+        if mark.progress.end_ms.is_none() {
             self.env = self.start_env.clone();
         }
     }

@@ -6,10 +6,11 @@ use alloy_consensus::Transaction;
 use alloy_primitives::Address;
 use kestrel_protocol::{Answer, Leg, Question, Reason, TxLegs};
 
+use super::order::Place;
 use super::{Answers, Execution, Stop};
 use crate::budgets::Funding;
 use crate::cross_block::Edit;
-use crate::meter::{Work, weights};
+use crate::meter::{LARGE, Work, weights};
 use crate::validate::{self, ValidationError};
 use crate::{Executed, Executor, Fork, NotExecuted, Refusal, Tx, legs};
 
@@ -48,6 +49,15 @@ impl Decision {
     fn wasting(reason: Reason, executed: &Executed) -> Self {
         Self::Drop { reason, wasted_gas: executed.gas_used, wasted_work: executed.work }
     }
+
+    /// The transaction's work, if it ran to its end.
+    pub fn work_of_run(&self) -> Option<Work> {
+        match self {
+            Self::Include(executed, _) => Some(executed.work),
+            Self::Drop { wasted_gas: 1.., wasted_work, .. } => Some(*wasted_work),
+            _ => None,
+        }
+    }
 }
 
 impl<E: Executor> Execution<E> {
@@ -69,8 +79,16 @@ impl<E: Executor> Execution<E> {
                 return Ok(());
             }
         }
-        let decision = self.judge(tx, Funding::Own, answers)?;
-        self.carry_out(tx, Funding::Own, decision);
+        let place = self.place_of_arrival(tx);
+        let funding =
+            if place == Some(Place::OnArrival) { Funding::KeptPlace } else { Funding::Own };
+        let decision = self.judge(tx, funding, answers)?;
+        match (place, &decision) {
+            (None, _) if decision.work_of_run().is_none() => self.body.unrun.push(tx.position),
+            (Some(Place::OnArrival), Decision::Queue { .. }) => self.keep_place_for_child(tx),
+            _ => {}
+        }
+        self.carry_out(tx, funding, decision);
         Ok(())
     }
 
@@ -89,7 +107,16 @@ impl<E: Executor> Execution<E> {
         }
         // Its bytes do not count against the limit, since deferring it would only read them twice.
         let limit = self.limit(tx.sender, funding);
-        let result = if funding == Funding::Deferred && self.pause_at < Work::MAX {
+        let may_be_long = matches!(funding, Funding::Deferred | Funding::KeptPlace);
+        let too_heavy = || match funding {
+            Funding::KeptPlace => Decision::Drop {
+                reason: Reason::TooHeavyToRebuild,
+                wasted_gas: 0,
+                wasted_work: limit,
+            },
+            _ => Decision::Defer { wasted_work: limit },
+        };
+        let result = if may_be_long && self.pause_at < Work::MAX {
             self.executor.execute_long(tx, limit).ok_or(Stop::Running)?
         } else {
             self.executor.execute(tx, limit)
@@ -99,10 +126,10 @@ impl<E: Executor> Execution<E> {
             Err(NotExecuted::Malformed) => return Ok(self.judge_malformed(tx)),
             Err(NotExecuted::Unfunded) => return Ok(Decision::unrun(Reason::InsufficientFunds)),
             Err(NotExecuted::Rejected) => return Ok(Decision::unrun(Reason::InvalidTransaction)),
-            Err(NotExecuted::OverLimit) => return Ok(Decision::Defer { wasted_work: limit }),
+            Err(NotExecuted::OverLimit) => return Ok(too_heavy()),
         };
         if executed.work > limit {
-            return Ok(Decision::Defer { wasted_work: limit });
+            return Ok(too_heavy());
         }
         let legs = legs::from_logs(&executed.logs);
         executed.work += legs.len() as Work * weights::LEG;
@@ -158,9 +185,16 @@ impl<E: Executor> Execution<E> {
             Some(self.refusal_unrun(tx, Reason::WalletBlocked))
         } else if tx.nonce > next_nonce && self.is_behind_refusal(tx, next_nonce) {
             Some(Decision::Refuse(Reason::EarlierTransactionRefused))
+        } else if tx.nonce > next_nonce && funding == Funding::KeptPlace {
+            Some(Decision::Refuse(match self.cross_block.has_refused(tx.sender, next_nonce) {
+                true => Reason::EarlierTransactionRefused,
+                false => Reason::NonceGap,
+            }))
         } else if tx.nonce > next_nonce {
             Some(Decision::Queue { ready: false })
-        } else if funding != Funding::Deferred && self.cross_block.turns.has(tx.sender) {
+        } else if !matches!(funding, Funding::Deferred | Funding::KeptPlace)
+            && (self.cross_block.turns.has(tx.sender) || self.is_nonce_placed_later(tx))
+        {
             Some(Decision::Defer { wasted_work: 0 })
         } else if self.is_full() {
             Some(Decision::Queue { ready: true })
@@ -175,8 +209,7 @@ impl<E: Executor> Execution<E> {
     }
 
     fn ask(&mut self, ran: Ran, answers: &mut Answers) -> Result<Decision, Stop> {
-        let Some(answer @ (Answer::Held | Answer::Denied(_))) =
-            answers(self.next_entry(), &ran.question)
+        let Some(answer @ (Answer::Held | Answer::Denied(_))) = self.answer(&ran.question, answers)
         else {
             self.unanswered = Some(ran);
             return Err(Stop::Unanswered);
@@ -196,6 +229,16 @@ impl<E: Executor> Execution<E> {
     }
 
     pub(super) fn carry_out(&mut self, tx: &Arc<Tx>, funding: Funding, decision: Decision) {
+        let funding = match funding {
+            Funding::KeptPlace
+                if decision.work_of_run() > Some(LARGE)
+                    || self.cross_block.turns.has(tx.sender) =>
+            {
+                Funding::Deferred
+            }
+            Funding::KeptPlace => Funding::Own,
+            other => other,
+        };
         self.funded_by(funding, |this| {
             this.progress.work += weights::transaction(tx.raw.len());
             match decision {

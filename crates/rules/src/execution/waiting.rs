@@ -31,6 +31,9 @@ impl<E: Executor> Execution<E> {
             self.progress.budgets.is_turn_begun |= line == Some(0);
             let (before, is_given_up) =
                 (self.progress.work, matches!(decision, Decision::Defer { .. }));
+            if funding != Funding::KeptPlace && decision.work_of_run().is_some() {
+                self.note_late_run(&tx);
+            }
             self.dequeue(tx.position);
             self.carry_out(&tx, funding, decision);
             if let Some(line) = line.filter(|_| self.env.has(Fork::DeferredLines)) {
@@ -75,14 +78,18 @@ impl<E: Executor> Execution<E> {
         }
     }
 
-    fn next_waiting(&self) -> Option<(Arc<Tx>, Funding)> {
+    fn next_waiting(&mut self) -> Option<(Arc<Tx>, Funding)> {
+        if let Some(tx) = self.next_in_kept_order() {
+            return Some((tx, Funding::KeptPlace));
+        }
+        let has_no_place = |tx: &&Arc<Tx>| !self.waits_for_its_place(tx);
         let budgets = &self.progress.budgets;
-        if let Some(tx) = self.cross_block.queue.first_ready() {
+        if let Some(tx) = self.cross_block.queue.first_ready().filter(has_no_place) {
             let funding = budgets.funding_after_waiting(&self.env.params, tx.timestamp_ms);
             return Some((tx.clone(), funding));
         }
         let sender = (budgets.deferred > 0).then(|| self.cross_block.turns.next())??;
-        Some((self.queued_at_next_nonce(sender)?.clone(), Funding::Deferred))
+        Some((self.queued_at_next_nonce(sender).filter(has_no_place)?.clone(), Funding::Deferred))
     }
 
     pub(super) fn queued_at_next_nonce(&self, sender: Address) -> Option<&Arc<Tx>> {

@@ -3,7 +3,6 @@
 from collections import Counter
 
 from blackbox.checks.chain import heads_claimed
-from blackbox.checks.deferral import deferrable_in
 from blackbox.checks.record import Findings, Record, num
 from blackbox.recorder import Json
 
@@ -48,14 +47,9 @@ def is_touched(record: Record, hash_: str, head: int) -> bool:
 
 
 def lost_blocks_keep_their_order(record: Record) -> Findings:
-    """P7: what a lost block held is committed in the same order, unless a refusal touched it.
-
-    A new denial may move a transaction that can be deferred, but never loses it.
-    """
+    """P7: what a lost block held is committed in the same order, unless a refusal touched it."""
     place = {tx["hash"]: index for index, (_, tx) in enumerate(record.included)}
     for block, untouched in lost_blocks(record):
         places = [place.get(hash_, -1) for hash_ in untouched]
-        movable = deferrable_in(record, block)
-        fixed = [at for hash_, at in zip(untouched, places, strict=True) if hash_ not in movable]
-        if -1 in places or fixed != sorted(fixed):
+        if -1 in places or places != sorted(places):
             yield f"lost block {block['number']} came back at {places}"

@@ -6,10 +6,9 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import accumulate
 
-from blackbox.checks import amendments, deferral, payouts
+from blackbox.checks import amendments, payouts
 from blackbox.checks.record import Findings, Record, num
 from blackbox.checks.times import LOG_AHEAD_MS
-from blackbox.checks.transactions import CARRY_S
 from blackbox.recorder import Json
 
 
@@ -152,9 +151,6 @@ def refusals_have_a_cause(record: Record) -> Findings:
         number = num(status["blockNumber"])
         if "leg" in status:
             found = excuses.of_denial(tx, number, status["leg"])
-        elif status["reason"] == "deferred_too_long":
-            is_due = deferral.could_time_out(record, tx, status, 1000 * CARRY_S)
-            found = {"deferred_too_long"} if is_due else set()
         else:
             found = excuses.of_nonce(tx, number) | amendments.broken_rules(record, tx, number)
         if status["reason"] not in found:

@@ -44,6 +44,7 @@ impl Promises {
         self.check_entries(&block, submission);
         self.check_settlements(submission, before, ledger);
         self.check_outcomes(&block);
+        self.check_lost_orders(&block);
         self.check_time(&parent, &block, &steps);
         self.stood_in += usize::from(submission.confirmations.len() < before.0.confirmers().len());
         self.counts.add(Count::Blocks, 1);
@@ -156,6 +157,18 @@ impl Promises {
         self.counts.add(Count::Included, block.txs.len());
         self.counts.add(Count::Refused, block.refusals.len());
         self.counts.add(Count::EmptyBlocks, usize::from(block.txs.is_empty()));
+    }
+
+    fn check_lost_orders(&mut self, block: &Block) {
+        for (places, last) in &mut self.lost_orders {
+            for place in block.txs.iter().filter_map(|tx| places.get(&tx.hash)) {
+                assert!(
+                    std::mem::replace(last, *place) <= *place,
+                    "P7: a lost block was reordered"
+                );
+                self.counts.add(Count::KeptPlaces, 1);
+            }
+        }
     }
 
     /// `steps` start with the block's first.

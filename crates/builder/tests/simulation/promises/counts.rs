@@ -27,6 +27,8 @@ pub enum Count {
     WrongPredictions,
     QueuedWrites,
     KeptEnds,
+    /// Transactions of lost blocks that were committed in their order.
+    KeptPlaces,
     FreezesThatCut,
     Lapses,
     Objections,

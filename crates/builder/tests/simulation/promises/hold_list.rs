@@ -62,6 +62,10 @@ pub struct HoldList {
     pub has_forgery: bool,
     /// The epochs that may have cost a block. Removing a mere lie does not.
     pub losses: BTreeSet<u64>,
+    /// Set when an order is lost, or a false one is kept, because of a false entry.
+    pub has_voided_order: bool,
+    /// Whether a lost block's order has yet to be listed.
+    has_lost_order: bool,
     /// How many entries are committed.
     head: usize,
     /// How many were when a late proof last emptied the list.
@@ -133,7 +137,7 @@ impl HoldList {
         }
         let mut is_on_track = true;
         let answered = call.predictions.into_iter().zip(&reply.answers).zip(expected);
-        for (((question, predicted), answer), could_settle) in answered {
+        for (((mut question, predicted), answer), could_settle) in answered {
             assert!(is_on_track, "P8: an entry rests on a wrong prediction");
             is_on_track = answer.agrees_with(&predicted);
             match answer {
@@ -142,11 +146,19 @@ impl HoldList {
                 Answer::End { end_ms, amendment } => {
                     // Harrowgate moves the chain to the newest version with its first block.
                     let params = ledger.genesis_config().params().clone();
-                    let due = self.entries.is_empty().then_some(Amendment::new(VERSION, params));
                     let number = self.block_at(self.entries.len()) + 1;
+                    let due = (number == 1).then_some(Amendment::new(VERSION, params));
                     let due = self.amendments.get(&number).cloned().or(due);
                     assert_eq!(*amendment, due, "P2: a builder changed the rules");
                     self.check_end(&question, *end_ms, ledger);
+                }
+                Answer::Closed => assert!(matches!(question, Question::Close(_))),
+                Answer::Keep(_) => {
+                    assert!(
+                        std::mem::take(&mut self.has_lost_order),
+                        "P7: an order of no lost block"
+                    );
+                    question = Question::Rebuild;
                 }
             }
             self.counts.add(Count::WrongPredictions, usize::from(!is_on_track));
@@ -207,8 +219,17 @@ impl HoldList {
         amended.map_or(ledger.genesis_config().params(), |(_, it)| &it.params)
     }
 
-    fn usual_hold_ms(&self, ledger: &Store<Ledger>) -> u64 {
-        self.hold_ms.unwrap_or(ledger.genesis_config().params().hold_ms)
+    /// A time that the operator has chosen for quicker proofs waits for the blocks with slower ones.
+    fn hold_ms_after(&self, doublings: u32, ledger: &Store<Ledger>) -> u64 {
+        let Some(chosen_ms) = self.hold_ms else {
+            return ledger.genesis_config().params().hold_ms << doublings;
+        };
+        let later =
+            self.amendments.range(self.block_at(self.head) + 1..).map(|(_, it)| &*it.params);
+        let floors =
+            [self.params_at(self.head, 1, ledger)].into_iter().chain(later).map(Params::floor_ms);
+        let slower_ms = floors.clone().max().filter(|ms| Some(*ms) > floors.clone().next_back());
+        (chosen_ms << doublings).max(2 * slower_ms.unwrap_or(0))
     }
 
     /// A commit may shorten the hold time, and one that is on time must bring it back to the usual.
@@ -217,7 +238,7 @@ impl HoldList {
             (self.params_at(self.head, 0, ledger), ledger.machine.hold_time().present_ms);
         let most = if took_ms <= params.floor_ms() { 0 } else { self.doublings };
         let doublings =
-            (0..=most).find(|doublings| self.usual_hold_ms(ledger) << doublings == hold_ms);
+            (0..=most).find(|doublings| self.hold_ms_after(*doublings, ledger) == hold_ms);
         self.doublings = doublings.expect("P8: banks wait longer than lapses explain");
     }
 
@@ -268,6 +289,13 @@ impl HoldList {
         if count == Count::Objections || removed.iter().any(|entry| entry.is_liars) {
             self.lost_ends_ms.clear();
         }
+        for entry in &removed {
+            if let Question::Close(_) | Question::Rebuild = entry.question {
+                self.has_voided_order |= entry.is_liars || count == Count::Objections;
+                self.has_lost_order |=
+                    count != Count::Objections || entry.question == Question::Rebuild;
+            }
+        }
         if let Cause::Objection(call) = cause {
             let first = &removed[0];
             assert!(first.is_liars || self.has_forgery, "P6: a true entry was objected to");
@@ -301,7 +329,7 @@ impl HoldList {
                 && banks.all(|bank| !ledger.machine.account(bank).frozen);
             assert!(can_settle, "P6: a held leg can no longer settle");
             if source.state() == State::Closing {
-                let hold_ms = self.usual_hold_ms(ledger) << self.doublings;
+                let hold_ms = self.hold_ms_after(self.doublings, ledger);
                 let by_ms = *self.closing_by_ms.get(id).unwrap_or(&(ledger.clock.now_ms + hold_ms));
                 assert_eq!(source.closes_by_ms, by_ms, "P8: an edit has the wrong deadline");
                 closing.insert(*id, by_ms);

@@ -43,7 +43,12 @@ fn assert_flood_costs_nothing(
     let calls = world.promises.count(HoldCalls) - calls;
     println!("{calls} round trips for {customers} bad legs");
     assert!(calls <= FEW_CALLS, "{calls} round trips");
-    assert_eq!(world.promises.list.entries.len() - entries, customers + 1, "one entry for each");
+    let added = world.promises.list.entries[entries..].iter();
+    assert_eq!(
+        added.filter(|it| it.answer != kestrel_protocol::Answer::Closed).count(),
+        customers + 1,
+        "one entry for each"
+    );
 
     world.drain();
     let refusals = world.promises.committed.iter().flat_map(|block| &block.refusals);

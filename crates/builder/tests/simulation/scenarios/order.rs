@@ -1,7 +1,4 @@
 //! Transactions that ran in a lost block must run again in the same order, across senders.
-//!
-//! They do not yet: whether a call is deferred is decided anew, from work that Harrowgate's answers
-//! can change. So both tests are expected to fail.
 
 use alloy_primitives::{TxKind, hex};
 use kestrel_chain::testing::{BALANCE, unsigned};
@@ -59,13 +56,11 @@ fn assert_keeps_its_place(call: SignedTx) {
 }
 
 #[test]
-#[should_panic(expected = "a rebuilt block reordered two senders")]
 fn a_call_that_a_new_denial_makes_heavy_keeps_its_place() {
     assert_keeps_its_place(heavy_if(Wallet::new(2), Wallet::new(0), false));
 }
 
 #[test]
-#[should_panic(expected = "a rebuilt block reordered two senders")]
 fn a_call_that_a_lifted_denial_makes_heavy_keeps_its_place() {
     assert_keeps_its_place(heavy_if(Wallet::new(2), Wallet::new(1), true));
 }

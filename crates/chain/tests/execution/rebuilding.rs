@@ -1,0 +1,207 @@
+//! Building lost blocks again under other answers, which make light calls heavy and heavy ones light.
+
+use std::sync::Arc;
+
+use alloy_primitives::{B256, TxKind, hex, keccak256};
+use kestrel_chain::testing::{Wallet, hold_all, unsigned};
+use kestrel_chain::{Block, PendingBlock, Stop};
+use kestrel_protocol::log::SignedTx;
+use kestrel_protocol::order::{LateRun, RunOrder};
+use kestrel_protocol::{Answer, Denial, Position, Question, Reason, TxHash};
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::harness::{Harness, included, refused};
+
+const DENIED: Answer = Answer::Denied(Denial { leg: 0, reason: Reason::BankFrozen });
+
+/// A call that runs `rounds` of BLAKE2 while an odd amount has been withdrawn, and otherwise none.
+fn heavy_if_odd(wallet: Wallet, nonce: u64, rounds: u32) -> SignedTx {
+    let code = [
+        &[0x63][..],
+        &rounds.to_be_bytes(),
+        &hex!("61744731 600116 02 60e01b5f52 5f5f60d55f60095afa50"),
+    ];
+    let mut tx = unsigned(nonce, TxKind::Create, 0, code.concat());
+    tx.gas_limit = 200_000 + u64::from(rounds) * 65 / 63;
+    wallet.sign(tx)
+}
+
+fn withdraw_one(wallet: Wallet, nonce: u64, reference: B256) -> SignedTx {
+    wallet.withdraw(nonce, reference, B256::ZERO, "bank", 1)
+}
+
+/// A chain with its whole hold list.
+struct Rebuilder {
+    chain: Harness,
+    list: Vec<(Question, Answer)>,
+}
+
+impl Rebuilder {
+    /// Seals at most `most` blocks past the head. `is_held` answers what the list does not.
+    fn build(&mut self, most: usize, is_held: impl Fn(TxHash) -> bool) -> Vec<Arc<Block>> {
+        let (Self { chain, list }, mut blocks) = (self, Vec::new());
+        while blocks.len() < most {
+            let mut pending = PendingBlock::new(blocks.last().unwrap_or(&chain.head).clone());
+            let stop = chain.run(&mut pending, usize::MAX, |index, question| {
+                if index as usize == list.len() {
+                    let answer = match question {
+                        Question::Legs { legs, .. } if !is_held(legs.tx) => DENIED,
+                        _ => hold_all(&chain.params, question),
+                    };
+                    list.push((question.clone(), answer));
+                }
+                let (asked, answer) = &list[index as usize];
+                assert!([question, &Question::Rebuild].contains(&asked));
+                Some(answer.clone())
+            });
+            if stop != Stop::Ended {
+                break;
+            }
+            blocks.push(Arc::new(pending.seal()));
+        }
+        blocks
+    }
+
+    fn cut_back(&mut self, index: usize) {
+        let lost = self.list.split_off(index);
+        let orders = lost.iter().filter_map(|entry| match entry {
+            (Question::Close(order), _) | (_, Answer::Keep(order)) => Some(&**order),
+            _ => None,
+        });
+        let order = RunOrder::join(&Vec::from_iter(orders));
+        self.list.push((Question::Rebuild, Answer::Keep(order.into())));
+    }
+
+    fn commit(&mut self, blocks: &[Arc<Block>]) {
+        blocks.iter().for_each(|block| _ = self.chain.commit((**block).clone()));
+    }
+}
+
+fn hashes(blocks: &[Arc<Block>]) -> Vec<TxHash> {
+    blocks.iter().flat_map(|block| included(block)).collect()
+}
+
+/// Six intervals of traffic with early nonces and rivals. With an odd seed, blocks fill up.
+fn random_chain(seed: u64, rng: &mut StdRng) -> Rebuilder {
+    let mut chain = Harness::with(|params| {
+        if seed % 2 == 1 {
+            params.limits.block_gas = params.limits.tx_gas + 400_000;
+        }
+    });
+    let mut nonces = vec![0; chain.wallets.len()];
+    for _ in 0..6 {
+        let mut txs = Vec::from_iter((0..20).map(|_| {
+            let index = rng.random_range(0..nonces.len());
+            let (wallet, nonce) = (chain.wallets[index], nonces[index]);
+            match rng.random_range(0..3) {
+                // The next transaction has the same nonce, so that a denial leaves no gap.
+                0 => withdraw_one(wallet, nonce, rng.random::<[u8; 32]>().into()),
+                kind => {
+                    nonces[index] += 1;
+                    heavy_if_odd(wallet, nonce, (kind - 1) * rng.random_range(20_000..400_000))
+                }
+            }
+        }));
+        txs.chunks_mut(4).for_each(|some| some.shuffle(rng));
+        txs.into_iter().for_each(|tx| _ = chain.send(tx));
+        chain.cut();
+    }
+    chain.log.outwait_queue(&chain.params);
+    chain.cut();
+    Rebuilder { chain, list: Vec::new() }
+}
+
+#[test]
+fn every_lost_order_is_kept_through_repeated_losses() {
+    let (mut kept, mut late) = (0, 0);
+    for seed in 0..40 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut it = random_chain(seed, rng);
+        let (mut committed, mut lost) = (Vec::new(), Vec::new());
+        for round in 0..4 {
+            let blocks = it.build(rng.random_range(1..30), |hash| keccak256(hash)[round] > 100);
+            let (first, rest) = blocks.split_at(rng.random_range(0..2).min(blocks.len()));
+            it.commit(first);
+            committed.extend(hashes(first));
+            lost.push(hashes(rest));
+            it.cut_back(rng.random_range(it.chain.head.holds().len as usize..=it.list.len()));
+        }
+        let blocks = it.build(usize::MAX, |hash| hash[0] > 100);
+        it.commit(&blocks);
+        committed.extend(hashes(&blocks));
+        assert_eq!(it.chain.head.queued().count(), 0, "seed {seed}");
+        for order in lost {
+            let places = order.iter().filter_map(|hash| committed.iter().position(|it| it == hash));
+            assert!(places.clone().is_sorted(), "seed {seed} reordered a lost block");
+            kept += places.count();
+        }
+        let orders = blocks.iter().flat_map(|block| &block.manifest.v2().unwrap().kept_orders);
+        late += orders.map(|(_, order)| order.late.len()).sum::<usize>();
+    }
+    assert!(kept > 3_000 && late > 200, "only {kept} places and {late} late runs were tried");
+}
+
+#[test]
+fn under_the_same_answers_all_that_ran_runs_again() {
+    for seed in 0..10 {
+        let mut it = random_chain(seed, &mut StdRng::seed_from_u64(seed));
+        let [lost, mut rebuilt] = [(); 2].map(|()| {
+            let blocks = it.build(usize::MAX, |hash| hash[0] > 100);
+            it.cut_back(0);
+            hashes(&blocks)
+        });
+        rebuilt.retain(|hash| lost.contains(hash));
+        assert_eq!(lost, rebuilt, "seed {seed}");
+    }
+}
+
+/// A builder's false report is kept if the list is cut back before any verifier has objected.
+#[test]
+fn a_false_order_leaves_no_transaction_open_and_every_block_derivable() {
+    for seed in 0..20 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut it = random_chain(seed, rng);
+        it.build(2, |_| true);
+        it.list.truncate(rng.random_range(0..it.list.len()));
+        let mut any =
+            || Position([rng.random_range(0..140), u64::MAX][usize::from(rng.random_bool(0.1))]);
+        let order = RunOrder {
+            start: any(),
+            end: any(),
+            last_ms: u64::MAX,
+            unrun: (0..30).map(|_| any()).collect(),
+            late: (0..30).map(|_| LateRun { tx: any(), after: any() }).collect(),
+        };
+        it.list.push((Question::Rebuild, Answer::Keep(order.into())));
+        let blocks = it.build(usize::MAX, |_| true);
+        it.commit(&blocks);
+        let outcomes = blocks.iter().map(|block| block.txs.len() + block.refusals.len());
+        assert_eq!(outcomes.sum::<usize>(), 120, "seed {seed}");
+    }
+}
+
+#[test]
+fn calls_that_have_become_heavy_are_refused_once_they_have_cost_a_blocks_work() {
+    let mut chain = Harness::with(|params| params.limits.block_gas = 4_000_000_000);
+    let wallets = chain.wallets.clone();
+    chain.send(withdraw_one(wallets[0], 0, B256::ZERO));
+    let calls = Vec::from_iter(
+        (0..60).map(|nonce| chain.send(heavy_if_odd(wallets[1], nonce, 15_000_000)).hash),
+    );
+    let payment = chain.send(wallets[2].pay(0, wallets[0].address, 1)).hash;
+    (0..3).for_each(|_| chain.cut());
+    let mut it = Rebuilder { chain, list: Vec::new() };
+    assert_eq!(hashes(&it.build(1, |_| false)), [&calls[..], &[payment]].concat());
+
+    it.cut_back(0);
+    let blocks = it.build(usize::MAX, |_| true);
+    let (ran, refusals) =
+        (hashes(&blocks), Vec::from_iter(blocks.iter().flat_map(|it| refused(it))));
+    let count = calls.len() - refusals.len();
+    assert!(count > 1 && count < calls.len(), "{count} calls ran");
+    assert_eq!(ran[1..], [&calls[..count], &[payment]].concat());
+    assert_eq!(refusals[0], (calls[count], Reason::TooHeavyToRebuild));
+    assert!(refusals[1..].iter().all(|(_, reason)| *reason == Reason::EarlierTransactionRefused));
+}

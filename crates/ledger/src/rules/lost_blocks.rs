@@ -1,0 +1,96 @@
+//! What Harrowgate remembers of lost blocks, so that their transactions keep their order.
+//!
+//! While the list grows back as it was, so do the blocks, and their proofs stay good. Where it would
+//! first differ, Harrowgate lists the lost [order](kestrel_protocol::order) instead.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use alloy_primitives::B256;
+use kestrel_protocol::{
+    Answer, Question,
+    holds::{HoldEntry, latest_end_ms},
+    order::{MAX_SIZE_KEPT, RunOrder},
+};
+use kestrel_raft::{ReadTables, Tables, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use super::{Ledger, hold_list::Listed, tables::ROOT};
+
+const ROW: &[u8] = b"lost-blocks";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct LostBlocks {
+    /// The list's hash after each lost entry that held nothing, by its index.
+    hashes: BTreeMap<u64, B256>,
+    order: Arc<RunOrder>,
+}
+
+impl LostBlocks {
+    pub fn read(tables: &dyn ReadTables) -> Option<Self> {
+        tables.get(ROOT, ROW).map(|row| decode(&row))
+    }
+}
+
+impl Ledger {
+    /// `removed` have just been cut from the end of the list. If they follow a false entry, their own
+    /// reports do not count, but an order that was being kept still does.
+    pub(super) fn remember_lost(
+        &mut self,
+        removed: &[Listed],
+        are_true: bool,
+        tables: &mut dyn Tables,
+    ) {
+        let listed = self.list.range(0..u64::MAX).filter_map(Listed::kept_order);
+        let mut size: usize = listed.map(|order| order.size()).sum();
+        let fits = |order: &&RunOrder| {
+            size += order.size();
+            size <= MAX_SIZE_KEPT
+        };
+        let earlier = self.lost_blocks.as_ref();
+        let parts = removed
+            .iter()
+            .filter_map(|listed| listed.own_order().filter(|_| are_true).or(listed.kept_order()));
+        let parts = parts.chain(earlier.map(|lost| &lost.order));
+        let parts = Vec::from_iter(parts.map(|order| &**order).take_while(fits));
+        if parts.is_empty() {
+            return;
+        }
+        let mut order = RunOrder::join(&parts);
+        // Nobody may have checked the last entries, so they must not bind the log's whole future.
+        order.last_ms = order.last_ms.min(latest_end_ms(self.listed_params(), self.now_ms));
+        let len = self.list.tip().len;
+        let unheld = (len..).zip(removed).filter(|(_, listed)| listed.legs.is_empty());
+        let mut hashes = earlier.map(|lost| lost.hashes.clone()).unwrap_or_default();
+        hashes.extend(unheld.map(|(index, listed)| (index, listed.hash)));
+        self.store_lost_blocks(Some(LostBlocks { hashes, order: order.into() }), tables);
+    }
+
+    /// The lost order, if `answer` would be the first to differ from the lost blocks'.
+    pub(super) fn order_to_keep(
+        &mut self,
+        question: &Question,
+        answer: &Answer,
+        tables: &mut dyn Tables,
+    ) -> Option<Arc<RunOrder>> {
+        let LostBlocks { hashes, order, .. } = self.lost_blocks.as_ref()?;
+        let tip = self.list.tip();
+        let is_same = match hashes.get(&tip.len) {
+            Some(hash) => tip.then(&HoldEntry::new(question, answer.clone())).hash == *hash,
+            None => *answer == Answer::Held,
+        };
+        let order = (!is_same).then(|| order.clone());
+        if !is_same || hashes.range(tip.len + 1..).next().is_none() {
+            self.store_lost_blocks(None, tables);
+        }
+        order
+    }
+
+    pub(super) fn store_lost_blocks(&mut self, lost: Option<LostBlocks>, tables: &mut dyn Tables) {
+        match &lost {
+            Some(lost) => tables.put(ROOT, ROW, encode(lost)),
+            None if self.lost_blocks.is_some() => tables.delete(ROOT, ROW),
+            None => {}
+        }
+        self.lost_blocks = lost;
+    }
+}

@@ -1,0 +1,107 @@
+//! The order in which transactions ran, which a rebuilt block must keep.
+//!
+//! When a transaction runs depends on its work and on others', and Harrowgate's answers can change
+//! both. So each block ends by putting its order on the hold list, where verifiers check it. When
+//! blocks are lost, Harrowgate lists their order before the first answer that differs, and execution
+//! follows that.
+
+use alloy_primitives::map::HashSet;
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+
+/// A block is full once its order has this [size](RunOrder::size).
+pub const MAX_SIZE_IN_BLOCK: usize = 1 << 19;
+/// The most that Harrowgate keeps of lost orders at one time, since one manifest may have to hold it.
+pub const MAX_SIZE_KEPT: usize = 1 << 21;
+
+/// Each transaction in a range of the log ran as it arrived, unless this says otherwise.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct RunOrder {
+    pub start: Position,
+    pub end: Position,
+    /// The timestamp of the range's last record. A recovered log gives its positions to later ones.
+    #[serde(with = "alloy_serde::quantity")]
+    pub last_ms: u64,
+    /// Those that were queued, deferred or refused without running, in ascending order.
+    pub unrun: Vec<Position>,
+    /// Those that ran after waiting, in the order in which they did. They may lie before `start`.
+    pub late: Vec<LateRun>,
+}
+
+/// The transaction at `tx` ran between the record at `after` and the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LateRun {
+    pub tx: Position,
+    pub after: Position,
+}
+
+impl RunOrder {
+    pub fn size(&self) -> usize {
+        self.unrun.len() + self.late.len()
+    }
+
+    /// About how many legs would take as much room.
+    pub fn size_in_legs(&self) -> usize {
+        1 + self.size() / 64
+    }
+
+    /// Joins the orders of blocks, each of which followed those before it or was built again under
+    /// them. Such a block reports only what had no place yet, and ran that after whatever was due.
+    pub fn join(parts: &[&Self]) -> Self {
+        let mut placed = HashSet::<Position>::default();
+        let late = parts.iter().flat_map(|part| &part.late).filter(|run| placed.insert(run.tx));
+        let mut late = Vec::from_iter(late.copied());
+        late.sort_by_key(|run| run.after);
+        let ranges = || parts.iter().filter(|part| part.start < part.end);
+        let (starts, ends) =
+            (sorted(ranges().map(|it| it.start)), sorted(ranges().map(|it| it.end)));
+        let parts_over = |position: Position| {
+            starts.partition_point(|it| *it <= position)
+                - ends.partition_point(|it| *it <= position)
+        };
+        let unrun = sorted(parts.iter().flat_map(|part| &part.unrun).copied());
+        let never_run = (unrun.chunk_by(Position::eq))
+            .filter(|same| same.len() >= parts_over(same[0]) && !placed.contains(&same[0]));
+        Self {
+            start: starts.first().copied().unwrap_or_default(),
+            end: ends.last().copied().unwrap_or_default(),
+            last_ms: parts.iter().map(|part| part.last_ms).max().unwrap_or_default(),
+            unrun: never_run.map(|same| same[0]).collect(),
+            late,
+        }
+    }
+}
+
+fn sorted(positions: impl Iterator<Item = Position>) -> Vec<Position> {
+    let mut positions = Vec::from_iter(positions);
+    positions.sort();
+    positions
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn order(start: u64, end: u64, unrun: &[u64], late: &[(u64, u64)]) -> RunOrder {
+        let run = |&(tx, after)| LateRun { tx: Position(tx), after: Position(after) };
+        RunOrder {
+            start: Position(start),
+            end: Position(end),
+            last_ms: end,
+            unrun: unrun.iter().copied().map(Position).collect(),
+            late: late.iter().map(run).collect(),
+        }
+    }
+
+    #[test]
+    fn a_second_loss_adds_places_and_moves_none() {
+        let lost = [&order(10, 20, &[11, 12, 13, 14], &[]), &order(20, 30, &[25], &[(12, 20)])];
+        let kept = RunOrder::join(&lost);
+        assert_eq!(kept, order(10, 30, &[11, 13, 14, 25], &[(12, 20)]));
+        let kept = RunOrder::join(&[&kept, &order(10, 22, &[11, 14], &[(11, 20)])]);
+        assert_eq!(kept, order(10, 30, &[14, 25], &[(12, 20), (11, 20)]));
+    }
+}

@@ -1,0 +1,157 @@
+//! Reporting the order in which a block ran, and keeping that of lost blocks.
+//!
+//! A transaction that ran in a lost block has a place, where it runs again or is refused. Until then
+//! it waits as any other does, but is never chosen. One that did not run follows the usual rules.
+
+use std::sync::Arc;
+
+use alloy_primitives::map::HashSet;
+use kestrel_protocol::order::{LateRun, MAX_SIZE_IN_BLOCK, RunOrder};
+use kestrel_protocol::{Answer, Position, Question};
+
+use super::{Answers, Execution, Phase, Stop};
+use crate::{Executor, Fork, Tx};
+
+/// An order that is being followed.
+#[derive(Default)]
+pub(super) struct KeptOrder {
+    order: Arc<RunOrder>,
+    late: HashSet<Position>,
+}
+
+impl KeptOrder {
+    pub fn new(order: Arc<RunOrder>) -> Self {
+        Self { late: order.late.iter().map(|run| run.tx).collect(), order }
+    }
+
+    fn reaches(&self, position: Position, timestamp_ms: u64) -> bool {
+        position < self.order.end && timestamp_ms <= self.order.last_ms
+    }
+}
+
+/// When a transaction ran in a lost block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Place {
+    OnArrival,
+    Later,
+}
+
+impl<E: Executor> Execution<E> {
+    fn kept(&self) -> &KeptOrder {
+        self.kept_orders.last().expect("it starts with its parent's")
+    }
+
+    /// The place of the present step's own transaction.
+    pub(super) fn place_of_arrival(&self, tx: &Tx) -> Option<Place> {
+        let kept = self.kept();
+        if self.waits_for_its_place(tx) {
+            return Some(Place::Later);
+        }
+        (kept.reaches(tx.position, tx.timestamp_ms)
+            && kept.order.unrun.binary_search(&tx.position).is_err())
+        .then_some(Place::OnArrival)
+    }
+
+    pub(super) fn waits_for_its_place(&self, tx: &Tx) -> bool {
+        self.kept().reaches(tx.position, tx.timestamp_ms) && self.kept().late.contains(&tx.position)
+    }
+
+    /// Whether `tx` waits for its place, or an earlier one with its nonce does.
+    pub(super) fn is_nonce_placed_later(&self, tx: &Tx) -> bool {
+        let rival = || self.queued_at_next_nonce(tx.sender);
+        !self.kept().late.is_empty()
+            && (self.waits_for_its_place(tx)
+                || rival().is_some_and(|it| self.waits_for_its_place(it)))
+    }
+
+    /// The first queued transaction whose place has come.
+    pub(super) fn next_in_kept_order(&mut self) -> Option<Arc<Tx>> {
+        loop {
+            let run = *self.kept().order.late.get(self.progress.late_runs_passed)?;
+            if run.after > self.last_arrived() && self.is_within_kept_order() {
+                return None;
+            } else if let Some(tx) = self.cross_block.queue.at(run.tx) {
+                return Some(tx.clone());
+            }
+            self.progress.late_runs_passed += 1;
+        }
+    }
+
+    fn is_within_kept_order(&self) -> bool {
+        self.kept().reaches(self.end(), self.progress.now_ms)
+    }
+
+    fn last_arrived(&self) -> Position {
+        let has_arrived = self.progress.phase == Phase::Releasing;
+        Position(self.end().0.saturating_sub((!has_arrived).into()))
+    }
+
+    /// Keeps the place of the present step's own transaction, for which this block has no room.
+    pub(super) fn keep_place_for_child(&mut self, tx: &Tx) {
+        let late = vec![LateRun { tx: tx.position, after: self.last_arrived() }];
+        self.follow(&RunOrder { late, ..RunOrder::default() });
+    }
+
+    fn follow(&mut self, newer: &RunOrder) {
+        let order = RunOrder::join(&[&self.rest_of_kept_order().unwrap_or_default(), newer]);
+        self.kept_orders.push(KeptOrder::new(order.into()));
+        self.progress.late_runs_passed = 0;
+    }
+
+    pub(super) fn rest_of_kept_order(&self) -> Option<RunOrder> {
+        let (RunOrder { end, last_ms, unrun, late, .. }, start) = (&*self.kept().order, self.end());
+        let late = &late[self.progress.late_runs_passed..];
+        let end = if self.is_within_kept_order() { *end } else { start };
+        (start < end || !late.is_empty()).then(|| {
+            let unrun = unrun[unrun.partition_point(|position| *position < start)..].to_vec();
+            RunOrder { start, end, last_ms: *last_ms, unrun, late: late.to_vec() }
+        })
+    }
+
+    /// Asks the hold list. If that has a lost order here, this takes it and gives no answer, since
+    /// the order may change what is to be asked.
+    pub(super) fn answer(&mut self, question: &Question, answers: &mut Answers) -> Option<Answer> {
+        match answers(self.next_entry(), question)? {
+            Answer::Keep(order) => {
+                self.add_entry(Question::Rebuild, Answer::Keep(order.clone()), Vec::new());
+                self.follow(&order);
+                None
+            }
+            answer => Some(answer),
+        }
+    }
+
+    /// Notes that `tx`, which had no place, has run after waiting.
+    pub(super) fn note_late_run(&mut self, tx: &Tx) {
+        self.body.late.push(LateRun { tx: tx.position, after: self.last_arrived() });
+    }
+
+    pub(super) fn is_order_full(&self) -> bool {
+        self.body.unrun.len() + self.body.late.len() >= MAX_SIZE_IN_BLOCK
+            && self.env.has(Fork::OrderIsKept)
+    }
+
+    /// Whether the block has yet to report its order. One that has done no work has none.
+    pub(super) fn owes_its_order(&self) -> bool {
+        self.env.has(Fork::OrderIsKept)
+            && self.progress.work > 0
+            && !matches!(self.body.entries.last(), Some((Question::Close(_), _)))
+    }
+
+    pub(super) fn report_order(&mut self, answers: &mut Answers) -> Result<(), Stop> {
+        if self.owes_its_order() {
+            let question = Question::Close(Arc::new(RunOrder {
+                start: self.start.position,
+                end: self.end(),
+                last_ms: self.progress.now_ms,
+                unrun: self.body.unrun.clone(),
+                late: self.body.late.clone(),
+            }));
+            if self.answer(&question, answers) != Some(Answer::Closed) {
+                return Err(Stop::Unanswered);
+            }
+            self.add_entry(question, Answer::Closed, Vec::new());
+        }
+        Ok(())
+    }
+}
