@@ -103,7 +103,7 @@ impl Reason {
                 "Too many of this sender's transactions were refused; sign again at a higher price."
             }
             Self::DeferredTooLong => {
-                "The transaction was deferred as heavy, and its turn did not come in time; sign again."
+                "This or an earlier transaction of its sender was deferred as heavy, and its turn did not come in time; sign again."
             }
             Self::TooHeavyToRebuild => {
                 "Its block was lost, and the new one had no time left to run it in its place; sign again."

@@ -50,6 +50,9 @@ pub enum Fork {
     /// A block ends by putting its order on the hold list, and a rebuilt one keeps that. Before, it
     /// decided anew when each transaction ran.
     OrderIsKept,
+    /// A transaction whose gap was filled in time waits as long as the one that filled it. Before, it
+    /// timed out while that was deferred.
+    FilledGapsWait,
 }
 
 impl Fork {
@@ -71,7 +74,7 @@ impl Fork {
             | Self::StandardContracts
             | Self::LimitsHaveReasons
             | Self::TextsInUtf8 => 4,
-            Self::OrderIsKept => 5,
+            Self::OrderIsKept | Self::FilledGapsWait => 5,
         }
     }
 }

@@ -11,7 +11,8 @@
 //!
 //! - A block is a function of its parent, its range of the log and the answers to its questions.
 //! - Each transaction is included, refused or queued, unless it is a copy of one that is queued or
-//!   has a tombstone. A queued one ends once the log has been up for `carry_ms` after it.
+//!   has a tombstone. A queued one ends once the log has been up for `carry_ms` after it, or after
+//!   the last that filled its gap in that time.
 //! - Every operation is [metered](meter). What is too heavy to run at once is deferred until after a
 //!   cut, so the work between a payment and the end of its block is bounded.
 //! - Transactions that ran in a lost block run again in the same order, or are refused. That comes

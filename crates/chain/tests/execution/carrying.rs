@@ -157,3 +157,24 @@ fn what_validation_should_have_stopped_is_refused_as_invalid() {
         [(garbage.hash, Reason::InvalidTransaction), (free.hash, Reason::Underpriced)]
     );
 }
+
+#[test]
+fn a_payment_whose_gap_is_filled_in_time_by_a_heavy_call_runs_after_it() {
+    for version in [4, 5] {
+        let (mut chain, (alice, bob)) =
+            (Harness::under(version, WALLETS.to_vec(), |_| {}), alice_and_bob());
+        chain.block();
+        chain.log.now_ms += 1_000;
+        let [payment, stray] =
+            [alice, bob].map(|wallet| chain.send(wallet.pay(1, bob.address, 1)).hash);
+        (0..chain.params.carry_ms / chain.params.block_interval_ms).for_each(|_| _ = chain.block());
+        let call = chain.send(alice.heavy(0, 30_000, kestrel_chain::testing::Then::Stop)).hash;
+        chain.block();
+        let (block, gap) = (chain.block(), (stray, Reason::NonceGap));
+        let expected = match version {
+            4 => (vec![call], vec![(payment, Reason::DeferredTooLong), gap]),
+            _ => (vec![call, payment], vec![gap]),
+        };
+        assert_eq!((included(&block), refused(&block)), expected);
+    }
+}

@@ -23,6 +23,11 @@ impl Outages {
         old
     }
 
+    /// What the outages after `time_ms` excuse.
+    pub fn excused_since(&self, time_ms: u64) -> u64 {
+        self.total_ms - self.by_end.range(..=time_ms).map(|(_, excused_ms)| excused_ms).sum::<u64>()
+    }
+
     /// The end of the earliest, if it was over by `time_ms`.
     pub fn first_over_by(&self, time_ms: u64) -> Option<u64> {
         self.by_end.keys().next().copied().filter(|end_ms| *end_ms <= time_ms)

@@ -129,6 +129,10 @@ impl Queue {
         self.ready.first().map(|position| &self.txs[position])
     }
 
+    pub fn first_from(&self, position: Position) -> Option<&Arc<Tx>> {
+        self.txs.range(position..).next().map(|(_, tx)| tx)
+    }
+
     pub fn oldest(&self) -> Option<&Arc<Tx>> {
         self.txs.values().next()
     }

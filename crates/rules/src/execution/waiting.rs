@@ -107,7 +107,7 @@ impl<E: Executor> Execution<E> {
         while is_cut && let Some((&sender, _)) = self.cross_block.blocked.first_key_value() {
             self.edit(Edit::Blocked(sender, None));
         }
-        self.funded_by(Funding::Debt, Self::expire);
+        self.funded_by(Funding::Debt, |this| this.expire(is_cut));
         if is_cut {
             self.progress.budgets.refill_at_cut();
             let served = self.cross_block.turns.after_cut();
@@ -132,24 +132,43 @@ impl<E: Executor> Execution<E> {
         }
     }
 
-    /// The oldest queued transaction, and how long it has waited while the log was up.
-    fn longest_waiting(&mut self) -> Option<(Position, u64)> {
-        let oldest = self.cross_block.queue.oldest().map(|tx| (tx.position, tx.timestamp_ms));
-        let since_ms = oldest.map_or(u64::MAX, |(_, accepted_ms)| accepted_ms);
+    fn forget_old_outages(&mut self) {
+        let since_ms = self.cross_block.queue.oldest().map_or(u64::MAX, |tx| tx.timestamp_ms);
         while let Some(end_ms) = self.cross_block.outages.first_over_by(since_ms) {
             self.edit(Edit::Outage { end_ms, excused_ms: None });
         }
-        let (position, accepted_ms) = oldest?;
-        let passed_ms = self.progress.now_ms.saturating_sub(accepted_ms);
-        Some((position, passed_ms.saturating_sub(self.cross_block.outages.total_ms)))
     }
 
-    fn expire(&mut self) {
+    /// The first queued transaction from `position` on, if it has waited too long while the log was up.
+    fn first_overdue(&self, position: Position) -> Option<&Arc<Tx>> {
+        self.cross_block.queue.first_from(position).filter(|tx| {
+            let since_ms =
+                tx.timestamp_ms + self.cross_block.outages.excused_since(tx.timestamp_ms);
+            self.progress.now_ms.saturating_sub(since_ms) >= longest_wait_ms(&self.env.params)
+        })
+    }
+
+    /// Whether `tx` waits only for its sender's next transaction, which came later than itself.
+    fn had_its_gap_filled(&self, tx: &Tx) -> bool {
+        let is_filler = |next: &Arc<Tx>| next.position > tx.position;
+        self.env.has(Fork::FilledGapsWait)
+            && self.queued_at_next_nonce(tx.sender).is_some_and(is_filler)
+            && self.missing_nonce(tx).is_none()
+    }
+
+    /// Only a cut looks past a transaction that may wait on, since there can be very many.
+    fn expire(&mut self, is_cut: bool) {
         let (now_ms, carry_ms) = (self.progress.now_ms, self.env.params.carry_ms);
-        while let Some((position, waited_ms)) = self.longest_waiting()
-            && waited_ms >= longest_wait_ms(&self.env.params)
-        {
-            self.give_up(position);
+        let mut from = Position(0);
+        self.forget_old_outages();
+        while let Some(tx) = self.first_overdue(from) {
+            from = tx.position.next();
+            if !self.had_its_gap_filled(tx) {
+                self.give_up(tx.position);
+                self.forget_old_outages();
+            } else if !is_cut {
+                break;
+            }
         }
         while let Some(sender) = self.cross_block.v1_limits.first_forgiven(now_ms, carry_ms) {
             self.edit(Edit::SenderLimit(sender, None));
