@@ -333,8 +333,12 @@ impl Log {
     /// that suit a high rate of ordinary ones give a flood of large ones no more.
     fn has_enough_like(&self, txs: &PackedTxs) -> bool {
         let excess = |(count, bytes): (u64, u64)| bytes.saturating_sub(count * ORDINARY_TX_BYTES);
+        let most_bytes = match self.activated() >= Some(5) {
+            true => MOST_EXCESS_BYTES.min(self.terms.backlog_bytes / 2),
+            false => MOST_EXCESS_BYTES,
+        };
         excess((txs.count.into(), txs.raw_bytes.into())) > 0
-            && excess(backlog(self.marks.settled, self.marks.end)) >= MOST_EXCESS_BYTES
+            && excess(backlog(self.marks.settled, self.marks.end)) >= most_bytes
     }
 
     fn apply_v1(&mut self, now_ms: u64, old: Command, tables: &mut dyn Tables) -> Vec<StoredBatch> {

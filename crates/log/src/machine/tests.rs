@@ -199,6 +199,20 @@ fn large_transactions_fill_only_a_part_of_the_backlog_and_ordinary_ones_then_go_
 }
 
 #[test]
+fn large_transactions_leave_room_in_a_small_backlog_too() {
+    let mut params = params();
+    params.limits.backlog_bytes = 64 << 20;
+    let mut log = InMemory::before_the_first_cut(params);
+    log.log.activate(KnownVersion::NEWEST, &mut log.tables);
+    let mut is_taken = |raw_bytes| {
+        let txs = PackedTxs { count: 64, raw_bytes, bytes: Default::default() };
+        log.apply(1, Command::append(RPC, Append::new(txs, Position(0))).unwrap()) != Some(Busy)
+    };
+    while is_taken(1 << 20) {}
+    assert!(is_taken(64 * 200));
+}
+
+#[test]
 fn a_stored_batch_ends_as_its_command_does_so_its_bytes_are_written_once() {
     let mut log = InMemory::before_the_first_cut(params());
     let txs = PackedTxs::pack(&[tx(1, 110)]);
