@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use alloy_primitives::B256;
-use kestrel_raft::{ReadTables, Replica};
+use kestrel_raft::Replica;
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
 
@@ -78,9 +78,9 @@ impl Api {
         if let Some(state @ (State::Live | State::Closing)) = state {
             let after = fields.optional("cursor", Fields::hash)?.unwrap_or_default();
             fields.finish()?;
-            let answer = self.history(move |tables, _| {
+            let answer = self.history(move |_, _| {
                 let (found, cursor) = open_deposits(&replica, bank, state, after, limit)?;
-                Some(page(found, json!(cursor), tables, &replica))
+                Some(page(found, json!(cursor), &replica))
             });
             // More has changed during the search than the ledger remembers.
             return answer.await?.ok_or(Error::Busy);
@@ -93,7 +93,7 @@ impl Api {
             let numbering = replica.read(|ledger, _| ledger.numbering(Party::Bank(bank)));
             let cursor = listed.cursor.map(|place| Quantity::from(numbering.number(place)));
             let found = listed.found.into_iter().map(|(_, id, deposit)| (id, deposit));
-            page(found.collect(), json!(cursor), tables, &replica)
+            page(found.collect(), json!(cursor), &replica)
         });
         answer.await
     }
@@ -127,21 +127,12 @@ fn open_deposits(
     Some((found, cursor))
 }
 
-fn page(
-    found: Deposits,
-    cursor: Value,
-    tables: &dyn ReadTables,
-    replica: &Replica<Ledger>,
-) -> Box<RawValue> {
-    // The page is newer than the tables, and may name a bank that their registry lacks.
+fn page(found: Deposits, cursor: Value, replica: &Replica<Ledger>) -> Box<RawValue> {
+    // The page is newer than the tables of its search, which may lack its banks and memos.
     let registry = &replica.read(|ledger, _| ledger.registry().clone());
     let view = |(id, deposit)| {
-        views::allocation_or_deposit(
-            id,
-            &deposit,
-            read_memo(id, &deposit, tables).as_ref(),
-            registry,
-        )
+        let memo = replica.read(|_, tables| read_memo(id, &deposit, tables));
+        views::allocation_or_deposit(id, &deposit, memo.as_ref(), registry)
     };
     render(&json!({ "deposits": Vec::from_iter(found.into_iter().map(view)), "cursor": cursor }))
 }

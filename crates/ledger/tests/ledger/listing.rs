@@ -123,7 +123,7 @@ async fn a_page_of_open_deposits_shows_one_moment() {
     let is_done = Cell::new(false);
     let deposit_in_turn = async {
         for amount in 1..=300u64 {
-            let terms = json!({ "wallet": Address::repeat_byte(7), "amount": U64::from(amount) });
+            let terms = json!({ "wallet": Address::repeat_byte(7), "amount": U64::from(amount), "reference": "rent" });
             group.write("alder", "createDeposit", terms).await;
         }
         is_done.set(true);
@@ -134,6 +134,8 @@ async fn a_page_of_open_deposits_shows_one_moment() {
             let page = group.read("alder", "listDeposits", filter).await;
             let amount = |it: &Value| it["amount"].as_str().unwrap().parse::<U64>().unwrap();
             let amounts = Vec::from_iter(page["deposits"].as_array().unwrap().iter().map(amount));
+            let mut deposits = page["deposits"].as_array().unwrap().iter();
+            assert!(deposits.all(|it| it["reference"] == "rent"), "a deposit lacks its reference");
             let newest = amounts.iter().max().map_or(0, U64::to::<usize>);
             assert_eq!(amounts.len(), newest, "a page lacks a deposit from before its newest");
         }
