@@ -7,17 +7,18 @@ use alloy_primitives::{
     Address, Log, U256,
     map::{AddressMap, HashSet},
 };
-use alloy_rpc_types_trace::geth::{GethDebugTracingOptions, GethTrace};
+use alloy_rpc_types_trace::geth::{GethDebugTracingOptions, GethTrace, PreStateFrame};
 use kestrel_rules::StateView;
 use revm::Inspector;
 use revm::bytecode::opcode::{KECCAK256, SELFDESTRUCT, SLOAD, SSTORE};
 use revm::context::{ContextTr, JournalTr, TxEnv, result::ResultAndState};
 use revm::inspector::JournalExt;
-use revm::interpreter::interpreter_types::{Jumps, MemoryTr};
+use revm::interpreter::interpreter_types::{Jumps, LoopControl, MemoryTr};
 use revm::interpreter::{
     CallInputs, CallOutcome, CreateInputs, CreateOutcome, InstructionResult, Interpreter,
     InterpreterResult,
 };
+use revm::state::EvmState;
 use revm_inspectors::tracing::{
     DebugInspector, DebugInspectorError, TracingInspectorConfig, TransactionContext,
 };
@@ -58,9 +59,13 @@ pub struct Tracer {
     steps_seen: u64,
     /// A step that reads or writes storage lists all its contract's slots so far.
     slots: AddressMap<HashSet<U256>>,
-    /// The contract, the heir and the balance of the last `SELFDESTRUCT` that was begun. revm
+    /// The contract, the heir and the balance of the `SELFDESTRUCT` that is running. revm
     /// reports one only if it changes something, and geth lists them all.
-    bequest: (Address, Address, U256),
+    bequest: Option<(Address, Address, U256)>,
+    /// The transaction's refund at the last step, and where each open frame began. revm counts only
+    /// a frame's own.
+    refund: i64,
+    outer_refunds: Vec<i64>,
     trace: Option<GethTrace>,
 }
 
@@ -120,15 +125,13 @@ impl Tracer {
     }
 
     /// Gives the inspector, for the end of a call or a creation.
-    fn end_frame<Context: ContextTr<Journal: JournalExt>>(
-        &mut self,
-        end: &InterpreterResult,
-    ) -> Option<&mut DebugInspector> {
-        if end.result == InstructionResult::SelfDestruct {
-            let (contract, heir, balance) = self.bequest;
-            Inspector::<Context>::selfdestruct(self.charge(FRAME_BYTES)?, contract, heir, balance);
-        }
+    fn end_frame(&mut self, end: &InterpreterResult) -> Option<&mut DebugInspector> {
+        self.outer_refunds.pop();
         self.charge(2 * end.output.len())
+    }
+
+    fn outer_refund(&self) -> i64 {
+        self.outer_refunds.last().copied().unwrap_or(0)
     }
 
     /// Ends the run of `tx` on `before`.
@@ -150,6 +153,7 @@ impl Tracer {
             let trace = inspector.get_result(place, tx, block, done, &mut before);
             let mut trace = trace.expect("only a database or JavaScript could fail");
             clear_undone_logs(&mut trace);
+            show_cleared_code(&mut trace, &done.state);
             trace
         });
     }
@@ -170,6 +174,24 @@ fn clear_undone_logs(trace: &mut GethTrace) {
     }
 }
 
+/// revm-inspectors leaves empty code out of a diff, so a revoked delegation would look unchanged.
+fn show_cleared_code(trace: &mut GethTrace, after: &EvmState) {
+    match trace {
+        GethTrace::PreStateTracer(PreStateFrame::Diff(diff)) => {
+            for (address, post) in &mut diff.post {
+                let had_code = diff.pre.get(address).is_some_and(|pre| pre.code.is_some());
+                if had_code && after.get(address).is_some_and(|it| it.info.is_empty_code_hash()) {
+                    post.code = Some(Default::default());
+                }
+            }
+        }
+        GethTrace::MuxTracer(traces) => {
+            traces.0.values_mut().for_each(|it| show_cleared_code(it, after))
+        }
+        _ => {}
+    }
+}
+
 impl<Context: ContextTr<Journal: JournalExt>> Inspector<Context> for Tracer {
     fn initialize_interp(&mut self, interpreter: &mut Interpreter, context: &mut Context) {
         self.inspector.iter_mut().for_each(|it| it.initialize_interp(interpreter, context));
@@ -182,11 +204,15 @@ impl<Context: ContextTr<Journal: JournalExt>> Inspector<Context> for Tracer {
         {
             let contract = interpreter.input.target_address;
             let balance = context.journal_ref().evm_state()[&contract].info.balance;
-            self.bequest = (contract, Address::from_word(heir.into()), balance);
+            self.bequest = Some((contract, Address::from_word(heir.into()), balance));
         }
         if let Some(config) = self.steps {
             let bytes = self.step_bytes(config, interpreter);
+            let own_refund = interpreter.gas.refunded();
+            self.refund = self.outer_refund() + own_refund;
+            interpreter.gas.set_refund(self.refund);
             self.charge(bytes).into_iter().for_each(|it| it.step(interpreter, context));
+            interpreter.gas.set_refund(own_refund);
         }
     }
 
@@ -194,6 +220,12 @@ impl<Context: ContextTr<Journal: JournalExt>> Inspector<Context> for Tracer {
     fn step_end(&mut self, interpreter: &mut Interpreter, context: &mut Context) {
         if self.steps.is_some() {
             self.inspector.iter_mut().for_each(|it| it.step_end(interpreter, context));
+        }
+        if let Some((contract, heir, balance)) = self.bequest.take()
+            && interpreter.bytecode.instruction_result() == Some(InstructionResult::SelfDestruct)
+            && let Some(inspector) = self.charge(FRAME_BYTES)
+        {
+            Inspector::<Context>::selfdestruct(inspector, contract, heir, balance);
         }
     }
 
@@ -204,21 +236,23 @@ impl<Context: ContextTr<Journal: JournalExt>> Inspector<Context> for Tracer {
     }
 
     fn call(&mut self, context: &mut Context, call: &mut CallInputs) -> Option<CallOutcome> {
+        self.outer_refunds.push(self.refund);
         self.charge(FRAME_BYTES + 2 * call.input.len())?.call(context, call)
     }
 
     fn call_end(&mut self, context: &mut Context, call: &CallInputs, end: &mut CallOutcome) {
-        if let Some(inspector) = self.end_frame::<Context>(&end.result) {
+        if let Some(inspector) = self.end_frame(&end.result) {
             inspector.call_end(context, call, end);
         }
     }
 
     fn create(&mut self, context: &mut Context, call: &mut CreateInputs) -> Option<CreateOutcome> {
+        self.outer_refunds.push(self.refund);
         self.charge(FRAME_BYTES + 2 * call.init_code().len())?.create(context, call)
     }
 
     fn create_end(&mut self, context: &mut Context, call: &CreateInputs, end: &mut CreateOutcome) {
-        if let Some(inspector) = self.end_frame::<Context>(&end.result) {
+        if let Some(inspector) = self.end_frame(&end.result) {
             inspector.create_end(context, call, end);
         }
     }

@@ -10,6 +10,7 @@ use alloy_rpc_types_trace::geth::{
 };
 use kestrel_chain::{
     CallError, CallRequest, Diverges, Overrides, Rerun, StateView, TraceError, Tracer,
+    blocked::is_blocked,
 };
 use kestrel_past::{Moment, PastError};
 use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
@@ -85,7 +86,8 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Json> {
         let outcome = blocks.finalized(&blocks.view(), block.number)?.outcome(index)?;
         let run_at = |before| {
             blocks.read_at(Moment::Before(block.number, before), |state| {
-                options.trace(&mut Rerun::new(state), &outcome, (block.hash, index))
+                let run = || options.trace(&mut Rerun::new(state), &outcome, (block.hash, index));
+                (!is_blocked(state, outcome.sender)).then(run).transpose()
             })
         };
         match outcome.ending.executed() {

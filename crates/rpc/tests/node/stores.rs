@@ -271,6 +271,11 @@ impl Stores {
         self.judge.amendment = Some(Amendment::new(kestrel_protocol::VERSION, params));
     }
 
+    pub fn block_wallet(&mut self, wallet: alloy_primitives::Address) {
+        self.amend(|_| {});
+        Arc::make_mut(&mut self.judge.amendment.as_mut().unwrap().wallets).insert(wallet, true);
+    }
+
     /// Nothing is added to the hold list until the builder is resumed.
     pub fn pause_builder(&mut self) {
         self.judge.is_paused = true;

@@ -1,9 +1,11 @@
 //! The `debug_` traces of calls and refusals, and their bounds.
 
+use alloy_primitives::Address;
 use kestrel_protocol::Reason;
 use serde_json::{Value, json};
 
 use crate::{
+    deferring::delegation,
     overriding::{at, returning, withdraw, word},
     world::{PAYEE, World, alice, bob, hex, withdrawal},
 };
@@ -160,4 +162,79 @@ async fn a_traced_self_destruct_names_its_contract_heir_and_balance() {
         let shown = json!(["type", "from", "to", "value"].map(|field| &frame[field]));
         assert_eq!(shown, json!(["SELFDESTRUCT", PAYEE, heir, hex(balance)]), "{code}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_constructors_self_destruct_is_traced() {
+    let (_world, rpc) = World::start().await;
+    let call = json!({ "from": alice().address, "data": "0x33ff", "value": "0x7" });
+    let trace =
+        rpc.call("debug_traceCall", json!([call, "latest", { "tracer": "callTracer" }])).await;
+    let shown = json!(["type", "to", "value"].map(|field| &trace["calls"][0][field]));
+    assert_eq!(shown, json!(["SELFDESTRUCT", alice().address, "0x7"]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_step_has_the_whole_transactions_refund() {
+    let (_world, rpc) = World::start().await;
+    // It clears a slot, and calls itself to write that again.
+    let code = "0x36156012575f5f555f5f5f5f305af45000005b60025f5500";
+    let state =
+        at(PAYEE, json!({ "code": code, "stateDiff": { word(0).as_str().unwrap(): word(1) } }));
+    let params = json!([{ "to": PAYEE, "data": "0x01" }, "latest", { "stateOverrides": state }]);
+    let trace = rpc.call("debug_traceCall", params).await;
+    let steps = trace["structLogs"].as_array().unwrap().iter();
+    let mut refunds = Vec::from_iter(
+        steps.map(|it| ["depth", "refund"].map(|key| it[key].as_u64().unwrap_or(0))),
+    );
+    refunds.dedup();
+    assert_eq!(refunds, [[1, 0], [1, 4800], [2, 4800], [2, 0], [1, 0]]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_state_diff_shows_a_revoked_delegation() {
+    let (world, rpc) = World::start().await;
+    let revocation = delegation(alice(), 1, bob(), 1, Address::ZERO);
+    world.stores().append(delegation(alice(), 0, bob(), 0, PAYEE));
+    world.stores().append(revocation.clone());
+    world.finalize(&rpc).await;
+    let diff = json!({ "diffMode": true });
+    for (tracer, config, path) in [
+        ("prestateTracer", &diff, ""),
+        ("muxTracer", &json!({ "prestateTracer": diff }), "/prestateTracer"),
+    ] {
+        let options = json!({ "tracer": tracer, "tracerConfig": config });
+        let trace = rpc.call("debug_traceTransaction", json!([revocation.hash, options])).await;
+        let code = |of: Address| trace.pointer(&format!("{path}/post/{of:#x}/code"));
+        assert_eq!((code(bob().address), code(alice().address)), (Some(&json!("0x")), None));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_blocked_senders_refusals_are_traced_as_never_run() {
+    let (world, rpc) = World::start().await;
+    world.stores().block_wallet(alice().address);
+    world.finalize(&rpc).await;
+    let txs = [0, 2].map(|nonce| withdrawal(alice(), nonce));
+    txs.iter().for_each(|tx| _ = world.stores().append(tx.clone()));
+    world.finalize(&rpc).await;
+    for tx in txs {
+        let steps = rpc.call("debug_traceTransaction", json!([tx.hash])).await;
+        assert!(says(&steps["error"], "wallet_blocked") && steps["structLogs"] == json!([]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_blocked_sender_fails_only_its_own_call_of_a_simulation() {
+    let (world, rpc) = World::start().await;
+    world.stores().block_wallet(alice().address);
+    for _ in 0..2 {
+        world.finalize(&rpc).await;
+    }
+    let calls = [bob(), alice(), bob()]
+        .map(|from| json!({ "from": from.address, "to": PAYEE, "maxFeePerGas": "0x77359400" }));
+    let plan = json!({ "validation": true, "blockStateCalls": [{ "calls": calls }] });
+    let blocks = rpc.call("eth_simulateV1", json!([plan])).await;
+    let codes = [0, 1, 2].map(|index| blocks[0]["calls"][index]["error"]["code"].as_i64());
+    assert_eq!(codes, [None, Some(-32015), None]);
 }

@@ -105,12 +105,18 @@ impl<'a> Simulation<'a> {
 
     fn run_call(&mut self, call: &Unsigned, body: &mut Body) -> Result<()> {
         let (tx, request) = self.prepare(call, self.simulator.gas_limit() - body.gas_used)?;
-        let attempt = self.simulator.run(&request).map_err(cannot_start)?;
-        self.spent.gas += attempt.gas_before_refunds;
-        let (result, logs) = match self.refusal_of(&attempt)? {
+        let ran = match self.simulator.run(&request) {
+            Ok(attempt) => {
+                self.spent.gas += attempt.gas_before_refunds;
+                self.refusal_of(&attempt)?.map_or(Ok(attempt), Err)
+            }
+            Err(refused @ CallError::Refused(_)) => Err(refused.into()),
+            Err(error) => return Err(cannot_start(error)),
+        };
+        let (result, logs) = match ran {
             // As on the chain, it pays nothing, takes no nonce and leaves no trace.
-            Some(refusal) => (failure(&refusal, Some(refusal.revert_data())), Vec::new()),
-            None => self.keep(attempt),
+            Err(refusal) => (failure(&refusal, Some(refusal.revert_data())), Vec::new()),
+            Ok(attempt) => self.keep(attempt),
         };
         self.count_bytes(&result)?;
         body.gas_used += result.gas_used;

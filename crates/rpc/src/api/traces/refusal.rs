@@ -19,11 +19,12 @@ use crate::{
     status::Cause,
 };
 
-/// `run_at` runs the transaction after so many of its block's included ones.
+/// `run_at` runs the transaction after so many of its block's included ones. A blocked sender's
+/// never ran, and has no trace.
 pub fn trace(
     options: &GethDebugTracingOptions,
     outcome: &Outcome,
-    run_at: impl Fn(u32) -> Result<GethTrace>,
+    run_at: impl Fn(u32) -> Result<Option<GethTrace>>,
 ) -> Result<Json> {
     let cause = Cause::of(&outcome.ending).expect("it was refused");
     let refused = Error::AlreadyRefused(cause);
@@ -35,8 +36,8 @@ pub fn trace(
     let has_run = cause.leg.is_some()
         || matches!(cause.reason, Reason::CashBurnt | Reason::TooManyLegs | Reason::WalletBlocked);
     match outcome.ending.included_before().filter(|_| has_run).map(run_at) {
-        None => mark(unrun, refused),
-        Some(Ok(trace)) => mark(trace, refused),
+        None | Some(Ok(None)) => mark(unrun, refused),
+        Some(Ok(Some(trace))) => mark(trace, refused),
         Some(Err(error)) => Err(Error::Unavailable(format!("{refused} It cannot be run: {error}"))),
     }
 }
