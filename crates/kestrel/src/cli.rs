@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, parser::ValueSource};
 
 use crate::commands::{
     archive, audit, backup, bench, bootstrap, certificates, devnet,
@@ -48,6 +48,19 @@ enum Command {
 }
 
 impl Cli {
+    /// Parses the arguments, and refuses any that could send a change to the wrong chain.
+    pub fn read() -> anyhow::Result<Self> {
+        let matches = Self::command().get_matches();
+        if let Some(("bank" | "operator", session)) = matches.subcommand() {
+            anyhow::ensure!(
+                ["cluster", "url"].map(|id| session.value_source(id))
+                    != [ValueSource::CommandLine, ValueSource::EnvVariable].map(Some),
+                "--cluster and HARROWGATE_URL may name different chains; leave one of them out"
+            );
+        }
+        Ok(Self::from_arg_matches(&matches)?)
+    }
+
     pub fn run(self) -> anyhow::Result<ExitCode> {
         raise_file_limit()?;
         // A node does this once it knows its role, since the first delay that is used stays in force.

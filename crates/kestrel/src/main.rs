@@ -3,7 +3,6 @@
 use std::{io, process::ExitCode};
 
 use anstream::eprintln;
-use clap::Parser;
 use kestrel::{allocator::Allocator, cli::Cli};
 
 #[global_allocator]
@@ -17,7 +16,7 @@ fn is_closed_pipe(error: &anyhow::Error) -> bool {
 }
 
 fn main() -> ExitCode {
-    Cli::parse().run().unwrap_or_else(|error| {
+    Cli::read().and_then(Cli::run).unwrap_or_else(|error| {
         if is_closed_pipe(&error) {
             return ExitCode::SUCCESS;
         }

@@ -195,3 +195,47 @@ async fn a_change_that_was_never_sent_is_not_in_doubt() {
     let said = allocate(&token).await.unwrap();
     assert!(said.contains("Nothing was sent") && !said.contains("may or may not"), "{said}");
 }
+
+/// Runs `bank` with the variables naming a replica that gives these replies in turn.
+async fn bank_against(replies: Vec<(&'static str, Value)>, line: &str) -> Ran {
+    let replies = std::sync::Arc::new(std::sync::Mutex::new(replies.into_iter()));
+    let replica = axum::Router::new().fallback(async move || {
+        let (key, value) = replies.lock().unwrap().next().unwrap();
+        axum::Json(serde_json::json!({ "jsonrpc": "2.0", "id": 1, key: value }))
+    });
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, replica).into_future());
+    let mut command = tokio::process::Command::new(KESTREL);
+    command.arg("bank").args(line.split(' '));
+    let output = command.env("HARROWGATE_URL", url).env("HARROWGATE_TOKEN", "secret").output();
+    let (output, text) = (output.await.unwrap(), |bytes| String::from_utf8(bytes).unwrap());
+    Ran { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
+}
+
+#[tokio::test]
+#[should_panic(expected = "left: false")]
+async fn a_repeat_that_is_refused_without_a_record_leaves_the_first_attempt_in_doubt() {
+    for is_recorded in [false, true] {
+        let data = serde_json::json!({ "reason": "unknown_bank", "recorded": is_recorded });
+        let error = serde_json::json!({ "code": -32000, "message": "no", "data": data });
+        let ran =
+            bank_against(vec![("error", error)], "transfer 1 --to new --command-id once").await;
+        assert_eq!(ran.stderr.contains("may or may not have applied"), !is_recorded);
+        ran.failed_naming(&["unknown_bank"]);
+    }
+}
+
+#[tokio::test]
+async fn waiting_for_a_cancellation_fails_if_the_deposit_is_claimed() {
+    let replies = ["closing", "claimed"].map(|it| ("result", serde_json::json!({ "state": it })));
+    let line = format!("cancel-deposit {} --wait", B256::ZERO);
+    bank_against(replies.into(), &line).await.failed_naming(&["was claimed"]);
+}
+
+#[tokio::test]
+async fn a_variable_never_sends_a_change_to_another_chain_than_the_flag_names() {
+    let replies = vec![("result", serde_json::json!({}))];
+    let ran = bank_against(replies, "transfer 1 --to other --cluster rehearsal").await;
+    assert!(ran.code != Some(0) && ran.stderr.contains("HARROWGATE_URL"), "{}", ran.stderr);
+}

@@ -324,6 +324,11 @@ impl Target {
             let read = session.read(getter, json!({ "id": self.id })).await;
             reply = read.context("the edit was taken, but waiting for it failed")?;
         }
+        if reply["state"] == "claimed" {
+            bail!(
+                "the deposit was claimed before it could be cancelled, so its cash has not come back"
+            );
+        }
         Ok(reply)
     }
 }
