@@ -45,8 +45,9 @@ const BUFFER_BYTES: usize = 64 << 10;
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 32 << 10;
 /// A closing port keeps an idle HTTP/1 connection for this long, since closing one can fail a request
-/// that is on its way. Node.js lets go of its own after 4 s.
-const LINGER: Duration = Duration::from_secs(5);
+/// that is on its way. It counts from the port's closing: counted from a connection's last call, it
+/// would meet the next call of every client that polls at that interval.
+const LINGER: Duration = Duration::from_secs(6);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// New connections that may be queued for each request thread, before it has begun to serve them.
 const NEW_PER_THREAD: usize = 8;
@@ -196,6 +197,7 @@ impl Port {
         self.closing.cancelled().await;
         // HTTP/2 tells its client which requests it has not taken, so it need not linger.
         if !connection.is_http2() {
+            Box::pin(tokio::time::sleep(LINGER)).await;
             Box::pin(connection.idled(LINGER, LINGER)).await;
         }
     }

@@ -1,12 +1,18 @@
 //! A WebSocket: its requests, its subscriptions, and what waits to be written to it.
 
-use std::{collections::HashMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use axum::{
     extract::Request,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
+use futures::FutureExt;
 use http::StatusCode;
 use hyper_util::rt::TokioIo;
 use jsonrpsee::types::{ErrorObjectOwned, error::reject_too_many_subscriptions};
@@ -15,7 +21,7 @@ use serde_json::value::to_raw_value;
 use soketto::base::OpCode;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter},
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::{OwnedSemaphorePermit, Semaphore, SetOnce, mpsc},
     time::{Instant, interval_at, sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
@@ -34,7 +40,7 @@ const PING_INTERVAL: Duration = Duration::from_secs(20);
 /// How often a dismissed socket looks for a moment with no request in progress, and for how long.
 const QUIET_POLL: Duration = Duration::from_millis(10);
 const QUIET_WAIT: Duration = Duration::from_secs(15);
-/// How long a dismissed socket goes on taking requests.
+/// How long a dismissed socket goes on taking requests that may be held.
 const BUSY_TIME: Duration = Duration::from_secs(5);
 const LAST_WORDS_TIME: Duration = Duration::from_secs(1);
 /// RFC 6455's codes for a close frame, and the most that it may hold.
@@ -53,6 +59,10 @@ pub(super) struct Socket {
     requests: Arc<Semaphore>,
     outlet: Arc<Outlet>,
     subscriptions: Mutex<HashMap<String, CancellationToken>>,
+    /// When its reader first saw that the port is closing.
+    dismissed_at: OnceLock<Instant>,
+    /// Why a subscription has ended, if only closing the socket can tell its client.
+    failure: SetOnce<String>,
 }
 
 struct Frame(OpCode, Vec<Bytes>, Option<OwnedSemaphorePermit>);
@@ -86,6 +96,8 @@ pub fn upgrade(
             outbox,
             requests: Arc::new(Semaphore::new(limits.socket_requests)),
             subscriptions: Mutex::default(),
+            dismissed_at: OnceLock::new(),
+            failure: SetOnce::new(),
         });
         let (reading, writing) = tokio::io::split(TokioIo::new(stream));
         tokio::select! {
@@ -105,7 +117,9 @@ pub fn upgrade(
 
 impl Socket {
     async fn read(self: &Arc<Self>, mut stream: impl AsyncRead + Unpin, token: Option<[u8; 32]>) {
-        let (mut reader, mut dismissed_at) = (Reader::new(BufReader::new(&mut stream)), None);
+        let mut reader = Reader::new(BufReader::new(&mut stream));
+        // Each request that may be held has a clone.
+        let may_be_held = Arc::new(());
         let (code, reason) = loop {
             let place = self.requests.clone().acquire_owned().await.ok();
             let (mut caller, mut refusal) = (self.caller.clone(), None);
@@ -116,17 +130,27 @@ impl Socket {
                 let most = self.server.most_bytes(refusal.is_some());
                 caller.clone().scope(reader.next(&self.server, most)).await
             };
-            // One that is never quiet is read no further, so that its calls can end.
-            let is_overdue = self.caller.connection.dismissed.is_cancelled()
-                && dismissed_at.get_or_insert_with(Instant::now).elapsed() >= BUSY_TIME;
+            if self.caller.connection.dismissed.is_cancelled() {
+                self.dismissed_at.get_or_init(Instant::now);
+            }
+            // One that is never quiet is read no further once only brief calls are left, so that they can end.
+            let patience = if Arc::strong_count(&may_be_held) > 1 { QUIET_WAIT } else { BUSY_TIME };
             let incoming = tokio::select! {
                 biased;
-                incoming = incoming, if !is_overdue => incoming,
+                reason = self.failure.wait() => {
+                    self.until_quiet().await;
+                    break (TRY_AGAIN_LATER, reason.clone());
+                }
+                incoming = incoming, if !self.is_dismissed_for(patience) => incoming,
                 () = self.dismissed() => break (SERVICE_RESTART, "this node is stopping".into()),
             };
             match incoming {
                 Ok(Incoming::Message(body)) => {
-                    Self::spawn(caller, self.clone().answer(body, refusal, place))
+                    let counted = (!self.is_dismissed_for(BUSY_TIME)).then(|| may_be_held.clone());
+                    Self::spawn(
+                        caller,
+                        self.clone().answer(body, refusal, place).map(|()| drop(counted)),
+                    )
                 }
                 Ok(Incoming::Ping(payload)) => {
                     self.queue(Frame(OpCode::Pong, vec![payload.into()], place))
@@ -141,19 +165,33 @@ impl Socket {
         };
         drop(reader);
         self.close(code, &reason);
-        match code {
+        match self.is_sent_away() {
             // Closing with unread bytes would reset the connection, and lose the last replies.
-            SERVICE_RESTART => drop(
+            true => drop(
                 timeout(LAST_WORDS_TIME, tokio::io::copy(&mut stream, &mut tokio::io::sink()))
                     .await,
             ),
-            _ => sleep(LAST_WORDS_TIME).await,
+            false => sleep(LAST_WORDS_TIME).await,
         }
     }
 
-    /// Returns once the socket should go, and every request but the one being read has its answer.
+    /// Whether it closes through no fault of its client.
+    fn is_sent_away(&self) -> bool {
+        self.caller.connection.dismissed.is_cancelled() || self.failure.initialized()
+    }
+
+    fn is_dismissed_for(&self, time: Duration) -> bool {
+        self.dismissed_at.get().is_some_and(|at| at.elapsed() >= time)
+    }
+
+    /// Returns once the socket should go, and is quiet.
     async fn dismissed(&self) {
         self.caller.connection.dismissed.cancelled().await;
+        self.until_quiet().await;
+    }
+
+    /// Returns once every request but the one being read has its answer.
+    async fn until_quiet(&self) {
         let (places, began) = (self.server.service.limits.socket_requests, Instant::now());
         while self.requests.available_permits() + 1 < places && began.elapsed() < QUIET_WAIT {
             sleep(QUIET_POLL).await;
@@ -198,7 +236,7 @@ impl Socket {
             self.unless_stalled(write).await?;
             if opcode == OpCode::Close {
                 stream.shutdown().await?;
-                if self.caller.connection.dismissed.is_cancelled() {
+                if self.is_sent_away() {
                     sleep(LAST_WORDS_TIME).await;
                 }
                 return Ok(());
@@ -235,9 +273,10 @@ impl Socket {
         Ok(Accepted { id, names, push, ended })
     }
 
-    /// Requests that are kept waiting leave half of its places to others.
+    /// Requests that are kept waiting leave half of its places to others. None is on a socket that is about to go.
     pub fn has_room_to_wait(&self) -> bool {
-        2 * self.requests.available_permits() >= self.server.service.limits.socket_requests
+        !self.is_dismissed_for(BUSY_TIME)
+            && 2 * self.requests.available_permits() >= self.server.service.limits.socket_requests
     }
 
     pub fn unsubscribe(&self, id: &str) -> bool {
@@ -254,7 +293,7 @@ impl Socket {
             Some(Err(reason)) if names.can_notify_error => {
                 sink("error").send(to_raw_value(&reason).expect("it is a string")).await;
             }
-            Some(Err(reason)) => self.close(TRY_AGAIN_LATER, &reason),
+            Some(Err(reason)) => drop(self.failure.set(reason)),
             _ => {}
         }
         self.unsubscribe(&id);

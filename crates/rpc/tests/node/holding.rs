@@ -266,3 +266,46 @@ async fn a_receipt_is_never_null_once_another_transaction_has_finally_spent_its_
         assert_eq!(reply["result"]["refusalReason"], "nonce_used", "{reply}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_draining_node_serves_a_socket_for_as_long_as_it_holds_one_of_its_calls() {
+    let (_world, rpc) = World::start().await;
+    let socket = WsClientBuilder::default().build(rpc.url.replace("http", "ws")).await.unwrap();
+    let params = rpc_params![alice().pay(0, PAYEE, 1).raw, 55_000];
+    let mut held = pin!(socket.request::<Value, _>(SYNC, params));
+    assert_waits(&mut held).await;
+    let calling = async {
+        // It holds no new call after 5 s, and answers the held one after 10 s.
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        for pause_ms in [5_100, 0, 0, 0] {
+            socket.request::<Value, _>("eth_chainId", rpc_params![]).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+        }
+    };
+    let ((), (), held) = tokio::join!(rpc.node.health.drain().run(), calling, held);
+    assert!(matches!(held, Err(jsonrpsee::core::client::Error::Call(it)) if it.code() == 4));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_drain_does_not_close_a_connection_just_as_its_next_poll_is_due() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let (_world, rpc) = World::start().await;
+    let address = rpc.url.trim_start_matches("http://").trim_end_matches('/');
+    let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+    let body = request(0, "eth_chainId", json!([])).to_string();
+    let head = "POST / HTTP/1.1\r\nhost: rpc\r\ncontent-type: application/json";
+    let poll = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let polling = async {
+        stream.write_all(poll.as_bytes()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(5_300)).await;
+        stream.write_all(poll.as_bytes()).await.unwrap();
+    };
+    let draining = async {
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        rpc.node.health.drain().run().await;
+    };
+    tokio::join!(polling, draining);
+    let mut replies = String::new();
+    stream.read_to_string(&mut replies).await.ok();
+    assert_eq!(replies.matches("200 OK").count(), 2, "{replies}");
+}
