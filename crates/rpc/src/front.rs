@@ -142,8 +142,8 @@ fn add_reads(table: &mut Methods, backend: &Arc<dyn Backend>) {
             && call.parse().is_ok_and(|it: (&str, bool)| it == ("latest", false));
         read(if is_brief { "eth_getHeaderByNumber" } else { "eth_getBlockByNumber" }, call)
     });
-    // web3.py would call a busy node's answer a revert.
-    ["eth_call", "eth_estimateGas"].into_iter().for_each(|name| table.omit_busy_data(name));
+    // web3.py would call a bad parameter, or a busy or damaged node's answer, a revert.
+    ["eth_call", "eth_estimateGas"].into_iter().for_each(|name| table.omit_own_data(name));
     let (filters, statuses) = (backend.clone(), backend.clone());
     table.if_withheld(POLL, move |poll| filters.note_withheld(poll));
     // These answers are small, so a request's calls need not wait to see that its reply has room.

@@ -3,7 +3,10 @@
 use std::collections::HashMap;
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use jsonrpsee::types::ErrorObjectOwned;
+use jsonrpsee::types::{
+    ErrorObjectOwned,
+    error::{INTERNAL_ERROR_CODE, INVALID_PARAMS_CODE},
+};
 use serde_json::value::RawValue;
 
 use super::wire::{Call, LIMIT_EXCEEDED};
@@ -55,7 +58,7 @@ pub(super) struct Method {
     /// Which of the budgets its calls wait for.
     pub budget: Option<usize>,
     pub amends: Option<Amends>,
-    omits_busy_data: bool,
+    omits_own_data: bool,
 }
 
 pub(super) enum Kind {
@@ -138,9 +141,10 @@ impl Methods {
         self.by_name.get_mut(name).expect("it was added").amends = Some(Box::new(amends));
     }
 
-    /// For a method whose clients take any error with `data` for the call's own outcome.
-    pub fn omit_busy_data(&mut self, name: &str) {
-        self.by_name.get_mut(name).expect("it was added").omits_busy_data = true;
+    /// For a method whose clients take any error with `data` for the call's own outcome. The server's own
+    /// errors then have none.
+    pub fn omit_own_data(&mut self, name: &str) {
+        self.by_name.get_mut(name).expect("it was added").omits_own_data = true;
     }
 
     pub(super) fn of(&self, call: &Call) -> Option<&Method> {
@@ -148,17 +152,19 @@ impl Methods {
     }
 
     pub(super) fn reword(&self, call: &Call, answer: Answer<Encoded>) -> Answer<Encoded> {
-        let omits = |name: &str| self.by_name.get(name).is_some_and(|it| it.omits_busy_data);
+        let omits = |name: &str| self.by_name.get(name).is_some_and(|it| it.omits_own_data);
         answer.map_err(|error| match error.code() {
-            LIMIT_EXCEEDED if call.method.as_deref().is_some_and(omits) => {
-                ErrorObjectOwned::owned(LIMIT_EXCEEDED, error.message(), None::<()>)
+            code @ (LIMIT_EXCEEDED | INVALID_PARAMS_CODE | INTERNAL_ERROR_CODE)
+                if call.method.as_deref().is_some_and(omits) =>
+            {
+                ErrorObjectOwned::owned(code, error.message(), None::<()>)
             }
             _ => error,
         })
     }
 
     fn method(&self, kind: Kind) -> Method {
-        Method { kind, budget: self.budget, amends: None, omits_busy_data: false }
+        Method { kind, budget: self.budget, amends: None, omits_own_data: false }
     }
 
     fn insert(&mut self, name: &'static str, kind: Kind) {

@@ -50,9 +50,8 @@ async fn simulate(api: Arc<Api>, params: Params) -> Result<Json> {
     let mut args = Args::new(&params);
     let plan = Plan::new(&api.blocks.view().tip().block.params, args.required("payload")?)?;
     let id: BlockId = args.optional("block")?.unwrap_or_default();
-    let leg_check = api.leg_check(id);
     let simulated = if id.is_pending() {
-        let subjects = plan.subjects();
+        let (subjects, leg_check) = (plan.subjects(), api.leg_check(id));
         let simulate = move |state: &dyn kestrel_chain::StateView| {
             let simulator = Simulator::after_pending(state, plan.validates);
             Simulation::new(simulator, &plan, &leg_check).run()
@@ -60,6 +59,7 @@ async fn simulate(api: Arc<Api>, params: Params) -> Result<Json> {
         api.try_on_states(id, subjects, may_lack_a_transaction, simulate).await?.first
     } else {
         let number = finalized_number(&api.blocks, id).await?;
+        let leg_check = api.leg_check_after(number);
         let simulate = move |blocks: &Blocks| {
             let run = |simulator: Simulator| Simulation::new(simulator, &plan, &leg_check).run();
             let view = blocks.view();

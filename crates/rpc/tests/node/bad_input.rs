@@ -25,7 +25,10 @@ async fn a_bad_parameter_is_named() {
         ("kestrel_getTransactionStatus", json!([null]), "transactionHash"),
     ] {
         let error = rpc.error(method, params).await;
-        assert_eq!((&error["code"], &error["data"]["field"]), (&json!(-32602), &json!(field)));
+        assert!(error["message"].as_str().unwrap().starts_with(&format!("invalid {field}:")));
+        // web3.py takes any error of a call that has `data` for a revert.
+        let data = (method != "eth_call").then(|| json!({ "field": field }));
+        assert_eq!((&error["code"], error.get("data")), (&json!(-32602), data.as_ref()));
     }
 }
 

@@ -131,7 +131,10 @@ async fn a_bad_override_is_named() {
     ] {
         let field = if block.is_null() { "stateOverrides" } else { "blockOverrides" };
         let error = rpc.error("eth_call", json!([{ "to": PAYEE }, "latest", state, block])).await;
-        assert_eq!(error["data"]["field"], field, "{error}");
+        assert!(
+            error["message"].as_str().unwrap().starts_with(&format!("invalid {field}:")),
+            "{error}"
+        );
         assert!(error["message"].as_str().unwrap().contains(words), "{error}");
     }
 }

@@ -236,3 +236,22 @@ async fn a_call_that_names_a_price_and_no_gas_is_charged_only_for_what_it_uses()
     );
     assert_eq!(run(coin - 1).await.unwrap_err()["code"], -38014);
 }
+
+/// viem reads the head's number first when it traces assets.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn legs_are_checked_on_a_block_that_was_just_the_head_unless_they_have_settled_since() {
+    let (world, rpc) = World::start().await;
+    world.stores().stop_clock();
+    world.stores().leg_check = Some(Reason::AllocationRevoked);
+    let paid = crate::world::withdrawal(alice(), 0);
+    rpc.send(&paid).await;
+    let status = async |call: Value| {
+        simulate(&rpc, json!([{ "calls": [call] }]), "0x0").await[0]["calls"][0]["status"].take()
+    };
+    assert_eq!(status(withdraw(1)).await, hex(0));
+    world.finalize(&rpc).await;
+    assert_eq!(status(withdraw(1)).await, hex(0));
+    let sent = rpc.call("eth_getTransactionByHash", json!([paid.hash])).await;
+    let replay = ["from", "to", "value", "input"].map(|key| (key, sent[key].clone()));
+    assert_eq!(status(Value::from_iter(replay)).await, hex(1));
+}
