@@ -52,6 +52,8 @@ pub struct Tracker {
     withheld: Vec<Arc<Tx>>,
     /// The records that the pending block has lost, and whose results still show.
     undone: BTreeSet<Position>,
+    /// The furthest that execution has ever got.
+    furthest: Position,
     reviewed_at: Instant,
     /// What subscribers were last told.
     harrowgate_reachable: bool,
@@ -70,6 +72,7 @@ impl Tracker {
             early_orders: VecDeque::new(),
             withheld: Vec::new(),
             undone: BTreeSet::new(),
+            furthest: Position(0),
             reviewed_at: Instant::now(),
             harrowgate_reachable: true,
             moved_at: Instant::now(),
@@ -137,12 +140,12 @@ impl Tracker {
     }
 
     /// A node that lags also starts its pending block again, and no block is lost then. So a result
-    /// stands until execution has failed to bring it back.
+    /// stands until execution has failed to bring it back. One that had waited ran long after its own place
+    /// in the log, so only a rest or new ground shows that.
     fn take_back(&mut self, turn: &Turn) {
-        let is_due = |position: &Position| turn.is_at_rest || *position < turn.executed_to;
-        let undone = std::iter::from_fn(|| {
-            self.undone.first().is_some_and(is_due).then(|| self.undone.pop_first())?
-        });
+        let is_due = turn.is_at_rest || turn.executed_to > self.furthest;
+        self.furthest = self.furthest.max(turn.executed_to);
+        let undone = std::iter::from_fn(|| is_due.then(|| self.undone.pop_first())?);
         let (head, mut changes) = (self.view.head_number(), Vec::new());
         let note = |open: &OpenTx| {
             changes.push(Change::new(&open.tx, open.status(head)).on(Occasion::Rewind))

@@ -102,3 +102,29 @@ async fn a_subscriber_to_accepted_hears_results_and_one_to_new_transactions_hear
         assert_eq!(new.next().await, json!(tx.hash));
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_lags_takes_back_no_result_of_a_transaction_that_had_waited() {
+    let (world, rpc) = World::start().await;
+    let (gap, early) = (alice().pay(0, PAYEE, 1), alice().pay(1, PAYEE, 1));
+    rpc.send(&early).await;
+    world.finalize(&rpc).await;
+    let mut pushes = watch(&rpc, &early).await;
+    rpc.send(&gap).await;
+    while brief(&pushes.next().await) != "accepted success" {}
+
+    // It next hears of a hold list that has gone on past its own, and so starts its block again.
+    {
+        let mut stores = world.stores();
+        stores.feed_stops_at = Some(stores.end());
+        stores.append(bob().pay(0, PAYEE, 1));
+        stores.propose();
+        let block = stores.propose();
+        stores.commit(&block);
+    }
+    rpc.wait_for("eth_syncing", json!([]), Value::is_object).await;
+    world.stores().feed_stops_at = None;
+    for expected in ["proposed success", "finalized success"] {
+        assert_eq!(brief(&pushes.next().await), expected);
+    }
+}
