@@ -49,7 +49,7 @@ pub use self::{
     kestrel::STATUS,
     params::Args,
     simulate::Flaw,
-    subscriptions::SUBSCRIPTIONS,
+    subscriptions::{STATUS_SUBSCRIPTION, SUBSCRIPTIONS},
 };
 use crate::{
     backend::{Answers, Local},
@@ -122,8 +122,9 @@ impl Reads {
         method: &str,
         params: &Params,
         resume_at: Option<u64>,
+        note_passed: subscriptions::NotePassed,
     ) -> Answer<(jsonrpc::Push, Option<u64>)> {
-        subscriptions::start(self.api.clone(), method, params, resume_at)
+        subscriptions::start(self.api.clone(), method, params, resume_at, note_passed)
     }
 
     /// Its client may never see this poll's changes, so no later poll may seem to follow on from them.

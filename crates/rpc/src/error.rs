@@ -17,6 +17,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// The code with which a node says that it cannot tell.
 pub const UNAVAILABLE: i32 = -32002;
+/// The code for a fault of this node's own disk.
+pub const LOCAL_FAULT: i32 = -32603;
 /// How the message of [`Error::NonceLost`] starts.
 pub const NO_RECEIPT_YET: &str = "no receipt yet";
 const OVERLOADED: &str = "in doubt: overloaded; send the same bytes again later: ";
@@ -153,7 +155,7 @@ impl Error {
             Self::Simulation(flaw, _) => *flaw as i32,
             Self::Call(_) | Self::LegDenied(_) | Self::NoFilter => -32000,
             Self::NotFound(_) | Self::NoBlock | Self::LostFilter | Self::UndoneFilter => -32001,
-            Self::History(error) if error.is_local() => -32603,
+            Self::History(error) if error.is_local() => LOCAL_FAULT,
             Self::Unavailable(_) | Self::History(_) => UNAVAILABLE,
             Self::Rejected(_) | Self::AlreadyRefused(_) => -32003,
             Self::Busy(_) | Self::Limit(_) | Self::NonceLost(_) => -32005,

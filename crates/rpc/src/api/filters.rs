@@ -1,5 +1,6 @@
 //! Filters that a client polls. They live at this node, and end when left idle.
 
+mod arrivals;
 mod id;
 mod saved;
 mod spare;
@@ -19,6 +20,7 @@ use kestrel_protocol::Role;
 use parking_lot::Mutex;
 
 use self::{
+    arrivals::Arrivals,
     saved::{Cursor, Folder, Place, Terms},
     spare::{Entry, Spare},
 };
@@ -95,7 +97,7 @@ struct Installed {
 /// A filter of logs, of pending transactions, or else of blocks.
 struct Polled {
     terms: Terms,
-    arrivals: Option<Mutex<Watch>>,
+    arrivals: Option<Mutex<Arrivals>>,
     cursor: Mutex<Cursor>,
     /// A poll has this until its request is answered or given up.
     turn: Arc<tokio::sync::Mutex<()>>,
@@ -106,6 +108,7 @@ impl Api {
         let head = self.blocks.head_number();
         let start = |head| match &logs {
             Some(filter) => logs::followed(filter, head).map(|blocks| *blocks.start()),
+            None if arrivals.is_some() => Ok(0),
             None => Ok(head + 1),
         };
         let recovery = self.sync.data.recovery();
@@ -249,7 +252,8 @@ impl Filters {
     }
 
     fn insert(&self, terms: Terms, arrivals: Option<Watch>, cursor: Cursor, _room: Permit) {
-        let (id, arrivals, turn) = (terms.id, arrivals.map(Mutex::new), Arc::default());
+        let (id, arrivals, turn) =
+            (terms.id, arrivals.map(|it| Arrivals::new(it).into()), Arc::default());
         let filter = Arc::new(Polled { terms, arrivals, cursor: cursor.into(), turn });
         self.installed.lock().insert(id, Installed { filter, polled_at: Instant::now(), _room });
     }
@@ -372,10 +376,10 @@ impl Polled {
             }
             let (found, after) = search(next..=to)?;
             Ok(Some((json(&found)?, after)))
-        } else if let Some(watch) = &self.arrivals {
-            let changes = watch.lock().drain().ok_or(Error::NoFilter)?;
-            let arrivals = changes.iter().filter(|it| it.is_arrival());
-            Ok(Some((json(&Vec::from_iter(arrivals.map(|change| change.hash)))?, next)))
+        } else if let Some(arrivals) = &self.arrivals {
+            // Its cursor counts hashes, and not blocks.
+            let found = arrivals.lock().after(next);
+            found.map(|(hashes, next)| Ok((json(&hashes)?, next))).transpose()
         } else {
             let numbers = (next..=head).take(LOG_RANGE_BLOCKS as usize);
             let numbers = numbers.take_while(|number| has_time_for(*number));

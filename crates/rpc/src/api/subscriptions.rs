@@ -22,7 +22,11 @@ use super::{Api, Args, Json, Params, json, logs, render};
 use crate::{
     error::{Error, Result},
     limits::{LOG_RANGE_BLOCKS, OUTCOMES_REPLAY_BLOCKS},
-    read::{blocks::Blocks, head_check::left_behind, reach::Source},
+    read::{
+        blocks::Blocks,
+        head_check::left_behind,
+        reach::{Source, is_out_of_reach},
+    },
     watchers::{Interest, Watch},
 };
 
@@ -39,6 +43,12 @@ const KESTREL: SubscriptionNames = SubscriptionNames {
     can_notify_error: true,
 };
 pub const SUBSCRIPTIONS: [SubscriptionNames; 2] = [ETH, KESTREL];
+pub const STATUS_SUBSCRIPTION: &str = "transactionStatus";
+
+/// A subscription to logs may have no message for days, so it names every so many blocks that it has
+/// finished. Another node can then go on from there.
+const PASSED_EVERY: u64 = 16;
+pub type NotePassed = Box<dyn Fn(u64) + Send + Sync>;
 
 enum Subscription {
     Heads { from: u64 },
@@ -85,7 +95,7 @@ fn open_kestrel(
     }
     let next = blocks.head_number() + 1;
     match args.required::<String>("kind")?.as_str() {
-        "transactionStatus" => {
+        STATUS_SUBSCRIPTION => {
             let interest = args.optional::<statuses::Request>("filter")?.unwrap_or_default();
             watchers.watch(interest.try_into()?).map(Subscription::Statuses)
         }
@@ -122,6 +132,7 @@ pub(super) fn start(
     method: &str,
     params: &Params,
     resume_at: Option<u64>,
+    note_passed: NotePassed,
 ) -> Answer<(Push, Option<u64>)> {
     if api.sync.is_stranded() {
         return Err(left_behind().into());
@@ -143,7 +154,7 @@ pub(super) fn start(
         let ended = tokio::select! {
             biased;
             () = api.sync.until_stranded() => Err(left_behind()),
-            ended = push(&api, subscription, &sink) => ended,
+            ended = push(&api, subscription, &sink, note_passed) => ended,
         };
         ended.map_err(|why| why.to_string())
     });
@@ -155,7 +166,12 @@ fn too_slow() -> Error {
     Error::Limit("this subscriber fell too far behind; subscribe again".into())
 }
 
-async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> {
+async fn push(
+    api: &Api,
+    subscription: Subscription,
+    sink: &Sink,
+    note_passed: NotePassed,
+) -> Result<()> {
     let blocks = &api.blocks;
     match subscription {
         Subscription::Heads { from } => {
@@ -169,6 +185,9 @@ async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> 
             for number in numbers {
                 finalized(blocks, number).await;
                 log_pieces::push_block(api, number, &filter, sink).await?;
+                if number % PASSED_EVERY == 0 {
+                    note_passed(number);
+                }
             }
             // Ethereum's clients know no end of a subscription but that of its socket.
             pending().await
@@ -191,7 +210,11 @@ async fn push(api: &Api, subscription: Subscription, sink: &Sink) -> Result<()> 
 }
 
 async fn summary(blocks: &Arc<Blocks>, number: u64) -> Result<Summary> {
-    blocks.read(move |blocks: &Blocks| Ok(blocks.finalized(&blocks.view(), number)?.summary)).await
+    let read = move |blocks: &Blocks| Ok(blocks.finalized(&blocks.view(), number)?.summary);
+    match read(blocks) {
+        tried if is_out_of_reach(&tried) => Box::pin(blocks.work_patiently(read)).await,
+        summary => summary,
+    }
 }
 
 async fn finalized(blocks: &Blocks, number: u64) {

@@ -52,7 +52,8 @@ impl Backend for Local {
     }
 
     fn subscribe(&self, method: &str, params: Params) -> BoxFuture<'static, Answer<Push>> {
-        ready(self.reads.subscribe(method, &params, None).map(|(push, _)| push)).boxed()
+        ready(self.reads.subscribe(method, &params, None, Box::new(drop)).map(|(push, _)| push))
+            .boxed()
     }
 
     fn name_trusted_head(&self) -> BoxFuture<'_, u64> {

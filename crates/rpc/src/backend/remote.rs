@@ -32,7 +32,7 @@ use kestrel_protocol::{Position, TxHash};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
     sync::watch,
-    time::{sleep, timeout_at},
+    time::{sleep, timeout, timeout_at},
 };
 
 use self::{
@@ -49,7 +49,10 @@ use crate::{
     api::{POLL, answer, lives_at},
     follow::{mark::Floor, syncing},
     read::head_check::{mark_stale, noting_staleness},
-    send::{case::Case, judge::Step},
+    send::{
+        case::{Case, Verdict},
+        judge::Step,
+    },
 };
 
 /// How many nodes a question is put to, one after another, before it fails.
@@ -154,11 +157,7 @@ impl Shared {
 
     async fn ask(&self, key: u64, topic: Topic) -> Option<(Told, Question)> {
         let topic = &Arc::new(topic);
-        let attempt = |session: Arc<Session>| async move {
-            let mut question = session.ask(topic.clone()).await;
-            Some((question.next().await?, question))
-        };
-        self.with_failover(None, key, attempt).await
+        self.with_failover(None, key, |session| ask_at(session, topic.clone())).await
     }
 
     /// The node of the filter that a call names.
@@ -167,21 +166,49 @@ impl Shared {
         nodes.all().map(|node| &node.session).find(|it| lives_at(&it.name)).cloned()
     }
 
-    /// Returns the question if that counts any of the cases. With no answer, they stay as they were.
+    /// Returns the questions that count any of the cases. With no answer, they stay as they were.
+    ///
+    /// Every front gives a sender to the same node, so a resend would meet the same doubt. What that
+    /// node cannot tell is therefore put to the others.
     async fn judge(
         &self,
         step: Step,
         mut cases: Vec<&mut Case>,
         within: Duration,
-    ) -> Option<Question> {
-        let copies = cases.iter().map(|case| Case::clone(case)).collect();
-        let topic = Topic::Judge { step, cases: copies, within };
-        let (Told::Judged { rulings }, question) = self.ask(key_of(cases[0]), topic).await? else {
-            return None;
+    ) -> Vec<Question> {
+        let (began, mut counting, mut tried) = (Instant::now(), Vec::new(), Vec::new());
+        let mut copies = Vec::from_iter(cases.iter().map(|case| Case::clone(case)));
+        // The first step leaves its doubts to the next.
+        let first = if matches!(step, Step::Admit { .. }) {
+            std::mem::take(&mut copies)
+        } else {
+            copies.clone()
         };
-        cases.iter_mut().zip(rulings).for_each(|(case, ruling)| ruling.apply(case));
-        question.is_open().then_some(question)
+        let mut answer =
+            self.ask(key_of(cases[0]), Topic::Judge { step, cases: first, within }).await;
+        while let Some((Told::Judged { rulings }, question)) = answer {
+            cases.iter_mut().zip(rulings).for_each(|(case, ruling)| ruling.apply(case));
+            let asked = question.session.clone();
+            counting.extend(question.is_open().then_some(question));
+            let judged = cases.into_iter().zip(copies);
+            (cases, copies) = judged.filter(|(case, _)| case.verdict == Verdict::InDoubt).unzip();
+            if cases.is_empty() {
+                break;
+            }
+            tried.push(asked.name.clone());
+            let Some(another) = self.nodes.read().another(&tried, began) else { break };
+            // The cases that have passed need the rest of the time for their append.
+            let within = within.saturating_sub(began.elapsed()) / 2;
+            let topic = Topic::Judge { step, cases: copies.clone(), within };
+            answer = timeout(within, ask_at(another, topic.into())).await.ok().flatten();
+        }
+        counting
     }
+}
+
+async fn ask_at(session: Arc<Session>, topic: Arc<Topic>) -> Option<(Told, Question)> {
+    let mut question = session.ask(topic).await;
+    Some((question.next().await?, question))
 }
 
 /// Sends are dealt out by their senders, so that one node counts what each sender has on its way.
@@ -287,7 +314,7 @@ impl Backend for Remote {
             Vec::from_iter(by_node.into_values().map(|cases| self.0.judge(step, cases, within)));
         Box::pin(async move {
             let counted = timeout_at(deadline.into(), join_all(judging)).await.ok()?;
-            counted.iter().any(Option::is_some).then(|| Arc::new(counted) as Counted)
+            counted.iter().any(|it| !it.is_empty()).then(|| Arc::new(counted) as Counted)
         })
     }
 

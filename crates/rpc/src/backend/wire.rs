@@ -3,8 +3,8 @@
 //! A session is one call whose two streams stay open. Each message holds whatever was waiting, so its
 //! cost is shared. The front numbers its questions, and an rpc node answers them in any order.
 //!
-//! Nothing long is sent unless it is being taken: a long result goes a piece at a time, and a
-//! connection's notifications within their usual bound. Clients also take turns to send anything but
+//! Nothing long is sent unless it is being taken: a long result or notification goes a piece at a time,
+//! and a connection's notifications within their usual bound. Clients also take turns to send anything but
 //! small items. So no client can hold up another's answers.
 
 use std::{sync::Arc, time::Duration};
@@ -128,6 +128,9 @@ pub enum Topic {
         params: Option<String>,
         /// The block at which to go on with what another node began.
         resume_at: Option<u64>,
+        /// Whether it may be told [`Told::Piece`] and [`Told::Passed`]. A front of release 0.4 may not.
+        #[serde(default)]
+        takes_pieces: bool,
     },
 }
 
@@ -171,11 +174,16 @@ pub enum Told {
         /// `None` for a subscription that does not follow blocks, and so cannot be resumed.
         first_block: Result<Option<u64>, Failure>,
     },
+    /// Its message is empty if that has come in pieces.
     Pushed {
         message: String,
     },
     Ended {
         reason: String,
+    },
+    /// A subscription has had every message up to the end of this block.
+    Passed {
+        number: u64,
     },
 }
 
@@ -314,7 +322,10 @@ impl Topic {
 
 impl Told {
     pub fn is_for_a_client(&self) -> bool {
-        !matches!(self, Self::Nothing | Self::Condition(_) | Self::Head { .. })
+        !matches!(
+            self,
+            Self::Nothing | Self::Condition(_) | Self::Head { .. } | Self::Passed { .. }
+        )
     }
 
     pub fn bytes(&self) -> usize {

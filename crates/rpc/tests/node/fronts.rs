@@ -1,6 +1,7 @@
 //! A front answers as an rpc node does, and for as long as it reaches any.
 
 mod failing;
+mod pushing;
 mod trailing;
 
 use std::pin::pin;
@@ -61,6 +62,8 @@ async fn resends_and_rejections_are_the_same_as_at_an_rpc_node() {
     world.stores().deny(refused.hash, Reason::BankFrozen);
     join_all([&paid, &refused].map(|tx| front.send(tx))).await;
     join_all([&rpc, &other].map(|node| node.wait_for_status(&refused, "refusing"))).await;
+    // A node that has yet to read a transaction appends its resend, and learns of the copy from the log.
+    join_all([&rpc, &other].map(|node| node.wait_for_status(&paid, "accepted"))).await;
     let resends = [paid, refused, alice().pay(0, PAYEE, 2), alice().pay(1, PAYEE, u128::MAX)];
     for codes in [[-32010, -32010, -32003, -32003], [-32010, -32003, -32003, -32003]] {
         for (tx, code) in resends.iter().zip(codes) {

@@ -119,10 +119,13 @@ impl World {
         self.run(self.open(name).await)
     }
 
+    pub async fn launch_with_injector(&self, name: &str) -> Rpc {
+        self.run(self.cluster.open(name, Secrets::default(), Some(Default::default())).await)
+    }
+
     /// A front that has heard from this many rpc nodes, and has a fault injector.
     pub async fn front(&self, name: &str, rpc_nodes: usize) -> Rpc {
-        let node = self.cluster.open(name, Secrets::default(), Some(Default::default())).await;
-        let front = self.run(node).ready().await;
+        let front = self.launch_with_injector(name).await.ready().await;
         until(async || front.detail("rpcNodes").as_object().unwrap().len() == rpc_nodes).await;
         front
     }
@@ -269,14 +272,14 @@ impl Rpc {
         params.as_array().unwrap().iter().for_each(|param| array.insert(param).unwrap());
         let (start, end) = (format!("{prefix}_subscribe"), format!("{prefix}_unsubscribe"));
         let pushes = socket.subscribe(&start, array, &end).await.ok()?;
-        Some(Pushes { pushes, heard_of: HashSet::new(), _socket: socket })
+        Some(Pushes { pushes, heard_of: HashSet::new(), socket })
     }
 }
 
 pub struct Pushes {
     pushes: Subscription<Value>,
     heard_of: HashSet<Value>,
-    _socket: WsClient,
+    pub socket: WsClient,
 }
 
 impl Pushes {
@@ -298,7 +301,12 @@ impl Pushes {
     }
 
     pub async fn next(&mut self) -> Value {
-        tokio::time::timeout(TIMEOUT, self.pushes.next()).await.unwrap().unwrap().unwrap()
+        self.try_next().await.expect("the subscription goes on")
+    }
+
+    /// `None` if the node ends the subscription first.
+    pub async fn try_next(&mut self) -> Option<Value> {
+        tokio::time::timeout(TIMEOUT, self.pushes.next()).await.unwrap().map(Result::unwrap)
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::session::Session;
+use super::session::{Lag, Session};
 use crate::backend::wire::{Condition, Fitness};
 
 /// A node is [silent](Fitness::Silent) once it has not told its condition for this long, and for two
@@ -19,6 +19,8 @@ pub const SILENCE: Duration = Duration::from_millis(400);
 const ROUND_TRIPS: usize = 10;
 /// A node is near if its round trip is within this of twice the shortest.
 const NEAR: Duration = Duration::from_millis(10);
+/// A question that is this old goes on only to a better node, so that its client hears in time.
+const ASKING_AROUND: Duration = Duration::from_secs(4);
 
 pub struct RpcNode {
     pub session: Arc<Session>,
@@ -98,15 +100,24 @@ impl Nodes {
         (key % self.chosen.len().max(1) as u64) as usize
     }
 
-    /// A node that may be able to tell what the one `asked` could not.
-    pub fn better_than(&self, asked: &str) -> impl Iterator<Item = &Arc<Session>> {
-        let asked = self.by_name.get(asked);
-        let is_better = move |node: &&RpcNode| {
+    /// A node that may be able to tell what the last of those `tried` could not. It was first asked `since`.
+    pub fn another(&self, tried: &[String], since: Instant) -> Option<Arc<Session>> {
+        let asked = self.by_name.get(tried.last()?);
+        let may_tell = |node: &&RpcNode| {
             let fitness = node.fitness(SILENCE);
-            fitness < Fitness::Silent
-                && asked.is_none_or(|it| fitness < it.fitness(SILENCE) || node.keeps_more_than(it))
+            let is_better =
+                |it: &RpcNode| fitness < it.fitness(SILENCE) || node.keeps_more_than(it);
+            // Fitness says nothing of what a node's disk or its archive lacks.
+            let is_as_good =
+                fitness < Fitness::Unsure || asked.is_some_and(|it| fitness == it.fitness(SILENCE));
+            let is_worth_asking =
+                is_as_good && node.condition.hears_log && since.elapsed() < ASKING_AROUND;
+            fitness < Fitness::Silent && (asked.is_none_or(is_better) || is_worth_asking)
         };
-        self.all().filter(is_better).map(|node| &node.session)
+        let untried = self.all().filter(|node| !tried.contains(&node.session.name));
+        let keeps_less = |node: &RpcNode| !asked.is_some_and(|it| node.keeps_more_than(it));
+        let rank = |node: &&RpcNode| (keeps_less(node), node.fitness(SILENCE), node.round_trip());
+        untried.filter(may_tell).min_by_key(rank).map(|node| node.session.clone())
     }
 
     fn choose(&mut self) {
@@ -119,11 +130,26 @@ impl Nodes {
         });
         for (fitness, node) in others {
             let was_chosen = self.chosen.iter().any(|it| Arc::ptr_eq(it, &node.session));
-            let lags = fitness == Fitness::Trailing || fitness >= Fitness::Behind;
-            if node.is_silent(SILENCE) || (was_chosen && lags) {
+            if node.is_silent(SILENCE) || (was_chosen && lags(fitness)) {
                 node.session.give_up_unanswered();
             }
+            node.session.note_lag(if fitness >= Fitness::Trailing {
+                Lag::BehindOthers
+            } else {
+                Lag::None
+            });
+        }
+        for (_, node) in &chosen {
+            node.session.note_lag(if lags(node.condition.fitness) {
+                Lag::BehindFront
+            } else {
+                Lag::None
+            });
         }
         self.chosen = chosen.into_iter().map(|(_, node)| node.session.clone()).collect();
     }
+}
+
+fn lags(fitness: Fitness) -> bool {
+    fitness == Fitness::Trailing || fitness >= Fitness::Behind
 }

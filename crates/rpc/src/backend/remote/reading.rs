@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     sync::{Arc, atomic::Ordering::SeqCst},
+    time::Instant,
 };
 
 use futures::FutureExt;
@@ -19,7 +20,7 @@ use super::{
 };
 use crate::{
     backend::wire::{Failure, Told, Topic, json_of},
-    error::{Error, UNAVAILABLE},
+    error::{Error, LOCAL_FAULT, UNAVAILABLE},
     read::head_check::{left_behind, mark_stale},
 };
 
@@ -74,22 +75,17 @@ impl Shared {
         cannot_tell: fn(&T) -> bool,
     ) -> Option<T> {
         let (is_pinned, key) = (owner.is_some(), Caller::current().connection_id());
-        let (mut answers, mut asked) = self.with_failover(owner, key, &attempt).await?;
-        // That node may have just fallen behind, or may not keep what was asked for.
-        let mut tried = Vec::new();
-        while !is_pinned
-            && cannot_tell(&answers)
-            && let Some(better) = self.better_than(&asked, &mut tried)
-            && let Some(again) = Box::pin(attempt(better)).await
-        {
-            (answers, asked) = again;
+        let began = Instant::now();
+        let (mut answers, asked) = self.with_failover(owner, key, &attempt).await?;
+        // That node may have just fallen behind, or may lack what was asked for.
+        let (mut tried, mut last) = (Vec::new(), asked);
+        while !is_pinned && cannot_tell(&answers) {
+            tried.push(last.name.clone());
+            let Some(another) = self.nodes.read().another(&tried, began) else { break };
+            last = another.clone();
+            answers = Box::pin(attempt(another)).await.map_or(answers, |(again, _)| again);
         }
         Some(answers)
-    }
-
-    fn better_than(&self, asked: &Session, tried: &mut Vec<String>) -> Option<Arc<Session>> {
-        tried.push(asked.name.clone());
-        self.nodes.read().better_than(&asked.name).find(|it| !tried.contains(&it.name)).cloned()
     }
 
     async fn read_at(
@@ -145,7 +141,7 @@ async fn assemble(question: &mut Question) -> Option<Json> {
 }
 
 pub(super) fn is_unavailable<T>(answer: &Answer<T>) -> bool {
-    answer.as_ref().is_err_and(|error| error.code() == UNAVAILABLE)
+    answer.as_ref().is_err_and(|error| matches!(error.code(), UNAVAILABLE | LOCAL_FAULT))
 }
 
 pub(super) fn no_rpc_node() -> Error {

@@ -17,7 +17,7 @@ use kestrel_admission::Caller;
 use kestrel_net::{CallError, Peer, Replies};
 use kestrel_protocol::Position;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use crate::{
     backend::wire::{Ask, Asked, FromFront, Replied, ToFront, Told, Topic, gather},
@@ -36,6 +36,16 @@ pub struct Session {
     outbox: mpsc::UnboundedSender<(Asked, Option<OwnedSemaphorePermit>)>,
     queued_bytes: Arc<Semaphore>,
     state: Mutex<State>,
+    lag: watch::Sender<Lag>,
+}
+
+/// Whether what a node pushes may be older than what the front has shown.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Lag {
+    None,
+    /// It may, but no other node would do better.
+    BehindFront,
+    BehindOthers,
 }
 
 #[derive(Default)]
@@ -69,7 +79,13 @@ impl Session {
     ) -> Result<(Arc<Self>, Replies<ToFront>), CallError> {
         let ((outbox, queue), name) = (mpsc::unbounded_channel(), peer.name().to_owned());
         let queued_bytes = Arc::new(Semaphore::new(QUEUED_BYTES));
-        let session = Arc::new(Self { name, outbox, queued_bytes, state: Mutex::default() });
+        let session = Arc::new(Self {
+            name,
+            outbox,
+            queued_bytes,
+            state: Mutex::default(),
+            lag: watch::Sender::new(Lag::None),
+        });
         let weak = Arc::downgrade(&session);
         let open = move || weak.upgrade().map_or(0, |it| it.state.lock().open.len());
         let bytes_of = |(asked, _): &(Asked, _)| match &asked.ask {
@@ -144,6 +160,16 @@ impl Session {
     pub fn give_up_unanswered(&self) {
         let state = self.state.lock();
         state.open.values().filter(|asker| asker.can_move).for_each(|it| it.inbox.close_channel());
+    }
+
+    pub fn note_lag(&self, lag: Lag) {
+        self.lag.send_if_modified(|it| std::mem::replace(it, lag) != lag);
+    }
+
+    /// Returns once the node's lag has changed to `least` or more, since this call.
+    pub fn until_lagging(&self, least: Lag) -> impl Future<Output = ()> + use<> {
+        let mut lag = self.lag.subscribe();
+        async move { while lag.changed().await.is_ok() && *lag.borrow() < least {} }
     }
 
     pub fn end(&self) {

@@ -1,7 +1,8 @@
 //! A subscription that a front passes on.
 //!
-//! One that follows blocks has the same messages at every rpc node. So when its node goes, another
-//! starts at the block of its last message, and its client notices nothing.
+//! One that follows blocks has the same messages at every rpc node. So when its node goes or lags,
+//! another starts at the block that it had got to, and its client notices nothing. One to statuses ends
+//! instead, since a node that lags would take back what reads have shown.
 
 use std::{
     sync::Arc,
@@ -10,15 +11,19 @@ use std::{
 
 use alloy_primitives::U64;
 use futures::FutureExt;
+use jsonrpsee::types::Params;
 use kestrel_admission::jsonrpc::{self, Answer, Push, Sink};
 use serde::Deserialize;
 
 use super::{
     Shared,
     reading::{is_unavailable, no_rpc_node},
-    session::{Question, Session},
+    session::{Lag, Question, Session},
 };
-use crate::backend::wire::{Told, Topic, json_of};
+use crate::{
+    api::STATUS_SUBSCRIPTION,
+    backend::wire::{Told, Topic, json_of},
+};
 
 /// It says what it has taken whenever it has no more, or after this many messages.
 const TAKEN_AT_ONCE: usize = 256;
@@ -26,13 +31,16 @@ const TAKEN_AT_ONCE: usize = 256;
 const SHORTEST_RUN: Duration = Duration::from_secs(1);
 /// No budget at the front counts the parameters, so longer ones are not kept for resuming.
 const KEPT_PARAMS_BYTES: usize = 4 << 10;
+const GONE: &str = "the rpc node behind this subscription has gone; subscribe again";
+const LAGS: &str = "the rpc node behind this subscription lags; subscribe again";
 
 struct Subscription {
     shared: Arc<Shared>,
     method: String,
     params: Option<String>,
     recovery: u64,
-    /// `None` if it cannot be resumed.
+    is_to_statuses: bool,
+    /// It has had every message of the blocks before this. `None` if it cannot be resumed.
     first_block: Option<u64>,
     last: Option<Place>,
 }
@@ -52,7 +60,17 @@ pub(super) async fn start(
     params: Option<String>,
 ) -> Answer<Push> {
     let recovery = shared.data.recovery();
-    let mut new = Subscription { shared, method, params, recovery, first_block: None, last: None };
+    let kind = Params::new(params.as_deref()).sequence().next::<String>();
+    let is_to_statuses = kind.is_ok_and(|it| it == STATUS_SUBSCRIPTION);
+    let mut new = Subscription {
+        shared,
+        method,
+        params,
+        recovery,
+        is_to_statuses,
+        first_block: None,
+        last: None,
+    };
     let (question, first_block) = new.open(None).await?;
     let is_kept = new.params.take_if(|it| it.len() > KEPT_PARAMS_BYTES).is_none();
     new.first_block = first_block.filter(|_| is_kept);
@@ -62,7 +80,7 @@ pub(super) async fn start(
 impl Subscription {
     async fn open(&self, resume_at: Option<u64>) -> Answer<(Question, Option<u64>)> {
         let (method, params) = (self.method.clone(), self.params.clone());
-        let topic = &Arc::new(Topic::Subscribe { method, params, resume_at });
+        let topic = &Arc::new(Topic::Subscribe { method, params, resume_at, takes_pieces: true });
         let open = |session: Arc<Session>| async move {
             let mut question = session.ask(topic.clone()).await;
             let Told::Subscribed { first_block } = question.next().await? else { return None };
@@ -76,10 +94,19 @@ impl Subscription {
     async fn run(mut self, mut question: Question, sink: Sink) -> String {
         let mut resumed_at = None::<Instant>;
         loop {
-            let reason = self.pass_on(question, &sink).await;
-            let has_run =
-                resumed_at.replace(Instant::now()).is_none_or(|at| at.elapsed() > SHORTEST_RUN);
-            if let Some(block) = self.last.map(|last| last.number.to()).or(self.first_block)
+            let least = if self.is_to_statuses { Lag::BehindFront } else { Lag::BehindOthers };
+            let (lagging, leaves_lag) = (
+                question.session.until_lagging(least),
+                self.is_to_statuses || self.first_block.is_some(),
+            );
+            let (reason, has_failed) = tokio::select! {
+                biased;
+                () = lagging, if leaves_lag => (LAGS.into(), false),
+                reason = self.pass_on(question, &sink) => (reason, true),
+            };
+            let has_run = !has_failed
+                || resumed_at.replace(Instant::now()).is_none_or(|at| at.elapsed() > SHORTEST_RUN);
+            if let Some(block) = self.last.map(|last| last.number.to()).max(self.first_block)
                 && has_run
                 && let Ok((resumed, _)) = Box::pin(self.open(Some(block))).await
                 // A recovery may have undone blocks that it has given.
@@ -93,7 +120,7 @@ impl Subscription {
     }
 
     async fn pass_on(&mut self, mut question: Question, sink: &Sink) -> String {
-        let mut taken = 0;
+        let (mut taken, mut pieces) = (0, Vec::new());
         loop {
             let mut next = question.next().now_or_never();
             if taken > 0 && (next.is_none() || taken == TAKEN_AT_ONCE) {
@@ -103,28 +130,33 @@ impl Subscription {
                 next = Some(question.next().await);
             }
             match next.flatten() {
-                Some(Told::Pushed { message }) if !self.is_new(&message) => {}
-                Some(Told::Pushed { message }) => match json_of(message) {
-                    Ok(message) => sink.send(message).await,
-                    Err(error) => return error.message().into(),
-                },
-                Some(Told::Ended { reason }) => return reason,
-                _ => {
-                    return "the rpc node behind this subscription has gone; subscribe again"
-                        .into();
+                Some(Told::Piece { text }) => pieces.extend_from_slice(&text),
+                Some(Told::Pushed { mut message }) => {
+                    if !pieces.is_empty() {
+                        message =
+                            String::from_utf8(std::mem::take(&mut pieces)).unwrap_or_default();
+                    }
+                    if let Err(error) = self.send_if_new(message, sink).await {
+                        return error.message().into();
+                    }
                 }
+                Some(Told::Passed { number }) => {
+                    self.first_block = self.first_block.and(Some(number + 1))
+                }
+                Some(Told::Ended { reason }) => return reason,
+                _ => return GONE.into(),
             }
             taken += 1;
         }
     }
 
-    /// Whether a message is past the last, which it then becomes.
-    fn is_new(&mut self, message: &str) -> bool {
-        let Some(place) = self.first_block.and_then(|_| serde_json::from_str(message).ok()) else {
-            return true;
-        };
-        let is_new = self.last < Some(place);
-        self.last = if is_new { Some(place) } else { self.last };
-        is_new
+    /// If it is dropped before it returns, the message is neither sent nor counted as sent.
+    async fn send_if_new(&mut self, message: String, sink: &Sink) -> Answer<()> {
+        let place = self.first_block.and_then(|_| serde_json::from_str(&message).ok());
+        if place.is_none() || self.last < place {
+            sink.send(json_of(message)?).await;
+            self.last = place.or(self.last);
+        }
+        Ok(())
     }
 }

@@ -67,8 +67,8 @@ impl Question {
         let told = match topic {
             Topic::Judge { step, cases, within } => return self.judge(step, cases, within).await,
             Topic::Read { method, calls } => return self.read(&method, calls).await,
-            Topic::Subscribe { method, params, resume_at } => {
-                Box::pin(self.push(&method, params, resume_at)).await
+            Topic::Subscribe { method, params, resume_at, takes_pieces } => {
+                Box::pin(self.push(&method, params, resume_at, takes_pieces)).await
             }
             Topic::Unfinished { hash, number } => {
                 Told::Unfinished { found: self.find(hash, number).await }
@@ -171,12 +171,7 @@ impl Question {
             shared_id.is_none().then(|| self.connection.count_reply(text.len())).transpose()?;
         let telling = async {
             self.exchange.tell_and_wait(Told::Long { is_failure, shared_id, stale_head }).await;
-            for piece in text.chunks(PIECE_BYTES) {
-                self.exchange
-                    .tell_and_wait(Told::Piece { text: Bytes::copy_from_slice(piece) })
-                    .await;
-                self.connection.note_taken(piece.len());
-            }
+            self.tell_pieces(text).await;
         };
         tokio::select! {
             () = telling => Ok(()),
@@ -184,14 +179,34 @@ impl Question {
         }
     }
 
-    async fn push(&self, method: &str, params: Option<String>, resume_at: Option<u64>) -> Told {
+    async fn tell_pieces(&self, text: &[u8]) {
+        for piece in text.chunks(PIECE_BYTES) {
+            self.exchange.tell_and_wait(Told::Piece { text: Bytes::copy_from_slice(piece) }).await;
+            self.connection.note_taken(piece.len());
+        }
+    }
+
+    async fn push(
+        &self,
+        method: &str,
+        params: Option<String>,
+        resume_at: Option<u64>,
+        takes_pieces: bool,
+    ) -> Told {
         if let Err(error) = self.reach_floor().await {
             return Told::Subscribed { first_block: Err(error.into()) };
         }
+        // The sink bounds the messages that wait here, and the chain's pace bounds the rest.
+        let (made, mut waiting) = mpsc::unbounded_channel();
+        let passing = takes_pieces.then(|| made.clone());
+        let note_passed = move |number| {
+            _ = passing.as_ref().map(|it| it.send((Told::Passed { number }, None)).is_ok())
+        };
         let opened = self.server.backend.reads.subscribe(
             method,
             &params_of(&params).into_owned(),
             resume_at,
+            Box::new(note_passed),
         );
         // They can be megabytes, which no budget counts from here on.
         drop(params);
@@ -200,13 +215,18 @@ impl Question {
             Err(error) => return Told::Subscribed { first_block: Err(error.into()) },
         };
         self.exchange.tell(Told::Subscribed { first_block: Ok(first_block) }).await;
-        // The sink bounds what waits here.
-        let (made, mut waiting) = mpsc::unbounded_channel();
-        let sink = self.connection.sink(move |message, unsent| _ = made.send((message, unsent)));
+        let sink = self.connection.sink(move |message, unsent| {
+            _ = made.send((Told::Pushed { message: text_of(message.into()) }, Some(unsent)));
+        });
         let telling = async {
-            while let Some((message, unsent)) = waiting.recv().await {
-                let message = text_of(message.into());
-                self.exchange.tell_holding(Told::Pushed { message }, unsent).await;
+            while let Some((mut told, unsent)) = waiting.recv().await {
+                if let Told::Pushed { message } = &mut told
+                    && takes_pieces
+                    && message.len() > PIECE_BYTES
+                {
+                    self.tell_pieces(std::mem::take(message).as_bytes()).await;
+                }
+                self.exchange.tell_holding(told, unsent).await;
             }
         };
         let ended = tokio::select! {

@@ -8,13 +8,15 @@ use serde_json::json;
 
 use super::start;
 use crate::{
+    archived::{launch, outlast_window},
     cut_off::commit_unheard,
     filtering::{commit_log, reach},
     holding::{assert_waits, held_receipt},
+    repeating::assert_already_known,
     world::{PAYEE, Rpc, World, alice, bob, hex, is_in_doubt, request, until},
 };
 
-fn cut(front: &Rpc, peers: &[&str]) -> Injected {
+pub fn cut(front: &Rpc, peers: &[&str]) -> Injected {
     let peers = peers.iter().map(|name| name.to_string()).collect();
     front.node.net.injector().unwrap().inject(Fault::Cut { peers })
 }
@@ -189,4 +191,62 @@ async fn a_filter_ends_if_its_node_cannot_tell_whether_a_poll_was_answered() {
         })
         .await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_one_rpc_node_cannot_read_in_its_archive_is_put_to_another() {
+    let world = World::new(kestrel_chain::testing::params()).await;
+    let folder = tempfile::tempdir().unwrap();
+    let [archive, away] = ["archive", "away"].map(|name| folder.path().join(name));
+    std::fs::create_dir(&archive).unwrap();
+    // Her sends go to the first of these.
+    let mut names = ["rpc-1", "rpc-2"];
+    names.rotate_left(usize::from(alice().address[0] % 2));
+    let blind = launch(&world, names[0], &archive).await;
+    let _whole = world.launch(names[1]).await.ready().await;
+    let paid = alice().pay(0, PAYEE, 1);
+    blind.send(&paid).await;
+    outlast_window(&world, blind).await;
+    std::fs::rename(&archive, away).unwrap();
+    let blind = launch(&world, names[0], &archive).await;
+    assert!(is_in_doubt(&blind.try_send(&paid).await));
+
+    let mut front = world.front("front-1", 2).await;
+    until(async || front.detail("asks") == json!(["rpc-1", "rpc-2"])).await;
+    assert_already_known(&front.resend(&paid).await.unwrap_err(), &paid);
+    let rival = front.resend(&alice().pay(0, PAYEE, 2)).await.unwrap_err();
+    assert_eq!(rival["data"]["reason"], "nonce_too_low");
+    for client in 1..=4 {
+        front = front.used_by(client);
+        let receipt = front.call("eth_getTransactionReceipt", json!([paid.hash])).await;
+        assert_eq!(receipt["blockNumber"], hex(1));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_filter_of_pending_transactions_keeps_what_a_poll_that_was_given_up_held() {
+    let (world, rpc) = World::start().await;
+    let front = world.front("front-1", 1).await;
+    let filter = front.call("eth_newPendingTransactionFilter", json!([])).await;
+    let (first, second) = (alice().pay(0, PAYEE, 1), bob().pay(0, PAYEE, 1));
+    front.send(&first).await;
+    rpc.wait_for_status(&first, "accepted").await;
+    // The send keeps the poll's answer at the front until the client has hung up.
+    let send = request(1, "eth_sendRawTransactionSync", json!([second.raw, 55_000]));
+    let batch = json!([request(0, "eth_getFilterChanges", json!([filter])), send]);
+    let mut given_up = Box::pin(front.post(batch.to_string()));
+    while !world.stores().has(second.hash) {
+        assert_waits(&mut given_up.as_mut()).await;
+    }
+    drop(given_up);
+
+    let seen = std::cell::RefCell::new(Vec::new());
+    until(async || {
+        let changes = front.call("eth_getFilterChanges", json!([filter])).await;
+        seen.borrow_mut().extend(changes.as_array().unwrap().clone());
+        seen.borrow().len() >= 2
+    })
+    .await;
+    assert_eq!(json!(seen), json!([first.hash, second.hash]));
+    assert_eq!(front.call("eth_getFilterChanges", json!([filter])).await, json!([]));
 }

@@ -1,0 +1,107 @@
+//! A front's subscriptions, while the rpc node behind them lags or stops.
+
+use jsonrpsee::core::client::{ClientT, Error};
+use kestrel_faults::Fault;
+use serde_json::{Value, json};
+
+use crate::{
+    archived::{launch, outlast_window},
+    world::{PAYEE, Rpc, World, alice, hex, until},
+};
+
+/// Starts a second node, once the front's subscriptions are at the first.
+async fn add_second(world: &World, front: &Rpc) -> Rpc {
+    let second = world.launch("rpc-2").await.ready().await;
+    until(async || front.detail("rpcNodes")["rpc-2"] == "fit").await;
+    second
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_has_lagged_pushes_no_open_status_after_the_front_has_shown_the_final_one() {
+    let (world, _first) = World::start().await;
+    let (front, paid) = (world.front("front-1", 1).await, alice().pay(0, PAYEE, 1));
+    let wanted = json!({ "hashes": [paid.hash], "statuses": ["proposed"] });
+    let mut statuses = front.subscribe("kestrel", json!(["transactionStatus", wanted])).await;
+    let mut heads = front.subscribe("eth", json!(["newHeads"])).await;
+    let _second = add_second(&world, &front).await;
+    world.stores().feed_is_frozen_for = Some(kestrel_protocol::NodeTag::of("rpc-1"));
+    world.stores().append(paid.clone());
+    world.finalize(&front).await;
+    front.wait_for_status(&paid, "finalized").await;
+    until(async || {
+        ["trailing", "behind"].iter().any(|it| front.detail("rpcNodes")["rpc-1"] == *it)
+    })
+    .await;
+    world.stores().feed_is_frozen_for = None;
+
+    assert_eq!(statuses.try_next().await, None);
+    world.finalize(&front).await;
+    for number in 1..=2 {
+        assert_eq!(heads.next().await["number"], hex(number));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_quiet_subscription_goes_on_without_the_blocks_that_it_has_passed() {
+    let (world, first) = World::start().await;
+    let front = world.front("front-1", 1).await;
+    let mut logs = front.subscribe("eth", json!(["logs", {}])).await;
+    let folder = tempfile::tempdir().unwrap();
+    let [archive, away] = ["archive", "away"].map(|name| folder.path().join(name));
+    std::fs::create_dir(&archive).unwrap();
+    outlast_window(&world, launch(&world, "rpc-2", &archive).await).await;
+    std::fs::rename(&archive, away).unwrap();
+    let _second = launch(&world, "rpc-2", &archive).await;
+    until(async || front.detail("rpcNodes")["rpc-2"] == "fit").await;
+    for _ in 0..32 {
+        world.finalize(&first).await;
+    }
+
+    first.stop().await;
+    let paid = alice().pay_token(0, PAYEE, 1);
+    world.stores().append(paid.clone());
+    world.finalize(&front).await;
+    assert_eq!(logs.next().await["transactionHash"], json!(paid.hash));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_socket_that_loses_its_subscription_first_answers_the_calls_that_it_has_taken() {
+    let (world, rpc) = World::start().await;
+    let (front, paid) = (world.front("front-1", 1).await, alice().pay(0, PAYEE, 1));
+    let mut heads = front.subscribe("eth", json!(["newHeads"])).await;
+    world.stores().loses_replies = true;
+    let sending = heads.socket.request::<Value, _>("eth_sendRawTransaction", [&paid.raw]);
+    let stopping = async {
+        until(async || world.stores().has(paid.hash)).await;
+        rpc.stop().await;
+    };
+    let (answer, ()) = tokio::join!(sending, stopping);
+    assert!(matches!(&answer, Err(Error::Call(it)) if it.code() == -32010), "{answer:?}");
+    heads.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_call_overtakes_a_long_notification() {
+    let world = World::new(kestrel_chain::testing::params()).await;
+    let rpc = world.launch_with_injector("rpc-1").await.ready().await;
+    let front = world.front("front-1", 1).await;
+    (0..20_000).for_each(|nonce| _ = world.stores().append(alice().pay(nonce, PAYEE, 1)));
+    assert_eq!(world.finalize(&front).await.txs.len(), 20_000);
+    // The block's message is rendered now, and will take six seconds to leave the node.
+    let wanted = json!(["outcomes", { "from": "0x1" }]);
+    rpc.subscribe("kestrel", wanted.clone()).await.next().await;
+    let kbit_s = 2_000.try_into().unwrap();
+    let _narrow = rpc.node.net.injector().unwrap().inject(Fault::CappedLink { kbit_s });
+    let mut outcomes = front.subscribe("kestrel", wanted).await;
+    let reading = async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        for _ in 0..2 {
+            front.call("eth_blockNumber", json!([])).await;
+        }
+    };
+    tokio::select! {
+        () = reading => {}
+        _ = outcomes.next() => panic!("the calls waited for the whole notification"),
+    }
+    assert_eq!(outcomes.next().await["included"].as_str().unwrap().len(), 2 + 64 * 20_000);
+}
