@@ -28,7 +28,7 @@ const SMALL = {
   "proof-latency": "300ms",
 };
 
-interface Cluster {
+export interface Cluster {
   chainId: number;
   gateway: Hex;
   token: Hex;
