@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::{sync::OnceCell, time::timeout};
+use tokio::{
+    sync::OnceCell,
+    time::{sleep, timeout},
+};
 
 use crate::{
     Error,
@@ -15,6 +18,8 @@ use crate::{
 const MOST_MOVES: usize = 16;
 /// How long the new place of an unfinished move has to answer. It may be gone for good.
 const TARGET_WAIT: Duration = Duration::from_secs(5);
+/// While a call waits for the new place, it looks this often whether the move is still under way.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) struct Route {
     /// The place that has every object, and that decides claims.
@@ -51,7 +56,18 @@ impl Route {
         let Some(id @ MoveId { from, to, .. }) = self.leaving() else { return Ok(None) };
         let open = async || other_end(&self.home, id, to).await.map(|it| it.archive.store);
         let done = async { work(self.target.get_or_try_init(open).await?.clone()).await };
-        done.await.map(Some).map_err(|error| {
+        let ended = async {
+            sleep(RECHECK_INTERVAL).await;
+            while self.home.is_unchanged().await != Ok(false) {
+                sleep(RECHECK_INTERVAL).await;
+            }
+        };
+        let done = tokio::select! {
+            biased;
+            done = done => done,
+            () = ended => return Err(unavailable(format!("its move to {to} ended meanwhile"))),
+        };
+        done.map(Some).map_err(|error| {
             unavailable(format!(
                 "its move to {to} is stuck, and `kestrel archive move {from}` would cancel that: {error}"
             ))

@@ -157,3 +157,26 @@ async fn cancelling_a_move_does_not_wait_out_a_call_to_the_dead_place() {
     assert_eq!(places.follow(0).probe().await, Ok(()));
     assert!(began.elapsed() < crate::calls::TIMEOUT);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_hangs_at_the_new_place_ends_when_the_move_is_cancelled() {
+    let (places, node) = with_one_object().await;
+    places.begin_move(0, 1).await.unwrap().unwrap();
+    node.probe().await.unwrap();
+    places.stores[1].set_faults(|_, _| Some(Fault::Slow(100 * crate::calls::TIMEOUT)));
+    let (stored, cancelled) = tokio::join!(node.probe(), places.begin_move(0, 0));
+    assert!(cancelled.unwrap().is_none());
+    assert_eq!(stored, Ok(()));
+}
+
+#[tokio::test]
+async fn a_move_begins_a_large_object_again_if_its_upload_cannot_be_completed() {
+    let (places, mut is_first) = (Places::new(2, "chain"), true);
+    places.stores[0].objects().insert("chain/large".into(), vec![7; 4 * PART_BYTES].into());
+    places.stores[1].set_faults(move |op, key| {
+        ((op, key) == (Op::Put, "chain/large") && std::mem::take(&mut is_first))
+            .then_some(Fault::Away)
+    });
+    assert_eq!(places.move_to(0, 1).await, Ok(()));
+    assert_eq!(places.follow(1).size("large").await, Ok(4 * PART_BYTES as u64));
+}
