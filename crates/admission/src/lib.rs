@@ -25,5 +25,5 @@ pub use listener::serve;
 pub use recent::Recent;
 pub use settings::Settings;
 pub use site::{Responding, Site};
-pub use turns::leave_turn;
+pub use turns::{as_batch, batch_began, leave_turn};
 pub use turnstile::Turnstile;

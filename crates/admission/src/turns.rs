@@ -25,6 +25,17 @@ tokio::task_local! {
     /// The running call's share in its request's turn, which ends when no call has one.
     static TURN: Cell<Option<Arc<Option<Permit>>>>;
     static PROGRESSED_AT: Cell<Option<Instant>>;
+    static BATCH_BEGAN: Instant;
+}
+
+/// Runs the calls of a batch.
+pub fn as_batch<F: Future>(calls: F) -> impl Future<Output = F::Output> {
+    BATCH_BEGAN.scope(Instant::now(), calls)
+}
+
+/// When the running call's batch began, if it is in one.
+pub fn batch_began() -> Option<Instant> {
+    BATCH_BEGAN.try_with(|at| *at).ok()
 }
 
 /// The running call no longer counts against its method's budget. It is for a call that is about

@@ -165,6 +165,12 @@ impl History {
         reach.wait(block.outcomes(&self.storage, indices, reach))
     }
 
+    /// How many times fewer reads than usual should wait for the archive at once, from 1 to 16. More
+    /// would only queue on the way to it, where nobody can put light clients first.
+    pub fn archive_congestion(&self) -> usize {
+        self.storage.remote.as_ref().map_or(1, |remote| remote.congestion())
+    }
+
     /// Runs `work` where it may wait for the archive. The caller bounds how many do.
     pub async fn on_archive_thread<T: Send + 'static>(
         &self,

@@ -5,9 +5,9 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -24,6 +24,11 @@ use crate::{
 /// One search reads from every part at once.
 const READS_AT_ONCE: usize = 128;
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// A read that times out while others are answered has only been in a queue, and has this many tries.
+const TRIES: usize = 3;
+/// A read that takes longer than this shows that too many are being made at once.
+const SLOW_READ: Duration = Duration::from_secs(1);
+const MOST_CONGESTION: usize = 16;
 /// Any name will do to see whether the archive answers.
 const PROBE: &str = "catalogs/-";
 const UNTRIED: &str = "its last read failed";
@@ -38,6 +43,9 @@ pub(crate) struct Remote {
     quick: Archive,
     /// While this holds, reads fail at once.
     is_away: Arc<AtomicBool>,
+    answered_reads: AtomicUsize,
+    /// It rises with each slow read, and falls with each quick one.
+    congestion: AtomicUsize,
     /// False in a drill, whose checks mend nothing.
     may_upload: bool,
 }
@@ -51,7 +59,15 @@ impl Remote {
         });
         let quick = bulk.with_limits(READS_AT_ONCE, READ_TIMEOUT);
         let runtime = Some(runtime.enable_all().build()?);
-        Ok(Self { runtime, bulk, quick, is_away: Arc::default(), may_upload })
+        Ok(Self {
+            runtime,
+            bulk,
+            quick,
+            is_away: Arc::default(),
+            answered_reads: 0.into(),
+            congestion: 1.into(),
+            may_upload,
+        })
     }
 
     pub fn runtime(&self) -> &Runtime {
@@ -75,17 +91,45 @@ impl Remote {
             return Err(Error::Unavailable(UNTRIED.into()).into());
         }
         metrics::counter!("kestrel_rpc_archive_reads_total").increment(1);
-        let archive = self.quick.clone();
-        let read = self.run(async move { archive.fetch_range(&name, range, check).await }).await;
+        let mut tries = 1..TRIES;
+        let (read, is_only_crowded) = loop {
+            let (began, answered) = (Instant::now(), self.answered_reads.load(Relaxed));
+            let (archive, name, range, check) =
+                (self.quick.clone(), name.clone(), range.clone(), check.clone());
+            let read =
+                self.run(async move { archive.fetch_range(&name, range, check).await }).await;
+            let has_company =
+                self.answered_reads.fetch_add(read.is_ok().into(), Relaxed) != answered;
+            self.note_pace(began.elapsed());
+            let is_only_crowded = read.is_err() && has_company && began.elapsed() >= READ_TIMEOUT;
+            if !is_only_crowded || tries.next().is_none() {
+                break (read, is_only_crowded);
+            }
+        };
         if let Err(HistoryError::Archive(error)) = &read {
             metrics::counter!("kestrel_rpc_archive_read_failures_total").increment(1);
             // Damage is for the scrub to report. It says nothing about other objects.
-            if matches!(error, Error::Unavailable(_)) && !self.is_away.swap(true, Relaxed) {
+            if matches!(error, Error::Unavailable(_))
+                && !is_only_crowded
+                && !self.is_away.swap(true, Relaxed)
+            {
                 tracing::warn!(%error, "old history cannot be read until the archive answers");
                 self.runtime().spawn(probe(self.quick.clone(), self.is_away.clone()));
             }
         }
         read
+    }
+
+    fn note_pace(&self, took: Duration) {
+        let moved = |it: usize| match took {
+            _ if took > SLOW_READ => Some(MOST_CONGESTION.min(it + 1)),
+            _ => (took < SLOW_READ / 2 && it > 1).then(|| it - 1),
+        };
+        self.congestion.fetch_update(Relaxed, Relaxed, moved).ok();
+    }
+
+    pub fn congestion(&self) -> usize {
+        self.congestion.load(Relaxed)
     }
 
     /// Whether there is an object of this size, which is not read.
@@ -173,5 +217,27 @@ impl Drop for Remote {
     fn drop(&mut self) {
         // A call on a hung mount may never end.
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+    use kestrel_archive::testing::{Fault, Memory};
+
+    use super::*;
+
+    #[test]
+    fn a_read_that_times_out_while_others_are_answered_fails_nobody() {
+        let store = Memory::default();
+        let remote = Remote::new(store.archive("history"), true).unwrap();
+        for name in ["queued", "quick"] {
+            block_on(remote.store(name, "page".into())).unwrap();
+        }
+        let mut delay = Some(Fault::Slow(20 * READ_TIMEOUT));
+        store.set_faults(move |_, name| delay.take_if(|_| name.ends_with("queued")));
+        let read = |name: &str| remote.read(name.into(), 0..4, Some);
+        let (queued, quick) = block_on(futures::future::join(read("queued"), read("quick")));
+        assert_eq!([queued, quick, block_on(read("quick"))].map(Result::unwrap), ["page"; 3]);
     }
 }

@@ -56,7 +56,9 @@ pub const ARCHIVE_READS: Shape = Shape {
     reserve: Reserve { capacity: 8, per_connection: 1, longest_use: Some(Duration::from_secs(1)) },
     longest_wait: READ_QUEUE_TIME,
 };
-/// Those of them that hold more than a few MiB, which may be as much as a reply and a block take.
+/// A batch is answered whole, so its calls stop waiting for the archive once it is this old.
+pub const BATCH_ARCHIVE_TIME: Duration = Duration::from_secs(7);
+/// Reads of the archive that hold more than a few MiB, which may be as much as a reply and a block take.
 pub const LARGE_ARCHIVE_READS: Shape = Shape {
     name: "large_archive",
     capacity: 3,

@@ -190,7 +190,7 @@ impl Running<'_> {
             let budget = budget.map(|index| &table.budgets[index]);
             running.push(turns::run_all(budget, jobs, |job| self.run_job(job, calls)));
         }
-        let not_run = turns::as_one_request(join_all(running)).await;
+        let not_run = turns::as_one_request(turns::as_batch(join_all(running))).await;
         let answers = &mut self.made.lock().answers;
         for job in not_run.iter().flatten() {
             let indices = match job {

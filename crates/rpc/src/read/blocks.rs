@@ -111,6 +111,7 @@ impl Blocks {
         if let Some(live) = view.finalized(number).filter(|_| number > self.started_from) {
             return Ok(self.reader(live));
         }
+        reach::unless_abandoned()?;
         let (stored, history) = (self.history.block(number, reach::current())?, &self.history);
         let summary = stored.summary.clone();
         Ok(BlockReader {

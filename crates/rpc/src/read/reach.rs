@@ -3,17 +3,27 @@
 //! Each thread has a [`Reach`], which is memory unless it is set here. A read that needs more fails
 //! at once, and is run again where it may wait. So nothing touches the archive by accident.
 
-use std::{cell::Cell, sync::Arc};
+use std::{
+    cell::{Cell, RefCell},
+    sync::Arc,
+};
 
-use kestrel_admission::Permit;
+use kestrel_admission::{Budget, Permit, batch_began};
 use kestrel_history::{HistoryError, Reach};
+use tokio::time::timeout_at;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     error::{Error, Result},
+    limits::BATCH_ARCHIVE_TIME,
     read::{blocks::Blocks, index::TxIndex},
 };
 
-thread_local!(static REACH: Cell<Reach> = const { Cell::new(Reach::Memory) });
+thread_local! {
+    static REACH: Cell<Reach> = const { Cell::new(Reach::Memory) };
+    /// Cancelled once nobody waits for this thread's read.
+    static ABANDONED: RefCell<Option<CancellationToken>> = const { RefCell::new(None) };
+}
 
 tokio::task_local!(static SPARES_ARCHIVE: ());
 
@@ -24,6 +34,14 @@ pub async fn without_archive<T>(reads: impl Future<Output = T>) -> T {
 
 pub fn current() -> Reach {
     REACH.get()
+}
+
+/// A read of many blocks can take minutes in the archive, so it asks this before each.
+pub fn unless_abandoned() -> Result<()> {
+    match ABANDONED.with_borrow(|it| it.as_ref().is_some_and(|it| it.is_cancelled())) {
+        true => Err(Error::Unavailable("nobody waits for this read".into())),
+        false => Ok(()),
+    }
 }
 
 pub fn with<T>(reach: Reach, read: impl FnOnce() -> T) -> T {
@@ -96,16 +114,96 @@ async fn beyond_memory<S: Source, T: Send + 'static>(
     if !is_out_of_reach(&result) || SPARES_ARCHIVE.try_with(|()| ()).is_ok() {
         return result;
     }
-    let slow = || Error::Unavailable("cannot tell: too many reads wait for the archive".into());
+    let abandoned = CancellationToken::new();
+    let _waiting = abandoned.clone().drop_guard();
     let wait = |turn: Permit, reach| {
-        let run = run.clone();
-        history.on_archive_thread(move || with(reach, run).inspect(|_| turn.note_success()))
+        let (run, abandoned) = (run.clone(), abandoned.clone());
+        history.on_archive_thread(move || {
+            ABANDONED.set(Some(abandoned));
+            let result = with(reach, run).inspect(|_| turn.note_success());
+            ABANDONED.take();
+            result
+        })
     };
-    let turn = archive_reads.take(1).await.map_err(|_| slow())?;
+    let turn = take_turn(archive_reads, history.archive_congestion()).await?;
     let result = wait(turn, Reach::SmallArchived).await?;
     if !is_out_of_reach(&result) {
         return result;
     }
-    let turn = large_archive_reads.take(1).await.map_err(|_| slow())?;
-    wait(turn, Reach::Archive).await?
+    wait(take_turn(large_archive_reads, 1).await?, Reach::Archive).await?
+}
+
+async fn take_turn(budget: &Budget, units: usize) -> Result<Permit> {
+    let turn = match batch_began() {
+        Some(began) => timeout_at(began + BATCH_ARCHIVE_TIME, budget.take(units)).await.ok(),
+        None => Some(budget.take(units).await),
+    };
+    let slow = || Error::Unavailable("cannot tell: too many reads wait for the archive".into());
+    turn.and_then(Result::ok).ok_or_else(slow)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use kestrel_chain::testing;
+    use kestrel_history::{History, Setup};
+    use tokio::{sync::mpsc, time::timeout};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_batch_leaves_a_moving_line_in_which_a_lone_call_goes_on_waiting() {
+        let (shape, second) = (crate::limits::ARCHIVE_READS, Duration::from_secs(1));
+        let budget = Budget::new(shape);
+        let all = budget.take(shape.client_share).await.unwrap();
+        let succeeding = async {
+            loop {
+                all.note_success();
+                tokio::time::sleep(second).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = succeeding => {}
+            _ = take_turn(&budget, 2) => panic!("the batch waited as long as a lone call"),
+            turn = kestrel_admission::as_batch(take_turn(&budget, 2)) => assert!(turn.is_err()),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_read_of_the_archive_stops_at_its_next_block_once_its_caller_has_gone() {
+        let (folder, (_, genesis)) =
+            (tempfile::tempdir().unwrap(), testing::genesis(testing::params(), &[]));
+        let history = History::open(Setup {
+            folder: folder.path().into(),
+            chain: genesis.hash(),
+            node: "rpc-1".into(),
+            secret: [0; 32],
+            archive: None,
+            may_upload: false,
+            window: Duration::from_secs(60),
+            turn: (0, 1),
+            more_keys: Box::new(|_| Vec::new()),
+        });
+        let blocks = Arc::new(Blocks::new(genesis, history.unwrap().into()).unwrap());
+        let (reading, mut reads) = mpsc::channel(1);
+        let search = blocks.work(move |blocks: &Blocks| -> Result<()> {
+            while current() > Reach::Disk && reading.blocking_send(()).is_ok() {
+                blocks.finalized(&blocks.view(), 0)?;
+            }
+            Err(HistoryError::OutOfReach.into())
+        });
+        let three_reads = async {
+            for _ in 0..3 {
+                reads.recv().await.unwrap();
+            }
+        };
+        tokio::select! { ended = search => panic!("{ended:?}"), () = three_reads => {} }
+        let mut more = 0;
+        while timeout(Duration::from_secs(60), reads.recv()).await.unwrap().is_some() {
+            more += 1;
+            assert!(more <= 2, "it reads on for nobody");
+        }
+    }
 }
