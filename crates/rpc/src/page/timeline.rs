@@ -94,6 +94,8 @@ struct RefusalCount {
 #[derive(Default)]
 pub struct Timeline {
     head: u64,
+    /// It has a row for every transaction that has become final after this time.
+    since_ms: u64,
     in_flight: Vec<Row>,
     finalized: VecDeque<Row>,
     discarded: VecDeque<Row>,
@@ -103,7 +105,11 @@ pub struct Timeline {
 
 impl Timeline {
     pub fn spawn(blocks: &Blocks, progress: Arc<Progress>) -> Arc<Mutex<Self>> {
-        let timeline = Arc::new(Mutex::new(Self { head: blocks.head_number(), ..Self::default() }));
+        let timeline = Arc::new(Mutex::new(Self {
+            head: blocks.head_number(),
+            since_ms: progress.unix_ms(),
+            ..Self::default()
+        }));
         let (mut views, kept) = (blocks.views.subscribe(), timeline.clone());
         tokio::spawn(async move {
             while views.changed().await.is_ok() {
@@ -120,7 +126,9 @@ impl Timeline {
         for live in (self.head + 1..=view.head_number()).filter_map(|n| view.finalized(n)) {
             // Empty blocks would soon push out all the others, so only the head may be one.
             self.finalized.pop_back_if(|row| row.transactions + row.refusals == 0);
-            keep(&mut self.finalized, Row::new(live), FINALIZED_KEPT);
+            let dropped = keep(&mut self.finalized, Row::new(live), FINALIZED_KEPT);
+            self.since_ms =
+                dropped.and_then(|row| row.stamps.finalized_at).unwrap_or(self.since_ms);
             for refusal in live.first_refusals() {
                 let (reason, latest) = (refusal.reason, refusal.tx.hash);
                 let first = RefusalCount { count: 0, message: reason.message(), latest };
@@ -145,6 +153,7 @@ impl Timeline {
         self.follow(&blocks.view(), now_ms);
         json!({
             "now": now_ms,
+            "since": self.since_ms,
             "inFlight": self.in_flight,
             "finalized": self.finalized,
             "discarded": self.discarded,
@@ -153,9 +162,8 @@ impl Timeline {
     }
 }
 
-fn keep(rows: &mut VecDeque<Row>, row: Row, most: usize) {
-    if rows.len() == most {
-        rows.pop_front();
-    }
+/// Returns the row that has made room.
+fn keep(rows: &mut VecDeque<Row>, row: Row, most: usize) -> Option<Row> {
     rows.push_back(row);
+    (rows.len() > most).then(|| rows.pop_front())?
 }

@@ -15,7 +15,7 @@ use crate::{
     filtering::{blocks_of_logs, commit_log, reach},
     holding::{assert_waits, held_receipt},
     large_blocks::many_logs,
-    world::{PAYEE, Rpc, World, alice, bob, hex, request, withdrawal},
+    world::{PAYEE, Rpc, World, alice, bob, hex, request, until, withdrawal},
 };
 
 /// Two rpc nodes, and a front before them.
@@ -174,4 +174,18 @@ async fn a_listing_finds_the_one_rpc_node_that_keeps_the_index() {
             )
             .await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_connection_gets_the_pages_figures_from_the_same_rpc_node() {
+    let (_world, _nodes, front) = start().await;
+    let ask = async |_| {
+        let asking = reqwest::Client::new().post(&front.url);
+        let reply = asking.json(&request(0, "kestrel_getOverview", json!([]))).send().await;
+        reply.unwrap().json::<Value>().await.unwrap()["result"]["node"].take()
+    };
+    // On a busy machine the front may leave either node for a moment.
+    let uses_both = || front.detail("asks") == json!(["rpc-1", "rpc-2"]);
+    until(async || uses_both() && join_all((0..8).map(ask)).await == ["rpc-1"; 8] && uses_both())
+        .await;
 }

@@ -27,6 +27,8 @@ use crate::{
 /// The shared results that are kept: the newest blocks, as each of a few rpc nodes gives them.
 const SHARED_RESULTS: usize = 64;
 const SHARED_BYTES: usize = 128 << 20;
+/// They give one node's own counts, which the page shows together. So all connections ask the same node.
+const PAGE_METHODS: [&str; 2] = ["kestrel_getPipeline", "kestrel_getOverview"];
 
 type Read = Vec<Answer<Encoded>>;
 
@@ -60,22 +62,25 @@ impl Shared {
         calls: usize,
         owner: Option<Arc<Session>>,
     ) -> Read {
+        let is_for_the_page =
+            matches!(&topic, Topic::Read { method, .. } if PAGE_METHODS.contains(&&**method));
+        let key = if is_for_the_page { 0 } else { Caller::current().connection_id() };
         let topic = &Arc::new(topic);
         let read_at = |session| self.read_at(session, topic.clone());
         let cannot_tell = |answers: &Read| answers.iter().any(is_unavailable);
-        let answers = self.ask_until_told(owner, read_at, cannot_tell).await;
+        let answers = self.ask_until_told(owner, key, read_at, cannot_tell).await;
         answers.unwrap_or_else(|| vec![Err(no_rpc_node().into()); calls])
     }
 
-    /// Asks the current caller's node, or else `owner` alone. `None` if no node answers.
+    /// Asks the node that `key` picks, or else `owner` alone. `None` if no node answers.
     pub(super) async fn ask_until_told<T, Attempt: Future<Output = Option<(T, Arc<Session>)>>>(
         &self,
         owner: Option<Arc<Session>>,
+        key: u64,
         attempt: impl Fn(Arc<Session>) -> Attempt,
         cannot_tell: fn(&T) -> bool,
     ) -> Option<T> {
-        let (is_pinned, key) = (owner.is_some(), Caller::current().connection_id());
-        let began = Instant::now();
+        let (is_pinned, began) = (owner.is_some(), Instant::now());
         let (mut answers, asked) = self.with_failover(owner, key, &attempt).await?;
         // That node may have just fallen behind, or may lack what was asked for.
         let (mut tried, mut last) = (Vec::new(), asked);

@@ -12,7 +12,10 @@ use std::{
 use alloy_primitives::U64;
 use futures::FutureExt;
 use jsonrpsee::types::Params;
-use kestrel_admission::jsonrpc::{self, Answer, Push, Sink};
+use kestrel_admission::{
+    Caller,
+    jsonrpc::{self, Answer, Push, Sink},
+};
 use serde::Deserialize;
 
 use super::{
@@ -86,7 +89,10 @@ impl Subscription {
             let Told::Subscribed { first_block } = question.next().await? else { return None };
             Some((first_block.map(|it| (question, it)).map_err(Into::into), session))
         };
-        let opened = self.shared.ask_until_told(None, open, is_unavailable).await;
+        let opened = self
+            .shared
+            .ask_until_told(None, Caller::current().connection_id(), open, is_unavailable)
+            .await;
         opened.ok_or_else(no_rpc_node)?
     }
 

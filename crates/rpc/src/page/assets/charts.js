@@ -119,8 +119,12 @@ export function latencyChart({ timeline, floorMs }, width) {
       waitMs && finalizedAt ? [{ age: timeline.now - finalizedAt, waitMs }] : [],
     )
     .filter(({ age }) => age < LATENCY_SPAN_MS);
-  if (points.length === 0)
-    return empty(`Nothing became final lately. The floor is ${seconds(floorMs)}.`);
+  if (points.length === 0) {
+    const lately = seconds(Math.min(LATENCY_SPAN_MS, timeline.now - timeline.since));
+    return empty(
+      `No transaction was finalized in the last ${lately}. The floor is ${seconds(floorMs)}.`,
+    );
+  }
 
   const [left, right, top, bottom] = [44, width - 16, 10, 178];
   const spanMs = Math.max(10_000, ...points.map(({ age }) => age));

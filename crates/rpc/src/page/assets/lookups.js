@@ -8,6 +8,8 @@ import { cannotTell, code, factList, frame, link } from "./result.js";
 /** @import { Block, Sent, Transfer } from "./node.js" */
 
 const PAGE_ROWS = 20;
+/** Browsers have no Keccak. This EVM code returns that of the 40 bytes which follow it. */
+const HASH_40_BYTES = "0x602860105f3960285f205f5260205ff3";
 
 /** What draws the block, or `null` if there is none.
  * @param {string} id A hash, or a number in decimal. */
@@ -36,6 +38,15 @@ function drawBlock({ number, hash, parentHash, timestamp, gasUsed, transactions 
   });
   frame("finalized", [title, html("span", { class: "badge" }, "finalized")], [facts, list]);
   show("story-news", `${title} finalized`);
+}
+
+/** Whether an address in mixed case fails EIP-55. @param {string} digits */
+export async function hasWrongChecksum(digits) {
+  const lower = digits.toLowerCase();
+  if (digits === lower || digits === digits.toUpperCase()) return false;
+  const text = lower.replace(/./g, (digit) => digit.charCodeAt(0).toString(16));
+  const hash = await call("eth_call", { data: HASH_40_BYTES + text });
+  return digits !== lower.replace(/./g, (it, at) => (hash[2 + at] >= "8" ? it.toUpperCase() : it));
 }
 
 /** What draws the wallet. @param {string} address In lower case. */

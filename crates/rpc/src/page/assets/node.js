@@ -8,7 +8,7 @@
  *   openedAt: number | null, discardedAt: number | null, waitMs: [number, number] | null,
  * }} Row
  * @typedef {{
- *   now: number, inFlight: Row[], finalized: Row[], discarded: Row[],
+ *   now: number, since: number, inFlight: Row[], finalized: Row[], discarded: Row[],
  *   refusals: Record<string, { count: number, message: string, latest: string }>,
  * }} Timeline
  * @typedef {{
@@ -49,7 +49,7 @@
  * }} Transfer
  * @typedef {{
  *   kestrel_getPipeline: Pipeline, kestrel_getOverview: Overview, kestrel_getStory: Story | null,
- *   eth_blockNumber: string, eth_getBalance: string, eth_getTransactionCount: string,
+ *   eth_call: string, eth_blockNumber: string, eth_getBalance: string, eth_getTransactionCount: string,
  *   eth_getCode: string, eth_getBlockByHash: Block | null, eth_getBlockByNumber: Block | null,
  *   kestrel_getTransactionsBySender: { transactions: Sent[], cursor: string | null },
  *   kestrel_getTransfers: { transfers: Transfer[], cursor: string | null },

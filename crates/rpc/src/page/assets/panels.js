@@ -36,6 +36,8 @@ const GROUPS = { harrowgate: ["ledger", "Harrowgate"], log: ["log", "the log"] }
 /** The first round of the roll call that began after this node had ceased to hear a group.
  * @type {number | undefined} */
 let roundAfterSilence;
+/** Whose rounds those are. A front may change its rpc node. */
+let roundsOf = "";
 
 /** @typedef {[word: string, tone: string, cause: string]} Verdict */
 
@@ -53,15 +55,17 @@ function progress(pipeline, overview) {
   const { health, isBehind } = overview;
   let cause = `Waiting for ${health?.missing.join("; ") || CAUSES[pipeline.waitingFor]}`;
   const unheard = GROUPS[pipeline.waitingFor];
-  if (!unheard) roundAfterSilence = undefined;
+  if (!unheard || roundsOf !== overview.node) roundAfterSilence = undefined;
+  roundsOf = overview.node;
   const own = unheard && ownSilence(unheard, overview);
   if (own) return own;
   if (isBehind && !unheard && !health?.missing.length) return ["Behind", "warn", BEHIND];
   if (pipeline.waitingFor === "harrowgate")
     cause += ". The outcomes of open transactions are unknown";
   if (isBehind) cause += `. ${BEHIND}`;
-  if (health?.stoodInFor.length) cause += `. Deputies stand in for ${health.stoodInFor.join(", ")}`;
   if (pipeline.stalled || health?.missing.length) return ["Stalled", "bad", cause];
+  if (!health) return ["Checking", "warn", "This node is asking the others how they are."];
+  if (health.stoodInFor.length) cause += `. Deputies stand in for ${health.stoodInFor.join(", ")}`;
   return pipeline.busy
     ? ["Busy", "warn", `Turning sends away. ${cause}`]
     : ["Running", "good", cause];
@@ -85,10 +89,12 @@ function ownSilence([role, name], { node: ownName, health, peersHearHarrowgate }
 
 /** @param {Pipeline} pipeline @param {Overview} overview */
 export function figures(pipeline, { timeline, floorMs }) {
+  const windowMs = Math.max(1, Math.min(WINDOW_MS, timeline.now - timeline.since));
+  const lately = `last ${Number((windowMs / 1000).toFixed(1))} s`;
   const recent = timeline.finalized.filter(
-    (row) => timeline.now - (row.finalizedAt ?? 0) < WINDOW_MS,
+    (row) => timeline.now - (row.finalizedAt ?? 0) < windowMs,
   );
-  const perSecond = recent.reduce((sum, row) => sum + row.transactions, 0) / (WINDOW_MS / 1000);
+  const perSecond = recent.reduce((sum, row) => sum + row.transactions, 0) / (windowMs / 1000);
   const worstMs = Math.max(0, ...recent.map((row) => row.waitMs?.[1] ?? 0));
   /** @param {string} name @param {string} value @param {string} note */
   const figure = (name, value, note) =>
@@ -101,12 +107,8 @@ export function figures(pipeline, { timeline, floorMs }) {
     );
   return [
     figure("Final block", count(pipeline.head.number), short(pipeline.head.hash)),
-    figure("Worst p99, last 10 s", worstMs ? seconds(worstMs) : "–", `floor ${seconds(floorMs)}`),
-    figure(
-      "Final per second",
-      perSecond < 10 ? perSecond.toFixed(1) : count(perSecond),
-      "last 10 s",
-    ),
+    figure(`Worst p99, ${lately}`, worstMs ? seconds(worstMs) : "–", `floor ${seconds(floorMs)}`),
+    figure("Final per second", perSecond < 10 ? perSecond.toFixed(1) : count(perSecond), lately),
     figure(
       "Open transactions",
       count(pipeline.openTransactions),

@@ -1,7 +1,7 @@
 // A search, and one transaction's story. The address bar holds the query, so it can be linked to.
 
 import { byId, clock, coins, count, html, seconds, show } from "./dom.js";
-import { lookUpBlock, lookUpWallet } from "./lookups.js";
+import { hasWrongChecksum, lookUpBlock, lookUpWallet } from "./lookups.js";
 import { call, recovery, setback } from "./node.js";
 import { cannotTell, code, factList, frame, link, notice } from "./result.js";
 
@@ -12,9 +12,11 @@ const POLL_MS = 500;
 /** For a search that only a new transaction, or the node's return, can change. */
 const SLOW_POLL_MS = 2000;
 const NOT_FOUND =
-  "The log has no transaction with this hash, none has asked for a leg with this ID, and no finalized block has it.";
+  "The log has no transaction with this hash, no leg with this ID is known, and no finalized block has it. A contract's call that reverted leaves no trace of its legs.";
 const USAGE =
   "A hash or an ID is 0x and 64 hex digits, an address is 0x and 40, and a block's number is decimal.";
+const NO_BLOCK = "No block with this number is finalized, as far as this node has heard.";
+const MISTYPED = "This address does not match the checksum in its capitals, so it may be mistyped.";
 
 /** Rises with each search, so that an earlier one stops. */
 let latestSearch = 0;
@@ -28,12 +30,24 @@ export async function follow(query) {
   byId("story").hidden = false;
   byId("story").focus({ preventScroll: true });
   if (digits?.length === 64) return followStory(search, query, `0x${digits}`);
-  const lookingUp = digits ? lookUpWallet(`0x${digits}`) : number && lookUpBlock(number);
-  if (!lookingUp) return;
-  const found = await lookingUp.catch(cannotTell);
-  if (search !== latestSearch) return;
-  if (typeof found === "function") found();
-  else notice(query, found ?? "No block with this number is finalized yet.");
+  if (digits) {
+    const lookUp = async () =>
+      (await hasWrongChecksum(query.slice(-40)))
+        ? () => notice(query, MISTYPED)
+        : lookUpWallet(`0x${digits}`);
+    return untilFound(search, query, lookUp);
+  }
+  if (number) return untilFound(search, query, () => lookUpBlock(number));
+}
+
+/** @param {number} search @param {string} query @param {() => Promise<(() => void) | null>} lookUp */
+async function untilFound(search, query, lookUp) {
+  for (let shown = ""; search === latestSearch; await pause(SLOW_POLL_MS)) {
+    const found = (await lookUp().catch(cannotTell)) ?? NO_BLOCK;
+    if (search !== latestSearch) return;
+    if (typeof found === "function") return found();
+    if (found !== shown) notice(query, (shown = found));
+  }
 }
 
 /** Keeps a story fresh until the next search.
@@ -128,7 +142,10 @@ function steps(story) {
     acceptedAt ? time(acceptedAt) : "Time not kept",
     true,
   );
-  const [proved, committed] = ["Block proved", "Committed by Harrowgate"];
+  const [proved, committed] = [
+    "Block proved",
+    status.reason ? "Refusal made final" : "Committed by Harrowgate",
+  ];
   if (status.status === "unknown")
     return [accepted, ...["In a block", proved, committed].map((title) => step(title, "Unknown"))];
   const verb = status.reason ? "Dropped from" : "Proposed in";
