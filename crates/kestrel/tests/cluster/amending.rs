@@ -55,12 +55,15 @@ fn signed(key: B256, nonce: u64, change: impl FnOnce(&mut TxEip1559)) -> Bytes {
     wallet::sign(key, tx).unwrap()
 }
 
-/// The error's code and reason, or `None` for a result. A call that is in doubt is repeated.
+/// The error's code and reason, or `None` for a result or a repeat. A call that is in doubt is repeated.
 async fn failure(client: &Client, method: &str, params: Value) -> Option<(i64, String)> {
     let answer = async || match client.rpc::<Value>(method, params.clone()).await {
         Ok(_) => Some(None),
         Err(ClientError::Refused(it)) => {
             Some(Some((it.code, it.data["reason"].as_str().unwrap_or(&it.message).into())))
+        }
+        Err(ClientError::Unreachable { last, .. }) if last.starts_with("already known") => {
+            Some(None)
         }
         Err(_) => None,
     };

@@ -23,8 +23,10 @@ async fn a_quick_devnet_rests_while_idle_and_still_ends_what_waits_for_later_blo
 
     // It waits 30 s for its nonce. A rest counts as one block interval of that, so 150 would pass.
     let early = Wallet::new(0).pay(1, Address::ZERO, 1);
-    let send =
-        async || net.client.rpc::<String>("eth_sendRawTransaction", json!([early.raw])).await.ok();
+    let send = async || {
+        let sent = net.client.rpc::<String>("eth_sendRawTransaction", json!([early.raw])).await;
+        sent.err().is_none_or(|it| it.to_string().contains("already known")).then_some(())
+    };
     eventually("the send", send).await;
     assert_eq!(outcome(&net.client, early.hash).await.reason.as_deref(), Some("nonce_gap"));
 
