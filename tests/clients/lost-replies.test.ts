@@ -14,10 +14,11 @@ import { PAYEE } from "./fixtures.ts";
 
 const net = await startDevnet();
 
-/** `check` must fail with `symptom`, behind a proxy that loses the first reply to `method`. */
+/** `check` must fail with `symptom`, behind a proxy that loses the first reply to `method`.
+ * If it `repeats`, it then asks again. */
 function openBug(
   name: string,
-  method: string,
+  { method, repeats }: { method: string; repeats?: boolean },
   symptom: RegExp,
   check: (clients: ReturnType<typeof clientsOf>) => Promise<unknown>,
 ) {
@@ -25,8 +26,11 @@ function openBug(
     let calls = 0;
     const proxy = createServer(async (incoming, outgoing) => {
       const body = await text(incoming);
-      const reply = JSON.stringify(await post(net.url, body));
-      if (body.includes(method) && calls++ === 0) return void outgoing.writeHead(502).end();
+      let reply = JSON.stringify(await post(net.url, body));
+      if (body.includes(method) && calls++ === 0) {
+        if (!repeats) return void outgoing.writeHead(502).end();
+        reply = JSON.stringify(await post(net.url, body));
+      }
       outgoing.writeHead(200, { "content-type": "application/json" }).end(reply);
     }).listen(0, "127.0.0.1");
     t.after(() => proxy.close());
@@ -40,21 +44,21 @@ function openBug(
 
 openBug(
   "viem does not advise the next nonce for a payment that is made",
-  "eth_sendRawTransaction",
+  { method: "eth_sendRawTransaction", repeats: true },
   /Try increasing the nonce/,
   ({ viem }) => viem().sendTransaction({ to: PAYEE, value: 1n }),
 );
 
 openBug(
   "ethers does not throw for a payment that is made",
-  "eth_sendRawTransaction",
+  { method: "eth_sendRawTransaction" },
   /502/,
   ({ ethers }) => ethers().sendTransaction({ to: PAYEE, value: 1n }),
 );
 
 openBug(
   "a filter skips no change",
-  "eth_getFilterChanges",
+  { method: "eth_getFilterChanges" },
   /the filter skipped/,
   async ({ viem, receipt }) => {
     const wallet = viem();
