@@ -23,11 +23,16 @@ No rule gives the same order, no new refusal and a bound on others' delay, since
 **A failed attempt.** The first version listed the order at the cut itself, which needs no new state in the ledger. But every rebuilt block then had a new hash, even if no answer had changed, so its proof and confirmations were wasted. Two scenarios of the simulation failed for that. Harrowgate now keeps the hashes of the lost entries that held nothing, which tell it where the list first differs.
 The random test also caught derivation missing an order that was listed in place of a block's last entry.
 
+**Where two promises meet.** In a lost block a leg was denied, the wallet's next payment was queued, and a retry filled the nonce. If the rebuild lifts the denial, that payment can keep its lost place or take its place by arrival, but not both.
+The independent check failed for this in two runs. The lost order wins, and the check now counts such a payment as ready when the retry was accepted, but only in the block that refuses the retry and has such a place.
+Reading those runs showed two real faults too: a transaction that waited for its place held up other senders' released payments, and its own sender's next one waited for a cut.
+
 **Tests.** The two scenarios in `crates/builder/tests/simulation/scenarios/order.rs` failed before the fix, one with a new denial and one with a lifted one. Every run of the simulation now checks each lost order against what commits. `crates/chain/tests/execution/rebuilding.rs` has repeated losses with full blocks, false orders, and the bound on delay. The two loosened checks are as they were before.
 
 **What it costs.**
 
 - A block with transactions is sealed one call to Harrowgate later. Between distant sites that is a round trip and a commit. A rebuild that differs takes one more call.
+  On one 32-core machine, three alternating runs of 50 s of the reference load gave a p99 to final of 17.030 to 17.033 s, against 17.028 to 17.034 s for 0.4.0. That build had other fixes too. Distant sites were not measured.
 - A rebuild can delay payments by 16 s of work. Deferred calls then wait until that is repaid, which takes about two minutes at the free income, so they can time out.
 - After a new denial, the sender's later transactions that had run are refused at once. Before, those past the next cut waited 30 s for a retry.
 - The hold list, the manifest and the cross-block state each gain an item.

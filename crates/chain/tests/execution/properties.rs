@@ -119,10 +119,12 @@ fn a_rewound_pending_block_equals_one_that_never_went_further() {
             }
             // What waits for an answer must go with the rewind too.
             chain.run(&mut pending, usize::MAX, |_, it| {
-                (rng.random_bool(0.7) || matches!(it, Question::Close(_))).then(|| chain.answer(it))
+                rng.random_bool(0.7).then(|| chain.answer(it))
             });
             let to = rng.random_range(block.start.0..=pending.end().0);
             pending.rewind(Position(to));
+            // A full block closes with no further step.
+            chain.run(&mut pending, 0, |_, it| Some(chain.answer(it)));
             let mut straight = chain.pending();
             chain.run(&mut straight, (to - block.start.0) as usize, |_, it| Some(chain.answer(it)));
             assert_same_so_far(&pending, &straight);

@@ -205,3 +205,28 @@ fn calls_that_have_become_heavy_are_refused_once_they_have_cost_a_blocks_work() 
     assert_eq!(refusals[0], (calls[count], Reason::TooHeavyToRebuild));
     assert!(refusals[1..].iter().all(|(_, reason)| *reason == Reason::EarlierTransactionRefused));
 }
+
+#[test]
+fn one_that_waits_for_its_place_holds_up_no_other_payment() {
+    let mut chain = Harness::new();
+    let [alice, bob, carol] = [0, 1, 2].map(|index| chain.wallets[index]);
+    let pay = |wallet: Wallet, nonce| wallet.pay(nonce, carol.address, 1);
+    let first = [alice, bob].map(|it| chain.send(withdraw_one(it, 0, B256::ZERO)).hash);
+    chain.cut();
+    let [placed, after_it, early, filler, other, _retry, last] = [
+        withdraw_one(alice, 1, !B256::ZERO),
+        pay(alice, 2),
+        pay(bob, 2),
+        pay(bob, 1),
+        pay(carol, 0),
+        pay(alice, 0),
+        pay(carol, 1),
+    ]
+    .map(|tx| chain.send(tx).hash);
+    chain.cut();
+    let mut it = Rebuilder { chain, list: Vec::new() };
+    it.build(usize::MAX, |_| false);
+    it.cut_back(0);
+    let expected = [first[0], first[1], filler, early, other, placed, after_it, last];
+    assert_eq!(hashes(&it.build(usize::MAX, |_| true)), expected);
+}

@@ -44,7 +44,7 @@ impl SenderQueue {
 pub(crate) struct Queue {
     /// In log order, which is also the order of expiry.
     txs: BTreeMap<Position, Arc<Tx>>,
-    /// Those that run next, without waiting for a cut. Only a full or rebuilt block leaves any.
+    /// Those that run next, without waiting for a cut. Only a full block leaves any.
     ready: BTreeSet<Position>,
     hashes: HashSet<(Address, TxHash)>,
     senders: AddressMap<SenderQueue>,

@@ -1,7 +1,7 @@
 //! Reporting the order in which a block ran, and keeping that of lost blocks.
 //!
 //! A transaction that ran in a lost block has a place, where it runs again or is refused. Until then
-//! it waits as any other does, but is never chosen. One that did not run follows the usual rules.
+//! it is queued or deferred, and no turn runs it. One that did not run follows the usual rules.
 
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use kestrel_protocol::order::{LateRun, MAX_SIZE_IN_BLOCK, RunOrder};
 use kestrel_protocol::{Answer, Position, Question};
 
 use super::{Answers, Execution, Phase, Stop};
+use crate::cross_block::Edit;
 use crate::{Executor, Fork, Tx};
 
 /// An order that is being followed.
@@ -74,6 +75,14 @@ impl<E: Executor> Execution<E> {
                 return Some(tx.clone());
             }
             self.progress.late_runs_passed += 1;
+        }
+    }
+
+    /// Once `tx` has spent its nonce, its sender's next transaction need not wait for a turn.
+    pub(super) fn end_wait_for_place(&mut self, tx: &Tx) {
+        if self.cross_block.turns.has(tx.sender) && self.nonce(tx.sender) > tx.nonce {
+            self.edit(Edit::Turn(tx.sender, None));
+            self.release(tx.sender, tx.nonce);
         }
     }
 

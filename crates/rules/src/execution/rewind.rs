@@ -6,7 +6,7 @@ use alloy_primitives::Address;
 use kestrel_protocol::result::DeniedLegs;
 use kestrel_protocol::{Answer, Denial, Position, Question};
 
-use super::{Execution, Progress};
+use super::{Execution, Phase, Progress};
 use crate::Executor;
 
 /// An execution as it was between two transactions.
@@ -99,11 +99,11 @@ impl<E: Executor> Execution<E> {
             self.rewind_to_entry(0);
         } else if let Some(mark) = self.step_marks.get((to.0 - self.start.position.0) as usize) {
             self.restore(*mark);
-        } else if to == self.end()
-            && !self.is_full()
-            && let Some((Question::Close(_), _)) = self.body.entries.last()
-        {
-            self.rewind_to_entry(self.next_entry() - 1);
+        } else if to == self.end() && self.progress.phase == Phase::PastEnd {
+            if let Some((Question::Close(_), _)) = self.body.entries.last() {
+                self.rewind_to_entry(self.next_entry() - 1);
+            }
+            self.progress.phase = Phase::NotBegun;
         }
     }
 

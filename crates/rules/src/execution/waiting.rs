@@ -36,6 +36,9 @@ impl<E: Executor> Execution<E> {
             }
             self.dequeue(tx.position);
             self.carry_out(&tx, funding, decision);
+            if funding == Funding::KeptPlace {
+                self.end_wait_for_place(&tx);
+            }
             if let Some(line) = line.filter(|_| self.env.has(Fork::DeferredLines)) {
                 let work = self.progress.work - before;
                 self.edit(Edit::Served(self.cross_block.turns.after_serving(
@@ -84,7 +87,7 @@ impl<E: Executor> Execution<E> {
         }
         let has_no_place = |tx: &&Arc<Tx>| !self.waits_for_its_place(tx);
         let budgets = &self.progress.budgets;
-        if let Some(tx) = self.cross_block.queue.first_ready().filter(has_no_place) {
+        if let Some(tx) = self.cross_block.queue.first_ready() {
             let funding = budgets.funding_after_waiting(&self.env.params, tx.timestamp_ms);
             return Some((tx.clone(), funding));
         }

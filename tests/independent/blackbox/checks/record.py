@@ -242,10 +242,39 @@ class Record:
         """When each included transaction, and all its sender's earlier ones, had been accepted."""
         latest: dict[str, float] = defaultdict(float)
         ready = {}
-        for _, tx in self.included:
+        for number, tx in self.included:
             time = max(latest[tx["sender"]], self.accepted.get(tx["hash"], math.inf))
-            ready[tx["hash"]] = latest[tx["sender"]] = time
+            ready[tx["hash"]] = latest[tx["sender"]] = max(time, self.lost_retry(tx, number))
         return ready
+
+    @cached_property
+    def with_late_places(self) -> set[int]:
+        """The blocks in which a kept order gives a place to a transaction that had waited."""
+        numbers, start = set(), 0
+        places: list[int] = []
+        for commit in self.harrowgate["commits"]:
+            manifest = commit["submission"]["manifest"]
+            for _, order in manifest.get("keptOrders", []):
+                places += [num(run["after"]) for run in order["late"]]
+            if any(start <= place < num(manifest["end"]) for place in places):
+                numbers.add(num(commit["number"]))
+            start = num(manifest["end"])
+        return numbers
+
+    def lost_retry(self, tx: Json, number: int) -> float:
+        """When the last retry was accepted for which `tx` may have waited in a lost block.
+
+        It keeps that place, even if the rebuild includes the first attempt and refuses the retry.
+        """
+        if number not in self.with_late_places:
+            return 0
+        retries = (
+            self.accepted.get(it["hash"], math.inf)
+            for it, status in self.refused
+            if it["sender"] == tx["sender"] and it["nonce"] < tx["nonce"]
+            if status["reason"] == "nonce_used" and num(status["blockNumber"]) == number
+        )
+        return max(retries, default=0)
 
     @cached_property
     def stories(self) -> dict[str, list[Json]]:

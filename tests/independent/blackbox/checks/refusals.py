@@ -45,6 +45,7 @@ class Excuses:
         record, ready = self.record, self.record.accepted.get(tx["hash"], math.inf)
         if before := self.took.get((tx["sender"], tx["nonce"] - 1)):
             ready = max(ready, record.ready[before[1]["hash"]])
+        ready = max(ready, record.lost_retry(tx, number))
         least = bisect_left(self.earliest_ready, record.first_sent[tx["hash"]])
         most = bisect_right(self.latest_sent, ready)
         first, end = (bisect_left(self.numbers, n) for n in (number, number + 1))

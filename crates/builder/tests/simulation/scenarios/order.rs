@@ -21,7 +21,7 @@ fn heavy_if(wallet: Wallet, other: Wallet, has_paid: bool) -> SignedTx {
 
 /// A freeze loses a block with two withdrawals, a call and a payment. In the rebuilt block the first
 /// withdrawal is denied, and the second no longer is.
-fn assert_keeps_its_place(call: SignedTx) {
+fn assert_keeps_its_place(call: SignedTx, freeze_after_ms: u64) {
     let mut world = idle(14);
     let (doomed, bank) =
         (allocation(&mut world, BANKS[1], 100, Expiry::Never), world.bank(BANKS[0]));
@@ -40,12 +40,15 @@ fn assert_keeps_its_place(call: SignedTx) {
     world.post(200, Wallet::new(1).withdraw(0, B256::ZERO, offered, BANKS[0], 1));
     world.post(300, call);
     world.post(400, payment);
-    world.run_idle(3_000);
+    world.run_idle(freeze_after_ms);
     let order = |blocks: Vec<&Arc<kestrel_chain::Block>>| {
         let hashes = blocks.into_iter().flat_map(|block| &block.txs).map(|tx| tx.hash);
         Vec::from_iter(hashes.filter(|hash| sent.contains(hash)))
     };
-    assert_eq!(order(world.promises.truth().branch().iter().map(|it| &it.block).collect()), sent);
+    let truth = world.promises.truth();
+    let mut first = order(truth.branch().iter().map(|it| &it.block).collect());
+    first.extend(truth.pending().txs().iter().map(|tx| tx.hash).filter(|it| sent.contains(it)));
+    assert_eq!(first, sent);
 
     edit(&mut world, offered, Edit::Accept);
     world.set_frozen(world.bank(BANKS[1]), true);
@@ -57,10 +60,17 @@ fn assert_keeps_its_place(call: SignedTx) {
 
 #[test]
 fn a_call_that_a_new_denial_makes_heavy_keeps_its_place() {
-    assert_keeps_its_place(heavy_if(Wallet::new(2), Wallet::new(0), false));
+    assert_keeps_its_place(heavy_if(Wallet::new(2), Wallet::new(0), false), 3_000);
 }
 
 #[test]
 fn a_call_that_a_lifted_denial_makes_heavy_keeps_its_place() {
-    assert_keeps_its_place(heavy_if(Wallet::new(2), Wallet::new(1), true));
+    assert_keeps_its_place(heavy_if(Wallet::new(2), Wallet::new(1), true), 3_000);
+}
+
+/// A known issue: a block reports its order only when it ends.
+#[test]
+#[should_panic(expected = "a rebuilt block reordered two senders")]
+fn a_call_keeps_its_place_in_a_block_that_was_not_yet_sealed() {
+    assert_keeps_its_place(heavy_if(Wallet::new(2), Wallet::new(0), false), 700);
 }
