@@ -64,17 +64,19 @@ impl Handover {
         Self { next, signature: last.sign(Self::digest(chain_id, next.into())) }
     }
 
-    /// Whether `key` is `ancestor`, or follows from it by `handovers`, which are in order.
+    /// Whether `key` is `ancestor`, or follows from it by `handovers`, which are in order. Rotations that
+    /// overlap are signed by the same key, so the handovers form a tree.
     pub fn lead_to(chain_id: u64, handovers: &[Self], ancestor: PublicKey, key: B256) -> bool {
-        let mut last = ancestor;
+        let mut reached = vec![ancestor];
         for Self { next, signature } in handovers {
-            if B256::from(last) != key
-                && last.signed(Self::digest(chain_id, (*next).into()), signature)
+            let digest = Self::digest(chain_id, (*next).into());
+            if reached.iter().rev().any(|earlier| earlier.signed(digest, signature))
+                && !reached.contains(next)
             {
-                last = *next;
+                reached.push(*next);
             }
         }
-        B256::from(last) == key
+        reached.into_iter().any(|reached| B256::from(reached) == key)
     }
 
     fn digest(chain_id: u64, next: B256) -> B256 {
@@ -101,3 +103,22 @@ pub struct DeriveProverKey {
     pub salt: B256,
 }
 call!(DeriveProverKey => PublicKey, "/prover/DeriveKey", &[Role::Ledger]);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_of_two_overlapping_rotations_follow_from_the_key_that_signed_them() {
+        let [old, first, second, third, stranger] =
+            [1, 2, 3, 4, 5].map(|byte| SecretKey::from(B256::repeat_byte(byte)));
+        let handovers =
+            [(&first, &old), (&second, &old), (&third, &second), (&stranger, &stranger)]
+                .map(|(next, last)| Handover::sign(1, next.public(), last));
+        let leads = |from: &SecretKey, to: &SecretKey| {
+            Handover::lead_to(1, &handovers, from.public(), to.public().into())
+        };
+        assert!(leads(&old, &first) && leads(&old, &second) && leads(&old, &third));
+        assert!(!leads(&old, &stranger) && !leads(&third, &old));
+    }
+}
