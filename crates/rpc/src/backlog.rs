@@ -17,8 +17,9 @@ pub struct BacklogLimit {
 }
 
 impl BacklogLimit {
+    /// Call it once the state is loaded.
     pub fn new(settings: &Settings) -> Self {
-        let by_default = || Some(memory_bytes(Path::new("/"))? / BACKLOG_SHARE);
+        let by_default = || default_bytes(Path::new("/"));
         let most_bytes = settings.backlog_bytes().or_else(by_default).unwrap_or(u64::MAX);
         metrics::gauge!("kestrel_rpc_backlog_limit_bytes").set(most_bytes as f64);
         Self { most_bytes }
@@ -30,13 +31,23 @@ impl BacklogLimit {
     }
 }
 
+/// A share of the memory that the process has left. The rest is for the state to grow, and for reads.
+fn default_bytes(root: &Path) -> Option<u64> {
+    let status = fs::read_to_string(root.join("proc/self/status")).unwrap_or_default();
+    let used = bytes_of("RssAnon:", &status).unwrap_or(0);
+    Some(memory_bytes(root)?.saturating_sub(used) / BACKLOG_SHARE)
+}
+
+fn bytes_of(field: &str, text: &str) -> Option<u64> {
+    let kib =
+        |line: &str| line.strip_prefix(field)?.trim().strip_suffix(" kB")?.parse::<u64>().ok();
+    text.lines().find_map(kib).map(|kib| kib << 10)
+}
+
 /// The least of the machine's memory and the limits of this process's control groups, on Linux.
 fn memory_bytes(root: &Path) -> Option<u64> {
     let read = |path: &Path| fs::read_to_string(root.join(path)).unwrap_or_default();
     let (machine, groups) = (read("proc/meminfo".as_ref()), read("proc/self/cgroup".as_ref()));
-    let machine_kib = machine.lines().find_map(|line| {
-        line.strip_prefix("MemTotal:")?.trim().strip_suffix(" kB")?.parse::<u64>().ok()
-    });
     let limit_of = |line: &str| {
         let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
         let (mount, file) = match controllers {
@@ -47,7 +58,7 @@ fn memory_bytes(root: &Path) -> Option<u64> {
         let limit = |group| read(&mount.join(group).join(file)).trim().parse::<u64>().ok();
         Path::new(group).ancestors().filter_map(limit).min()
     };
-    groups.lines().filter_map(limit_of).chain(machine_kib.map(|kib| kib << 10)).min()
+    groups.lines().filter_map(limit_of).chain(bytes_of("MemTotal:", &machine)).min()
 }
 
 #[cfg(test)]
@@ -56,9 +67,21 @@ mod tests {
 
     #[test]
     #[cfg(target_os = "linux")]
-    fn by_default_the_backlog_may_take_half_of_the_memory() {
-        let memory = memory_bytes(Path::new("/")).unwrap();
-        assert_eq!(BacklogLimit::new(&Settings::default()).most_bytes, memory / 2);
+    fn by_default_the_backlog_may_take_nothing_that_the_state_has() {
+        let state = std::hint::black_box(vec![1u8; 64 << 20]);
+        let left = memory_bytes(Path::new("/")).unwrap() - state.len() as u64;
+        assert!(
+            (left / 4..=left / 2).contains(&BacklogLimit::new(&Settings::default()).most_bytes)
+        );
+    }
+
+    #[test]
+    fn the_default_is_half_of_the_memory_that_is_left() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir_all(root.path().join("proc/self")).unwrap();
+        fs::write(root.path().join("proc/meminfo"), "MemTotal: 14 kB\n").unwrap();
+        fs::write(root.path().join("proc/self/status"), "RssAnon:\t 10 kB\n").unwrap();
+        assert_eq!(default_bytes(root.path()), Some(2_048));
     }
 
     #[test]
