@@ -240,9 +240,23 @@ impl Inquiry {
         self.take(Step::Reserve, epoch).await
     }
 
+    /// The past, if it has histories whose hosts `epoch` would leave free to serve.
+    fn with_rivals_of(&self, epoch: &Epoch) -> Option<&Past> {
+        self.past().filter(|past| !past.rivals(&epoch.begins).is_subset(&epoch.replaces))
+    }
+
+    pub fn check_replaces_all(&self, epoch: &Epoch) -> anyhow::Result<()> {
+        let Some(past) = self.with_rivals_of(epoch) else { return Ok(()) };
+        bail!(
+            "hosts of an earlier epoch would serve a second chain if they came back, so nothing was \
+             started. A drill needs `kestrel restore --drill`. {}",
+            past.advice(&epoch.begins)
+        )
+    }
+
     /// Fails if a running leader objects to a reserved epoch that does not name it.
     pub async fn hear_objections(&self, epoch: &Epoch) -> anyhow::Result<()> {
-        if self.past().is_some_and(|past| !past.rivals(&epoch.begins).is_subset(&epoch.replaces)) {
+        if self.with_rivals_of(epoch).is_some() {
             sleep(OBJECTION_WAIT).await;
             self.take(Step::CheckForObjections, epoch).await?;
         }
@@ -256,9 +270,7 @@ impl Inquiry {
     /// Tells the operator the epoch's number, and how to stop any old hosts that it leaves free.
     pub fn announce(&self, epoch: &Epoch) {
         println!("The archive records this as epoch {}.", epoch.number);
-        if let Some(past) =
-            self.past().filter(|past| !past.rivals(&epoch.begins).is_subset(&epoch.replaces))
-        {
+        if let Some(past) = self.with_rivals_of(epoch) {
             let flag = past.replace_flag(&epoch.begins);
             println!(
                 "Hosts of an earlier epoch would go on serving if they came back. To have them \

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use kestrel_net::{Net, next_tick};
 use kestrel_protocol::{Call, encoding};
 use openraft::errors::{ClientWriteError, RaftError};
+use parking_lot::Mutex;
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -43,6 +44,8 @@ pub struct Proposer<M: Machine> {
     to_leader: Queue<M::Reply>,
     quorum: QuorumTracker,
     status: watch::Receiver<Status>,
+    /// See [`crate::Replica::take_commands_until`].
+    pub deadline: Arc<Mutex<Option<Instant>>>,
 }
 
 impl<M: Machine> Proposer<M> {
@@ -55,15 +58,23 @@ impl<M: Machine> Proposer<M> {
         status: watch::Receiver<Status>,
     ) -> Self {
         let (leading, own) = (status.clone(), quorum.clone());
-        let to_raft = Queue::start(ENTRY_SPACING, move |commands, priority, forced_s| {
-            let written = (elections.takes_writes() && forced_s == own.forced_s()).then(|| {
-                let (clock_ms, (rejoining, incarnations)) =
-                    (applier.clock.now_ms(), own.take_rejoining());
-                let batch = Batch { clock_ms, priority, rejoining, commands, incarnations };
-                replicate(raft.clone(), batch, leading.clone())
+        let deadline = Arc::new(Mutex::new(None));
+        let until = deadline.clone();
+        let to_raft =
+            Queue::start(ENTRY_SPACING, move |commands: Vec<Bytes>, priority, forced_s| {
+                let is_in_time =
+                    commands.is_empty() || until.lock().is_none_or(|it| Instant::now() < it);
+                let written = (is_in_time
+                    && elections.takes_writes()
+                    && forced_s == own.forced_s())
+                .then(|| {
+                    let (clock_ms, (rejoining, incarnations)) =
+                        (applier.clock.now_ms(), own.take_rejoining());
+                    let batch = Batch { clock_ms, priority, rejoining, commands, incarnations };
+                    replicate(raft.clone(), batch, leading.clone())
+                });
+                async move { written.ok_or(Error::NoQuorum)?.await }
             });
-            async move { written.ok_or(Error::NoQuorum)?.await }
-        });
         let leader = status.clone();
         let to_leader = Queue::start(FORWARD_SPACING, move |commands, priority, forced_s| {
             let forward = Forward { batch: (commands, priority), forced_s: Some(forced_s) };
@@ -72,7 +83,7 @@ impl<M: Machine> Proposer<M> {
                 |reply: Bytes| encoding::decode(&reply).expect("it answers a known command");
             async move { Ok(done.await?.map(decode)) }
         });
-        Self { to_raft, to_leader, quorum, status }
+        Self { to_raft, to_leader, quorum, status, deadline }
     }
 
     /// One attempt, as the leader.

@@ -90,6 +90,12 @@ impl<M: Machine> Replica<M> {
         Ok((only_reply(done), in_doubt))
     }
 
+    /// From `deadline` on, this replica puts no command in the log until it is given a later one. It
+    /// still votes, follows and leads. One that is never given a deadline has none.
+    pub fn take_commands_until(&self, deadline: tokio::time::Instant) {
+        *self.0.proposer.deadline.lock() = Some(deadline);
+    }
+
     /// Returns once this replica has applied everything acknowledged before the call, so that the
     /// next read is linearizable. It writes nothing, unless the group is in trouble.
     pub async fn barrier(&self) -> Result<(), Error> {

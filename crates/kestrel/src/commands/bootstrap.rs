@@ -41,7 +41,12 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = Client::new(args.cluster.read()?)?;
     let Args { last_generation, replace, accept_loss, .. } = args;
-    let options = Options { last_generation, replace: replace.into_iter().collect(), accept_loss };
+    let options = Options {
+        last_generation,
+        replace: replace.into_iter().collect(),
+        accept_loss,
+        must_replace: true,
+    };
     match bootstrap::run(&client, options, WAIT_FOR_REPLICAS).await? {
         Outcome::AlreadyStarted(identity) => {
             println!("Nothing to do: the chain has been started already, as {identity}.");

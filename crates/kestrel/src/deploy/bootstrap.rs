@@ -44,6 +44,8 @@ pub struct Options {
     pub last_generation: Option<u64>,
     pub replace: BTreeSet<u64>,
     pub accept_loss: bool,
+    /// A restore must name every epoch whose hosts may come back. A devnet has no other hosts.
+    pub must_replace: bool,
 }
 
 pub enum Outcome {

@@ -13,6 +13,7 @@ use tokio::{sync::watch, time::sleep};
 use super::{
     ClaimError, Extents, Own, Past, Reach, Reaches, Timeline, epochs_archive,
     tenure::{Standing, Tenure},
+    waking,
 };
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,6 +42,17 @@ pub async fn hold_epoch<M: Machine, Reading: Future<Output = Result<Extents, Err
     // The role has opened the same archive, and does not start if it cannot.
     let Some(chain) = node.open_archive().ok().flatten() else { return };
     let (store, extents) = (epochs_archive(&chain), || extents(chain.clone()));
+    let allow = |deadline| replica.take_commands_until(deadline);
+    let guard = waking::guard(&store, || read_own().timeline, allow);
+    tokio::join!(guard, look_while_leading((node, replica), &store, &read_own, extents));
+}
+
+async fn look_while_leading<M: Machine, Reading: Future<Output = Result<Extents, Error>>>(
+    (node, replica): (&Node, &Replica<M>),
+    store: &Archive,
+    read_own: &impl Fn() -> Own,
+    extents: impl Fn() -> Reading,
+) {
     let (led, leading) = watch::channel(None);
     node.net.handle(move |_, AskTimeline| {
         let unknown = || CallError::Unavailable("this replica does not lead".into());
@@ -60,7 +72,7 @@ pub async fn hold_epoch<M: Machine, Reading: Future<Output = Result<Extents, Err
         }
         let own = read_own();
         led.send_replace(Some(own.timeline));
-        match tenure.look(&store, &own, extents(), rand::random()).await {
+        match tenure.look(store, &own, extents(), rand::random()).await {
             Ok(standing @ (Standing::Chain(number) | Standing::Contested(number))) => {
                 if tenure.has_just_read() || report.epoch != Some(number) {
                     let extents = extents().await.unwrap_or_default();

@@ -14,8 +14,9 @@
 //! | `store` | reading and claiming epochs, in steps that may be interrupted anywhere |
 //! | `tenure` | what a leader does about them, in one look |
 //! | `holder` | the leader's loop of those looks, and its status |
+//! | `waking` | holding commands back after a start or a freeze, until the epochs have been read |
 //!
-//! Only the last three do any I/O.
+//! Only the last four do any I/O.
 //!
 //! # Invariants
 //!
@@ -37,6 +38,7 @@ mod store;
 mod tenure;
 #[cfg(test)]
 mod tests;
+mod waking;
 
 pub use choice::{Chain, TooOld, Undecided, check_not_before};
 pub use convert::Jump;

@@ -161,6 +161,9 @@ impl Start<'_> {
             nonce: rand::random(),
         })?;
         if from.is_some() {
+            if let Some(epoch) = epoch.as_ref().filter(|_| self.options.must_replace) {
+                inquiry.check_replaces_all(epoch)?;
+            }
             number_recovery(self.folder, forced_s)?;
         }
         Record::Starting { identity, from }.write(self.folder)?;

@@ -88,7 +88,7 @@ async fn a_new_archive_with_fewer_epochs_is_not_taken_for_an_old_copy() {
         restore_with(&net, name, &["--not-before", &ran]).await.succeeded();
         net.restart(name);
     }
-    net.run(&["bootstrap"]).await.succeeded();
+    net.run(&["bootstrap", "--replace", "1,2"]).await.succeeded();
     for name in ["log-1", "ledger-1"] {
         net.until_ready(name).await;
         net.kill(name).await;

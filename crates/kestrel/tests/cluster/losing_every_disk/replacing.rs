@@ -1,12 +1,12 @@
 //! Epochs on real processes: drills, old hosts that were never stopped, old copies and old files.
 
-use std::{collections::BTreeMap, fs, path::PathBuf, process::Command};
+use std::{collections::BTreeMap, fs, path::PathBuf, process::Command, time::Duration};
 
 use alloy_primitives::Address;
 use kestrel::wallet::DEV_KEYS;
 use kestrel_retention::{RESTORE_LOSS, epochs::date};
 use nix::sys::signal::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{
     bring_back,
@@ -126,6 +126,45 @@ async fn a_restore_that_the_other_groups_command_would_refuse_stops_nobody() {
     fs::write(&segment, vec![7; segment.metadata().unwrap().len() as usize]).unwrap();
     // This also checks that the archive has gained no epoch.
     restore_with(&net, "ledger-1", &["--replace", "1"]).await.failed_naming(&["damaged"]);
+}
+
+#[tokio::test]
+async fn a_restore_does_not_start_unless_it_names_the_hosts_that_may_wake() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    destroy(&mut net).await;
+    restore_backup(&net).await;
+    REPLICAS.iter().for_each(|name| net.restart(name));
+    let before = contents(&net);
+    net.run(&["bootstrap"]).await.failed_naming(&["nothing was started", "--replace 1"]);
+    assert!(contents(&net) == before, "the refusal has left a trace");
+    net.run(&["bootstrap", "--replace", "1"]).await.succeeded();
+}
+
+#[tokio::test]
+async fn hosts_that_were_replaced_while_frozen_acknowledge_nothing_when_they_wake() {
+    let old = start_small(&["--logs", "1"]).await;
+    let transfer = async |number: u32| {
+        let params =
+            json!({ "commandId": number.to_string(), "recipient": "bank-02", "amount": "0x1" });
+        old.client
+            .ledger::<Value>(&old.client.cluster.banks[0].token, "harrowgate_transfer", params)
+            .await
+    };
+    transfer(8).await.unwrap();
+    until_archived(&old).await;
+    until_status_says(&old, 0, "Epoch 1 in the archive").await;
+    REPLICAS.iter().for_each(|name| old.signal(name, Signal::SIGSTOP));
+    let _new = restore_beside(&old, &["--from-archive", "--replace", "1"]).await;
+
+    let wake = async {
+        // The requests are waiting in the frozen node's sockets by then.
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        REPLICAS.iter().for_each(|name| old.signal(name, Signal::SIGCONT));
+    };
+    let (answers, ()) = tokio::join!(futures::future::join_all((0..8).map(transfer)), wake);
+    assert!(answers.iter().all(Result::is_err), "{answers:?}");
+    until_superseded(&old).await;
 }
 
 /// Restores a backup while the old hosts are too silent to object, and then lets them go on.
