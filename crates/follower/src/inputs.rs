@@ -178,7 +178,7 @@ async fn pass_on_updates(
         if !witness.accepts(&verified.update) {
             return;
         }
-        keeper.offer(&verified);
+        keeper.offer(&verified, feed.has_resumed());
         let update = verified.update;
         heard.note(update.heartbeat);
         let judged = guard.as_mut().map(|guard| guard.judge(&update));

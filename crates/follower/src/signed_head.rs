@@ -1,13 +1,16 @@
-//! Keeping Harrowgate's signature on its head, and showing it to Harrowgate at each start.
+//! Keeping Harrowgate's signature on its head, and showing it to Harrowgate at each start and new stream.
 //!
 //! A majority that has rebooted on old disks cannot tell that it has lost anything. A follower's alarm
 //! stops only that follower, but it also starts the process over. The signature then proves the loss
-//! to Harrowgate, which closes for review. A follower that lies can prove nothing.
+//! to Harrowgate, which closes for review. A loss that took no block raises no alarm, but it does break
+//! the follower's stream. A follower that lies can prove nothing.
 //!
 //! The node's status gives the same head as [`LastHeard`], so that `kestrel bootstrap` can tell when
 //! the chain got further than the archive from which it was restored.
 
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use alloy_primitives::B256;
 use kestrel_net::VerifiedUpdate;
@@ -75,25 +78,34 @@ pub(super) struct Keeper {
     newest: Option<(Recovery, u64, u64)>,
     /// An update, and the key that signed it unless that is the key of genesis.
     to_write: watch::Sender<Option<(SignedUpdate, Option<B256>)>>,
+    /// Whether the feed has begun a new stream since the last head was written.
+    has_resumed: Arc<AtomicBool>,
     key_of_genesis: B256,
 }
 
 impl Keeper {
     pub fn spawn(node: &Node) -> Self {
         let ((to_write, mut changes), path) = (watch::channel(None), path(node));
-        let health = node.health.clone();
+        let (health, has_resumed) = (node.health.clone(), Arc::new(AtomicBool::new(false)));
+        let must_show = has_resumed.clone();
         let (key_of_genesis, node) = (node.genesis.params.ledger_key.into(), node.clone());
         node.net.clone().spawn(async move {
             let (draft, mut handovers) = (path.with_extension("new"), Vec::new());
+            let mut last = None::<ShowSignedHead>;
             while changes.changed().await.is_ok() {
                 let Some((signed, key)) = changes.borrow_and_update().clone() else { continue };
+                if must_show.swap(false, Relaxed)
+                    && let Some(last) = &last
+                {
+                    ask(&node, Role::Ledger, last).await;
+                }
                 if ending_with(key, &handovers).is_none() {
                     handovers = ask(&node, Role::Ledger, &GetHandovers {}).await;
                 }
                 // If Harrowgate has lost this key already, the head that is on disk proves more.
                 let Some(handovers) = ending_with(key, &handovers).map(Vec::from) else { continue };
-                let kept = ShowSignedHead { signed, handovers };
-                let bytes = postcard::to_stdvec(&kept).expect("it can be encoded");
+                let kept = last.insert(ShowSignedHead { signed, handovers });
+                let bytes = postcard::to_stdvec(kept).expect("it can be encoded");
                 let write = async {
                     fs::write(&draft, bytes).await?;
                     fs::rename(&draft, &path).await
@@ -103,10 +115,11 @@ impl Keeper {
                 }
             }
         });
-        Self { health, newest: None, to_write, key_of_genesis }
+        Self { health, newest: None, to_write, has_resumed, key_of_genesis }
     }
 
-    pub fn offer(&mut self, VerifiedUpdate { update, signed }: &VerifiedUpdate) {
+    pub fn offer(&mut self, VerifiedUpdate { update, signed }: &VerifiedUpdate, has_resumed: bool) {
+        self.has_resumed.fetch_or(has_resumed, Relaxed);
         let heartbeat = &update.heartbeat;
         let head = Some((heartbeat.recovery(), heartbeat.number, heartbeat.time_ms / REFRESH_MS));
         if head > self.newest && signed.encoded.len() <= MOST_BYTES {

@@ -143,7 +143,7 @@ impl Server {
             return Ok(());
         }
         let (witness, number) = (&*caller.name, signed.number);
-        tracing::error!(witness, number, "a committed block has been lost; closing for review");
+        tracing::error!(witness, number, "committed history has been lost; closing for review");
         self.submit(Command::HeadLost(signed.recovery())).await
     }
 

@@ -4,6 +4,7 @@ use std::{fs, process::Command};
 
 use alloy_primitives::{Address, U256};
 use kestrel::wallet::DEV_KEYS;
+use kestrel_node::config::Config;
 use serde_json::{Value, json};
 
 use crate::{
@@ -57,7 +58,10 @@ async fn restore_and_go_on(mut net: Devnet) {
         }
     };
     restart(&mut net, &[replicas("ledger"), replicas("log")].concat(), restore).await;
-    net.run(&["bootstrap"]).await.succeeded();
+    // A ledger that has found out about its loss may have claimed an epoch for that.
+    let refusal = net.run(&["bootstrap"]).await.stderr;
+    let (epochs, _) = refusal.split_once("give --replace ").unwrap().1.split_once(':').unwrap();
+    net.run(&["bootstrap", "--replace", epochs]).await.succeeded();
     let follows = |node: &Value| node["state"] == "ready" && node["details"]["generation"] == 1;
     until_followers_show(&net, "followers of the restored chain", follows).await;
 
@@ -66,26 +70,34 @@ async fn restore_and_go_on(mut net: Devnet) {
     assert_eq!(paid, coins(2), "one payment is in the backup, and one follows it");
 }
 
-/// Puts every replica of `group` back on its disk from before a finalized payment. Their machines
-/// reboot too, or the replicas would notice for themselves and halt.
+async fn keep_disk(net: &Devnet, name: &str) {
+    let data = &net.node(name).data_dir;
+    let copied = Command::new("cp").arg("-R").args([data, &data.with_extension("old")]).status();
+    assert!(copied.unwrap().success());
+}
+
+/// The machine reboots too, or the replica would notice for itself and halt.
+async fn put_back(net: &Devnet, name: &str) {
+    let data = &net.node(name).data_dir;
+    fs::remove_dir_all(data).unwrap();
+    fs::rename(data.with_extension("old"), data).unwrap();
+    kestrel_raft::admin::erase_mark(data).unwrap();
+}
+
+async fn until_closed_for_review(net: &Devnet) {
+    let bank = &net.client.cluster.banks[0].token;
+    let is_closed = async || {
+        let answer = ask(&net.client, bank, "harrowgate_getBalance", json!({})).await;
+        answer.err().filter(|error| error["reason"] == "closed_for_review")
+    };
+    eventually("Harrowgate close for review", is_closed).await;
+}
+
+/// Puts every replica of `group` back on its disk from before a finalized payment.
 async fn lose_history(group: &str) {
     let mut net = start().await;
-    let data = |net: &Devnet, name: &str| {
-        let data = net.node(name).data_dir.clone();
-        (data.with_extension("old"), data)
-    };
-    let keep_disk = async |net: &Devnet, name: &str| {
-        let (old, data) = data(net, name);
-        assert!(Command::new("cp").arg("-R").args([data, old]).status().unwrap().success());
-    };
     restart(&mut net, &replicas(group), keep_disk).await;
     pay(&net.client, DEV_KEYS[1], PAYEE).await;
-    let put_back = async |net: &Devnet, name: &str| {
-        let (old, data) = data(net, name);
-        fs::remove_dir_all(&data).unwrap();
-        fs::rename(old, &data).unwrap();
-        kestrel_raft::admin::erase_mark(&data).unwrap();
-    };
     restart(&mut net, &replicas(group), put_back).await;
 
     let alarm = format!("{group}_contradicted");
@@ -93,12 +105,7 @@ async fn lose_history(group: &str) {
     until_followers_show(&net, "an alarm on every follower", has_stopped).await;
     if group == "ledger" {
         // The followers have Harrowgate's signature on a head that it now lacks.
-        let bank = &net.client.cluster.banks[0].token;
-        let is_closed = async || {
-            let answer = ask(&net.client, bank, "harrowgate_getBalance", json!({})).await;
-            answer.err().filter(|error| error["reason"] == "closed_for_review")
-        };
-        eventually("Harrowgate close for review", is_closed).await;
+        until_closed_for_review(&net).await;
     }
     net.kill("rpc-1").await;
     net.restart("rpc-1");
@@ -116,6 +123,49 @@ async fn followers_stop_when_harrowgate_loses_blocks_until_a_restore() {
 #[tokio::test]
 async fn followers_stop_when_the_log_loses_records_until_a_restore() {
     lose_history("log").await;
+}
+
+/// With no archive and no builder, every ledger goes back to a disk from before a bank's command. The
+/// followers in `restarted` are down meanwhile.
+async fn lose_a_command(restarted: &[&str]) {
+    let (mut net, ledgers) = (start().await, replicas("ledger"));
+    net.kill("builder-1").await;
+    let without_archive = async |net: &Devnet, name: &str| {
+        let path = &net.node(name).config;
+        let config = Config { archive: None, ..Config::read(path).unwrap() };
+        fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+        keep_disk(net, name).await;
+    };
+    restart(&mut net, &ledgers, without_archive).await;
+    let allocate = async || net.client.live_allocation(0, 1, coins(1)).await.ok();
+    eventually("an allocation", allocate).await;
+    let made_ms = kestrel_net::unix_ms();
+    let has_heard = async || {
+        let status = net.client.node_status(net.node("rpc-1")).await?;
+        (status.details.get("lastHeard")?["timeMs"].as_u64()? > made_ms + 1000).then_some(())
+    };
+    eventually("a later head", has_heard).await;
+
+    for name in restarted {
+        net.kill(name).await;
+    }
+    restart(&mut net, &ledgers, put_back).await;
+    restarted.iter().for_each(|name| net.restart(name));
+    until_closed_for_review(&net).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+    net.restart("builder-1");
+    net.until_ready("rpc-1").await;
+    pay(&net.client, DEV_KEYS[1], PAYEE).await;
+}
+
+#[tokio::test]
+async fn a_running_follower_shows_harrowgate_a_loss_that_took_no_block() {
+    lose_a_command(&[]).await;
+}
+
+#[tokio::test]
+async fn a_restarted_follower_shows_harrowgate_a_loss_that_took_no_block() {
+    lose_a_command(&["rpc-1", "verifier-1"]).await;
 }
 
 #[tokio::test]

@@ -26,6 +26,7 @@ use super::{
     read_memo,
     readers::Reader,
     restores::Restores,
+    skipped::Skipped,
     tables,
     updates::Feed,
     v1,
@@ -121,6 +122,7 @@ pub struct Ledger {
     // Losses of history, in this group and in the log.
     pub(super) restores: Restores,
     pub(super) fencing: Fencing,
+    pub(super) skipped: Skipped,
 
     pub(super) v1: v1::State,
 }
@@ -216,6 +218,7 @@ impl Ledger {
             history: History::default(),
             feeds: genesis_config.registry.parties().map(|party| Feed::after(party, 0)).collect(),
             restores: Restores::default(),
+            skipped: Skipped::default(),
             fencing: Fencing::OPENING,
             v1: v1::State::default(),
         }
@@ -232,6 +235,7 @@ impl Ledger {
 
     /// Does what has fallen due before a command.
     pub(super) fn advance(&mut self, now_ms: u64, tables: &mut dyn Tables) {
+        self.skipped.note(self.now_ms, now_ms);
         self.now_ms = self.now_ms.max(now_ms);
         self.leave_v1(tables);
         self.book.save(ROWS_SAVED_PER_COMMAND, tables);

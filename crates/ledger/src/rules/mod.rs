@@ -60,6 +60,7 @@ mod rotation;
 mod schedule;
 mod screening;
 mod settled;
+mod skipped;
 mod sources;
 mod stand_ins;
 mod stored;

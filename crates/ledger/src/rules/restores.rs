@@ -138,13 +138,14 @@ impl Ledger {
         self.is_closed().then(|| (self.recovery(), age_ms))
     }
 
-    /// Whether this history lacks a head that Harrowgate once signed, and clients have not been told
-    /// of a loss since. Only a ledger that is up to date can tell.
+    /// Whether this history lacks the block or the time of a head that Harrowgate once signed, and
+    /// clients have not been told of a loss since. Only a ledger that is up to date can tell.
     pub fn has_silently_lost(&self, signed: &Heartbeat, tables: &dyn ReadTables) -> bool {
         let has_it = signed.number == 0
             || read_proposal(signed.number, tables)
                 .is_some_and(|it| it.header.hash() == signed.hash);
-        !has_it && self.is_unexplained(signed.recovery())
+        let has_its_time = signed.time_ms <= self.now_ms && !self.skipped.contains(signed.time_ms);
+        !(has_it && has_its_time) && self.is_unexplained(signed.recovery())
     }
 
     fn is_unexplained(&self, signed_after: Recovery) -> bool {
