@@ -1,9 +1,11 @@
 //! `harrowgate_listActs`.
 
+use kestrel_raft::ReadTables;
 use serde_json::{Value, json};
 
 use super::{
     amendments,
+    error::Error,
     fields::Fields,
     limits::ACTS_PER_PAGE,
     methods::Change,
@@ -11,21 +13,43 @@ use super::{
     views::{Quantity, render},
     writes::result,
 };
-use crate::rules::{Act, Action, Deed, Order, Party, Payment, Registry, Stage, read_acts};
+use crate::rules::{
+    Act, Action, Deed, NUMBERS_PER_GENERATION, Numbering, Order, Party, Payment, Registry, Stage,
+    Undone, read_acts,
+};
 
 impl Api {
     pub async fn list_acts(&self, mut fields: Fields<'_>) -> Answer {
         let after = fields.optional("cursor", Fields::number)?.unwrap_or(0);
         let limit = fields.limit(ACTS_PER_PAGE, ACTS_PER_PAGE)?;
         fields.finish()?;
+        let numbering = self.replica.read(|ledger, _| ledger.numbering(Party::Operator));
         let answer = self.history(move |tables, registry| {
+            check_cursor(after, &numbering, tables)
+                .map_err(|undone| Error::Undone { field: "cursor", undone })?;
             let mut acts = read_acts(after, tables).peekable();
             let page = Vec::from_iter(acts.by_ref().take(limit));
             let cursor = acts.peek().and(page.last()).map(|last| Quantity::from(last.number));
             let page = Vec::from_iter(page.into_iter().map(|act| view(act, registry)));
-            render(&json!({ "acts": page, "cursor": cursor }))
+            Ok(render(&json!({ "acts": page, "cursor": cursor })))
         });
-        answer.await
+        answer.await?
+    }
+}
+
+/// Acts have the same jumps in their numbers as the operator's updates, whose `numbering` this is.
+fn check_cursor(after: u64, numbering: &Numbering, tables: &dyn ReadTables) -> Result<(), Undone> {
+    if after == 0 || read_acts(after - 1, tables).next().is_some_and(|act| act.number == after) {
+        return Ok(());
+    }
+    match numbering.place(after) {
+        Err(foreign @ Undone { resume_after: 0, .. }) => Err(foreign),
+        _ if after >= numbering.base() => Ok(()),
+        _ => {
+            let kept = read_acts(0, tables).map(|act| act.number).take_while(|it| *it < after);
+            let generation = numbering.base() / NUMBERS_PER_GENERATION;
+            Err(Undone { resume_after: kept.last().unwrap_or(0), generation })
+        }
     }
 }
 

@@ -32,10 +32,14 @@ impl Api {
     ) -> Answer {
         // This comes first, since a bank's number means something only in one history.
         let forced_s = self.replica.forced_s();
+        // The machine refuses the approver what only the operator may do, and so records the attempt.
+        let is_passed_on = |party| {
+            method.allows(party) || party == Party::Approver && method.allows(Party::Operator)
+        };
         // Only a refusal needs this replica to be up to date.
         let party = match self.likely_holder(credential) {
             Ok(Holder { party, may_write: true }) if method.allows(party) => party,
-            _ => self.admit_writer(credential, |party| method.allows(party)).await?,
+            _ => self.admit_writer(credential, is_passed_on).await?,
         };
         let mut registry = self.likely_registry();
         let mut parsed = self.command(party, method, params, &registry).await;
@@ -46,6 +50,7 @@ impl Api {
         }
         let (command_id, action) = match parsed {
             Ok(command) => command,
+            Err(_) if !method.allows(party) => return Err(CommandError::Forbidden.into()),
             // The error may say which banks there are.
             Err(error) => return self.still_admits(credential, party).and(Err(error)),
         };

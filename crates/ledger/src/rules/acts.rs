@@ -75,4 +75,13 @@ impl Ledger {
         tables.put(ROOT, &key(number), encode(&Extensible::from(act)));
         tables.put(ROOT, LAST_ROW, encode(&number));
     }
+
+    /// A restore is recorded while the ledger still has its backup's time. Its first command calls this.
+    pub(super) fn date_the_restore(&self, tables: &mut dyn Tables) {
+        let first = read_acts(self.numbering(Party::Operator).base(), tables).next();
+        if let Some(act) = first.filter(|_| self.is_active(5)) {
+            let act = Act { time_ms: self.now_ms, ..act };
+            tables.put(ROOT, &key(act.number), encode(&Extensible::from(act)));
+        }
+    }
 }

@@ -26,6 +26,12 @@ pub struct WalletRow {
     pub first_block: u64,
 }
 
+impl WalletRow {
+    fn store(self, tables: &mut dyn Tables) {
+        tables.put(ROOT, &key(&self.change.wallet[..]), encode(&Extensible::from(self)));
+    }
+}
+
 fn key(wallet: &[u8]) -> Vec<u8> {
     [b"wallet-".as_slice(), wallet].concat()
 }
@@ -41,6 +47,16 @@ pub fn read_blocked(from: Address, tables: &dyn ReadTables) -> impl Iterator<Ite
 }
 
 impl Ledger {
+    /// For when the editions that wait have been given other blocks.
+    pub(super) fn renumber_blockings(&self, tables: &mut dyn Tables) {
+        for edition in &self.schedule.waiting {
+            for (&wallet, &is_blocked) in edition.wallets.iter() {
+                let change = Blocking { wallet, is_blocked };
+                WalletRow { change, first_block: edition.first_block }.store(tables);
+            }
+        }
+    }
+
     pub(super) fn set_blocked(&mut self, change: Blocking, tables: &mut dyn Tables) -> Outcome {
         let Blocking { wallet, is_blocked } = change;
         let mut listed: u64 = tables.get(ROOT, COUNT_ROW).map_or(0, |row| decode(&row));
@@ -60,7 +76,7 @@ impl Ledger {
         let edition = self.open_edition()?;
         Arc::make_mut(&mut edition.wallets).insert(wallet, is_blocked);
         let row = WalletRow { change, first_block: edition.first_block };
-        tables.put(ROOT, &key(&wallet[..]), encode(&Extensible::from(row)));
+        row.store(tables);
         tables.put(ROOT, COUNT_ROW, encode(&listed));
         Ok(Done::Wallet(row))
     }

@@ -241,6 +241,9 @@ impl Ledger {
         self.book.save(ROWS_SAVED_PER_COMMAND, tables);
         self.file_if_due(tables);
         if self.is_active(3) {
+            if self.restores.review_began_ms.is_none() {
+                self.date_the_restore(tables);
+            }
             self.restores.review_began_ms.get_or_insert(self.now_ms);
         }
         self.lapse_holds_within(if self.is_active(3) { LAPSE_AHEAD_MS } else { 0 }, tables);

@@ -63,5 +63,8 @@ impl Ledger {
         self.list.root.kept_ends_ms.clear();
         self.store_lost_blocks(None, tables);
         self.schedule.bring_forward(self.next_block());
+        if self.is_active(5) {
+            self.renumber_blockings(tables);
+        }
     }
 }

@@ -40,7 +40,7 @@ pub struct Edition {
 pub struct Schedule {
     head: Edition,
     /// In the order of their blocks, which are all past the head.
-    waiting: Vec<Edition>,
+    pub(super) waiting: Vec<Edition>,
 }
 
 impl Schedule {

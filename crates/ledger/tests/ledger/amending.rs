@@ -177,3 +177,16 @@ fn each_block_takes_only_the_prover_key_of_its_own_time() {
         world.reload();
     }
 }
+
+#[test]
+fn a_blocking_that_a_restore_brings_forward_is_listed_with_its_new_block() {
+    let mut world = under_version_4();
+    world.execute(Command::activate(5.try_into().unwrap()));
+    (0..3).for_each(|_| open_next(&mut world));
+    let blocking = || Action::SetBlocked(Blocking { wallet: WALLET, is_blocked: true }.into());
+    let (named, next) = (first_block(&mut world, blocking()), world.ledger.record().number + 1);
+    assert!(named > next);
+    kestrel_raft::Machine::go_on_by_force(&mut world.ledger, Some(1), 0, &mut world.tables);
+    assert_eq!(world.ledger.schedule().newest().first_block, next);
+    assert_eq!(read_blocked(WALLET, &world.tables).next().unwrap().first_block, next);
+}

@@ -221,4 +221,14 @@ async fn only_the_authority_can_sign_an_appointment_and_only_for_its_own_terms()
         json!(keys.map(|key| &acts["acts"][0][key])),
         json!(["appointOfficer", "operator", terms])
     );
+
+    // The record also has what the approver may not do.
+    let freeze = json!([group.command(json!({ "bank": "birch" }))]);
+    assert_eq!(
+        group.send(Some("second"), "freezeBank", freeze).await.unwrap_err()["reason"],
+        "forbidden"
+    );
+    let acts = group.read("second", "listActs", json!({})).await;
+    let last = ["act", "by", "refusal"].map(|key| &acts["acts"][1][key]);
+    assert_eq!(json!(last), json!(["freezeBank", "approver", "forbidden"]));
 }

@@ -1,13 +1,17 @@
 //! A ledger that is restored from a backup or recovered by force, in memory.
 
+use alloy_primitives::U64;
 use kestrel_ledger::rules::{
-    Command, CommandError, Edit, Kind, NUMBERS_PER_GENERATION, Party, State,
+    Command, CommandError, Deed, Edit, Kind, NUMBERS_PER_GENERATION, Party, State, read_acts,
 };
 use kestrel_protocol::{Answer, holds::Stopped};
 use kestrel_raft::Machine;
+use serde_json::{Value, json};
 
 use crate::{
     blocks::BANKS,
+    group::Group,
+    version_4::under_version_4,
     world::{World, leg, made},
 };
 
@@ -145,4 +149,39 @@ fn numbers_still_jump_within_their_generation_after_a_recovery_whose_clock_was_f
         });
         assert!(first + 1_000_000_000 < second && second < NUMBERS_PER_GENERATION);
     }
+}
+
+#[test]
+fn the_record_of_acts_dates_a_restore_when_it_ran_and_not_at_its_backup() {
+    let mut world = under_version_4();
+    world.execute(Command::activate(5.try_into().unwrap()));
+    world.now_ms += 30_000;
+    begin(&mut world, 1);
+    let ran_ms = world.now_ms;
+    world.pass(1_000);
+    let act = read_acts(NUMBERS_PER_GENERATION, &world.tables).next().unwrap();
+    assert_eq!((act.deed, act.time_ms), (Deed::Restored { generation: 1 }, ran_ms));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_cursor_of_an_act_that_was_undone_says_where_to_resume() {
+    let group = Group::start().await;
+    group.write("operator", "freezeBank", json!({ "bank": "birch" })).await;
+    group.force_recovery().await;
+    let list = async |cursor: &Value| {
+        group.send(Some("operator"), "listActs", json!([{ "cursor": cursor }])).await
+    };
+    let acts = list(&Value::Null).await.unwrap()["acts"].take();
+    let [.., kept, recovery] = &acts.as_array().unwrap()[..] else { panic!("{acts}") };
+    assert_eq!(list(&kept["seq"]).await.unwrap()["acts"], json!([recovery]));
+    assert_eq!(list(&recovery["seq"]).await.unwrap()["acts"], json!([]));
+
+    let lost = serde_json::from_value::<U64>(kept["seq"].clone()).unwrap() + U64::ONE;
+    let refusal = list(&json!(lost)).await.unwrap_err();
+    assert_eq!(
+        (&refusal["reason"], &refusal["resumeAfter"]),
+        (&json!("history_restored"), &kept["seq"])
+    );
+    let of_another_restore = json!(U64::from(NUMBERS_PER_GENERATION + 1));
+    assert_eq!(list(&of_another_restore).await.unwrap_err()["resumeAfter"], "0x0");
 }
