@@ -178,3 +178,16 @@ fn a_payment_whose_gap_is_filled_in_time_by_a_heavy_call_runs_after_it() {
         assert_eq!((included(&block), refused(&block)), expected);
     }
 }
+
+/// A known issue: the payment is spared only while that call is queued.
+#[test]
+#[should_panic(expected = "DeferredTooLong")]
+fn a_payment_outlives_a_call_that_fills_its_gap_and_spends_the_whole_budget() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    chain.block();
+    chain.log.now_ms += 1_000;
+    chain.send(alice.pay(1, bob.address, 1));
+    (0..chain.params.carry_ms / chain.params.block_interval_ms).for_each(|_| _ = chain.block());
+    chain.send(alice.heavy(0, 15_500_000, kestrel_chain::testing::Then::Stop));
+    (0..3).for_each(|_| assert_eq!(refused(&chain.block()), []));
+}

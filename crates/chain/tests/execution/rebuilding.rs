@@ -230,3 +230,20 @@ fn one_that_waits_for_its_place_holds_up_no_other_payment() {
     let expected = [first[0], first[1], filler, early, other, placed, after_it, last];
     assert_eq!(hashes(&it.build(usize::MAX, |_| true)), expected);
 }
+
+#[test]
+fn an_order_binds_nothing_before_its_start() {
+    let mut chain = Harness::new();
+    let alice = chain.wallets[0];
+    let mut sent = Vec::new();
+    for nonce in [0, 2] {
+        let [second, first] =
+            [nonce + 1, nonce].map(|it| chain.send(alice.pay(it, alice.address, 1)).hash);
+        sent.extend([first, second]);
+        chain.cut();
+    }
+    let start = chain.log.end();
+    let order = RunOrder { start, end: start.next(), last_ms: u64::MAX, ..RunOrder::default() };
+    let mut it = Rebuilder { chain, list: vec![(Question::Rebuild, Answer::Keep(order.into()))] };
+    assert_eq!(hashes(&it.build(usize::MAX, |_| true)), sent);
+}

@@ -48,7 +48,9 @@ impl<E: Executor> Execution<E> {
         if self.waits_for_its_place(tx) {
             return Some(Place::Later);
         }
-        (kept.reaches(tx.position, tx.timestamp_ms)
+        // Lost blocks from before the activation have reported no order.
+        (tx.position >= kept.order.start
+            && kept.reaches(tx.position, tx.timestamp_ms)
             && kept.order.unrun.binary_search(&tx.position).is_err())
         .then_some(Place::OnArrival)
     }
@@ -108,7 +110,8 @@ impl<E: Executor> Execution<E> {
     }
 
     pub(super) fn rest_of_kept_order(&self) -> Option<RunOrder> {
-        let (RunOrder { end, last_ms, unrun, late, .. }, start) = (&*self.kept().order, self.end());
+        let RunOrder { start, end, last_ms, unrun, late } = &*self.kept().order;
+        let start = self.end().max(*start);
         let late = &late[self.progress.late_runs_passed..];
         let end = if self.is_within_kept_order() { *end } else { start };
         (start < end || !late.is_empty()).then(|| {
