@@ -106,7 +106,7 @@ groups:
         expr: max(kestrel_ledger_closed_for_review) == 1
         labels: { severity: page }
         annotations:
-          summary: Harrowgate was restored, and banks and legs wait for `kestrel operator reopen`.
+          summary: Harrowgate was restored, and banks and blocks wait for `kestrel operator reopen`.
 
       - alert: ClockIsOff
         expr: abs(kestrel_raft_wall_clock_ahead_seconds) > 2

@@ -10,7 +10,7 @@ use kestrel_protocol::{
     judge::GetSettledIds,
     ledger::{
         CheckArchived, CheckLegs, GetConfirmers, GetHead, GetReview, GetSettledAt, NoteLogRecovery,
-        Reopen, ShowSignedHead, Verdict,
+        ShowSignedHead, Verdict,
     },
     parameter::Parameter,
     terms::{GetHandovers, Handover, MAX_HANDOVERS},
@@ -87,10 +87,6 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>) {
     let this = server.clone();
     net.handle(move |_: Caller, _: GetReview| this.clone().read(|ledger, _| ledger.review()));
     let this = server.clone();
-    net.handle(move |_: Caller, Reopen(recovery)| {
-        this.clone().submit(Command::ReopenAfter(recovery))
-    });
-    let this = server.clone();
     net.handle(move |_: Caller, NoteLogRecovery(log)| {
         this.clone().submit(Command::NoteLogRecovery(log))
     });
@@ -153,6 +149,9 @@ impl Server {
             let problem = format!("a call may carry {MAX_EXTENSION} legs and block ends");
             return Err(CallError::Invalid(problem));
         }
+        if let Some(closed) = self.closed_for_review(&call).await? {
+            return Ok(closed);
+        }
         if size < MANY_LEGS {
             return self.replicate(caller, call).await;
         }
@@ -163,6 +162,18 @@ impl Server {
             self.replicate_what_is_new(caller, call).await
         });
         extended.await.unwrap_or_else(|_| Err(Error::InDoubt.into()))
+    }
+
+    /// No block opens during a review, so that all which is decided there holds from the first one.
+    /// Each review raises the list's epoch, so a call that passes here is stale in any later review.
+    async fn closed_for_review(&self, call: &ExtendHolds) -> Result<Option<Extended>, CallError> {
+        let look = || self.replica.read(|it, _| (it.holds_tip().0, it.reply_while_closed()));
+        let (epoch, closed) = look();
+        if call.epoch <= epoch && closed.is_none() {
+            return Ok(None);
+        }
+        self.replica.barrier().await?;
+        Ok(look().1)
     }
 
     /// A standby, or a builder that has had no answer, sends what is already on its way. On a narrow

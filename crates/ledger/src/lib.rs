@@ -31,6 +31,7 @@ mod node;
 mod participants;
 mod reader;
 mod retention;
+mod review;
 pub mod rules;
 mod service_keys;
 pub mod statement;

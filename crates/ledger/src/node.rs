@@ -15,6 +15,7 @@ use crate::{
     api, backup, calls, feed, participants,
     reader::Reader,
     retention::{LedgerOwner, migrate},
+    review,
     rules::{Command, GenesisConfig, HoldTime, Ledger},
     service_keys::ServiceKeys,
 };
@@ -38,10 +39,12 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     // Each has its own turns, so that clients' reads never hold up an upload.
     let (uploads, reads) = (open_archive(&node)?, open_archive(&node)?);
     let replica = Replica::<Ledger>::start(&node, genesis_config.clone()).await?;
-    let reader = Arc::new(Reader::new(replica.clone(), reads.map(|(archive, _)| archive)));
+    let reads = reads.map(|(archive, _)| archive);
+    let reader = Arc::new(Reader::new(replica.clone(), reads.clone()));
 
     calls::serve(&node.net, &replica, &reader);
     keys.clone().serve(&node.net, replica.clone());
+    review::serve(&node.net, &replica, reads.is_some());
     participants::serve(&node.net, &replica);
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
@@ -62,6 +65,12 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         }
         pending().await
     };
+    let carry_over = async {
+        match &reads {
+            Some(archive) => backup::carry_over(&node, &replica, archive).await,
+            None => pending().await,
+        }
+    };
     // In this task, each entry would wake the main thread on its way to the followers' tasks.
     let (net, fed) = (node.net.clone(), replica.clone());
     let feeding = tokio::spawn(async move { feed::serve(&net, &fed, keys).await });
@@ -70,6 +79,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         (never, ()) = join(retain, migrate(&replica)) => never,
         fatal = replica.failed() => Err(fatal.into()),
         ended = feeding => Ok(ended?),
+        never = carry_over => never,
         never = keep_time(&replica) => never,
         never = report(&replica, &node.health) => never,
     }

@@ -100,6 +100,16 @@ call!(GetReview => Option<(Recovery, u64)>, "/ledger/GetReview", Role::FOLLOWERS
 pub struct Reopen(pub Recovery);
 call!(Reopen => (), "/ledger/Reopen", &[Role::Operator]);
 
+/// Lets this review end although the archive has not been searched for what was lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkipLostHistory(pub Recovery);
+call!(SkipLostHistory => (), "/ledger/SkipLostHistory", &[Role::Operator]);
+
+/// During a review, makes this the hash of the operator's token.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReclaimToken(pub B256);
+call!(ReclaimToken => (), "/ledger/ReclaimToken", &[Role::Operator]);
+
 /// Says which history the log has. If that is news, no block in flight can commit any more, since it
 /// may cover records that the log has lost. With `None`, no block is built until the log reports.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

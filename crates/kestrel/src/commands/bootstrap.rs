@@ -52,7 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             println!("Nothing to do: the chain has been started already, as {identity}.");
         }
         Outcome::Drill => println!(
-            "The drill is running, and writes nothing to the archive.\nBanks and legs wait until you run `kestrel operator reopen`."
+            "The drill is running, and writes nothing to the archive.\nBanks and blocks wait until you run `kestrel operator reopen`."
         ),
         Outcome::Declared(epoch) => {
             println!(

@@ -166,6 +166,7 @@ async fn a_folder_from_before_a_restore_is_refused_by_name() {
         net.restart(name);
         stalled_saying(net.home(), ".kestrel", &format!("but {name} holds generation 0")).await;
     }
+    crate::restoring::reopen(&net).await;
     pay(&net.client, DEV_KEYS[1], PAYEE).await;
     assert_eq!(net.status().await["generation"], 1);
 }

@@ -239,6 +239,7 @@ async fn a_verifier_goes_back_to_its_key_when_a_forced_ledger_undoes_a_change() 
     let stuck_at = head(&net).await.unwrap();
     force(&mut net, Role::Ledger, "ledger-3").await;
     set_fault(&net, "verifier-1", None).await;
+    crate::restoring::reopen(&net).await;
     // A send is rightly in doubt until the rpc node has followed the recovery.
     eventually("a commit", async || head(&net).await.ok().filter(|it| *it != stuck_at)).await;
     pay(&net.client, DEV_KEYS[0], PAYEE).await;

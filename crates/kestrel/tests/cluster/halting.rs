@@ -118,6 +118,8 @@ async fn recover_refuses_to_pass_over_a_newcomers_log_and_the_way_that_it_names_
     let _running = ["d", "a", "b", "workers"].map(|host| hosts.spawn(&cluster, host));
     let client = Client::new(cluster.clone()).unwrap();
     until_all_are_ready(&cluster).await;
+    let reopen = async || run(&hosts, &["operator", "reopen"]).await.code.filter(|it| *it == 0);
+    eventually("Harrowgate reopen", reopen).await;
     pay(&client, DEV_KEYS[1], PAYEE).await;
     assert_eq!(paid(&client).await, coins(2));
 }
@@ -148,6 +150,7 @@ async fn recover_names_a_replica_of_another_identity_and_goes_on_once_that_is_em
     net.restart(&stray.name);
     until_halted(&operator, Role::Ledger, 2).await;
     net.run(&["replica", "recover", "--force"]).await.succeeded();
+    crate::restoring::reopen(&net).await;
     pay(&net.client, DEV_KEYS[1], PAYEE).await;
     assert_eq!(paid(&net.client).await, coins(2));
 }

@@ -12,6 +12,7 @@ mod mending;
 mod moving;
 mod numbering;
 mod replacing;
+mod reviewing;
 mod scrubbing;
 
 use std::fs;

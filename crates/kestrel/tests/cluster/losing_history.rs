@@ -64,6 +64,7 @@ async fn restore_and_go_on(mut net: Devnet) {
     net.run(&["bootstrap", "--replace", epochs]).await.succeeded();
     let follows = |node: &Value| node["state"] == "ready" && node["details"]["generation"] == 1;
     until_followers_show(&net, "followers of the restored chain", follows).await;
+    crate::restoring::reopen(&net).await;
 
     pay(&net.client, DEV_KEYS[0], PAYEE).await;
     let paid: U256 = net.client.rpc("eth_getBalance", json!([PAYEE, "latest"])).await.unwrap();

@@ -48,6 +48,7 @@ async fn a_backup_takes_the_chain_back_to_when_it_was_made() {
     net.run(&["restore", "monday", "--config", &log]).await.succeeded();
     net.run(&["restore", "monday", "--config", &ledger]).await.succeeded();
     net.resume(&[]).await;
+    crate::restoring::reopen(&net).await;
     pay(&net.client, DEV_KEYS[0], PAYEE).await;
     assert_eq!(paid(&net.client).await, coins(2));
 }
@@ -70,6 +71,7 @@ async fn the_ledger_is_forced_back_from_its_one_surviving_disk() {
     assert!(net.run(&recover[..4]).await.succeeded().contains("Nothing was changed"));
     net.run(&recover).await.succeeded();
     LEDGERS.into_iter().for_each(|name| net.restart(name));
+    crate::restoring::reopen(&net).await;
     pay(&net.client, DEV_KEYS[0], PAYEE).await;
     assert_eq!(paid(&net.client).await, coins(2));
 }
@@ -169,8 +171,8 @@ async fn banks_can_tell_what_was_lost(force: impl AsyncFnOnce(&mut Devnet)) {
     // The first answer that the leaked token gets, however early it asks.
     let first = ask(&client, &leaked, "harrowgate_getBalance", json!({}));
     let (first, ()) = tokio::join!(first, force(&mut net));
-    assert_eq!(first.unwrap_err()["reason"], "closed_for_review");
-    let later = on_every_replica(&client, &leaked, "harrowgate_getBalance").await;
+    crate::restoring::assert_shut_out(first);
+    let later = on_every_replica(&client, &payee, "harrowgate_getBalance").await;
     assert_eq!(later.unwrap_err()["reason"], "closed_for_review");
     let says_so = async || net.run(&["status"]).await.stdout.contains("reopen").then_some(());
     eventually("the status to ask for a review", says_so).await;

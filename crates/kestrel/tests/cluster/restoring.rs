@@ -49,6 +49,18 @@ pub async fn restore(net: &mut Devnet) {
     stalled_saying(net.home(), ".kestrel", "`kestrel operator reopen`").await;
 }
 
+/// The command fails if it began before the recovery did.
+pub async fn reopen(net: &Devnet) {
+    let attempt = async || net.run(&["operator", "reopen"]).await.code.filter(|it| *it == 0);
+    eventually("Harrowgate reopen", attempt).await;
+}
+
+/// For a token that was replaced in the lost history, which the archive may or may not have.
+pub fn assert_shut_out(answer: Result<Value, Value>) {
+    let reason = answer.unwrap_err()["reason"].take();
+    assert!(reason == "closed_for_review" || reason == "unauthenticated", "{reason}");
+}
+
 pub async fn assert_generation(net: &Devnet, generation: u64) {
     let (cluster, wanted) = (&net.client.cluster, json!(U64::from(generation)));
     let head = ask(&net.client, &cluster.operator_token, "harrowgate_getHead", json!({})).await;
@@ -83,12 +95,13 @@ async fn a_restore_shows_to_every_client_and_stays_shut_until_the_operator_reope
     restore(&mut net).await;
     let balance = async |client| ask(client, &leaked, "harrowgate_getBalance", json!({})).await;
     let client = net.client.clone();
-    assert_eq!(balance(&client).await.unwrap_err()["reason"], "closed_for_review");
-    let revoke = json!({ "commandId": "revoke", "id": allocation });
-    let revoked = ask(&client, &leaked, "harrowgate_revokeAllocation", revoke).await;
-    assert_eq!(revoked.unwrap_err()["reason"], "closed_for_review");
-    pay(&client, DEV_KEYS[1], Address::repeat_byte(1)).await;
-    assert_generation(&net, 1).await;
+    assert_shut_out(balance(&client).await);
+    let top_up = json!({ "commandId": "more", "id": allocation, "amount": "0x1" });
+    assert_shut_out(ask(&client, &leaked, "harrowgate_topUpAllocation", top_up).await);
+    assert_eq!(
+        updates(&client, &payee, last_seen).await.unwrap_err()["reason"],
+        "closed_for_review"
+    );
 
     // Had the leg not waited for the review, it would have settled before the freeze.
     let (waiting, _) = client.withdraw(DEV_KEYS[2], allocation, "bank-02", coins(2)).await.unwrap();
@@ -97,6 +110,7 @@ async fn a_restore_shows_to_every_client_and_stays_shut_until_the_operator_reope
     net.run(&["operator", "freeze", "bank-01"]).await.succeeded();
     net.run(&["operator", "reopen"]).await.succeeded();
     assert_eq!(outcome(&client, waiting).await.reason.as_deref(), Some("bank_frozen"));
+    assert_generation(&net, 1).await;
     assert_eq!(balance(&client).await.unwrap_err()["reason"], "unauthenticated");
     net.run(&["operator", "unfreeze", "bank-01"]).await.succeeded();
     let (leg, _) = client.withdraw(DEV_KEYS[3], allocation, "bank-02", coins(3)).await.unwrap();

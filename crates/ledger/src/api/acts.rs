@@ -14,8 +14,8 @@ use super::{
     writes::result,
 };
 use crate::rules::{
-    Act, Action, Deed, NUMBERS_PER_GENERATION, Numbering, Order, Party, Payment, Registry, Stage,
-    Undone, read_acts,
+    Act, Action, Deed, NUMBERS_PER_GENERATION, Numbering, Order, Party, Payment, Registry,
+    Restriction, Stage, Undone, read_acts,
 };
 
 impl Api {
@@ -74,6 +74,16 @@ fn view(Act { number, time_ms, deed }: Act, registry: &Registry) -> Value {
         // Nobody has to order a recovery from old disks.
         Deed::Restored { generation } => {
             json!({ "act": "restore", "params": { "generation": Quantity::from(generation) } })
+        }
+        Deed::CarriedOver(restriction) => {
+            let params = match restriction {
+                Restriction::EndToken(party, hash) => {
+                    json!({ "party": registry.name(party), "endedToken": hash })
+                }
+                Restriction::Freeze(bank) => json!({ "frozen": registry.name(Party::Bank(bank)) }),
+                Restriction::Block(wallet) => json!({ "blocked": wallet }),
+            };
+            json!({ "act": "carryOver", "params": params })
         }
         Deed::Reopened => json!({ "act": "reopen", "params": {}, "by": operator }),
     };

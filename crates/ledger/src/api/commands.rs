@@ -12,16 +12,17 @@ use crate::rules::{
 };
 
 impl Api {
-    /// The write's command ID and its action.
+    /// The write's command ID, its action, and any pass for a review.
     pub async fn command(
         &self,
         party: Party,
         method: Change,
         params: &Params<'_>,
         registry: &Registry,
-    ) -> Result<(String, Action), Error> {
+    ) -> Result<(String, Action, Option<NodeSignature>), Error> {
         let mut fields = Fields::new(params)?;
         let command_id = fields.name("commandId")?;
+        let pass = fields.optional("reviewPass", Fields::take)?;
         let action = match method {
             Change::AppointOfficer => self.appointment(&mut fields, registry)?,
             // Boxed, so that no other write carries the state of its reads.
@@ -29,7 +30,7 @@ impl Api {
             Change::RotateKey => Box::pin(self.rotation(&mut fields)).await?,
             _ => action(method, &mut fields, registry)?,
         };
-        fields.finish().map(|()| (command_id, action))
+        fields.finish().map(|()| (command_id, action, pass))
     }
 
     fn appointment(&self, fields: &mut Fields, registry: &Registry) -> Result<Action, Error> {

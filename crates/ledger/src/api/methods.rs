@@ -98,6 +98,18 @@ pub enum Change {
 }
 
 impl Change {
+    pub fn is_for_banks_in_review(self) -> bool {
+        matches!(
+            self,
+            Self::WithdrawAcceptance
+                | Self::ReduceAllocation
+                | Self::RevokeAllocation
+                | Self::CancelDeposit
+                | Self::RemoveReadToken
+                | Self::RotateOwnToken
+        )
+    }
+
     pub fn allows(self, party: Party) -> bool {
         match self {
             Self::CreateAllocation

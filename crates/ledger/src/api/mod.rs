@@ -11,6 +11,7 @@ mod limits;
 mod listing;
 mod methods;
 mod reads;
+mod review;
 mod server;
 mod statements;
 mod subscription;

@@ -25,7 +25,13 @@ const FEW_UPDATES: u64 = 16;
 
 impl Api {
     pub async fn read(&self, method: Read, credential: Credential, params: &Params<'_>) -> Answer {
-        let party = self.admit(credential, |party| method.allows(party)).await?;
+        let admitted = self.admit(credential, |party| method.allows(party)).await;
+        // A bank checks whose token it has before it writes, as it may during a review.
+        if let (Read::GetParty, Err(_)) = (method, &admitted) {
+            let party = self.despite_review(admitted, credential)?;
+            return Ok(render(&json!({ "party": self.registry().name(party) })));
+        }
+        let party = admitted?;
         let history = || self.replica.read(|ledger, _| ledger.recovery());
         let began_in = history();
         let answer = self.read_for(party, credential, method, Fields::new(params)?).await;

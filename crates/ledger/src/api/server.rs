@@ -186,7 +186,7 @@ impl Tokens for Api {
             let credential = Credential(hash.into());
             // Only a refusal needs this replica to be up to date.
             if self.likely_holder(credential).is_err() {
-                self.admit(credential, |_| true).await?;
+                self.despite_review(self.admit(credential, |_| true).await, credential)?;
             }
             Ok(hash)
         };

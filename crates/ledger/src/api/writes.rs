@@ -39,7 +39,12 @@ impl Api {
         // Only a refusal needs this replica to be up to date.
         let party = match self.likely_holder(credential) {
             Ok(Holder { party, may_write: true }) if method.allows(party) => party,
-            _ => self.admit_writer(credential, is_passed_on).await?,
+            _ => match self.admit_writer(credential, is_passed_on).await {
+                admitted if method.is_for_banks_in_review() => {
+                    self.despite_review(admitted, credential)?
+                }
+                admitted => admitted?,
+            },
         };
         let mut registry = self.likely_registry();
         let mut parsed = self.command(party, method, params, &registry).await;
@@ -48,7 +53,7 @@ impl Api {
             registry = self.registry();
             parsed = self.command(party, method, params, &registry).await;
         }
-        let (command_id, action) = match parsed {
+        let (command_id, action, pass) = match parsed {
             Ok(command) => command,
             Err(_) if !method.allows(party) => return Err(CommandError::Forbidden.into()),
             // The error may say which banks there are.
@@ -57,6 +62,9 @@ impl Api {
 
         self.check_version(&action).await?;
         let write = Write { party, token_hash: credential.0, command_id, action };
+        if write.needs_review_pass() {
+            self.check_pass(&write, pass).await?;
+        }
         if party == Party::Operator {
             self.check_safe(&write).await?;
         }
@@ -101,6 +109,7 @@ impl Api {
 
     async fn write(&self, write: Write, forced_s: u64) -> Result<Done, Error> {
         let (credential, party) = (Credential(write.token_hash), write.party);
+        let only_restricts = write.action.only_restricts();
         let (outcome, may_be_own) = match self.writer.write(write.clone(), forced_s).await {
             Ok(Answered::Now(outcome)) => return outcome.map_err(Error::of_command),
             Ok(Answered::Earlier { outcome: Some(outcome), may_be_own }) => {
@@ -113,7 +122,10 @@ impl Api {
             Err(error) => return Err(error),
         };
         // The machine has not checked the token for this answer, which may be another request's.
-        let admitted = self.admit(credential, |now| now == party).await;
+        let mut admitted = self.admit(credential, |now| now == party).await;
+        if only_restricts {
+            admitted = self.despite_review(admitted, credential);
+        }
         match admitted.and(outcome) {
             Ok(outcome) => outcome.map_err(Error::of_command),
             Err(Error::Refused(_) | Error::Busy) if may_be_own => {

@@ -11,6 +11,7 @@
 //! | `copies` | the leader copies them to the second store |
 //! | `commits` | which blocks the entries commit |
 //! | `restore` | a snapshot and the entries after it become a replica's folder |
+//! | `lost_acts` | during a review, the leader redoes the restrictions that were undone |
 
 mod check;
 mod commits;
@@ -18,6 +19,7 @@ mod copies;
 mod entries;
 mod extents;
 mod history;
+mod lost_acts;
 mod restore;
 mod snapshots;
 mod upload;
@@ -27,6 +29,7 @@ pub(crate) use extents::hold_epoch;
 pub use history::History;
 use kestrel_raft::Replica;
 use kestrel_retention::Lineage;
+pub(crate) use lost_acts::carry_over;
 pub use restore::{LAST_BLOCKS, Picker, Source, Summary};
 pub use snapshots::Snapshot;
 pub(crate) use upload::keep_current;

@@ -8,7 +8,7 @@ use kestrel_protocol::encoding::Extensible;
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Action, Ledger, Outcome, Party, Write, tables::ROOT};
+use super::{Action, Ledger, Outcome, Party, Restriction, Write, tables::ROOT};
 
 const LAST_ROW: &[u8] = b"last-act";
 
@@ -37,6 +37,7 @@ pub enum Deed {
         generation: u64,
     },
     Reopened,
+    CarriedOver(Restriction),
 }
 
 fn key(number: u64) -> Vec<u8> {
@@ -49,16 +50,23 @@ pub fn read_acts(after: u64, tables: &dyn ReadTables) -> impl Iterator<Item = Ac
     rows.map(|(_, row)| Act::clone(&decode::<Extensible<Act>>(&row)))
 }
 
+impl Write {
+    /// Whether it is an officer's, or changes a bank's tokens.
+    pub fn is_privileged(&self) -> bool {
+        self.party.is_officer()
+            || matches!(
+                self.action,
+                Action::RotateOwnToken(_) | Action::AddReader(_) | Action::RemoveReader(_)
+            )
+    }
+}
+
 impl Ledger {
     /// Records all that an officer asks for, refused or not, and each change that a bank makes to its
     /// tokens. A bank's refusals have no bound, so they are left out.
     pub(super) fn record_command(&self, write: &Write, outcome: &Outcome, tables: &mut dyn Tables) {
         let Write { party: by, token_hash, ref command_id, ref action } = *write;
-        let is_about_tokens = matches!(
-            action,
-            Action::RotateOwnToken(_) | Action::AddReader(_) | Action::RemoveReader(_)
-        );
-        if by.is_officer() || (is_about_tokens && outcome.is_ok()) {
+        if write.is_privileged() && (by.is_officer() || outcome.is_ok()) {
             let (id, action, outcome) =
                 (command_id.clone(), action.clone().into(), outcome.clone().into());
             self.record_act(Deed::Command { by, token_hash, id, action, outcome }, tables);

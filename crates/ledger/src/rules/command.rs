@@ -12,7 +12,7 @@ use kestrel_raft::Tables;
 use kestrel_retention::Step;
 use serde::{Deserialize, Serialize};
 
-use super::{Admitted, Ledger, OldRows, Screened, Write, Written, v1};
+use super::{Admitted, CarryOver, Ledger, OldRows, Screened, Write, Written, v1};
 
 /// A command as it is stored, under the version of the rules that apply it.
 ///
@@ -74,6 +74,7 @@ pub enum Command {
     ReplaceKey(Box<Extensible<Signed<NewKey>>>),
     Sealed(Extensible<Sealed>),
     Suspend(Extensible<Suspension>),
+    CarryOver(Extensible<CarryOver>),
 }
 
 /// Here and in [`Suspension`], `participant` is the one that the topology lists for the calling verifier.
@@ -186,6 +187,10 @@ impl Ledger {
             Command::ReplaceKey(signed) => Reply::Statement(self.replace_key(&signed, tables)),
             Command::Sealed(sealed) => {
                 self.record_seals(&sealed.participant, &sealed.seals, tables);
+                Reply::Nothing
+            }
+            Command::CarryOver(lost) => {
+                self.carry_over(&lost, tables);
                 Reply::Nothing
             }
             Command::Suspend(suspension) => {

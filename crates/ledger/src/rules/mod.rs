@@ -13,7 +13,7 @@
 //! | `history`, `settled`, `updates`, `blocks`, `command_id`, `screening` | what has happened, and how it is stored and looked up |
 //! | `requests`, `orders`, `acts` | what waits for the second officer, and the record of privileged acts |
 //! | `days` | business days, and the currency |
-//! | `restores`, `log_recovery` | going on after either group has lost history |
+//! | `restores`, `review`, `log_recovery` | going on after either group has lost history |
 //! | `amend`, `schedule`, `blocked`, `rotation` | the active protocol version, and amendments of parameters, wallets and keys |
 //! | `v1`, `policies` | the last entries and the tables of protocol version 1, and the policies kept for comparison |
 
@@ -56,6 +56,7 @@ mod readers;
 mod registry;
 mod requests;
 mod restores;
+mod review;
 mod rotation;
 mod schedule;
 mod screening;
@@ -101,6 +102,7 @@ pub use readers::{NewReader, ReaderName};
 pub use registry::{BankId, NewBank, Party, Registry, Retirement};
 pub use requests::{Request, Stage, Takeover, Waiting};
 pub use restores::{LAST_GENERATION, NUMBERS_PER_GENERATION, Numbering, Undone};
+pub use review::{CarryOver, Restriction, review_pass};
 pub use rotation::{Rotation, ServiceKey, read_handovers};
 pub use schedule::{Edition, Schedule};
 pub use screening::{Screened, has_only_new_ids};

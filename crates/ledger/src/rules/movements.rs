@@ -69,7 +69,9 @@ impl Ledger {
             _ if self.genesis_config.single_officer && !self.has_approver() => {
                 Ok(self.move_cash(movement, Party::Operator, tables))
             }
-            Route::PayIn | Route::PayOut => self.add_request(Waiting::Movement(movement), tables),
+            Route::PayIn | Route::PayOut => {
+                self.add_request(Waiting::Movement(movement), Party::Operator, tables)
+            }
         }
     }
 

@@ -38,7 +38,7 @@ impl Ledger {
             self.check_new_token(new.token_hash, tables)?;
         }
         let (id, action) = (self.new_id(write.token_hash), write.action.clone().into());
-        self.add_request(Waiting::Order(Order { id, action }), tables)
+        self.add_request(Waiting::Order(Order { id, action }), Party::Operator, tables)
     }
 
     /// Whether only protocol version 5 makes this act of the operator's safe, and that is not

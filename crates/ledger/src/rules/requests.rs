@@ -80,6 +80,7 @@ impl Ledger {
 
     pub(super) fn request_takeover(
         &mut self,
+        by: Party,
         bank: BankId,
         token_hash: B256,
         secret: B256,
@@ -87,10 +88,15 @@ impl Ledger {
     ) -> Outcome {
         self.check_new_token(token_hash, tables)?;
         let takeover = Takeover { id: self.new_id(secret), bank, token_hash };
-        self.add_request(Waiting::Takeover(takeover), tables)
+        self.add_request(Waiting::Takeover(takeover), by, tables)
     }
 
-    pub(super) fn add_request(&mut self, request: Waiting, tables: &mut dyn Tables) -> Outcome {
+    pub(super) fn add_request(
+        &mut self,
+        request: Waiting,
+        by: Party,
+        tables: &mut dyn Tables,
+    ) -> Outcome {
         if !self.has_approver() {
             return Err(CommandError::NoApprover);
         }
@@ -105,7 +111,7 @@ impl Ledger {
             Waiting::Takeover(_) => Kind::TakeoverRequested,
             Waiting::Order(_) => Kind::ActRequested,
         };
-        self.tell_of_request(&request, kind, Party::Operator, tables);
+        self.tell_of_request(&request, kind, by, tables);
         Ok(request.at(Stage::Pending))
     }
 

@@ -105,7 +105,7 @@ impl Ledger {
         Numbering { starts: [Default::default()].into_iter().chain(jumps).collect() }
     }
 
-    /// Whether banks' tokens and legs wait for the operator's review of a restore or a recovery.
+    /// Whether banks and blocks wait for the operator's review of a restore or a recovery.
     pub fn is_closed(&self) -> bool {
         self.restores.is_closed
     }

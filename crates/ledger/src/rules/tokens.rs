@@ -9,6 +9,8 @@ use super::{CommandError, Date, Done, Kind, Ledger, Outcome, Party, tables::ROOT
 
 /// Each old token is a row for ever, and each new one gets a fresh share of a replica.
 pub(super) const OWN_ROTATIONS_PER_DAY: u32 = 24;
+/// A party whose token has ended has a hash that starts with this. Nobody can find a token for it.
+const ENDED: [u8; 20] = [0; 20];
 pub(super) const DAY_MS: u64 = 86_400_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +121,33 @@ impl Ledger {
         self.end_readers(party, None, tables);
         self.tell_with_operator(party, Kind::TokenRotated, tables);
         Ok(Done::TokenRotated(party))
+    }
+
+    /// The hash of each party's token.
+    pub fn token_hashes(&self) -> impl Iterator<Item = (Party, B256)> {
+        self.tokens.iter().map(|(hash, party)| (*party, *hash))
+    }
+
+    /// Whether its token has ended, and nothing has replaced that yet.
+    pub fn lacks_token(&self, party: Party) -> bool {
+        self.token_hashes().any(|(holder, hash)| holder == party && hash.starts_with(&ENDED))
+    }
+
+    /// Ends a token of any kind, and gives no other. Returns whether anybody had it.
+    pub(super) fn end_token(&mut self, hash: B256, tables: &mut dyn Tables) -> bool {
+        if let Some(party) = self.authenticate_reader(hash) {
+            let name = self.readers_of(party).find(|it| it.1 == hash).map(|it| it.0.to_owned());
+            return self.end_readers(party, name.as_deref(), tables) > 0;
+        }
+        let Some(party) = self.authenticate(hash) else { return false };
+        // Only a hash that somebody has guessed and taken is refused.
+        loop {
+            let mut unusable = self.new_id(hash);
+            unusable[..ENDED.len()].copy_from_slice(&ENDED);
+            if self.rotate_token(party, unusable, tables).is_ok() {
+                return true;
+            }
+        }
     }
 
     pub(super) fn appoint(&mut self, new: &Appointment, tables: &mut dyn Tables) -> Outcome {

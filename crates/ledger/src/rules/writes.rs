@@ -79,7 +79,7 @@ impl Ledger {
         screened: Option<Position>,
         tables: &mut dyn Tables,
     ) -> Written {
-        if self.is_closed() && !write.party.is_officer() {
+        if self.is_closed_to(write) {
             return Written::Applied(Err(CommandError::ClosedForReview));
         }
         // Before the token, because a forwarded write may arrive twice with a rotation between.
@@ -148,6 +148,12 @@ impl Ledger {
             Action::Transfer(ref terms) => {
                 self.order(Route::Transfer { payer: bank }, terms, secret, tables)
             }
+            // Its author may be a thief, so the approver checks the new token with the bank.
+            Action::RotateOwnToken(ref new) if self.is_closed() => {
+                let request = self.request_takeover(write.party, bank, new.hash, secret, tables)?;
+                self.end_token(secret, tables);
+                Ok(request)
+            }
             Action::RotateOwnToken(ref new) => self.rotate_own_token(write.party, new.hash, tables),
         }
     }
@@ -167,7 +173,7 @@ impl Ledger {
                 if (self.is_active(4) && self.has_approver())
                     || (self.is_active(5) && !self.genesis_config.single_officer) =>
             {
-                self.request_takeover(bank, hash, secret, tables)
+                self.request_takeover(Party::Operator, bank, hash, secret, tables)
             }
             Action::RotateToken(party, hash) => self.rotate_token(*party, *hash, tables),
             Action::LiftBar(builder) => self.lift_bar(builder, tables),
@@ -210,7 +216,12 @@ impl Ledger {
         }
     }
 
-    fn set_frozen(&mut self, bank: BankId, frozen: bool, tables: &mut dyn Tables) -> Done {
+    pub(super) fn set_frozen(
+        &mut self,
+        bank: BankId,
+        frozen: bool,
+        tables: &mut dyn Tables,
+    ) -> Done {
         if std::mem::replace(&mut self.account_mut(bank).frozen, frozen) != frozen {
             let kind = if frozen { Kind::Frozen } else { Kind::Unfrozen };
             self.tell_with_operator(Party::Bank(bank), kind, tables);

@@ -32,6 +32,7 @@ mod registry;
 mod replay;
 mod restores;
 mod retention;
+mod reviewing;
 mod rotating;
 mod service;
 mod sockets;

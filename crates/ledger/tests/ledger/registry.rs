@@ -113,7 +113,7 @@ async fn every_replica_knows_a_bank_as_soon_as_one_has_admitted_it() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_updates_of_a_bank_admitted_after_a_recovery_show_no_gap() {
     let group = Group::start().await;
-    group.force_recovery().await;
+    crate::reviewing::reopen(&group, crate::reviewing::close(&group).await).await;
     group
         .write("operator", "addBank", json!({ "bank": "elm", "tokenHash": token_hash("elm") }))
         .await;

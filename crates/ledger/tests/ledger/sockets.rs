@@ -80,15 +80,11 @@ async fn a_large_request_is_told_to_try_again_while_the_ledger_is_closed_for_rev
     let group = Group::start().await;
     group.force_recovery().await;
     let large = format!("{}{}", request("getHead", json!([])), " ".repeat(40_000));
-    let refusal = async {
-        loop {
-            let reply = group.post(Some("birch"), large.clone()).await;
-            if reply.status() != 200 {
-                break reply.status();
-            }
-        }
-    };
-    assert_eq!(timeout(TIMEOUT, refusal).await.unwrap(), 503);
+    for _replica in 0..3 {
+        let reply = group.post(Some("birch"), large.clone()).await;
+        let reply: serde_json::Value = reply.json().await.unwrap();
+        assert_eq!(reply["error"]["data"]["reason"], "closed_for_review");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -70,6 +70,12 @@ impl Entries {
             (place, &commands[..])
         })
     }
+
+    /// Each command past the entry with this index, and its leader's clock, whatever came before.
+    pub fn commands_after(&self, index: u64) -> impl Iterator<Item = (u64, &Bytes)> {
+        let later = self.entries.iter().filter(move |(id, ..)| id.index > index);
+        later.flat_map(|(_, clock_ms, commands)| commands.iter().map(|it| (*clock_ms, it)))
+    }
 }
 
 /// One entry of one history, and the group's time there.

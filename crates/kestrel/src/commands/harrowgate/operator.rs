@@ -1,17 +1,13 @@
 //! `kestrel operator`.
 
-use std::{path::PathBuf, time::Duration};
+use std::path::PathBuf;
 
 use alloy_primitives::{B256, U64};
 use anstream::{eprintln, println};
 use anyhow::Context;
 use kestrel_ledger::rules::Date;
 use kestrel_node::cluster::Cluster;
-use kestrel_protocol::{
-    Role,
-    ledger::{GetReview, Reopen},
-    money::Currency,
-};
+use kestrel_protocol::money::Currency;
 use serde_json::{Value, json};
 
 use super::{
@@ -20,14 +16,11 @@ use super::{
     bank::BALANCE,
     blocking::Blocking,
     coins::Coins,
-    confirmer, days, rotate_key,
+    confirmer, days, review, rotate_key,
     session::{Options, Session},
     updates,
 };
 
-/// A review is timed from the ledger's first command, which may come this long after it is ready.
-const FIRST_TICK: Duration = Duration::from_secs(1);
-const REOPEN_LIMIT: Duration = Duration::from_secs(30);
 const REQUEST: &[&str] = &[
     "id",
     "kind",
@@ -169,9 +162,15 @@ enum Command {
         #[arg(long, value_name = "SEQ", default_value_t = 0)]
         after: u64,
     },
-    /// After a restore or a forced recovery, let banks and legs in again. First redo every act of the
+    /// During a review, give the operator a token without the old one. It needs --cluster, for the operator's certificate
+    ReclaimToken(NewToken),
+    /// After a restore or a forced recovery, let banks and blocks go on. First redo every act of the
     /// operator's that it undid: docs/backups.md lists them. It needs --cluster, for the operator's certificate
-    Reopen,
+    Reopen {
+        /// Do not wait for the archive to show which tokens, banks and wallets the lost history had shut out
+        #[arg(long)]
+        without_archive: bool,
+    },
     /// Start the newest protocol version that every node supports. No node can then go back to a release without it
     Activate {
         /// Do not wait for this node. It can return only with a release that has the version
@@ -192,18 +191,23 @@ struct Payment {
 }
 
 pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
-    if let Command::Reopen = command {
-        return reopen(&Cluster::read(&options.cluster)?).await;
+    if let Command::Reopen { without_archive } = command {
+        return review::reopen(&Cluster::read(&options.cluster)?, without_archive).await;
+    }
+    if let Command::ReclaimToken(token) = command {
+        return review::reclaim_token(&Cluster::read(&options.cluster)?, token.hash()?).await;
     }
     if let Command::SetConfirmer { participant, key, unchecked: false } = &command {
         confirmer::check(options.cluster()?, participant, *key).await?;
     }
-    let session = Session::open(options, |cluster| Ok(cluster.operator_token.clone()))?;
+    let reviewer = options.cluster()?;
+    let mut session = Session::open(options, |cluster| Ok(cluster.operator_token.clone()))?;
+    session.reviewer = reviewer;
     let output = session.output;
     match command {
         Command::Updates(args) => updates::print(&session, args).await?,
         Command::Confirmers { block } => list_confirmers(&session, block).await?,
-        Command::Reopen => unreachable!("it needs no session"),
+        Command::Reopen { .. } | Command::ReclaimToken(_) => unreachable!("it needs no session"),
         Command::Activate { gone } => activate(&session, &gone).await?,
         Command::Bars => list_bars(&session).await?,
         Command::LiftBar { builder } => {
@@ -280,22 +284,6 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
             output.table(&acts.await?, ACT)?;
         }
     }
-    Ok(())
-}
-
-async fn reopen(cluster: &Cluster) -> anyhow::Result<()> {
-    let ledger = cluster.operator_net()?.group(Role::Ledger);
-    let started = std::time::Instant::now();
-    let Some((recovery, age_ms)) = ledger.call(&GetReview, REOPEN_LIMIT).await? else {
-        println!("Harrowgate is open to banks and legs already.");
-        return Ok(());
-    };
-    let unreviewed = "Harrowgate was restored or recovered while this command waited, and stays \
-        closed; review that recovery, and then run this again";
-    anyhow::ensure!(started.elapsed() <= Duration::from_millis(age_ms) + FIRST_TICK, unreviewed);
-    ledger.call(&Reopen(recovery), REOPEN_LIMIT).await?;
-    anyhow::ensure!(ledger.call(&GetReview, REOPEN_LIMIT).await?.is_none(), unreviewed);
-    println!("Harrowgate is open to banks and legs, in generation {}.", recovery.generation);
     Ok(())
 }
 

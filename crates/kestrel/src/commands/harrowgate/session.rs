@@ -5,6 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use alloy_primitives::U64;
 use anstream::eprintln;
 use anyhow::{Context, anyhow, ensure};
+use kestrel_ledger::rules::token_hash;
 use kestrel_node::cluster::{self, Cluster};
 use serde_json::{Value, json};
 
@@ -13,6 +14,7 @@ use super::{
     coins::Coins,
     credentials::{Credentials, parse_token},
     output::Output,
+    review,
 };
 use crate::client::{ClientError, JsonRpc, is_protected};
 
@@ -47,6 +49,8 @@ pub struct Session {
     token: String,
     /// The folder of cluster.json, unless `--url` takes its place.
     pub folder: Option<PathBuf>,
+    /// Where to find the operator's certificate, which vouches for the token during a review.
+    pub reviewer: Option<Cluster>,
     pub command_id: String,
     /// Whether the user has yet to see that ID.
     is_id_new: bool,
@@ -86,6 +90,7 @@ impl Session {
             urls,
             token,
             folder,
+            reviewer: None,
             is_id_new: options.command_id.is_none(),
             command_id: options.command_id.unwrap_or_else(crate::client::new_command_id),
             output: Output { json: options.json },
@@ -160,7 +165,17 @@ impl Session {
         if self.is_id_new {
             eprintln!("note: to repeat this change safely, add --command-id {:?}", self.command_id);
         }
-        self.call(method, params).await.map_err(|error| match error {
+        let mut reply = self.call(method, params.clone()).await;
+        if let (Err(ClientError::Refused(error)), Some(cluster)) = (&reply, &self.reviewer)
+            && error.data["reason"] == "closed_for_review"
+        {
+            let pass = review::pass(cluster, token_hash(&self.token)).await;
+            let needed =
+                "during a review this needs the operator's certificate (closed_for_review)";
+            params["reviewPass"] = json!(pass.context(needed)?);
+            reply = self.call(method, params).await;
+        }
+        reply.map_err(|error| match error {
             ClientError::Refused(_) => explain(error),
             ClientError::Unreachable { was_sent: false, .. } => {
                 anyhow!("{error}\nNothing was sent, so this attempt changed nothing.")

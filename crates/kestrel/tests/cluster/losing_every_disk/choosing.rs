@@ -358,6 +358,7 @@ async fn a_restore_that_replaced_the_chain_is_undone_by_recoveries_that_name_it(
     until_histories_have_snapshots(&net, 1).await;
     start_a_drill(&mut net).await;
     net.run(&["bootstrap", "--replace", "1"]).await.succeeded();
+    crate::restoring::reopen(&net).await;
     let undone = pay(&net.client, DEV_KEYS[1], PAYEE).await;
     until_archived(&net).await;
     net.stop().await;

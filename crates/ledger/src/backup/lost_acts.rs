@@ -1,0 +1,213 @@
+//! Finds the tokens that a lost history ended, the banks that it froze and the wallets that it blocked.
+//!
+//! Nothing that gives a right is taken from there, since the restore may have been made to undo it.
+//! Entries have commands and no results, so one that may have been refused counts too.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use alloy_primitives::B256;
+use futures::TryStreamExt;
+use kestrel_archive::Archive;
+use kestrel_net::blocking;
+use kestrel_node::Node;
+use kestrel_raft::{Bytes, Replica, admin::Origin};
+use kestrel_retention::while_leading;
+
+use super::{History, entries::Piece, lineage_of};
+use crate::rules::{
+    Act, Action, BankId, CarryOver, Command, Deed, Done, Entry, Ledger, Party, ROOT, Restriction,
+    Stage, Write, read_acts,
+};
+
+const POLL: Duration = Duration::from_millis(100);
+const RETRY: Duration = Duration::from_secs(2);
+const RESTRICTIONS_PER_COMMAND: usize = 256;
+
+/// The leader does this once in each review.
+pub(crate) async fn carry_over(node: &Node, replica: &Replica<Ledger>, archive: &Archive) -> ! {
+    let origin = Origin { role: node.role, genesis: node.genesis.hash };
+    let watch = || async {
+        loop {
+            if let Err(error) = carry_over_once(replica, archive, origin).await {
+                tracing::warn!(%error, "cannot carry over what the lost history restricted");
+                tokio::time::sleep(RETRY).await;
+            }
+            kestrel_net::next_tick(POLL).await;
+        }
+    };
+    while_leading(replica, watch).await
+}
+
+async fn carry_over_once(
+    replica: &Replica<Ledger>,
+    archive: &Archive,
+    origin: Origin,
+) -> anyhow::Result<()> {
+    let Some(after) = replica.read(|it, tables| it.awaits_carry_over(tables)) else {
+        return Ok(());
+    };
+    let own = replica.clone();
+    let mut search = blocking(move || Search::new(&own)).await;
+    for history in History::all(archive).await? {
+        if history.life.lineage != lineage_of(replica) && history.life.last_ms >= search.since_ms {
+            let index = search.read_snapshot(&history, archive, origin).await?;
+            let pieces = Piece::after(archive, history.life.lineage, index).await?;
+            search.read_entries(pieces, index, archive, replica).await?;
+        }
+    }
+    let mut rest = replica.read(|ledger, _| search.restrictions(ledger));
+    loop {
+        let restrictions = rest.drain(..rest.len().min(RESTRICTIONS_PER_COMMAND)).collect();
+        let part = CarryOver { after, restrictions, is_last: rest.is_empty() };
+        replica.propose(Command::CarryOver(part.into()).into()).await?;
+        if rest.is_empty() {
+            return Ok(());
+        }
+    }
+}
+
+#[derive(Default)]
+struct Search {
+    /// The end of the last review, which dealt with all that was lost before it.
+    since_ms: u64,
+    /// The tokens that the recovery brought back, unless they have been replaced since.
+    tokens: BTreeMap<Party, B256>,
+    /// The authors and IDs of the acts that this history has.
+    kept: BTreeSet<(Party, String)>,
+    /// The bank of each request for a new token.
+    takeovers: BTreeMap<B256, BankId>,
+    /// With their times.
+    lost: Vec<(u64, Write)>,
+}
+
+impl Search {
+    fn new(replica: &Replica<Ledger>) -> Self {
+        let tokens = replica.read(|ledger, _| BTreeMap::from_iter(ledger.token_hashes()));
+        let (mut search, mut replaced) = (Self { tokens, ..Self::default() }, Vec::new());
+        for Act { time_ms, deed, .. } in read_acts(0, &replica.view()) {
+            match deed {
+                Deed::Reopened => search.since_ms = time_ms,
+                Deed::Restored { .. } => replaced.clear(),
+                Deed::Command { by, id, outcome, .. } => {
+                    search.kept.insert((by, id));
+                    match *outcome {
+                        Ok(Done::TokenRotated(party)) => replaced.push(party),
+                        Ok(Done::Takeover(it, Stage::Settled)) => {
+                            replaced.push(Party::Bank(it.bank))
+                        }
+                        Ok(Done::Takeover(it, _)) => _ = search.takeovers.insert(it.id, it.bank),
+                        _ => {}
+                    }
+                }
+                Deed::Activated { .. } | Deed::CarriedOver(_) => {}
+            }
+        }
+        search.tokens.retain(|party, _| !replaced.contains(party));
+        search
+    }
+
+    /// Reads the newest that is whole, and returns its last entry.
+    async fn read_snapshot(
+        &mut self,
+        history: &History,
+        archive: &Archive,
+        origin: Origin,
+    ) -> anyhow::Result<u64> {
+        let mut snapshots = std::pin::pin!(history.every_snapshot(archive));
+        while let Some(snapshot) = snapshots.try_next().await? {
+            if snapshot.label.now_ms < self.since_ms {
+                return Ok(snapshot.label.index);
+            }
+            let keep = |table, _: &Bytes, _: &Bytes| table == ROOT;
+            let Ok(contents) = snapshot.scan(archive, origin, keep).await? else { continue };
+            for Act { time_ms, deed, .. } in read_acts(0, &contents.tables) {
+                let Deed::Command { by, token_hash, id, action, outcome } = deed else { continue };
+                let write = Write { party: by, token_hash, command_id: id, action: *action };
+                match *outcome {
+                    Ok(Done::Takeover(it, Stage::Pending)) => {
+                        _ = self.takeovers.insert(it.id, it.bank)
+                    }
+                    Ok(_) => self.note(time_ms, write),
+                    Err(_) => {}
+                }
+            }
+            return Ok(snapshot.label.index);
+        }
+        Ok(0)
+    }
+
+    /// Goes on past any piece that is lost.
+    async fn read_entries(
+        &mut self,
+        pieces: Vec<Piece>,
+        after: u64,
+        archive: &Archive,
+        replica: &Replica<Ledger>,
+    ) -> anyhow::Result<()> {
+        let mut fetched = Piece::fetch_each(archive, pieces);
+        while let Some((_, entries)) = fetched.try_next().await? {
+            let (Ok(entries), replica) = (entries, replica.clone()) else { continue };
+            let unknown = move || {
+                let mut found = Vec::new();
+                for (time_ms, command) in entries.commands_after(after) {
+                    let Entry::V2(command) = postcard::from_bytes(command)? else { continue };
+                    let acts = writes_in(command).into_iter().filter(Write::is_privileged);
+                    found.extend(
+                        acts.filter(|it| !it.is_repeat(&replica.view())).map(|it| (time_ms, it)),
+                    );
+                }
+                anyhow::Ok(found)
+            };
+            blocking(unknown).await?.into_iter().for_each(|(ms, write)| self.note(ms, write));
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, time_ms: u64, write: Write) {
+        if time_ms >= self.since_ms && !self.kept.contains(&(write.party, write.command_id.clone()))
+        {
+            self.lost.push((time_ms, write));
+        }
+    }
+
+    fn restrictions(mut self, ledger: &Ledger) -> Vec<Restriction> {
+        self.lost.sort_by_key(|(time_ms, _)| *time_ms);
+        let last =
+            BTreeMap::from_iter(self.lost.iter().filter_map(|it| self.effect(&it.1, ledger)));
+        last.into_iter().filter_map(|(restriction, holds)| holds.then_some(restriction)).collect()
+    }
+
+    /// The restriction that a write sets (true) or lifts.
+    fn effect(&self, write: &Write, ledger: &Ledger) -> Option<(Restriction, bool)> {
+        let ends = |party, hash| Some((Restriction::EndToken(party, hash), true));
+        let replaces = |party| ends(party, *self.tokens.get(&party)?);
+        let reader =
+            |name: &str| ledger.readers_of(write.party).find(|it| it.0 == name).map(|it| it.1);
+        match &write.action {
+            Action::RotateOwnToken(_) | Action::RotateToken(Party::Operator, _) => {
+                ends(write.party, write.token_hash)
+            }
+            Action::RotateToken(party, _) => replaces(*party),
+            Action::AppointOfficer(new) => replaces(new.officer),
+            Action::Approve(request) => replaces(Party::Bank(*self.takeovers.get(&request.id)?)),
+            Action::AddReader(new) => ends(write.party, reader(&new.name)?),
+            Action::RemoveReader(old) => ends(write.party, reader(&old.name)?),
+            &Action::SetFrozen(bank, is_frozen) => {
+                ledger.registry().has(bank).then_some((Restriction::Freeze(bank), is_frozen))
+            }
+            Action::SetBlocked(it) => Some((Restriction::Block(it.wallet), it.is_blocked)),
+            _ => None,
+        }
+    }
+}
+
+fn writes_in(command: Command) -> Vec<Write> {
+    match command {
+        Command::Screened(_, command) => writes_in(*command),
+        Command::Writes(writes) => writes,
+        _ => Vec::new(),
+    }
+}

@@ -1,0 +1,69 @@
+//! The calls with which the operator's certificate conducts a review.
+
+use alloy_primitives::B256;
+use kestrel_net::{CallError, Caller, Net};
+use kestrel_protocol::ledger::{ReclaimToken, Recovery, Reopen, SkipLostHistory};
+use kestrel_raft::Replica;
+
+use crate::rules::{Action, CarryOver, Command, Ledger, Party, Write, Written};
+
+pub fn serve(net: &Net, replica: &Replica<Ledger>, has_archive: bool) {
+    let this = replica.clone();
+    net.handle(move |_: Caller, Reopen(recovery)| reopen(this.clone(), recovery, has_archive));
+    let this = replica.clone();
+    net.handle(move |_: Caller, ReclaimToken(hash)| reclaim_token(this.clone(), hash));
+    let this = replica.clone();
+    net.handle(move |_: Caller, SkipLostHistory(after)| skip_lost_history(this.clone(), after));
+}
+
+async fn reopen(
+    replica: Replica<Ledger>,
+    reviewed: Recovery,
+    has_archive: bool,
+) -> Result<(), CallError> {
+    replica.barrier().await?;
+    if has_archive && replica.read(|it, tables| it.awaits_carry_over(tables)) == Some(reviewed) {
+        let problem = "Harrowgate has yet to read from the archive which tokens, banks and wallets \
+            the lost history had shut out; run this again later, or with --without-archive";
+        return Err(CallError::Unavailable(problem.into()));
+    }
+    if replica.read(|ledger, _| ledger.lacks_token(Party::Operator)) {
+        let problem = "the lost history had replaced the operator's token, so that has ended; \
+            run `kestrel operator reclaim-token` first";
+        return Err(CallError::Invalid(problem.into()));
+    }
+    Ok(replica.submit(Command::ReopenAfter(reviewed).into()).await.map(drop)?)
+}
+
+async fn skip_lost_history(replica: Replica<Ledger>, after: Recovery) -> Result<(), CallError> {
+    replica.barrier().await?;
+    if replica.read(|it, tables| it.awaits_carry_over(tables)) == Some(after) {
+        tracing::warn!("the operator goes on without what the lost history restricted");
+        let nothing = CarryOver { after, restrictions: Vec::new(), is_last: true };
+        replica.submit(Command::CarryOver(nothing.into()).into()).await?;
+    }
+    Ok(())
+}
+
+/// It is an ordinary rotation in the present token's name, so every protocol version has it.
+async fn reclaim_token(replica: Replica<Ledger>, new: B256) -> Result<(), CallError> {
+    replica.barrier().await?;
+    let party = Party::Operator;
+    let present = replica.read(|ledger, _| {
+        ledger.token_hashes().find(|it| it.0 == party).filter(|_| ledger.is_closed())
+    });
+    let Some((_, token_hash)) = present else {
+        return Err(CallError::Invalid("Harrowgate is not closed for review".into()));
+    };
+    if token_hash == new {
+        return Ok(());
+    }
+    let command_id = format!("by-certificate-{:x}", rand::random::<u64>());
+    let write = Write { party, token_hash, command_id, action: Action::RotateToken(party, new) };
+    match replica.submit(Command::Writes(vec![write]).into()).await?.written().remove(0) {
+        Written::Applied(outcome) => {
+            outcome.map(drop).map_err(|it| CallError::Invalid(it.to_string()))
+        }
+        _ => Err(kestrel_raft::Error::InDoubt.into()),
+    }
+}

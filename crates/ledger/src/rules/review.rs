@@ -1,0 +1,115 @@
+//! What may happen while the ledger is closed for review, and what it takes from the lost history.
+//!
+//! Any token may be one that had leaked and been replaced. So until the ledger reopens, a token
+//! alone can take rights away, and cannot give any.
+
+use alloy_primitives::{Address, B256};
+use kestrel_protocol::{
+    BlockHash,
+    holds::{Extended, Stopped},
+    ledger::Recovery,
+};
+use kestrel_raft::{ReadTables, Tables, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use super::{Action, BankId, Blocking, Deed, Edit, Ledger, Party, Write, tables::ROOT};
+
+/// The last recovery whose lost history has been dealt with.
+const CARRIED_ROW: &[u8] = b"carried-over";
+
+/// Rights that the lost history had taken away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CarryOver {
+    pub after: Recovery,
+    pub restrictions: Vec<Restriction>,
+    /// A long list takes several commands.
+    pub is_last: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Restriction {
+    EndToken(Party, B256),
+    Freeze(BankId),
+    Block(Address),
+}
+
+/// What the operator's certificate signs to give a token its full rights during one review.
+pub fn review_pass(genesis_hash: BlockHash, review: Recovery, token_hash: B256) -> String {
+    let Recovery { generation, forced_s } = review;
+    format!("kestrel/review-pass/1 {genesis_hash} {generation} {forced_s} {token_hash}")
+}
+
+impl Action {
+    /// Whether a thief can gain nothing by it.
+    pub fn only_restricts(&self) -> bool {
+        match self {
+            Self::Edit(_, edit) => !matches!(edit, Edit::Accept | Edit::TopUp(_)),
+            Self::SetFrozen(_, is_frozen) => *is_frozen,
+            Self::SetBlocked(change) => change.is_blocked,
+            Self::RemoveReader(_) => true,
+            _ => false,
+        }
+    }
+}
+
+impl Write {
+    /// Whether a review lets it through only with a [`review_pass`].
+    pub fn needs_review_pass(&self) -> bool {
+        match (self.party, &self.action) {
+            // Every request from before the review has been cancelled.
+            (Party::Approver, Action::Approve(_) | Action::CancelRequest(_)) => false,
+            (party, action) => party.is_officer() && !action.only_restricts(),
+        }
+    }
+}
+
+impl Ledger {
+    /// Officers' passes are checked by the API, which can do so under every protocol version.
+    pub(super) fn is_closed_to(&self, write: &Write) -> bool {
+        let is_safe = match write.action {
+            Action::RotateOwnToken(_) => self.has_approver(),
+            ref action => action.only_restricts(),
+        };
+        self.is_closed() && !write.party.is_officer() && !(self.is_active(5) && is_safe)
+    }
+
+    /// What a builder is told, if the ledger is closed.
+    pub fn reply_while_closed(&self) -> Option<Extended> {
+        self.is_closed().then(|| Extended {
+            answers: Vec::new(),
+            stopped: Some(Stopped::ClosedForReview),
+            sources_version: self.book.changes.version(),
+        })
+    }
+
+    /// The recovery under review, if its lost history has yet to be looked at.
+    pub fn awaits_carry_over(&self, tables: &dyn ReadTables) -> Option<Recovery> {
+        let carried = || tables.get(ROOT, CARRIED_ROW).map(|row| decode::<Recovery>(&row));
+        Some(self.recovery())
+            .filter(|it| self.is_closed() && self.is_active(5) && carried() != Some(*it))
+    }
+
+    pub(super) fn carry_over(&mut self, lost: &CarryOver, tables: &mut dyn Tables) {
+        if self.awaits_carry_over(tables) != Some(lost.after) {
+            return;
+        }
+        for &restriction in &lost.restrictions {
+            let has_applied = match restriction {
+                Restriction::EndToken(_, hash) => self.end_token(hash, tables),
+                Restriction::Freeze(bank) => {
+                    self.set_frozen(bank, true, tables);
+                    true
+                }
+                Restriction::Block(wallet) => {
+                    self.set_blocked(Blocking { wallet, is_blocked: true }, tables).is_ok()
+                }
+            };
+            if has_applied {
+                self.record_act(Deed::CarriedOver(restriction), tables);
+            }
+        }
+        if lost.is_last {
+            tables.put(ROOT, CARRIED_ROW, encode(&lost.after));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! During a review, a token alone can take rights away, and cannot give any.
+
+use kestrel_ledger::rules::{review_pass, token_hash};
+use kestrel_protocol::{
+    Role, VERSION,
+    ledger::{GetReview, ReclaimToken, Recovery, Reopen},
+};
+use serde_json::json;
+
+use crate::{
+    group::{Group, TIMEOUT},
+    one_officer::{attempt, deployment, methods},
+};
+
+const CLOSED: &str = "closed_for_review";
+
+pub async fn reopen(group: &Group, review: Recovery) {
+    let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
+    ledger.call(&Reopen(review), TIMEOUT).await.unwrap();
+}
+
+pub async fn close(group: &Group) -> Recovery {
+    group.force_recovery().await;
+    let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
+    ledger.call(&GetReview, TIMEOUT).await.unwrap().unwrap().0
+}
+
+async fn an_officers_token_only_restricts(version: u32) {
+    let group = deployment(version, &["approver"]).await;
+    let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
+    ledger.call(&ReclaimToken(token_hash("early")), TIMEOUT).await.unwrap_err();
+    let review = close(&group).await;
+    for (method, _, terms) in methods() {
+        let expected = match method {
+            "freezeBank" | "blockWallet" => &["done"][..],
+            "removeReadToken" => &["read_token_missing"],
+            "appointOfficer" => &["invalid_params"],
+            _ => &[CLOSED, "forbidden"],
+        };
+        let outcome = attempt(&group, "operator", method, &terms).await;
+        assert!(expected.contains(&&*outcome), "{method}: {outcome}");
+    }
+    let thiefs = json!({ "tokenHash": token_hash("thief") });
+    assert_eq!(attempt(&group, "approver", "rotateOwnToken", &thiefs).await, CLOSED);
+
+    let earlier = Recovery { forced_s: review.forced_s - 1, ..review };
+    for (name, role, review, token, outcome) in [
+        ("builder-1", Role::Builder, review, "operator", CLOSED),
+        ("operator", Role::Operator, earlier, "operator", CLOSED),
+        ("operator", Role::Operator, review, "approver", CLOSED),
+        ("operator", Role::Operator, review, "operator", "done"),
+    ] {
+        let message = review_pass(group.nodes[0].genesis.hash, review, token_hash(token));
+        let pass = group.cluster.client(name, role).sign(message.as_bytes());
+        let terms = json!({ "bank": "alder", "reviewPass": pass });
+        assert_eq!(attempt(&group, "operator", "unfreezeBank", &terms).await, outcome);
+    }
+    ledger.call(&ReclaimToken(token_hash("new")), TIMEOUT).await.unwrap();
+    assert_eq!(group.read("new", "getParty", json!({})).await["party"], "operator");
+    group.send(Some("operator"), "getParty", json!([])).await.unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_officers_token_needs_the_certificate_for_all_but_restrictions() {
+    an_officers_token_only_restricts(VERSION).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_officers_token_needs_the_certificate_under_version_4_too() {
+    an_officers_token_only_restricts(4).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bank_can_take_back_its_consent_and_its_token_but_give_nothing() {
+    let group = deployment(VERSION, &["approver"]).await;
+    let id = group.live().await;
+    let review = close(&group).await;
+    let (named, amount) = (json!({ "id": id }), json!({ "id": id, "amount": "0x1" }));
+    let transfer = json!({ "recipient": "birch", "amount": "0x1" });
+    let revoke = json!({ "commandId": "once", "id": id });
+    for (bank, method, terms, outcome) in [
+        ("alder", "transfer", &transfer, CLOSED),
+        ("alder", "topUpAllocation", &amount, CLOSED),
+        ("alder", "reduceAllocation", &amount, "done"),
+        ("birch", "withdrawAcceptance", &named, "done"),
+        ("birch", "acceptAllocation", &named, CLOSED),
+    ] {
+        assert_eq!(attempt(&group, bank, method, terms).await, outcome, "{method}");
+    }
+    for _copy in 0..2 {
+        assert_eq!(
+            group.read("alder", "revokeAllocation", revoke.clone()).await["state"],
+            "revoked"
+        );
+    }
+    let new = json!({ "tokenHash": token_hash("new") });
+    let request = group.write("alder", "rotateOwnToken", new).await;
+
+    reopen(&group, review).await;
+    for token in ["alder", "new"] {
+        assert_eq!(attempt(&group, token, "transfer", &transfer).await, "unauthenticated");
+    }
+    group.write("approver", "approve", json!({ "id": request["id"] })).await;
+    assert_eq!(attempt(&group, "new", "transfer", &transfer).await, "done");
+}
