@@ -31,6 +31,8 @@ const FETCH_LIMIT: Duration = Duration::from_secs(10);
 pub struct Turns {
     pub disk: Budget,
     pub archive: Budget,
+    /// A call that needs the archive counts against this, and no longer against its method's budget.
+    pub waiting: Budget,
 }
 
 pub struct Reader {
@@ -114,6 +116,7 @@ where
     Fetching: Future<Output = Result<(Position, Row), Error>>,
 {
     let mut state = (read, BTreeMap::new(), None::<Permit>);
+    let mut _waiting = None;
     loop {
         let turn = match turns {
             Some(turns) => Some(turns.disk.take_patiently(1).await),
@@ -132,6 +135,8 @@ where
         let (_, fetched, archive_turn) = &mut state;
         if let (Some(turns), None) = (turns, &archive_turn) {
             let crowded = |_| Error::Unavailable("too many reads wait for it".into());
+            _waiting = Some(turns.waiting.try_take(1).map_err(crowded)?);
+            kestrel_admission::leave_turn();
             *archive_turn = Some(turns.archive.take(1).await.map_err(crowded)?);
         }
         let fetching = async {
@@ -217,8 +222,14 @@ mod tests {
         const ROUNDS: u64 = 4;
         let (reserve, longest_wait) = (Reserve::NONE, Duration::from_secs(600));
         let two = Shape { name: "test", capacity: 2, client_share: 2, reserve, longest_wait };
-        let (turns, row) =
-            (Turns { disk: Budget::new(two), archive: Budget::new(two) }, Arc::new(()));
+        let (turns, row) = (
+            Turns {
+                disk: Budget::new(two),
+                archive: Budget::new(two),
+                waiting: Budget::new(Shape { capacity: 1_000, client_share: 1_000, ..two }),
+            },
+            Arc::new(()),
+        );
         let read = |rows: &BTreeMap<Position, Arc<()>>| {
             let next = Some(rows.len() as u64).filter(|count| *count < ROUNDS);
             (rows.len(), next.map(|it| (Position(it), ())).into_iter().collect())

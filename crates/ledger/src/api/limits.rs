@@ -76,8 +76,8 @@ pub const HISTORY_READERS: Shape = Shape {
 /// Those that wait for the archive at once.
 pub const ARCHIVE_READERS: Shape =
     Shape { name: "archive", longest_wait: Duration::from_secs(5), ..HISTORY_READERS };
-/// Repeated writes that wait for their first results, which only the archive has.
-pub const OLD_REPEATS: Shape = Shape { name: "old_repeats", ..CALLS };
+/// Calls that need the archive, such as old repeats and returns of old withdrawals.
+pub const ARCHIVE_WAITERS: Shape = Shape { name: "old_repeats", ..CALLS };
 /// Notifications that are being fetched from the archive, or have been and wait for their socket.
 pub const OLD_UPDATES: Shape = Shape { name: "old_updates", client_share: 2, ..SUBSCRIPTIONS };
 /// Only each party's number is bounded.

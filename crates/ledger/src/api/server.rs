@@ -24,7 +24,7 @@ use super::{
     error::Error,
     fields::Fields,
     limits::{
-        ALLOCATION_BYTES, ARCHIVE_READERS, CALLS, HISTORY_READERS, OLD_REPEATS, OLD_UPDATES,
+        ALLOCATION_BYTES, ARCHIVE_READERS, ARCHIVE_WAITERS, CALLS, HISTORY_READERS, OLD_UPDATES,
         SUBSCRIPTIONS, TRANSPORT, WRITES,
     },
     methods::{ACTIVATE, COMMIT, Change, Read, UPDATES},
@@ -64,7 +64,6 @@ pub struct Api {
     /// A copy that saves most writes a wait for the machine, and when it was taken.
     recent_registry: Mutex<Option<(Arc<Registry>, Seen)>>,
     pub subscriptions: Budget,
-    pub old_repeats: Budget,
     pub old_updates: Budget,
     pub reader: Arc<Reader>,
     pub turns: Turns,
@@ -90,10 +89,13 @@ pub fn router(
         recent_tokens: Mutex::default(),
         recent_registry: Mutex::default(),
         subscriptions: Budget::new(SUBSCRIPTIONS),
-        old_repeats: Budget::new(OLD_REPEATS),
         old_updates: Budget::new(OLD_UPDATES),
         reader,
-        turns: Turns { disk: Budget::new(HISTORY_READERS), archive: Budget::new(ARCHIVE_READERS) },
+        turns: Turns {
+            disk: Budget::new(HISTORY_READERS),
+            archive: Budget::new(ARCHIVE_READERS),
+            waiting: Budget::new(ARCHIVE_WAITERS),
+        },
     });
     let service =
         Service { methods: methods(&api), limits: TRANSPORT, tokens: Some(api), losable: COMMIT };

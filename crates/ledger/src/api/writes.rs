@@ -1,7 +1,6 @@
 //! The methods that change something.
 
 use jsonrpsee::types::Params;
-use kestrel_admission::leave_turn;
 use kestrel_net::blocking;
 use kestrel_protocol::{
     Submission,
@@ -136,9 +135,6 @@ impl Api {
     }
 
     async fn old_outcome(&self, write: Write) -> Result<Outcome, Error> {
-        // The archive may be slow, and new writes must not wait for it.
-        let _waiting = self.old_repeats.try_take(1).or(Err(kestrel_raft::Error::InDoubt))?;
-        leave_turn();
         let refusal = self.replica.read(|ledger, _| ledger.check_admission(&write));
         let outcome = self.history(move |tables, _| write.first_outcome(tables)).await?;
         // Its token was rotated while it waited, or its result has just been forgotten.

@@ -233,3 +233,49 @@ async fn a_read_that_waits_for_the_archive_holds_up_no_subscription_and_ends_wit
     }
     assert_eq!(waiting.await, Err(-32001));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn returns_that_wait_for_the_archive_turn_no_transfer_away() {
+    /// Two banks' batches of this size are all the writes that a replica runs at once.
+    const RETURNS: usize = 1_280;
+    let home = tempfile::tempdir().unwrap();
+    let (folder, retain) = (home.path().join("archive"), Retention(Duration::from_secs(1)));
+    fs::create_dir(&folder).unwrap();
+    let settings = Settings::new(Location::Folder(folder.clone()), retain);
+    let group = Group::configured(|node| node.archive = Some(settings.clone())).await;
+    let (banks, mut legs) = (["birch", "cedar"], Vec::new());
+    for (number, bank) in (1..).zip(banks) {
+        let terms = json!({ "recipient": bank, "amount": "0x1", "drawer": "any" });
+        let id = group.write("alder", "createAllocation", terms).await["id"].take();
+        group.write(bank, "acceptAllocation", json!({ "id": id })).await;
+        legs.push(crate::blocks::withdrawal(number, serde_json::from_value(id).unwrap(), bank, 1));
+    }
+    group.read("builder", "commit", json!(group.list(&legs).await.first_block())).await;
+    let read = ("cedar", "getWithdrawal", json!({ "id": legs[1].id }));
+    until_only_archived(&group, &folder, &read).await;
+    let _hung = Hung::new(folder);
+
+    let batch = async |bank, method, terms: Value, count| {
+        let calls = (0..count).map(|_| request(method, json!([group.command(terms.clone())])));
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let post = http.post(group.cluster.topology.nodes[0].url.as_ref().unwrap());
+        let reply = post.bearer_auth(bank).json(&Value::from_iter(calls)).send().await;
+        reply.unwrap().json::<Vec<Value>>().await.unwrap()
+    };
+    let returns = futures::future::join_all(banks.into_iter().zip(&legs).map(|(bank, leg)| {
+        batch(bank, "returnWithdrawal", json!({ "id": leg.id, "reason": "AC04" }), RETURNS)
+    }));
+    let transfers = async {
+        loop {
+            let terms = json!({ "recipient": "birch", "amount": "0x1" });
+            for reply in batch("alder", "transfer", terms, 100).await {
+                assert_ne!(reply["error"]["data"]["reason"], "busy");
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        _ = returns => {}
+        _ = transfers => {}
+    }
+}
