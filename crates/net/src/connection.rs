@@ -13,6 +13,7 @@
 mod driver;
 mod exchange;
 mod frame;
+mod intake;
 #[cfg(test)]
 mod tests;
 
@@ -34,6 +35,7 @@ pub use self::{
     driver::{End, Keepalive},
     exchange::Exchange,
     frame::Kind,
+    intake::Intake,
 };
 use crate::CallError;
 
@@ -50,6 +52,8 @@ pub struct Connection {
     /// What is left of [`BUFFER_BYTES`].
     room: Semaphore,
     writer: AtomicWaker,
+    /// Only a callee has one, since a caller chooses how many calls it makes.
+    intake: Option<Intake>,
 }
 
 #[derive(Default)]
@@ -70,6 +74,7 @@ struct Call {
     /// What counts against the window in each direction.
     sent_bytes: usize,
     received_bytes: usize,
+    held: intake::Held,
     /// The other end has sent its last frame.
     has_ended: bool,
     reader: Option<Waker>,
@@ -96,8 +101,12 @@ impl State {
 
 impl Connection {
     pub fn new() -> Arc<Self> {
+        Self::with_intake(None)
+    }
+
+    pub fn with_intake(intake: Option<Intake>) -> Arc<Self> {
         let (state, writer) = Default::default();
-        Arc::new(Self { state, room: Semaphore::new(BUFFER_BYTES), writer })
+        Arc::new(Self { state, room: Semaphore::new(BUFFER_BYTES), writer, intake })
     }
 
     pub fn is_closed(&self) -> bool {

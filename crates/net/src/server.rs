@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     CallError, Net,
-    connection::{Connection, End, Exchange, Keepalive},
+    connection::{Connection, End, Exchange, Intake, Keepalive},
     listen,
     peer::BULK,
     routes::Incoming,
@@ -58,11 +58,15 @@ impl Caller {
 /// that its chain has gone on without it.
 const OPEN_PATH: &str = "/raft/Lineage";
 
+/// By the name in each caller's certificate.
+type Intakes = Arc<parking_lot::Mutex<std::collections::BTreeMap<String, Intake>>>;
+
 /// Callers with the role in `group` are served on its thread.
 pub(crate) async fn serve(net: Net, listener: TcpListener, group: Option<(Role, Handle)>) {
+    let intakes = Intakes::default();
     listen::accept(listener, net.link.credentials.subscribe(), |stream, remote, admitted| {
         let distrusted = tls::until_distrusted(admitted, stream.get_ref().1);
-        let connection = serve_connection(net.clone(), stream, group.clone());
+        let connection = serve_connection(net.clone(), stream, group.clone(), intakes.clone());
         net.link.closed.clone().run_until_cancelled_owned(async move {
             tokio::select! {
                 ended = connection => if let Err(error) = ended {
@@ -79,15 +83,17 @@ async fn serve_connection(
     net: Net,
     mut stream: TlsStream<TcpStream>,
     group: Option<(Role, Handle)>,
+    intakes: Intakes,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let (name, role) = certificate.and_then(tls::subject).ok_or("the certificate has no role")?;
+    let intake = intakes.lock().entry(name.clone()).or_default().clone();
     let is_bulk = stream.get_ref().1.alpn_protocol() == Some(BULK);
     let Some((_, thread)) = group.filter(|(own, _)| *own == role && !is_bulk) else {
-        return serve_calls(net, stream, name, role).await;
+        return serve_calls(net, stream, name, role, intake).await;
     };
     threads::adopt(&thread, stream.get_mut().0)?;
-    AbortOnDropHandle::new(thread.spawn(serve_calls(net, stream, name, role))).await?
+    AbortOnDropHandle::new(thread.spawn(serve_calls(net, stream, name, role, intake))).await?
 }
 
 async fn serve_calls(
@@ -95,6 +101,7 @@ async fn serve_calls(
     stream: TlsStream<TcpStream>,
     name: String,
     role: Role,
+    intake: Intake,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
     let stream = kestrel_faults::wrap(net.injector(), Remote::Node(name.as_str().into()), stream);
     // Taking a node out of the topology shuts it out, though its certificate is still good.
@@ -106,7 +113,7 @@ async fn serve_calls(
     }
     let callee = Callee { net, name: name.as_str().into(), role, admitted };
     tokio::select! {
-        error = Connection::new().drive(stream, callee) => Err(error.into()),
+        error = Connection::with_intake(Some(intake)).drive(stream, callee) => Err(error.into()),
         true = async { topology.wait_for(|now| is_member(now) != admitted).await.is_ok() } => Ok(()),
     }
 }

@@ -195,6 +195,9 @@ impl Connection {
         if call.received_bytes > WINDOW_BYTES {
             return Err(io::Error::other("the other end has overrun a call's window"));
         }
+        if let Some(intake) = &self.intake {
+            call.held.arrive(intake, frame::weight(bytes.len()))?;
+        }
         call.has_ended |= matches!(kind, Kind::LastMessage | Kind::Failure | Kind::End);
         call.unread.push_back((kind, bytes));
         let reader = call.reader.take();

@@ -117,6 +117,7 @@ impl Exchange {
             call.reader = Some(context.waker().clone());
             return Poll::Pending;
         };
+        call.held.read(kind, frame::weight(bytes.len()));
         *read_bytes += frame::weight(bytes.len());
         if *read_bytes >= CREDIT_BYTES {
             call.received_bytes -= *read_bytes;

@@ -10,7 +10,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{frame::FRAME_BYTES, *};
+use super::{frame::FRAME_BYTES, intake::INTAKE_BYTES, *};
 use crate::message;
 
 /// On the paused clock, a wait of this long ends only when nothing else can happen.
@@ -182,4 +182,31 @@ async fn a_frame_of_a_later_release_is_skipped() {
     frame::write(&mut bytes, Kind::Message, 7, b"old");
     let frame = frame::read(&mut &bytes[..]).await.unwrap();
     assert_eq!((frame.kind, frame.call, &frame.bytes[..]), (Kind::Message, 7, &b"old"[..]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn half_sent_requests_are_bounded_across_a_callers_connections_and_whole_ones_are_not() {
+    let (intake, piece) = (Intake::default(), vec![0; WINDOW_BYTES * 2]);
+    let connect = async || {
+        let ((near, far), (open, mut calls)) = (duplex(FRAME_BYTES), mpsc::unbounded_channel());
+        tokio::spawn(Connection::with_intake(Some(intake.clone())).drive(far, Open(open)));
+        let call = caller(near).open(&[], &mut None).await.unwrap();
+        tokio::spawn(texts(&calls.recv().await.unwrap().0).count());
+        call
+    };
+    let (mut kept, most) = (Vec::new(), INTAKE_BYTES / piece.len());
+    loop {
+        let call = connect().await;
+        if call.exchange.send(Kind::Piece, &piece).await.is_err() {
+            break;
+        }
+        kept.push(call);
+        assert!(kept.len() <= most, "the callee keeps gathering");
+    }
+    drop(kept);
+    sleep(MOMENT).await;
+    let (call, text) = (connect().await, "a".repeat(piece.len()));
+    for _ in 0..most + 2 {
+        say(&call.exchange, Kind::Message, &text).await.unwrap();
+    }
 }
