@@ -21,6 +21,18 @@ impl Currency {
     pub fn code(&self) -> &str {
         str::from_utf8(&self.0).expect("a code is ASCII")
     }
+
+    /// A chain's currency never changes, so a new one must be no slip. Stored ones are not checked.
+    pub fn listed(self) -> Result<Self, &'static str> {
+        let listed = iso_currency::Currency::from_code(self.code());
+        listed.map(|_| self).ok_or("ISO 4217 has no such code; XXX stands for no currency")
+    }
+
+    /// The places of its minor unit, if ISO 4217 gives it one.
+    pub fn decimals(self) -> Option<Decimals> {
+        let places = iso_currency::Currency::from_code(self.code())?.exponent()?;
+        u8::try_from(places).ok()?.try_into().ok()
+    }
 }
 
 impl FromStr for Currency {

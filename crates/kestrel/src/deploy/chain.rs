@@ -190,6 +190,19 @@ impl ChainSpec {
              and exist only for comparison on a devnet"
         );
         ensure!(!self.single_officer, "single_officer: only a devnet can do without an approver");
+        if let Some(Err(problem)) = self.currency.map(Currency::listed) {
+            bail!("currency: {problem}");
+        }
+        let mut spellings = BTreeMap::new();
+        for name in self.banks.opening(&self.bank_cash)?.keys() {
+            let checked = kestrel_ledger::rules::Registry::default().check_new_spelling(name);
+            checked.with_context(|| format!("banks.{name:?}"))?;
+            if let Some(twin) =
+                spellings.insert(kestrel_ledger::rules::fold_name(name), name.clone())
+            {
+                bail!("banks: {twin:?} and {name:?} differ only in letter case or spaces");
+            }
+        }
         for key in wallet::DEV_KEYS.into_iter().filter(|_| self.dev_accounts) {
             let address = wallet::address_of(key)?;
             ensure!(

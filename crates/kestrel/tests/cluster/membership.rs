@@ -159,6 +159,9 @@ async fn init_gives_banks_their_own_names_and_cash() {
     refuses("banks = { elm = '.' }", &["elm", "not a number of coins"]).await;
     refuses("banks = { elm = '0.001' }\ndecimals = 2", &["elm", "decimal places"]).await;
     refuses("currency = 'euro'", &["currency", "three capital letters"]).await;
+    refuses("currency = 'EUT'", &["currency", "ISO 4217"]).await;
+    refuses("banks = { 'Elm Bank' = '1', 'ELM  BANK' = '1' }", &["Elm Bank", "ELM  BANK"]).await;
+    refuses("banks = { Operator = '1' }", &["Operator", "has this name"]).await;
     refuses("banks = { elm = '1' }\nbank_cash = '5'", &["bank_cash"]).await;
     refuses("single_officer = true", &["single_officer"]).await;
 

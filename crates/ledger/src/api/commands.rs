@@ -2,7 +2,9 @@
 
 use alloy_primitives::B256;
 use jsonrpsee::types::Params;
-use kestrel_protocol::{PublicKey, Role, encoding::Extensible, log::NodeSignature};
+use kestrel_protocol::{
+    PublicKey, Role, encoding::Extensible, log::NodeSignature, money::Currency,
+};
 
 use super::{amendments, error::Error, fields::Fields, methods::Change, server::Api};
 use crate::rules::{
@@ -107,7 +109,9 @@ fn action(method: Change, fields: &mut Fields, registry: &Registry) -> Result<Ac
         Change::UnblockWallet => amendments::blocking(fields, false)?,
         Change::CloseDay => Action::CloseDay(DayToClose { date: fields.parsed("day")? }.into()),
         Change::SetCurrency => {
-            Action::SetCurrency(NewCurrency { currency: fields.parsed("currency")? }.into())
+            let currency = fields.parsed("currency").map(Currency::listed)?;
+            let currency = currency.map_err(|problem| Error::invalid("currency", problem))?;
+            Action::SetCurrency(NewCurrency { currency }.into())
         }
         Change::AddReadToken => Action::AddReader(Extensible::from(NewReader {
             name: fields.text("name")?,

@@ -99,7 +99,7 @@ pub use movements::{Movement, Payment, Route};
 pub use orders::Order;
 pub use outcome::{CommandError, Done, Outcome};
 pub use readers::{NewReader, ReaderName};
-pub use registry::{BankId, NewBank, Party, Registry, Retirement};
+pub use registry::{BankId, NewBank, Party, Registry, Retirement, fold_name};
 pub use requests::{Request, Stage, Takeover, Waiting};
 pub use restores::{LAST_GENERATION, NUMBERS_PER_GENERATION, Numbering, Undone};
 pub use review::{CarryOver, Restriction, review_pass};

@@ -34,7 +34,7 @@ impl Ledger {
 
     pub(super) fn request_order(&mut self, write: &Write, tables: &mut dyn Tables) -> Outcome {
         if let Action::AddBank(new) = &write.action {
-            self.registry.check_new_name(&new.name)?;
+            self.registry.check_new_spelling(&new.name)?;
             self.check_new_token(new.token_hash, tables)?;
         }
         let (id, action) = (self.new_id(write.token_hash), write.action.clone().into());

@@ -82,6 +82,16 @@ impl Registry {
         }
     }
 
+    /// As [`Self::check_new_name`], where neither letter case nor spaces make a name new.
+    pub fn check_new_spelling(&self, name: &str) -> Result<(), CommandError> {
+        let mut taken = self.ids.keys().map(|it| &**it).chain([OPERATOR, BUILDER, APPROVER]);
+        let folded = fold_name(name);
+        match taken.any(|other| fold_name(other) == folded) {
+            true => Err(CommandError::NameInUse),
+            false => self.check_new_name(name),
+        }
+    }
+
     pub fn bank(&self, name: &str) -> Option<BankId> {
         self.ids.get(name).copied()
     }
@@ -144,13 +154,21 @@ fn is_bank_name(name: &str) -> bool {
         && name.trim() == name
 }
 
+/// What two spellings of one name have in common.
+pub fn fold_name(name: &str) -> String {
+    name.replace(' ', "").to_ascii_lowercase()
+}
+
 impl Ledger {
     pub fn registry(&self) -> &Arc<Registry> {
         &self.registry
     }
 
     pub(super) fn add_bank(&mut self, new: &NewBank, tables: &mut dyn Tables) -> Outcome {
-        self.registry.check_new_name(&new.name)?;
+        match self.is_active(5) {
+            true => self.registry.check_new_spelling(&new.name)?,
+            false => self.registry.check_new_name(&new.name)?,
+        }
         if self.registry.banks().len() >= MAX_BANKS {
             return Err(CommandError::TooManyBanks);
         }

@@ -161,3 +161,14 @@ async fn the_tokens_in_the_operators_files_move_no_cash_once_there_are_two_offic
     assert_eq!(attempt(&group, "birch's own", "transfer", &transfer).await, "done");
     until(|| note(&group).contains("made: 2") && note(&group).contains("only reads")).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_spelling_of_a_name_and_an_unlisted_currency_are_refused() {
+    let group = Group::start().await;
+    for name in ["ALDER", "al der", "Operator"] {
+        let terms = json!({ "bank": name, "tokenHash": token_hash(name) });
+        assert_eq!(attempt(&group, "operator", "addBank", &terms).await, "name_in_use");
+    }
+    let slip = json!({ "currency": "EUT" });
+    assert_eq!(attempt(&group, "operator", "setCurrency", &slip).await, "invalid_params");
+}
