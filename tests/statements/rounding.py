@@ -1,4 +1,4 @@
-"""On a chain that takes any amount, camt refuses to round unless it is asked, and then says so."""
+"""On a chain that takes any amount, camt rounds what it must and says so, unless told not to."""
 
 import tempfile
 from decimal import ROUND_DOWN, Decimal
@@ -18,8 +18,10 @@ def check_rounded(commands: Commands, statement: str) -> None:
     ends = [Decimal(row["balance"]) for row in (exact.opening, exact.closing)]
     opening, closing = (end.quantize(Decimal("0.00001"), ROUND_DOWN) for end in ends)
     for message in ("camt.053", "camt.054"):
-        commands.refuses(f"{statement} --format {message}", "amount_too_precise")
-        document = read_camt(message, commands.run(f"{statement} --format {message} --round"))
+        commands.refuses(f"{statement} --format {message} --exact", "amount_too_precise")
+        text = commands.run(f"{statement} --format {message}")
+        expect(commands.run(f"{statement} --format {message} --round"), text, "with no currency")
+        document = read_camt(message, text)
         entries = list(document.iter("{*}Ntry"))
         expect(opening + sum(map(signed, entries)), closing, "the rounded entries' sum")
         balances = [signed(balance) for balance in document.iter("{*}Bal")]
@@ -47,6 +49,11 @@ def main(home: Path) -> None:
         huge = "operator statement --bank bank-01 --day 2024-03-01"
         commands.refuses(f"{huge} --format camt.053 --round", "amount_too_large")
         expect(len(read_csv(commands.run(huge)).entries), 1, "the CSV's entries")
+        commands.run("operator set-currency EUR")
+        commands.run("operator close-day 2024-03-02")
+        euros = "bank --as bank-02 statement --day 2024-03-02 --format camt.053 --round"
+        balances = read_camt("camt.053", commands.run(euros)).iter("{*}Bal")
+        expect([signed(it) % 1 for it in balances], [Decimal("0.24")] * 2, "the cents")
 
 
 if __name__ == "__main__":

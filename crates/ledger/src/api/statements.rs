@@ -56,7 +56,7 @@ impl Api {
         let party = self.subject(caller, &mut fields)?;
         let date = fields.parsed("day")?;
         let format = fields.optional("format", Fields::take)?;
-        let may_round = fields.optional("round", Fields::take)?.unwrap_or(false);
+        let round = fields.optional("round", Fields::take)?;
         let cursor = fields.optional("cursor", Fields::amount)?.map(Cursor::from);
         let limit = fields.limit(UPDATES_PER_STATEMENT_PAGE, UPDATES_PER_STATEMENT_PAGE)?;
         fields.finish()?;
@@ -64,7 +64,7 @@ impl Api {
             .replica
             .read(|ledger, tables| Reading::new(party, date, cursor, ledger, tables))?;
         let page = move |tables: &dyn ReadTables, registry: &Registry| {
-            reading.page(limit as u64, format.map(|it| (it, may_round)), tables, registry)
+            reading.page(limit as u64, format.map(|it| (it, round)), tables, registry)
         };
         self.history(page).await?
     }
@@ -112,7 +112,7 @@ impl Reading {
     fn page(
         &self,
         limit: u64,
-        format: Option<(Format, bool)>,
+        format: Option<(Format, Option<bool>)>,
         tables: &dyn ReadTables,
         registry: &Registry,
     ) -> Answer {
@@ -135,7 +135,7 @@ impl Reading {
         Ok(render(&PageView {
             party,
             day: day.into(),
-            text: format.map(|(format, may_round)| page.text(format, may_round)).transpose()?,
+            text: format.map(|(format, round)| page.text(format, round)).transpose()?,
             entries: format.is_none().then(|| entries.iter().map(EntryView::from).collect()),
             cursor: (!is_last).then(|| Cursor { close: day.seq, place: end }.into()),
         }))

@@ -47,9 +47,11 @@ pub enum Unwritable {
     AmountTooLarge(String, Amount),
 }
 
-pub fn write(page: &Page, message: &Message, may_round: bool) -> Result<String, Unwritable> {
+pub fn write(page: &Page, message: &Message, round: Option<bool>) -> Result<String, Unwritable> {
+    let places = page.day.currency.decimals().filter(|_| round == Some(true));
+    let places = places.unwrap_or(Decimals::ISO);
     let (xml, date) = (String::new(), page.day.date.to_string());
-    let mut writer = Writer { xml, page, message, date, may_round };
+    let mut writer = Writer { xml, page, message, date, round, places };
     if page.is_first {
         writer.begin()?;
     }
@@ -58,10 +60,6 @@ pub fn write(page: &Page, message: &Message, may_round: bool) -> Result<String, 
         writer.end();
     }
     Ok(writer.xml)
-}
-
-fn rounded_down(amount: Amount) -> Amount {
-    amount - amount % Decimals::ISO.unit()
 }
 
 /// ISO 20022's domain, family and sub-family of a bank transaction.
@@ -79,10 +77,15 @@ struct Writer<'a> {
     page: &'a Page<'a>,
     message: &'a Message,
     date: String,
-    may_round: bool,
+    round: Option<bool>,
+    places: Decimals,
 }
 
 impl Writer<'_> {
+    fn rounded_down(&self, amount: Amount) -> Amount {
+        amount - amount % self.places.unit()
+    }
+
     /// It is dated by the close, so that it has the same bytes whenever it is written.
     fn begin(&mut self) -> Result<(), Unwritable> {
         let (&Page { party, day, .. }, &Message { number, root, report, .. }) =
@@ -129,7 +132,7 @@ impl Writer<'_> {
     }
 
     fn balance(&mut self, code: &str, what: &str, exact: Amount) -> Result<(), Unwritable> {
-        let amount = self.amount(exact, rounded_down(exact), || what.into())?;
+        let amount = self.amount(exact, self.rounded_down(exact), || what.into())?;
         self.xml.push('\n');
         self.open(&["Bal"]);
         self.text(&["Tp", "CdOrPrtry", "Cd"], code);
@@ -142,7 +145,8 @@ impl Writer<'_> {
 
     /// A rounded entry is the step between two rounded balances, so the errors never add up.
     fn entry(&mut self, entry: &Entry) -> Result<(), Unwritable> {
-        let shown = rounded_down(entry.balance).abs_diff(rounded_down(entry.balance_before()));
+        let shown =
+            self.rounded_down(entry.balance).abs_diff(self.rounded_down(entry.balance_before()));
         let number = entry.number();
         let mut amount = self.amount(entry.amount, shown, || format!("entry {number}"))?;
         amount += if entry.is_credit {
@@ -218,9 +222,13 @@ impl Writer<'_> {
 
     fn end(&mut self) {
         let (day, &Message { root, report, .. }) = (self.page.day, self.message);
-        if self.may_round {
+        let is_exact =
+            self.places.allow(day.opening.balance) && self.places.allow(day.closing.balance);
+        if self.round.unwrap_or(!is_exact) {
+            let places =
+                if self.places == Decimals::ISO { "five".into() } else { self.places.to_string() };
             let note = format!(
-                "Balances are rounded down to five decimal places, and each entry is the step between \
+                "Balances are rounded down to {places} decimal places, and each entry is the step between \
                  two of them. The exact opening balance is {}, and the exact closing balance is {}.",
                 InCoins(day.opening.balance),
                 InCoins(day.closing.balance)
@@ -239,7 +247,7 @@ impl Writer<'_> {
         what: impl FnOnce() -> String,
     ) -> Result<String, Unwritable> {
         let digits = InCoins(shown).to_string();
-        if shown != exact && !self.may_round {
+        if shown != exact && self.round == Some(false) {
             return Err(Unwritable::AmountTooPrecise(what(), exact));
         }
         if digits.bytes().filter(u8::is_ascii_digit).count() > MOST_DIGITS {

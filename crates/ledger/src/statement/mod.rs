@@ -38,11 +38,12 @@ pub struct Page<'a> {
 
 impl Page<'_> {
     /// The texts of all pages, one after another, are the document. Only camt ever has to round.
-    pub fn text(&self, format: Format, may_round: bool) -> Result<String, Unwritable> {
+    /// By default it rounds what it could not write, and with `round` all that is finer than the currency.
+    pub fn text(&self, format: Format, round: Option<bool>) -> Result<String, Unwritable> {
         match format {
             Format::Csv => Ok(table::write(self)),
-            Format::Statement => camt::write(self, &camt::STATEMENT, may_round),
-            Format::Notification => camt::write(self, &camt::NOTIFICATION, may_round),
+            Format::Statement => camt::write(self, &camt::STATEMENT, round),
+            Format::Notification => camt::write(self, &camt::NOTIFICATION, round),
         }
     }
 }

@@ -130,8 +130,16 @@ async fn a_statement_that_cannot_be_written_says_why() {
         (json!({ "day": "2020-03-01" }), "day_not_closed", "day"),
         (json!({ "day": "28.02.2020" }), "invalid_params", "day"),
         (json!({ "day": DAY, "format": "pdf" }), "invalid_params", "format"),
-        (json!({ "day": DAY, "format": "camt.053" }), "amount_too_precise", "format"),
-        (json!({ "day": DAY, "format": "camt.054" }), "amount_too_precise", "format"),
+        (
+            json!({ "day": DAY, "format": "camt.053", "round": false }),
+            "amount_too_precise",
+            "format",
+        ),
+        (
+            json!({ "day": DAY, "format": "camt.054", "round": false }),
+            "amount_too_precise",
+            "format",
+        ),
         (json!({ "day": NEXT_DAY, "cursor": first["cursor"] }), "invalid_params", "cursor"),
         (json!({ "day": DAY, "cursor": from_a_lost_history }), "history_restored", "cursor"),
     ] {

@@ -16,9 +16,12 @@ pub struct Form {
     /// camt.053 is ISO 20022's statement, and camt.054 its notification of the same entries [default: csv]
     #[arg(long, value_parser = ["csv", "camt.053", "camt.054"], requires = "day", conflicts_with = "json")]
     format: Option<String>,
-    /// In camt, round amounts that have over five decimal places, and say so beside each. Otherwise one is an error
+    /// In camt, round to the currency's decimal places, and not to five. Each rounded amount says so
     #[arg(long, requires = "format")]
     round: bool,
+    /// In camt, fail rather than round an amount
+    #[arg(long, requires = "format", conflicts_with = "round")]
+    exact: bool,
 }
 
 /// Writes the statement of the session's party, or of `bank`. With `--json`, each page is a line.
@@ -26,9 +29,10 @@ pub async fn statement(
     session: &Session,
     bank: Option<String>,
     day: Date,
-    Form { format, round }: Form,
+    Form { format, round, exact }: Form,
 ) -> anyhow::Result<()> {
     let format = (!session.output.json).then(|| format.unwrap_or("csv".into()));
+    let round = (round || exact).then_some(round);
     let mut params =
         json!({ "bank": bank, "day": day.to_string(), "format": format, "round": round });
     let mut page = session.read_patiently("getStatement", &params).await?;
