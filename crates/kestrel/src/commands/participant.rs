@@ -119,7 +119,8 @@ fn make_keys(name: &str, dir: &Path) -> anyhow::Result<()> {
     let (mut ring, path) = (KeyRing::read(dir)?, dir.join(OWN_KEYS_FILE));
     let earlier = path.try_exists()?.then(|| files::read_text(&path)).transpose()?;
     let (key, tls_key) = (ring.add(random_key().into())?, tls::generate_key()?);
-    let own = OwnKeys { key, tls_key: tls::public_half(&tls_key)?.into() };
+    let own = OwnKeys { key, tls_key: tls::public_half(&tls_key)?.into(), check: None };
+    let own = json!({ "key": own.key, "tls_key": own.tls_key, "check": own.checksum() });
     files::write(&path, (tls_key + &earlier.unwrap_or_default()).as_bytes(), Access::Owner)?;
     print!("{}", toml::to_string(&json!({ "participant": { name: own } }))?);
     eprintln!(

@@ -149,7 +149,7 @@ impl Description {
             let is_known = self.hosts.iter().any(|host| host.verifiers.contains(name));
             ensure!(is_known, "reference_participants: no host has {name:?} among its verifiers");
         }
-        self.check_own_keys()?;
+        self.check_own_keys(is_new)?;
         let mut names = HashSet::new();
         for (index, host) in self.hosts.iter().enumerate() {
             host.check().with_context(|| format!("[[host]] number {}", index + 1))?;
@@ -167,7 +167,7 @@ impl Description {
         self.check_sites(is_new)
     }
 
-    fn check_own_keys(&self) -> anyhow::Result<()> {
+    fn check_own_keys(&self, is_new: bool) -> anyhow::Result<()> {
         for (name, own) in &self.own_keys {
             let is_known = self.hosts.iter().any(|host| host.verifiers.contains(name));
             ensure!(is_known, "[participant.{name}]: no host has it among its verifiers");
@@ -184,6 +184,12 @@ impl Description {
             {
                 anyhow::bail!("[participant.{name}]: {twin} has the same key");
             }
+            // Release 0.4.0 printed none.
+            ensure!(
+                own.check.map_or(!is_new, |check| check == own.checksum()),
+                "[participant.{name}] check: is missing or does not match; copy every line that \
+                 `kestrel participant make-keys` printed, and nothing from its private files"
+            );
         }
         Ok(())
     }

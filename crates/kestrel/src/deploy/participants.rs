@@ -3,7 +3,7 @@
 //! Only Harrowgate knows whether one confirms, and with which key. If that is the participant's own,
 //! advice to register the one that `init` made would let the operator confirm in its name.
 
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::{B64, B256, Bytes, keccak256};
 use kestrel_protocol::{PublicKey, Role, ledger::GetConfirmers};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,16 @@ pub struct OwnKeys {
     pub key: PublicKey,
     /// For its verifiers' certificates.
     pub tls_key: Bytes,
+    /// Shows that both were copied from `make-keys`, since a private seed can pass for a public key.
+    #[serde(default, skip_serializing)]
+    pub check: Option<B64>,
+}
+
+impl OwnKeys {
+    pub fn checksum(&self) -> B64 {
+        let digest = keccak256([&B256::from(self.key)[..], &self.tls_key[..]].concat());
+        B64::from_slice(&digest[..B64::len_bytes()])
+    }
 }
 
 /// A sentence for each such participant that has a verifier and may still need to be registered.

@@ -51,6 +51,12 @@ async fn the_authority_is_replaced_under_load_beside_a_participant_that_keeps_it
     let make = ["participant", "make-keys", "alder", "--dir", "workers/nodes/verifier-1"];
     let public_halves = kestrel(hosts.home(), &make).await.succeeded();
     let workers = format!("{WORKERS}\nrpc_tls = true\n{public_halves}");
+    // Half of all seeds are points on the curve, as this is.
+    let seed = kestrel_protocol::SecretKey::from(alloy_primitives::B256::ZERO).public();
+    let key = public_halves.lines().find(|line| line.starts_with("key")).unwrap();
+    let slip = workers.replace(key, &format!("key = {}", serde_json::json!(seed)));
+    let refused = hosts.try_init(&[("replicas", REPLICAS), ("workers", &slip)], &[]).await;
+    refused.failed_naming(&["check", "make-keys"]);
     let description = [("replicas", REPLICAS), ("workers", &workers)];
     let cluster = hosts.init(&description).await;
     let _running = NAMES.map(|host| hosts.spawn(&hosts.copy_out(&cluster, host), host));
