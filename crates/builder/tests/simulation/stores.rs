@@ -76,11 +76,12 @@ impl Store<Log> {
 }
 
 impl Store<Ledger> {
-    /// Each party's token is its name.
+    /// Each party's token is its name. As on a devnet, the operator amends and admits alone.
     pub fn ledger(genesis: &Genesis) -> Self {
         let names = genesis.banks.keys().map(String::as_str).chain(["operator"]);
         let tokens: BTreeMap<_, B256> = names.map(|n| (n.to_owned(), token_hash(n))).collect();
-        Self::new(Arc::new(GenesisConfig::new(genesis, &tokens).unwrap()))
+        let genesis = Genesis { single_officer: true, ..genesis.clone() };
+        Self::new(Arc::new(GenesisConfig::new(&genesis, &tokens).unwrap()))
     }
 
     /// A copy of everything that it knows, with no row still waiting to be saved.
