@@ -86,6 +86,11 @@ impl Client {
         survey::ask(&self.json_rpc.http, &node.name, &node.ops).await
     }
 
+    /// The nodes that this one may have to call and cannot, if it says.
+    pub async fn unreached_by(&self, node: &ClusterNode) -> Option<Vec<String>> {
+        kestrel_node::links::ask(&self.json_rpc.http, &node.ops).await
+    }
+
     /// The status of each of `nodes`, in order.
     pub async fn node_statuses(&self, nodes: &[ClusterNode]) -> Vec<Option<Status>> {
         let asks: Vec<_> = nodes.iter().map(|node| self.node_status(node)).collect();

@@ -29,6 +29,7 @@ use crate::{
     net::Link,
     progress::{Progress, Wait},
     resolve::resolve,
+    routes::NOT_SERVED,
     server::Head,
     stripes::StripeId,
 };
@@ -210,6 +211,13 @@ impl Peer {
     pub(crate) async fn knock(self) -> Self {
         self.call(&Knock, KNOCK_LIMIT).await.ok();
         self
+    }
+
+    /// Whether the node takes calls from this one on a new connection. One that is open may have
+    /// outlasted a certificate, or a firewall's rule.
+    pub async fn takes_calls(&self) -> bool {
+        let refusal = self.for_bulk().call(&Knock, KNOCK_LIMIT).await;
+        matches!(refusal, Err(CallError::Unavailable(why)) if why.ends_with(NOT_SERVED))
     }
 
     /// How long ago the node was first called since it last sent anything.

@@ -99,6 +99,9 @@ pub(crate) struct Route {
 #[derive(Clone, Default)]
 pub(crate) struct Routes(Arc<RwLock<HashMap<&'static str, Arc<Route>>>>);
 
+/// Ends the refusal of a call that has no handler, in every release.
+pub const NOT_SERVED: &str = "is not served here, or not yet";
+
 impl Routes {
     pub fn unary<C, F>(&self, handler: impl Fn(Caller, C) -> F + Send + Sync + 'static)
     where
@@ -171,7 +174,7 @@ impl Routes {
 
     pub fn find(&self, path: &str, role: Role) -> Result<Arc<Route>, CallError> {
         match self.0.read().get(path) {
-            None => Err(CallError::Unavailable(format!("{path} is not served here, or not yet"))),
+            None => Err(CallError::Unavailable(format!("{path} {NOT_SERVED}"))),
             Some(route) if route.callers.contains(&role) => Ok(route.clone()),
             Some(_) => Err(CallError::Denied(format!("the role {role} may not call {path}"))),
         }

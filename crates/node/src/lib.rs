@@ -41,6 +41,7 @@ pub mod excess;
 mod health;
 pub mod heard;
 mod heartbeat;
+pub mod links;
 mod metric_help;
 pub mod minimum_version;
 mod node;

@@ -141,11 +141,12 @@ impl Node {
         });
         let public = Arc::new(Mutex::new(public.transpose()?));
 
-        let limits = (Settings::default(), OPS_DESCRIPTOR_SHARE);
-        let (router, never) = (ops::router(&health), CancellationToken::new());
-        let ops = kestrel_admission::serve((ops, None), router.into(), limits, None, never);
         let identity = certificates::read_identity(&config.keys)?;
         let net = Net::new(&identity, topology, injector)?;
+        let (limits, never) =
+            ((Settings::default(), OPS_DESCRIPTOR_SHARE), CancellationToken::new());
+        let router = ops::router(&health).merge(crate::links::router(net.clone(), role));
+        let ops = kestrel_admission::serve((ops, None), router.into(), limits, None, never);
         certificates::follow((&net, &health), (&config.keys, identity.clone()), public_tls)?;
         let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;

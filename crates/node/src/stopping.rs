@@ -23,15 +23,23 @@ pub struct Obstacles {
 impl Obstacles {
     /// Every node that stays must be ready, unless it is named as `gone`. Those that are ready must
     /// be enough for the chain. That holds even if those to stop do not answer, since they may run.
+    /// No link between nodes that stay may be `broken`, which lists callers with their callees.
     pub fn find(
         nodes: &[NodeReport],
         stopping: &BTreeSet<String>,
         gone: &BTreeSet<String>,
+        broken: &[[String; 2]],
     ) -> Self {
         let is_stopping = |node: &NodeReport| stopping.contains(&node.name);
-        let stays = |node: &NodeReport| {
-            !is_stopping(node) && (!gone.contains(&node.name) || unfitness(node).is_none())
+        let goes_on = |name: &String| {
+            !stopping.contains(name) && nodes.iter().any(|it| it.name == *name && it.is_ready())
         };
+        let broken = Vec::from_iter(broken.iter().filter(|ends| ends.iter().all(goes_on)));
+        let is_fit = |node: &NodeReport| {
+            unfitness(node).is_none() && broken.iter().all(|ends| !ends.contains(&node.name))
+        };
+        let stays =
+            |node: &NodeReport| !is_stopping(node) && (!gone.contains(&node.name) || is_fit(node));
         let mut obstacles = Self { waiting_for: unlisted(nodes), ..Self::default() };
         let mut counted = Vec::new();
         let stand_ins = StandIns::find(nodes, stays, is_stopping);
@@ -50,6 +58,10 @@ impl Obstacles {
         let awaited = counted.into_iter().filter(|node| stays(node));
         let sentence = |node: &NodeReport| Some(format!("{} {}", node.name, unfitness(node)?));
         obstacles.waiting_for.extend(awaited.filter_map(sentence));
+        let links = broken.iter().filter(|ends| ends.iter().all(|end| !gone.contains(end)));
+        obstacles
+            .waiting_for
+            .extend(links.map(|[caller, callee]| format!("{caller} to reach {callee}")));
         let balancer = |role: &Role| awaited_balancer(nodes, *role, is_stopping);
         obstacles.waiting_for.extend(Role::SERVING_WALLETS.iter().filter_map(balancer));
         obstacles
@@ -217,7 +229,7 @@ mod tests {
         let names = nodes.iter().map(|node| node.name.clone());
         let stopping =
             names.filter(|name| name.ends_with(|host| stopping.contains(host))).collect();
-        Obstacles::find(&nodes, &stopping, &gone.iter().map(|name| name.to_string()).collect())
+        Obstacles::find(&nodes, &stopping, &gone.iter().map(|name| name.to_string()).collect(), &[])
     }
 
     #[test]
@@ -320,7 +332,7 @@ mod tests {
             let status = (!down.contains(&name)).then(|| health.status());
             nodes.push(NodeReport::new(&name, Role::Verifier, Some(&name), status));
         }
-        Obstacles::find(&nodes, &set(stopping), &set(gone))
+        Obstacles::find(&nodes, &set(stopping), &set(gone), &[])
     }
 
     #[test]

@@ -11,7 +11,7 @@ use alloy_primitives::B128;
 use futures::future::join_all;
 use itertools::Itertools;
 use kestrel_net::{CallError, Caller, Net};
-use kestrel_node::{Alarm, Health, Node};
+use kestrel_node::Node;
 use kestrel_protocol::{BlockHash, Role, call};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -52,12 +52,6 @@ impl Identity {
     /// Whether this is a later generation of the same chain.
     pub(crate) fn supersedes(self, other: Self) -> bool {
         self.id == other.id && self.generation > other.generation
-    }
-
-    /// Reads what [`fmt::Display`] writes.
-    fn parse(text: &str) -> Option<Self> {
-        let (generation, id) = text.strip_prefix("generation ")?.split_once(" of group ")?;
-        Some(Self { id: id.parse().ok()?, generation: generation.parse().ok()? })
     }
 }
 
@@ -255,15 +249,14 @@ pub(crate) struct Gate {
     identity: Identity,
     /// The identity as calls carry it.
     header: String,
-    health: Health,
     /// The replicas that have been refused, so that each is logged once.
     refused: parking_lot::Mutex<HashSet<Arc<str>>>,
 }
 
 impl Gate {
     pub fn new(node: &Node, identity: Identity) -> Self {
-        let (name, header, health) = (node.name.clone(), identity.to_string(), node.health.clone());
-        Self { name, identity, header, health, refused: Default::default() }
+        let (name, header) = (node.name.clone(), identity.to_string());
+        Self { name, identity, header, refused: Default::default() }
     }
 
     pub fn admit(&self, caller: &Caller) -> Result<(), CallError> {
@@ -275,11 +268,6 @@ impl Gate {
         let problem = format!("{} holds {theirs}, but {name} holds {identity}", caller.name);
         if self.refused.lock().insert(caller.name.clone()) {
             tracing::error!("refusing a replica of another history: {problem}");
-        }
-        // Enough folders from before a restore could otherwise elect a leader among themselves.
-        if Identity::parse(theirs).is_some_and(|theirs| theirs.supersedes(*identity)) {
-            let detail = format!("This data is from before a restore: {problem}.");
-            self.health.raise(Alarm::new("superseded", detail));
         }
         Err(CallError::Denied(problem))
     }

@@ -20,7 +20,11 @@ const ASK_INTERVAL: Duration = Duration::from_millis(500);
 const ASK_LIMIT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Serialize, Deserialize)]
-struct AskLineage;
+struct AskLineage {
+    /// The caller's own, since an old replica may not have its address. Release 0.4.0 does not say.
+    #[serde(default)]
+    own: Option<Lineage>,
+}
 call!(AskLineage => Lineage, "/raft/Lineage", &[Role::Log, Role::Ledger]);
 
 /// Which history a replica has.
@@ -35,14 +39,34 @@ struct Lineage {
 }
 
 impl Lineage {
-    /// What has replaced the history of a replica with this identity. A voter gives its last entry.
-    fn supersedes(self, own: Identity, last: Option<LogId>) -> Option<&'static str> {
+    /// What has replaced the history `own`. A voter gives its last entry.
+    fn supersedes(self, own: Self, last: Option<LogId>) -> Option<&'static str> {
         let was_forced = last
             .zip(self.went_on_to)
             .is_some_and(|(own, theirs)| forced::lies_between(own, theirs));
-        match self.identity.supersedes(own) {
+        // An operator undoes a restore by forcing the generation before it.
+        match self.identity.supersedes(own.identity) && self.forced_s >= own.forced_s {
             true => Some("a restore"),
-            false => (self.identity == own && was_forced).then_some("a forced recovery"),
+            false => (self.identity == own.identity && was_forced).then_some("a forced recovery"),
+        }
+    }
+
+    fn of<M: Machine>(replica: &Replica<M>) -> Self {
+        Self { identity: replica.identity(), went_on_to: None, forced_s: replica.forced_s() }
+    }
+
+    /// Raises the alarm if this history, which the replica `name` has, has replaced that of `replica`.
+    fn judge<M: Machine>(self, name: &str, replica: &Replica<M>, health: &Health) {
+        let (raft, quorum, own) = (&replica.0.raft, &replica.0.quorum, Self::of(replica));
+        let members = raft.server_metrics().borrow_watched().membership_config.clone();
+        let is_voter = members.voter_ids().any(|id| id == *raft.node_id());
+        let last = quorum.last_synced().max(quorum.last_applied());
+        if let Some(event) = self.supersedes(own, last.filter(|_| is_voter)) {
+            let detail = format!(
+                "This data is from before {event}: {name} has gone on, in {}, but this replica holds {}.",
+                self.identity, own.identity
+            );
+            health.raise(Alarm::new("superseded", detail));
         }
     }
 }
@@ -55,28 +79,20 @@ pub async fn run<M: Machine>(
     health: &Health,
     witness: Witness,
 ) -> ! {
-    let (identity, quorum, topology) =
-        (replica.identity(), replica.0.quorum.clone(), net.watch_topology());
-    net.handle(move |caller, AskLineage| {
-        let is_given_up = caller.role == role && topology.borrow().node(&caller.name).is_none();
-        let last = quorum.last_applied();
-        let forced_s = last.map_or(0, |last| forced::unix_s(last.leader_id.term));
-        ready(Ok(Lineage { identity, went_on_to: last.filter(|_| is_given_up), forced_s }))
+    let (identity, topology) = (replica.identity(), net.watch_topology());
+    let (this, own_health) = (replica.clone(), health.clone());
+    net.handle(move |caller, AskLineage { own: theirs }| {
+        let is_listed = topology.borrow().node(&caller.name).is_some();
+        if let Some(theirs) = theirs.filter(|_| is_listed) {
+            theirs.judge(&caller.name, &this, &own_health);
+        }
+        let went_on_to = this.0.quorum.last_applied().filter(|_| caller.role == role && !is_listed);
+        ready(Ok(Lineage { went_on_to, ..Lineage::of(&this) }))
     });
     let ask = async |name: String, of: Role| {
-        let theirs = net.peer(&name).call(&AskLineage, ASK_LIMIT).await.ok()?;
-        let raft = &replica.0.raft;
-        let members = raft.server_metrics().borrow_watched().membership_config.clone();
-        let is_voter = members.voter_ids().any(|id| id == *raft.node_id());
-        let last = replica.0.quorum.last_synced().max(replica.0.quorum.last_applied());
-        if let Some(event) = theirs.supersedes(identity, last.filter(|_| is_voter)) {
-            let detail = format!(
-                "This data is from before {event}: {name} has gone on, in {}, but {} holds {identity}.",
-                theirs.identity,
-                net.name()
-            );
-            health.raise(Alarm::new("superseded", detail));
-        }
+        let question = AskLineage { own: Some(Lineage::of(replica)) };
+        let theirs = net.peer(&name).call(&question, ASK_LIMIT).await.ok()?;
+        theirs.judge(&name, replica, health);
         Some(theirs.forced_s)
             .filter(|it| *it > 0 && of != role && theirs.identity.id == identity.id)
     };
@@ -107,8 +123,9 @@ mod tests {
     fn only_a_later_generation_of_the_same_chain_or_a_forced_term_supersedes() {
         let own = Identity { generation: 1, ..Identity::random() };
         let entry = |term| Some(LogId::new(LeaderId { term, node_id: 1 }, 9));
+        let lineage = |identity, went_on_to| Lineage { identity, went_on_to, forced_s: 0 };
         let verdict = |identity, went_on_to| {
-            Lineage { identity, went_on_to, forced_s: 0 }.supersedes(own, entry(3))
+            lineage(identity, went_on_to).supersedes(lineage(own, None), entry(3))
         };
         assert_eq!(verdict(Identity { generation: 2, ..own }, None), Some("a restore"));
         assert_eq!(verdict(own, entry(1 << 50)), Some("a forced recovery"));

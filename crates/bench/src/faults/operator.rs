@@ -195,7 +195,7 @@ fn names(processes: &[&Process]) -> Vec<String> {
 }
 
 fn obstacles(reports: &[NodeReport], turn: &[&Process]) -> Obstacles {
-    Obstacles::find(reports, &names(turn).into_iter().collect(), &BTreeSet::new())
+    Obstacles::find(reports, &names(turn).into_iter().collect(), &BTreeSet::new(), &[])
 }
 
 /// The turn of each node. A count of turns keeps apart the nodes that stand in for each other.

@@ -1,11 +1,11 @@
 //! `kestrel node`.
 
+mod exec;
+
 use std::{
     backtrace::{Backtrace, BacktraceStatus},
     io::{self, IsTerminal},
-    os::unix::process::CommandExt,
     path::PathBuf,
-    process::Command,
     sync::OnceLock,
     time::{Duration, Instant},
 };
@@ -137,11 +137,8 @@ fn start_over() -> io::Error {
         std::env::current_exe()
     };
     output::flush();
-    let mut args = std::env::args_os();
     match program {
-        Ok(program) => {
-            Command::new(program).arg0(args.next().unwrap_or_default()).args(args).exec()
-        }
+        Ok(program) => exec::in_place(program, std::env::args_os()),
         Err(error) => error,
     }
 }

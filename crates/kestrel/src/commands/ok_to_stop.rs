@@ -9,9 +9,11 @@ use std::{
 
 use anstream::{eprintln, println};
 use anyhow::ensure;
+use futures::{StreamExt, stream};
 use kestrel_node::{
     cluster::{self, Cluster},
     stopping::Obstacles,
+    survey::FAN_OUT,
 };
 use serde_json::json;
 
@@ -23,7 +25,8 @@ const SHOWN: usize = 6;
 
 /// Wait until a host can be stopped without stopping the chain
 ///
-/// It waits until every node elsewhere is ready, and says what it waits for. It stops nothing and
+/// It waits until every node elsewhere is ready and reaches those that it may have to call, and says
+/// what it waits for. It stops nothing and
 /// reserves nothing, so work on one host at a time. Exits 1 if the time runs out, or at once if the
 /// chain could not go on without that host.
 #[derive(clap::Args)]
@@ -55,7 +58,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         let client = Client::new(Cluster::read(&args.cluster)?)?;
         let stopping = nodes_named(&client.cluster, &args.names, "HOST")?;
         let gone = nodes_named(&client.cluster, &args.gone, "--gone")?;
-        let found = Obstacles::find(&client.node_reports().await, &stopping, &gone);
+        let found = find(&client, &stopping, &gone).await;
         if found.is_empty() || !found.would_lack.is_empty() || began.elapsed() >= args.timeout {
             break (stopping, found);
         }
@@ -83,6 +86,33 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         costs.iter().for_each(|cost| println!("Meanwhile, {cost}"));
     }
     Ok(if obstacles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Trying the links costs each node connections, so that waits until nothing else is in the way.
+async fn find(client: &Client, stopping: &BTreeSet<String>, gone: &BTreeSet<String>) -> Obstacles {
+    let reports = client.node_reports().await;
+    let found = Obstacles::find(&reports, stopping, gone, &[]);
+    if !found.is_empty() {
+        return found;
+    }
+    let nodes = client.cluster.nodes.iter().zip(&reports);
+    let staying =
+        nodes.filter(|(node, report)| report.is_ready() && !stopping.contains(&node.name));
+    let asks = Vec::from_iter(
+        staying.map(async |(node, _)| (&node.name, client.unreached_by(node).await)),
+    );
+    let (mut broken, mut silent) = (Vec::new(), Vec::new());
+    for (name, answer) in stream::iter(asks).buffered(FAN_OUT).collect::<Vec<_>>().await {
+        match answer {
+            Some(callees) => {
+                broken.extend(callees.into_iter().map(|callee| [name.clone(), callee]))
+            }
+            None => silent.push(format!("{name} to try its links")),
+        }
+    }
+    let mut found = Obstacles::find(&reports, stopping, gone, &broken);
+    found.waiting_for.extend(silent);
+    found
 }
 
 fn nodes_named(

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kestrel_faults::Fault;
 use kestrel_net::files;
 use kestrel_node::{Status, config::Config, drain};
 use kestrel_protocol::Role;
@@ -14,6 +15,7 @@ use tokio::{
 
 use crate::{
     harness::{Devnet, KESTREL, eventually, is_running, kestrel, permit},
+    limping::set_fault,
     load::Load,
 };
 
@@ -202,4 +204,19 @@ async fn the_bench_takes_every_host_through_an_upgrade_unless_the_chain_would_st
     let ended = report["faults"].as_array().unwrap().iter().filter(|event| event["undone"] == true);
     let ended = Vec::from_iter(ended.map(|event| event["action"].as_str().unwrap()));
     assert_eq!(ended, ["stop", "upgrade", "upgrade", "upgrade", "activate"]);
+}
+
+#[tokio::test]
+async fn ok_to_stop_waits_for_an_idle_link_between_the_nodes_that_stay() {
+    let net = Devnet::start(&["--faults"]).await;
+    for (caller, callee) in [("log-2", "log-3"), ("builder-2", "verifier-2")] {
+        set_fault(&net, caller, Some(Fault::cut([callee]))).await;
+        let refuses = async || {
+            let ran = net.run(&["ok-to-stop", "host-1", "--timeout", "0s"]).await;
+            ran.stdout.contains(&format!("{caller} to reach {callee}")).then_some(ran.code)
+        };
+        assert_eq!(eventually("the link be named", refuses).await, Some(1));
+        set_fault(&net, caller, None).await;
+    }
+    net.run(&["ok-to-stop", "host-1"]).await.succeeded();
 }

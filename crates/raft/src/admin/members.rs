@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use kestrel_net::{CallError, Net};
 use kestrel_protocol::{Role, call};
 use openraft::{ChangeMembers, Precondition, RaftMetrics};
@@ -18,6 +19,8 @@ use crate::{
 
 /// How long one step waits for the newcomer's acknowledgement.
 const ACKNOWLEDGE_LIMIT: Duration = Duration::from_secs(5);
+/// A voter that is silent for this long holds no change up.
+const LISTS_LIMIT: Duration = Duration::from_secs(2);
 /// A replacement is abandoned once its command has not asked for this long, which outlasts a step.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 /// A joint membership that lasts this long has lost its caller.
@@ -47,10 +50,17 @@ pub struct Replace {
 }
 call!(Replace => Replacing, "/raft/Replace", &[Role::Operator]);
 
+/// Whether a voter's topology has this node.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Lists {
+    pub name: String,
+}
+call!(Lists => bool, "/raft/Lists", &[Role::Log, Role::Ledger]);
+
 /// How far a change of members has got.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Replacing {
-    /// The leader's topology does not list the new node yet.
+    /// A running voter's topology does not list the new node yet.
     Unlisted,
     /// The new member gets entries, but has no vote until it has caught up.
     CatchingUp,
@@ -110,7 +120,7 @@ pub(crate) async fn replace<M: Machine>(
         (true, true) => return invalid(format!("{new} is a member already")),
         (true, false) => {}
     }
-    if let Some(waiting) = step.bring_in(&new).await? {
+    if let Some(waiting) = step.bring_in(&new, Some(&old)).await? {
         return Ok(waiting);
     }
     if step.hands_over_as(&old).await {
@@ -158,7 +168,11 @@ impl<'a, M: Machine> Step<'a, M> {
     }
 
     /// Has a newcomer sent the group's entries. `None` once it has caught up, and may get a vote.
-    pub async fn bring_in(&self, new: &str) -> Result<Option<Replacing>, CallError> {
+    pub async fn bring_in(
+        &self,
+        new: &str,
+        leaving: Option<&str>,
+    ) -> Result<Option<Replacing>, CallError> {
         if !self.is_listed(new) {
             // Not invalid: a new topology may still be on its way to this host.
             return Ok(Some(Replacing::Unlisted));
@@ -179,8 +193,22 @@ impl<'a, M: Machine> Step<'a, M> {
             ]);
             return self.change(add).await.map(|()| Some(Replacing::CatchingUp));
         }
-        let is_ready = has_caught_up(self.replica, id, self.fresh).await;
-        Ok((!is_ready).then_some(Replacing::CatchingUp))
+        if !has_caught_up(self.replica, id, self.fresh).await {
+            return Ok(Some(Replacing::CatchingUp));
+        }
+        Ok(self.is_shut_out(new, leaving).await.then_some(Replacing::Unlisted))
+    }
+
+    /// Whether a voter that stays says that it does not list `new`. Those two could elect nobody.
+    async fn is_shut_out(&self, new: &str, leaving: Option<&str>) -> bool {
+        let mut asks = Vec::new();
+        for (_, Member { name }) in self.members.nodes() {
+            if self.votes(name) && Some(name.as_str()) != leaving && name != self.net.name() {
+                let (peer, question) = (self.net.peer(name), Lists { name: new.into() });
+                asks.push(async move { peer.call(&question, LISTS_LIMIT).await });
+            }
+        }
+        join_all(asks).await.contains(&Ok(false))
     }
 
     /// Makes `new` the awaited newcomer, or returns the one whose turn it still is.

@@ -59,7 +59,7 @@ pub(crate) async fn add<M: Machine>(
              destroy any such images"
         )));
     }
-    if let Some(waiting) = step.bring_in(&new).await? {
+    if let Some(waiting) = step.bring_in(&new, None).await? {
         return Ok(waiting);
     }
     let voters = step.members.voter_ids().chain([member_id(&new)]).collect();

@@ -111,9 +111,9 @@ pub struct Holdings {
     /// The term of the entry `applied`. Release 0.4.0 does not say.
     #[serde(default)]
     pub term: Option<u64>,
-    /// The end of its log, which after a start is past what it has applied. The same goes for this.
+    /// The end of its log, which after a start is past what it has applied. Release 0.4.0 does not say.
     #[serde(default)]
-    pub synced: Option<crate::types::LogId>,
+    pub synced: Option<LogId>,
 }
 
 /// Has a member keep the files of one checkpoint for the caller, and list them.

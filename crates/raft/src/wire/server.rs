@@ -84,6 +84,9 @@ pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
         Ok((quorum.sender(), quorum.ballot()))
     });
     server.handle(|server, _, ListMembers| async move { members::list(&server.replica).await });
+    server.handle(|server, _, members::Lists { name }| async move {
+        Ok(server.net.topology().node(&name).is_some())
+    });
     server.handle(|server, _, replace| async move {
         members::replace(&server.replica, &server.net, server.role, replace).await
     });

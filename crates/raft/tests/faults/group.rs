@@ -187,10 +187,14 @@ impl Group {
 
     /// Starts a member with a topology of its own, in which another has this one's address.
     pub fn start_without_a_way_to(&mut self, member: usize, other: usize) {
-        let (mut wrong, topology) =
-            (self.cluster.topology.clone(), self.file(&format!("topology-{member}.json")));
+        let mut wrong = self.cluster.topology.clone();
         wrong.nodes[other].address = wrong.nodes[member].address.clone();
-        files::write_json(&topology, &wrong, Access::Everyone).unwrap();
+        self.start_with_topology(member, &wrong);
+    }
+
+    pub fn start_with_topology(&mut self, member: usize, own: &kestrel_net::Topology) {
+        let topology = self.file(&format!("topology-{member}.json"));
+        files::write_json(&topology, own, Access::Everyone).unwrap();
         let config = toml::to_string(&Config { topology, ..self.config(member) }).unwrap();
         fs::write(self.file(&format!("{}.toml", name(member))), config).unwrap();
         self.start(member);

@@ -281,3 +281,22 @@ async fn a_newcomer_that_leaves_the_topology_leaves_the_group() {
     let list = async || group.client.net.group(Role::Log).call(&ListMembers, LIMIT).await.ok();
     eventually("three members", async || list().await.filter(|it| it.len() == 3)).await;
 }
+
+#[tokio::test]
+async fn a_newcomer_gets_no_vote_while_a_running_voter_has_an_old_topology() {
+    let mut group = Group::with_spares(3, 1).await;
+    let (_, followers) = group.roles().await;
+    let (stale, old, current) = (followers[0], followers[1], group.cluster.topology.clone());
+    group.start(3);
+    group.step_until(old, 3, Replacing::CatchingUp).await;
+    let mut earlier = current.clone();
+    earlier.nodes.pop();
+    for (topology, reached) in [(earlier, Replacing::Unlisted), (current, Replacing::Done)] {
+        group.kill(stale);
+        group.start_with_topology(stale, &topology);
+        eventually("it to rejoin", async || group.client.try_read(stale).await.ok()).await;
+        let is_an_end = |at: &Replacing| matches!(at, Replacing::Unlisted | Replacing::Done);
+        let step = async || group.step(old, 3).await.ok().filter(is_an_end);
+        assert_eq!(eventually("a step", step).await, reached);
+    }
+}

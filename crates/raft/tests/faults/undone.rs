@@ -5,11 +5,14 @@ use std::time::Duration;
 use kestrel_faults::{Fault, Syncs};
 use kestrel_net::unix_ms;
 use kestrel_protocol::Role;
-use kestrel_raft::admin::{self, GroupSurvey};
+use kestrel_raft::{
+    Identity,
+    admin::{self, GroupSurvey},
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    group::{ATTEMPT, Group, eventually},
+    group::{ATTEMPT, Group, copy_folder, eventually},
     member::Numbering,
 };
 
@@ -107,5 +110,35 @@ async fn the_history_that_was_given_up_elects_nobody_while_the_forced_member_is_
     }
     group.start(0);
     group.client.put(10, 100).await;
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_disk_of_a_restore_that_was_undone_stops_no_other_member() {
+    let mut group = Group::lay_out(3);
+    let first = Identity::random();
+    for generation in [1, 0] {
+        (0..3).for_each(|member| group.start(member));
+        group.bootstrap(0, Identity { generation, ..first }, None).await;
+        group.verify().await;
+        (0..3).for_each(|member| group.kill(member));
+        if generation == 1 {
+            copy_folder(&group.data(2), &group.file("undone"));
+            (0..3).for_each(|member| group.wipe(member));
+        }
+    }
+    admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+    (0..3).for_each(|member| group.start(member));
+    group.client.put(10, 100).await;
+    group.verify().await;
+
+    group.kill(2);
+    group.wipe(2);
+    copy_folder(&group.file("undone"), &group.data(2));
+    group.start(2);
+    eventually("it to start", async || group.client.look(2).await).await;
+    sleep(Duration::from_secs(2)).await;
+    assert!((0..2).all(|member| !group.output(member).contains("superseded")));
+    group.kill(2);
     group.verify().await;
 }
