@@ -17,6 +17,7 @@ use kestrel_node::{
 use kestrel_protocol::{Role, ledger::NoteLogRecovery};
 use kestrel_raft::admin::{self, GroupSurvey, Holding, Inspection, Upset};
 
+use super::replica::members;
 use crate::{
     client::Client,
     past::{BRIEFLY, Inquiry},
@@ -99,8 +100,8 @@ pub async fn running_replicas(cluster: Cluster, force: Force) -> anyhow::Result<
         draft(*role, group).await?;
     }
     // The ledger comes first, so that it can stop the blocks in flight before the log loses their records.
-    for (role, group) in halted {
-        let number = draft(role, &group).await?.reserve(folder).await?;
+    for &(role, ref group) in &halted {
+        let number = draft(role, group).await?.reserve(folder).await?;
         admin::number_recovery(folder, number)?;
         if role == Role::Log {
             let stopped = stop_blocks(&net, RESUME_LIMIT).await;
@@ -112,12 +113,28 @@ pub async fn running_replicas(cluster: Cluster, force: Force) -> anyhow::Result<
             .with_context(|| format!("the {role} group; run this again"))?;
         tokio::select! {
             () = until_running(&net, role) => {}
-            obstacle = until_obstructed(&client, &group) => return Err(obstacle),
+            obstacle = until_obstructed(&client, group) => return Err(obstacle),
             () = tokio::time::sleep(RESUME_LIMIT) => {
                 bail!("the {role} group is not running yet; a replica may still be copying its data")
             }
         }
         println!("The {role} group is running again.");
+    }
+    for (_, group) in &halted {
+        redo_replacements(&client.cluster, group).await?;
+    }
+    Ok(())
+}
+
+/// A survivor that missed a replacement has brought the removed voter back, in the newcomer's place.
+async fn redo_replacements(cluster: &Cluster, group: &GroupSurvey) -> anyhow::Result<()> {
+    for (old, new) in group.unlisted_voters().into_iter().zip(group.spares()) {
+        let step = admin::Replace { old: old.into(), new: new.into() };
+        let changed = tokio::time::timeout(RESUME_LIMIT, members::change(cluster, new, &step));
+        let unfinished =
+            || format!("{old} has its vote back; run `kestrel replica replace {old} {new}`");
+        changed.await.with_context(unfinished)?.with_context(unfinished)?;
+        println!("{new} has replaced {old}, which the topology no longer lists.");
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! `kestrel replica`.
 
-mod members;
+pub(super) mod members;
 
 use std::{path::PathBuf, time::Duration};
 

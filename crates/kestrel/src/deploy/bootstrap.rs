@@ -18,13 +18,13 @@ use std::{
 use anstream::eprintln;
 use anyhow::{Context, ensure};
 use futures::future::join_all;
-use kestrel_net::Net;
-use kestrel_node::{Node, Status};
+use kestrel_net::{Net, Topology};
+use kestrel_node::{Node, Status, cluster::Cluster, config::Keys};
 use kestrel_protocol::Role;
-use kestrel_raft::{Identity, admin::Identify};
+use kestrel_raft::{FolderState, Identity, admin::Identify};
 use kestrel_retention::epochs::{AskTimeline, Declare, Intent, Reaches, Source};
 use plan::{Plan, Replica, Seen};
-pub use record::{Record, last_epoch, note_epoch};
+pub use record::{Record, last_epoch, note_epoch, note_members};
 use start::Start;
 use witnesses::Witnesses;
 
@@ -59,7 +59,7 @@ pub enum Outcome {
 
 /// Starts both groups if they are waiting for that. `wait` is how long a replica may take to answer.
 pub async fn run(client: &Client, options: Options, wait: Duration) -> anyhow::Result<Outcome> {
-    let (net, folder) = (client.cluster.operator_net()?, client.cluster.folder());
+    let (net, folder) = (without_retired(&client.cluster).await?, client.cluster.folder());
     let replicas = survey(&net, wait).await?;
     let record = Record::read(folder)?;
     let statuses = client.node_statuses(&client.cluster.nodes).await;
@@ -92,6 +92,26 @@ pub async fn run(client: &Client, options: Options, wait: Duration) -> anyhow::R
     }
     let inquiry = Inquiry::through(&net, replicas.iter().map(|it| &*it.name), PATIENTLY).await?;
     declare(client, &inquiry, options.replace).await.map(Outcome::Declared)
+}
+
+/// The operator's network, less any retired replicas that `init` has yet to remove and that show no data.
+async fn without_retired(cluster: &Cluster) -> anyhow::Result<Net> {
+    let net = cluster.operator_net()?;
+    let mut topology = Topology::clone(&net.topology());
+    for name in record::retired(cluster.folder())? {
+        let has_fellows =
+            topology.node(&name).is_some_and(|it| topology.of_role(it.role).count() > 1);
+        if has_fellows
+            && let Ok(FolderState::Empty) | Err(_) =
+                net.peer(&name).call(&Identify, ASK_LIMIT).await
+        {
+            eprintln!(
+                "Leaving out {name}, which was retired. `kestrel replica add` would give it a vote again"
+            );
+            topology.nodes.retain(|node| node.name != name);
+        }
+    }
+    Ok(Net::client(&Keys::read(&cluster.operator_keys)?.identity, topology)?)
 }
 
 /// Records that the running groups are the chain, in place of the epochs in `replace`.

@@ -180,7 +180,7 @@ impl Folder {
         }
         ensure!(
             !self.has_chain() || Record::read(&self.path)? == Some(Record::New),
-            "{} is missing, and only it says which nodes the chain has: copy it back from any host",
+            "{} is missing, and only it says which nodes the chain has: copy it back from the host of a running voter",
             path.display()
         );
         Ok(Topology::new(Vec::new()))

@@ -9,7 +9,7 @@ use kestrel_net::{CallError, Net, NodeInfo};
 use kestrel_protocol::Role;
 use kestrel_raft::{
     FolderState,
-    admin::{Identify, ListMembers},
+    admin::{GroupSurvey, Identify, ListMembers},
 };
 
 use super::{Folder, Placement, bootstrap::Record};
@@ -29,6 +29,20 @@ async fn are_all_empty(net: &Net) -> bool {
     states.into_iter().all(|state| state == Ok(FolderState::Empty))
 }
 
+/// The voters of running groups that the folder's topology lacks. It may lack their leaders too, so
+/// every replica is asked.
+async fn unlisted_voters(folder: &Folder) -> anyhow::Result<Vec<String>> {
+    if folder.nodes()?.is_empty() || Record::read(&folder.path)? == Some(Record::New) {
+        return Ok(Vec::new());
+    }
+    // This may be the run that replaces the operator's lost files.
+    let Ok(net) = folder.operator_net() else { return Ok(Vec::new()) };
+    let groups = [Role::Ledger, Role::Log].map(|role| GroupSurvey::take(&net, role));
+    let groups = futures::future::join_all(groups).await;
+    let running = groups.iter().filter(|group| group.is_running());
+    Ok(running.flat_map(GroupSurvey::unlisted_voters).map(str::to_owned).collect())
+}
+
 /// Fails if the replicas that `nodes` leaves out may have a vote. The running group is asked. If it
 /// cannot answer, only those that the operator has given up as `lost` may go.
 pub async fn check_removals(
@@ -38,9 +52,21 @@ pub async fn check_removals(
 ) -> anyhow::Result<()> {
     let mut removed = folder.nodes()?;
     removed.retain(|old| is_replica(old) && nodes.iter().all(|node| node.name != old.name));
-    if let Some(name) = lost.iter().find(|name| removed.iter().all(|old| old.name != **name)) {
+    let mut unlisted = unlisted_voters(folder).await?;
+    let goes =
+        |name: &String| unlisted.contains(name) || removed.iter().any(|old| old.name == *name);
+    if let Some(name) = lost.iter().find(|name| !goes(name)) {
         bail!("--lost: {name} is not a log or ledger node that this description removes");
     }
+    unlisted.retain(|name| !lost.contains(name));
+    ensure!(
+        unlisted.is_empty(),
+        "this folder's topology.json lacks the voters {}, so it may be an old copy. Nothing was \
+         changed. Copy the current one from the host of such a voter. If they are gone for good, \
+         give --lost {}, and then run `kestrel replica replace`",
+        unlisted.join(", "),
+        unlisted.join(",")
+    );
     if removed.is_empty() {
         return Ok(());
     }

@@ -1,9 +1,16 @@
 //! `kestrel replica add` and `remove`.
 
-use kestrel::client::Client;
+use std::{fs, process::Command};
+
+use alloy_primitives::Address;
+use kestrel::{client::Client, wallet::DEV_KEYS};
+use kestrel_node::cluster::Cluster;
+use kestrel_protocol::Role;
+use kestrel_raft::admin::GroupSurvey;
+use tokio::process::Child;
 
 use crate::{
-    harness::eventually,
+    harness::{eventually, kestrel, pay, until_ready},
     hosts::{Hosts, REPLICAS, WORKERS},
     load::Load,
 };
@@ -16,6 +23,11 @@ const HOSTS: [(&str, &str); 6] = [
     ("d", REPLICAS),
     ("e", REPLICAS),
 ];
+
+async fn members(hosts: &Hosts) -> String {
+    let list = async || Some(hosts.run(&["replica", "list"]).await).filter(|it| it.code == Some(0));
+    eventually("the members", list).await.stdout
+}
 
 fn replicas(numbers: [u8; 2]) -> impl Iterator<Item = String> {
     numbers.into_iter().flat_map(|number| ["log", "ledger"].map(|role| format!("{role}-{number}")))
@@ -49,9 +61,91 @@ async fn both_groups_grow_to_five_outlast_two_hosts_and_shrink_again_under_load(
     }
     let rest = hosts.init(&[&HOSTS[..1], &HOSTS[3..]].concat()).await;
     load.verify(&Client::new(rest).unwrap()).await;
-    let list = async || Some(hosts.run(&["replica", "list"]).await).filter(|it| it.code == Some(0));
-    let listed = eventually("the members", list).await.stdout;
+    let listed = members(&hosts).await;
     assert_eq!(listed.lines().count(), 1 + 6, "{listed}");
     let audit = async || Some(hosts.run(&["audit"]).await).filter(|it| it.code != Some(2));
     eventually("an audit", audit).await.succeeded();
+}
+
+/// Replaces `ledger-3` with `ledger-4`, while `ledger-1` is stopped, and removes it. Returns the
+/// topology from before that, and the processes of the hosts that are left.
+async fn replace_unheard(hosts: &Hosts) -> (Cluster, Vec<u8>, [Vec<Child>; 4]) {
+    let (workers, ledger) = (format!("{WORKERS}\nlogs = 1"), "ledgers = 1");
+    let mut layout = vec![("workers", &*workers), ("a", ledger), ("b", ledger), ("c", ledger)];
+    let cluster = hosts.init(&layout).await;
+    let [workers, mut a, b, mut c] =
+        ["workers", "a", "b", "c"].map(|host| hosts.spawn(&cluster, host));
+    hosts.run(&["bootstrap"]).await.succeeded();
+    let (first, client) = (fs::read(&cluster.topology).unwrap(), Client::new(cluster).unwrap());
+    for node in &client.cluster.nodes {
+        until_ready(&client, node).await;
+    }
+    Hosts::kill(&mut a).await;
+    layout.push(("d", ledger));
+    let d = hosts.spawn(&hosts.init(&layout).await, "d");
+    hosts.run(&["replica", "replace", "ledger-3", "ledger-4"]).await.succeeded();
+    Hosts::kill(&mut c).await;
+    layout.remove(3);
+    (hosts.init(&layout).await, first, [workers, a, b, d])
+}
+
+#[tokio::test]
+async fn init_refuses_a_topology_that_lacks_a_voter() {
+    let hosts = Hosts::new().await;
+    let (cluster, first, _running) = replace_unheard(&hosts).await;
+    // The nodes read the deployment's own file.
+    let mut copy = Command::new("cp");
+    let files = fs::read_dir(cluster.folder()).unwrap().map(|entry| entry.unwrap().path());
+    let folder = hosts.root("copy");
+    fs::create_dir(&folder).unwrap();
+    assert!(copy.args(files.filter(|it| it.is_file())).arg(&folder).status().unwrap().success());
+    fs::write(folder.join("topology.json"), &first).unwrap();
+    let ran = kestrel(hosts.home(), &["init", "hosts.toml", "--dir", "copy"]).await;
+    ran.failed_naming(&["ledger-4", "old copy"]);
+    assert_eq!(fs::read(folder.join("topology.json")).unwrap(), first);
+}
+
+#[tokio::test]
+async fn a_recovery_from_a_replica_that_missed_a_replacement_keeps_the_new_voter() {
+    let hosts = Hosts::new().await;
+    let (cluster, _, mut running) = replace_unheard(&hosts).await;
+    for (host, node) in running[2..].iter_mut().zip(cluster.of_role(Role::Ledger).skip(1)) {
+        Hosts::kill(host).await;
+        fs::remove_dir_all(&node.data_dir).unwrap();
+    }
+    let _ledgers = ["a", "b", "d"].map(|host| hosts.spawn(&cluster, host));
+    let net = cluster.operator_net().unwrap();
+    let all_run =
+        async || (GroupSurvey::take(&net, Role::Ledger).await.present().count() == 3).then_some(());
+    eventually("the replicas start", all_run).await;
+    hosts.run(&["replica", "recover", "--force"]).await.succeeded();
+    let listed = members(&hosts).await;
+    assert!(listed.contains("ledger-4") && !listed.contains("ledger-3"), "{listed}");
+}
+
+#[tokio::test]
+async fn a_restore_gives_a_replaced_replica_no_vote() {
+    let hosts = Hosts::new().await;
+    let layout = [HOSTS[0], HOSTS[1], ("b", "ledgers = 1")];
+    let cluster = hosts.init(&layout[..2]).await;
+    let (_workers, mut replicas) =
+        tokio::join!(hosts.start(&cluster, layout[0].0), hosts.start(&cluster, layout[1].0));
+    let cluster = hosts.init(&layout).await;
+    replicas.extend(hosts.spawn(&cluster, "b"));
+    hosts.run(&["replica", "replace", "ledger-1", "ledger-2"]).await.succeeded();
+    let client = Client::new(cluster.clone()).unwrap();
+    pay(&client, DEV_KEYS[0], Address::ZERO).await;
+    hosts.run(&["backup", "monday"]).await.succeeded();
+    Hosts::kill(&mut replicas).await;
+    for node in cluster.of_role(Role::Log).chain(cluster.of_role(Role::Ledger)) {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        if node.name != "ledger-1" {
+            let restore = ["restore", "monday", "--config", node.config.to_str().unwrap()];
+            kestrel(hosts.home(), &restore).await.succeeded();
+        }
+    }
+    let _replicas = [layout[1].0, "b"].map(|host| hosts.spawn(&cluster, host));
+    hosts.run(&["bootstrap"]).await.succeeded();
+    let listed = members(&hosts).await;
+    assert!(listed.contains("ledger-2") && !listed.contains("ledger-1"), "{listed}");
 }

@@ -198,6 +198,18 @@ impl GroupSurvey {
         voters.chain(listed).map(String::as_str).filter(is_absent).collect()
     }
 
+    /// The voters in the newest log that the topology lacks.
+    pub fn unlisted_voters(&self) -> BTreeSet<&str> {
+        let is_unlisted = |voter: &&str| self.0.iter().all(|(name, _)| name != voter);
+        self.absent().into_iter().filter(is_unlisted).collect()
+    }
+
+    /// The running replicas that have no vote in the newest log.
+    pub fn spares(&self) -> impl Iterator<Item = &str> {
+        let names = self.present().map(|(name, _)| name);
+        names.filter(|name| self.newest().is_some_and(|(_, best)| !best.has_voter(name)))
+    }
+
     /// Whether a majority of the voters answers, without which Raft elects nobody.
     pub fn can_go_on(&self) -> bool {
         self.newest().is_some_and(|(_, best)| self.has_majorities(best))

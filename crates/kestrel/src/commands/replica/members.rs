@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anstream::println;
+use anstream::{eprintln, println};
 use anyhow::bail;
 use kestrel_net::{CallError, Net};
 use kestrel_node::cluster::Cluster;
@@ -10,25 +10,36 @@ use kestrel_protocol::{Call, Role};
 use kestrel_raft::admin::{Add, ListMembers, Remove, Replace, Replacing};
 
 use super::CALL_LIMIT;
+use crate::deploy::bootstrap::note_members;
 
 const POLL: Duration = Duration::from_millis(250);
 
 pub async fn add(cluster: &Cluster, new: &str, allow_unsafe: bool) -> anyhow::Result<()> {
     let size = change(cluster, new, &Add { new: new.into(), allow_unsafe }).await?;
+    record(cluster, None, Some(new));
     println!("{new} has a vote.{size}");
     Ok(())
 }
 
 pub async fn remove(cluster: &Cluster, old: &str, allow_unsafe: bool) -> anyhow::Result<()> {
     let size = change(cluster, old, &Remove { old: old.into(), allow_unsafe }).await?;
+    record(cluster, Some(old), None);
     println!("{old} is no longer a member.{size} {}", retirement(old));
     Ok(())
 }
 
 pub async fn replace(cluster: &Cluster, old: &str, new: &str) -> anyhow::Result<()> {
     change(cluster, new, &Replace { old: old.into(), new: new.into() }).await?;
+    record(cluster, Some(old), Some(new));
     println!("{new} has replaced {old}. {}", retirement(old));
     Ok(())
+}
+
+/// The change has been made, so a folder that cannot be written does not fail the command.
+fn record(cluster: &Cluster, old: Option<&str>, new: Option<&str>) {
+    if let Err(error) = note_members(cluster.folder(), old, new) {
+        eprintln!("warning: a restore from this folder will not know of this change: {error:#}");
+    }
 }
 
 fn retirement(old: &str) -> String {
@@ -39,7 +50,7 @@ fn retirement(old: &str) -> String {
 }
 
 /// Makes a change to the group of the node `name`. Returns a sentence on its size, if that is known.
-async fn change(
+pub async fn change(
     cluster: &Cluster,
     name: &str,
     step: &impl Call<Reply = Replacing>,
@@ -54,7 +65,7 @@ async fn change(
         let news = match ask_leader(&net, role, step).await {
             Ok(Replacing::Done) => return Ok(describe_size(&net, role).await.unwrap_or_default()),
             Ok(Replacing::Unlisted) => {
-                format!("Waiting for the leader's topology.json to list {name}")
+                format!("Waiting for each running voter's topology.json to list {name}")
             }
             Ok(Replacing::CatchingUp) => format!("Waiting for {name} to run and catch up"),
             Ok(Replacing::Changing) => "Waiting for a change of members to finish".to_owned(),

@@ -34,6 +34,9 @@ struct RecordFile {
     /// The histories that it began.
     #[serde(default)]
     histories: BTreeSet<Timeline>,
+    /// The replicas that were replaced or removed from this folder, and have not been added again.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    retired: BTreeSet<String>,
 }
 
 fn read_file(folder: &Path) -> anyhow::Result<Option<RecordFile>> {
@@ -53,7 +56,8 @@ impl Record {
 
     pub fn write(self, folder: &Path) -> anyhow::Result<()> {
         let (epoch, histories) = (last_epoch(folder)?, last_begun(folder)?);
-        write_file(folder, &RecordFile { version: VERSION, chain: self, epoch, histories })
+        let retired = retired(folder)?;
+        write_file(folder, &RecordFile { version: VERSION, chain: self, epoch, histories, retired })
     }
 
     /// The highest generation that it has given out.
@@ -77,4 +81,16 @@ pub fn last_begun(folder: &Path) -> anyhow::Result<BTreeSet<Timeline>> {
 pub fn note_epoch(folder: &Path, epoch: &Epoch) -> anyhow::Result<()> {
     let Some(file) = read_file(folder)? else { return Ok(()) };
     write_file(folder, &RecordFile { epoch: epoch.number, histories: epoch.begins.clone(), ..file })
+}
+
+pub fn retired(folder: &Path) -> anyhow::Result<BTreeSet<String>> {
+    Ok(read_file(folder)?.map(|file| file.retired).unwrap_or_default())
+}
+
+/// Keeps a restore from giving `old` its vote back, since no backup says who had one.
+pub fn note_members(folder: &Path, old: Option<&str>, new: Option<&str>) -> anyhow::Result<()> {
+    let Some(mut file) = read_file(folder)? else { return Ok(()) };
+    file.retired.retain(|name| Some(name.as_str()) != new);
+    file.retired.extend(old.map(str::to_owned));
+    write_file(folder, &file)
 }
