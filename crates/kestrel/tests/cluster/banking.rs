@@ -214,7 +214,6 @@ async fn bank_against(replies: Vec<(&'static str, Value)>, line: &str) -> Ran {
 }
 
 #[tokio::test]
-#[should_panic(expected = "left: false")]
 async fn a_repeat_that_is_refused_without_a_record_leaves_the_first_attempt_in_doubt() {
     for is_recorded in [false, true] {
         let data = serde_json::json!({ "reason": "unknown_bank", "recorded": is_recorded });

@@ -176,7 +176,15 @@ impl Session {
             reply = self.call(method, params).await;
         }
         reply.map_err(|error| match error {
-            ClientError::Refused(_) => explain(error),
+            ClientError::Refused(ref it) if self.is_id_new || it.data["recorded"] == true => {
+                explain(error)
+            }
+            ClientError::Refused(_) => anyhow!(
+                "{}\nThis attempt changed nothing, but an earlier one may or may not have applied, \
+                 and still can. If there was one, try again only with --command-id {:?}",
+                explain(error),
+                self.command_id
+            ),
             ClientError::Unreachable { was_sent: false, .. } => {
                 anyhow!("{error}\nNothing was sent, so this attempt changed nothing.")
             }
