@@ -320,6 +320,15 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A backup failed when its source died during the download](a-backup-died-with-its-source.md)
 - [An `init` just after `bootstrap` added a voter](an-init-after-bootstrap-added-a-voter.md)
 - [Finds in traces, stops and damaged marks](finds-in-traces-drains-and-marks.md)
+- [A backup restored a chain that could never move](a-backup-without-the-state.md)
+- [A forced replica that died was outvoted by the history that was given up](a-forced-replica-was-outvoted.md)
+- [A restore revived leaked tokens](a-restore-revived-leaked-tokens.md)
+- [An old copy of the archive restored silently](an-old-copy-restored-silently.md)
+- [One disk of an undone restore stopped both groups](an-undone-disk-stopped-both-groups.md)
+- [Blocks ran during a review](blocks-ran-during-a-review.md)
+- [Followers deleted the last copy of the state](followers-deleted-the-last-copy.md)
+- [Frozen hosts woke as a second chain](old-hosts-woke-as-a-second-chain.md)
+- [A restore, empty replicas and quick reboots took wrong clocks as true](wrong-clocks-were-taken-as-true.md)
 
 ### Replicas, disks and clocks
 
@@ -347,6 +356,12 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A leader whose output nobody read stopped archiving](output-that-nobody-reads.md)
 - [Marks were deleted at a logout, and nobody knew](marks-were-deleted-at-a-logout.md)
 - [A step in the ledger's memory](a-step-in-the-ledgers-memory.md)
+- [A group that had more than doubled forked on old disks](a-grown-group-forked.md)
+- [A new leader forgot that the other group had run](a-new-leader-forgot-the-other-group.md)
+- [A restart without its mark halted a group](a-replica-swept-its-own-mark.md)
+- [A leader deadlocked as it resigned](a-resigning-leader-deadlocked.md)
+- [Overlapping rotations hid lost blocks](overlapping-rotations.md)
+- [Clocks that were slow at a boot delayed every later payment](slow-clocks-delayed-every-payment.md)
 
 ### Links and followers
 
@@ -372,6 +387,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A large command deposed the leader, and a large block was replicated many times](a-large-command-deposed-the-leader.md)
 - [Callers followed a deposed leader that still named itself](a-leader-that-names-itself.md)
 - [A distant prover never learnt a rotated key](distant-provers-and-a-new-key.md)
+- [An rpc node that reached only a follower of the log served an undone block](only-the-logs-leader-knew-the-head.md)
 
 ### The archive and history
 
@@ -393,6 +409,13 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A restart hid from an rpc node what the archive had lost](a-restart-hid-what-the-archive-had-lost.md)
 - [`status` named a lost block of the history, and exited with 0](status-passed-with-a-hole-in-the-history.md)
 - [One listing deleted a node's index of wallets](a-listing-deleted-the-index.md)
+- [A damaged piece went unnoticed, and had no second copy](a-damaged-piece-went-unnoticed.md)
+- [A hung second store stopped the uploads](a-hung-second-store-stopped-uploads.md)
+- [A move waited too long for a dead place, and too little for a busy one](a-move-and-a-failing-place.md)
+- [A removed ledger went on getting entries, and an expired certificate opened connections](a-removed-node-went-on-getting-entries.md)
+- [A snapshot of over 84 GB could not be stored](a-snapshot-past-the-last-part.md)
+- [Claims trusted the bucket's conditional put](claims-trusted-the-conditional-put.md)
+- [Three habits of real buckets](three-habits-of-real-buckets.md)
 
 ### Rules of the chain
 
@@ -411,6 +434,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [An outage of the log refused a call that had never had a turn](an-outage-timed-out-the-queue.md)
 - [Sends behind a refused leg were told that a nonce had not arrived](a-refusal-was-called-a-gap.md)
 - [A backlog over its limit stopped the chain](a-backlog-over-its-limit.md)
+- [A plain payment was refused as heavy](a-payment-was-refused-as-heavy.md)
+- [A rebuilt block reordered senders](a-rebuilt-block-reordered-senders.md)
+- [Shortening proofs and the hold time together livelocked the chain](shorter-proofs-and-a-shorter-hold.md)
 
 ### Wallets
 
@@ -460,6 +486,27 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A story named a refused leg's amount and bank](a-story-named-a-refused-legs-terms.md)
 - [A sole send was called a repeat](a-sole-send-was-called-a-repeat.md)
 - [A front took back a status](a-front-took-back-a-status.md)
+- [A blocked sender's refusal could not be traced or simulated](a-blocked-sender-in-traces-and-simulations.md)
+- [A closing socket dropped its calls](a-closing-socket-dropped-its-calls.md)
+- [Traces omitted a constructor's self-destruct](a-constructors-self-destruct.md)
+- [A state diff hid a revoked delegation](a-diff-hid-a-revoked-delegation.md)
+- [A drain failed calls](a-drain-failed-calls.md)
+- [A lag took back the result of a transaction that had waited](a-lag-took-back-a-result.md)
+- [A filter of pending transactions skipped hashes](a-pending-filter-skipped-hashes.md)
+- [A push took back a final status](a-push-took-back-a-final-status.md)
+- [A resend was in doubt at every front](a-resend-was-in-doubt-at-every-front.md)
+- [A step's refund was only its frame's](a-steps-refund-was-its-frames.md)
+- [A test of resends raced the log](a-test-of-resends-raced-the-log.md)
+- [A node that raised an alarm died of SIGPIPE](an-alarmed-node-died-of-sigpipe.md)
+- [A kept order bound the blocks before it](an-order-bound-blocks-before-it.md)
+- [Fronts stayed in a drill](fronts-stayed-in-a-drill.md)
+- [Lost replies that no node can mend](lost-replies-that-no-node-can-mend.md)
+- [Quiet subscriptions were closed when an rpc node stopped](quiet-subscriptions-were-closed.md)
+- [Stock clients misread a simulation and a bad parameter](stock-clients-misread-two-answers.md)
+- [The wallet guide made a wallet pay twice](the-guide-made-a-wallet-pay-twice.md)
+- [The sixth repeat of a payment got a hash](the-sixth-repeat-got-a-hash.md)
+- [Two replacements at once swapped the lead back and forth](two-replacements-swapped-the-lead.md)
+- [viem called a refused payment a success](viem-called-a-refusal-a-success.md)
 
 ### Banks
 
@@ -486,6 +533,16 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A listing aborted a ledger while a bank was admitted](a-listing-aborted-a-ledger.md)
 - [`bank transfer` reported a refusal, and the transfer was made later](a-refusal-with-a-copy-still-out.md)
 - [A page of open deposits showed part of a block](open-deposits-at-several-moments.md)
+- [A cancellation succeeded although the deposit was claimed](a-cancellation-that-lost-its-race.md)
+- [A listed deposit lacked its reference](a-listed-deposit-lacked-its-reference.md)
+- [A repeated command reported a refusal, and paid later](a-repeat-reported-a-plain-refusal.md)
+- [A replica that slept through a recovery paid another bank](a-woken-replica-paid-another-bank.md)
+- [Old disks lost banks' commands, and nothing said so](old-disks-lost-commands-unnoticed.md)
+- [One bank in two spellings, and a mistyped currency](one-bank-in-two-spellings.md)
+- [One officer took a bank's cash](one-officer-took-a-banks-cash.md)
+- [One officer took wallets' coin as fees](one-officer-took-coin-as-fees.md)
+- [One wei broke a bank's statement](one-wei-broke-a-statement.md)
+- [The officers' records were wrong in four ways](the-record-of-acts-after-a-restore.md)
 
 ### Admission and load
 
@@ -516,6 +573,13 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A crowd made admission quadratic](a-crowd-made-admission-quadratic.md)
 - [One client, or one rpc node, held up a front](one-client-held-up-a-front.md)
 - [Traced calls and archived blocks filled an rpc node's memory](reads-that-filled-the-memory.md)
+- [Half-sent calls could fill a node's memory](half-sent-calls-filled-memory.md)
+- [`init` could not turn TLS off](init-could-not-turn-tls-off.md)
+- [Large sends filled a lowered backlog](large-sends-filled-a-lowered-backlog.md)
+- [Old returns turned transfers away](old-returns-turned-transfers-away.md)
+- [One client failed everybody's old reads](one-client-failed-everybodys-old-reads.md)
+- [One subscriber stalled a front](one-subscriber-stalled-a-front.md)
+- [The default backlog ignored the state's memory](the-backlog-ignored-the-state.md)
 
 ### The operator's tools and the manual
 
@@ -549,3 +613,10 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [`init` misread values, and said false things of a running chain](init-misread-and-misled.md)
 - [A change that was never sent "may or may not have applied"](a-change-that-was-never-sent.md)
 - [The load generator misjudged statements, and could not read many](the-generator-misread-statements.md)
+- [The audit of a second drill reported a fork](a-second-drills-audit.md)
+- [A variable overrode `--cluster`](a-variable-overrode-the-cluster.md)
+- [`ok-to-stop` passed, and stopping that host stopped the chain](ok-to-stop-missed-broken-links.md)
+- [Old lists of voters came back, through `init`, a recovery and a restore](old-lists-of-voters-came-back.md)
+- [`status` failed after a finished move](status-failed-after-a-move.md)
+- [The page said more than it knew](the-page-said-more-than-it-knew.md)
+- [The manual's systemd unit required the archive](the-unit-required-the-archive.md)
