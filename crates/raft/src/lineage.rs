@@ -56,14 +56,14 @@ impl Lineage {
     }
 
     /// Raises the alarm if this history, which the replica `name` has, has replaced that of `replica`.
-    fn judge<M: Machine>(self, name: &str, replica: &Replica<M>, health: &Health) {
+    fn judge<M: Machine>(self, [name, own_name]: [&str; 2], replica: &Replica<M>, health: &Health) {
         let (raft, quorum, own) = (&replica.0.raft, &replica.0.quorum, Self::of(replica));
         let members = raft.server_metrics().borrow_watched().membership_config.clone();
         let is_voter = members.voter_ids().any(|id| id == *raft.node_id());
         let last = quorum.last_synced().max(quorum.last_applied());
         if let Some(event) = self.supersedes(own, last.filter(|_| is_voter)) {
             let detail = format!(
-                "This data is from before {event}: {name} has gone on, in {}, but this replica holds {}.",
+                "This data is from before {event}: {name} has gone on, in {}, but {own_name} holds {}.",
                 self.identity, own.identity
             );
             health.raise(Alarm::new("superseded", detail));
@@ -80,11 +80,11 @@ pub async fn run<M: Machine>(
     witness: Witness,
 ) -> ! {
     let (identity, topology) = (replica.identity(), net.watch_topology());
-    let (this, own_health) = (replica.clone(), health.clone());
+    let (this, own_name, own_health) = (replica.clone(), net.name().to_owned(), health.clone());
     net.handle(move |caller, AskLineage { own: theirs }| {
         let is_listed = topology.borrow().node(&caller.name).is_some();
         if let Some(theirs) = theirs.filter(|_| is_listed) {
-            theirs.judge(&caller.name, &this, &own_health);
+            theirs.judge([&caller.name, &own_name], &this, &own_health);
         }
         let went_on_to = this.0.quorum.last_applied().filter(|_| caller.role == role && !is_listed);
         ready(Ok(Lineage { went_on_to, ..Lineage::of(&this) }))
@@ -92,7 +92,7 @@ pub async fn run<M: Machine>(
     let ask = async |name: String, of: Role| {
         let question = AskLineage { own: Some(Lineage::of(replica)) };
         let theirs = net.peer(&name).call(&question, ASK_LIMIT).await.ok()?;
-        theirs.judge(&name, replica, health);
+        theirs.judge([&name, net.name()], replica, health);
         Some(theirs.forced_s)
             .filter(|it| *it > 0 && of != role && theirs.identity.id == identity.id)
     };
