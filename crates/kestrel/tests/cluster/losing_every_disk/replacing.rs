@@ -107,6 +107,7 @@ async fn a_drill_runs_from_the_archive_of_a_chain_that_goes_on() {
     let paid = pay(&live.client, DEV_KEYS[0], PAYEE).await;
     until_archived(&live).await;
     let mut drill = restore_beside(&live, &["--from-archive", "--drill"]).await;
+    crate::restoring::reopen(&drill).await;
     assert!(is_final(&drill, paid).await);
     drill.stop().await;
     fs::create_dir(drill.home().join("scratch")).unwrap();
