@@ -329,6 +329,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Followers deleted the last copy of the state](followers-deleted-the-last-copy.md)
 - [Frozen hosts woke as a second chain](old-hosts-woke-as-a-second-chain.md)
 - [A restore, empty replicas and quick reboots took wrong clocks as true](wrong-clocks-were-taken-as-true.md)
+- [After a restore, rpc nodes overwrote the archive's index](a-restore-rewrote-the-index.md)
 
 ### Replicas, disks and clocks
 

@@ -5,10 +5,10 @@ use std::{sync::Arc, time::Duration};
 
 use futures::StreamExt;
 use kestrel_follower::commits;
-use kestrel_history::{History, HistoryError, Reach};
+use kestrel_history::{History, HistoryError, Reach, Summary};
 use kestrel_net::blocking;
 use kestrel_node::{Node, set_aside::SetAside};
-use kestrel_protocol::BlockHash;
+use kestrel_protocol::{BlockHash, hashes::FIRST_VERSION};
 use tokio::time::{sleep, timeout};
 
 use super::setup;
@@ -48,13 +48,14 @@ async fn copy_all(node: &Node, history: &Arc<History>, last: u64) -> Result<(), 
         let on_disk = old.clone();
         let numbers = blocking(move || on_disk.blocks_on_disk(0..last + 1)).await?;
         for run in Vec::from_iter(numbers.chunk_by(|a, b| a + 1 == *b)) {
-            let genesis = (run[0] == 0).then_some(node.genesis.hash);
-            let later = commits(node, run[0].max(1)).map(|commit| commit.header.hash());
+            let genesis = (run[0] == 0).then_some((node.genesis.hash, 0));
+            let later =
+                commits(node, run[0].max(1)).map(|it| (it.header.hash(), it.manifest.version()));
             let mut hashes = futures::stream::iter(genesis).chain(later);
             for &number in run {
-                let Some(hash) = hashes.next().await else { break };
+                let Some((hash, version)) = hashes.next().await else { break };
                 let (old, new) = (old.clone(), history.clone());
-                blocking(move || copy(&old, &new, number, hash)).await?;
+                blocking(move || copy(&old, &new, number, hash, version)).await?;
             }
         }
     }
@@ -62,7 +63,13 @@ async fn copy_all(node: &Node, history: &Arc<History>, last: u64) -> Result<(), 
 }
 
 /// It leaves out a block that is damaged, or that the restore has undone.
-fn copy(old: &History, new: &History, number: u64, hash: BlockHash) -> Result<(), HistoryError> {
+pub(super) fn copy(
+    old: &History,
+    new: &History,
+    number: u64,
+    hash: BlockHash,
+    version: u32,
+) -> Result<(), HistoryError> {
     if new.contains(number) {
         return Ok(());
     }
@@ -71,7 +78,9 @@ fn copy(old: &History, new: &History, number: u64, hash: BlockHash) -> Result<()
     });
     match read {
         Ok((outcomes, block)) if block.summary.header.hash() == hash => {
-            new.put(&block.summary, outcomes.into_iter())
+            let summary =
+                Summary { is_digested: version >= FIRST_VERSION, ..block.summary.clone() };
+            new.put(&summary, outcomes.into_iter())
         }
         _ => Ok(()),
     }

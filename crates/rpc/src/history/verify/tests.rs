@@ -125,3 +125,33 @@ fn no_peer_is_believed_about_a_block_of_version_1() {
         Proposal { manifest: Manifest::V1(Default::default()), ..live.block.proposal() };
     assert_eq!(verify(&result, &committed), Err(Forgery::Refusals));
 }
+
+#[test]
+fn a_block_that_is_taken_back_after_a_restore_is_stored_as_it_was() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [old, new] = folders.each_ref().map(|folder| {
+        let setup = kestrel_history::Setup {
+            folder: folder.path().into(),
+            chain: B256::ZERO,
+            node: "rpc-1".into(),
+            secret: [0; 32],
+            archive: None,
+            may_upload: false,
+            window: Default::default(),
+            turn: (0, 1),
+            more_keys: Box::new(|_| Default::default()),
+        };
+        kestrel_history::History::open(setup).unwrap()
+    });
+    let (live, result) = block_of_version(4);
+    old.put(&live.summary(), result.outcomes.into_iter()).unwrap();
+    crate::history::restored::copy(&old, &new, 1, live.block.hash(), 4).unwrap();
+    let [before, after] = folders.each_ref().map(|folder| {
+        let mut path = folder.path().join("blocks");
+        while path.is_dir() {
+            path = path.read_dir().unwrap().next().unwrap().unwrap().path();
+        }
+        std::fs::read(path).unwrap()
+    });
+    assert!(before == after, "its entries for the index have changed");
+}
