@@ -10,6 +10,7 @@ from itertools import accumulate
 from pathlib import Path
 
 from blackbox.checks import payouts
+from blackbox.checks.late_places import LatePlaces
 from blackbox.recorder import Json, is_accepted
 
 Findings = Iterator[str]
@@ -238,43 +239,26 @@ class Record:
         return {call["result"]["id"]: call["result"] for call in made}
 
     @cached_property
-    def ready(self) -> dict[str, float]:
-        """When each included transaction, and all its sender's earlier ones, had been accepted."""
+    def late_places(self) -> LatePlaces:
+        return LatePlaces(self)
+
+    def ready_after(self, waits: dict[str, float]) -> list[float]:
+        """For each included transaction, the last acceptance or wait among its sender's so far."""
         latest: dict[str, float] = defaultdict(float)
-        ready = {}
-        for number, tx in self.included:
-            time = max(latest[tx["sender"]], self.accepted.get(tx["hash"], math.inf))
-            ready[tx["hash"]] = latest[tx["sender"]] = max(time, self.lost_retry(tx, number))
-        return ready
+        times = []
+        for _, tx in self.included:
+            own = max(self.accepted.get(tx["hash"], math.inf), waits.get(tx["hash"], 0))
+            latest[tx["sender"]] = max(latest[tx["sender"]], own)
+            times.append(latest[tx["sender"]])
+        return times
 
     @cached_property
-    def with_late_places(self) -> set[int]:
-        """The blocks in which a kept order gives a place to a transaction that had waited."""
-        numbers, start = set(), 0
-        places: list[int] = []
-        for commit in self.harrowgate["commits"]:
-            manifest = commit["submission"]["manifest"]
-            for _, order in manifest.get("keptOrders", []):
-                places += [num(run["after"]) for run in order["late"]]
-            if any(start <= place < num(manifest["end"]) for place in places):
-                numbers.add(num(commit["number"]))
-            start = num(manifest["end"])
-        return numbers
-
-    def lost_retry(self, tx: Json, number: int) -> float:
-        """When the last retry was accepted for which `tx` may have waited in a lost block.
-
-        It keeps that place, even if the rebuild includes the first attempt and refuses the retry.
-        """
-        if number not in self.with_late_places:
-            return 0
-        retries = (
-            self.accepted.get(it["hash"], math.inf)
-            for it, status in self.refused
-            if it["sender"] == tx["sender"] and it["nonce"] < tx["nonce"]
-            if status["reason"] == "nonce_used" and num(status["blockNumber"]) == number
+    def ready(self) -> dict[str, float]:
+        """When each included transaction, and all that it waited for, had been accepted."""
+        times = self.ready_after(
+            {h: place.latest for h, (place, _) in self.late_places.kept.items()}
         )
-        return max(retries, default=0)
+        return {tx["hash"]: time for (_, tx), time in zip(self.included, times, strict=True)}
 
     @cached_property
     def stories(self) -> dict[str, list[Json]]:

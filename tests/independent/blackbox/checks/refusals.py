@@ -37,16 +37,22 @@ class Excuses:
             for spell in self.frozen[event["party"]] if event["kind"] == "unfrozen" else []:
                 spell[1] = min(spell[1], num(event["time"]))
 
-    def turns(self, tx: Json, number: int) -> range:
+    def turns(self, tx: Json, number: int) -> list[int]:
         """How many included transactions may have run before the turn of one refused in `number`.
 
         All that were ready before it was sent did, and none that was sent after it was ready.
+        If it has a late place, its turn may instead be that of the retry for which it waited.
         """
         record, ready = self.record, self.record.accepted.get(tx["hash"], math.inf)
         if before := self.took.get((tx["sender"], tx["nonce"] - 1)):
             ready = max(ready, record.ready[before[1]["hash"]])
-        ready = max(ready, record.lost_retry(tx, number))
-        least = bisect_left(self.earliest_ready, record.first_sent[tx["hash"]])
+        turns = set(self.turns_between(record.first_sent[tx["hash"]], ready, number))
+        for place in record.late_places.of(tx, number):
+            turns.update(self.turns_between(place.earliest, place.latest, number))
+        return sorted(turns)
+
+    def turns_between(self, sent: float, ready: float, number: int) -> range:
+        least = bisect_left(self.earliest_ready, sent)
         most = bisect_right(self.latest_sent, ready)
         first, end = (bisect_left(self.numbers, n) for n in (number, number + 1))
         return range(max(least, first), min(most, end) + 1)

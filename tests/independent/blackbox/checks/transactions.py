@@ -185,11 +185,17 @@ def early_nonces_wait(record: Record) -> Findings:
 
 
 def order_is_arrival_order(record: Record) -> Findings:
-    """P7: a transaction that was accepted and could run precedes any that was sent later."""
+    """P7: a transaction that was accepted and could run precedes any that was sent later.
+
+    One that keeps a late place from a lost block can run only from that place on.
+    """
     latest_sent, latest = 0.0, ""
-    for _, tx in record.included:
+    times = record.ready_after(
+        {hash_: time for hash_, (_, time) in record.late_places.kept.items()}
+    )
+    for (_, tx), ready in zip(record.included, times, strict=True):
         hash_ = tx["hash"]
-        if record.ready[hash_] < latest_sent:
+        if ready < latest_sent:
             yield f"{hash_} could run before {latest} was sent, and ran after it"
         latest_sent, latest = max((latest_sent, latest), (record.first_sent[hash_], hash_))
 

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 
 from blackbox.faults import catching_up, disks, fronts, leaders, overload, rolling
 from blackbox.faults.blobs import damaged_blobs
+from blackbox.faults.lost_retry import lost_retries
 from blackbox.faults.mandates import mandates
 from blackbox.faults.missed_records import missed_records
 from blackbox.faults.nemesis import GROUPS, INJECTED, LEAPS_MS, MILD, RIVALRY
@@ -269,6 +270,7 @@ SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "rolling-upgrade": rolling.rolling_upgrade,
     "freeze-in-flight": freeze_in_flight,
     "second-chance": second_chance,
+    "lost-retries": lost_retries,
     "missed-records": missed_records,
     "lagging-readers": lagging_readers,
     "contract-legs": contract_legs,
