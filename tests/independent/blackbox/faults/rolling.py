@@ -5,6 +5,7 @@ import json
 import os
 import signal
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 
 import aiohttp
@@ -16,6 +17,9 @@ from blackbox.recorder import PATIENCE_S, Json, StallError, now
 
 # The rule that tests/upgrade/next_release.py adds gives this account a nonce.
 MARKER = "0x" + "55" * 20
+
+# Reads what shows that the next version is in force.
+Signs = Callable[[Stage], Awaitable[Json]]
 
 
 def hosts(stage: Stage) -> list[str]:
@@ -84,7 +88,18 @@ async def active_version(stage: Stage) -> int:
     return int((await (await stage.leader("ledger")).status())["activeVersion"])
 
 
-async def signs_of_the_next_version(stage: Stage) -> Json:
+async def signs_of_a_release(version: int, stage: Stage) -> Json:
+    """Whether the head has that version, and at how many of the log's replicas it is active."""
+    number = {"number": hex(await stage.head())}
+    head = await stage.recorder.ask("harrowgate_getCommit", number, party="operator")
+    statuses = [await node.status() for node in stage.devnet.of_role("log")]
+    return {
+        "rule": head["submission"]["manifest"]["version"] == hex(version),
+        "rows": sum(status.get("activeVersion") == version for status in statuses),
+    }
+
+
+async def signs_of_the_stand_in(stage: Stage) -> Json:
     """Whether its rule has run, and which of the log's running replicas have its row."""
     call = {"jsonrpc": "2.0", "id": 1, "method": "eth_getTransactionCount", "params": [MARKER]}
     async with aiohttp.request("POST", stage.recorder.cluster["rpc"][0], json=call) as reply:
@@ -124,6 +139,14 @@ async def refuse_to_run(stage: Stage, nodes: list[Node], how: str) -> None:
 
 
 async def rolling_upgrade(stage: Stage) -> None:
+    await upgrade(stage, signs_of_the_stand_in)
+
+
+async def release_upgrade(stage: Stage) -> None:
+    await upgrade(stage, partial(signs_of_a_release, await active_version(stage) + 1))
+
+
+async def upgrade(stage: Stage, read_signs: Signs) -> None:
     """One host misses the upgrade, and comes back with the old release."""
     old, new = stage.devnet.binary, Path(os.environ["KESTREL_NEXT"]).resolve()
     before, missed = await active_version(stage), hosts(stage)[1]
@@ -140,7 +163,7 @@ async def rolling_upgrade(stage: Stage) -> None:
     stage.rule(
         "activation waits for old nodes", [await active_version(stage), waits], [before, True]
     )
-    signs = await signs_of_the_next_version(stage)
+    signs = await read_signs(stage)
     stage.rule("nothing is new before activation", signs, {"rule": False, "rows": 0})
 
     await roll(stage, others[:1], new)
@@ -160,13 +183,13 @@ async def rolling_upgrade(stage: Stage) -> None:
         node.wipe()
     await refuse_to_run(stage, wiped, "on an empty disk")
     await start(install(left_out, new))
-    await next_version_is_in_force(stage)
+    await next_version_is_in_force(stage, read_signs)
     await roll(stage, others[:1], new)
 
 
-async def next_version_is_in_force(stage: Stage) -> None:
+async def next_version_is_in_force(stage: Stage, read_signs: Signs) -> None:
     async def is_in_force() -> bool:
         wanted = {"rule": True, "rows": len(stage.devnet.of_role("log"))}
-        return bool(await signs_of_the_next_version(stage) == wanted)
+        return bool(await read_signs(stage) == wanted)
 
     await until("the new rule, and the new row at every replica", is_in_force)

@@ -268,6 +268,7 @@ SCENARIOS: dict[str, Callable[[Stage], Awaitable[None]]] = {
     "standbys": standbys,
     "rolling-restart": rolling.rolling_restart,
     "rolling-upgrade": rolling.rolling_upgrade,
+    "release-upgrade": rolling.release_upgrade,
     "freeze-in-flight": freeze_in_flight,
     "second-chance": second_chance,
     "lost-retries": lost_retries,

@@ -96,6 +96,6 @@ async def together(stage: Stage) -> None:
         rolling.activate_while_leaders_die(stage, []), admit(session, "oak"), overload.surge(stage)
     )
     await stage.nemesis.run(stage.duration_s)
-    await rolling.next_version_is_in_force(stage)
+    await rolling.next_version_is_in_force(stage, rolling.signs_of_the_stand_in)
     stage.rule("some sends were shed, and never sent again", crowd.given_up > 0, True)
     await stage.head_moves()
