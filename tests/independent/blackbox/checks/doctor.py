@@ -2,7 +2,7 @@
 
 import math
 import traceback
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from pathlib import Path
 from types import TracebackType
@@ -36,11 +36,20 @@ from blackbox.checks.record import OTHER, Lie, Record, load, num
 from blackbox.load.stock import SYNC, TIMED_OUT
 from blackbox.recorder import Json
 
-# What `next`, an index and `min` raise when there is nothing to choose from.
-NOTHING_FOUND = (StopIteration, IndexError, ValueError)
 # A record that lacks more of the cases is too thin to show that the checks can fail.
 MOST_LACKING = 6
 ABSENT = object()
+
+
+class NoCaseError(Exception):
+    pass
+
+
+def case(cases: Iterable[Json]) -> Json:
+    """The first of them. Only within `IfPresent` may there be none."""
+    for found in cases:
+        return found
+    raise NoCaseError
 
 
 class IfPresent:
@@ -52,11 +61,10 @@ class IfPresent:
         pass
 
     def __exit__(self, _: object, error: BaseException | None, trace: TracebackType | None) -> bool:
-        # A generator turns the `StopIteration` of a vain search into another error.
-        is_absent = isinstance(error and (error.__cause__ or error), NOTHING_FOUND)
+        is_absent = isinstance(error, NoCaseError)
         if is_absent:
-            frames = traceback.extract_tb(trace)
-            self.lacking.append(f"{frames[-1].name}, line {frames[-1].lineno}")
+            frame = traceback.extract_tb(trace)[0]
+            self.lacking.append(f"{frame.name}, line {frame.lineno}")
         return is_absent
 
 
@@ -84,10 +92,10 @@ def lies_about_the_chain(record: Record) -> Iterator[Lie]:
     nonce = record.nonces("latest", "safe", "finalized")[-1]
     yield chain.finalized_never_goes_back, nonce, "result", "0x0"
     with IfPresent():
-        forged = next(call for call in record.answered("harrowgate_commit") if call["doctored"])
+        forged = case(call for call in record.answered("harrowgate_commit") if call["doctored"])
         yield chain.forgeries_are_rejected, forged["result"], "outcome", "committed"
     with IfPresent():
-        forged = next(
+        forged = case(
             c for c in record.wound_back if c["expect"] == "leg_mismatch" and "result" in c
         )
         yield chain.forged_next_blocks_are_rejected, forged["result"], "outcome", "committed"
@@ -113,25 +121,27 @@ def lies_about_blocks(record: Record) -> Iterator[Lie]:
         ]
         for pushes in blocks.subscriptions(record, "transactionStatus")
     ]
-    final = next(f for f in max(finals, key=len) if f["hash"] in record.accepted)
-    yield blocks.statuses_are_pushed, final, "blockHash", OTHER
-    yield blocks.statuses_are_pushed, final, "status", "proposed"
+    with IfPresent():
+        final = case(f for f in max(finals, key=len) if f["hash"] in record.accepted)
+        yield blocks.statuses_are_pushed, final, "blockHash", OTHER
+        yield blocks.statuses_are_pushed, final, "status", "proposed"
 
 
 def lies_about_readers(record: Record) -> Iterator[Lie]:
     opening = hex(record.opening["head"] + 1)
     with IfPresent():
-        late = next(p for p in record.pushes["logs"] if p["result"] != record.kestrel["logs"][0])
+        late = case(p for p in record.pushes["logs"] if p["result"] != record.kestrel["logs"][0])
         yield readers.subscriptions_start_in_time, late, None, {"since": 0, "from": opening}
     yield readers.subscriptions_start_in_time, record.pushes["newHeads"][-1], "since", 0
     ran = {tx["hash"] for _, tx in record.included if tx["hash"] in record.accepted}
     arrivals = max(blocks.subscriptions(record, "newPendingTransactions"), key=len)
     with IfPresent():
-        first, *_, last = (
+        owed = [
             p
             for p in arrivals
             if p["result"] in ran and record.first_sent[p["result"]] > p["since"]
-        )
+        ]
+        first, last = case(owed), case(reversed(owed[1:]))
         yield readers.arrivals_are_pushed_in_order, first, "result", OTHER
         yield readers.arrivals_are_pushed_in_order, first, "result", last["result"]
     statuses = max(blocks.subscriptions(record, "transactionStatus"), key=len)
@@ -176,9 +186,9 @@ def lies_about_transactions(record: Record) -> Iterator[Lie]:
     yield transactions.outcomes_are_gap_free, push["result"], "included", OTHER
     yield transactions.outcomes_are_gap_free, push["result"], "gasUsed", OTHER
     with IfPresent():
-        refusal = next(status for status in statuses.values() if status and "nextNonce" in status)
+        refusal = case(status for status in statuses.values() if status and "nextNonce" in status)
         yield transactions.refusals_give_the_next_nonce, refusal, "nextNonce", OTHER
-        yield transactions.early_nonces_wait, record.lines["refusing"][0], "reason", "nonce_gap"
+        yield transactions.early_nonces_wait, case(record.lines["refusing"]), "reason", "nonce_gap"
 
 
 def lies_about_holds(record: Record) -> Iterator[Lie]:
@@ -197,15 +207,16 @@ def lies_about_holds(record: Record) -> Iterator[Lie]:
         if tx["legs"] and tx["legs"][0].get("allocation") in takers
     ]
     with IfPresent():
-        first, second = min(races, key=lambda race: len({statuses[h]["blockHash"] for h in race}))
+        races.sort(key=lambda race: len({statuses[h]["blockHash"] for h in race}))
+        first, second = case(races)
         just_before = record.first_sent[first] - 1e-4
         yield check, record.sends[second][0], None, {"t0": just_before, "t": just_before}
         for reason in ("already_settled", "allocation_expired", "bank_frozen"):
             yield check, statuses[second], "reason", reason
     with IfPresent():
-        yield check, next(s["leg"] for _, s in record.refused if "leg" in s), "caller", OTHER
+        yield check, case(s["leg"] for _, s in record.refused if "leg" in s), "caller", OTHER
     with IfPresent():
-        told = next(status for _, status, excused in holds.provisional(record) if not excused)
+        told = case(status for _, status, excused in holds.provisional(record) if not excused)
         yield holds.refusing_changes_only_with_a_lost_block, told, "reason", "another reason"
     read = record.answered("harrowgate_getAllocation")[0]["result"]
     yield holds.every_hold_has_a_transaction, read, "held", OTHER
@@ -213,7 +224,7 @@ def lies_about_holds(record: Record) -> Iterator[Lie]:
     legs = (leg for commit in record.harrowgate["commits"] for leg in commit["legs"])
     drawn = (record.terms[leg["allocation"]] for leg in legs if leg["kind"] == "withdrawal")
     with IfPresent():
-        expiring = next(terms for terms in drawn if "expiresAt" in terms)
+        expiring = case(terms for terms in drawn if "expiresAt" in terms)
         yield holds.no_leg_is_held_too_late, expiring, "expiresAt", "0x1"
 
 
@@ -224,10 +235,10 @@ def lies_about_results(record: Record) -> Iterator[Lie]:
     check = results.a_result_changes_only_with_a_lost_block
     standing = [status for status, _, excused in results.early_results(record) if not excused]
     with IfPresent():
-        yield check, standing[0], "result", "another result"
+        yield check, case(standing), "result", "another result"
     with IfPresent():
         hashes = {status.get("hash") for status in standing}
-        earlier, later = next(
+        earlier, later = case(
             (earlier, later)
             for pushes in blocks.subscriptions(record, "transactionStatus")
             for earlier, later in pairwise(pushes)
@@ -238,10 +249,10 @@ def lies_about_results(record: Record) -> Iterator[Lie]:
         yield results.a_node_takes_no_progress_back, call, "result", {"status": "accepted"}
     check = results.a_synchronous_send_names_its_transaction
     with IfPresent():
-        yield check, record.answered(SYNC)[0], "result", None
+        yield check, case(record.answered(SYNC)), "result", None
     with IfPresent():
         errors = (call["error"] for call in record.calls[SYNC] if "error" in call)
-        yield check, next(error for error in errors if error["code"] == TIMED_OUT), "data", OTHER
+        yield check, case(error for error in errors if error["code"] == TIMED_OUT), "data", OTHER
     filled = record.answered("eth_fillTransaction")[0]["result"]["tx"]
     yield results.a_filled_transfer_can_be_sent, filled, "gas", "0x1"
     yield results.a_filled_transfer_can_be_sent, filled, "maxFeePerGas", "0x1"
@@ -262,7 +273,7 @@ def lies_about_time_and_sends(record: Record) -> Iterator[Lie]:
     yield chain.unmarked_reads_never_go_back, read, "result", "0x0"
     sends = record.calls["eth_sendRawTransaction"]
     with IfPresent():
-        low = next(c for c in sends if "error" in c and record.signed[c["hash"]]["flaw"])
+        low = case(c for c in sends if "error" in c and record.signed[c["hash"]]["flaw"])
         yield (
             transactions.a_nonce_too_low_is_final,
             low["error"],
@@ -270,14 +281,15 @@ def lies_about_time_and_sends(record: Record) -> Iterator[Lie]:
             {"reason": "nonce_too_low"},
         )
     answers = record.answered("eth_sendRawTransaction")
-    sent = next(c for c in answers if c["t"] < record.first_sent[c["hash"]] + 0.4)
-    copy = next(c for c in answers if c["hash"] != sent["hash"])
-    yield (
-        transactions.a_repeat_is_no_success,
-        copy,
-        None,
-        {k: sent[k] for k in ("hash", "t0", "t")},
-    )
+    with IfPresent():
+        sent = case(c for c in answers if c["t"] < record.first_sent[c["hash"]] + 0.4)
+        copy = case(c for c in answers if c["hash"] != sent["hash"])
+        yield (
+            transactions.a_repeat_is_no_success,
+            copy,
+            None,
+            {k: sent[k] for k in ("hash", "t0", "t")},
+        )
 
 
 def lies_about_sends(record: Record) -> Iterator[Lie]:
@@ -288,8 +300,9 @@ def lies_about_sends(record: Record) -> Iterator[Lie]:
     # The hash's only send is then one that was shed.
     shed = {"code": -32010, "message": "in doubt: overloaded", "data": sole[0]["hash"]}
     yield transactions.sends_tell_the_truth, sole[0], "error", shed
-    first = next(call for call in sole if statuses[call["hash"]]["status"] == "refused")
-    yield transactions.a_repeat_is_no_success, sole[-1], "hash", first["hash"]
+    with IfPresent():
+        first = case(call for call in sole if statuses[call["hash"]]["status"] == "refused")
+        yield transactions.a_repeat_is_no_success, sole[-1], "hash", first["hash"]
     for status in [status for _, status in refusals.behind_a_refusal(record)][:1]:
         yield refusals.a_refused_nonce_is_no_gap, status, "reason", "nonce_gap"
 
@@ -322,10 +335,10 @@ def lies_about_pending(record: Record) -> Iterator[Lie]:
     # A refusal excuses a low nonce only if it is of that transaction, at that node, at that time.
     check = pending.pending_counts_what_is_accepted
     with IfPresent():
-        read, nonce = next(false_nonces(record))
+        read, nonce = case(false_nonces(record))
         yield check, read, "result", hex(nonce)
     with IfPresent():
-        read, hash_ = pending.low_reads(record)[0]
+        read, hash_ = case(pending.low_reads(record))
         yield check, read, "url", "another node"
         yield check, read, "t", record.opening["t"]
         # Nor does one that had no cause.
@@ -351,7 +364,7 @@ def lies_about_state(record: Record) -> Iterator[Lie]:
         OTHER,
     )
     with IfPresent():
-        called = next(
+        called = case(
             tx["hash"] for _, tx in record.included if tx["to"] in record.kestrel["delegates"]
         )
         yield (
@@ -377,7 +390,7 @@ def lies_about_drafts(record: Record) -> Iterator[Lie]:
     counted = next(tx["hash"] for _, tx in record.included if tx["slot"] is not None)
     yield drafts.storage_is_written_in_order, record.kestrel["receipts"][counted], "logs", ["0x2"]
     with IfPresent():
-        lost, _ = max(drafts.lost_blocks(record), key=lambda pair: len(pair[1]))
+        lost, _ = case(sorted(drafts.lost_blocks(record), key=lambda pair: -len(pair[1])))
         yield drafts.lost_blocks_keep_their_order, lost, "transactions", lost["transactions"][::-1]
 
 
@@ -393,7 +406,7 @@ def lies_about_cash(record: Record) -> Iterator[Lie]:
     yield cash.only_the_poor_are_refused, payment, "cost", cash.SUPPLY
     yield cash.only_the_poor_are_refused, record.kestrel["statuses"], payment["hash"], refusal
     with IfPresent():
-        witnessed = next(tx["hash"] for _, tx in record.included if tx["watches"])
+        witnessed = case(tx["hash"] for _, tx in record.included if tx["watches"])
         yield cash.wallets_reconcile, record.kestrel["receipts"][witnessed], "logs", [OTHER]
     yield cash.backing_matches_the_coin, books, "backing", hex(num(books["backing"]) + 1)
     listed = record.answered("harrowgate_listBanks")[0]["result"]["banks"][0]
@@ -410,13 +423,13 @@ def lies_about_banks(record: Record) -> Iterator[Lie]:
     bank, statement = next(iter(record.harrowgate["updates"].items()))
     repeats = ([c for c in calls if "result" in c] for calls in record.commands.values())
     with IfPresent():
-        yield banks.commands_are_idempotent, next(r for r in repeats if len(r) > 1)[1], "result", {}
+        yield banks.commands_are_idempotent, case(r for r in repeats if len(r) > 1)[1], "result", {}
     answers = (c for (_, id_), calls in record.commands.items() if id_[0] == "@" for c in calls[:1])
     expired = {"code": -32000, "data": {"reason": "command_expired"}}
     with IfPresent():
         yield (
             banks.commands_are_idempotent,
-            next(c for c in answers if "error" in c),
+            case(c for c in answers if "error" in c),
             "error",
             expired,
         )
@@ -427,17 +440,20 @@ def lies_about_banks(record: Record) -> Iterator[Lie]:
     yield banks.commands_apply_once, record.harrowgate["updates"], bank, statement[1:]
     yield banks.allocations_are_never_lost, record.harrowgate, "allocations", []
     acceptance = record.answered("harrowgate_acceptAllocation")[0]
+    yield banks.allocations_are_linearizable, acceptance["result"], "amount", "0x1"
     ended = {c["result"]["id"]: c["t"] for c in record.answered("harrowgate_revokeAllocation")}
     reads = record.answered("harrowgate_getAllocation")
-    read = next(call for call in reads if call["t0"] > ended.get(call["result"]["id"], math.inf))
-    created = record.stories[read["result"]["id"]][0]
-    yield banks.allocations_are_linearizable, acceptance["result"], "amount", "0x1"
-    yield (
-        banks.allocations_are_linearizable,
-        read,
-        "result",
-        read["result"] | {"state": "offered", "amount": created["amount"]},
-    )
+    with IfPresent():
+        read = case(
+            call for call in reads if call["t0"] > ended.get(call["result"]["id"], math.inf)
+        )
+        created = record.stories[read["result"]["id"]][0]
+        yield (
+            banks.allocations_are_linearizable,
+            read,
+            "result",
+            read["result"] | {"state": "offered", "amount": created["amount"]},
+        )
     balance = record.answered("harrowgate_getBalance")[-1]
     stale = record.opening["banks"][balance["result"]["bank"]]
     yield banks.balances_are_linearizable, balance, "result", stale
@@ -471,10 +487,7 @@ def report(path: Path) -> bool:
     sources += [lies_about_holds, lies_about_time_and_sends, lies_about_readers, lies_about_results]
     sources += [business_lies.lies, amendments.lies, history.lies, participants.lies]
     sources += [lies_about_sends, permanence.lies]
-    lies: list[Lie] = []
-    for source in sources:
-        with IfPresent():
-            lies.extend(source(Record(lines)))
+    lies = [lie for source in sources for lie in source(Record(lines))]
     # Some lie must name each check, whether or not this record has its case.
     named = {name for source in sources for name in source.__code__.co_names}
     missed = [check.__name__ for check in verdict.CHECKS if check.__name__ not in named]
