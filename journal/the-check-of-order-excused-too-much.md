@@ -14,8 +14,8 @@
 
 A retry with no reply counts as accepted when its block committed. The sender's later transactions are excused only for what ran before the late one.
 
-**What is not exact.** No API gives a hash's position in the log, and cuts, provers' records and copies take positions that no client sees. So the check bounds the position. In one real record, moving every place 10 positions later or 200 earlier failed both checks, 30 earlier failed one, and 10 earlier failed none.
+**What is not exact.** No API gives a hash's position in the log, and cuts, provers' records and copies take positions that no client sees. So the check bounds the position. In two real records, every place was given to the position 30 before or after its own, and that always failed. A move of 10 failed in two of four tries.
 
-**Tests.** `tests/independent/blackbox/checks/test_late_places.py` has a small true record and its doctored copies. The scenario `lost-retries` brings the case about on real processes. Its record passes, and fails both checks once the kept orders are taken out of it.
+**Tests.** `tests/independent/blackbox/checks/test_late_places.py` has a small true record and its doctored copies. The scenario `lost-retries` brings the case about on real processes. Two of its records, with seven such transactions, pass, and both fail once the kept orders are taken out. The old excuse passed six of the fifteen doctored records.
 
 **Cost.** None for the product.

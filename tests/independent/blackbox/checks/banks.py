@@ -25,6 +25,15 @@ def may_have_expired(record: Record, call: Json) -> bool:
     return bool(stated and int(stated[1]) + known_for_ms <= 1000 * call["t"])
 
 
+def answer_of(record: Record, call: Json) -> tuple[Json, Json]:
+    """A reply in today's form. Release 0.4.0 did not mark a command's refusal as `recorded`."""
+    error = call.get("error")
+    spans = (it for it in record.lines["old release"] if it["url"] == call["url"])
+    if error and any(it["since"] < call["t0"] < it["until"] for it in spans):
+        error = error | {"data": error.get("data", {}) | {"recorded": True}}
+    return call.get("result"), error
+
+
 def commands_are_idempotent(record: Record) -> Findings:
     """Until it expires, a repeated command gets its first answer, and an altered one an error."""
     for key, attempts in record.commands.items():
@@ -37,6 +46,7 @@ def commands_are_idempotent(record: Record) -> Findings:
                 good = reason_of(call) == "command_id_reused"
             else:
                 good = all(call.get(k) == answers[0].get(k) for k in ("result", "error"))
+                good |= answer_of(record, call) == answer_of(record, answers[0])
                 good &= reason_of(call) != "command_id_reused"
             if not good:
                 yield f"{key} was first answered {answers[0]}, and then {call}"

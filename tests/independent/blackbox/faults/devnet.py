@@ -36,6 +36,8 @@ class Node:
         self.should_run = True
         self.damaged = False
         self.starts: list[float] = []
+        # What it ran at first, and then from each of those starts.
+        self.binaries = [binary]
 
     def is_alive(self) -> bool:
         poll = select.poll()
@@ -57,6 +59,7 @@ class Node:
             self.child.wait()
         os.close(self.process)
         self.starts.append(now())
+        self.binaries.append(self.binary)
         config = Path(self.entry["config"])
         with (config.parent / "node.log").open("a") as log:
             command = [str(self.binary), "node", "--config", str(config)]

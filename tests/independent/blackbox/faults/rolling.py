@@ -6,6 +6,7 @@ import os
 import signal
 from collections.abc import Awaitable, Callable
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 
 import aiohttp
@@ -143,7 +144,12 @@ async def rolling_upgrade(stage: Stage) -> None:
 
 
 async def release_upgrade(stage: Stage) -> None:
+    old = stage.devnet.binary
     await upgrade(stage, partial(signs_of_a_release, await active_version(stage) + 1))
+    for node in stage.devnet.of_role("ledger"):
+        for binary, (since, until) in zip(node.binaries, pairwise([0, *node.starts]), strict=False):
+            if binary == old:
+                stage.recorder.write("old release", url=node.entry["url"], since=since, until=until)
 
 
 async def upgrade(stage: Stage, read_signs: Signs) -> None:
