@@ -24,7 +24,12 @@ pub fn admit(params: &Params, raw: Bytes) -> Result<Admitted, ValidationError> {
 
 /// [`admit`] for each transaction, which costs much less than one by one.
 pub fn admit_all(params: &Params, raws: Vec<Bytes>) -> Vec<Result<Admitted, ValidationError>> {
-    recover_all(raws, |raw| check(VERSION, params, raw))
+    recover_all(raws, |raw| validate(params, raw))
+}
+
+/// Every check of [`admit_all`] but the signature's.
+pub fn validate(params: &Params, raw: &[u8]) -> Result<TxEnvelope, ValidationError> {
+    check(VERSION, params, raw)
 }
 
 /// As [`admit_all`], but whatever decodes and is signed passes.

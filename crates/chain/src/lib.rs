@@ -27,7 +27,7 @@ pub mod testing;
 mod tree;
 mod v1;
 
-pub use admit::{Admitted, admit, admit_all, identify_all, signers};
+pub use admit::{Admitted, admit, admit_all, identify_all, signers, validate};
 pub use authentic::{are_all_authentic, is_each_signed};
 pub use block::Block;
 pub use call::{

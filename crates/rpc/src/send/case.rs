@@ -87,6 +87,12 @@ impl From<Status> for Verdict {
     }
 }
 
+impl From<&ValidationError> for Rejection {
+    fn from(flaw: &ValidationError) -> Self {
+        Self { reason: flaw.code().into(), message: flaw.to_string() }
+    }
+}
+
 impl Verdict {
     pub fn has_open_copy(&self) -> bool {
         matches!(self, Self::Known(Fate::Open | Fate::Refusing(_)))
@@ -120,7 +126,7 @@ impl Case {
         let mut identified = identify_all(flawed.map(|(raw, _)| raw).collect()).into_iter();
         let open = |admitted: Result<Admitted, ValidationError>| {
             admitted.map(|tx| Self::new(tx, Verdict::InDoubt)).or_else(|flaw| {
-                let rejection = Rejection { reason: flaw.code().into(), message: flaw.to_string() };
+                let rejection = Rejection::from(&flaw);
                 match may_have_passed(&flaw).then(|| identified.next()?).flatten() {
                     Some(tx) => Ok(Self::new(tx, Verdict::Rejected(rejection))),
                     None => Err(rejection),

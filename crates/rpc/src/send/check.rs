@@ -1,6 +1,6 @@
 //! The rules of admission that need state: nonce, blocking, funds, price floor, quota and allowance.
 
-use kestrel_chain::{AccountView, Block, StateView, Tx};
+use kestrel_chain::{AccountView, Block, StateView, Tx, validate};
 use kestrel_protocol::Reason;
 
 use super::{
@@ -20,7 +20,8 @@ use crate::{
 /// With no more gas than this, a transaction can run no code.
 const TRANSFER_GAS: u64 = 21_000;
 
-pub const NONCE_PENDING: &str = "nonce_pending";
+pub const NONCE_TOO_LOW: &str = "nonce_too_low";
+const AMENDABLE_RULES: [&str; 4] = ["underpriced", "gas_cap", "oversized", "wallet_blocked"];
 
 type Result<T> = std::result::Result<T, Rejection>;
 
@@ -35,6 +36,13 @@ impl Candidate {
         self.against_sender(parts, &view.tip().block, pending, open)?;
         let floor = floor_over(&view.tip().block, &self.record);
         floor.map_or(Ok(()), |floor| Err(Rejection::under(floor)))
+    }
+
+    /// The first rule that it breaks now, whatever its sender's account holds.
+    pub fn broken_rule(&self, parts: &Parts) -> Option<Rejection> {
+        let is_blocked = parts.blocks.view().tip().block.env().blocked.has(&self.record.sender);
+        let flaw = validate(&parts.blocks.params(), &self.record.raw).err();
+        flaw.as_ref().map(Rejection::from).or_else(|| is_blocked.then(blocked))
     }
 
     /// Whether its sender has too few open transactions to fill every earlier nonce.
@@ -113,7 +121,7 @@ impl Candidate {
             let finalized = parts.blocks.view().head().block.account(self.record.sender);
             taken_nonce(*nonce, finalized.nonce, account.nonce)
         } else if tip.env().blocked.has(&self.record.sender) {
-            (Reason::WalletBlocked.code(), "the chain's operator has blocked this sender".into())
+            return Err(blocked());
         } else if *max_cost > account.balance && !is_partial && deferred_from.is_none() {
             let figures = format!("have {} want {max_cost}", account.balance);
             ("insufficient_funds", format!("insufficient funds for gas * price + value: {figures}"))
@@ -127,15 +135,24 @@ impl Candidate {
     }
 }
 
+pub fn is_by_amendable_rule(verdict: &Verdict) -> bool {
+    matches!(verdict, Verdict::Rejected(it) if AMENDABLE_RULES.contains(&&*it.reason))
+}
+
+fn blocked() -> Rejection {
+    let message = "the chain's operator has blocked this sender".into();
+    Rejection { reason: Reason::WalletBlocked.code().into(), message }
+}
+
 /// A sender that hears "nonce too low" signs again for a later nonce. That is wrong while the
 /// transaction that has the nonce is not final, so that case gets Ethereum's other wording.
 fn taken_nonce(nonce: u64, finalized: u64, pending: u64) -> (&'static str, String) {
     if nonce < finalized {
-        return ("nonce_too_low", format!("nonce too low: next nonce {pending}, tx nonce {nonce}"));
+        return (NONCE_TOO_LOW, format!("nonce too low: next nonce {pending}, tx nonce {nonce}"));
     }
     let message = format!(
         "replacement transaction underpriced: an accepted transaction has nonce {nonce}, and no \
          price replaces it on this chain; wait for its receipt"
     );
-    (NONCE_PENDING, message)
+    ("nonce_pending", message)
 }

@@ -25,7 +25,7 @@ use super::{
     GROUP,
     backoff::LetIn,
     case::{Candidate, Case, Verdict, among},
-    check::NONCE_PENDING,
+    check::{NONCE_TOO_LOW, is_by_amendable_rule},
     search::LogSearch,
     unfunded::Unfunded,
 };
@@ -224,8 +224,8 @@ impl Judge {
     async fn check_at(&self, tx: &Candidate, end: Position) -> Result<LetIn> {
         let read_account = || self.pending_reads.account(tx.record.sender, end);
         let mut account = read_account().await?;
-        // A commit that this node lacks may have made that nonce final.
-        if tx.against(&self.parts, &account).is_err_and(|it| it.reason == NONCE_PENDING) {
+        // A commit that this node lacks may have made that nonce final, or freed funds or quota.
+        if tx.against(&self.parts, &account).is_err_and(|it| it.reason != NONCE_TOO_LOW) {
             self.head_check.before_read().await?;
             account = read_account().await?;
         }
@@ -270,7 +270,8 @@ impl Judge {
         if denied.is_empty() {
             return;
         }
-        let Ok(end) = self.barrier.settled_end().await else {
+        let (end, ()) = tokio::join!(self.barrier.settled_end(), self.doubt_old_rules(&mut denied));
+        let Ok(end) = end else {
             return self.find_copies(&mut denied).await;
         };
         let progress = &self.parts.sync.progress;
@@ -283,6 +284,20 @@ impl Judge {
         self.find_copies(&mut denied).await;
         for (case, found) in denied.into_iter().zip(found) {
             case.is_confirmed = case.verdict.is_rejection() && found == Some(false);
+        }
+    }
+
+    /// The operator may have lifted a rule in a block that whoever applied it had yet to see. So a
+    /// rejection stands only if this node has Harrowgate's head, and finds a rule broken.
+    async fn doubt_old_rules(&self, cases: &mut [&mut Case]) {
+        let denied = among(cases, is_by_amendable_rule);
+        if denied.is_empty() {
+            return;
+        }
+        let is_current = self.head_check.wait().await;
+        for case in denied {
+            let broken = is_current.then(|| case.tx.broken_rule(&self.parts)).flatten();
+            case.verdict = broken.map_or(Verdict::InDoubt, Verdict::Rejected);
         }
     }
 

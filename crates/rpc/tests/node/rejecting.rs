@@ -6,8 +6,10 @@ use kestrel_protocol::{NodeTag, Params, log::SignedTx};
 use serde_json::Value;
 
 use crate::{
+    cut_off::commit_unheard,
     repeating::assert_already_known,
     sending::rejection,
+    stores::Stores,
     world::{PAYEE, World, alice, bob, hex, is_in_doubt},
 };
 
@@ -115,4 +117,37 @@ async fn a_resend_is_not_rejected_for_a_limit_that_was_amended_after_it_was_acce
         assert_eq!(rpc.try_send(&unread).await.unwrap_err()["code"], -32010, "{reason}");
     }))
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_has_lost_harrowgate_rejects_nothing_by_a_rule_that_has_been_lifted() {
+    type Change = fn(&mut Stores);
+    let lift: Change = |it| it.amend(|params| *params = testing::params());
+    let rules: [(_, Change, Change); 4] = [
+        ("underpriced", |it| it.amend(|params| params.min_gas_price *= 1_000), lift),
+        ("gas_cap", |it| it.amend(|params| params.limits.tx_gas = 50_000), lift),
+        ("oversized", |it| it.amend(|params| params.limits.tx_bytes = 500), lift),
+        (
+            "wallet_blocked",
+            |it| it.block_wallet(alice().address),
+            |it| it.unblock_wallet(alice().address),
+        ),
+    ];
+    let call = alice().sign(testing::unsigned(0, PAYEE.into(), 1, vec![0; 1_000]));
+    let answers = join_all(rules.map(async |(reason, impose, lift)| {
+        let (world, rpc) = World::start().await;
+        impose(&mut world.stores());
+        for _ in 0..3 {
+            world.finalize(&rpc).await;
+        }
+        assert_eq!(rpc.resend(&call).await.unwrap_err()["data"]["reason"], reason);
+        commit_unheard(&world);
+        lift(&mut world.stores());
+        (0..3).for_each(|_| commit_unheard(&world));
+        let answer = rpc.try_send(&call).await;
+        world.stores().ledger_is_down_for = None;
+        (answer, rpc.resend(&call).await)
+    }));
+    let answers = answers.await;
+    assert!(answers.iter().all(|it| is_in_doubt(&it.0) && it.1.is_ok()), "{answers:?}");
 }

@@ -62,6 +62,8 @@ pub struct Stores {
     /// A barrier overtakes every append of this node.
     pub settles_before_appends_of: Option<NodeTag>,
     pub backlog_is_full: bool,
+    /// It is full just when an append has this transaction.
+    pub backlog_is_full_for: Option<TxHash>,
     /// An append of several transactions never arrives, as if the link were too narrow for it.
     pub carries_only_single_appends: bool,
     /// Appends take effect, but their replies are lost.
@@ -86,6 +88,7 @@ pub struct Stores {
     pub forced_s: u64,
     /// Harrowgate's answer to any check of legs.
     pub leg_check: Option<Reason>,
+    pub checks_no_legs: bool,
     pub append_calls: usize,
 }
 
@@ -140,6 +143,7 @@ impl Stores {
             holds_log_end: false,
             is_unsettled: false,
             backlog_is_full: false,
+            backlog_is_full_for: None,
             carries_only_single_appends: false,
             loses_replies: false,
             loses_one_reply: false,
@@ -153,6 +157,7 @@ impl Stores {
             disowns_head: false,
             forced_s: 0,
             leg_check: None,
+            checks_no_legs: false,
             append_calls: 0,
         };
         stores.cut();
@@ -216,7 +221,8 @@ impl Stores {
             self.raise_fence();
         }
         let answer = self.fence.admits(call.heard).then(|| {
-            if self.backlog_is_full {
+            let has = |hash| call.txs.unpack(caller).into_iter().any(|tx| tx.hash == hash);
+            if self.backlog_is_full || self.backlog_is_full_for.is_some_and(has) {
                 return Appended::Busy;
             }
             if let Some(rival) = self.races_next_append.take() {
@@ -274,6 +280,11 @@ impl Stores {
     pub fn block_wallet(&mut self, wallet: alloy_primitives::Address) {
         self.amend(|_| {});
         Arc::make_mut(&mut self.judge.amendment.as_mut().unwrap().wallets).insert(wallet, true);
+    }
+
+    pub fn unblock_wallet(&mut self, wallet: alloy_primitives::Address) {
+        self.amend(|_| {});
+        Arc::make_mut(&mut self.judge.amendment.as_mut().unwrap().wallets).insert(wallet, false);
     }
 
     /// Nothing is added to the hold list until the builder is resumed.
@@ -484,6 +495,7 @@ pub fn serve_ledger(net: &Net, stores: &Arc<Mutex<Stores>>) {
         stores.reach_ledger(caller).map(|()| head)
     });
     answer(net, stores, |stores, _: (_, CheckLegs)| {
+        unless(stores.checks_no_legs)?;
         Ok(stores.leg_check.map(|reason| Denial { leg: 0, reason }))
     });
     let stores = stores.clone();
