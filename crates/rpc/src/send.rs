@@ -1,9 +1,10 @@
 //! `eth_sendRawTransaction`: from a wallet's bytes to a synced entry in the log.
 //!
 //! Sends that arrive together go in groups. A [`Gate`] lets in as many as the chain has room for, and
-//! the rest are shed for the cost of their hashes. [`Admission::decide`] takes a group through every
-//! step. Each send is a `case`, whose verdict the steps refine. The `checker` recovers senders, the
-//! `judge` answers whatever depends on the chain's state, and `append` and `search` call the log.
+//! the rest are shed for the cost of their hashes. A `batch` takes its groups through every step, and
+//! keeps each sender's in `order`. Each send is a `case`, whose verdict the steps refine. The
+//! `checker` recovers senders, the `judge` answers whatever depends on the chain's state, and
+//! `append` and `search` call the log.
 //!
 //! A rejection promises that the transaction is not accepted. The bytes may be a resend of what
 //! another node took, or is still appending. So before this node gives one, it has the log void all
@@ -11,11 +12,13 @@
 
 mod append;
 pub mod backoff;
+mod batch;
 mod call_size;
 pub mod case;
 mod check;
 mod checker;
 pub mod judge;
+mod order;
 mod pace;
 mod search;
 mod senders_head;
@@ -28,22 +31,18 @@ use std::{
 
 use alloy_primitives::Bytes;
 use futures::{StreamExt, stream};
-use kestrel_admission::{Gate, Permit, Ticket};
+use kestrel_admission::Gate;
 use kestrel_crypto::keccak_each;
 use kestrel_net::Group;
 use kestrel_protocol::TxHash;
 use tokio::time::timeout_at;
 
 use self::{
-    append::Appender,
-    case::{Case, Verdict, among},
-    checker::Checker,
-    judge::Step,
-    pace::RejectionPace,
+    append::Appender, batch::Batch, checker::Checker, pace::RejectionPace,
     senders_head::SendersHead,
 };
 use crate::{
-    backend::{Backend, Counted},
+    backend::Backend,
     error::{Error, Result},
     limits::{CHECK_QUEUE_TIME, SEND_TIME, SEND_UNIT_BYTES, SENDS},
 };
@@ -52,14 +51,11 @@ use crate::{
 const GROUP: usize = 64;
 /// Each group holds a unit of [`SENDS`] or more. One that found these queues full would be in doubt.
 const QUEUED_GROUPS: usize = 2 * SENDS.capacity;
-/// How long the repeats of a caller that is being shed may wait to be told so.
-const CROWDED_TIME: Duration = Duration::from_millis(200);
 /// How long a send waits for a node that has heard of a recovery from a peer, just before its own
 /// feed brings it. Stock wallets do not repeat a send that is in doubt.
 const FOLLOWING_TIME: Duration = Duration::from_secs(2);
 const FAR_SMALLER: usize = 32;
 const CROWDED: &str = "too many sends are waiting";
-const UNJUDGED: &str = "it may have to be rejected, which takes long";
 
 pub struct Admission {
     backend: Arc<dyn Backend>,
@@ -119,6 +115,7 @@ impl Admission {
         let is_alike = |shed: usize| raws.len() > (shed / FAR_SMALLER).clamp(1, GROUP);
         let is_crowded =
             visit.is_connection_crowded() || visit.clients_shed_units().is_some_and(is_alike);
+        let batch = &Batch { admission: self, is_crowded, deadline: arrived + SEND_TIME };
         let tickets = stream::unfold(&units[..], |rest| async move {
             self.backend.room().ok().filter(|_| !rest.is_empty())?;
             let tickets = visit.enter(rest, || self.backend.room().unwrap_or(0)).await;
@@ -130,9 +127,9 @@ impl Admission {
         let in_turn = stream::unfold(groups, |mut groups| async move {
             let (raws, ticket) = groups.next().await?;
             let turn = self.checker.wait_for_turn(units_of(raws), arrived + CHECK_QUEUE_TIME);
-            Some((self.send_group(raws, is_crowded, (ticket, turn.await?), arrived), groups))
+            Some((batch.admit(raws, ticket, turn.await?), groups))
         });
-        let mut answers = in_turn.buffered(QUEUED_GROUPS).boxed().concat().await;
+        let mut answers = batch.decide(in_turn.buffered(QUEUED_GROUPS).boxed()).await;
         if let shed @ [_, ..] = &raws[answers.len()..] {
             self.backend.note_shed(visit.note_shed());
             let why = self.backend.room().err().unwrap_or(CROWDED.into());
@@ -141,62 +138,6 @@ impl Admission {
             );
         }
         answers
-    }
-
-    /// Whatever is undecided at the deadline is in doubt.
-    async fn send_group(
-        &self,
-        raws: &[Bytes],
-        is_crowded: bool,
-        (ticket, turn): (Ticket, Permit),
-        arrived: Instant,
-    ) -> Vec<Result<TxHash>> {
-        let mut checked = None;
-        let deciding = async {
-            checked = self.checker.check(raws, turn).await;
-            let mut cases = Vec::from_iter(checked.iter_mut().flatten().flatten());
-            self.decide(&mut cases, ticket, is_crowded, arrived).await;
-        };
-        timeout_at((arrived + SEND_TIME).into(), deciding).await.ok();
-        let Some(cases) = checked else { return all_in_doubt(raws) };
-        cases.into_iter().map(|case| case?.answer()).collect()
-    }
-
-    /// Each step leaves alone the cases that do not need it. Nearly all end at the first append.
-    async fn decide(
-        &self,
-        cases: &mut [&mut Case],
-        ticket: Ticket,
-        is_crowded: bool,
-        arrived: Instant,
-    ) {
-        let deadline = arrived + SEND_TIME;
-        let counted = self.judge(Step::Admit { is_crowded }, cases, deadline).await;
-        self.appender.append(cases, counted, Some(ticket), deadline).await;
-        if cases.iter().all(|case| case.verdict == Verdict::Accepted) {
-            return;
-        }
-        if is_crowded {
-            // A batch is answered whole. If one slow answer held it up, all would be sent again.
-            for case in among(cases, Verdict::may_be_rejected) {
-                case.verdict = Verdict::Shed(UNJUDGED.into());
-            }
-            self.judge(Step::Confirm, cases, Instant::now() + CROWDED_TIME).await;
-            return;
-        }
-        let counted = self.judge(Step::AdmitAfresh, cases, deadline).await;
-        self.appender.append(cases, counted, None, deadline).await;
-        self.judge(Step::Confirm, cases, deadline).await;
-    }
-
-    async fn judge(
-        &self,
-        step: Step,
-        cases: &mut [&mut Case],
-        deadline: Instant,
-    ) -> Option<Counted> {
-        let cases = Some(among(cases, |it| step.concerns(it))).filter(|it| !it.is_empty())?;
-        self.backend.judge(step, cases, deadline).await
     }
 }
 

@@ -12,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use alloy_primitives::map::AddressSet;
 use futures::future::join_all;
 use kestrel_admission::Ticket;
 use kestrel_net::{
@@ -101,7 +102,7 @@ impl Appender {
         &self,
         cases: &mut [&mut Case],
         counted: Option<Counted>,
-        ticket: Option<Ticket>,
+        tickets: Vec<Ticket>,
         deadline: Instant,
     ) {
         let passing = among(cases, |it| *it == Verdict::Passes);
@@ -117,9 +118,9 @@ impl Appender {
             unanswered: Arc::downgrade(&unanswered),
         };
         let requests = passing.iter().map(request).collect();
-        let (ticket, started) = (ticket.map(Arc::new), Instant::now());
-        let replies = self.groups.submit_holding(requests, ticket.clone()).await;
-        ticket.into_iter().for_each(|ticket| ticket.note_service(started.elapsed()));
+        let (tickets, started) = (Arc::new(tickets), Instant::now());
+        let replies = self.groups.submit_holding(requests, tickets.clone()).await;
+        tickets.iter().for_each(|ticket| ticket.note_service(started.elapsed()));
         let mut searches = Vec::new();
         for (case, (verdict, searched_from)) in passing.into_iter().zip(replies.unwrap_or_default())
         {
@@ -144,8 +145,9 @@ impl Appender {
 }
 
 impl Link {
+    /// Once the log has turned a sender away, its sends in the later calls are shed too.
     async fn append_all(&self, mut requests: &[Request]) -> Vec<Reply> {
-        let mut replies = Vec::with_capacity(requests.len());
+        let (mut replies, mut shed) = (Vec::with_capacity(requests.len()), AddressSet::default());
         while !requests.is_empty() {
             let (mut bytes, most_bytes) = (0, self.call_size.lock().bytes());
             let fitting = requests.iter().take(PackedTxs::MAX_COUNT).take_while(|request| {
@@ -153,17 +155,21 @@ impl Link {
                 bytes <= most_bytes
             });
             let (call, rest) = requests.split_at(fitting.count().max(1));
-            replies.extend(self.append(call).await);
+            replies.extend(self.append(call, &mut shed).await);
             requests = rest;
         }
         replies
     }
 
-    async fn append(&self, requests: &[Request]) -> Vec<Reply> {
+    async fn append(&self, requests: &[Request], shed: &mut AddressSet) -> Vec<Reply> {
         let started = Instant::now();
-        let Attempt { sent, answer, may_find_itself } = self.call_until_taken(requests).await;
+        let Attempt { sent, answer, may_find_itself } = self.call_until_taken(requests, shed).await;
         metrics::histogram!("kestrel_rpc_append_seconds").record(started.elapsed());
-        let mut replies = Vec::from_iter(requests.iter().map(|_| (Verdict::InDoubt, Position(0))));
+        let turned_away = || Verdict::Shed(LOG_IS_FULL.into());
+        let unsent = |it: &Request| {
+            if shed.contains(&it.tx.sender) { turned_away() } else { Verdict::InDoubt }
+        };
+        let mut replies = Vec::from_iter(requests.iter().map(|it| (unsent(it), Position(0))));
         match answer {
             Some(Appended::At(first, repeats)) => {
                 let end = Position(first.0 + sent.len() as u64);
@@ -178,7 +184,8 @@ impl Link {
                 }
             }
             Some(Appended::Busy) => {
-                sent.iter().for_each(|at| replies[*at].0 = Verdict::Shed(LOG_IS_FULL.into()));
+                sent.iter().for_each(|at| replies[*at].0 = turned_away());
+                shed.extend(sent.iter().map(|at| requests[*at].tx.sender));
             }
             None => {}
         }
@@ -186,7 +193,7 @@ impl Link {
     }
 
     /// Tries again while a barrier voids the call.
-    async fn call_until_taken(&self, requests: &[Request]) -> Attempt {
+    async fn call_until_taken(&self, requests: &[Request], shed: &AddressSet) -> Attempt {
         let (mut id, mut count, started) = (0, 0, Instant::now());
         let (mut may_have_landed, mut may_find_itself) = (false, false);
         loop {
@@ -195,7 +202,7 @@ impl Link {
             let (sent, waiting): (Vec<_>, Vec<_>) = requests
                 .iter()
                 .enumerate()
-                .filter(|(_, it)| it.unanswered.strong_count() > 0)
+                .filter(|(_, it)| it.unanswered.strong_count() > 0 && !shed.contains(&it.tx.sender))
                 .unzip();
             let Some(deadline) = waiting.iter().map(|it| it.deadline).max() else {
                 return Attempt::default();

@@ -28,7 +28,7 @@ const FEW_SENDS: usize = 8;
 const FEW_BYTES: usize = 4_096;
 const LONE_GAP: Duration = Duration::from_millis(10);
 
-type Check = Result<Case, Rejection>;
+pub type Check = Result<Case, Rejection>;
 
 pub struct Checker {
     backend: Arc<dyn Backend>,

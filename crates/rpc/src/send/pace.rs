@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kestrel_admission::{Budget, Reserve, Shape};
 
-use super::UNJUDGED;
+use super::batch::UNJUDGED;
 use crate::{
     error::{Error, Result},
     limits::{FREE_REJECTIONS, REJECTIONS_PER_S, SEND_TIME, SEND_UNIT_BYTES},

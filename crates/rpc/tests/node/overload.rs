@@ -152,3 +152,38 @@ async fn a_full_backlog_fits_in_the_memory_that_the_manual_gives_an_rpc_node() {
     rpc.wait_until_none_is_open().await;
     rpc.send(&payment(taken)).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_log_that_is_full_for_a_moment_leaves_no_gap_in_a_batch() {
+    // They do not fit in one append.
+    let payments = Vec::from_iter((0..5_000).map(|nonce| alice().pay(nonce, PAYEE, 1)));
+    for is_at_a_front in [false, true] {
+        let (world, rpc) = World::start().await;
+        let front = world.front("front-1", 1).await;
+        world.stores().backlog_is_full_for = Some(payments[200].hash);
+        let node = if is_at_a_front { &front } else { &rpc };
+        let answers = send_batch(node, &Vec::from_iter(&payments)).await;
+        let taken = answers.iter().take_while(|answer| answer.is_ok()).count();
+        assert!(taken <= 200);
+        for (answer, payment) in answers.iter().zip(&payments).skip(taken) {
+            assert!(is_shed(answer, payment), "{answer:?} follows a gap at {taken}");
+        }
+        assert!(!world.stores().has(payments[4_999].hash));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_later_nonce_overtakes_a_send_that_is_shed_after_a_second_look() {
+    let (world, rpc) = World::start().await;
+    let [needy, later] = [bob().pay(0, PAYEE, testing::BALANCE), bob().pay(1, PAYEE, 1)];
+    {
+        // The node reads of the funds for the first only once it has appended something.
+        let mut stores = world.stores();
+        (stores.feed_stops_at, stores.feed_resumes_on_append) = (Some(stores.end()), true);
+        stores.append(alice().pay(0, bob().address, testing::BALANCE / 2));
+        stores.backlog_is_full_for = Some(needy.hash);
+    }
+    let answers = send_batch(&rpc, &[&needy, &later, &alice().pay(1, PAYEE, 1)]).await;
+    assert!(is_shed(&answers[0], &needy) && answers[2].is_ok(), "{answers:?}");
+    assert!(is_shed(&answers[1], &later), "{:?} follows a gap", answers[1]);
+}

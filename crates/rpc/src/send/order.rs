@@ -1,0 +1,88 @@
+//! Keeps a batch in nonce order from being shed with a gap.
+//!
+//! The log may turn one append away and take the next. So a sender's sends leave for it only once
+//! that sender's earlier ones in the batch have been answered, and are shed if those were.
+
+use alloy_primitives::{
+    Address,
+    map::{AddressMap, AddressSet},
+};
+
+use super::case::{Case, Verdict};
+
+/// For each sender, the lowest unspent nonce that has been left out of the log, and why.
+#[derive(Default)]
+pub struct Gaps(AddressMap<(u64, Verdict)>);
+
+impl Gaps {
+    /// Sheds the cases that follow a shed one. None of them may be on its way to the log.
+    pub fn shed_behind(&mut self, cases: &mut [&mut Case]) {
+        for case in cases {
+            match self.before(case).filter(|_| may_be_appended(case)) {
+                Some(shed) => case.verdict = shed.clone(),
+                None => self.note_if_shed(case),
+            }
+        }
+    }
+
+    fn note_if_shed(&mut self, case: &Case) {
+        if matches!(case.verdict, Verdict::Shed(_)) {
+            self.note(case);
+        }
+    }
+
+    fn note(&mut self, case: &Case) {
+        let record = &case.tx.record;
+        if record.nonce >= case.tx.sealed_nonce && self.before(case).is_none() {
+            self.0.insert(record.sender, (record.nonce, case.verdict.clone()));
+        }
+    }
+
+    fn before(&self, Case { tx, .. }: &Case) -> Option<&Verdict> {
+        let (nonce, verdict) = self.0.get(&tx.record.sender)?;
+        (*nonce < tx.record.nonce).then_some(verdict)
+    }
+}
+
+/// The cases that follow none which has yet to be judged afresh.
+pub fn not_behind_suspects<'a>(cases: &'a mut [&mut Case]) -> Vec<&'a mut Case> {
+    let mut suspects = Gaps::default();
+    let is_clear = |case: &&mut Case| {
+        if case.verdict == Verdict::Suspect {
+            suspects.note(case);
+        }
+        case.verdict != Verdict::Passes || suspects.before(case).is_none()
+    };
+    cases.iter_mut().map(|case| &mut **case).filter(is_clear).collect()
+}
+
+/// What one batch has on its way to the log, and what it has had shed.
+#[derive(Default)]
+pub struct Order {
+    on_their_way: AddressSet,
+    gaps: Gaps,
+}
+
+impl Order {
+    pub fn must_wait(&self, case: &Case) -> bool {
+        may_be_appended(case) && self.on_their_way.contains(&case.tx.record.sender)
+    }
+
+    /// Returns the senders whose later cases must wait for [`Self::end`].
+    pub fn begin(&mut self, cases: &mut [&mut Case]) -> Vec<Address> {
+        self.gaps.shed_behind(cases);
+        let leaving = cases.iter().filter(|case| may_be_appended(case));
+        let senders = Vec::from_iter(leaving.map(|case| case.tx.record.sender));
+        self.on_their_way.extend(&senders);
+        senders
+    }
+
+    pub fn end(&mut self, senders: &[Address], cases: &[&mut Case]) {
+        senders.iter().for_each(|sender| _ = self.on_their_way.remove(sender));
+        cases.iter().for_each(|case| self.gaps.note_if_shed(case));
+    }
+}
+
+fn may_be_appended(case: &Case) -> bool {
+    matches!(case.verdict, Verdict::Passes | Verdict::Suspect)
+}
