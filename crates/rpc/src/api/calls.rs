@@ -5,6 +5,7 @@ use std::sync::Arc;
 use alloy_eips::BlockId;
 use alloy_primitives::{Address, U64, U256};
 use alloy_rpc_types_eth::AccessListResult;
+use futures::FutureExt;
 use kestrel_chain::{Accessed, CallRequest, Overrides};
 use kestrel_protocol::Leg;
 
@@ -17,6 +18,9 @@ use crate::{
     limits::{CHECK_LEGS_TIME, SMALL_RESULT_BYTES},
     read::head_check::mark_stale,
 };
+
+/// About what a leg with the longest texts takes while it is checked, with its copies.
+const LEG_BYTES: usize = 1 << 10;
 
 pub fn register(methods: &mut Methods) {
     methods.add("eth_call", call);
@@ -33,11 +37,7 @@ async fn call(api: Arc<Api>, params: Params) -> Result<Json> {
         Ok((json(&called.output)?, called.legs))
     });
     let (output, legs) = called.await?;
-    let waiting =
-        Some(output.get().len()).filter(|it| !legs.is_empty() && *it > SMALL_RESULT_BYTES);
-    let room = waiting.map(|bytes| api.results.try_take(bytes));
-    let _room = room.transpose().or(Err(super::NO_ROOM_FOR_RESULT))?;
-    api.check_legs(id, legs).await.map(|()| output)
+    api.check_legs(id, legs, output.get().len()).await.map(|()| output)
 }
 
 async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
@@ -45,25 +45,30 @@ async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
     if id.is_pending()
         && let Some((_, estimate)) = api.light_estimate(&request).await?
     {
-        return api.check_legs(id, estimate.legs).await.map(|()| U64::from(estimate.gas));
+        return api.check_legs(id, estimate.legs, 0).await.map(|()| U64::from(estimate.gas));
     }
     api.after_check(id, Box::pin(api.estimate(request, id))).await.map(U64::from)
 }
 
 async fn access_list(api: Arc<Api>, params: Params) -> Result<Json> {
     let Parsed { request, id, .. } = parse(&api, &params, BlockId::pending())?;
-    let has_failed = |tried: &Result<Accessed>| {
-        may_lack_a_transaction(tried) || tried.as_ref().is_ok_and(|it| it.result.is_err())
+    let has_failed = |tried: &Result<(AccessListResult, _)>| {
+        may_lack_a_transaction(tried) || tried.as_ref().is_ok_and(|(it, _)| it.error.is_some())
     };
     let accessed = api.try_on_states(id, Subjects::estimate(&request), has_failed, move |state| {
-        Ok(kestrel_chain::access_list(&state.env().params, state, &request)?)
+        let Accessed { list, gas_used, result } =
+            kestrel_chain::access_list(&state.env().params, state, &request)?;
+        let (gas_used, error) =
+            (U256::from(gas_used), result.as_ref().err().map(|it| it.to_string()));
+        let legs = result.map(|called| called.legs).unwrap_or_default();
+        Ok((AccessListResult { access_list: list, gas_used, error }, legs))
     });
-    let Accessed { list, gas_used, result } = accessed.await?.costliest(|it| it.gas_used);
-    let error = match result {
-        Ok(called) => api.check_legs(id, called.legs).await.err().map(|error| error.to_string()),
-        Err(error) => Some(error.to_string()),
-    };
-    json(&AccessListResult { access_list: list, gas_used: U256::from(gas_used), error })
+    let (mut result, legs) = accessed.await?.costliest(|(it, _)| it.gas_used.to());
+    match api.check_legs(id, legs, result.access_list.size()).await {
+        Err(denied @ Error::LegDenied(_)) => result.error = Some(denied.to_string()),
+        checked => checked?,
+    }
+    json(&result)
 }
 
 impl Api {
@@ -73,12 +78,13 @@ impl Api {
             async { if id.is_pending() { self.check_sender(from, tip).await } else { Ok(()) } };
         let subjects = Subjects::estimate(&request);
         let estimate = self.try_on_states(id, subjects, may_lack_a_transaction, move |state| {
-            Ok(kestrel_chain::estimate_gas(&state.env().params, state, &request)?)
+            let estimate = kestrel_chain::estimate_gas(&state.env().params, state, &request)?;
+            Ok((estimate.gas, estimate.legs))
         });
-        let (estimate, sender) = tokio::join!(estimate, sender);
-        let estimate =
-            estimate.and_then(|estimate| sender.map(|()| estimate.costliest(|it| it.gas)))?;
-        self.check_legs(id, estimate.legs).await.map(|()| estimate.gas)
+        // A revert's data can be large, so it does not wait for the sender's check.
+        let (estimate, sender) = tokio::try_join!(estimate, sender.map(Ok))?;
+        let (gas, legs) = sender.map(|()| estimate.costliest(|(gas, _)| *gas))?;
+        self.check_legs(id, legs, 0).await.map(|()| gas)
     }
 
     /// Fails if the chain would refuse this sender's next transaction without running it.
@@ -93,7 +99,17 @@ impl Api {
         Ok(())
     }
 
-    pub(super) async fn check_legs(&self, id: BlockId, legs: Vec<Leg>) -> Result<()> {
+    /// The caller may keep only `kept_bytes` of the call's result meanwhile. Those and the legs are counted.
+    pub(super) async fn check_legs(
+        &self,
+        id: BlockId,
+        legs: Vec<Leg>,
+        kept_bytes: usize,
+    ) -> Result<()> {
+        let bytes = kept_bytes + legs.len() * LEG_BYTES;
+        let is_large = !legs.is_empty() && bytes > SMALL_RESULT_BYTES;
+        let room = is_large.then(|| self.results.try_take(bytes));
+        let _room = room.transpose().or(Err(super::NO_ROOM_FOR_RESULT))?;
         match self.leg_check(id).ask(legs, CHECK_LEGS_TIME).await {
             Some(checked) => checked.map_err(Error::LegDenied)?,
             None => mark_stale(),

@@ -62,7 +62,7 @@ async fn fill(api: Arc<Api>, params: Params) -> Result<Filled> {
     let light = if request.gas.is_none() { api.light_estimate(&request).await? } else { None };
     let (gas, nonce) = match light {
         Some((pending_nonce, estimate)) => {
-            api.check_legs(BlockId::pending(), estimate.legs).await?;
+            api.check_legs(BlockId::pending(), estimate.legs, 0).await?;
             (estimate.gas, nonce.unwrap_or(pending_nonce))
         }
         None => Box::pin(gas_and_nonce(&api, &request, nonce)).await?,

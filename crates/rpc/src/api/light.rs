@@ -179,6 +179,8 @@ impl States {
     }
 }
 
+/// It leaves out the call's output, which would wait uncounted while the legs are checked.
 fn estimate_on(state: &PendingState, request: &CallRequest) -> Option<CallOutput> {
-    kestrel_chain::estimate_lightly(&state.env().params, state, request)
+    let estimate = kestrel_chain::estimate_lightly(&state.env().params, state, request)?;
+    Some(CallOutput { output: Default::default(), ..estimate })
 }

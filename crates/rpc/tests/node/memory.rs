@@ -2,7 +2,7 @@
 
 use std::{env, fs, process::Command, thread};
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, B256, Bytes};
 use futures::future::join_all;
 use kestrel_chain::testing;
 use serde_json::{Value, json};
@@ -57,11 +57,15 @@ async fn flood(rpc: &Rpc, connections: usize, method: &str, params: Value) {
     };
     let longest = join_all((0..connections).map(ask)).await.into_iter().flatten().max();
     assert!(longest > Some(10 << 20), "the longest reply has {longest:?} bytes");
+    assert_peak_below(MOST_MIB, method);
+}
+
+fn assert_peak_below(most_mib: u64, method: &str) {
     let status = fs::read_to_string("/proc/self/status").unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     let mib = peak.split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10;
     println!("{method} took the node to {mib} MiB");
-    assert!(mib < MOST_MIB);
+    assert!(mib < most_mib);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -87,5 +91,26 @@ async fn only_a_few_large_replies_are_made_from_the_archive_at_once() {
         // They are heavy, so they ran in the block after the next cut.
         flood(&rpc, 36, "eth_getBlockReceipts", json!(["0x2"])).await;
         flood(&rpc, 36, "eth_getLogs", json!([{ "fromBlock": "0x2", "toBlock": "0x2" }])).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn outputs_do_not_pile_up_while_their_legs_are_checked() {
+    if is_alone() {
+        let (world, rpc) = World::start().await;
+        world.stores().checks_no_legs = true;
+        // Passes its input and value to the gateway, and returns 2,500,000 bytes.
+        let (to, code) = (Address::repeat_byte(9), "0x365f5f375f5f365f346174475af150622625a05ff3");
+        let input =
+            Bytes::from(testing::withdraw_input(B256::ZERO, B256::repeat_byte(9), "bank-02"));
+        let call = json!({ "from": alice().address, "to": to, "value": "0x1", "data": input });
+        let params = json!([call, "finalized", { to.to_string(): { "code": code } }]);
+        for method in ["eth_createAccessList", "eth_estimateGas"] {
+            let batch = Value::from_iter((0..400).map(|id| request(id, method, params.clone())));
+            let replies = rpc.post(batch.to_string()).await;
+            let failed = replies.as_array().unwrap().iter().find(|it| it.get("result").is_none());
+            assert_eq!(failed, None);
+            assert_peak_below(300, method);
+        }
     }
 }
