@@ -9,7 +9,7 @@ use std::{
 
 use tokio::time::Instant;
 
-use super::{Connection, State};
+use super::{Connection, HTTP2_WEIGHT, State};
 use crate::Client;
 
 /// A connection this young has had no time to show a token.
@@ -21,6 +21,10 @@ const IN_USE: Duration = Duration::from_secs(10);
 const RANKING_LASTS: Duration = Duration::from_micros(10);
 /// A full port closes up to this fraction at once, so that it seldom has to rank them all.
 const SHED_SHARE: usize = 32;
+/// No newcomer takes a connection in use from a client that has only this many, as a browser may.
+const FEW: usize = HTTP2_WEIGHT;
+/// Nor from one that has shown a token and has only this fraction, so that strangers cannot harm a bank.
+const TOKENS_SHARE: usize = 64;
 
 /// The order in which a full port closes connections. A client is greedy if it has over a quarter.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,8 +33,9 @@ enum Standing {
     Unused,
     /// It has shown a token, or is a trusted proxy's.
     KnownUnused,
-    /// Otherwise one client could lock all others out.
-    GreedyInUse,
+    /// This and the next two take a place from a client that has far more than their own. Otherwise a
+    /// few clients could lock all others out.
+    NewAmongMany,
     New,
     /// It is new too. It may pass the limit a little, since its place has just gone to a stranger.
     Returning,
@@ -56,6 +61,8 @@ pub struct Ranking {
     weights: HashMap<Client, usize>,
     fair_weight: usize,
     ranks: BinaryHeap<Reverse<Rank>>,
+    /// Those that a newcomer may take, last first: how many its client has until it goes, and its ID.
+    surplus: Vec<(usize, u64)>,
     /// Connections that have been closed, and still count.
     leaving: Vec<u64>,
 }
@@ -95,6 +102,12 @@ impl Ranking {
                 self.ranks.push(Reverse(rank));
             } else if weight <= allowed {
                 return self.ranks.push(Reverse(rank));
+            } else if (Standing::NewAmongMany..Standing::InUse).contains(&rank.standing)
+                && let Some(other) = self.giving_way(open, connection)
+            {
+                weight -= other.weight();
+                self.close(other);
+                self.ranks.push(Reverse(rank));
             } else {
                 weight -= connection.weight();
                 self.close(connection);
@@ -102,8 +115,16 @@ impl Ranking {
         }
     }
 
+    /// The quietest connection of the client that has most, if that is over twice what `new`'s has.
+    fn giving_way<'a>(&mut self, open: &'a Open, new: &Connection) -> Option<&'a Connection> {
+        let own = self.weights.get(&new.state.lock().client).copied().unwrap_or_default();
+        std::iter::from_fn(|| self.surplus.pop_if(|(held, _)| *held > 2 * own.max(new.weight())))
+            .find_map(|(_, id)| open.get(&id).filter(|it| !it.closing.is_cancelled()))
+            .map(Arc::as_ref)
+    }
+
     fn of(open: &Open, limit: usize, newest: u64) -> Self {
-        let (leaving, staying): (Vec<_>, Vec<_>) =
+        let (leaving, mut staying): (Vec<_>, Vec<_>) =
             open.values().partition(|it| it.closing.is_cancelled());
         let now = Instant::now();
         let mut ranking = Self {
@@ -112,10 +133,16 @@ impl Ranking {
             leaving: leaving.iter().map(|connection| connection.id).collect(),
             ..Self::default()
         };
+        staying.sort_by_cached_key(|connection| Reverse(connection.state.lock().active_at));
         for connection in &staying {
-            *ranking.weights.entry(connection.state.lock().client).or_default() +=
-                connection.weight();
+            let state = *connection.state.lock();
+            let held = ranking.weights.entry(state.client).or_default();
+            *held += connection.weight();
+            if !state.is_proxy() && *held > state.assured(limit).min(ranking.fair_weight) {
+                ranking.surplus.push((*held, connection.id));
+            }
         }
+        ranking.surplus.sort_unstable();
         let others = staying.iter().filter(|connection| connection.id != newest);
         ranking.ranks =
             others.map(|connection| Reverse(ranking.rank(connection, false, now))).collect();
@@ -124,11 +151,13 @@ impl Ranking {
 
     fn rank(&self, connection: &Connection, is_newest: bool, now: Instant) -> Rank {
         let state = *connection.state.lock();
-        let is_proxy = state.is_known && matches!(state.client, Client::Address(_));
-        let is_greedy =
-            !is_proxy && self.weights.get(&state.client).is_some_and(|it| *it > self.fair_weight);
+        let held = self.weights.get(&state.client).filter(|_| !state.is_proxy());
+        let has_over = |most| held.is_some_and(|it| *it > most);
         let is_new = is_newest || now - connection.opened_at < NEW;
-        let standing = state.standing(is_greedy, is_new, now);
+        let standing = match state.standing(has_over(self.fair_weight), is_new, now) {
+            Standing::New if has_over(FEW) => Standing::NewAmongMany,
+            standing => standing,
+        };
         Rank { standing, active_at: state.active_at, is_new, id: connection.id }
     }
 
@@ -141,11 +170,19 @@ impl Ranking {
 }
 
 impl State {
+    fn is_proxy(&self) -> bool {
+        self.is_known && matches!(self.client, Client::Address(_))
+    }
+
+    /// How many connections in use its client may keep, whoever arrives.
+    fn assured(&self, limit: usize) -> usize {
+        if self.is_known { FEW.max(limit / TOKENS_SHARE) } else { FEW }
+    }
+
     fn standing(&self, is_greedy: bool, is_new: bool, now: Instant) -> Standing {
         let is_recent = |at: Instant| now - at.max(self.progressed_at) < IN_USE;
         match (self.working > 0 || self.worked_at.is_some_and(is_recent), is_greedy) {
-            (true, true) => Standing::GreedyInUse,
-            (true, false) => Standing::InUse,
+            (true, _) => Standing::InUse,
             (false, true) => Standing::GreedyUnused,
             _ if is_new && self.is_returning => Standing::Returning,
             _ if is_new => Standing::New,
@@ -236,5 +273,42 @@ mod tests {
             assert_eq!(is_closed(&new), is_refused);
         }
         assert_eq!(used.iter().filter(|place| is_closed(place)).count(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_newcomer_takes_a_place_from_the_client_that_has_most_however_many_share_the_port() {
+        for addresses in [4, 5, 20] {
+            let all = Arc::default();
+            // The first address has a few more than the others.
+            let lasts = (0..240).map(|index| index % addresses).chain([0; 3]);
+            let used = Vec::from_iter(lasts.map(|last| (last, open(&all, last))));
+            let _held = Vec::from_iter(used.iter().map(|(_, place)| place.1.work()));
+            let arrive = |last| {
+                let new = open(&all, last);
+                all.shed(used.len(), &new.1);
+                new
+            };
+            // Those that have just got in do not lose their places to one that holds many.
+            let new = [100, 101, 1].map(arrive);
+            assert_eq!(new.each_ref().map(is_closed), [false, false, true], "{addresses}");
+            let losers = used.iter().filter(|(_, place)| is_closed(place)).map(|(last, _)| *last);
+            assert_eq!(Vec::from_iter(losers), [0, 0]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn strangers_take_nothing_from_a_wallet_with_a_few_connections_or_from_a_banks_part() {
+        let all = Arc::default();
+        let used = Vec::from_iter((0..1_024).map(|index| open(&all, (index / 8) as u8)));
+        used[..20].iter().for_each(|place| place.1.authenticate(Client::Token([1; 32])));
+        let _held = Vec::from_iter(used.iter().map(|place| place.1.work()));
+        let arrive = |last| {
+            let new = open(&all, last);
+            all.shed(used.len(), &new.1);
+            new
+        };
+        let _new = Vec::from_iter((200..220).map(arrive));
+        let closed = |places: &[Place]| places.iter().filter(|place| is_closed(place)).count();
+        assert_eq!((closed(&used[..20]), closed(&used[20..])), (4, 0));
     }
 }
