@@ -20,7 +20,7 @@ use tower_http::cors::CorsLayer;
 
 use crate::{
     api::{POLL, STATUS, SUBSCRIPTIONS, answer, answer_hex_calls},
-    backend::{Backend, Remote},
+    backend::{Answers, Backend, Remote},
     error::Error,
     hold::{BRIEF_PATH, Holds, RECEIPT, WALLET_URL, add_sync_send},
     limits, page,
@@ -118,14 +118,14 @@ fn add_beginnings(table: &mut Methods, backend: &Arc<dyn Backend>) {
         let (backend, turnstile) = (backend.clone(), turnstile.clone());
         table.add(name, move |call| {
             let (backend, turnstile) = (backend.clone(), turnstile.clone());
-            async move {
-                if Caller::current().patient_path.is_some() {
-                    turnstile.pass().await.map_err(|_| Error::Unavailable(CROWDED.into()))?;
-                }
-                backend.read(name, vec![call]).await.remove(0)
-            }
+            begin(turnstile, move || backend.read(name, vec![call]))
         });
     }
+}
+
+async fn begin(turnstile: Arc<Turnstile>, read: impl FnOnce() -> Answers) -> Answer<Encoded> {
+    turnstile.pass().await.map_err(|_| Error::Unavailable(CROWDED.into()))?;
+    read().await.remove(0)
 }
 
 /// Any method that is not named here goes to the backend too, so a new one needs no new front.
@@ -165,5 +165,18 @@ async fn block_number(
             answer(Ok(U64::from(admission.senders_head.for_read(arrived).await.ok_or(error)?)))
         }
         number => number,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_some_of_a_crowd_begin_their_payments_at_once_at_the_plain_url_too() {
+        let turnstile = Arc::new(Turnstile::new("test", limits::BEGINNING_TIME));
+        let read = || std::future::ready(vec![answer(Ok(0))]).boxed();
+        let begun = (0..1_000).filter_map(|_| begin(turnstile.clone(), read).now_or_never());
+        assert_eq!((Caller::current().patient_path, begun.count()), (None, 32));
     }
 }
