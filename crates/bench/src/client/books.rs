@@ -22,8 +22,6 @@ use crate::history::{AppState, BankBalance, BlockReport, Books, Clock, Commit, R
 const BATCHES_AT_ONCE: usize = 8;
 /// Each takes a connection.
 const BANKS_AT_ONCE: usize = 64;
-/// Most come from the archive. Thousands at once would all be late, and be asked for again.
-const RECEIPTS_AT_ONCE: usize = 128;
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const SURVEY_ROUNDS: usize = 300;
 
@@ -245,11 +243,7 @@ impl Api {
     }
 
     pub async fn receipts(&self, hashes: &[TxHash]) -> Read<Vec<Option<Receipt>>> {
-        let (method, mut receipts) = ("eth_getTransactionReceipt", Vec::new());
-        for some in hashes.chunks(RECEIPTS_AT_ONCE) {
-            receipts.extend(self.rpc.read_each(method, some, |hash| json!([hash])).await?);
-        }
-        Ok(receipts)
+        self.rpc.read_each("eth_getTransactionReceipt", hashes, |hash| json!([hash])).await
     }
 
     /// Every allocation that any bank owns. Harrowgate lists the open ones from memory, and all of
