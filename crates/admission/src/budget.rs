@@ -148,7 +148,14 @@ impl Budget {
         self.try_take_for(Caller::current(), units)
     }
 
-    /// The same, for something that `client` has left here, and that no connection holds.
+    /// Takes `units` if the caller's connection has a claim on the reserve, or nothing is held.
+    pub fn claim(&self, units: usize) -> Option<Permit> {
+        let caller = Caller::current();
+        let is_reserved = self.0.lock().try_take_within(0, &caller, units)?;
+        Some(self.permit(caller, units, is_reserved))
+    }
+
+    /// As [`Self::try_take`], for something that `client` has left here, and that no connection holds.
     pub fn try_take_as(&self, client: Client, units: usize) -> Result<Permit, Busy> {
         self.try_take_for(Caller { client, ..Caller::default() }, units)
     }

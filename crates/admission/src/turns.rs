@@ -25,17 +25,17 @@ tokio::task_local! {
     /// The running call's share in its request's turn, which ends when no call has one.
     static TURN: Cell<Option<Arc<Option<Permit>>>>;
     static PROGRESSED_AT: Cell<Option<Instant>>;
-    static BATCH_BEGAN: Instant;
+    static BATCH_BEGAN: Option<Instant>;
 }
 
-/// Runs the calls of a batch.
-pub fn as_batch<F: Future>(calls: F) -> impl Future<Output = F::Output> {
-    BATCH_BEGAN.scope(Instant::now(), calls)
+/// Runs calls of the batch that `began` then, or of none.
+pub fn as_batch<F: Future>(began: Option<Instant>, calls: F) -> impl Future<Output = F::Output> {
+    BATCH_BEGAN.scope(began, calls)
 }
 
 /// When the running call's batch began, if it is in one.
 pub fn batch_began() -> Option<Instant> {
-    BATCH_BEGAN.try_with(|at| *at).ok()
+    BATCH_BEGAN.try_with(|at| *at).ok().flatten()
 }
 
 /// The running call no longer counts against its method's budget. It is for a call that is about

@@ -142,3 +142,8 @@ pub fn empty_genesis() -> (Genesis, Secrets) {
     };
     (genesis, secrets)
 }
+
+/// Has a node that is yet to run use `archive`, whatever place its settings name.
+pub fn use_archive(node: &Node, archive: kestrel_archive::Archive) {
+    assert!(node.opened_archive.set(Ok(archive)).is_ok(), "it has opened its archive");
+}

@@ -14,6 +14,7 @@ use futures::{FutureExt, future::join_all};
 use jsonrpsee::types::{ErrorCode, ErrorObject, ErrorObjectOwned, error::OVERSIZED_RESPONSE_CODE};
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
+use tokio::time::Instant;
 
 use super::{
     Encoded, Server,
@@ -190,7 +191,8 @@ impl Running<'_> {
             let budget = budget.map(|index| &table.budgets[index]);
             running.push(turns::run_all(budget, jobs, |job| self.run_job(job, calls)));
         }
-        let not_run = turns::as_one_request(turns::as_batch(join_all(running))).await;
+        let batch = turns::as_batch(Some(Instant::now()), join_all(running));
+        let not_run = turns::as_one_request(batch).await;
         let answers = &mut self.made.lock().answers;
         for job in not_run.iter().flatten() {
             let indices = match job {

@@ -17,12 +17,18 @@ const WRAPPING_BYTES: usize = 64 << 10;
 
 pub struct ReplyCapacity {
     used_bytes: AtomicUsize,
+    /// What the reply has from an earlier read.
+    earlier_bytes: usize,
     advice: &'static str,
 }
 
 impl ReplyCapacity {
     pub fn new(advice: &'static str) -> Self {
-        Self { used_bytes: AtomicUsize::new(WRAPPING_BYTES), advice }
+        Self { used_bytes: AtomicUsize::new(WRAPPING_BYTES), earlier_bytes: 0, advice }
+    }
+
+    pub fn after(self, earlier_bytes: usize) -> Self {
+        Self { earlier_bytes, ..self }
     }
 
     /// Renders one item of `block`, or fails with [`Error::Limit`].
@@ -31,7 +37,7 @@ impl ReplyCapacity {
         let (bytes, limit) = (item.get().len() + 1, SERVER.response_bytes);
         let used_bytes = self.used_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
         reach::current().may_hold(used_bytes)?;
-        if used_bytes > limit {
+        if self.earlier_bytes + used_bytes > limit {
             let (number, mib, advice) = (block.header().number, limit >> 20, self.advice);
             let problem = format!("block {number:#x} does not fit a reply of {mib} MiB; {advice}");
             return Err(Error::Limit(problem));

@@ -56,12 +56,9 @@ pub fn register(methods: &mut Methods) {
     });
     methods.add_unchecked(POLL, poll);
     methods.add("eth_getFilterLogs", |api, params| async move {
-        let polled = api.filters.get(&params)?;
-        api.work(move |blocks: &Blocks| match &polled.terms.logs {
-            Some(filter) => logs::search_all(blocks, filter),
-            None => Err(Error::param("filterId", "it is not a log filter")),
-        })
-        .await
+        let filter = api.filters.get(&params)?.terms.logs.clone();
+        let filter = filter.ok_or_else(|| Error::param("filterId", "it is not a log filter"))?;
+        logs::search_all(&api, filter.into()).await
     });
 }
 
@@ -364,7 +361,10 @@ impl Polled {
             |number| number == first || number >= view.oldest_number() || Instant::now() < deadline;
         if let Some(filter) = &self.terms.logs {
             let to = head.min(*logs::followed(filter, head)?.end());
-            let search = |numbers| logs::search(blocks, &view, filter, numbers, has_time_for);
+            let search = |numbers| {
+                logs::search(blocks, &view, filter, logs::Progress::new(numbers), has_time_for)
+                    .map(|(found, progress)| (found, progress.next))
+            };
             if next < self.terms.unsure_before {
                 let (found, after) = search(next..=to.min(self.terms.unsure_before - 1))?;
                 if !found.is_empty() {

@@ -4,14 +4,19 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use alloy_eips::BlockNumberOrTag;
 use alloy_rpc_types_eth::{Filter, FilterBlockOption, Log};
+use kestrel_history::Reach;
+use serde_json::value::RawValue;
 
-use super::{Api, Args, Json, Methods, Params, capacity::ReplyCapacity, render};
+use super::{
+    Api, Args, Json, Methods, NO_ROOM_FOR_RESULT, Params, capacity::ReplyCapacity, json, render,
+};
 use crate::{
     error::{Error, Result},
     limits::{FILTER_TERMS, LOG_RANGE_BLOCKS, LOG_RESULTS, LOG_SEARCH_TRANSACTIONS, SERVER},
     read::{
         block_reader::BlockReader,
         blocks::{Blocks, number_of},
+        reach::{self, Source, is_out_of_reach},
         view::View,
     },
 };
@@ -24,7 +29,7 @@ pub fn register(methods: &mut Methods) {
 
 async fn get_logs(api: Arc<Api>, params: Params) -> Result<Json> {
     let filter = bounded(Args::new(&params).required("filter")?)?;
-    api.work(move |blocks: &Blocks| search_all(blocks, &filter)).await
+    search_all(&api, filter.into()).await
 }
 
 /// The lengths of a filter's lists.
@@ -54,20 +59,98 @@ pub fn followed(filter: &Filter, head: u64) -> Result<RangeInclusive<u64>> {
 }
 
 /// Every log in the filter's own range, or an error that names a range which fits the limits.
-pub fn search_all(blocks: &Blocks, filter: &Filter) -> Result<Vec<Json>> {
-    let view = blocks.view();
-    let (from, to) = range(blocks, &view, filter)?.into_inner();
-    check_span(from, to)?;
-    match search(blocks, &view, filter, from..=to, |_| true)? {
-        (logs, next) if next > to => Ok(logs),
-        (_, next) => {
+///
+/// A search of the archive may take several [steps](search). What it has found counts as a result
+/// meanwhile.
+pub async fn search_all(api: &Api, filter: Arc<Filter>) -> Result<Json> {
+    let (mut lists, mut so_far) = (Vec::new(), None);
+    let last = loop {
+        let filter = filter.clone();
+        let step = move |blocks: &Blocks| {
+            let view = blocks.view();
+            let start = || range(blocks, &view, &filter).map(Progress::new);
+            let (logs, progress) =
+                search(blocks, &view, &filter, so_far.map_or_else(start, Ok)?, |_| true)?;
+            progress.check_limits()?;
+            Ok((json(&logs)?, progress))
+        };
+        let (list, progress) = api.blocks.work(step).await?;
+        if progress.next > progress.last {
+            break list;
+        }
+        let room = api.results.try_take(list.get().len()).or(Err(NO_ROOM_FOR_RESULT))?;
+        lists.push((list, room));
+        so_far = Some(progress);
+    };
+    if lists.is_empty() {
+        return Ok(last);
+    }
+    let join = move || {
+        let lists = lists.iter().map(|(list, _)| list).chain([&last]);
+        let items = |list| serde_json::from_str::<Vec<&RawValue>>(list).expect("it is a list");
+        json(&Vec::from_iter(lists.map(|list| list.get()).flat_map(items)))
+    };
+    api.blocks.workers.run(join).await
+}
+
+/// How far a search has got.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    first: u64,
+    last: u64,
+    /// The first block that it has left out.
+    pub next: u64,
+    read_txs: u64,
+    logs: usize,
+    bytes: usize,
+    /// Whether the next block would take it past a limit.
+    is_full: bool,
+}
+
+impl Progress {
+    pub fn new(range: RangeInclusive<u64>) -> Self {
+        let (first, last) = range.into_inner();
+        Self { first, last, next: first, ..Self::default() }
+    }
+
+    fn check_limits(&self) -> Result<()> {
+        if self.is_full {
             let limit = format!(
                 "query exceeds max results: a log search may return {LOG_RESULTS} logs or {} MiB, \
                  and read {LOG_SEARCH_TRANSACTIONS} transactions",
                 SERVER.response_bytes >> 20,
             );
-            Err(with_range_that_fits(&limit, from, next - 1))
+            return Err(with_range_that_fits(&limit, self.first, self.next - 1));
         }
+        Ok(())
+    }
+
+    /// The next block's logs. Only the size of a reply limits the first block.
+    fn read_block(
+        &mut self,
+        block: &BlockReader,
+        filter: &Filter,
+        capacity: &ReplyCapacity,
+    ) -> Result<Vec<Json>> {
+        let (mut logs, mut read_txs) = (Vec::new(), self.read_txs);
+        if filter.matches_bloom(block.header().logs_bloom) {
+            read_txs += u64::from(block.summary.included);
+            let is_first = self.next == self.first;
+            let found = (is_first || read_txs <= LOG_SEARCH_TRANSACTIONS)
+                .then(|| in_block(block, filter, |log| capacity.json(block, log)));
+            match found {
+                Some(found) if is_first => logs = found?,
+                Some(Ok(found)) if self.logs + found.len() <= LOG_RESULTS => logs = found,
+                None | Some(Ok(_) | Err(Error::Limit(_))) => {
+                    self.is_full = true;
+                    return Ok(logs);
+                }
+                Some(Err(error)) => return Err(error),
+            }
+        }
+        self.bytes += logs.iter().map(|log| log.get().len() + 1).sum::<usize>();
+        (self.next, self.read_txs, self.logs) = (self.next + 1, read_txs, self.logs + logs.len());
+        Ok(logs)
     }
 }
 
@@ -107,36 +190,34 @@ fn range(blocks: &Blocks, view: &View, filter: &Filter) -> Result<RangeInclusive
     if from > to {
         return Err(Error::param("fromBlock", "invalid block range: it is after toBlock"));
     }
-    Ok(from..=to)
+    check_span(from, to).map(|()| from..=to)
 }
 
-/// The logs of as many whole blocks of `range` as fit the limits, and the first block left out.
-/// Only the size of a reply limits the first block.
+/// The logs of as many further whole blocks as fit the limits, and this thread's reach.
+///
+/// Few large reads of the archive may run at once, and a search may take minutes. So it stops where
+/// it outgrows a small read, and is a large one for only one block at a time.
 pub fn search(
     blocks: &Blocks,
     view: &View,
     filter: &Filter,
-    range: RangeInclusive<u64>,
+    mut progress: Progress,
     has_time_for: impl Fn(u64) -> bool,
-) -> Result<(Vec<Json>, u64)> {
-    let (mut logs, mut read_txs, first) = (Vec::new(), 0, *range.start());
-    let (capacity, mut next) = (ReplyCapacity::new(ADVICE), first);
-    for number in range.take(LOG_RANGE_BLOCKS as usize).take_while(|number| has_time_for(*number)) {
-        let block = blocks.finalized(view, number)?;
-        if filter.matches_bloom(block.header().logs_bloom) {
-            read_txs += u64::from(block.summary.included);
-            if read_txs > LOG_SEARCH_TRANSACTIONS && number > first {
-                break;
-            }
-            match in_block(&block, filter, |log| capacity.json(&block, log)) {
-                Ok(more) if logs.len() + more.len() > LOG_RESULTS && number > first => break,
-                Err(Error::Limit(_)) if number > first => break,
-                more => logs.extend(more?),
-            }
+) -> Result<(Vec<Json>, Progress)> {
+    let (mut logs, start) = (Vec::new(), progress.next);
+    let capacity = ReplyCapacity::new(ADVICE).after(progress.bytes);
+    let most_blocks = if reach::current() == Reach::Archive { 1 } else { LOG_RANGE_BLOCKS };
+    for number in (start..=progress.last).take(most_blocks as usize) {
+        if progress.is_full || !has_time_for(number) {
+            break;
         }
-        next = number + 1;
+        let block = blocks.finalized(view, number);
+        match block.and_then(|block| progress.read_block(&block, filter, &capacity)) {
+            more if is_out_of_reach(&more) && number > start => break,
+            more => logs.extend(more?),
+        }
     }
-    Ok((logs, next))
+    Ok((logs, progress))
 }
 
 /// Every log of one block that the filter matches.
@@ -146,15 +227,13 @@ fn in_block(
     json: impl Fn(&Log) -> Result<Json>,
 ) -> Result<Vec<Json>> {
     let (mut found, matches) = (Vec::new(), |log: &_| filter.matches(log));
-    if filter.matches_bloom(block.header().logs_bloom) {
-        block.scan(
-            |logs| logs.iter().any(matches),
-            |index, outcome| {
-                let mut logs = render::logs(outcome, (block.header(), index), matches);
-                logs.try_for_each(|log| json(&log).map(|log| found.push(log)))
-            },
-        )?;
-    }
+    block.scan(
+        |logs| logs.iter().any(matches),
+        |index, outcome| {
+            let mut logs = render::logs(outcome, (block.header(), index), matches);
+            logs.try_for_each(|log| json(&log).map(|log| found.push(log)))
+        },
+    )?;
     Ok(found)
 }
 

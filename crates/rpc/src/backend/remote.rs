@@ -230,8 +230,8 @@ impl Backend for Remote {
         }
         let (owner, count) =
             (calls.first().and_then(|call| shared.owner(method, call)), calls.len());
-        let topic =
-            Topic::Read { method: method.into(), calls: calls.iter().map(text_of).collect() };
+        let calls = calls.iter().map(text_of).collect();
+        let topic = Topic::Read { method: method.into(), calls, takes_long_group: true };
         Box::pin(async move { shared.read(topic, count, owner).await })
     }
 

@@ -12,7 +12,7 @@ use std::{
 
 use futures::{FutureExt, Stream, StreamExt};
 use kestrel_admission::{
-    Budget, Recent,
+    Budget, Recent, as_batch,
     jsonrpc::{RelayedConnection, reply_budget},
 };
 use kestrel_net::{CallError, Caller, Replies};
@@ -117,7 +117,7 @@ impl Server {
             let floor = (!is_reached).then(|| Arc::new(floor));
             for Asked { id, ask } in items {
                 match ask {
-                    Ask::Open { client, connection: number, topic } => {
+                    Ask::Open { client, connection: number, topic, batch_age } => {
                         let Some((exchange, ended)) = exchanges.open(id) else { continue };
                         let known = connections.get(&number).filter(|it| !it.is_closed());
                         let connection =
@@ -132,7 +132,10 @@ impl Server {
                             floor: floor.clone().filter(|_| topic.may_be_provisional()),
                             exchange,
                         };
-                        start(connection.scope(client, question.answer(topic, ended)), is_read);
+                        let began = batch_age.and_then(|age| Instant::now().checked_sub(age));
+                        let answering =
+                            as_batch(began.map(Into::into), question.answer(topic, ended));
+                        start(connection.scope(client, answering), is_read);
                     }
                     Ask::Took { count } => exchanges.note_taken(id, count),
                     Ask::End { has_reached_client } => exchanges.end(id, has_reached_client),

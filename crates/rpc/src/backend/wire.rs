@@ -85,6 +85,9 @@ pub enum Ask {
         client: Client,
         connection: u64,
         topic: Arc<Topic>,
+        /// How long ago the batch began, if the question is for a call in one.
+        #[serde(default)]
+        batch_age: Option<Duration>,
     },
     /// The front has passed on this many more of the question's pieces or notifications.
     Took {
@@ -119,6 +122,9 @@ pub enum Topic {
     Read {
         method: String,
         calls: Vec<Option<String>>,
+        /// Whether it may be told [`Told::LongGroup`]. A front of release 0.4 may not.
+        #[serde(default)]
+        takes_long_group: bool,
     },
     Withheld {
         poll: Option<String>,
@@ -184,6 +190,10 @@ pub enum Told {
     /// A subscription has had every message up to the end of this block.
     Passed {
         number: u64,
+    },
+    /// As [`Self::Long`], for several calls. The pieces are the JSON of a list of `Result`s.
+    LongGroup {
+        stale_head: Option<u64>,
     },
 }
 
@@ -291,7 +301,7 @@ impl Topic {
     pub fn may_be_provisional(&self) -> bool {
         let is_of_head = |call: &Option<String>| call.iter().any(|it| it.contains("\"latest\""));
         match self {
-            Self::Read { method, calls } => match method.as_str() {
+            Self::Read { method, calls, .. } => match method.as_str() {
                 "eth_getTransactionReceipt" | "eth_blockNumber" | "eth_getLogs" | "eth_syncing" => {
                     false
                 }
@@ -313,7 +323,9 @@ impl Topic {
             Self::Judge { cases, .. } => {
                 cases.iter().map(|it| ITEM_BYTES + it.tx.record.raw.len()).sum()
             }
-            Self::Read { method, calls } => method.len() + calls.iter().map(of_text).sum::<usize>(),
+            Self::Read { method, calls, .. } => {
+                method.len() + calls.iter().map(of_text).sum::<usize>()
+            }
             Self::Withheld { poll: text } | Self::Subscribe { params: text, .. } => of_text(text),
             _ => 0,
         }

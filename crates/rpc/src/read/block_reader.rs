@@ -49,7 +49,10 @@ impl BlockReader<'_> {
 
     pub fn outcomes(&self, indices: Range<u32>) -> Result<Vec<Outcome>> {
         Ok(match (&self.live, &self.stored) {
-            (_, Some(stored)) => self.history.outcomes(stored, indices, reach::current())?,
+            (_, Some(stored)) => {
+                reach::unless_abandoned()?;
+                self.history.outcomes(stored, indices, reach::current())?
+            }
             (live, None) => {
                 live.iter().flat_map(|live| indices.clone().map(|at| live.outcome(at))).collect()
             }

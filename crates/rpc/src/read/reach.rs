@@ -36,7 +36,7 @@ pub fn current() -> Reach {
     REACH.get()
 }
 
-/// A read of many blocks can take minutes in the archive, so it asks this before each.
+/// A read can take minutes in the archive, so it asks this before each block and each page.
 pub fn unless_abandoned() -> Result<()> {
     match ABANDONED.with_borrow(|it| it.as_ref().is_some_and(|it| it.is_cancelled())) {
         true => Err(Error::Unavailable("nobody waits for this read".into())),
@@ -133,7 +133,11 @@ async fn beyond_memory<S: Source, T: Send + 'static>(
     wait(take_turn(large_archive_reads, 1).await?, Reach::Archive).await?
 }
 
+/// A read counts as several `units` while the archive is slow, but as one in a connection's reserve.
 async fn take_turn(budget: &Budget, units: usize) -> Result<Permit> {
+    if let Some(turn) = (units > 1).then(|| budget.claim(1)).flatten() {
+        return Ok(turn);
+    }
     let turn = match batch_began() {
         Some(began) => timeout_at(began + BATCH_ARCHIVE_TIME, budget.take(units)).await.ok(),
         None => Some(budget.take(units).await),
@@ -146,6 +150,8 @@ async fn take_turn(budget: &Budget, units: usize) -> Result<Permit> {
 mod tests {
     use std::time::Duration;
 
+    use futures::FutureExt;
+    use kestrel_admission::{Reserve, Shape};
     use kestrel_chain::testing;
     use kestrel_history::{History, Setup};
     use tokio::{sync::mpsc, time::timeout};
@@ -155,8 +161,9 @@ mod tests {
     #[tokio::test]
     async fn a_batch_leaves_a_moving_line_in_which_a_lone_call_goes_on_waiting() {
         let (shape, second) = (crate::limits::ARCHIVE_READS, Duration::from_secs(1));
-        let budget = Budget::new(shape);
+        let budget = Budget::new(Shape { reserve: Reserve::NONE, ..shape });
         let all = budget.take(shape.client_share).await.unwrap();
+        let began = Some(tokio::time::Instant::now());
         let succeeding = async {
             loop {
                 all.note_success();
@@ -167,7 +174,7 @@ mod tests {
             biased;
             _ = succeeding => {}
             _ = take_turn(&budget, 2) => panic!("the batch waited as long as a lone call"),
-            turn = kestrel_admission::as_batch(take_turn(&budget, 2)) => assert!(turn.is_err()),
+            turn = kestrel_admission::as_batch(began, take_turn(&budget, 2)) => assert!(turn.is_err()),
         }
     }
 
@@ -205,5 +212,13 @@ mod tests {
             more += 1;
             assert!(more <= 2, "it reads on for nobody");
         }
+    }
+
+    #[tokio::test]
+    async fn a_connection_keeps_its_reserve_while_the_archive_is_slow() {
+        let shape = crate::limits::ARCHIVE_READS;
+        let budget = Budget::new(shape);
+        let _all = budget.take(shape.capacity).await.unwrap();
+        assert!(take_turn(&budget, 16).now_or_never().is_some_and(|turn| turn.is_ok()));
     }
 }

@@ -9,10 +9,14 @@ use crate::world::{PAYEE, World, alice, bob, request};
 
 /// Makes about 40,000 empty logs, which are 15 MB of JSON.
 pub fn many_logs(wallet: Wallet, nonce: u64) -> SignedTx {
+    logs_for_gas(wallet, nonce, testing::params().limits.tx_gas)
+}
+
+pub fn logs_for_gas(wallet: Wallet, nonce: u64, gas: u64) -> SignedTx {
     // JUMPDEST PUSH0 PUSH0 LOG0 PUSH2 1000 GAS GT PUSH0 JUMPI
     let code = hex!("5b 5f 5f a0 6103e8 5a 11 5f 57").to_vec();
     let mut tx = testing::unsigned(nonce, TxKind::Create, 0, code);
-    tx.gas_limit = testing::params().limits.tx_gas;
+    tx.gas_limit = gas;
     wallet.sign(tx)
 }
 

@@ -37,6 +37,7 @@ mod results;
 mod rewinding;
 mod sending;
 mod simulating;
+mod slow_archive;
 mod statuses;
 mod stores;
 mod stranded;

@@ -10,6 +10,7 @@ use alloy_rpc_types_trace::geth::{
     CallFrame, DefaultFrame, GethDebugBuiltInTracerType::CallTracer, GethDebugTracerType,
     GethDebugTracingOptions, GethTrace,
 };
+use kestrel_history::HistoryError;
 use kestrel_protocol::{Reason, result::Outcome, tx::decode};
 use serde::Serialize;
 
@@ -38,6 +39,7 @@ pub fn trace(
     match outcome.ending.included_before().filter(|_| has_run).map(run_at) {
         None | Some(Ok(None)) => mark(unrun, refused),
         Some(Ok(Some(trace))) => mark(trace, refused),
+        Some(Err(error @ Error::History(HistoryError::OutOfReach))) => Err(error),
         Some(Err(error)) => Err(Error::Unavailable(format!("{refused} It cannot be run: {error}"))),
     }
 }
@@ -79,5 +81,23 @@ pub fn mark(trace: GethTrace, error: Error) -> Result<Json> {
             json(&frame)
         }
         _ => Err(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_protocol::result::{Ending, Grounds};
+
+    use super::*;
+    use crate::read::reach::is_out_of_reach;
+
+    #[test]
+    fn a_trace_that_needs_more_of_the_archive_asks_to_be_run_again() {
+        let ending =
+            Ending::RefusedAfter(Grounds { reason: Reason::CashBurnt, next_nonce: 0 }, None, 0);
+        let (hash, sender, raw) = Default::default();
+        let outcome = Outcome { hash, sender, raw, ending };
+        let traced = trace(&Default::default(), &outcome, |_| Err(HistoryError::OutOfReach.into()));
+        assert!(is_out_of_reach(&traced), "{traced:?}");
     }
 }

@@ -104,6 +104,11 @@ impl Shared {
             Told::Read { answers, stale_head } => {
                 (answers.into_iter().map(|it| Ok(json_of(it?)?.into())).collect(), stale_head)
             }
+            Told::LongGroup { stale_head } => {
+                let text = assemble(&mut question).await?;
+                let answers: Vec<Result<Json, Failure>> = serde_json::from_str(text.get()).ok()?;
+                (answers.into_iter().map(|it| Ok(it?.into())).collect(), stale_head)
+            }
             Told::Long { is_failure: true, stale_head, .. } => {
                 let text = assemble(&mut question).await?;
                 (vec![Err(serde_json::from_str::<Failure>(text.get()).ok()?.into())], stale_head)

@@ -13,7 +13,7 @@ use futures::{
     StreamExt,
     channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded},
 };
-use kestrel_admission::Caller;
+use kestrel_admission::{Caller, batch_began};
 use kestrel_net::{CallError, Peer, Replies};
 use kestrel_protocol::Position;
 use parking_lot::Mutex;
@@ -135,7 +135,9 @@ impl Session {
             }
             state.last_id
         };
-        let ask = Ask::Open { client: caller.client, connection: caller.connection_id(), topic };
+        let (connection, batch_age) =
+            (caller.connection_id(), batch_began().map(|at| at.elapsed()));
+        let ask = Ask::Open { client: caller.client, connection, topic, batch_age };
         self.outbox.send((Asked { id, ask }, place)).ok();
         Question { session: self.clone(), id, inbox, has_reached_client: false }
     }

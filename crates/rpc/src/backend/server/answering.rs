@@ -1,6 +1,7 @@
 //! Answers one question of a front from this node's own backend.
 
 use std::{
+    mem::take,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -19,7 +20,7 @@ use crate::{
     api,
     backend::{
         Backend, Unfinished,
-        wire::{Failure, Ruling, Told, Topic, text_of},
+        wire::{Failure, Ruling, Told, Topic, json_of, text_of},
     },
     error::Error,
     follow::mark::Floor,
@@ -66,7 +67,9 @@ impl Question {
         let backend = &self.server.backend;
         let told = match topic {
             Topic::Judge { step, cases, within } => return self.judge(step, cases, within).await,
-            Topic::Read { method, calls } => return self.read(&method, calls).await,
+            Topic::Read { method, calls, takes_long_group } => {
+                return self.read(&method, calls, takes_long_group).await;
+            }
             Topic::Subscribe { method, params, resume_at, takes_pieces } => {
                 Box::pin(self.push(&method, params, resume_at, takes_pieces)).await
             }
@@ -124,7 +127,12 @@ impl Question {
         (Told::Judged { rulings }, counted.map(|it| Box::new(|_| drop(it)) as Aftermath))
     }
 
-    async fn read(&self, method: &str, calls: Vec<Option<String>>) -> (Told, Option<Aftermath>) {
+    async fn read(
+        &self,
+        method: &str,
+        calls: Vec<Option<String>>,
+        takes_long_group: bool,
+    ) -> (Told, Option<Aftermath>) {
         if let Err(error) = self.reach_floor().await {
             let answers = calls.iter().map(|_| Err(error.clone().into())).collect();
             return (Told::Read { answers, stale_head: None }, None);
@@ -136,11 +144,12 @@ impl Question {
         let stale_head = is_stale.then_some(head);
         let has_changes = answers.iter().flatten().any(|result| result.get() != "[]");
         let mut answers = Vec::from_iter(answers.into_iter().map(|it| it.map_err(Failure::from)));
-        if answers.len() == 1
-            && let Some(long) = answers.pop_if(|it| is_long(it))
-            && let Err(error) = Box::pin(self.tell_in_pieces(long, stale_head)).await
+        if (answers.len() == 1 || takes_long_group)
+            && is_long(&answers)
+            && let Err(error) = Box::pin(self.tell_in_pieces(take(&mut answers), stale_head)).await
         {
-            return (Told::Read { answers: vec![Err(error.into())], stale_head }, None);
+            let answers = calls.iter().map(|_| Err(error.clone().into())).collect();
+            return (Told::Read { answers, stale_head }, None);
         }
         let answers = answers.into_iter().map(|it| it.map(text_of)).collect();
         let aftermath = (!effects.is_empty()).then(|| {
@@ -160,17 +169,27 @@ impl Question {
 
     async fn tell_in_pieces(
         &self,
-        answer: Result<Encoded, Failure>,
+        answers: Vec<Result<Encoded, Failure>>,
         stale_head: Option<u64>,
     ) -> Answer<()> {
-        let is_failure = answer.is_err();
-        let result = answer.or_else(|failure| api::answer(Ok(failure)))?;
+        let (opening, result) = match <[_; 1]>::try_from(answers) {
+            Ok([answer]) => {
+                let is_failure = answer.is_err();
+                let result = answer.or_else(|failure| api::answer(Ok(failure)))?;
+                (Told::Long { is_failure, shared_id: result.shared_id(), stale_head }, result)
+            }
+            Err(answers) => {
+                let as_json = |it: Result<_, Failure>| Ok(json_of(text_of(it?))?);
+                let all: Vec<Result<_, Failure>> = answers.into_iter().map(as_json).collect();
+                (Told::LongGroup { stale_head }, api::answer(Ok(all))?)
+            }
+        };
         let (text, shared_id) = (result.get().as_bytes(), result.shared_id());
         // A shared result is in memory anyway, and each front takes it only once.
         let _counted =
             shared_id.is_none().then(|| self.connection.count_reply(text.len())).transpose()?;
         let telling = async {
-            self.exchange.tell_and_wait(Told::Long { is_failure, shared_id, stale_head }).await;
+            self.exchange.tell_and_wait(opening).await;
             self.tell_pieces(text).await;
         };
         tokio::select! {
@@ -224,7 +243,7 @@ impl Question {
                     && takes_pieces
                     && message.len() > PIECE_BYTES
                 {
-                    self.tell_pieces(std::mem::take(message).as_bytes()).await;
+                    self.tell_pieces(take(message).as_bytes()).await;
                 }
                 self.exchange.tell_holding(told, unsent).await;
             }
@@ -237,11 +256,11 @@ impl Question {
     }
 }
 
-fn is_long(answer: &Result<Encoded, Failure>) -> bool {
-    match answer {
-        Ok(result) => result.shared_id().is_some() || result.get().len() > SHORT_BYTES,
-        Err(failure) => failure.bytes() > SHORT_BYTES,
-    }
+fn is_long(answers: &[Result<Encoded, Failure>]) -> bool {
+    let bytes =
+        answers.iter().map(|it| it.as_ref().map_or_else(Failure::bytes, |it| it.get().len()));
+    answers.iter().flatten().any(|it| it.shared_id().is_some())
+        || bytes.sum::<usize>() > SHORT_BYTES
 }
 
 fn params_of(text: &Option<String>) -> Params<'_> {

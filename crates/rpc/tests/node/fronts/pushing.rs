@@ -1,12 +1,14 @@
 //! A front's subscriptions, while the rpc node behind them lags or stops.
 
+use std::time::{Duration, Instant};
+
 use jsonrpsee::core::client::{ClientT, Error};
 use kestrel_faults::Fault;
 use serde_json::{Value, json};
 
 use crate::{
     archived::{launch, outlast_window},
-    world::{PAYEE, Rpc, World, alice, hex, until},
+    world::{PAYEE, Rpc, World, alice, hex, request, until},
 };
 
 /// Starts a second node, once the front's subscriptions are at the first.
@@ -94,7 +96,7 @@ async fn a_call_overtakes_a_long_notification() {
     let _narrow = rpc.node.net.injector().unwrap().inject(Fault::CappedLink { kbit_s });
     let mut outcomes = front.subscribe("kestrel", wanted).await;
     let reading = async {
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
         for _ in 0..2 {
             front.call("eth_blockNumber", json!([])).await;
         }
@@ -104,4 +106,36 @@ async fn a_call_overtakes_a_long_notification() {
         _ = outcomes.next() => panic!("the calls waited for the whole notification"),
     }
     assert_eq!(outcomes.next().await["included"].as_str().unwrap().len(), 2 + 64 * 20_000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn calls_overtake_the_answer_to_a_large_batch_of_statuses() {
+    let world = World::new(kestrel_chain::testing::params()).await;
+    let rpc = world.launch_with_injector("rpc-1").await.ready().await;
+    let (front, paid) = (world.front("front-1", 1).await, alice().pay(0, PAYEE, 1));
+    world.stores().append(paid.clone());
+    world.finalize(&front).await;
+    let status = front.status(&paid).await;
+    let kbit_s = 2_000.try_into().unwrap();
+    let _narrow = rpc.node.net.injector().unwrap().inject(Fault::CappedLink { kbit_s });
+    // A bad parameter is brief, so it is the answer that takes the link's time.
+    let params = |id| if id % 100 == 0 { json!([paid.hash]) } else { json!([0]) };
+    let calls = (0..10_000).map(|id| request(id, "kestrel_getTransactionStatus", params(id)));
+    let (began, mut longest) = (Instant::now(), Duration::ZERO);
+    let reading = async {
+        loop {
+            let asked = Instant::now();
+            front.call("eth_blockNumber", json!([])).await;
+            longest = longest.max(asked.elapsed());
+        }
+    };
+    let replies = tokio::select! {
+        replies = front.post(Value::from_iter(calls).to_string()) => replies,
+        () = reading => unreachable!(),
+    };
+    assert!(longest < began.elapsed() / 2, "a call waited for the whole answer");
+    assert_eq!(
+        (&replies[9_900]["result"], &replies[9_999]["error"]["code"]),
+        (&status, &json!(-32602))
+    );
 }
