@@ -130,4 +130,4 @@ class Deployment(House):
             if node["name"] in ("log-1", "ledger-1"):
                 self.local("restore", str(self.folder / backup), "--config", str(self.config(node)))
         self.start_all()
-        self.insist("operator", "reopen", "--cluster", ".")
+        self.insist("operator", "reopen", "--without-archive", "--cluster", ".")

@@ -100,6 +100,8 @@ pub struct Chain {
     /// The latest committed block in which this node saw a void record.
     last_void_block: Option<u64>,
     ledger: Heartbeat,
+    /// How far it has read records that were known to be uncommitted.
+    uncommitted_end: Position,
     refusals: Refusals,
     results: Results,
     events: Vec<Event>,
@@ -127,6 +129,7 @@ impl Chain {
             commits: VecDeque::new(),
             last_void_block: None,
             ledger: Heartbeat::default(),
+            uncommitted_end: Position(0),
             refusals: Refusals::default(),
             results: Results::default(),
             events: Vec::new(),
@@ -158,6 +161,9 @@ impl Chain {
                 self.window.unannounced.insert(position);
             }
             self.is_waiting = false;
+        }
+        if self.is_all_uncommitted() {
+            self.uncommitted_end = self.log_end();
         }
     }
 
@@ -236,15 +242,23 @@ impl Chain {
     pub fn has_capacity(&self) -> bool {
         let is_needed = match self.commits.front() {
             Some(commit) => self.log_end() < commit.manifest.end(),
-            // This time stands still for a node that hears nothing from Harrowgate.
-            None => {
-                !self.is_behind_ledger()
-                    && self.log_time_ms() <= latest_end_ms(self.params(), self.ledger.time_ms)
-            }
+            None => self.is_all_uncommitted(),
         };
+        // The log takes an amended limit before its block opens.
+        let newest = self.ledger.terms.map_or(0, |terms| terms.log.backlog_records);
+        let limit = self.params().limits.backlog_records.max(newest);
         // The log may hold a full backlog past a head that this node has yet to hear of.
-        let has_room = self.window.len() < 3 * self.params().limits.backlog_records;
+        let has_room = self.window.len() < 3 * limit
+            // A backlog that is over a lowered limit still gains cuts and control records.
+            || self.log_end().0 < self.uncommitted_end.0 + limit;
         !self.commit_is_ready() && (has_room || is_needed)
+    }
+
+    /// Whether Harrowgate is known to have committed none of the records past the head. Its time
+    /// stands still for a node that hears nothing from it.
+    fn is_all_uncommitted(&self) -> bool {
+        !self.is_behind_ledger()
+            && self.log_time_ms() <= latest_end_ms(self.params(), self.ledger.time_ms)
     }
 
     /// Whether to read more of Harrowgate's feed.

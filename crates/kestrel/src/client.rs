@@ -1,6 +1,7 @@
 //! A small client for a cluster's public endpoints, for commands, the demo and tests.
 
 mod json_rpc;
+mod review_pass;
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
 pub use self::json_rpc::{ClientError, JsonRpc, RpcError};
+pub(crate) use self::review_pass::with_review_pass;
 use crate::wallet;
 
 /// Enough for a transfer, or for one call to the gateway.

@@ -37,6 +37,8 @@ pub struct Report {
     waiting_for: String,
     /// A restore from the archive would be refused, or leave a hole. `refusals` says why.
     unrestorable: bool,
+    /// A group runs, and its leader does not answer. `refusals` says which.
+    leader_unseen: bool,
     /// This program's release.
     version: &'static str,
     /// The active version. Absent when Harrowgate does not answer.
@@ -100,7 +102,8 @@ fn quantity<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error>
 impl Report {
     /// Whether the chain moves, no node has an alarm, and a restore from the archive would work.
     pub fn is_well(&self) -> bool {
-        !self.stalled && !self.unrestorable && self.nodes.iter().all(|node| node.alarm.is_none())
+        !(self.stalled || self.unrestorable || self.leader_unseen)
+            && self.nodes.iter().all(|node| node.alarm.is_none())
     }
 
     pub async fn gather(client: &Client) -> anyhow::Result<Self> {
@@ -135,13 +138,21 @@ impl Report {
         if pipeline.waiting_for == "confirmations" && has_confirmations(&nodes) {
             pipeline.waiting_for = COMMIT.into();
         }
+        let unseen = unseen_leaders(&nodes);
         Ok(Self {
+            leader_unseen: !unseen.is_empty(),
             stalled: pipeline.stalled || !missing.is_empty(),
             waiting_for: if missing.is_empty() { pipeline.waiting_for } else { missing.join("; ") },
             unrestorable: !unarchived.is_empty()
-                || ["archiveTailProblem", "epochProblem", "historyDamaged", "certificateProblem"]
-                    .iter()
-                    .any(|key| nodes.iter().any(|node| node.details.contains_key(*key))),
+                || [
+                    "archiveTailProblem",
+                    "epochProblem",
+                    "historyDamaged",
+                    "historyFailing",
+                    "certificateProblem",
+                ]
+                .iter()
+                .any(|key| nodes.iter().any(|node| node.details.contains_key(*key))),
             open_transactions: pipeline.head.is_some().then_some(pipeline.open_transactions),
             generation: generation(&nodes),
             epochs: nodes.iter().filter_map(|node| node.details.get("epoch")?.as_u64()).collect(),
@@ -149,7 +160,7 @@ impl Report {
             protocol_version,
             releases: upgrade::Release::all(&nodes),
             upgrade: protocol_version.and_then(|active| upgrade::Upgrade::pending(active, &nodes)),
-            refusals: [refusals(&nodes), unarchived].concat(),
+            refusals: [unseen, refusals(&nodes), unarchived].concat(),
             strays: strays(&nodes),
             mandates: mandates::Summary::of(&nodes),
             head: pipeline.head,
@@ -177,12 +188,26 @@ fn has_confirmations(nodes: &[NodeReport]) -> bool {
     current.any(|node| node.details.get("waitingFor").is_some_and(|it| it == COMMIT))
 }
 
-/// Every node's status, once each new leader has had the time to show that it archives.
+/// Only a leader knows the state of the archive, of a review and of the voters.
+fn unseen_leaders(nodes: &[NodeReport]) -> Vec<String> {
+    let has = |role, is: fn(&NodeReport) -> bool| nodes.iter().any(|it| it.role == role && is(it));
+    let is_unseen =
+        |role: &Role| has(*role, NodeReport::is_ready) && !has(*role, NodeReport::leads);
+    Vec::from_iter([Role::Ledger, Role::Log].into_iter().filter(is_unseen).map(|role| {
+        format!(
+            "No leader of the {role} answers, so its state is unknown. Its ops port may be out of \
+             reach, or this list of nodes may be old"
+        )
+    }))
+}
+
+/// Every node's status, once elections have ended and each new leader has had the time to show that it archives.
 async fn node_reports(client: &Client) -> Vec<NodeReport> {
     let deadline = Instant::now() + RESTORE_LOSS;
     loop {
         let nodes = client.node_reports().await;
-        if !archive::is_unsettled(&nodes) || Instant::now() >= deadline {
+        let is_settled = unseen_leaders(&nodes).is_empty() && !archive::is_unsettled(&nodes);
+        if is_settled || Instant::now() >= deadline {
             return nodes;
         }
         tokio::time::sleep(LEADER_POLL).await;

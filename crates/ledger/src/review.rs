@@ -7,6 +7,11 @@ use kestrel_raft::Replica;
 
 use crate::rules::{Action, CarryOver, Command, Ledger, Party, Write, Written};
 
+const UNKNOWN: &str = "which tokens, banks and wallets the lost history had shut out, and a leaked \
+    token would work again";
+const REMEDY: &str = "have each party confirm or replace its token, freeze any bank that has not, \
+    and then give --without-archive";
+
 pub fn serve(net: &Net, replica: &Replica<Ledger>, has_archive: bool) {
     let this = replica.clone();
     net.handle(move |_: Caller, Reopen(recovery)| reopen(this.clone(), recovery, has_archive));
@@ -22,10 +27,17 @@ async fn reopen(
     has_archive: bool,
 ) -> Result<(), CallError> {
     replica.barrier().await?;
-    if has_archive && replica.read(|it, tables| it.awaits_carry_over(tables)) == Some(reviewed) {
-        let problem = "Harrowgate has yet to read from the archive which tokens, banks and wallets \
-            the lost history had shut out; run this again later, or with --without-archive";
-        return Err(CallError::Unavailable(problem.into()));
+    if replica.read(|it, tables| it.awaits_carry_over(tables)) == Some(reviewed) {
+        if has_archive {
+            return Err(CallError::Unavailable(format!(
+                "the archive has yet to show {UNKNOWN}. Run this again later. If the archive \
+                 lacks that history, {REMEDY}"
+            )));
+        }
+        if replica.read(|ledger, _| ledger.needs_lost_history()) {
+            let problem = format!("no archive shows {UNKNOWN}. So {REMEDY}");
+            return Err(CallError::Invalid(problem));
+        }
     }
     if replica.read(|ledger, _| ledger.lacks_token(Party::Operator)) {
         let problem = "the lost history had replaced the operator's token, so that has ended; \

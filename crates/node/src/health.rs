@@ -223,6 +223,7 @@ impl Health {
     /// | `hasArchive` | log, ledger | true if its config names an archive |
     /// | `archiveDamage` | log, ledger | which dropped segments the archive has lost |
     /// | `historyDamaged` | rpc | true while an object of its history has no good copy |
+    /// | `historyFailing` | rpc | true while it cannot archive, check or drop its history |
     /// | `archiveTailProblem` | log, ledger | why a restore from the archive would lack its newest records |
     /// | `epoch` | log, ledger | the leader's epoch in the archive |
     /// | `epochProblem` | log, ledger | that the leader's epoch is contested, or cannot be read |

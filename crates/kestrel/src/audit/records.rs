@@ -133,8 +133,11 @@ impl Records {
     }
 
     async fn ledger<T: DeserializeOwned>(&self, method: &str, params: Value) -> anyhow::Result<T> {
-        let reply = self.client.ledger(&self.client.cluster.operator_token, method, params).await;
-        reply.context("cannot read Harrowgate")
+        let (cluster, token) = (&self.client.cluster, &self.client.cluster.operator_token);
+        let call = |params| self.client.ledger(token, method, params);
+        crate::client::with_review_pass(cluster, token, params, call)
+            .await
+            .context("cannot read Harrowgate")
     }
 
     pub async fn books(&self) -> anyhow::Result<Books> {

@@ -12,12 +12,9 @@ use kestrel_retention::RESTORE_LOSS;
 const SEGMENT_WAIT: Duration = Duration::from_secs(120);
 const REPORTED: &str = "archiveTailProblem";
 
-/// Whether it is too soon to judge. Only a leader knows of damage, so an election must end first.
+/// Whether it is too soon to judge.
 pub(super) fn is_unsettled(nodes: &[NodeReport]) -> bool {
-    let has_leader = |role| nodes.iter().any(|node| node.role == role && node.leads());
-    let mut replicas =
-        nodes.iter().filter(|it| it.is_ready() && it.details.contains_key("hasArchive"));
-    replicas.any(|node| is_unproved(node) || !has_leader(node.role))
+    nodes.iter().any(is_unproved)
 }
 
 /// Whether a leader has neither used the archive yet, nor said why not. Leaders that keep changing

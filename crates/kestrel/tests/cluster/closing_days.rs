@@ -83,3 +83,26 @@ async fn a_chain_from_release_0_1_closes_its_whole_past_and_gets_a_currency_and_
         assert!(kinds.contains(&kind.into()), "{kind} in {kinds:?}");
     }
 }
+
+#[tokio::test]
+async fn a_cursor_of_days_that_a_restore_undid_is_refused() {
+    let mut net = Devnet::start(&[]).await;
+    let (client, token) = (net.client.clone(), net.client.cluster.operator_token.clone());
+    let page = async |cursor: &serde_json::Value| {
+        let params = serde_json::json!({ "limit": "0x1", "cursor": cursor });
+        crate::restoring::ask(&client, &token, "harrowgate_listDays", params).await
+    };
+    run(&net, "operator close-day 2020-01-01").await.succeeded();
+    run(&net, "backup monday").await.succeeded();
+    run(&net, "operator close-day 2020-01-03").await.succeeded();
+    run(&net, "operator close-day 2020-01-04").await.succeeded();
+    let kept = page(&().into()).await.unwrap()["cursor"].take();
+    let undone = page(&kept).await.unwrap()["cursor"].take();
+    crate::restoring::restore(&mut net).await;
+    run(&net, "operator close-day 2020-01-02").await.succeeded();
+    run(&net, "operator close-day 2020-01-03").await.succeeded();
+    assert_eq!(page(&undone).await.unwrap_err()["reason"], "history_restored");
+    for cursor in [kept, "2020-01-01".into()] {
+        assert_eq!(page(&cursor).await.unwrap()["days"][0]["day"], "2020-01-02");
+    }
+}

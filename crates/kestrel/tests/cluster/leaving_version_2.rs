@@ -67,7 +67,7 @@ pub async fn start_on_archive(fixture: &str) -> Devnet {
         net.run(&["restore", "--from-archive", "--config", config]).await.succeeded();
     }
     net.resume(&[]).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--keep-version"]).await.succeeded();
     net
 }
 

@@ -138,3 +138,16 @@ async fn a_restore_shows_to_every_client_and_stays_shut_until_the_operator_reope
     assert_eq!(undone["reason"], "history_restored");
     net.run(&["status"]).await.succeeded();
 }
+
+#[tokio::test]
+async fn the_update_about_a_restore_has_the_restores_time_and_not_the_backups() {
+    let mut net = Devnet::start(&[]).await;
+    let (client, token) = (net.client.clone(), net.client.cluster.operator_token.clone());
+    net.run(&["backup", "monday"]).await.succeeded();
+    restore(&mut net).await;
+    let acts = ask(&client, &token, "harrowgate_listActs", json!({})).await.unwrap();
+    let all = updates(&client, &token, &"0x0".into()).await.unwrap();
+    let restored = all.iter().find(|it| it["kind"] == "restored").unwrap();
+    assert_eq!(acts["acts"][0]["act"], "restore");
+    assert_eq!(restored["time"], acts["acts"][0]["time"]);
+}

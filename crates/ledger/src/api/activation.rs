@@ -5,6 +5,7 @@ use kestrel_node::activation::{Activated, activate};
 use serde_json::json;
 
 use super::{
+    error::Error,
     fields::Fields,
     server::{Answer, Api, Credential},
     views::{Quantity, render},
@@ -16,7 +17,18 @@ impl Api {
         self.admit_writer(credential, |party| party == Party::Operator).await?;
         let mut fields = Fields::new(params)?;
         let gone = fields.optional("gone", Fields::take)?.unwrap_or_default();
+        let may_lock_out = fields.optional("lockOutBanks", Fields::take)?.unwrap_or(false);
         fields.finish()?;
+
+        let banks = self.replica.read(|ledger, _| ledger.locked_out_by_version_5());
+        if let Some(bank) = banks.first().filter(|_| !may_lock_out) {
+            let problem = format!(
+                "banks that still have the token that `init` made could then not even revoke: {}, \
+                 such as {bank}. Have them replace it first, or accept that (`--lock-out-banks`)",
+                banks.len()
+            );
+            return Err(Error::invalid("lockOutBanks", problem));
+        }
 
         let before = self.replica.read(|ledger, _| ledger.heartbeat().active_version);
         let Activated { version, outdated } = activate(&self.net, before, &gone).await?;

@@ -13,8 +13,8 @@ use super::{
     views::{Quantity, render},
 };
 use crate::rules::{
-    Action, Blocking, Edition, Ledger, NewHoldTime, NewParams, Rotation, ServiceKey, WalletRow,
-    read_blocked,
+    Action, Blocking, Edition, Ledger, NewHoldTime, NewParams, Party, Rotation, ServiceKey,
+    WalletRow, Write, read_blocked,
 };
 
 pub fn amendment(fields: &mut Fields) -> Result<Action, Error> {
@@ -37,10 +37,10 @@ pub fn blocking(fields: &mut Fields, is_blocked: bool) -> Result<Action, Error> 
 }
 
 impl Api {
-    pub async fn rotation(&self, fields: &mut Fields<'_>) -> Result<Action, Error> {
+    pub async fn rotation(&self, id: &str, fields: &mut Fields<'_>) -> Result<Action, Error> {
         let rotation = match fields.name("key")?.as_str() {
             "fees" => Rotation::Fees { address: fields.address("address")? },
-            "prover" => self.keys.new_prover_key(&self.net).await.ok_or(Error::ProversMissing)?,
+            "prover" => self.prover_rotation(id.to_owned()).await?,
             "ledger" => {
                 self.replica.barrier().await?;
                 self.replica.read(|ledger, _| self.keys.new_ledger_key(ledger))
@@ -48,6 +48,18 @@ impl Api {
             _ => return Err(Error::invalid("key", "must be ledger, prover or fees")),
         };
         Ok(Action::RotateKey(Box::new(rotation.into())))
+    }
+
+    /// A repeat is given the first copy's key, so it needs no prover.
+    async fn prover_rotation(&self, id: String) -> Result<Rotation, Error> {
+        self.replica.barrier().await?;
+        let first = self.history(move |tables, _| Write::on_record(Party::Operator, &id, tables));
+        if let Some((Action::RotateKey(first), _)) = first.await?
+            && let Rotation::Prover { key, salt } = **first
+        {
+            return Ok(Rotation::Prover { key, salt });
+        }
+        self.keys.new_prover_key(&self.net).await.ok_or(Error::ProversMissing)
     }
 
     pub async fn list_blocked(&self, mut fields: Fields<'_>) -> Answer {

@@ -29,7 +29,7 @@ impl Api {
             Change::AppointOfficer => self.appointment(&mut fields, registry)?,
             // Boxed, so that no other write carries the state of its reads.
             Change::ReturnWithdrawal => Box::pin(self.returning(party, &mut fields)).await?,
-            Change::RotateKey => Box::pin(self.rotation(&mut fields)).await?,
+            Change::RotateKey => Box::pin(self.rotation(&command_id, &mut fields)).await?,
             _ => action(method, &mut fields, registry)?,
         };
         fields.finish().map(|()| (command_id, action, pass))

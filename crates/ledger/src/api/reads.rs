@@ -4,7 +4,6 @@ use alloy_primitives::B256;
 use jsonrpsee::types::Params;
 use kestrel_raft::ReadTables;
 use serde_json::json;
-use tokio::time::timeout;
 
 use super::{
     error::Error,
@@ -45,8 +44,9 @@ impl Api {
         party: Party,
         credential: Credential,
         method: Read,
-        fields: Fields<'_>,
+        mut fields: Fields<'_>,
     ) -> Answer {
+        self.check_reader(method, (party, credential), &mut fields).await?;
         match method {
             Read::GetHead => self.summary(fields, |ledger| {
                 let head = ledger.heartbeat();
@@ -168,12 +168,11 @@ impl Api {
 
     /// Waits until the block that `needed` names, if it names one, can be read.
     async fn until_filed(&self, needed: impl Fn(&Ledger) -> Option<u64>) -> Result<(), Error> {
-        let mut applied = self.replica.applied();
         let block = self.replica.read(|ledger, _| needed(ledger));
-        let is_unfiled =
-            || block.is_some() && self.replica.read(|it, _| it.unfiled_block()) == block;
-        let filed = async { while is_unfiled() && applied.changed().await.is_ok() {} };
-        Ok(timeout(limits::LONGEST_WAIT, filed).await.or(Err(kestrel_raft::Error::NoQuorum))?)
+        if block.is_some() {
+            self.until(|ledger, _| ledger.unfiled_block() != block).await?;
+        }
+        Ok(())
     }
 
     /// Those of the next block, or those that a committed block faced.
@@ -224,8 +223,10 @@ impl Api {
         let after = self.resume(party, &mut fields, "after")?;
         let limit = fields.limit(limits::UPDATES_PER_DEFAULT_PAGE, limits::UPDATES_PER_PAGE)?;
         fields.finish()?;
-        let (numbering, recent) =
-            self.replica.read(|ledger, _| (ledger.numbering(party), ledger.updates(party, after)));
+        self.until(|ledger, _| ledger.has_dated_its_restores()).await?;
+        let (numbering, recent) = self.replica.read(|ledger, tables| {
+            (ledger.numbering(party).dated(tables), ledger.updates(party, after))
+        });
         let is_small = recent.is_in_memory() && recent.last.saturating_sub(after) <= FEW_UPDATES;
         let page = move |view: &dyn ReadTables, registry: &Registry| {
             let last = numbering.number(recent.last).into();

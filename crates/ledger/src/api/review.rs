@@ -1,12 +1,15 @@
-//! Which writes get through while the ledger is closed for review.
+//! Which calls get through while the ledger is closed for review.
 
-use kestrel_protocol::{Role, log::NodeSignature};
+use kestrel_protocol::{Role, ledger::Recovery, log::NodeSignature};
+use kestrel_raft::ReadTables;
 
 use super::{
     error::Error,
+    fields::Fields,
+    methods::Read,
     server::{Api, Credential},
 };
-use crate::rules::{CommandError, Party, Write, review_pass};
+use crate::rules::{CommandError, Ledger, Party, Write, review_pass};
 
 impl Api {
     /// Lets in a bank that only the review has turned away. The machine decides what it may do.
@@ -32,8 +35,40 @@ impl Api {
         self.admit(Credential(write.token_hash), |party| party == write.party).await?;
         let review =
             self.replica.read(|it, tables| it.review().filter(|_| !write.is_repeat(tables)));
-        let Some((review, _)) = review else { return Ok(()) };
-        let message = review_pass(self.genesis_config.genesis_hash(), review, write.token_hash);
+        review.map_or(Ok(()), |(it, _)| self.verify_pass(it, Credential(write.token_hash), pass))
+    }
+
+    /// Keeps the banks' business from an officer's token that the lost history may have replaced.
+    pub async fn check_reader(
+        &self,
+        method: Read,
+        (party, credential): (Party, Credential),
+        fields: &mut Fields<'_>,
+    ) -> Result<(), Error> {
+        // The requests are those of the review, which the approver has to answer.
+        let is_private = !method.allows(Party::Builder) && !matches!(method, Read::ListRequests);
+        if !(is_private && party.is_officer()) {
+            return Ok(());
+        }
+        let pass = fields.optional("reviewPass", Fields::take)?;
+        let doubted = |ledger: &Ledger, tables: &dyn ReadTables| {
+            ledger.doubts_token(party, tables).then(|| ledger.recovery())
+        };
+        if pass.is_none() && self.has_archive {
+            // The search of the archive usually ends in a moment.
+            self.until(|ledger, tables| doubted(ledger, tables).is_none()).await.ok();
+        }
+        let review = self.replica.read(|ledger, tables| doubted(ledger, tables));
+        review.map_or(Ok(()), |review| self.verify_pass(review, credential, pass))
+    }
+
+    fn verify_pass(
+        &self,
+        review: Recovery,
+        Credential(hash): Credential,
+        pass: Option<NodeSignature>,
+    ) -> Result<(), Error> {
+        let message = review_pass(self.genesis_config.genesis_hash(), review, hash);
         match pass.and_then(|pass| self.net.signer(message.as_bytes(), &pass)) {
             Some((name, role @ Role::Operator)) if self.net.topology().admits(&name, role) => {
                 Ok(())

@@ -24,8 +24,8 @@ use super::{
     error::Error,
     fields::Fields,
     limits::{
-        ALLOCATION_BYTES, ARCHIVE_READERS, ARCHIVE_WAITERS, CALLS, HISTORY_READERS, OLD_UPDATES,
-        SUBSCRIPTIONS, TRANSPORT, WRITES,
+        ALLOCATION_BYTES, ARCHIVE_READERS, ARCHIVE_WAITERS, CALLS, HISTORY_READERS, LONGEST_WAIT,
+        OLD_UPDATES, SUBSCRIPTIONS, TRANSPORT, WRITES,
     },
     methods::{ACTIVATE, COMMIT, Change, Read, UPDATES},
     subscription,
@@ -58,6 +58,7 @@ pub struct Api {
     pub replica: Replica<Ledger>,
     pub genesis_config: Arc<GenesisConfig>,
     pub keys: Arc<ServiceKeys>,
+    pub has_archive: bool,
     pub writer: Writer,
     /// Tokens that were valid a moment ago, and when.
     recent_tokens: Mutex<B256Map<(Holder, Seen)>>,
@@ -70,7 +71,7 @@ pub struct Api {
 }
 
 pub fn router(
-    Node { net, limits: settings, .. }: &Node,
+    Node { net, limits: settings, archive, .. }: &Node,
     replica: &Replica<Ledger>,
     genesis_config: &Arc<GenesisConfig>,
     reader: Arc<Reader>,
@@ -81,6 +82,7 @@ pub fn router(
         replica: replica.clone(),
         genesis_config: genesis_config.clone(),
         keys,
+        has_archive: archive.is_some(),
         writer: Writer::spawn(
             replica,
             reader.clone(),
@@ -297,6 +299,18 @@ impl Api {
         let number = fields.optional(field, Fields::number)?.unwrap_or(0);
         let place = self.replica.read(|ledger, _| ledger.numbering(party).place(number));
         place.map_err(|undone| Error::Undone { field, undone })
+    }
+
+    /// Waits for a state that the next few commands bring.
+    pub async fn until(
+        &self,
+        is_reached: impl Fn(&Ledger, &dyn ReadTables) -> bool,
+    ) -> Result<(), Error> {
+        let mut applied = self.replica.applied();
+        let is_reached = || self.replica.read(|ledger, tables| is_reached(ledger, tables));
+        let reached = async { while !is_reached() && applied.changed().await.is_ok() {} };
+        let waited = tokio::time::timeout(LONGEST_WAIT, reached).await;
+        Ok(waited.or(Err(kestrel_raft::Error::NoQuorum))?)
     }
 
     /// Runs a read that may take long, a few at a time and without holding up the machine.

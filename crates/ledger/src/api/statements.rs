@@ -1,5 +1,7 @@
 //! `harrowgate_getStatement` and `harrowgate_listDays`.
 
+use std::str::FromStr;
+
 use alloy_primitives::{Address, B256};
 use kestrel_raft::ReadTables;
 use serde::Serialize;
@@ -40,6 +42,21 @@ impl From<Cursor> for Quantity {
     }
 }
 
+/// The last day of a page, and then the number of its close. A client may also give a bare date.
+#[derive(Clone, Copy)]
+struct DaysCursor(Date, Option<u64>);
+
+impl FromStr for DaysCursor {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let Some((date, close)) = text.split_once('/') else {
+            return Ok(Self(text.parse()?, None));
+        };
+        Ok(Self(date.parse()?, Some(close.parse().or(Err("is not from this listing"))?)))
+    }
+}
+
 /// What a page needs from the machine, read at one moment.
 struct Reading {
     party: Party,
@@ -71,16 +88,30 @@ impl Api {
 
     pub async fn list_days(&self, caller: Party, mut fields: Fields<'_>) -> Answer {
         let party = self.subject(caller, &mut fields)?;
-        let after = fields.optional("cursor", Fields::parsed)?;
+        let cursor: Option<DaysCursor> = fields.optional("cursor", Fields::parsed)?;
         let limit = fields.limit(DAYS_PER_PAGE, DAYS_PER_PAGE)?;
         fields.finish()?;
+        // Before version 5, the next page may be asked of release 0.4.0, which takes only a date.
+        let (numbering, names_close) =
+            self.replica.read(|ledger, _| (ledger.numbering(party), ledger.is_active(5)));
+        check_close(&numbering, cursor.and_then(|it| it.1))?;
         let answer = self.history(move |tables, _| {
-            let mut days = read_days(party, after, tables).peekable();
+            let mut days = read_days(party, cursor.map(|it| it.0), tables).peekable();
             let page = Vec::from_iter(days.by_ref().take(limit).map(|day| DayView::from(&day)));
-            let cursor = days.peek().and(page.last()).map(|last| &last.day);
+            let cursor = days.peek().and(page.last()).map(|last| match names_close {
+                true => format!("{}/{}", last.day, last.seq.0),
+                false => last.day.clone(),
+            });
             render(&json!({ "days": page, "cursor": cursor }))
         });
         answer.await
+    }
+}
+
+fn check_close(numbering: &Numbering, close: Option<u64>) -> Result<(), Error> {
+    match close.map(|close| numbering.place(close)) {
+        Some(Err(undone)) => Err(Error::CloseUndone { generation: undone.generation }),
+        _ => Ok(()),
     }
 }
 
@@ -93,9 +124,7 @@ impl Reading {
         tables: &dyn ReadTables,
     ) -> Result<Self, Error> {
         let (numbering, day) = (ledger.numbering(party), read_day(party, date, tables));
-        if let Some(Err(undone)) = cursor.map(|cursor| numbering.place(cursor.close)) {
-            return Err(Error::CloseUndone { generation: undone.generation });
-        }
+        check_close(&numbering, cursor.map(|cursor| cursor.close))?;
         let day = day.ok_or(CommandError::DayNotClosed)?;
         let (first, last) = (day.opening.place, day.closing.place);
         let after = match cursor {

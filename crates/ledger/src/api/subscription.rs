@@ -3,10 +3,11 @@
 
 use std::{sync::Arc, time::Duration};
 
+use alloy_primitives::keccak256;
 use anyhow::Context;
 use jsonrpsee::types::{ErrorObjectOwned, Params};
 use kestrel_admission::{
-    Permit,
+    Client, Permit,
     jsonrpc::{Push, Sink, push},
 };
 use kestrel_net::blocking;
@@ -41,9 +42,12 @@ struct Subscription {
 
 pub async fn open(api: Arc<Api>, params: Params<'static>) -> Result<Push, ErrorObjectOwned> {
     let credential = Credential::current()?;
-    let _permit = api.subscriptions.try_take(1).or(Err(Error::Busy))?;
     let caller = api.admit(credential, |party| Read::GetUpdates.allows(party)).await?;
+    // All of a party's tokens count as one client.
+    let client = Client::Token(keccak256(api.registry().name(caller)).0);
+    let _permit = api.subscriptions.try_take_as(client, 1).or(Err(Error::Busy))?;
     let mut fields = Fields::new(&params)?;
+    api.check_reader(Read::GetUpdates, (caller, credential), &mut fields).await?;
     let party = api.subject(caller, &mut fields)?;
     let place = api.resume(party, &mut fields, "after")?;
     let after = api.replica.read(|ledger, _| ledger.numbering(party).number(place));
@@ -80,8 +84,9 @@ impl Subscription {
             applied.mark_unchanged();
             // A forced recovery changes how later updates are numbered.
             let began_in = api.replica.read(|ledger, _| ledger.recovery());
-            let read = api.replica.read(|ledger, _| {
-                let numbering = ledger.numbering(*party);
+            api.until(|ledger, _| ledger.has_dated_its_restores()).await?;
+            let read = api.replica.read(|ledger, tables| {
+                let numbering = ledger.numbering(*party).dated(tables);
                 numbering.place(after).map(|at| (numbering, at, ledger.updates(*party, at)))
             });
             let (numbering, mut place, recent) =

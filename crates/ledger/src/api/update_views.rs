@@ -68,7 +68,9 @@ pub fn updates<'a>(
     let numbered = updates.iter().enumerate();
     numbered
         .map(|(index, each)| {
-            update(party, numbering.number(after + 1 + index as u64), each, registry)
+            let seq = numbering.number(after + 1 + index as u64);
+            let time = each.time_ms.max(numbering.restored_ms(seq)).into();
+            UpdateView { time, ..update(party, seq, each, registry) }
         })
         .collect()
 }
@@ -82,7 +84,6 @@ fn update<'a>(
     let is_bank = matches!(party, Party::Bank(_));
     let view = UpdateView {
         seq: seq.into(),
-        time: update.time_ms.into(),
         kind: update.kind.into(),
         amount: Quantity(update.amount),
         free: is_bank.then_some(Quantity(update.free)),

@@ -14,7 +14,7 @@ use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_node::Node;
 use kestrel_raft::{Bytes, Replica, admin::Origin};
-use kestrel_retention::while_leading;
+use kestrel_retention::{RESTORE_LOSS, while_leading};
 
 use super::{History, entries::Piece, lineage_of};
 use crate::rules::{
@@ -51,8 +51,16 @@ async fn carry_over_once(
     };
     let own = replica.clone();
     let mut search = blocking(move || Search::new(&own)).await;
-    for history in History::all(archive).await? {
-        if history.life.lineage != lineage_of(replica) && history.life.last_ms >= search.since_ms {
+    let mut others = History::all(archive).await?;
+    others.retain(|history| history.life.lineage != lineage_of(replica));
+    let kept_ms = replica.read(|ledger, _| ledger.jumps().last().map_or(0, |(_, ms)| ms));
+    let reaches = |it: &History| it.life.last_ms + RESTORE_LOSS.as_millis() as u64 >= kept_ms;
+    anyhow::ensure!(
+        others.iter().any(reaches) || !replica.read(|ledger, _| ledger.needs_lost_history()),
+        "the archive has no record of it"
+    );
+    for history in others {
+        if history.life.last_ms >= search.since_ms {
             let index = search.read_snapshot(&history, archive, origin).await?;
             let pieces = Piece::after(archive, history.life.lineage, index).await?;
             search.read_entries(pieces, index, archive, replica).await?;
@@ -85,27 +93,22 @@ struct Search {
 
 impl Search {
     fn new(replica: &Replica<Ledger>) -> Self {
-        let tokens = replica.read(|ledger, _| BTreeMap::from_iter(ledger.token_hashes()));
-        let (mut search, mut replaced) = (Self { tokens, ..Self::default() }, Vec::new());
+        let tokens = replica.read(|ledger, tables| {
+            ledger.token_hashes().filter(|it| !ledger.has_new_token(it.0, tables)).collect()
+        });
+        let mut search = Self { tokens, ..Self::default() };
         for Act { time_ms, deed, .. } in read_acts(0, &replica.view()) {
             match deed {
                 Deed::Reopened => search.since_ms = time_ms,
-                Deed::Restored { .. } => replaced.clear(),
                 Deed::Command { by, id, outcome, .. } => {
                     search.kept.insert((by, id));
-                    match *outcome {
-                        Ok(Done::TokenRotated(party)) => replaced.push(party),
-                        Ok(Done::Takeover(it, Stage::Settled)) => {
-                            replaced.push(Party::Bank(it.bank))
-                        }
-                        Ok(Done::Takeover(it, _)) => _ = search.takeovers.insert(it.id, it.bank),
-                        _ => {}
+                    if let Ok(Done::Takeover(it, Stage::Pending)) = *outcome {
+                        search.takeovers.insert(it.id, it.bank);
                     }
                 }
-                Deed::Activated { .. } | Deed::CarriedOver(_) => {}
+                Deed::Activated { .. } | Deed::Restored { .. } | Deed::CarriedOver(_) => {}
             }
         }
-        search.tokens.retain(|party, _| !replaced.contains(party));
         search
     }
 

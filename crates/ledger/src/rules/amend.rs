@@ -68,7 +68,7 @@ impl Ledger {
 
     /// The version under which the head's child is built.
     pub(super) fn child_version(&self) -> u32 {
-        match self.list.range(0..u64::MAX).next() {
+        match self.list.range(0..u64::MAX).find(|listed| listed.kept_order().is_none()) {
             Some(opening) => amendment_in(opening).map_or(self.versions.head, |it| it.version),
             None => self.versions.active,
         }

@@ -10,7 +10,7 @@ use kestrel_protocol::ledger::{Heartbeat, Recovery};
 use kestrel_raft::{ReadTables, Tables};
 use serde::{Deserialize, Serialize};
 
-use super::{About, Deed, Kind, Ledger, Party, read_proposal, sources::Changes};
+use super::{About, Deed, Kind, Ledger, Party, read_acts, read_proposal, sources::Changes};
 
 /// Generation `g` numbers a party's updates from `g` times this, plus one. It lasts 49 years at
 /// [`NUMBERS_PER_SECOND`], and the first nine generations fit a spreadsheet's 15 digits.
@@ -55,6 +55,8 @@ pub(super) struct Jump {
 pub struct Numbering {
     /// The chain's start and then each jump, with how many updates came before it.
     starts: Vec<(Jump, u64)>,
+    /// The base and the time of each jump, once it has been [dated](Self::dated).
+    times_ms: Vec<(u64, u64)>,
 }
 
 /// A client has seen an update that a restore or a recovery undid.
@@ -69,6 +71,23 @@ impl Numbering {
     pub fn number(&self, place: u64) -> u64 {
         let start = self.starts.iter().rfind(|(_, before)| *before < place);
         start.map_or(0, |(jump, before)| jump.base + (place - before))
+    }
+
+    /// Takes each jump's time from the record of acts. The updates that a jump itself causes are
+    /// stored with the time of the state that it went on from.
+    pub fn dated(mut self, tables: &dyn ReadTables) -> Self {
+        for (jump, _) in &self.starts[1..] {
+            let first = read_acts(jump.base, tables).next().filter(|act| {
+                act.number == jump.base + 1 && matches!(act.deed, Deed::Restored { .. })
+            });
+            self.times_ms.extend(first.map(|act| (jump.base, act.time_ms)));
+        }
+        self
+    }
+
+    /// The time of the last jump before the update with this number, or 0.
+    pub fn restored_ms(&self, number: u64) -> u64 {
+        self.times_ms.iter().rfind(|(base, _)| *base < number).map_or(0, |(_, ms)| *ms)
     }
 
     /// The numbers after this one have no gaps.
@@ -102,7 +121,13 @@ impl Ledger {
         let jumps = self.restores.kept.iter();
         let jumps =
             jumps.map(|(jump, kept)| (*jump, kept.get(party.index()).copied().unwrap_or(0)));
-        Numbering { starts: [Default::default()].into_iter().chain(jumps).collect() }
+        let starts = [Default::default()].into_iter().chain(jumps).collect();
+        Numbering { starts, times_ms: Vec::new() }
+    }
+
+    /// It is false between a restore or a recovery and the first command, which gives that its time.
+    pub fn has_dated_its_restores(&self) -> bool {
+        !self.is_closed() || self.restores.review_began_ms.is_some()
     }
 
     /// Whether banks and blocks wait for the operator's review of a restore or a recovery.
@@ -246,7 +271,8 @@ mod tests {
     fn twice_restored() -> Numbering {
         let jump = |base, foreign_after| Jump { base, foreign_after };
         let restores = [(jump(2 * STEP, 900), 5), (jump(3 * STEP, 2 * STEP + 900), 8)];
-        Numbering { starts: [Default::default()].into_iter().chain(restores).collect() }
+        let starts = [Default::default()].into_iter().chain(restores).collect();
+        Numbering { starts, times_ms: Vec::new() }
     }
 
     #[test]

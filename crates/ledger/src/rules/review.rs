@@ -12,7 +12,10 @@ use kestrel_protocol::{
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Action, BankId, Blocking, Deed, Edit, Ledger, Party, Write, tables::ROOT};
+use super::{
+    Action, BankId, Blocking, Deed, Done, Edit, Ledger, Party, Stage, Write, read_acts,
+    tables::ROOT,
+};
 
 /// The last recovery whose lost history has been dealt with.
 const CARRIED_ROW: &[u8] = b"carried-over";
@@ -87,6 +90,32 @@ impl Ledger {
         let carried = || tables.get(ROOT, CARRIED_ROW).map(|row| decode::<Recovery>(&row));
         Some(self.recovery())
             .filter(|it| self.is_closed() && self.is_active(5) && carried() != Some(*it))
+    }
+
+    /// Whether a review must not end by default with no record of the lost history. A devnet is
+    /// exempt, since its operator has every party's token anyway.
+    pub fn needs_lost_history(&self) -> bool {
+        !self.genesis_config.single_officer
+    }
+
+    /// Whether its token has been replaced since the last restore or recovery.
+    pub fn has_new_token(&self, party: Party, tables: &dyn ReadTables) -> bool {
+        read_acts(self.numbering(Party::Operator).base(), tables).any(|act| {
+            let Deed::Command { outcome, .. } = act.deed else { return false };
+            match *outcome {
+                Ok(Done::TokenRotated(holder)) => holder == party,
+                Ok(Done::Takeover(it, Stage::Settled)) => Party::Bank(it.bank) == party,
+                _ => false,
+            }
+        })
+    }
+
+    /// Whether the lost history may have replaced its token, since nothing has shown otherwise.
+    pub fn doubts_token(&self, party: Party, tables: &dyn ReadTables) -> bool {
+        self.is_closed()
+            && self.needs_lost_history()
+            && (!self.is_active(5) || self.awaits_carry_over(tables).is_some())
+            && !self.has_new_token(party, tables)
     }
 
     pub(super) fn carry_over(&mut self, lost: &CarryOver, tables: &mut dyn Tables) {

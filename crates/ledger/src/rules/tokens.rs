@@ -64,16 +64,28 @@ impl Ledger {
             && self.has_two_officers()
     }
 
+    /// The members that still have the token that `init` made.
+    fn unclaimed(&self) -> impl Iterator<Item = (&B256, &Party)> {
+        self.tokens.iter().filter(|(hash, party)| {
+            matches!(party, Party::Bank(bank) if !self.is_retired(*bank))
+                && self.is_first_token(hash)
+        })
+    }
+
+    /// The banks that can write now, and could not once version 5 is active.
+    pub fn locked_out_by_version_5(&self) -> Vec<String> {
+        let locks =
+            !self.is_active(5) && !self.genesis_config.single_officer && self.has_two_officers();
+        let banks = self.unclaimed().filter(|_| locks);
+        banks.map(|(_, bank)| self.registry.name(*bank).to_owned()).collect()
+    }
+
     /// What is left to do before no one officer can take a bank's cash, and every bank can use its own.
     pub fn officers_note(&self) -> Option<String> {
         if self.genesis_config.single_officer {
             return None;
         }
-        let is_unclaimed = |(hash, party): &(&B256, &Party)| {
-            matches!(party, Party::Bank(bank) if !self.is_retired(*bank))
-                && self.is_first_token(hash)
-        };
-        let mut unclaimed = self.tokens.iter().filter(is_unclaimed);
+        let mut unclaimed = self.unclaimed();
         let banks = unclaimed.next().map(|(hash, bank)| {
             let (count, name) = (1 + unclaimed.count(), self.registry.name(*bank));
             let advice = match self.is_spent_first_token(hash) {

@@ -31,9 +31,13 @@ impl Write {
 
     /// The answer to this write, if it is a repeat. It never changes.
     pub fn first_outcome(&self, tables: &dyn ReadTables) -> Option<Outcome> {
-        let record = Key(Subject::Command, &self.key()).read(tables)?;
-        let (action, outcome): (Action, Outcome) = decode(&record);
+        let (action, outcome) = Self::on_record(self.party, &self.command_id, tables)?;
         Some(if action == self.action { outcome } else { Err(CommandError::CommandIdReused) })
+    }
+
+    /// What the party asked for under this command ID, and the answer.
+    pub fn on_record(party: Party, id: &str, tables: &dyn ReadTables) -> Option<(Action, Outcome)> {
+        Key(Subject::Command, &party.key(id.as_bytes())).read(tables).map(|row| decode(&row))
     }
 
     fn key(&self) -> Vec<u8> {

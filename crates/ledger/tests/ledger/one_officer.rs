@@ -172,3 +172,17 @@ async fn a_second_spelling_of_a_name_and_an_unlisted_currency_are_refused() {
     let slip = json!({ "currency": "EUT" });
     assert_eq!(attempt(&group, "operator", "setCurrency", &slip).await, "invalid_params");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_activation_locks_no_bank_out_unless_it_is_told_to() {
+    let group = deployment(4, &["approver"]).await;
+    for party in ["birch", "approver"] {
+        let own = json!({ "tokenHash": token_hash(&format!("{party}'s own")) });
+        group.write(party, "rotateOwnToken", own).await;
+    }
+    let activate = async |terms| group.send(Some("operator"), "activate", json!([terms])).await;
+    assert_eq!(activate(json!({})).await.unwrap_err()["field"], "lockOutBanks");
+    // It goes on to ask the other nodes, which this group lacks.
+    let told = activate(json!({ "lockOutBanks": true })).await;
+    assert_eq!(told.unwrap_err()["reason"], "nodes_missing");
+}

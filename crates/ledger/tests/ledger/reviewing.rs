@@ -3,7 +3,7 @@
 use kestrel_ledger::rules::{review_pass, token_hash};
 use kestrel_protocol::{
     Role, VERSION,
-    ledger::{GetReview, ReclaimToken, Recovery, Reopen},
+    ledger::{GetReview, ReclaimToken, Recovery, Reopen, SkipLostHistory},
 };
 use serde_json::json;
 
@@ -16,6 +16,7 @@ const CLOSED: &str = "closed_for_review";
 
 pub async fn reopen(group: &Group, review: Recovery) {
     let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
+    ledger.call(&SkipLostHistory(review), TIMEOUT).await.unwrap();
     ledger.call(&Reopen(review), TIMEOUT).await.unwrap();
 }
 
@@ -102,4 +103,29 @@ async fn a_bank_can_take_back_its_consent_and_its_token_but_give_nothing() {
     }
     group.write("approver", "approve", json!({ "id": request["id"] })).await;
     assert_eq!(attempt(&group, "new", "transfer", &transfer).await, "done");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_officers_token_that_no_record_has_cleared_reads_no_banks_business() {
+    let group = deployment(VERSION, &["approver"]).await;
+    let terms = json!({ "name": "auditor", "tokenHash": token_hash("reads") });
+    group.write("operator", "addReadToken", terms).await;
+    let review = close(&group).await;
+    for (token, method) in
+        [("operator", "listBanks"), ("reads", "getUpdates"), ("approver", "listActs")]
+    {
+        let answer = group.send(Some(token), method, json!([])).await;
+        assert_eq!(answer.unwrap_err()["reason"], CLOSED);
+    }
+    let socket = group.socket(Some("operator")).await;
+    assert_eq!(crate::sockets::call(&socket, "subscribeUpdates", json!({})).await, Err(-32005));
+    group.read("operator", "getHead", json!({})).await;
+    group.read("approver", "listRequests", json!({})).await;
+
+    let operator = group.cluster.client("operator", Role::Operator);
+    let message = review_pass(group.nodes[0].genesis.hash, review, token_hash("operator"));
+    let pass = json!({ "reviewPass": operator.sign(message.as_bytes()) });
+    group.read("operator", "listBanks", pass).await;
+    operator.group(Role::Ledger).call(&ReclaimToken(token_hash("new")), TIMEOUT).await.unwrap();
+    group.read("new", "listBanks", json!({})).await;
 }

@@ -129,3 +129,24 @@ async fn a_replica_that_is_cut_off_ends_a_subscription_that_has_a_backlog() {
     let rest = read_until("lost touch", &[], Instant::now() + Duration::from_secs(8)).await;
     assert!(rest.contains(r#""seq":"#) && !rest.contains(&format!(r#""seq":{last}"#)), "{last}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partys_tokens_share_its_subscriptions_at_a_replica() {
+    let group = Group::start().await;
+    let terms = json!({ "name": "auditor", "tokenHash": token_hash("reads") });
+    group.write("alder", "addReadToken", terms).await;
+    // The replicas take turns, so every third socket is at the same one.
+    let socket = async |token| {
+        drop([group.socket(Some(token)).await, group.socket(Some(token)).await]);
+        group.socket(Some(token)).await
+    };
+    let (mut sockets, mut open) = (Vec::new(), Vec::new());
+    for index in 0..4 {
+        sockets.push(socket("alder").await);
+        for _ in 0..64 {
+            open.push(subscribe(&sockets[index], json!({})).await);
+        }
+    }
+    assert_eq!(call(&socket("reads").await, "subscribeUpdates", json!({})).await, Err(-32005));
+    subscribe(&socket("birch").await, json!({})).await;
+}

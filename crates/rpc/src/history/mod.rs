@@ -70,6 +70,7 @@ pub async fn report(upkeep: &Upkeep, blocks: &Blocks, node: &Node) -> anyhow::Re
             .then(|| format!("{name} has recorded the past only up to block {}", recorded.newest));
         let problem = upkeep.problem().or(recorded.problem).or(behind);
         health.set("historyDamaged", upkeep.has_found_damage().then_some(true));
+        health.set("historyFailing", upkeep.problem().map(|_| true));
         health.set("holdsStartingState", (blocks.start.strong_count() > 0).then_some(true));
         health.set("archiveProblem", problem);
         tokio::time::sleep(10 * TICK).await;

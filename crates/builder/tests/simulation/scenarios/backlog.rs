@@ -109,3 +109,29 @@ fn a_node_that_hears_no_commits_stops_reading() {
     world.heal();
     world.drain();
 }
+
+/// To a node, an outage of Harrowgate looks the same as being cut off from it.
+fn reads_on_in_an_outage(mut world: World, records: u64) {
+    kill(&mut world, "builder-0");
+    world.run_idle(500);
+    world.node("observer").until.no_ledger_ms = u64::MAX;
+    world.run_idle(40_000);
+    pad(&mut world, records);
+    world.run_until("a node has read the log", |world| has_read_the_log(world, "observer"));
+}
+
+#[test]
+fn a_node_reads_by_a_raised_limit_whose_block_an_outage_has_kept_from_opening() {
+    let mut world = with_the_least_limit();
+    amend(&mut world, 100 * LEAST);
+    reads_on_in_an_outage(world, 5 * LEAST);
+}
+
+#[test]
+fn a_node_reads_on_in_an_outage_behind_a_backlog_that_is_over_a_lowered_limit() {
+    let mut world = lowered_behind_full_blocks();
+    world.run_until("the amendment commits", |world| {
+        world.promises.truth().head().params.limits.backlog_records == LEAST
+    });
+    reads_on_in_an_outage(world, LEAST / 2);
+}

@@ -216,7 +216,7 @@ fn expiry(text: &str) -> Result<Expiry, String> {
 }
 
 pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {
-    let session = Session::open(options, |cluster| {
+    let mut session = Session::open(options, |cluster| {
         let name =
             bank.as_ref().context("say which bank you are with --as, such as --as bank-01")?;
         let listed = cluster.banks.iter().find(|listed| listed.name == *name);
@@ -225,6 +225,9 @@ pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {
             .token
             .clone())
     })?;
+    if let Command::RotateToken { new_token_file } = &command {
+        session.follow_rotation(&new_token_file.clone().into()).await?;
+    }
     if let Some(bank) = bank {
         let party = session.read("getParty", json!({})).await?["party"].take();
         ensure!(party == bank, "--as says {bank:?}, but the token is that of {party}");

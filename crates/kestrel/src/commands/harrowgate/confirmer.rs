@@ -9,8 +9,8 @@ use serde_json::{Value, json};
 use super::session::Session;
 use crate::client::Client;
 
-const ADVICE: &str = "No block commits until it confirms, so nothing was changed. To go on all \
-                      the same, give --unchecked";
+const ADVICE: &str = "No block commits until it confirms, so this attempt changed nothing. To go \
+                      on all the same, give --unchecked";
 
 /// Fails unless a running verifier of `participant` has `key`.
 pub async fn check(cluster: Option<Cluster>, participant: &str, key: B256) -> anyhow::Result<()> {
@@ -26,6 +26,19 @@ pub async fn check(cluster: Option<Cluster>, participant: &str, key: B256) -> an
         "no running verifier of {participant} has the key {key}. {ADVICE}"
     );
     Ok(())
+}
+
+/// The same for a request that is about to be approved, since its verifier may have gone meanwhile.
+pub async fn check_request(session: &Session, id: B256) -> anyhow::Result<()> {
+    let reply = session.read("listRequests", json!({})).await?;
+    let mut requests = reply["requests"].as_array().into_iter().flatten();
+    let Some(request) = requests.find(|it| it["id"] == json!(id) && it["kind"] == "setConfirmer")
+    else {
+        return Ok(());
+    };
+    let terms = json!([request["params"]["participant"], request["params"]["key"]]);
+    let (participant, key): (String, B256) = serde_json::from_value(terms)?;
+    check(session.reviewer.clone(), &participant, key).await
 }
 
 /// Says so if `key` is about to replace another, which may be the participant's own.

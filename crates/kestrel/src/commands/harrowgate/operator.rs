@@ -33,7 +33,9 @@ const REQUEST: &[&str] = &[
     "params",
     "state",
 ];
-const ACT: &[&str] = &["seq", "time", "by", "act", "refusal", "params"];
+const FIRST_TOKENS: &str = "note: under protocol version 5, a deployment's bank that still has the \
+    token that `init` made can now only read; `kestrel status` counts them";
+const ACT: &[&str] = &["seq", "time", "by", "act", "state", "refusal", "params"];
 
 /// The operator's business on Harrowgate: banks, cash, days, freezes, confirming participants, bars, tokens, parameters and keys
 #[derive(clap::Args)]
@@ -73,7 +75,12 @@ enum Command {
     /// List the pay-ins, pay-outs and banks' new tokens that wait for approval
     Requests,
     /// As the second officer, with your own --token-file: carry out a request
-    Approve { id: B256 },
+    Approve {
+        id: B256,
+        /// For a confirmer: do not check that one of its verifiers is running with its key. --url needs this
+        #[arg(long)]
+        unchecked: bool,
+    },
     /// As either officer: drop a request
     CancelRequest { id: B256 },
     /// End a business day for every party at once, between two blocks. It cannot be undone
@@ -167,15 +174,21 @@ enum Command {
     /// After a restore or a forced recovery, let banks and blocks go on. First redo every act of the
     /// operator's that it undid: docs/backups.md lists them. It needs --cluster, for the operator's certificate
     Reopen {
-        /// Do not wait for the archive to show which tokens, banks and wallets the lost history had shut out
+        /// Go on although no archive has shown which tokens, banks and wallets the lost history had shut out
         #[arg(long)]
         without_archive: bool,
+        /// Go on under a protocol version before 5, in which first and replaced tokens work
+        #[arg(long)]
+        keep_version: bool,
     },
     /// Start the newest protocol version that every node supports. No node can then go back to a release without it
     Activate {
         /// Do not wait for this node. It can return only with a release that has the version
         #[arg(long, value_name = "NAME", value_delimiter = ',')]
         gone: Vec<String>,
+        /// Go on although banks that still have the token that `init` made can then only read
+        #[arg(long)]
+        lock_out_banks: bool,
     },
     /// Print commits and the operator's own changes, in order and without gaps
     Updates(updates::Args),
@@ -191,8 +204,9 @@ struct Payment {
 }
 
 pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
-    if let Command::Reopen { without_archive } = command {
-        return review::reopen(&Cluster::read(&options.cluster)?, without_archive).await;
+    if let Command::Reopen { without_archive, keep_version } = command {
+        return review::reopen(&Cluster::read(&options.cluster)?, without_archive, keep_version)
+            .await;
     }
     if let Command::ReclaimToken(token) = command {
         return review::reclaim_token(&Cluster::read(&options.cluster)?, token.hash()?).await;
@@ -208,7 +222,9 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
         Command::Updates(args) => updates::print(&session, args).await?,
         Command::Confirmers { block } => list_confirmers(&session, block).await?,
         Command::Reopen { .. } | Command::ReclaimToken(_) => unreachable!("it needs no session"),
-        Command::Activate { gone } => activate(&session, &gone).await?,
+        Command::Activate { gone, lock_out_banks } => {
+            activate(&session, &gone, lock_out_banks).await?
+        }
         Command::Bars => list_bars(&session).await?,
         Command::LiftBar { builder } => {
             session.write("liftBar", json!({ "builder": builder })).await?;
@@ -228,7 +244,10 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
         Command::PayIn(payment) => pay(&session, "payIn", payment).await?,
         Command::PayOut(payment) => pay(&session, "payOut", payment).await?,
         Command::Requests => list_requests(&session).await?,
-        Command::Approve { id } => {
+        Command::Approve { id, unchecked } => {
+            if !unchecked {
+                confirmer::check_request(&session, id).await?;
+            }
             let reply = session.write("approve", json!({ "id": id })).await?;
             output.record(&reply, &[REQUEST, &["result"]].concat())?;
         }
@@ -273,23 +292,35 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
             let terms = json!({ "participant": participant });
             change_confirmers(&session, "removeConfirmer", terms).await?;
         }
-        Command::RotateToken { party, token } => rotate_token(&session, &party, &token).await?,
+        Command::RotateToken { party, token } => rotate_token(&mut session, &party, &token).await?,
         Command::Appoint { officer, token, secrets } => {
             access::appoint(&session, &officer, &token, &secrets).await?;
+            if officer == "approver" {
+                eprintln!("{FIRST_TOKENS}");
+            }
         }
         Command::ReadOnly(command) => command.run(&session).await?,
         Command::Acts { after } => {
             let acts =
                 session.list("listActs", "acts", json!({ "cursor": U64::from(after) }), None);
-            output.table(&acts.await?, ACT)?;
+            let mut acts = acts.await?;
+            for act in acts.iter_mut().filter(|_| !output.json) {
+                act["state"] = act["result"]["state"].clone();
+            }
+            output.table(&acts, ACT)?;
         }
     }
     Ok(())
 }
 
-async fn activate(session: &Session, gone: &[String]) -> anyhow::Result<()> {
+async fn activate(session: &Session, gone: &[String], lock_out: bool) -> anyhow::Result<()> {
+    let mut terms = json!({ "gone": gone });
+    // Release 0.4.0 refuses the field, even when it is false.
+    if lock_out {
+        terms["lockOutBanks"] = true.into();
+    }
     // It needs no command ID, since a repeat only finishes it.
-    let reply = session.read("activate", json!({ "gone": gone })).await?;
+    let reply = session.read("activate", terms).await?;
     if session.output.json {
         return Ok(session.output.record(&reply, &[])?);
     }
@@ -345,13 +376,18 @@ async fn pay(session: &Session, method: &str, payment: Payment) -> anyhow::Resul
     Ok(())
 }
 
-async fn rotate_token(session: &Session, party: &str, token: &NewToken) -> anyhow::Result<()> {
+async fn rotate_token(session: &mut Session, party: &str, token: &NewToken) -> anyhow::Result<()> {
+    if matches!(party, "operator" | "approver") {
+        session.follow_rotation(token).await?;
+    }
     if party == "approver" {
         let holder = session.read("getParty", json!({})).await?["party"].take();
         let refusal =
             "only the approver can replace its token; if that is lost, see `operator appoint`";
         anyhow::ensure!(holder == party, "{refusal} (forbidden)");
-        return session.write_token("rotateOwnToken", json!({}), token).await.map(drop);
+        session.write_token("rotateOwnToken", json!({}), token).await?;
+        eprintln!("{FIRST_TOKENS}");
+        return Ok(());
     }
     let reply = session.write_token("rotateToken", json!({ "party": party }), token).await?;
     note_if_pending(&reply, "the old token goes on working");

@@ -5,18 +5,16 @@ use std::{path::PathBuf, time::Duration};
 use alloy_primitives::U64;
 use anstream::eprintln;
 use anyhow::{Context, anyhow, ensure};
-use kestrel_ledger::rules::token_hash;
 use kestrel_node::cluster::{self, Cluster};
 use serde_json::{Value, json};
 
 use super::{
     access::NewToken,
     coins::Coins,
-    credentials::{Credentials, parse_token},
+    credentials::{Credentials, parse_token, read_token},
     output::Output,
-    review,
 };
-use crate::client::{ClientError, JsonRpc, is_protected};
+use crate::client::{ClientError, JsonRpc, is_protected, with_review_pass};
 
 /// The most rows that every listing gives in a page.
 const PAGE: usize = 1_000;
@@ -99,7 +97,11 @@ impl Session {
 
     pub async fn call(&self, method: &str, params: Value) -> Result<Value, ClientError> {
         let method = format!("harrowgate_{method}");
-        self.rpc.call(&self.urls, Some(&self.token), &method, json!([params])).await
+        let call = |it| self.rpc.call(&self.urls, Some(&self.token), &method, json!([it]));
+        match &self.reviewer {
+            Some(cluster) => with_review_pass(cluster, &self.token, params, call).await,
+            None => call(params).await,
+        }
     }
 
     pub async fn read(&self, method: &str, params: Value) -> anyhow::Result<Value> {
@@ -143,6 +145,17 @@ impl Session {
         }
     }
 
+    /// For a repeat of a rotation: goes on with `new`, if the first attempt has replaced the token.
+    pub async fn follow_rotation(&mut self, new: &NewToken) -> anyhow::Result<()> {
+        if let Some(file) = new.file().filter(|file| !self.is_id_new && file.exists())
+            && let Err(ClientError::Refused(error)) = self.call("getParty", json!({})).await
+            && error.data["reason"] == "unauthenticated"
+        {
+            self.token = read_token(file)?;
+        }
+        Ok(())
+    }
+
     /// Makes a change whose `tokenHash` is that of `token`, and prints its result.
     pub async fn write_token(
         &self,
@@ -165,16 +178,7 @@ impl Session {
         if self.is_id_new {
             eprintln!("note: to repeat this change safely, add --command-id {:?}", self.command_id);
         }
-        let mut reply = self.call(method, params.clone()).await;
-        if let (Err(ClientError::Refused(error)), Some(cluster)) = (&reply, &self.reviewer)
-            && error.data["reason"] == "closed_for_review"
-        {
-            let pass = review::pass(cluster, token_hash(&self.token)).await;
-            let needed =
-                "during a review this needs the operator's certificate (closed_for_review)";
-            params["reviewPass"] = json!(pass.context(needed)?);
-            reply = self.call(method, params).await;
-        }
+        let reply = self.call(method, params).await;
         reply.map_err(|error| match error {
             ClientError::Refused(ref it) if self.is_id_new || it.data["recorded"] == true => {
                 explain(error)
