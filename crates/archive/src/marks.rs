@@ -8,7 +8,7 @@ use std::sync::Arc;
 use kestrel_net::checked;
 use serde::{Deserialize, Serialize};
 
-use crate::{Archive, Created, Error, Location, error::unavailable};
+use crate::{Archive, Created, Error, Location, error::unavailable, store::IfPresent};
 
 pub(crate) const FOLDER: &str = "moves";
 
@@ -124,21 +124,35 @@ impl Place {
         if self.last() == Some(&mark) {
             return Ok(());
         }
-        self.add(mark).await
+        self.add(mark, IfPresent::Lose).await
     }
 
     /// Says twice that the archive has arrived. Once the old place is deleted nothing else does, and
     /// the loss of one small object must not make this place look half filled.
     pub async fn arrive(&mut self, id: &MoveId) -> Result<(), Error> {
         self.mark(Step::Arrived, id).await?;
-        match self.add(Mark { step: Step::Arrived, id: id.clone() }).await {
+        self.repeat(Step::Arrived, id).await
+    }
+
+    /// Cancels a move without a vote, since a dead command's vote for `Moved` would win that.
+    ///
+    /// If that command has only stalled, and the bucket ignores conditions, its put may yet replace
+    /// the first of these marks. The second then still has the last word.
+    pub async fn abandon(&mut self, id: &MoveId) -> Result<(), Error> {
+        self.add(Mark { step: Step::Cancelled, id: id.clone() }, IfPresent::Keep).await?;
+        self.repeat(Step::Cancelled, id).await
+    }
+
+    async fn repeat(&mut self, step: Step, id: &MoveId) -> Result<(), Error> {
+        match self.add(Mark { step, id: id.clone() }, IfPresent::Lose).await {
             Err(error) if error == overtaken() => Ok(()),
             added => added,
         }
     }
 
-    async fn add(&mut self, mark: Mark) -> Result<(), Error> {
-        match self.archive.create(&name(self.next), checked::encode(&mark).into()).await? {
+    async fn add(&mut self, mark: Mark, if_taken: IfPresent) -> Result<(), Error> {
+        let bytes = checked::encode(&mark).into();
+        match self.archive.put_new(&name(self.next), bytes, if_taken).await? {
             Created::Ours => self.marks.push(mark),
             Created::Taken(_) => return Err(overtaken()),
         }

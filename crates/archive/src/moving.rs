@@ -4,12 +4,13 @@
 //! [`Move::finish`] makes the new place the archive. Nodes [follow](crate::following) the marks.
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
 
 use crate::{
     Created, Error, Location, PART_BYTES,
     error::if_present,
     marks::{self, Mark, MoveId, Open, Place, Step, overtaken},
-    route::Route,
+    route::{Route, TARGET_WAIT},
     votes,
 };
 
@@ -56,12 +57,18 @@ impl Move {
                     id.to, source.location
                 )));
             }
+            Some(Mark { step: Step::Leaving, id }) if id.to != *to => {
+                match can_arrive(&source, &id).await {
+                    true => source.mark(Step::Cancelled, &id).await?,
+                    false => source.abandon(&id).await?,
+                }
+            }
             Some(Mark { step: Step::Leaving, id }) => {
                 let target = source.read_other(to).await?;
                 if target.step_of(&id) == Some(Step::Incoming) {
                     return Ok(Some(Self { id, source, target }));
                 }
-                source.mark(Step::Cancelled, &id).await?;
+                source.abandon(&id).await?;
             }
             _ => {}
         }
@@ -179,8 +186,20 @@ impl Move {
             _ => return Err(overtaken()),
         }
         self.source.mark(Step::Moved, &self.id).await?;
+        if self.source.read().await?.step_of(&self.id) == Some(Step::Cancelled) {
+            return Err(overtaken());
+        }
         self.target.arrive(&self.id).await
     }
+}
+
+/// Whether the new place still waits for the archive, and takes writes.
+async fn can_arrive(source: &Place, id: &MoveId) -> bool {
+    let check = async {
+        let target = source.read_other(&id.to).await.ok();
+        target.filter(|it| it.step_of(id) == Some(Step::Incoming))?.archive.probe().await.ok()
+    };
+    timeout(TARGET_WAIT, check).await == Ok(Some(()))
 }
 
 /// The new place may have an earlier copy of the archive, but must not be the archive under another

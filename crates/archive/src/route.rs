@@ -17,7 +17,7 @@ use crate::{
 /// The most moves that are followed in a row. Marks that were edited could lead in a circle.
 const MOST_MOVES: usize = 16;
 /// How long the new place of an unfinished move has to answer. It may be gone for good.
-const TARGET_WAIT: Duration = Duration::from_secs(5);
+pub(crate) const TARGET_WAIT: Duration = Duration::from_secs(5);
 /// While a call waits for the new place, it looks this often whether the move is still under way.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 

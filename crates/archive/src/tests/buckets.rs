@@ -1,4 +1,4 @@
-use std::{mem::take, time::Duration};
+use std::{mem::take, sync::Arc, time::Duration};
 
 use tokio::sync::oneshot;
 
@@ -6,7 +6,12 @@ use super::{
     NAME, read,
     server::{Fault, Server},
 };
-use crate::{Archive, Created, Error, S3Access};
+use crate::{
+    Archive, Created, Error, Location, Move, S3Access,
+    marks::{Open, Place},
+    route::Route,
+    testing::Memory,
+};
 
 const URL: &str = "s3://bucket";
 
@@ -211,4 +216,33 @@ async fn keys_that_are_renewed_in_their_file_are_used_with_no_restart() {
     }
     std::fs::write(&file, "").unwrap();
     assert_eq!(archive.probe().await, Ok(()));
+}
+
+/// The command stalls between its vote and its put, at a server that ignores the put's condition.
+#[tokio::test]
+async fn a_move_to_a_lost_place_is_cancelled_even_after_its_last_vote() {
+    let (server, target) = (Server::start().await, Memory::default());
+    let [old, new] = [URL, "s3://new"].map(|url| url.parse::<Location>().unwrap());
+    let (places, home) = ([target.archive("chain"), server.archive(URL, "chain")], old.clone());
+    let open: Open = Arc::new(move |at| Ok(places[usize::from(*at == home)].clone()));
+    let home_from = async |start| {
+        Route::find(&Place::unread(start, open.clone())?).await.map(|it| it.home.location)
+    };
+    let moving = Move::begin_with(open.clone(), &old, &new).await.unwrap().unwrap();
+    let ((release, held), (arrive, arrived)) = (oneshot::channel(), oneshot::channel::<()>());
+    let mut first = Some((held, arrive));
+    server.set_faults(move |method, key| {
+        let first = first.take_if(|_| (method, key) == ("PUT", "chain/moves/2"));
+        Some(first.map_or(Fault::IgnoreCondition, |(held, _)| Fault::IgnoreConditionAfter(held)))
+    });
+    let cancel = async {
+        let (_, _release) = (arrived.await, release);
+        let lost = take(&mut *target.objects());
+        let cancelled = Move::begin_with(open.clone(), &old, &old).await;
+        assert_eq!(home_from(&old).await, Ok(old.clone()));
+        assert!(cancelled.unwrap().is_none());
+        *target.objects() = lost;
+    };
+    assert!(tokio::join!(moving.finish(), cancel).0.is_err());
+    assert_eq!([home_from(&old).await, home_from(&new).await], [Ok(old.clone()), Ok(old.clone())]);
 }
