@@ -80,6 +80,8 @@ pub struct Archive {
     prefix: String,
     bounds: Bounds,
     second: Option<Box<Self>>,
+    /// See [`Archive::listing_both`].
+    lists_second: bool,
 }
 
 impl Archive {
@@ -103,6 +105,7 @@ impl Archive {
             prefix: format!("{}/{folder}", self.prefix),
             bounds: self.bounds.for_part(),
             second: self.second.as_ref().map(|second| second.part(folder).into()),
+            lists_second: self.lists_second,
         }
     }
 
@@ -133,6 +136,7 @@ impl Archive {
             prefix: prefix.to_owned(),
             bounds: Bounds::default(),
             second: None,
+            lists_second: false,
         }
     }
 
@@ -276,13 +280,29 @@ impl Archive {
         after: &str,
         before: &str,
     ) -> Result<Vec<(String, Option<u64>)>, Error> {
-        let all = self.pages(folder, after, before).await?.into_iter();
+        let all = self.entries(folder, after, before).await?.into_iter();
         Ok(all.map(|(name, stamp)| (name, stamp.map(|it| it.bytes))).collect())
     }
 
     /// As [`Archive::list`], with when each object was last written too.
     pub async fn list_stamped(&self, folder: &str) -> Result<Vec<(String, Option<Stamp>)>, Error> {
-        self.pages(folder, "", PAST_EVERY_NAME).await
+        self.entries(folder, "", PAST_EVERY_NAME).await
+    }
+
+    /// An object that both stores have gets the first one's stamp.
+    async fn entries(
+        &self,
+        folder: &str,
+        after: &str,
+        before: &str,
+    ) -> Result<Vec<(String, Option<Stamp>)>, Error> {
+        let mut all = self.pages(folder, after, before).await?;
+        if let Some(second) = self.second().filter(|_| self.lists_second) {
+            all.extend(second.pages(folder, after, before).await.map_err(second::of_second)?);
+            all.sort_by(|a, b| a.0.cmp(&b.0));
+            all.dedup_by(|a, b| a.0 == b.0 && a.1.is_some() == b.1.is_some());
+        }
+        Ok(all)
     }
 
     /// Each page is a call, so that the time limit and the retries fit a listing of any length.

@@ -45,6 +45,12 @@ impl Archive {
         Self { second: None, ..self.clone() }
     }
 
+    /// The same, with listings that have the objects of both stores, and fail if either does. Whoever
+    /// looks for the end of a history needs this, since the loss of the newest objects leaves no gap.
+    pub fn listing_both(&self) -> Self {
+        Self { lists_second: true, ..self.clone() }
+    }
+
     /// Its second store alone.
     pub fn second(&self) -> Option<&Self> {
         self.second.as_deref()

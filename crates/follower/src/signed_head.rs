@@ -17,12 +17,12 @@ use kestrel_net::VerifiedUpdate;
 use kestrel_node::{Health, Node};
 use kestrel_protocol::{
     Role,
-    ledger::{Heartbeat, Recovery, ShowSignedHead, SignedUpdate},
+    ledger::{Recovery, ShowSignedHead, SignedUpdate},
     terms::{GetHandovers, Handover},
 };
-use serde::{Deserialize, Serialize};
-use tokio::{fs, sync::watch};
+use tokio::sync::watch;
 
+use crate::last_heard::{LastHeard, keep};
 use crate::watchdog::ask;
 
 /// A larger update is not kept. Heartbeats follow it, with the same head and little else.
@@ -31,31 +31,14 @@ const MOST_BYTES: usize = 64 << 10;
 /// While no block commits, the head is kept again after this much of Harrowgate's time.
 const REFRESH_MS: u64 = 1000;
 
-/// The latest that a follower has heard from Harrowgate, in this process or an earlier one.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct LastHeard {
-    pub generation: u64,
-    pub recovery: u64,
-    pub head: u64,
-    pub time_ms: u64,
-}
-
-impl LastHeard {
-    pub const STATUS_KEY: &str = "lastHeard";
-
-    fn report(health: &Health, heartbeat: &Heartbeat) {
-        let &Heartbeat { generation, forced_s: recovery, number: head, time_ms, .. } = heartbeat;
-        health.set(Self::STATUS_KEY, Self { generation, recovery, head, time_ms });
-    }
-}
-
 fn path(node: &Node) -> PathBuf {
     node.data_dir.join("signed-head")
 }
 
-/// Shows Harrowgate, in the background, the head that the last process on this data kept.
+/// Shows Harrowgate, in the background, the head that the last process on this data kept, and
+/// reports what that process last heard from each group.
 pub fn show_signed_head(node: &Node) {
+    LastHeard::recall_log(node);
     let params = &node.genesis.params;
     // The file is never synced, so it may be missing or torn.
     let kept = std::fs::read(path(node)).ok().and_then(|it| postcard::from_bytes(&it).ok());
@@ -65,7 +48,7 @@ pub fn show_signed_head(node: &Node) {
     };
     if let Some(kept) = kept.filter(is_whole) {
         if let Some((update, _)) = kept.signed.claims() {
-            LastHeard::report(&node.health, &update.heartbeat);
+            LastHeard::report_ledger(&node.health, &update.heartbeat);
         }
         let asker = node.clone();
         node.net.spawn(async move { ask(&asker, Role::Ledger, &kept).await });
@@ -90,7 +73,7 @@ impl Keeper {
         let must_show = has_resumed.clone();
         let (key_of_genesis, node) = (node.genesis.params.ledger_key.into(), node.clone());
         node.net.clone().spawn(async move {
-            let (draft, mut handovers) = (path.with_extension("new"), Vec::new());
+            let mut handovers = Vec::new();
             let mut last = None::<ShowSignedHead>;
             while changes.changed().await.is_ok() {
                 let Some((signed, key)) = changes.borrow_and_update().clone() else { continue };
@@ -105,14 +88,7 @@ impl Keeper {
                 // If Harrowgate has lost this key already, the head that is on disk proves more.
                 let Some(handovers) = ending_with(key, &handovers).map(Vec::from) else { continue };
                 let kept = last.insert(ShowSignedHead { signed, handovers });
-                let bytes = postcard::to_stdvec(kept).expect("it can be encoded");
-                let write = async {
-                    fs::write(&draft, bytes).await?;
-                    fs::rename(&draft, &path).await
-                };
-                if let Err(error) = write.await {
-                    tracing::warn!(%error, "cannot keep Harrowgate's signed head");
-                }
+                keep(&path, &postcard::to_stdvec(kept).expect("it can be encoded")).await;
             }
         });
         Self { health, newest: None, to_write, has_resumed, key_of_genesis }
@@ -124,7 +100,7 @@ impl Keeper {
         let head = Some((heartbeat.recovery(), heartbeat.number, heartbeat.time_ms / REFRESH_MS));
         if head > self.newest && signed.encoded.len() <= MOST_BYTES {
             self.newest = head;
-            LastHeard::report(&self.health, heartbeat);
+            LastHeard::report_ledger(&self.health, heartbeat);
             let key = update.heartbeat.terms.map(|terms| terms.ledger_key);
             let key = key.filter(|key| *key != self.key_of_genesis);
             self.to_write.send_replace(Some((signed.clone(), key)));

@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::sleep};
 
 use crate::committed::log_contradicts;
+use crate::last_heard::{LastHeard, LogKeeper};
 
 const ATTEMPT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(100);
@@ -289,13 +290,19 @@ impl FeedWitness {
 
     /// Returns once the node must stop. Only the ledger's generation makes it start over.
     async fn keep_checking_log(&self, found: &watch::Sender<Targets>) {
-        let mut compared_recovery = 0;
+        let (keeper, mut compared_recovery) = (LogKeeper::spawn(&self.node), 0);
         loop {
             let read = self.read.lock().clone();
             let before = read.record_to_check().map_or(Position(0), |(after, _)| *after);
             let log = ask(&self.node, Role::Log, &CheckLog { before }).await;
             self.note_generation("the log", "olderLog", log.generation);
             if log.generation == self.node.data.generation() {
+                keeper.offer(LastHeard {
+                    generation: log.generation,
+                    recovery: log.forced_s,
+                    head: read.number,
+                    time_ms: read.record.as_ref().map_or(0, |(_, last)| last.timestamp_ms),
+                });
                 self.node.data.note_forced(Role::Log, log.forced_s);
                 if !self.is_clear(read.check_log(&log)) {
                     return;

@@ -96,6 +96,11 @@ impl ChainArchive {
         Archive::follow(settings, &chain_folder(genesis)).map(Self)
     }
 
+    /// See [`Archive::listing_both`].
+    pub fn listing_both(&self) -> Self {
+        Self(self.0.listing_both())
+    }
+
     /// Waits out a store that throttles, or is away for a while.
     pub async fn read(&self) -> Result<Past, Error> {
         read_past(&self.0.insisting()).await

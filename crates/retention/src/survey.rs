@@ -60,12 +60,6 @@ impl Survey {
             if let Some(lineage) = lineage {
                 let (whole, lost) = read_pieces(archive, lineage, start).await?;
                 pieces.extend(whole);
-                // The first store's listing lacks a piece that it has lost.
-                if let Some(second) = archive.second().filter(|_| has_gap(&pieces)) {
-                    let copies = read_pieces(second, lineage, start).await?.0.into_iter();
-                    let is_new = |copy: &Piece| pieces.iter().all(|it| it.file != copy.file);
-                    pieces.extend(Vec::from_iter(copies.filter(is_new)));
-                }
                 for (time_ms, error) in lost {
                     self.stranded.extend(Some(lineage).zip(time_ms));
                     self.lost.push(error);
@@ -127,12 +121,6 @@ impl Survey {
         };
         (0..links.len()).filter(is_end).map(end).collect()
     }
-}
-
-fn has_gap(pieces: &[Piece]) -> bool {
-    let mut trial = Survey::default();
-    let reached_ms = trial.join(pieces.to_vec()).iter().map(|(open, _)| open.last_ms).max();
-    trial.stranded.iter().any(|(_, time_ms)| Some(*time_ms) > reached_ms)
 }
 
 /// Removes the segment that holds `stop` and all later ones, and returns where the first of them starts.

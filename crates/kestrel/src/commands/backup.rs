@@ -87,8 +87,8 @@ pub struct RestoreArgs {
     #[arg(long, value_name = "POSITION", requires = "accept_loss", conflicts_with = "folder")]
     stop_at_segment: Option<u64>,
     /// Refuse unless both groups can be restored as of this time or later, such as
-    /// 2027-01-08T09:30:00Z. An old copy of an archive cannot show its own age, so give the last
-    /// time at which you know that the chain ran, less 10 s
+    /// 2027-01-08T09:30:00Z. Give the time at which the chain stopped, less 10 s. An archive cannot
+    /// show its own age, so --from-archive needs this flag, --accept-loss or --drill
     #[arg(long, value_name = "TIME", value_parser = parse_time_ms)]
     not_before: Option<u64>,
     /// Only rehearse. The restored cluster claims no epoch, writes nothing to the archive, and can
@@ -136,6 +136,17 @@ impl RestoreArgs {
         plan.notes.iter().for_each(|note| eprintln!("note: {note}"));
         let provenance = self.provenance(plan.reached.clone(), Some(past))?;
         self.accept(plan.losses.clone())?;
+        // No witness can rule this out: groups that were cut off from all of them leave no trace.
+        ensure!(
+            self.not_before.is_some() || self.accept_loss || self.drill,
+            "the ledger can be restored as of {} and the log as of {}, but the archive cannot show \
+             that they stopped then. It may be an old copy, or they may have run on without it.\n\
+             Nothing was changed. Give both groups' commands --not-before, with the time at which \
+             your own records show that the chain stopped, less 10 s. If you cannot tell, give them \
+             --accept-loss",
+            date(plan.stop.now_ms),
+            date(last_record_ms(&plan.log))
+        );
         Ok((plan, provenance))
     }
 
@@ -318,7 +329,7 @@ async fn from_archive(
     admin::check_unused::<Log>(data_dir)?;
     let stop_at = args.stop_at_segment.map(Position);
     let archives = Archives { stop_at, ..Archives::open(settings, genesis).await? };
-    let archive = &ChainArchive::open(settings, genesis.hash)?;
+    let archive = &ChainArchive::open(settings, genesis.hash)?.listing_both();
     let plan = async {
         let planned = args.plan(&archives, genesis, &archive.read().await?).await?;
         if args.replace.is_empty() {

@@ -33,7 +33,7 @@ pub struct Args {
     /// chain, this declares it to be the chain in their place
     #[arg(long, value_name = "EPOCHS", value_delimiter = ',')]
     replace: Vec<u64>,
-    /// Start a restore from the archive although the chain has gone on for over 10 s since it was read
+    /// Start a restore from the archive although the archive or a follower shows that over 10 s would be lost
     #[arg(long)]
     accept_loss: bool,
 }

@@ -62,7 +62,7 @@ impl Archives {
             "the archive has moved, or is being moved, and {url} is not whole: name {home} under \
              [archive] in the config"
         );
-        let chain = Archive::follow(settings, &folder)?;
+        let chain = Archive::follow(settings, &folder)?.listing_both();
         let open = |role| group_archive(&chain, role).insisting();
         Ok(Self { log: open(Role::Log), ledger: open(Role::Ledger), stop_at: None })
     }

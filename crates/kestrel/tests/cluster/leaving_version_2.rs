@@ -64,7 +64,15 @@ pub async fn start_on_archive(fixture: &str) -> Devnet {
     unpack(fixture, net.home(), &[ARCHIVE]).await;
     for name in ["log-1", "ledger-1"] {
         let config = net.node(name).config.to_str().unwrap();
-        net.run(&["restore", "--from-archive", "--config", config]).await.succeeded();
+        net.run(&[
+            "restore",
+            "--from-archive",
+            crate::losing_every_disk::LONG_AGO,
+            "--config",
+            config,
+        ])
+        .await
+        .succeeded();
     }
     net.resume(&[]).await;
     net.run(&["operator", "reopen", "--keep-version"]).await.succeeded();

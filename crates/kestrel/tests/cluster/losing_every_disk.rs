@@ -31,6 +31,9 @@ use crate::{
     restoring::{ask, updates},
 };
 
+/// A time that every archive reaches, so that only the other witnesses can show a loss.
+pub const LONG_AGO: &str = "--not-before=2000-01-01T00:00:00Z";
+
 /// Where a test is not about leaders, a group of one starts and is forced soonest.
 async fn start_small(flags: &[&str]) -> Devnet {
     Devnet::start(&[ONE_OF_EACH, &["--ledgers", "1"], flags].concat()).await
@@ -45,8 +48,14 @@ async fn restore(net: &Devnet, name: &str) -> Ran {
     restore_with(net, name, &[]).await
 }
 
-/// A restore that is refused must leave no trace.
 async fn restore_with(net: &Devnet, name: &str, flags: &[&str]) -> Ran {
+    let needs_time =
+        !["--not-before", "--accept-loss", "--drill"].iter().any(|it| flags.contains(it));
+    restore_with_only(net, name, &[flags, needs_time.then_some(LONG_AGO).as_slice()].concat()).await
+}
+
+/// A restore that is refused must leave no trace.
+async fn restore_with_only(net: &Devnet, name: &str, flags: &[&str]) -> Ran {
     let (node, archived) = (net.node(name), objects(net, ""));
     let (config, existed) = (node.config.to_str().unwrap(), node.data_dir.exists());
     let ran = net.run(&[&["restore", "--from-archive", "--config", config], flags].concat()).await;

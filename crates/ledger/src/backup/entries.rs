@@ -100,23 +100,6 @@ impl Piece {
         Ok(pieces)
     }
 
-    /// As [`Piece::after`], with the second store's too if there is a gap.
-    pub async fn in_either_store(
-        archive: &Archive,
-        of: Lineage,
-        index: u64,
-    ) -> Result<Vec<Self>, Error> {
-        let mut pieces = Self::after(archive, of, index).await?;
-        let reached = reach(index, &pieces).last().map_or(index, |piece| piece.last);
-        if let Some(second) = archive.second().filter(|_| pieces.iter().any(|it| it.last > reached))
-        {
-            pieces.extend(Self::after(second, of, index).await?);
-            pieces.sort();
-            pieces.dedup_by(|a, b| a.name == b.name);
-        }
-        Ok(pieces)
-    }
-
     /// Those of the first folder, in the order of their ends.
     pub async fn oldest(archive: &Archive, of: Lineage) -> Result<Vec<Self>, Error> {
         Self::within(archive, of, folders(archive, of, 0).await?.first()).await

@@ -29,6 +29,7 @@ const RESTRICTIONS_PER_COMMAND: usize = 256;
 /// The leader does this once in each review.
 pub(crate) async fn carry_over(node: &Node, replica: &Replica<Ledger>, archive: &Archive) -> ! {
     let origin = Origin { role: node.role, genesis: node.genesis.hash };
+    let archive = &archive.listing_both();
     let watch = || async {
         loop {
             if let Err(error) = carry_over_once(replica, archive, origin).await {

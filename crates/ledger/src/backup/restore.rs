@@ -112,7 +112,7 @@ impl Source {
             (Summary::of_ledger(&ledger, at, picker), Commits::after(&ledger));
         let (mut stops, mut pieces, mut unread) = (Vec::new(), Vec::new(), Vec::new());
         let (closed_ms, mut has_changes) = (ledger.review().map(|(_, age_ms)| age_ms), false);
-        let listed = Piece::in_either_store(archive, snapshot.label.lineage, at.index()).await?;
+        let listed = Piece::after(archive, snapshot.label.lineage, at.index()).await?;
         let (mut fetched, mut listed_end) = (Piece::fetch_each(archive, listed), at.index());
         while let Some((piece, entries)) = fetched.try_next().await? {
             if piece.after > listed_end {

@@ -61,7 +61,9 @@ impl Start<'_> {
         let forced_s = match (order.from, last_recovery(self.folder)?) {
             (None, _) => 0,
             (_, Some(number)) if is_resumed && !seen.is_drill => number,
-            _ => inquiry.next_recovery(self.folder, &provenance.parents)?,
+            _ => inquiry
+                .next_recovery(self.folder, &provenance.parents)?
+                .max(self.witnesses.last_recovery() + 1),
         };
         if !is_resumed && !seen.is_drill {
             if record.is_none() && !seen.is_vouched_for {
@@ -125,12 +127,13 @@ impl Start<'_> {
                  `kestrel bootstrap` --accept-loss"
             );
             eprintln!("warning: {loss}");
-        } else if self.witnesses.is_empty() && !provenance.must_be_current && !is_accepted {
-            eprintln!(
-                "warning: no follower says how far the chain had got, and `kestrel restore` had no \
-                 --not-before, so nothing shows that the archive was current"
-            );
         }
+        // Release 0.4.0 restored without either flag.
+        ensure!(
+            provenance.must_be_current || is_accepted,
+            "`kestrel restore` had no --not-before, so nothing shows that the archive was current.\n\
+             Nothing was changed. Restore again with that flag, or give `kestrel bootstrap` --accept-loss"
+        );
         Ok(())
     }
 

@@ -186,7 +186,7 @@ impl LongArchive {
         for name in ["log-1", "ledger-1"] {
             let config = net.node(name).config.to_str().unwrap();
             // Listing a year may take longer than the harness lets a command run.
-            let args = ["restore", "--from-archive", "--config", config];
+            let args = ["restore", "--from-archive", super::LONG_AGO, "--config", config];
             assert!(Command::new(program()).args(args).status().await.unwrap().success());
             report(&format!("{name} is restored")).await;
         }

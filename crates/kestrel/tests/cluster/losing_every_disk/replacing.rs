@@ -89,7 +89,8 @@ async fn a_restore_stops_the_hosts_that_it_names_and_keeps_what_they_archived() 
     let paid = pay(&old.client, DEV_KEYS[0], PAYEE).await;
     until_archived(&old).await;
     until_status_says(&old, 0, "Epoch 1 in the archive").await;
-    let mut new = restore_beside(&old, &["--from-archive", "--replace", "1"]).await;
+    let mut new =
+        restore_beside(&old, &["--from-archive", super::LONG_AGO, "--replace", "1"]).await;
     until_superseded(&old).await;
     new.run(&["operator", "reopen"]).await.succeeded();
     let later = pay(&new.client, DEV_KEYS[1], PAYEE).await;
@@ -156,7 +157,7 @@ async fn hosts_that_were_replaced_while_frozen_acknowledge_nothing_when_they_wak
     until_archived(&old).await;
     until_status_says(&old, 0, "Epoch 1 in the archive").await;
     REPLICAS.iter().for_each(|name| old.signal(name, Signal::SIGSTOP));
-    let _new = restore_beside(&old, &["--from-archive", "--replace", "1"]).await;
+    let _new = restore_beside(&old, &["--from-archive", super::LONG_AGO, "--replace", "1"]).await;
 
     let wake = async {
         // The requests are waiting in the frozen node's sockets by then.

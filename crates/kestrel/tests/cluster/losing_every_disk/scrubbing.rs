@@ -188,3 +188,26 @@ async fn the_manuals_way_to_remove_old_pieces_spares_a_chain_that_is_down() {
     bring_back(&mut net, &[]).await;
     assert!(is_final(&net, paid).await);
 }
+
+#[tokio::test]
+async fn a_restore_takes_the_newest_pieces_from_the_second_store_though_the_first_shows_no_gap() {
+    let second = tempfile::tempdir().unwrap();
+    let flag = format!("--second-archive={}", second.path().display());
+    let mut net = start_small(&["--logs", "1", &flag]).await;
+    eventually("a snapshot", async || objects(&net, "/ledger/snapshots/").pop()).await;
+    until_archived(&net).await;
+    let pieces =
+        |net: &Devnet| ["/log/tail/", "/ledger/entries/"].map(|part| objects(net, part)).concat();
+    let earlier = pieces(&net);
+    let paid = pay(&net.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
+    until_archived(&net).await;
+    for piece in pieces(&net).iter().filter(|it| !earlier.contains(it)) {
+        let name = piece.strip_prefix(net.home().join(".kestrel/archive")).unwrap();
+        eventually("a second copy", async || second.path().join(name).exists().then_some(())).await;
+    }
+    destroy(&mut net).await;
+    let later = pieces(&net).into_iter().filter(|it| !earlier.contains(it));
+    later.for_each(|piece| fs::remove_file(piece).unwrap());
+    bring_back(&mut net, &[]).await;
+    assert!(is_final(&net, paid).await, "the payment is lost");
+}

@@ -2,16 +2,20 @@
 
 use std::{fs, os::unix::fs::symlink, path::PathBuf};
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, U64};
 use kestrel::wallet::DEV_KEYS;
 use kestrel_archive::Location;
 use kestrel_node::config::Config;
+use kestrel_raft::admin::number_recovery;
 use kestrel_retention::{PIECE_INTERVAL, RESTORE_LOSS};
+use serde_json::json;
 use tokio::time::sleep;
 
 use crate::{
     harness::{Devnet, eventually, pay},
-    losing_every_disk::{destroy, objects, restore, start_small, until_archived},
+    losing_every_disk::{
+        destroy, objects, restore, restore_backup, restore_with_only, start_small, until_archived,
+    },
 };
 
 /// Gives a replica a link of its own to the archive, whose removal fails only its uploads.
@@ -117,4 +121,84 @@ async fn a_follower_shows_that_the_archive_is_an_old_copy_even_after_a_restart()
         eventually("what the verifier has kept", heard).await;
     }
     net.run(&["bootstrap", "--replace", "1", "--accept-loss"]).await.succeeded();
+}
+
+#[tokio::test]
+async fn a_follower_shows_that_the_log_ran_on_without_harrowgate_even_after_a_restart() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    eventually("a snapshot", async || objects(&net, "/ledger/snapshots/").pop()).await;
+    until_archived(&net).await;
+    let [archive, away] = [".kestrel/archive", "away"].map(|path| net.home().join(path));
+    net.kill("ledger-1").await;
+    fs::rename(&archive, &away).unwrap();
+    sleep(RESTORE_LOSS + 3 * PIECE_INTERVAL).await;
+    net.kill("log-1").await;
+    fs::rename(&away, &archive).unwrap();
+    for name in ["log-1", "ledger-1"] {
+        fs::remove_dir_all(&net.node(name).data_dir).unwrap();
+        restore(&net, name).await.succeeded();
+    }
+    ["log-1", "ledger-1"].into_iter().for_each(|name| net.restart(name));
+    for _ in 0..2 {
+        let ran = net.run(&["bootstrap", "--replace", "1"]).await;
+        ran.failed_naming(&["accepted transactions", "--accept-loss"]);
+        for name in crate::following::FOLLOWERS {
+            net.kill(name).await;
+            net.restart(name);
+            let heard = async || {
+                net.client.node_status(net.node(name)).await?.details.remove("lastHeardLog")
+            };
+            eventually("what the follower has kept", heard).await;
+        }
+    }
+    net.run(&["bootstrap", "--replace", "1", "--accept-loss"]).await.succeeded();
+}
+
+/// Groups that ran on while cut off from every witness would have left this very archive.
+#[tokio::test]
+async fn only_the_operator_can_say_that_the_chain_ended_with_the_archive() {
+    let mut net = start().await;
+    let ran = kestrel_retention::epochs::date(kestrel_net::unix_ms()).to_string();
+    until_archived(&net).await;
+    destroy(&mut net).await;
+    for (name, flags) in [("log-1", &["--not-before", &ran][..]), ("ledger-1", &["--accept-loss"])]
+    {
+        let refused = restore_with_only(&net, name, &[]).await;
+        refused.failed_naming(&["Nothing was changed", "--not-before", "--accept-loss"]);
+        restore_with_only(&net, name, flags).await.succeeded();
+    }
+}
+
+#[tokio::test]
+async fn a_restore_outnumbers_a_recovery_that_only_followers_remember() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    let ahead_s = kestrel_net::unix_ms() / 1000 + 86_400;
+    for (name, number) in [("ledger-1", ahead_s), ("log-1", ahead_s + 86_400)] {
+        let node = net.node(name).clone();
+        net.kill(name).await;
+        let config = node.config.to_str().unwrap();
+        net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+        number_recovery(&node.data_dir, number).unwrap();
+        net.restart(name);
+        net.until_ready(name).await;
+    }
+    let client = net.client.clone();
+    let number = async |method| Some(client.rpc::<U64>(method, json!([])).await.ok()?.to::<u64>());
+    let both = async || number("kestrel_getRecovery").await.filter(|it| *it > 2 * ahead_s);
+    let seen = eventually("both recoveries", both).await;
+
+    for name in ["log-1", "ledger-1"] {
+        net.kill(name).await;
+        fs::remove_dir_all(&net.node(name).data_dir).unwrap();
+    }
+    let archive = net.home().join(".kestrel/archive");
+    fs::rename(&archive, net.home().join("lost")).and_then(|()| fs::create_dir(archive)).unwrap();
+    restore_backup(&net).await;
+    ["log-1", "ledger-1"].into_iter().for_each(|name| net.restart(name));
+    net.run(&["bootstrap"]).await.succeeded();
+    eventually("the restore", async || number("kestrel_getGeneration").await.filter(|it| *it == 1))
+        .await;
+    net.until_ready("rpc-1").await;
+    assert!(number("kestrel_getRecovery").await.unwrap() > seen, "the recovery's number fell");
 }
