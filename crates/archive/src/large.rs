@@ -16,6 +16,8 @@ use crate::{
 pub const PART_BYTES: usize = 8 << 20;
 /// S3 takes no more in one upload.
 const MOST_PARTS: u64 = 10_000;
+/// An object of unknown size gets room for this many times its estimate.
+const MOST_GROWTH: u64 = 4;
 /// One request to S3 brings under 100 MB/s.
 const PARTS_AHEAD: usize = 4;
 
@@ -32,6 +34,17 @@ impl Archive {
         parts: impl Stream<Item = io::Result<Bytes>>,
     ) -> Result<u64, Error> {
         self.upload(name, cut(parts, PART_BYTES, most_bytes)).await
+    }
+
+    /// As [`Archive::store_parts`], where only an `estimate` of the size is known. An object that
+    /// outgrows its room fails, but raises the estimate, so that a later attempt has more.
+    pub async fn store_unsized(
+        &self,
+        name: &str,
+        estimate: &mut u64,
+        parts: impl Stream<Item = io::Result<Bytes>>,
+    ) -> Result<u64, Error> {
+        self.upload(name, cut_unsized(parts, PART_BYTES, estimate)).await
     }
 
     async fn upload(
@@ -112,6 +125,20 @@ impl Archive {
     }
 }
 
+fn cut_unsized(
+    bytes: impl Stream<Item = io::Result<Bytes>>,
+    least_part: usize,
+    estimate: &mut u64,
+) -> impl Stream<Item = io::Result<Bytes>> {
+    let (most_bytes, mut count) = (MOST_GROWTH * *estimate, 0);
+    let counted = bytes.map_ok(move |part: Bytes| {
+        count += part.len() as u64;
+        *estimate = count.max(*estimate);
+        part
+    });
+    cut(counted, least_part, most_bytes)
+}
+
 fn cut(
     bytes: impl Stream<Item = io::Result<Bytes>>,
     least_part: usize,
@@ -151,6 +178,18 @@ mod tests {
             assert_eq!(unsized_upload.is_ok(), size <= 80_000);
             assert_eq!(archive.upload("large", cut(bytes(), least_part, size)).await, Ok(size));
             assert!(store.objects()["chain/large"] == object);
+        }
+    }
+
+    #[tokio::test]
+    async fn an_object_that_outgrows_its_estimate_fits_the_next_upload() {
+        let (archive, least_part) = (Memory::default().archive("chain"), PART_BYTES >> 20);
+        for mut estimate in [0, 30_000] {
+            for expected in [None, Some(300_000)] {
+                let bytes = stream::repeat(Bytes::from_static(&[7; 10])).take(30_000).map(Ok);
+                let parts = cut_unsized(bytes, least_part, &mut estimate);
+                assert_eq!(archive.upload("large", parts).await.ok(), expected);
+            }
         }
     }
 }

@@ -35,8 +35,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const REST: Duration = Duration::from_secs(60);
 /// After a large one the rest is longer, so that uploads average no more than this.
 const MEAN_BYTES_PER_S: u64 = 8_000_000;
-/// An upload has room for a snapshot this many times as large as any earlier one.
-const MOST_GROWTH: u64 = 4;
 /// An attempt fails whenever one of its sources is busy or restarts, so only a run of them is reported.
 const FAILURES_TO_REPORT: u32 = 3;
 /// The block that is asked for is about this far off, so that no source has passed it yet.
@@ -105,6 +103,8 @@ struct Uploader {
     /// The last upload that this replica has seen, and when the rest after it ends.
     newest: Option<(Label, Instant)>,
     is_cut_off: Arc<AtomicBool>,
+    /// The most that any snapshot is known to have had, even one whose upload failed.
+    largest_bytes: u64,
 }
 
 impl Uploader {
@@ -112,7 +112,7 @@ impl Uploader {
         let is_cut_off = Arc::new(AtomicBool::new(false));
         let (health, shared) = (node.health.clone(), is_cut_off.clone());
         node.net.handle(move |_, GetFitness| ready(Ok(Fitness::of(&health, &shared))));
-        Self { node, slots, newest: None, is_cut_off }
+        Self { node, slots, newest: None, is_cut_off, largest_bytes: 0 }
     }
 
     async fn upload_if_due(&mut self) -> anyhow::Result<Progress> {
@@ -140,7 +140,7 @@ impl Uploader {
         }
         let sequence = self.newest.map_or(0, |(label, _)| label.sequence) + 1;
         let interval_ms = self.node.genesis.params.block_interval_ms;
-        upload(&net, &self.slots, sequence, &head, interval_ms).await?;
+        upload(&net, &self.slots, sequence, &head, interval_ms, &mut self.largest_bytes).await?;
         self.look().await?;
         Ok(Progress::Current)
     }
@@ -194,6 +194,7 @@ pub(crate) async fn upload(
     sequence: u64,
     head: &Heartbeat,
     block_interval_ms: u64,
+    largest_bytes: &mut u64,
 ) -> anyhow::Result<()> {
     let (generation, number) =
         (head.generation, head.number + 1 + NOTICE_MS.div_ceil(block_interval_ms));
@@ -210,8 +211,8 @@ pub(crate) async fn upload(
         Ok((!part.is_empty()).then(|| (Bytes::from([&front[..], &part].concat()), next)))
     });
     let largest = slots.0.list("").await?.into_iter().filter_map(|(_, size)| size).max();
-    let most_bytes = MOST_GROWTH * largest.unwrap_or(0);
-    let bytes = slots.0.store_parts(&label.name(), most_bytes, parts).await?;
+    *largest_bytes = largest.unwrap_or(0).max(*largest_bytes);
+    let bytes = slots.0.store_unsized(&label.name(), largest_bytes, parts).await?;
     tracing::info!(number, bytes, "archived the state");
     metrics::gauge!("kestrel_state_archived_block").set(number as f64);
     Ok(())

@@ -45,7 +45,9 @@ impl Archived {
         }
         let (number, end) = (copies[0].header.number - 2, copies[0].end());
         let head = Heartbeat { number, end, ..Heartbeat::default() };
-        let upload = snapshot::upload(&self.cluster.net, &self.slots, sequence, &head, 2_000);
+        let largest = &mut 0;
+        let upload =
+            snapshot::upload(&self.cluster.net, &self.slots, sequence, &head, 2_000, largest);
         let finalize = async {
             loop {
                 tokio::time::sleep(Duration::from_millis(10)).await;
