@@ -138,12 +138,7 @@ async fn a_reply_that_is_no_whole_listing_is_not_taken_for_an_empty_folder() {
 #[tokio::test]
 async fn of_two_creates_at_once_only_one_wins_at_a_server_that_ignores_its_condition() {
     let server = Server::start().await;
-    let ((release, held), (arrive, arrived)) = (oneshot::channel(), oneshot::channel::<()>());
-    let mut first = Some((held, arrive));
-    server.set_faults(move |method, key| {
-        let first = first.take_if(|_| (method, key) == ("PUT", "chain/log/first"));
-        Some(first.map_or(Fault::IgnoreCondition, |(held, _)| Fault::IgnoreConditionAfter(held)))
-    });
+    let (arrived, release) = stall_first_put(&server, "chain/log/first");
     let archive = server.archive(URL, "chain");
     let overtake = async {
         let (_, _release) = (arrived.await, release);
@@ -229,12 +224,7 @@ async fn a_move_to_a_lost_place_is_cancelled_even_after_its_last_vote() {
         Route::find(&Place::unread(start, open.clone())?).await.map(|it| it.home.location)
     };
     let moving = Move::begin_with(open.clone(), &old, &new).await.unwrap().unwrap();
-    let ((release, held), (arrive, arrived)) = (oneshot::channel(), oneshot::channel::<()>());
-    let mut first = Some((held, arrive));
-    server.set_faults(move |method, key| {
-        let first = first.take_if(|_| (method, key) == ("PUT", "chain/moves/2"));
-        Some(first.map_or(Fault::IgnoreCondition, |(held, _)| Fault::IgnoreConditionAfter(held)))
-    });
+    let (arrived, release) = stall_first_put(&server, "chain/moves/2");
     let cancel = async {
         let (_, _release) = (arrived.await, release);
         let lost = take(&mut *target.objects());
@@ -245,4 +235,34 @@ async fn a_move_to_a_lost_place_is_cancelled_even_after_its_last_vote() {
     };
     assert!(tokio::join!(moving.finish(), cancel).0.is_err());
     assert_eq!([home_from(&old).await, home_from(&new).await], [Ok(old.clone()), Ok(old.clone())]);
+}
+
+/// Release 0.4.0 claims as `fill` does: it looks, puts and reads back, with no vote.
+#[tokio::test]
+#[should_panic = "both claims won"]
+async fn a_claim_by_release_0_4_does_not_win_too_at_a_server_that_ignores_its_condition() {
+    let server = Server::start().await;
+    let (arrived, release) = stall_first_put(&server, "chain/log/first");
+    let archive = server.archive(URL, "chain");
+    let overtake = async {
+        let (_, _release) = (arrived.await, release);
+        archive.create(NAME, "new".into()).await
+    };
+    let both = tokio::join!(archive.fill(NAME, "old".into()), overtake);
+    assert_ne!(both, (Ok(Created::Ours), Ok(Created::Ours)), "both claims won");
+}
+
+/// Has the server ignore conditions. The first put of `stalled` ends the receiver, and then waits
+/// until the sender is dropped.
+fn stall_first_put(
+    server: &Server,
+    stalled: &'static str,
+) -> (oneshot::Receiver<()>, oneshot::Sender<()>) {
+    let ((release, held), (arrive, arrived)) = (oneshot::channel(), oneshot::channel());
+    let mut first = Some((held, arrive));
+    server.set_faults(move |method, key| {
+        let first = first.take_if(|_| (method, key) == ("PUT", stalled));
+        Some(first.map_or(Fault::IgnoreCondition, |(held, _)| Fault::IgnoreConditionAfter(held)))
+    });
+    (arrived, release)
 }
