@@ -138,7 +138,11 @@ async fn whatever_the_archive_has_been_through_a_restore_is_right_or_refused() {
     let (whole, snapshots) = (copy(&net), objects(&net, "/ledger/snapshots/0-").into_iter());
     let name = |path: PathBuf| Some(path.file_name()?.to_str()?.split_once('_')?.0.to_owned());
     let chain = snapshots.filter_map(name).max().unwrap();
+    let record = net.home().join(".kestrel/bootstrap.json");
+    let recorded = fs::read(&record).unwrap();
     for harms in 0..RESTORES {
+        // Each trial starts from the same moment, so the deployment forgets the last one too.
+        fs::write(&record, &recorded).unwrap();
         fs::remove_dir_all(net.home().join(".kestrel/archive")).unwrap();
         whole.keys().for_each(|path| fs::create_dir_all(path.parent().unwrap()).unwrap());
         put_back(&whole);
