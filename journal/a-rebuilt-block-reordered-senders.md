@@ -37,5 +37,5 @@ Reading those runs showed two real faults too: a transaction that waited for its
 - After a new denial, the sender's later transactions that had run are refused at once. Before, those past the next cut waited 30 s for a retry.
 - The hold list, the manifest and the cross-block state each gain an item.
 
-**What is left.** Harrowgate cannot check a report. If the list is cut back between a false one and the objection to it, the rebuild follows it, for records up to one finality time after the cut. Every transaction still gets an outcome.
+**What was left,** until [a later fix](an-open-block-was-reordered.md). Harrowgate cannot check a report. If the list is cut back between a false one and the objection to it, the rebuild follows it, for records up to one finality time after the cut. Every transaction still gets an outcome.
 Beyond 2,097,152 items, the order of the newest lost blocks is not kept, since a manifest must fit one Raft entry. Blocks that are lost to an objection, as after a forged record, or to a recovery keep no order of their own.

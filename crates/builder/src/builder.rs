@@ -197,6 +197,8 @@ impl Builder {
     pub fn waiting_for(&self) -> WaitingFor {
         if self.holds.is_barred() {
             return WaitingFor::LiftedBar;
+        } else if self.chain.has_lost_blocks() {
+            return WaitingFor::LostOrder;
         }
         if let Some(first) = self.chain.branch().first() {
             return match first.proof {

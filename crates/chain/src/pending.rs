@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use alloy_primitives::Address;
+use kestrel_protocol::order::RunOrder;
 use kestrel_protocol::{Answer, Denial, Params, Position, Question, TxLegs};
 use kestrel_rules::meter::Work;
 use kestrel_rules::{
@@ -155,6 +156,10 @@ impl PendingBlock {
 
     pub fn has_ended(&self) -> bool {
         self.execution.has_ended()
+    }
+
+    pub fn order(&self) -> RunOrder {
+        self.execution.order()
     }
 
     pub fn is_full(&self) -> bool {

@@ -6,12 +6,13 @@ use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_protocol::{
     Denial, Submission,
     activation::Activate,
-    holds::{ExtendHolds, Extended, MAX_EXTENSION, Object, ProvingLate, Stopped},
+    holds::{ExtendHolds, Extended, MAX_EXTENSION, Object, ProvingLate, ReportOrder, Stopped},
     judge::GetSettledIds,
     ledger::{
         CheckArchived, CheckLegs, GetConfirmers, GetHead, GetReview, GetSettledAt, NoteLogRecovery,
         ShowSignedHead, Verdict,
     },
+    order::MAX_SIZE_KEPT,
     parameter::Parameter,
     terms::{GetHandovers, Handover, MAX_HANDOVERS},
 };
@@ -40,6 +41,10 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>) {
     let (this, asked) = (server.clone(), net.clone());
     net.handle(move |caller: Caller, call: Object| {
         this.clone().object(participant_of(&asked, &caller), call)
+    });
+    let (this, asked) = (server.clone(), net.clone());
+    net.handle(move |caller: Caller, call: ReportOrder| {
+        this.clone().report_order(participant_of(&asked, &caller), call)
     });
     let this = server.clone();
     net.handle(move |_: Caller, _: ProvingLate| this.clone().submit(Command::ProvingLate));
@@ -207,14 +212,33 @@ impl Server {
         Ok(self.replica.submit(command.into()).await?.extended())
     }
 
-    async fn object(self, participant: Option<String>, call: Object) -> Result<(), CallError> {
+    async fn confirming(&self, participant: Option<String>) -> Result<String, CallError> {
         let confirms = |ledger: &Ledger, _: &dyn ReadTables| {
             participant.filter(|name| ledger.confirmers().contains_key(name))
         };
-        let Some(participant) = self.clone().read(confirms).await? else {
-            let problem = "only the verifier of a confirming participant may object";
-            return Err(CallError::Denied(problem.into()));
-        };
+        let problem = "only the verifier of a confirming participant may object";
+        self.clone().read(confirms).await?.ok_or_else(|| CallError::Denied(problem.into()))
+    }
+
+    /// Every verifier sends the same, and only the first needs to be replicated.
+    async fn report_order(
+        self,
+        participant: Option<String>,
+        call: ReportOrder,
+    ) -> Result<(), CallError> {
+        let participant = self.confirming(participant).await?;
+        if call.order.size() > MAX_SIZE_KEPT {
+            return Err(CallError::Invalid(format!("an order may have {MAX_SIZE_KEPT} items")));
+        }
+        let _turn = self.extending.clone().lock_owned().await;
+        if !self.replica.read(|ledger, _| ledger.awaits_lost_order()) {
+            return Ok(());
+        }
+        self.submit(Command::ReportOrder { participant, call: call.into() }).await
+    }
+
+    async fn object(self, participant: Option<String>, call: Object) -> Result<(), CallError> {
+        let participant = self.confirming(participant).await?;
         tracing::warn!(participant, entry = call.entry.len, "a verifier objects to the hold list");
         self.submit(Command::Object { participant, call }).await
     }

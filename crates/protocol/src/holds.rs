@@ -40,7 +40,7 @@ pub enum Question {
     Legs { legs: TxLegs, timestamp_ms: u64 },
     /// The block has ended, and ran its transactions in this order.
     Close(Arc<RunOrder>),
-    /// Nobody asks this. It stands in the entry of an [`Answer::Keep`], which answers any question.
+    /// Nobody asks this. It stands in the entry of an [`Answer::Keep`] or an [`Answer::Lost`].
     Rebuild,
 }
 
@@ -82,12 +82,27 @@ pub enum Answer {
     /// The list leaves that of lost blocks here, and this was their order.
     /// Execution takes that, and asks again.
     Keep(Arc<RunOrder>),
+    /// This answers no question, so every execution stops here until a [`ReportOrder`] has had the
+    /// lost entries removed.
+    Lost(Loss),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The entries from this index on hold nothing any more, and can never commit.
+    pub from: u64,
+    /// A group has been forced to go on, so the log may lack their records.
+    pub is_recovery: bool,
 }
 
 impl Answer {
     /// Whether execution goes on in the same way after both. Why legs were denied changes no state.
     pub fn agrees_with(&self, other: &Self) -> bool {
         matches!((self, other), (Self::Denied(_), Self::Denied(_))) || self == other
+    }
+
+    pub fn lost_from(&self) -> Option<u64> {
+        if let Self::Lost(loss) = self { Some(loss.from) } else { None }
     }
 }
 
@@ -224,6 +239,16 @@ pub struct Object {
     pub blames_builder: bool,
 }
 call!(Object => (), "/ledger/Object", &[Role::Verifier]);
+
+/// Takes the place of an [`Object`] while the list ends in an [`Answer::Lost`]. The verifier has
+/// executed as far as any node can, and found the entries before that point true.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportOrder {
+    pub stopped_at: Object,
+    /// The order of the block that was open there.
+    pub order: RunOrder,
+}
+call!(ReportOrder => (), "/ledger/ReportOrder", &[Role::Verifier]);
 
 /// The proof of the head's child starts only now, long after that block ended. If a waiting edit
 /// would empty the list within [`Params::floor_ms`], Harrowgate empties it at once, so that the proof

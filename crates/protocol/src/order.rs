@@ -2,8 +2,8 @@
 //!
 //! When a transaction runs depends on its work and on others', and Harrowgate's answers can change
 //! both. So each block ends by putting its order on the hold list, where verifiers check it. When
-//! blocks are lost, Harrowgate lists their order before the first answer that differs, and execution
-//! follows that.
+//! blocks are lost, a verifier adds the order of the one that was open. Harrowgate lists them all
+//! before the first answer that differs, and execution follows that.
 
 use alloy_primitives::map::HashSet;
 use serde::{Deserialize, Serialize};

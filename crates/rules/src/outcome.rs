@@ -134,7 +134,7 @@ impl Outcome {
                 Answer::Keep(order) => {
                     manifest.kept_orders.push((manifest.holds.len, order.clone()))
                 }
-                Answer::Held | Answer::Closed => {}
+                Answer::Held | Answer::Closed | Answer::Lost(_) => {}
             }
             manifest.holds = manifest.holds.then(&HoldEntry::new(question, answer.clone()));
         }

@@ -13,7 +13,6 @@ use kestrel_follower::{
 };
 use kestrel_net::{CallError, Net};
 use kestrel_node::Node;
-use kestrel_protocol::holds::Object;
 use kestrel_protocol::ledger::{ConfirmersVersion, Heartbeat};
 use kestrel_protocol::log::CheckLog;
 use kestrel_protocol::mandates::RecordSeals;
@@ -255,11 +254,7 @@ pub(crate) fn report_head(node: &Node, number: u64) {
 
 /// `log_forced_s` names the history of the log that this node's copy of the hold list is for.
 async fn send(net: Net, report: Report, log_forced_s: Option<u64>) {
-    let sent = match report {
-        Report::Forged(call) => net.group(Role::Log).call_patiently(&call).await,
-        Report::FalseEntry(call) => object(&net, call, log_forced_s).await,
-    };
-    if let Err(error) = sent {
+    if let Err(error) = deliver(&net, report, log_forced_s).await {
         tracing::warn!(%error, "a report did not arrive, and will be made again");
     }
 }
@@ -270,15 +265,20 @@ async fn record(net: Net, call: RecordSeals, recorder: Arc<Mutex<SealRecorder>>,
     recorder.lock().on_reply(started.elapsed().as_millis() as u64, reply.ok());
 }
 
-/// An entry for records that the log has since lost is no lie. Harrowgate drops it as soon as it hears
-/// of that recovery.
-async fn object(net: &Net, call: Object, log_forced_s: Option<u64>) -> Result<(), CallError> {
-    let log = net.group(Role::Log).call_patiently(&CheckLog { before: Position(0) }).await?;
-    if Some(log.forced_s) != log_forced_s {
-        return Ok(());
+async fn deliver(net: &Net, report: Report, log_forced_s: Option<u64>) -> Result<(), CallError> {
+    let (log, ledger) = (net.group(Role::Log), net.group(Role::Ledger));
+    let check = CheckLog { before: Position(0) };
+    match report {
+        Report::Forged(call) => log.call_patiently(&call).await,
+        // An entry for records that the log has since lost is no lie. Harrowgate drops it as soon as
+        // it hears of that recovery.
+        _ if Some(log.call_patiently(&check).await?.forced_s) != log_forced_s => Ok(()),
+        Report::FalseEntry(call) => {
+            tracing::error!(index = call.entry.len - 1, "objecting to an entry of the hold list");
+            ledger.call_patiently(&call).await
+        }
+        Report::LostOrder(call) => ledger.call_patiently(&call).await,
     }
-    tracing::error!(index = call.entry.len - 1, "objecting to an entry of the hold list");
-    net.group(Role::Ledger).call_patiently(&call).await
 }
 
 fn accuse(net: &Net, origin: NodeTag) {

@@ -103,7 +103,7 @@ fn ask(chain: &Chain, call: &Confirm) -> Result<Confirmation, Unconfirmed> {
 fn objection(chain: &Chain) -> Option<Object> {
     Reporter::default().reports(0, chain).into_iter().find_map(|report| match report {
         Report::FalseEntry(objection) => Some(objection),
-        Report::Forged(_) => None,
+        Report::Forged(_) | Report::LostOrder(_) => None,
     })
 }
 

@@ -125,6 +125,7 @@ pub enum WaitingFor {
     Holds,
     /// The hold list has a false entry.
     Objection,
+    LostOrder,
     /// The log's clock is so far ahead that Harrowgate allows no end for the next block.
     LedgerClock,
     FreeProver,
@@ -149,6 +150,7 @@ impl std::fmt::Display for WaitingFor {
             Self::Transactions => f.write_str("transactions, or the next cut"),
             Self::Execution => f.write_str("a block to be executed"),
             Self::Holds => f.write_str("Harrowgate to extend the hold list"),
+            Self::LostOrder => f.write_str("a verifier's report of the lost blocks' order"),
             Self::Objection => {
                 f.write_str("a verifier to object to a false entry of the hold list")
             }

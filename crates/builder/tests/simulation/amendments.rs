@@ -11,8 +11,10 @@ use kestrel_chain::{Block, StateView, Tx, blocked::is_blocked};
 use kestrel_ledger::rules::{
     Action, Blocking, Done, NewHoldTime, NewParams, Party, Rotation, WalletRow, Write, Written,
 };
-use kestrel_protocol::{Amendment, Params, Reason, VERSION, parameter::Parameter, terms::Handover};
+use kestrel_protocol::parameter::{NewValues, OutOfRange, Parameter};
+use kestrel_protocol::{Amendment, Params, Reason, VERSION, terms::Handover};
 use rand::{Rng, seq::IndexedRandom};
+use strum::VariantArray;
 
 use crate::world::{Shape, World};
 
@@ -30,10 +32,7 @@ struct Operator {
 
 /// Returns the reasons for which transactions were refused.
 pub fn run(seed: u64) -> BTreeSet<Reason> {
-    let world = World::new(seed, Shape::drawn(seed));
-    let params = Params::clone(&world.params);
-    let mut run = Operator { world, params, sent: Vec::new(), blocked: BTreeSet::new() };
-    run.world.is_chaotic = true;
+    let mut run = Operator::new(seed);
     for _ in 0..30_000 / STEP_MS {
         run.world.run_with_load(STEP_MS);
         match run.world.rng.random_range(0..7) {
@@ -50,7 +49,60 @@ pub fn run(seed: u64) -> BTreeSet<Reason> {
     check(&run.world)
 }
 
+/// Puts parameters at the ends of their ranges: first the one that the seed picks, and then several at
+/// once. The log has a backlog of several times its least limit, and nodes read only as they ask.
+pub fn run_at_extremes(seed: u64) {
+    let mut run = Operator::new(seed);
+    run.world.log_batch = Some(1_000);
+    let all = Parameter::VARIANTS;
+    for step in 0..30_000 / STEP_MS {
+        run.world.run_with_load(STEP_MS);
+        run.world.pad_log(1_500);
+        let count = run.world.rng.random_range(1..all.len());
+        match step {
+            5 | 15 | 25 => {
+                run.amend_to_extremes(&[all[seed as usize % all.len()]], Some(step == 15))
+            }
+            30.. if step % 5 == 0 => {
+                let some = Vec::from_iter(all.choose_multiple(&mut run.world.rng, count).copied());
+                run.amend_to_extremes(&some, None);
+            }
+            _ => {}
+        }
+    }
+    run.world.heal();
+    run.world.drain();
+    check(&run.world);
+}
+
 impl Operator {
+    fn new(seed: u64) -> Self {
+        let mut world = World::new(seed, Shape::drawn(seed));
+        world.is_chaotic = true;
+        let params = Params::clone(&world.params);
+        Self { world, params, sent: Vec::new(), blocked: BTreeSet::new() }
+    }
+
+    /// Each goes to its highest or lowest value, as far as the other of its pair allows. Proofs stay
+    /// within what a run has time for.
+    fn amend_to_extremes(&mut self, parameters: &[Parameter], is_high: Option<bool>) {
+        let mut values = NewValues::new();
+        for &parameter in parameters {
+            let (least, most) = match parameter {
+                Parameter::ShortestProofMs | Parameter::LongestProofMs => (0, 5_000),
+                _ => parameter.range().into_inner(),
+            };
+            let is_high = is_high.unwrap_or_else(|| self.world.rng.random());
+            values.insert(parameter, if is_high { most } else { least });
+        }
+        while let Err(OutOfRange { parameter, least, most, .. }) = self.params.amended(&values) {
+            values.insert(parameter, values[&parameter].clamp(least, most));
+        }
+        let amended = self.params.amended(&values).unwrap();
+        let new = NewParams { values, ..NewParams::default() };
+        self.send(Action::Amend(new.into()), |params, _| *params = amended);
+    }
+
     /// If it succeeds, `change` says what the block that the reply names must open with.
     fn send(
         &mut self,

@@ -102,6 +102,12 @@ fn seeds_keep_every_promise_while_the_operator_amends_the_rules() {
     assert!(amendments::REASONS.iter().all(|it| seen.contains(it)) || is_chosen, "only {seen:?}");
 }
 
+/// Only every second seed is played.
+#[test]
+fn seeds_finish_with_every_parameter_at_either_end_of_its_range() {
+    run_seeds(|seed| seed.is_multiple_of(2).then(|| amendments::run_at_extremes(seed)));
+}
+
 /// Each of these once failed. A seed tells another story whenever a node sends one message more.
 #[test]
 fn seeds_that_once_failed_finish() {

@@ -202,10 +202,8 @@ impl Promises {
         assert!(cursor.advance(&update), "P4: Harrowgate's feed has a gap");
         if update.holds.epoch > chain.holds().0 {
             let txs = chain.branch().iter().flat_map(|sealed| &sealed.block.txs);
+            let txs = txs.chain(chain.pending().txs().iter());
             self.lost_orders.push((txs.map(|tx| tx.hash).zip(0..).collect(), 0));
-        }
-        if std::mem::take(&mut self.list.has_voided_order) {
-            self.lost_orders.clear();
         }
         chain.on_ledger(update);
         advance(chain, usize::MAX);
@@ -218,7 +216,7 @@ impl Promises {
     fn first_false_entry(&self) -> Option<&hold_list::Entry> {
         let asked =
             self.truth().tip().holds().len as usize + self.truth().pending().entries().len();
-        self.list.entries.get(asked)
+        self.list.entries.get(asked).filter(|entry| entry.answer.lost_from().is_none())
     }
 
     pub fn has_false_entry(&self) -> bool {

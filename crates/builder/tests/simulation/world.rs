@@ -179,6 +179,12 @@ impl World {
         }
     }
 
+    /// Appends records that take room and no time.
+    pub fn pad_log(&mut self, records: u64) {
+        let padding = kestrel_protocol::log::ControlRecord::Forged(Vec::new());
+        self.log.apply(Command::V2(kestrel_log::Request::Publish(vec![padding; records as usize])));
+    }
+
     pub fn run_idle(&mut self, for_ms: u64) {
         (0..for_ms / TICK_MS).for_each(|_| self.tick());
     }

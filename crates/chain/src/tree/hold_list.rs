@@ -26,6 +26,10 @@ impl HoldList {
         self.entries.back().map_or(self.start, |(_, after)| *after)
     }
 
+    pub fn lost_from(&self) -> Option<u64> {
+        self.entries.back()?.0.answer.lost_from()
+    }
+
     /// The entry at `index`, and the point after it.
     pub fn get(&self, index: u64) -> Option<&(HoldEntry, HoldPoint)> {
         self.entries.get(index.checked_sub(self.start.len)? as usize)

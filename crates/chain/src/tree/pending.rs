@@ -1,6 +1,6 @@
 //! Running the pending block: answering its questions, undoing it, and sealing it.
 
-use kestrel_protocol::holds::Object;
+use kestrel_protocol::holds::{Object, ReportOrder};
 use kestrel_protocol::{Answer, Position, Question};
 use kestrel_rules::meter::Work;
 use kestrel_state::free_later;
@@ -84,8 +84,33 @@ impl Chain {
         // A builder that took a forged record on trust may have written entries well past it.
         let is_recent = |block: u64| block + MAX_DEPTH as u64 > self.head.header.number;
         let was_misled = self.window.has_void() || self.last_void_block.is_some_and(is_recent);
+        let blames_builder = !was_misled && entry.answer.lost_from().is_none();
         (!entry.answers(question) && !self.is_behind_ledger())
-            .then_some(Object { entry: *after, blames_builder: !was_misled })
+            .then_some(Object { entry: *after, blames_builder })
+    }
+
+    /// Whether Harrowgate has given up blocks, and waits to hear their order.
+    pub fn has_lost_blocks(&self) -> bool {
+        self.list.lost_from().is_some()
+    }
+
+    /// That order, once execution can get no further in them.
+    pub fn lost_order(&self) -> Option<ReportOrder> {
+        let from = self.list.lost_from()?;
+        // No commit will make room, so no node gets as far as the next question.
+        let is_too_deep = self.branch.len() >= MAX_DEPTH && self.branch[0].block.holds().len > from;
+        let stopped_at = match is_too_deep || self.has_ended_lost() {
+            true => Object { entry: self.list.get(self.next_index())?.1, blames_builder: false },
+            false => self.objection()?,
+        };
+        Some(ReportOrder { stopped_at, order: self.pending.order() })
+    }
+
+    /// Whether the pending block has ended, and is the last of those that are lost.
+    fn has_ended_lost(&self) -> bool {
+        let next = self.list.get(self.next_index());
+        self.pending.has_ended()
+            && next.is_some_and(|(entry, _)| entry.answer.lost_from().is_some())
     }
 
     /// How many entries of the hold list execution has gone past, predictions included.
@@ -108,6 +133,7 @@ impl Chain {
         } else if !self.is_sealing()
             && self.pending.has_ended()
             && self.answered == self.next_index()
+            && !self.has_ended_lost()
         {
             self.start_seal();
         }

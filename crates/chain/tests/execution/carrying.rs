@@ -179,15 +179,26 @@ fn a_payment_whose_gap_is_filled_in_time_by_a_heavy_call_runs_after_it() {
     }
 }
 
-/// A known issue: the payment is spared only while that call is queued.
 #[test]
-#[should_panic(expected = "DeferredTooLong")]
 fn a_payment_outlives_a_call_that_fills_its_gap_and_spends_the_whole_budget() {
     let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
     chain.block();
     chain.log.now_ms += 1_000;
-    chain.send(alice.pay(1, bob.address, 1));
+    (1..4).for_each(|nonce| _ = chain.send(alice.pay(nonce, bob.address, 1)));
     (0..chain.params.carry_ms / chain.params.block_interval_ms).for_each(|_| _ = chain.block());
     chain.send(alice.heavy(0, 15_500_000, kestrel_chain::testing::Then::Stop));
     (0..3).for_each(|_| assert_eq!(refused(&chain.block()), []));
+    assert_eq!(chain.head.queued().count(), 0);
+}
+
+#[test]
+fn payments_whose_gap_is_filled_in_time_wait_for_room_in_a_block() {
+    let mut chain =
+        Harness::with(|params| params.limits.block_gas = params.limits.tx_gas + 100_000);
+    let (alice, bob) = alice_and_bob();
+    (1..40).for_each(|nonce| _ = chain.send(alice.pay(nonce, bob.address, 1)));
+    (1..chain.params.carry_ms / chain.params.block_interval_ms).for_each(|_| _ = chain.block());
+    chain.send(alice.pay(0, bob.address, 1));
+    (0..10).for_each(|_| assert_eq!(refused(&chain.block()), []));
+    assert_eq!(chain.head.queued().count(), 0);
 }

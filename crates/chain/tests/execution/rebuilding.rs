@@ -5,9 +5,10 @@ use std::sync::Arc;
 use alloy_primitives::{B256, TxKind, hex, keccak256};
 use kestrel_chain::testing::{Wallet, hold_all, unsigned};
 use kestrel_chain::{Block, PendingBlock, Stop};
+use kestrel_protocol::holds::latest_end_ms;
 use kestrel_protocol::log::SignedTx;
 use kestrel_protocol::order::{LateRun, RunOrder};
-use kestrel_protocol::{Answer, Denial, Position, Question, Reason, TxHash};
+use kestrel_protocol::{Answer, Denial, Params, Position, Question, Reason, TxHash};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -38,6 +39,25 @@ struct Rebuilder {
     list: Vec<(Question, Answer)>,
 }
 
+/// What the list says at `index`. Past its end, `is_held` decides, and the list grows.
+fn answer(
+    list: &mut Vec<(Question, Answer)>,
+    params: &Params,
+    (index, question): (u64, &Question),
+    is_held: impl Fn(TxHash) -> bool,
+) -> Answer {
+    if index as usize == list.len() {
+        let answer = match question {
+            Question::Legs { legs, .. } if !is_held(legs.tx) => DENIED,
+            _ => hold_all(params, question),
+        };
+        list.push((question.clone(), answer));
+    }
+    let (asked, answer) = &list[index as usize];
+    assert!([question, &Question::Rebuild].contains(&asked));
+    answer.clone()
+}
+
 impl Rebuilder {
     /// Seals at most `most` blocks past the head. `is_held` answers what the list does not.
     fn build(&mut self, most: usize, is_held: impl Fn(TxHash) -> bool) -> Vec<Arc<Block>> {
@@ -45,16 +65,7 @@ impl Rebuilder {
         while blocks.len() < most {
             let mut pending = PendingBlock::new(blocks.last().unwrap_or(&chain.head).clone());
             let stop = chain.run(&mut pending, usize::MAX, |index, question| {
-                if index as usize == list.len() {
-                    let answer = match question {
-                        Question::Legs { legs, .. } if !is_held(legs.tx) => DENIED,
-                        _ => hold_all(&chain.params, question),
-                    };
-                    list.push((question.clone(), answer));
-                }
-                let (asked, answer) = &list[index as usize];
-                assert!([question, &Question::Rebuild].contains(&asked));
-                Some(answer.clone())
+                Some(answer(list, &chain.params, (index, question), &is_held))
             });
             if stop != Stop::Ended {
                 break;
@@ -62,6 +73,26 @@ impl Rebuilder {
             blocks.push(Arc::new(pending.seal()));
         }
         blocks
+    }
+
+    /// Runs the child of `parent` until the list has grown by `entries`, and notes its order so far as
+    /// a verifier would report it. Returns what it has included.
+    fn leave_open(
+        &mut self,
+        parent: Arc<Block>,
+        entries: usize,
+        is_held: impl Fn(TxHash) -> bool,
+    ) -> Vec<TxHash> {
+        let (end, Self { chain, list }) = (self.list.len() + entries, self);
+        let mut pending = PendingBlock::new(parent);
+        let stop = chain.run(&mut pending, usize::MAX, |index, question| {
+            ((index as usize) < end)
+                .then(|| answer(list, &chain.params, (index, question), &is_held))
+        });
+        if stop != Stop::Ended {
+            list.push((Question::Close(pending.order().into()), Answer::Closed));
+        }
+        pending.txs().iter().map(|tx| tx.hash).collect()
     }
 
     fn cut_back(&mut self, index: usize) {
@@ -115,18 +146,34 @@ fn random_chain(seed: u64, rng: &mut StdRng) -> Rebuilder {
 
 #[test]
 fn every_lost_order_is_kept_through_repeated_losses() {
+    assert_orders_are_kept(false);
+}
+
+#[test]
+fn so_is_that_of_a_block_which_is_lost_at_any_of_its_questions() {
+    assert_orders_are_kept(true);
+}
+
+fn assert_orders_are_kept(leaves_one_open: bool) {
     let (mut kept, mut late) = (0, 0);
     for seed in 0..40 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut it = random_chain(seed, rng);
         let (mut committed, mut lost) = (Vec::new(), Vec::new());
         for round in 0..4 {
-            let blocks = it.build(rng.random_range(1..30), |hash| keccak256(hash)[round] > 100);
+            let is_held = |hash: TxHash| keccak256(hash)[round] > 100;
+            let blocks =
+                it.build(rng.random_range(1..if leaves_one_open { 6 } else { 30 }), is_held);
             let (first, rest) = blocks.split_at(rng.random_range(0..2).min(blocks.len()));
             it.commit(first);
             committed.extend(hashes(first));
-            lost.push(hashes(rest));
-            it.cut_back(rng.random_range(it.chain.head.holds().len as usize..=it.list.len()));
+            let (mut order, last) = (hashes(rest), it.list.len());
+            if leaves_one_open {
+                let parent = rest.last().unwrap_or(&it.chain.head).clone();
+                order.extend(it.leave_open(parent, rng.random_range(1..8), is_held));
+            }
+            lost.push(order);
+            it.cut_back(rng.random_range(it.chain.head.holds().len as usize..=last));
         }
         let blocks = it.build(usize::MAX, |hash| hash[0] > 100);
         it.commit(&blocks);
@@ -157,7 +204,7 @@ fn under_the_same_answers_all_that_ran_runs_again() {
     }
 }
 
-/// A builder's false report is kept if the list is cut back before any verifier has objected.
+/// Harrowgate cannot check a verifier's report, and only bounds the time that it reaches.
 #[test]
 fn a_false_order_leaves_no_transaction_open_and_every_block_derivable() {
     for seed in 0..20 {
@@ -165,12 +212,14 @@ fn a_false_order_leaves_no_transaction_open_and_every_block_derivable() {
         let mut it = random_chain(seed, rng);
         it.build(2, |_| true);
         it.list.truncate(rng.random_range(0..it.list.len()));
+        let sent = it.chain.log.from(Position(0)).iter().filter_map(|step| step.tx());
+        let last_sent_ms = sent.map(|tx| tx.timestamp_ms).max().unwrap();
         let mut any =
             || Position([rng.random_range(0..140), u64::MAX][usize::from(rng.random_bool(0.1))]);
         let order = RunOrder {
             start: any(),
             end: any(),
-            last_ms: u64::MAX,
+            last_ms: latest_end_ms(&it.chain.params, last_sent_ms),
             unrun: (0..30).map(|_| any()).collect(),
             late: (0..30).map(|_| LateRun { tx: any(), after: any() }).collect(),
         };
@@ -246,4 +295,41 @@ fn an_order_binds_nothing_before_its_start() {
     let order = RunOrder { start, end: start.next(), last_ms: u64::MAX, ..RunOrder::default() };
     let mut it = Rebuilder { chain, list: vec![(Question::Rebuild, Answer::Keep(order.into()))] };
     assert_eq!(hashes(&it.build(usize::MAX, |_| true)), sent);
+}
+
+#[test]
+fn a_rebuilt_block_that_fills_sooner_refuses_nothing() {
+    let mut chain =
+        Harness::with(|params| params.limits.block_gas = params.limits.tx_gas + 100_000);
+    let wallets = chain.wallets.clone();
+    wallets[1..].iter().for_each(|it| _ = chain.send(withdraw_one(*it, 0, B256::ZERO)));
+    let pay = |nonce| chain.send(wallets[0].pay(nonce, wallets[1].address, 1)).hash;
+    // Each run of early nonces fills several blocks with leftovers.
+    let nonces = (0..6).flat_map(|run| (1..16).chain([0]).map(move |it| 16 * run + it));
+    let payments = Vec::from_iter(nonces.chain(96..130).map(pay));
+    (0..40).for_each(|_| chain.cut());
+    let mut it = Rebuilder { chain, list: Vec::new() };
+    let lost = hashes(&it.build(usize::MAX, |_| false));
+    assert_eq!(lost.len(), payments.len());
+    it.cut_back(0);
+    let blocks = it.build(usize::MAX, |_| true);
+    assert_eq!(Vec::from_iter(blocks.iter().flat_map(|it| refused(it))), []);
+    assert!(hashes(&blocks).ends_with(&lost));
+}
+
+#[test]
+fn a_payment_does_not_time_out_while_it_waits_for_its_place() {
+    let mut chain = Harness::new();
+    let alice = chain.wallets[0];
+    let first = chain.send(withdraw_one(alice, 0, B256::ZERO)).hash;
+    chain.cut();
+    chain.log.now_ms += 1_000;
+    let payment = chain.send(alice.pay(1, alice.address, 1)).hash;
+    (0..chain.params.carry_ms / chain.params.block_interval_ms).for_each(|_| chain.cut());
+    let retry = chain.send(alice.heavy(0, 30_000, kestrel_chain::testing::Then::Stop)).hash;
+    (0..3).for_each(|_| chain.cut());
+    let mut it = Rebuilder { chain, list: Vec::new() };
+    assert_eq!(hashes(&it.build(usize::MAX, |_| false)), [retry, payment]);
+    it.cut_back(0);
+    assert_eq!(hashes(&it.build(usize::MAX, |_| true)), [first, payment]);
 }

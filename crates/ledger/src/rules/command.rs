@@ -4,7 +4,7 @@ use kestrel_protocol::{
     Position, Submission,
     activation::{Activate, KnownVersion},
     encoding::Extensible,
-    holds::{ExtendHolds, Extended, Object, StoredExtension},
+    holds::{ExtendHolds, Extended, Object, ReportOrder, StoredExtension},
     ledger::{LogRecovery, Recovery, Verdict},
     mandates::{Mandate, NewKey, Refusal, Seal, Signed},
 };
@@ -75,6 +75,10 @@ pub enum Command {
     Sealed(Extensible<Sealed>),
     Suspend(Extensible<Suspension>),
     CarryOver(Extensible<CarryOver>),
+    ReportOrder {
+        participant: String,
+        call: Extensible<ReportOrder>,
+    },
 }
 
 /// Here and in [`Suspension`], `participant` is the one that the topology lists for the calling verifier.
@@ -144,6 +148,10 @@ impl Ledger {
             }
             Command::Object { participant, call } => {
                 self.object(participant, call, tables);
+                Reply::Nothing
+            }
+            Command::ReportOrder { participant, call } => {
+                self.report_order(participant, &call, tables);
                 Reply::Nothing
             }
             Command::ProvingLate => {

@@ -77,8 +77,7 @@ impl Ledger {
         if self.has_committed(header, tables) {
             return Verdict::Committed;
         }
-        let is_held =
-            || self.list.reaches(manifest.holds()).then_some(()).ok_or(Rejection::NotHeld);
+        let is_held = || self.list.backs(manifest.holds()).then_some(()).ok_or(Rejection::NotHeld);
         if let Err(rejection) = self.check(&examined, tables).and_then(|()| is_held()) {
             return Verdict::Rejected(rejection);
         }
@@ -120,7 +119,7 @@ impl Ledger {
     /// Checks that the list starts with this one block: its end, orders, denials and legs.
     fn check_listed(&self, submission: &Submission, legs: &[Leg]) -> Result<(), Rejection> {
         let manifest = submission.manifest.v2().ok_or(Rejection::WrongManifest)?;
-        if !self.list.reaches(manifest.holds) {
+        if !self.list.backs(manifest.holds) {
             return Err(Rejection::NotHeld);
         }
         let indexes = self.list.root.head.len..manifest.holds.len;

@@ -106,8 +106,9 @@ impl Ledger {
     /// `None` unless the call follows the list to its end, and has more to add after that.
     fn already_listed(&self, call: &ExtendHolds) -> Option<Vec<Answer>> {
         let list = &self.list;
-        let is_on_list =
-            call.epoch == list.root.epoch && list.point(call.after.len) == Some(call.after);
+        let is_on_list = call.epoch == list.root.epoch
+            && list.point(call.after.len) == Some(call.after)
+            && list.lost_from().is_none();
         let behind = is_on_list.then(|| list.tip().len - call.after.len)?;
         (behind == 0 || behind < call.predictions.len() as u64).then_some(())?;
         let pairs = list.range(call.after.len..u64::MAX).zip(&call.predictions);
@@ -130,6 +131,7 @@ impl Ledger {
             return Err(Stopped::ListFull);
         }
         match (question, predicted) {
+            (Question::Open { .. }, _) if !self.has_room_for_order() => Err(Stopped::ListFull),
             (Question::Open { timestamp_ms, .. }, Answer::End { end_ms, .. }) => {
                 let end_ms = self.name_end(*timestamp_ms, *end_ms)?;
                 Ok(Answer::End { end_ms, amendment: self.due_amendment() })

@@ -11,7 +11,11 @@ use std::{
 };
 
 use alloy_primitives::{B256, map::B256Set};
-use kestrel_protocol::{Amount, Answer, HoldPoint, Leg, TxHash, holds::HoldEntry, order::RunOrder};
+use kestrel_protocol::{
+    Amount, Answer, HoldPoint, Leg, Question, TxHash,
+    holds::{HoldEntry, Loss},
+    order::RunOrder,
+};
 use kestrel_raft::{Bytes, ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -83,8 +87,12 @@ impl Listed {
         }
     }
 
+    pub fn order(&self) -> Option<&Arc<RunOrder>> {
+        self.own_order().or(self.kept_order())
+    }
+
     /// The order of the block that it closes.
-    pub fn own_order(&self) -> Option<&Arc<RunOrder>> {
+    fn own_order(&self) -> Option<&Arc<RunOrder>> {
         if let Note::Ran(order) = &self.note { Some(order) } else { None }
     }
 
@@ -125,6 +133,7 @@ struct Counts {
     /// Entries that open a block, and the size of those that hold nothing.
     blocks: isize,
     without_legs: isize,
+    size_of_orders: isize,
 }
 
 impl Counts {
@@ -134,6 +143,7 @@ impl Counts {
             self.blocks += times * isize::from(listed.end_ms().is_some());
             let size = listed.own_order().map_or(1, |order| order.size_in_legs() as isize);
             self.without_legs += times * size * isize::from(listed.legs.is_empty());
+            self.size_of_orders += times * listed.order().map_or(0, |order| order.size() as isize);
         }
         self
     }
@@ -197,6 +207,22 @@ impl HoldList {
         point.len > self.root.head.len && self.point(point.len) == Some(point)
     }
 
+    /// Whether a block that ends at `point` may commit.
+    pub fn backs(&self, point: HoldPoint) -> bool {
+        self.reaches(point) && self.lost_from().is_none_or(|from| point.len <= from)
+    }
+
+    /// The first entry that is lost, and stays only until a verifier has reported the order.
+    pub fn lost_from(&self) -> Option<u64> {
+        self.entries.back()?.entry.answer.lost_from()
+    }
+
+    /// Whether a recovery has lost all its blocks, which will not be built again one for one.
+    pub fn is_abandoned(&self) -> bool {
+        let last = self.entries.back().map(|listed| &listed.entry.answer);
+        matches!(last, Some(Answer::Lost(Loss { is_recovery: true, .. })))
+    }
+
     /// The uncommitted entries among those with these indexes.
     pub fn range(&self, indexes: Range<u64>) -> impl Iterator<Item = &Listed> + Clone {
         let head = self.root.head.len;
@@ -231,7 +257,11 @@ impl HoldList {
     }
 
     pub fn blocks(&self) -> usize {
-        self.past_head.blocks as usize
+        if self.is_abandoned() { 0 } else { self.past_head.blocks as usize }
+    }
+
+    pub fn size_of_orders(&self) -> usize {
+        self.past_head.size_of_orders as usize
     }
 
     /// One for each held leg, and for each entry that has none. A long order counts for more.
@@ -258,6 +288,18 @@ impl HoldList {
         let taken = self.remove(self.root.first..self.root.first + count as u64);
         self.root.first += count as u64;
         taken
+    }
+
+    /// Marks entries as lost, and returns the legs that they held.
+    pub fn lose(&mut self, loss: Loss) -> Vec<Held> {
+        let mut held = Vec::new();
+        for Listed { entry, legs, builder, note, .. } in self.truncate(loss.from) {
+            held.extend(legs);
+            self.push(entry, Vec::new(), builder, note);
+        }
+        let mark = HoldEntry::new(&Question::Rebuild, Answer::Lost(loss));
+        self.push(mark, Vec::new(), Arc::default(), Note::None);
+        held
     }
 
     /// Removes the entries from `index` on, which lies past the head, and returns them.

@@ -1,14 +1,14 @@
 //! Keeping blocks from committing over records that a recovery of the log has lost.
 //!
 //! Builders and verifiers that are cut off from the log may hold a proof and every confirmation for
-//! such a block. So when the log reports a recovery, the list is emptied, and the next block opens with
+//! such a block. So when the log reports a recovery, the whole list is lost, and the next block opens with
 //! an amendment that names the recovery. The list's hash covers that, so no earlier block is ever on
 //! it again. Followers read the new list only once they have checked their records against the
 //! recovered log.
 //!
 //! Protocol version 3 instead gives every later block an end that no earlier one can have had.
 
-use kestrel_protocol::ledger::LogRecovery;
+use kestrel_protocol::{holds::Loss, ledger::LogRecovery};
 use kestrel_raft::Tables;
 
 use super::{Ledger, hold_list::Listed};
@@ -50,7 +50,7 @@ impl Ledger {
         }
     }
 
-    /// Empties the list. Under version 3, later blocks end after those that it had, and after `past_ms`.
+    /// Loses the list. Under version 3, later blocks end after those that it had, and after `past_ms`.
     pub(super) fn abandon_blocks(&mut self, past_ms: u64, tables: &mut dyn Tables) {
         let listed = self.list.range(0..u64::MAX).filter_map(Listed::end_ms);
         let last_ms =
@@ -59,9 +59,13 @@ impl Ledger {
             let next_ms = (last_ms + 1).next_multiple_of(self.params().block_interval_ms);
             self.fencing.earliest_end_ms = self.fencing.earliest_end_ms.max(next_ms);
         }
-        self.cut_back(self.list.root.head.len, tables);
+        let from = self.list.root.head.len;
+        if !self.is_active(5) || from == self.list.tip().len {
+            self.cut_back(from, tables);
+        } else if !self.list.is_abandoned() {
+            self.mark_lost(Loss { from, is_recovery: true }, tables);
+        }
         self.list.root.kept_ends_ms.clear();
-        self.store_lost_blocks(None, tables);
         self.schedule.bring_forward(self.next_block());
         if self.is_active(5) {
             self.renumber_blockings(tables);

@@ -9,7 +9,7 @@ use alloy_primitives::B256;
 use kestrel_protocol::{
     Answer, Question,
     holds::{HoldEntry, latest_end_ms},
-    order::{MAX_SIZE_KEPT, RunOrder},
+    order::{MAX_SIZE_IN_BLOCK, MAX_SIZE_KEPT, RunOrder},
 };
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ const ROW: &[u8] = b"lost-blocks";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct LostBlocks {
-    /// The list's hash after each lost entry that held nothing, by its index.
+    /// The list's hash after each lost entry that held nothing and after the last, by its index.
     hashes: BTreeMap<u64, B256>,
     order: Arc<RunOrder>,
 }
@@ -32,12 +32,18 @@ impl LostBlocks {
 }
 
 impl Ledger {
-    /// `removed` have just been cut from the end of the list. If they follow a false entry, their own
-    /// reports do not count, but an order that was being kept still does.
+    /// Whether one more block's order could be kept with the others in the list.
+    pub(super) fn has_room_for_order(&self) -> bool {
+        self.list.blocks() == 0 || self.list.size_of_orders() + MAX_SIZE_IN_BLOCK <= MAX_SIZE_KEPT
+    }
+
+    /// These entries have just been cut from the end of the list. The reports among those that no
+    /// verifier has checked do not count, but an order that was being kept still does.
     pub(super) fn remember_lost(
         &mut self,
-        removed: &[Listed],
-        are_true: bool,
+        checked: &[Listed],
+        open_block: &RunOrder,
+        unchecked: &[Listed],
         tables: &mut dyn Tables,
     ) {
         let listed = self.list.range(0..u64::MAX).filter_map(Listed::kept_order);
@@ -47,21 +53,24 @@ impl Ledger {
             size <= MAX_SIZE_KEPT
         };
         let earlier = self.lost_blocks.as_ref();
-        let parts = removed
-            .iter()
-            .filter_map(|listed| listed.own_order().filter(|_| are_true).or(listed.kept_order()));
+        let is_lost = !checked.is_empty() && *open_block != RunOrder::default();
+        let open_block = is_lost.then(|| Arc::new(open_block.clone()));
+        let parts = (checked.iter().filter_map(Listed::order))
+            .chain(&open_block)
+            .chain(unchecked.iter().filter_map(Listed::kept_order));
         let parts = parts.chain(earlier.map(|lost| &lost.order));
         let parts = Vec::from_iter(parts.map(|order| &**order).take_while(fits));
         if parts.is_empty() {
             return;
         }
         let mut order = RunOrder::join(&parts);
-        // Nobody may have checked the last entries, so they must not bind the log's whole future.
+        // One verifier's word must not bind the log's whole future.
         order.last_ms = order.last_ms.min(latest_end_ms(self.listed_params(), self.now_ms));
-        let len = self.list.tip().len;
-        let unheld = (len..).zip(removed).filter(|(_, listed)| listed.legs.is_empty());
+        let removed = (self.list.tip().len..).zip(checked.iter().chain(unchecked));
+        let asked = removed.filter(|(_, listed)| listed.entry.answer.lost_from().is_none());
+        let unheld = asked.clone().filter(|(_, listed)| listed.entry.answer != Answer::Held);
         let mut hashes = earlier.map(|lost| lost.hashes.clone()).unwrap_or_default();
-        hashes.extend(unheld.map(|(index, listed)| (index, listed.hash)));
+        hashes.extend(unheld.chain(asked.last()).map(|(index, listed)| (index, listed.hash)));
         self.store_lost_blocks(Some(LostBlocks { hashes, order: order.into() }), tables);
     }
 

@@ -98,7 +98,7 @@ impl Builder {
                 Answer::Denied(denial) => manifest.denials.push((point.len - 1, *denial)),
                 Answer::Held => legs.extend_from_slice(held(question, answer)),
                 Answer::Keep(order) => manifest.kept_orders.push((point.len - 1, order.clone())),
-                Answer::Closed => {}
+                Answer::Closed | Answer::Lost(_) => {}
             }
             (manifest.holds, manifest.end) = (*point, Position(question.position().0 + 1));
         }

@@ -20,6 +20,7 @@ mod hold_time;
 mod holds;
 mod known_issues;
 mod listing;
+mod lost_orders;
 mod mandates;
 mod migration;
 mod movements;

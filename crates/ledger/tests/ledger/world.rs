@@ -9,8 +9,9 @@ use kestrel_ledger::rules::{
 };
 use kestrel_protocol::{
     Amount, Answer, Genesis, HoldPoint, Leg, Params, Question, Reason, Submission,
-    holds::{ExtendHolds, Extended, Object},
+    holds::{ExtendHolds, Extended, Object, ReportOrder},
     ledger::{FollowLedger, Verdict},
+    order::RunOrder,
 };
 use kestrel_raft::{Machine, MemoryTables, Tables, segment_key};
 use kestrel_retention::{SEGMENTS, Step, sealed};
@@ -92,7 +93,20 @@ impl World {
         reply
     }
 
+    /// A verifier has found all of the lost entries true.
+    pub fn report_order(&mut self, order: RunOrder) {
+        let stopped_at = Object { entry: self.ledger.holds_tip().1, blames_builder: false };
+        let participant = self.ledger.confirmers().keys().next().unwrap().clone();
+        self.execute(Command::ReportOrder {
+            participant,
+            call: ReportOrder { stopped_at, order }.into(),
+        });
+    }
+
     fn follow(&mut self) {
+        if self.ledger.awaits_lost_order() {
+            self.report_order(RunOrder::default());
+        }
         if self.ledger.holds_tip() != (self.builder.epoch, self.builder.tip()) {
             let from_head = FollowLedger { commit: u64::MAX, holds_epoch: 0, holds_len: 0 };
             self.builder.on_list(&self.ledger.holds_update(&from_head).holds);

@@ -10,7 +10,6 @@ use kestrel_protocol::order::{LateRun, MAX_SIZE_IN_BLOCK, RunOrder};
 use kestrel_protocol::{Answer, Position, Question};
 
 use super::{Answers, Execution, Phase, Stop};
-use crate::cross_block::Edit;
 use crate::{Executor, Fork, Tx};
 
 /// An order that is being followed.
@@ -80,21 +79,16 @@ impl<E: Executor> Execution<E> {
         }
     }
 
-    /// Once `tx` has spent its nonce, its sender's next transaction need not wait for a turn.
-    pub(super) fn end_wait_for_place(&mut self, tx: &Tx) {
-        if self.cross_block.turns.has(tx.sender) && self.nonce(tx.sender) > tx.nonce {
-            self.edit(Edit::Turn(tx.sender, None));
-            self.release(tx.sender, tx.nonce);
-        }
-    }
-
     fn is_within_kept_order(&self) -> bool {
         self.kept().reaches(self.end(), self.progress.now_ms)
     }
 
+    fn end_of_arrivals(&self) -> Position {
+        if self.progress.phase == Phase::Releasing { self.end().next() } else { self.end() }
+    }
+
     fn last_arrived(&self) -> Position {
-        let has_arrived = self.progress.phase == Phase::Releasing;
-        Position(self.end().0.saturating_sub((!has_arrived).into()))
+        Position(self.end_of_arrivals().0.saturating_sub(1))
     }
 
     /// Keeps the place of the present step's own transaction, for which this block has no room.
@@ -143,22 +137,31 @@ impl<E: Executor> Execution<E> {
             && self.env.has(Fork::OrderIsKept)
     }
 
-    /// Whether the block has yet to report its order. One that has done no work has none.
+    fn has_order(&self) -> bool {
+        self.env.has(Fork::OrderIsKept) && self.progress.work > 0
+    }
+
     pub(super) fn owes_its_order(&self) -> bool {
-        self.env.has(Fork::OrderIsKept)
-            && self.progress.work > 0
-            && !matches!(self.body.entries.last(), Some((Question::Close(_), _)))
+        self.has_order() && !matches!(self.body.entries.last(), Some((Question::Close(_), _)))
+    }
+
+    /// The order in which the block has run so far.
+    pub fn order(&self) -> RunOrder {
+        if !self.has_order() {
+            return RunOrder::default();
+        }
+        RunOrder {
+            start: self.start.position,
+            end: self.end_of_arrivals(),
+            last_ms: self.progress.now_ms,
+            unrun: self.body.unrun.clone(),
+            late: self.body.late.clone(),
+        }
     }
 
     pub(super) fn report_order(&mut self, answers: &mut Answers) -> Result<(), Stop> {
         if self.owes_its_order() {
-            let question = Question::Close(Arc::new(RunOrder {
-                start: self.start.position,
-                end: self.end(),
-                last_ms: self.progress.now_ms,
-                unrun: self.body.unrun.clone(),
-                late: self.body.late.clone(),
-            }));
+            let question = Question::Close(Arc::new(self.order()));
             if self.answer(&question, answers) != Some(Answer::Closed) {
                 return Err(Stop::Unanswered);
             }

@@ -185,7 +185,8 @@ impl<E: Executor> Execution<E> {
             Some(self.refusal_unrun(tx, Reason::WalletBlocked))
         } else if tx.nonce > next_nonce && self.is_behind_refusal(tx, next_nonce) {
             Some(Decision::Refuse(Reason::EarlierTransactionRefused))
-        } else if tx.nonce > next_nonce && funding == Funding::KeptPlace {
+        } else if tx.nonce > next_nonce && funding == Funding::KeptPlace && !self.is_full() {
+            // In a full block, what comes before it may be waiting for room.
             Some(Decision::Refuse(match self.cross_block.has_refused(tx.sender, next_nonce) {
                 true => Reason::EarlierTransactionRefused,
                 false => Reason::NonceGap,

@@ -36,8 +36,8 @@ impl<E: Executor> Execution<E> {
             }
             self.dequeue(tx.position);
             self.carry_out(&tx, funding, decision);
-            if funding == Funding::KeptPlace {
-                self.end_wait_for_place(&tx);
+            if funding == Funding::KeptPlace || (line.is_some() && self.has_filled_gap(&tx)) {
+                self.release_from_turn(&tx);
             }
             if let Some(line) = line.filter(|_| self.env.has(Fork::DeferredLines)) {
                 let work = self.progress.work - before;
@@ -53,6 +53,20 @@ impl<E: Executor> Execution<E> {
         // What is deferred from here on waits for the next cut.
         self.progress.budgets.deferred = 0;
         Ok(())
+    }
+
+    /// Whether the sender's next transaction had been waiting for `tx` to arrive.
+    fn has_filled_gap(&self, tx: &Tx) -> bool {
+        self.env.has(Fork::FilledGapsWait)
+            && self.queued_at_next_nonce(tx.sender).is_some_and(|next| next.position < tx.position)
+    }
+
+    /// If `tx` has spent its nonce, this lets its sender's next transaction run without a turn.
+    fn release_from_turn(&mut self, tx: &Tx) {
+        if self.cross_block.turns.has(tx.sender) && self.nonce(tx.sender) > tx.nonce {
+            self.end_turn(tx.sender);
+            self.release(tx.sender, tx.nonce);
+        }
     }
 
     /// Counts the `work` that the deferred `tx` has just had against its sender, unless it paid. If
@@ -151,11 +165,12 @@ impl<E: Executor> Execution<E> {
         })
     }
 
-    /// Whether `tx` waits only for its sender's next transaction, which came later than itself.
+    /// Whether `tx` waits only for room in a block, or for a deferred one that came later than itself.
     fn had_its_gap_filled(&self, tx: &Tx) -> bool {
         let is_filler = |next: &Arc<Tx>| next.position > tx.position;
         self.env.has(Fork::FilledGapsWait)
-            && self.queued_at_next_nonce(tx.sender).is_some_and(is_filler)
+            && (!self.cross_block.turns.has(tx.sender)
+                || self.queued_at_next_nonce(tx.sender).is_some_and(is_filler))
             && self.missing_nonce(tx).is_none()
     }
 
@@ -166,7 +181,7 @@ impl<E: Executor> Execution<E> {
         self.forget_old_outages();
         while let Some(tx) = self.first_overdue(from) {
             from = tx.position.next();
-            if !self.had_its_gap_filled(tx) {
+            if !self.had_its_gap_filled(tx) && !self.waits_for_its_place(tx) {
                 self.give_up(tx.position);
                 self.forget_old_outages();
             } else if !is_cut {
@@ -231,11 +246,14 @@ impl<E: Executor> Execution<E> {
     }
 
     pub(super) fn end_turn_if_done(&mut self, sender: Address) {
-        let turns = &self.cross_block.turns;
-        if turns.has(sender) && self.queued_at_next_nonce(sender).is_none() {
-            self.progress.budgets.is_turn_begun &= turns.first(0) != Some(sender);
-            self.edit(Edit::Turn(sender, None));
+        if self.cross_block.turns.has(sender) && self.queued_at_next_nonce(sender).is_none() {
+            self.end_turn(sender);
         }
+    }
+
+    fn end_turn(&mut self, sender: Address) {
+        self.progress.budgets.is_turn_begun &= self.cross_block.turns.first(0) != Some(sender);
+        self.edit(Edit::Turn(sender, None));
     }
 
     pub(super) fn enqueue(&mut self, tx: &Arc<Tx>, ready: bool) {

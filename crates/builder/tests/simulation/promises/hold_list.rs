@@ -1,11 +1,12 @@
 //! A record of the hold list, with its questions, kept from the calls that changed it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use alloy_primitives::B256;
 use kestrel_ledger::rules::{BankId, Ledger, State};
 use kestrel_protocol::holds::{
-    ExtendHolds, Extended, HoldEntry, Object, latest_end_ms, timely_end_ms,
+    ExtendHolds, Extended, HoldEntry, Loss, Object, latest_end_ms, timely_end_ms,
 };
 use kestrel_protocol::{Amendment, Answer, HoldPoint, Leg, Params, Position, Question, VERSION};
 
@@ -25,7 +26,10 @@ pub enum Cause {
     Time,
     ProvingLate,
     Freeze(BankId),
+    Recovery,
     Objection(Object),
+    /// A verifier has reported the order of lost blocks, in which it got this far.
+    Order(Object),
     Other,
 }
 
@@ -62,8 +66,6 @@ pub struct HoldList {
     pub has_forgery: bool,
     /// The epochs that may have cost a block. Removing a mere lie does not.
     pub losses: BTreeSet<u64>,
-    /// Set when an order is lost, or a false one is kept, because of a false entry.
-    pub has_voided_order: bool,
     /// Whether a lost block's order has yet to be listed.
     has_lost_order: bool,
     /// How many entries are committed.
@@ -91,9 +93,18 @@ impl HoldList {
         self.entries.last().map_or_else(HoldPoint::default, |entry| entry.after)
     }
 
+    fn lost_from(&self) -> Option<usize> {
+        self.entries.last()?.answer.lost_from().map(|from| from as usize)
+    }
+
+    /// The uncommitted entries that are not lost.
+    fn live(&self) -> Range<usize> {
+        self.head..self.lost_from().unwrap_or(self.entries.len())
+    }
+
     fn holds(&self) -> Earlier {
         let mut holds = Earlier::default();
-        holds.add(self.entries[self.head..].iter().flat_map(Entry::held));
+        holds.add(self.entries[self.live()].iter().flat_map(Entry::held));
         holds
     }
 
@@ -134,6 +145,7 @@ impl HoldList {
         if !reply.answers.is_empty() {
             assert_eq!(call.after, self.end(), "P8: a call that follows other entries was taken");
             assert!(!self.bars.contains(builder), "P8: a barred builder extended the list");
+            assert_eq!(self.lost_from(), None, "P7: a lost block was extended");
         }
         let mut is_on_track = true;
         let answered = call.predictions.into_iter().zip(&reply.answers).zip(expected);
@@ -153,6 +165,7 @@ impl HoldList {
                     self.check_end(&question, *end_ms, ledger);
                 }
                 Answer::Closed => assert!(matches!(question, Question::Close(_))),
+                Answer::Lost(_) => panic!("P6: a builder's call lost blocks"),
                 Answer::Keep(_) => {
                     assert!(
                         std::mem::take(&mut self.has_lost_order),
@@ -200,6 +213,7 @@ impl HoldList {
             Some(holds),
             "P8: a block that the list does not start with was committed"
         );
+        assert!(end <= self.live().end, "P8: a lost block was committed");
         self.head = end;
         &self.entries[start..end]
     }
@@ -248,61 +262,80 @@ impl HoldList {
         let now_ms = ledger.clock.now_ms;
         let floor_ms = self.params_at(self.head, 1, ledger).floor_ms();
         let lapses_by = |at_ms| self.closing_by_ms.values().any(|by_ms| *by_ms <= at_ms);
-        let cut_to = match cause {
+        let lost_from = match cause {
             Cause::Time => lapses_by(now_ms + LAPSE_AHEAD_MS).then_some(self.head),
             Cause::ProvingLate => (lapses_by(now_ms + floor_ms)
                 && self.lapsed_early_at.replace(self.head) != Some(self.head))
             .then_some(self.head),
-            Cause::Freeze(bank) => (self.head..self.entries.len()).find(|index| {
+            Cause::Recovery => Some(self.head),
+            Cause::Freeze(bank) => self.live().find(|index| {
                 let source = |leg| ledger.allocation(source_of(leg)).expect("a hold has a source");
                 self.entries[*index].held().iter().any(|leg| source(leg).involves(bank))
             }),
-            Cause::Objection(call) => (self.head..self.entries.len())
-                .find(|index| self.entries[*index].after == call.entry),
-            Cause::Other => None,
+            Cause::Objection(_) | Cause::Order(_) | Cause::Other => None,
         };
-        self.check_bars(cut_to, ledger);
-        if let Some(len) = cut_to {
-            assert!(epoch > self.epoch, "P8: holds outlived a freeze, a lapse or an objection");
+        let call = match (cause, self.lost_from()) {
+            (Cause::Objection(call), None) | (Cause::Order(call), Some(_)) => Some(call),
+            _ => None,
+        };
+        let stopped_at = (self.head..self.entries.len())
+            .find(|index| call.is_some_and(|call| self.entries[*index].after == call.entry));
+        self.check_bars(stopped_at, ledger);
+        if let Some(from) = lost_from {
+            self.lose(from, cause);
+        }
+        if let Some((index, call)) = stopped_at.zip(call) {
+            assert!(epoch > self.epoch, "P8: entries outlived a verifier's report");
             self.epoch = epoch;
-            self.cut_back(len, cause);
+            self.cut_back(index, call);
         }
         assert_eq!((epoch, tip), (self.epoch, self.end()), "P6: the list was cut without cause");
         self.check_holds(ledger);
     }
 
-    fn cut_back(&mut self, len: usize, cause: Cause) {
-        let removed = self.entries.split_off(len);
-        let (count, is_loss) = match cause {
-            Cause::Objection(_) => (Count::Objections, self.has_forgery),
-            Cause::Freeze(_) => (Count::FreezesThatCut, true),
-            Cause::Time | Cause::ProvingLate | Cause::Other => (Count::Lapses, true),
-        };
-        self.counts.add(count, 1);
-        self.doublings = MOST_DOUBLINGS.min(self.doublings + u32::from(count == Count::Lapses));
-        self.losses.extend(is_loss.then_some(self.epoch));
+    fn lose(&mut self, from: usize, cause: Cause) {
+        let is_recovery = matches!(cause, Cause::Recovery);
+        if let Cause::Freeze(_) = cause {
+            self.counts.add(Count::FreezesThatCut, 1);
+        } else if !is_recovery {
+            self.counts.add(Count::Lapses, 1);
+            self.doublings = MOST_DOUBLINGS.min(self.doublings + 1);
+        }
+        let (question, answer) =
+            (Question::Rebuild, Answer::Lost(Loss { from: from as u64, is_recovery }));
+        let after = self.end().then(&HoldEntry::new(&question, answer.clone()));
+        self.entries.push(Entry {
+            question,
+            answer,
+            is_liars: false,
+            builder: String::new(),
+            after,
+        });
+    }
+
+    /// A verifier's execution has stopped at the entry `index`.
+    fn cut_back(&mut self, index: usize, call: Object) {
+        let (lost_from, first) = (self.lost_from(), &self.entries[index]);
+        let is_objection = first.answer.lost_from().is_none();
+        if is_objection {
+            assert!(first.is_liars || self.has_forgery, "P6: a true entry was objected to");
+            let is_barred = self.bars.contains(&first.builder);
+            assert!(is_barred || self.has_forgery, "P4: a liar was not barred");
+            assert!(is_barred || !call.blames_builder, "P4: a liar was not barred");
+            self.counts.add(Count::Objections, 1);
+        }
+        self.losses.extend((lost_from.is_some() || self.has_forgery).then_some(self.epoch));
+        let removed = self.entries.split_off(lost_from.map_or(index, |from| from.min(index)));
         for Entry { question, answer, .. } in &removed {
             if let Answer::End { end_ms, .. } = answer {
                 self.lost_ends_ms.insert(question.position(), *end_ms);
             }
         }
-        if count == Count::Objections || removed.iter().any(|entry| entry.is_liars) {
+        let is_recovery = |it: &Entry| matches!(it.answer, Answer::Lost(loss) if loss.is_recovery);
+        if is_objection || removed.iter().any(|entry| entry.is_liars || is_recovery(entry)) {
             self.lost_ends_ms.clear();
         }
-        for entry in &removed {
-            if let Question::Close(_) | Question::Rebuild = entry.question {
-                self.has_voided_order |= entry.is_liars || count == Count::Objections;
-                self.has_lost_order |=
-                    count != Count::Objections || entry.question == Question::Rebuild;
-            }
-        }
-        if let Cause::Objection(call) = cause {
-            let first = &removed[0];
-            assert!(first.is_liars || self.has_forgery, "P6: a true entry was objected to");
-            let is_barred = self.bars.contains(&first.builder);
-            assert!(is_barred || self.has_forgery, "P4: a liar was not barred");
-            assert!(is_barred || !call.blames_builder, "P4: a liar was not barred");
-        }
+        self.has_lost_order |= removed.iter().any(|entry| entry.question == Question::Rebuild);
     }
 
     fn check_bars(&mut self, cut_to: Option<usize>, ledger: &Store<Ledger>) {

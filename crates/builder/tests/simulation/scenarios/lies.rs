@@ -29,6 +29,8 @@ fn a_made_up_hold_is_gone_within_an_interval_and_denies_nobody() {
 fn a_call_that_follows_a_lost_entry_is_stale_although_the_list_is_as_long_again() {
     let mut world = idle(14);
     let (id, bank) = (lasting_allocation(&mut world, 100), world.bank(BANKS[0]));
+    let builders = ["builder-0", "builder-1", "builder-2"];
+    builders.iter().for_each(|name| kill(&mut world, name));
     let [lost, other, late] = [1, 2, 3]
         .map(|amount| vec![(world.made_up_leg(Position(u64::MAX), id, amount), Answer::Held)]);
     assert_eq!(world.lie(LIAR, lost).answers, [Answer::Held]);
@@ -36,6 +38,8 @@ fn a_call_that_follows_a_lost_entry_is_stale_although_the_list_is_as_long_again(
     for is_frozen in [true, false] {
         world.write(Party::Operator, Action::SetFrozen(bank, is_frozen)).unwrap();
     }
+    world.run_until("the list is cut back", |it| !it.ledger.machine.awaits_lost_order());
+    world.lift_bars();
     assert_eq!(world.lie(LIAR, other).answers, [Answer::Held]);
     let (new_epoch, tip) = world.ledger.machine.holds_tip();
     assert!(tip.len == after.len && tip.hash != after.hash);
@@ -44,6 +48,7 @@ fn a_call_that_follows_a_lost_entry_is_stale_although_the_list_is_as_long_again(
         let call = ExtendHolds { epoch, after, predictions: late.clone(), is_caught_up: false };
         assert_eq!(world.extend(LIAR, call).stopped, Some(Stopped::Stale));
     }
+    builders.iter().for_each(|name| restart(&mut world, name));
     world.drain();
 }
 

@@ -2,8 +2,11 @@
 
 use alloy_primitives::{TxKind, hex};
 use kestrel_chain::testing::{BALANCE, unsigned};
+use kestrel_protocol::order::LateRun;
+use kestrel_protocol::{Answer, Question};
 
 use super::*;
+use crate::lies::LIAR;
 
 /// A call that is heavy only if it is as `has_paid` says whether `other` has paid anything.
 fn heavy_if(wallet: Wallet, other: Wallet, has_paid: bool) -> SignedTx {
@@ -22,6 +25,12 @@ fn heavy_if(wallet: Wallet, other: Wallet, has_paid: bool) -> SignedTx {
 /// A freeze loses a block with two withdrawals, a call and a payment. In the rebuilt block the first
 /// withdrawal is denied, and the second no longer is.
 fn assert_keeps_its_place(call: SignedTx, freeze_after_ms: u64) {
+    assert_keeps_its_place_through(call, freeze_after_ms, |world| {
+        world.set_frozen(world.bank(BANKS[1]), true);
+    });
+}
+
+fn assert_keeps_its_place_through(call: SignedTx, after_ms: u64, lose: fn(&mut World)) {
     let mut world = idle(14);
     let (doomed, bank) =
         (allocation(&mut world, BANKS[1], 100, Expiry::Never), world.bank(BANKS[0]));
@@ -40,7 +49,7 @@ fn assert_keeps_its_place(call: SignedTx, freeze_after_ms: u64) {
     world.post(200, Wallet::new(1).withdraw(0, B256::ZERO, offered, BANKS[0], 1));
     world.post(300, call);
     world.post(400, payment);
-    world.run_idle(freeze_after_ms);
+    world.run_idle(after_ms);
     let order = |blocks: Vec<&Arc<kestrel_chain::Block>>| {
         let hashes = blocks.into_iter().flat_map(|block| &block.txs).map(|tx| tx.hash);
         Vec::from_iter(hashes.filter(|hash| sent.contains(hash)))
@@ -51,7 +60,7 @@ fn assert_keeps_its_place(call: SignedTx, freeze_after_ms: u64) {
     assert_eq!(first, sent);
 
     edit(&mut world, offered, Edit::Accept);
-    world.set_frozen(world.bank(BANKS[1]), true);
+    lose(&mut world);
     world.drain();
     let rebuilt = order(world.promises.committed.iter().collect());
     assert_eq!(rebuilt.len(), 2);
@@ -68,9 +77,57 @@ fn a_call_that_a_lifted_denial_makes_heavy_keeps_its_place() {
     assert_keeps_its_place(heavy_if(Wallet::new(2), Wallet::new(1), true), 3_000);
 }
 
-/// A known issue: a block reports its order only when it ends.
 #[test]
-#[should_panic(expected = "a rebuilt block reordered two senders")]
 fn a_call_keeps_its_place_in_a_block_that_was_not_yet_sealed() {
     assert_keeps_its_place(heavy_if(Wallet::new(2), Wallet::new(0), false), 700);
+}
+
+#[test]
+fn a_call_keeps_its_place_through_a_recovery_that_loses_no_record() {
+    for after_ms in [700, 3_000] {
+        let call = heavy_if(Wallet::new(2), Wallet::new(1), true);
+        assert_keeps_its_place_through(call, after_ms, World::report_log_recovery);
+    }
+}
+
+/// The freeze comes before any verifier has seen the lie.
+#[test]
+fn a_rebuild_does_not_follow_a_builders_false_order() {
+    let mut world = with_builders(1, 14);
+    let doomed = allocation(&mut world, BANKS[1], 100, Expiry::Never);
+    let payments = [1, 2].map(|wallet| Wallet::new(wallet).pay(0, Wallet::new(3).address, 1));
+    world.post(100, Wallet::new(0).withdraw(0, B256::ZERO, doomed, BANKS[1], 1));
+    world.post(200, payments[0].clone());
+    world.post(300, payments[1].clone());
+    world.run_idle(600);
+    kill(&mut world, "builder-0");
+    world.run_until("the block ends", |world| world.promises.truth().question().is_some());
+    let pending = world.promises.truth().pending();
+    let [first, second] = [1, 2].map(|index| pending.txs().get(index).unwrap().position);
+    let mut order = pending.order();
+    (order.unrun, order.late) = (vec![first], vec![LateRun { tx: first, after: second }]);
+    let lie = vec![(Question::Close(order.into()), Answer::Closed)];
+    assert_eq!(world.lie(LIAR, lie).answers, [Answer::Closed]);
+    world.set_frozen(world.bank(BANKS[1]), true);
+    restart(&mut world, "builder-0");
+    world.drain();
+    let txs = world.promises.committed.iter().flat_map(|block| &block.txs);
+    assert_eq!(Vec::from_iter(txs.map(|tx| tx.hash)), payments.map(|tx| tx.hash));
+    assert_eq!(world.promises.count(Bars), 1);
+}
+
+/// No node then gets as far as the next question.
+#[test]
+fn blocks_are_rebuilt_when_as_many_are_lost_as_can_be_in_flight() {
+    let mut world = idle(200);
+    provers::names(0..200).for_each(|name| world.node(&name).extra_proof_ms = 150_000);
+    let doomed = allocation(&mut world, BANKS[1], 100, Expiry::Never);
+    let withdrawal = Wallet::new(0).withdraw(0, B256::ZERO, doomed, BANKS[1], 1);
+    world.post(100, withdrawal.clone());
+    world.run_idle(140_000);
+    assert_eq!(world.promises.truth().branch().len(), kestrel_chain::MAX_DEPTH);
+    provers::names(0..200).for_each(|name| world.node(&name).extra_proof_ms = 0);
+    world.set_frozen(world.bank(BANKS[1]), true);
+    world.drain();
+    assert_eq!(outcome(&world, &withdrawal), Err(Reason::BankFrozen));
 }

@@ -2,9 +2,9 @@
 
 use kestrel_ledger::rules::{Action, Command, Done, Party, Write, Written, token_hash};
 use kestrel_protocol::activation::KnownVersion;
-use kestrel_protocol::holds::{ExtendHolds, Extended, Object};
-use kestrel_protocol::ledger::Verdict;
-use kestrel_protocol::{Submission, VERSION};
+use kestrel_protocol::holds::{ExtendHolds, Extended, Object, ReportOrder};
+use kestrel_protocol::ledger::{LogRecovery, Verdict};
+use kestrel_protocol::{Amendment, Submission, VERSION};
 
 use super::World;
 use crate::promises::Cause;
@@ -53,6 +53,30 @@ impl World {
         let Store { machine, tables, clock, .. } = &mut self.ledger;
         machine.answer_objection(clock.now_ms, participant, call, tables);
         self.promises.list.follow(Cause::Objection(call), &self.ledger);
+    }
+
+    pub(super) fn report_order(&mut self, participant: String, call: ReportOrder) {
+        self.tick_ledger();
+        let (Store { machine, tables, clock, .. }, stopped_at) =
+            (&mut self.ledger, call.stopped_at);
+        machine.execute(
+            clock.now_ms,
+            Command::ReportOrder { participant, call: call.into() },
+            tables,
+        );
+        self.promises.list.follow(Cause::Order(stopped_at), &self.ledger);
+    }
+
+    /// The log has been forced to go on, and has lost nothing.
+    pub fn report_log_recovery(&mut self) {
+        self.tick_ledger();
+        let Store { machine, tables, clock, .. } = &mut self.ledger;
+        let recovery = LogRecovery { forced_s: self.now_ms / 1000, now_ms: self.now_ms };
+        machine.execute(clock.now_ms, Command::NoteLogRecovery(Some(recovery)), tables);
+        let due =
+            Amendment::new(VERSION, self.params.clone()).after(machine.heartbeat().recoveries());
+        self.promises.list.amendments.insert(machine.record().number + 1, due);
+        self.promises.list.follow(Cause::Recovery, &self.ledger);
     }
 
     pub(super) fn proving_late(&mut self) {

@@ -6,7 +6,7 @@ use kestrel_ledger::rules::read_settled_ids;
 use kestrel_log::Command;
 use kestrel_protocol::Role;
 use kestrel_protocol::batch::PackedTxs;
-use kestrel_protocol::holds::Object;
+use kestrel_protocol::holds::{Object, ReportOrder};
 use kestrel_protocol::judge::SourceBatch;
 use kestrel_protocol::ledger::LedgerUpdate;
 use kestrel_protocol::log::{Append, Appended, ControlRecord, LogBatch, SignedTx};
@@ -63,6 +63,10 @@ pub enum Message {
     Object {
         from: usize,
         call: Object,
+    },
+    Order {
+        from: usize,
+        call: ReportOrder,
     },
     Seals {
         from: usize,
@@ -129,6 +133,7 @@ impl World {
             Message::Request { from, .. }
             | Message::Publish { from, .. }
             | Message::Seals { from, .. }
+            | Message::Order { from, .. }
             | Message::Object { from, .. } => from,
             Message::Reply { to, .. }
             | Message::Log { to, .. }
@@ -210,7 +215,10 @@ impl World {
                 let participant = self.peers.verifiers[&self.nodes[from].name].clone();
                 self.object(&participant, call);
             }
-            Message::Object { .. } => {}
+            Message::Order { from, call } if self.weather.ledger_is_up(now_ms) => {
+                self.report_order(self.peers.verifiers[&self.nodes[from].name].clone(), call);
+            }
+            Message::Object { .. } | Message::Order { .. } => {}
             Message::Job(message) => self.take_job_message(message),
             Message::Seals { from, life, seals } => self.take_seals(from, life, seals),
             Message::SealsRecorded { to, has_mandate, .. } => {

@@ -84,6 +84,7 @@ impl World {
                     match report {
                         Report::Forged(call) => publish(Role::Verifier, call.0),
                         Report::FalseEntry(call) => Message::Object { from: index, call },
+                        Report::LostOrder(call) => Message::Order { from: index, call },
                     }
                 }));
             }
