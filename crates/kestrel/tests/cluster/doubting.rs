@@ -47,7 +47,9 @@ async fn reopen_refuses_while_nothing_shows_which_tokens_were_replaced() {
         }
         let _nodes = hosts.spawn(&cluster, "all");
         let bootstrap = &["bootstrap", "--replace", "1"][..if has_archive { 3 } else { 1 }];
-        hosts.run(bootstrap).await.succeeded();
+        let started = hosts.run(bootstrap).await;
+        let logs = || cluster.nodes.iter().map(|it| fs::read_to_string(it.log_file()).unwrap());
+        assert_eq!(started.code, Some(0), "{started:?}\n{}", String::from_iter(logs()));
 
         // The certificate vouches for the token.
         for read in [&["operator", "banks"][..], &["audit"]] {

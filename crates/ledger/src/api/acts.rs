@@ -23,6 +23,7 @@ impl Api {
         let after = fields.optional("cursor", Fields::number)?.unwrap_or(0);
         let limit = fields.limit(ACTS_PER_PAGE, ACTS_PER_PAGE)?;
         fields.finish()?;
+        self.until(|ledger, _| ledger.has_dated_its_restores()).await?;
         let numbering = self.replica.read(|ledger, _| ledger.numbering(Party::Operator));
         let answer = self.history(move |tables, registry| {
             check_cursor(after, &numbering, tables)
