@@ -70,7 +70,8 @@ async fn bring_back(net: &mut Devnet, flags: &[&str]) {
         restore_with(net, name, flags).await.succeeded();
     }
     net.resume(&[]).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    // The archives of earlier releases are at earlier versions.
+    net.run(&["operator", "reopen", "--keep-version"]).await.succeeded();
 }
 
 async fn restore_backup(net: &Devnet) {
