@@ -150,6 +150,7 @@ impl Report {
                     "historyDamaged",
                     "historyFailing",
                     "certificateProblem",
+                    "keyProblem",
                 ]
                 .iter()
                 .any(|key| nodes.iter().any(|node| node.details.contains_key(*key))),

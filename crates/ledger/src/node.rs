@@ -31,7 +31,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// Runs a replica of Harrowgate until it has to stop.
 pub async fn run(node: Node) -> anyhow::Result<()> {
     let key = node.secrets.ledger_key.clone().context("a ledger node needs secrets.ledgerKey")?;
-    let keys = Arc::new(ServiceKeys::new(key));
+    let keys = Arc::new(ServiceKeys::new(key, node.keys_file.clone())?);
     let tokens =
         node.secrets.token_hashes.as_ref().context("a ledger node needs secrets.tokenHashes")?;
     let genesis_config =
@@ -44,7 +44,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 
     calls::serve(&node.net, &replica, &reader);
     keys.clone().serve(&node.net, replica.clone());
-    review::serve(&node.net, &replica, reads.is_some());
+    review::serve(&node.net, &replica, keys.clone(), reads.is_some());
     participants::serve(&node.net, &replica);
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
@@ -72,8 +72,8 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         }
     };
     // In this task, each entry would wake the main thread on its way to the followers' tasks.
-    let (net, fed) = (node.net.clone(), replica.clone());
-    let feeding = tokio::spawn(async move { feed::serve(&net, &fed, keys).await });
+    let (net, fed, signing) = (node.net.clone(), replica.clone(), keys.clone());
+    let feeding = tokio::spawn(async move { feed::serve(&net, &fed, signing).await });
     let feeding = AbortOnDropHandle::new(feeding);
     tokio::select! {
         (never, ()) = join(retain, migrate(&replica)) => never,
@@ -81,7 +81,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         ended = feeding => Ok(ended?),
         never = carry_over => never,
         never = keep_time(&replica) => never,
-        never = report(&replica, &node.health) => never,
+        never = report(&replica, &keys, &node.health) => never,
     }
 }
 
@@ -114,7 +114,7 @@ async fn keep_time(replica: &Replica<Ledger>) -> ! {
     }
 }
 
-async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
+async fn report(replica: &Replica<Ledger>, keys: &ServiceKeys, health: &Health) -> ! {
     let watched = replica.status();
     let (mut barred, mut mandates) = (BTreeSet::new(), participants::Reporter::default());
     loop {
@@ -144,6 +144,7 @@ async fn report(replica: &Replica<Ledger>, health: &Health) -> ! {
         health.set("versionInForce", heartbeat.protocol_version);
         health.set("activeVersion", heartbeat.active_version);
         health.set("officersNote", replica.read(|ledger, _| ledger.officers_note()));
+        health.set("keyProblem", replica.read(|ledger, _| keys.problem(ledger)));
         report_hold_time(replica.read(|ledger, _| ledger.hold_time()), health);
         barred = report_bars(replica, health, &barred);
         kestrel_net::next_tick(REPORT_INTERVAL).await;

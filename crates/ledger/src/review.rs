@@ -1,20 +1,27 @@
 //! The calls with which the operator's certificate conducts a review.
 
+use std::sync::Arc;
+
 use alloy_primitives::B256;
 use kestrel_net::{CallError, Caller, Net};
 use kestrel_protocol::ledger::{ReclaimToken, Recovery, Reopen, SkipLostHistory};
 use kestrel_raft::Replica;
 
-use crate::rules::{Action, CarryOver, Command, Ledger, Party, Write, Written};
+use crate::{
+    rules::{Action, CarryOver, Command, Ledger, Party, Write, Written},
+    service_keys::ServiceKeys,
+};
 
 const UNKNOWN: &str = "which tokens, banks and wallets the lost history had shut out, and a leaked \
     token would work again";
 const REMEDY: &str = "have each party confirm or replace its token, freeze any bank that has not, \
     and then give --without-archive";
 
-pub fn serve(net: &Net, replica: &Replica<Ledger>, has_archive: bool) {
+pub fn serve(net: &Net, replica: &Replica<Ledger>, keys: Arc<ServiceKeys>, has_archive: bool) {
     let this = replica.clone();
-    net.handle(move |_: Caller, Reopen(recovery)| reopen(this.clone(), recovery, has_archive));
+    net.handle(move |_: Caller, Reopen(recovery)| {
+        reopen(this.clone(), keys.clone(), recovery, has_archive)
+    });
     let this = replica.clone();
     net.handle(move |_: Caller, ReclaimToken(hash)| reclaim_token(this.clone(), hash));
     let this = replica.clone();
@@ -23,6 +30,7 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, has_archive: bool) {
 
 async fn reopen(
     replica: Replica<Ledger>,
+    keys: Arc<ServiceKeys>,
     reviewed: Recovery,
     has_archive: bool,
 ) -> Result<(), CallError> {
@@ -42,6 +50,10 @@ async fn reopen(
     if replica.read(|ledger, _| ledger.lacks_token(Party::Operator)) {
         let problem = "the lost history had replaced the operator's token, so that has ended; \
             run `kestrel operator reclaim-token` first";
+        return Err(CallError::Invalid(problem.into()));
+    }
+    // A block that opened under a prover's key which nobody has could never be proved.
+    if let Some(problem) = replica.read(|ledger, _| keys.problem(ledger)) {
         return Err(CallError::Invalid(problem.into()));
     }
     Ok(replica.submit(Command::ReopenAfter(reviewed).into()).await.map(drop)?)

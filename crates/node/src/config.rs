@@ -175,6 +175,9 @@ pub struct Secrets {
     /// A ledger's key at genesis. Those of later rotations are derived from it, as a prover's are.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ledger_key: Option<SecretKey>,
+    /// A ledger's.
+    #[serde(default, skip_serializing_if = "LaterSecrets::is_empty")]
+    pub later_secrets: LaterSecrets,
     /// A ledger's: the hash of each party's token at genesis, by the party's name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub token_hashes: Option<BTreeMap<String, B256>>,
@@ -184,6 +187,23 @@ pub struct Secrets {
     /// A verifier's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub participant: Option<Participant>,
+}
+
+/// The ledger's secrets that replacements of the authority have added. Rotated keys are derived from
+/// the last, so an earlier copy of `keys.json` cannot give them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct LaterSecrets {
+    /// Oldest first. A backup may need any of them.
+    pub in_use: Vec<SecretKey>,
+    /// It waits until the old authority is retired, which shuts out every replica that lacks it.
+    pub next: Option<SecretKey>,
+}
+
+impl LaterSecrets {
+    pub fn is_empty(&self) -> bool {
+        self.in_use.is_empty() && self.next.is_none()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -224,6 +224,7 @@ impl Health {
     /// | `archiveDamage` | log, ledger | which dropped segments the archive has lost |
     /// | `historyDamaged` | rpc | true while an object of its history has no good copy |
     /// | `historyFailing` | rpc | true while it cannot archive, check or drop its history |
+    /// | `keyProblem` | ledger | that it lacks the secret behind a rotated key |
     /// | `archiveTailProblem` | log, ledger | why a restore from the archive would lack its newest records |
     /// | `epoch` | log, ledger | the leader's epoch in the archive |
     /// | `epochProblem` | log, ledger | that the leader's epoch is contested, or cannot be read |

@@ -46,6 +46,7 @@ pub struct Node {
     pub genesis_dir: PathBuf,
     /// The folder of `keys.json`.
     pub keys_dir: PathBuf,
+    pub keys_file: PathBuf,
     pub secrets: Secrets,
     /// Derived from the key of its certificate, so no other node has it, and it outlasts the disk.
     pub own_secret: [u8; 32],
@@ -175,6 +176,7 @@ impl Node {
             data,
             genesis: Arc::new(genesis),
             genesis_dir: config.genesis.parent().unwrap_or(Path::new("")).to_owned(),
+            keys_file: config.keys.clone(),
             keys_dir: config.keys.parent().unwrap_or(Path::new("")).to_owned(),
             own_secret: keccak256(["kestrel/own-secret/2", &identity.key].concat()).0,
             secrets: keys.secrets,
@@ -229,7 +231,7 @@ fn check_keys(keys: &Keys, config: &Config, genesis: &Genesis) -> Result<(), Str
             config.role, config.name
         ));
     }
-    let Secrets { ledger_key, token_hashes, prover_key, participant } = &keys.secrets;
+    let Secrets { ledger_key, token_hashes, prover_key, participant, .. } = &keys.secrets;
     let (ledger_key, prover_key) = (ledger_key.as_ref(), prover_key.as_ref());
     match role {
         Role::Ledger if ledger_key.is_none_or(|key| key.public() != genesis.params.ledger_key) => {

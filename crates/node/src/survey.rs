@@ -159,6 +159,7 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
             "timeSourceProblem",
             "markProblem",
             "certificateProblem",
+            "keyProblem",
             "outputProblem",
             "forcingProblem",
         ]

@@ -136,6 +136,7 @@ pub fn empty_genesis() -> (Genesis, Secrets) {
     };
     let secrets = Secrets {
         ledger_key: Some(key.clone()),
+        later_secrets: Default::default(),
         token_hashes: Some(Default::default()),
         prover_key: Some(key),
         participant: None,

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anstream::println;
+use anstream::{eprintln, println};
 use anyhow::{bail, ensure};
 use tokio::time::{Instant, sleep};
 
@@ -100,6 +100,12 @@ pub async fn run(Args { dir, command }: Args) -> anyhow::Result<()> {
         && folder.is_next_step(change)?
     {
         check.until_all_are_current(&folder).await?;
+        if change == Change::UseAuthority && !folder.draw_ledger_secret().await? {
+            eprintln!(
+                "warning: no replica shows that protocol version 5 is active, so the ledger keeps its \
+                 secret. If that was stolen, replace the authority again after `kestrel operator activate`"
+            );
+        }
     }
     folder.change_certificates(change)?;
     println!("{outcome}");

@@ -15,12 +15,13 @@ use kestrel_net::{
     tls::{self, Certificate, Identity, Subject, TlsFiles},
 };
 use kestrel_node::{certificates, cluster::Cluster, config::Keys, survey};
+use kestrel_protocol::Role;
 use rayon::prelude::*;
 use serde::Deserialize;
 
 use super::{
     Folder,
-    chain::ChainSecrets,
+    chain::{ChainSecrets, random_key},
     folder::{OPERATOR_KEYS, SECRETS},
 };
 
@@ -87,6 +88,9 @@ impl<'a> Issuing<'a> {
         }
         if identity != keys.identity {
             keys.identity = identity;
+            if keys.secrets.ledger_key.is_some() {
+                keys.secrets.later_secrets = self.secrets.later_secrets.clone();
+            }
             files::write_json(path, &keys, Access::Owner)?;
         }
         Ok(())
@@ -163,10 +167,29 @@ impl Folder {
                 let former = std::mem::replace(&mut secrets.authority, next);
                 secrets.former_authority = Some(former.certificate);
             }
-            Change::RetireAuthority => secrets.former_authority = None,
+            Change::RetireAuthority => {
+                secrets.former_authority = None;
+                secrets.later_secrets.in_use.extend(secrets.later_secrets.next.take());
+            }
         }
         files::write_json(&self.path.join(SECRETS), &secrets, Access::Owner)?;
         self.update_certificates(&Issuing::new(&secrets, renewed_for)?)
+    }
+
+    /// Draws the secret that the ledger's replicas get with their next certificates. It returns false,
+    /// and draws none, unless one shows that protocol version 5 is active: release 0.4.0 refuses such files.
+    pub async fn draw_ledger_secret(&self) -> anyhow::Result<bool> {
+        let http = reqwest::Client::builder().no_proxy().build()?;
+        for node in self.nodes()?.iter().filter(|node| node.role == Role::Ledger) {
+            let status = survey::ask(&http, &node.name, &node.ops).await;
+            if status.and_then(|it| it.details.get("activeVersion")?.as_u64()) >= Some(5) {
+                let mut secrets = self.checked_secrets()?;
+                secrets.later_secrets.next = Some(random_key().into());
+                files::write_json(&self.path.join(SECRETS), &secrets, Access::Owner)?;
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Makes whatever changes an earlier command left unmade.

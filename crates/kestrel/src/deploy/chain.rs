@@ -7,6 +7,7 @@ use anyhow::{Context, bail, ensure};
 use kestrel_chain::blocked;
 use kestrel_ledger::rules::token_hash;
 use kestrel_net::tls::Authority;
+use kestrel_node::config::LaterSecrets;
 use kestrel_protocol::{
     Genesis, Params, PublicKey, SecretKey,
     genesis::{BulkWallets, COIN, GenesisAccount, LegPolicy},
@@ -102,6 +103,8 @@ pub struct ChainSecrets {
     /// The Ethereum key of the account that receives fees.
     pub operator_key: B256,
     pub ledger_key: SecretKey,
+    #[serde(default, skip_serializing_if = "LaterSecrets::is_empty")]
+    pub later_secrets: LaterSecrets,
     pub prover_key: SecretKey,
     /// The signing keys that `init` made.
     pub participants: BTreeMap<String, SecretKey>,
@@ -312,6 +315,7 @@ impl ChainSecrets {
             former_authority: None,
             operator_key: random_key(),
             ledger_key: random_key().into(),
+            later_secrets: LaterSecrets::default(),
             prover_key: random_key().into(),
             participants: BTreeMap::new(),
             own_keys: BTreeMap::new(),

@@ -32,6 +32,11 @@ pub(super) fn write(
         let only = |role| node.role == role;
         let secrets = Secrets {
             ledger_key: only(Role::Ledger).then(|| chain.ledger_key.clone()),
+            later_secrets: if only(Role::Ledger) {
+                chain.later_secrets.clone()
+            } else {
+                Default::default()
+            },
             token_hashes: only(Role::Ledger).then(|| chain.tokens.hashes()),
             prover_key: only(Role::Prover).then(|| chain.prover_key.clone()),
             participant: node

@@ -1,5 +1,7 @@
 //! `kestrel certificates`, and a participant that makes its own keys.
 
+mod stolen_keys;
+
 use std::fs;
 
 use kestrel::client::Client;

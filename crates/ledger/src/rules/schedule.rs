@@ -33,7 +33,7 @@ pub struct Edition {
     pub wallets: Arc<BTreeMap<Address, bool>>,
     /// What the two keys in `params` are [derived](kestrel_protocol::SecretKey::derive) with.
     pub ledger_salt: Option<B256>,
-    pub(super) prover_salt: Option<B256>,
+    pub prover_salt: Option<B256>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
