@@ -31,6 +31,20 @@ impl Api {
             return Ok(render(&json!({ "party": self.registry().name(party) })));
         }
         let party = admitted?;
+        if matches!(
+            method,
+            Read::GetAllocation
+                | Read::GetDeposit
+                | Read::ListAllocations
+                | Read::ListDeposits
+                | Read::GetBalance
+                | Read::ListBanks
+                | Read::GetUpdates
+        ) {
+            // A new leader answers before its first command has ended the edits that fell due.
+            let now_ms = self.replica.now_ms();
+            self.until(|ledger, _| ledger.deadline_before(now_ms).is_none()).await?;
+        }
         let history = || self.replica.read(|ledger, _| ledger.recovery());
         let began_in = history();
         let answer = self.read_for(party, credential, method, Fields::new(params)?).await;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     CommandError, Deed, Done, Edition, Ledger, NewHoldTime, Outcome, Schedule, hold_list::Listed,
+    hold_time::HoldTimer,
 };
 
 /// What the operator changes in one command. Longer proofs may need a longer hold time.
@@ -92,10 +93,15 @@ impl Ledger {
         self.schedule.open(self.next_block())
     }
 
-    pub(super) fn amend(&mut self, new: &NewParams, tables: &mut dyn Tables) -> Outcome {
+    pub(super) fn amended(&self, new: &NewParams) -> Result<(Params, HoldTimer), CommandError> {
         let params = self.schedule.newest().params.amended(&new.values);
         let params = params.map_err(CommandError::OutOfRange)?;
         let timer = self.hold_timer_after(new.hold_time, params.floor_ms())?;
+        Ok((params, timer))
+    }
+
+    pub(super) fn amend(&mut self, new: &NewParams, tables: &mut dyn Tables) -> Outcome {
+        let (params, timer) = self.amended(new)?;
         let edition = self.open_edition()?;
         edition.params = params.into();
         let first_block = edition.first_block;

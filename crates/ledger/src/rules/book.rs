@@ -223,7 +223,11 @@ impl Book {
 
     /// Whether an edit has waited for as long as it may.
     pub fn has_lapsed(&self, now_ms: u64) -> bool {
-        self.deadlines.first().is_some_and(|(at_ms, _)| *at_ms <= now_ms)
+        self.first_deadline_ms().is_some_and(|at_ms| at_ms <= now_ms)
+    }
+
+    pub fn first_deadline_ms(&self) -> Option<u64> {
+        self.deadlines.first().map(|(at_ms, _)| *at_ms)
     }
 
     /// A hold changes neither the state of its source, nor its row, nor what builders copy.

@@ -1,7 +1,8 @@
 //! Tells banks of the draws on their allocations that a block refused.
 //!
 //! It is done at the commit, since until then a denial can be taken back. A refusal is free, so
-//! they are counted, and a block adds only so many updates.
+//! they are counted, and a block adds only so many updates. From version 5 on, those that
+//! anybody can cause are named last, so that they hide no others.
 
 use std::collections::BTreeMap;
 
@@ -30,6 +31,40 @@ pub struct Denials {
     pub block: u64,
 }
 
+/// Who sent a denied leg, in the order in which denials are named.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Sender {
+    NamedDrawer,
+    /// The allocation lets anybody draw.
+    AnyDrawer,
+    Stranger,
+}
+
+struct Denied {
+    id: B256,
+    banks: [BankId; 2],
+    reason: Reason,
+    sender: Sender,
+}
+
+impl Denied {
+    fn of(listed: &Listed) -> Option<Self> {
+        let Answer::Denied(Denial { reason, .. }) = listed.entry.answer else { return None };
+        let unnamed = match reason {
+            Reason::AlreadySettled | Reason::WrongRecipient | Reason::WrongDrawer => {
+                Sender::Stranger
+            }
+            _ => Sender::AnyDrawer,
+        };
+        let (id, banks, sender) = match listed.note {
+            Note::DeniedToDrawer { id, banks } => (id, banks, Sender::NamedDrawer),
+            Note::DeniedOn { id, banks } => (id, banks, unnamed),
+            _ => return None,
+        };
+        Some(Self { id, banks, reason, sender })
+    }
+}
+
 /// One bank's denials in one block.
 #[derive(Default)]
 struct Tally {
@@ -48,7 +83,11 @@ impl Ledger {
         let leg = legs.get(denial.leg as usize).filter(|leg| leg.kind == LegKind::Withdrawal)?;
         let id = (denial.reason != Reason::AllocationMissing).then_some(leg.allocation)?;
         let allocation = self.allocation(id, tables)?;
-        Some(Note::DeniedOn { id, banks: [allocation.owner, allocation.recipient()?] })
+        let banks = [allocation.owner, allocation.recipient()?];
+        Some(match self.is_active(5) && allocation.drawer.address == Some(leg.sender) {
+            true => Note::DeniedToDrawer { id, banks },
+            false => Note::DeniedOn { id, banks },
+        })
     }
 
     pub(super) fn tell_denials<'a>(
@@ -57,7 +96,11 @@ impl Ledger {
         block: u64,
         tables: &mut dyn Tables,
     ) {
-        for (bank, Tally { named, rest }) in tally(entries) {
+        let mut denied = Vec::from_iter(entries.filter_map(Denied::of));
+        if self.is_active(5) {
+            denied.sort_by_key(|it| it.sender);
+        }
+        for (bank, Tally { named, rest }) in tally(denied) {
             let named = named.into_iter().map(|((id, reason), count)| {
                 let allocation = self.allocation(id, tables).expect("no allocation is forgotten");
                 (Some((allocation.about(id, SettledLeg::None).into(), reason)), count)
@@ -70,21 +113,16 @@ impl Ledger {
     }
 }
 
-fn tally<'a>(entries: impl Iterator<Item = &'a Listed>) -> BTreeMap<BankId, Tally> {
+fn tally(denied: Vec<Denied>) -> BTreeMap<BankId, Tally> {
     let (mut tallies, mut room) = (BTreeMap::<_, Tally>::new(), NAMED_IN_A_BLOCK);
-    for listed in entries {
-        let (&Note::DeniedOn { id, banks }, Answer::Denied(denial)) =
-            (&listed.note, &listed.entry.answer)
-        else {
-            continue;
-        };
+    for Denied { id, banks, reason, .. } in denied {
         for bank in &banks[usize::from(banks[0] == banks[1])..] {
             let Tally { named, rest } = tallies.entry(*bank).or_default();
             let has_room = room > 0 && named.len() < NAMED_TO_A_BANK;
-            match named.get_mut(&(id, denial.reason)) {
+            match named.get_mut(&(id, reason)) {
                 Some(count) => *count += 1,
                 None if has_room => {
-                    named.insert((id, denial.reason), 1);
+                    named.insert((id, reason), 1);
                     room -= 1;
                 }
                 None => *rest += 1,

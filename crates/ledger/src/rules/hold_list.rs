@@ -71,6 +71,11 @@ pub(super) enum Note {
     },
     /// The order of the block that the entry closes.
     Ran(Arc<RunOrder>),
+    /// From version 5 on, in place of `DeniedOn` if the allocation names the leg's sender as its drawer.
+    DeniedToDrawer {
+        id: B256,
+        banks: [BankId; 2],
+    },
 }
 
 impl Listed {

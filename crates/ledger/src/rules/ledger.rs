@@ -233,9 +233,19 @@ impl Ledger {
         self.history.put(key, value, self.now_ms, tables);
     }
 
+    /// The first `closesBy` of an edit that still waits, if that is before `time_ms`.
+    pub fn deadline_before(&self, time_ms: u64) -> Option<u64> {
+        self.book.first_deadline_ms().filter(|deadline_ms| *deadline_ms < time_ms)
+    }
+
     /// Does what has fallen due before a command.
     pub(super) fn advance(&mut self, now_ms: u64, tables: &mut dyn Tables) {
         self.skipped.note(self.now_ms, now_ms);
+        // No command comes during an election or an outage, so time stops at a deadline inside one.
+        if let Some(deadline_ms) = self.deadline_before(now_ms).filter(|_| self.is_active(5)) {
+            self.now_ms = self.now_ms.max(deadline_ms);
+            self.lapse_holds_within(0, tables);
+        }
         self.now_ms = self.now_ms.max(now_ms);
         self.leave_v1(tables);
         self.book.save(ROWS_SAVED_PER_COMMAND, tables);

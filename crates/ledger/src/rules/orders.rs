@@ -8,7 +8,7 @@ use kestrel_protocol::parameter::Parameter;
 use kestrel_raft::Tables;
 use serde::{Deserialize, Serialize};
 
-use super::{Action, Ledger, Outcome, Party, Rotation, Waiting, Write};
+use super::{Action, CommandError, Ledger, Outcome, Party, Rotation, Waiting, Write};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
@@ -33,9 +33,18 @@ impl Ledger {
     }
 
     pub(super) fn request_order(&mut self, write: &Write, tables: &mut dyn Tables) -> Outcome {
-        if let Action::AddBank(new) = &write.action {
-            self.registry.check_new_spelling(&new.name)?;
-            self.check_new_token(new.token_hash, tables)?;
+        if !self.has_approver() {
+            return Err(CommandError::NoApprover);
+        }
+        match &write.action {
+            Action::AddBank(new) => {
+                self.registry.check_new_spelling(&new.name)?;
+                self.check_new_token(new.token_hash, tables)?;
+            }
+            Action::SetConfirmer(name, key) => self.check_confirmer(name, key.as_deref())?,
+            Action::RotateKey(rotation) => rotation.check(tables)?,
+            Action::Amend(new) => _ = self.amended(new)?,
+            _ => {}
         }
         let (id, action) = (self.new_id(write.token_hash), write.action.clone().into());
         self.add_request(Waiting::Order(Order { id, action }), Party::Operator, tables)

@@ -42,6 +42,16 @@ pub enum ServiceKey {
 }
 
 impl Rotation {
+    pub(super) fn check(&self, tables: &dyn ReadTables) -> Result<(), CommandError> {
+        if let Self::Fees { address } = *self
+            && ([gateway::ADDRESS, Address::ZERO].contains(&address)
+                || read_wallet(address, tables).is_some_and(|row| row.change.is_blocked))
+        {
+            return Err(CommandError::BadFeeAccount);
+        }
+        Ok(())
+    }
+
     pub fn public(&self) -> ServiceKey {
         match *self {
             Self::Ledger { handover, .. } => ServiceKey::Ledger(handover.next.into()),
@@ -65,12 +75,7 @@ fn former_key_row(last_block: u64) -> Vec<u8> {
 
 impl Ledger {
     pub(super) fn rotate_key(&mut self, rotation: &Rotation, tables: &mut dyn Tables) -> Outcome {
-        if let Rotation::Fees { address } = *rotation
-            && ([gateway::ADDRESS, Address::ZERO].contains(&address)
-                || read_wallet(address, tables).is_some_and(|row| row.change.is_blocked))
-        {
-            return Err(CommandError::BadFeeAccount);
-        }
+        rotation.check(tables)?;
         let edition = self.open_edition()?;
         let params = Arc::make_mut(&mut edition.params);
         match *rotation {

@@ -237,21 +237,30 @@ impl Ledger {
         Done::Frozen(bank, frozen)
     }
 
+    pub(super) fn check_confirmer(
+        &self,
+        name: &str,
+        key: Option<&PublicKey>,
+    ) -> Result<(), CommandError> {
+        let confirmers = &self.confirmers.keys;
+        match (key, confirmers.contains_key(name), confirmers.len()) {
+            (None, false, _) => Err(CommandError::UnknownConfirmer),
+            (None, true, 1) => Err(CommandError::LastConfirmer),
+            (Some(_), false, MAX_CONFIRMERS..) => Err(CommandError::TooManyConfirmers),
+            _ => Ok(()),
+        }
+    }
+
     fn set_confirmer(
         &mut self,
         name: &str,
         key: Option<&PublicKey>,
         tables: &mut dyn Tables,
     ) -> Outcome {
-        let confirmers = &mut self.confirmers.keys;
-        let old = match (key, confirmers.contains_key(name)) {
-            (None, false) => return Err(CommandError::UnknownConfirmer),
-            (None, true) if confirmers.len() == 1 => return Err(CommandError::LastConfirmer),
-            (None, true) => confirmers.remove(name),
-            (Some(_), false) if confirmers.len() >= MAX_CONFIRMERS => {
-                return Err(CommandError::TooManyConfirmers);
-            }
-            (Some(key), _) => confirmers.insert(name.to_owned(), *key),
+        self.check_confirmer(name, key)?;
+        let old = match key {
+            None => self.confirmers.keys.remove(name),
+            Some(key) => self.confirmers.keys.insert(name.to_owned(), *key),
         };
         if old.as_ref() != key {
             self.on_confirmer_set(name, tables);

@@ -41,4 +41,5 @@ mod statements;
 mod tokens;
 mod version_3;
 mod version_4;
+mod version_5;
 mod world;

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Each `denied` update's allocation and reason, if it names them, and its count.
-fn denials(world: &World, bank: &str) -> Vec<(Option<(B256, Reason)>, u64)> {
+pub fn denials(world: &World, bank: &str) -> Vec<(Option<(B256, Reason)>, u64)> {
     let updates = world.updates(Party::Bank(world.bank(bank)), 0).into_iter();
     let denied = updates.filter_map(|update| match update.about {
         About::Denials(Denials { named: Some((about, reason)), count, .. }) => match *about {

@@ -186,7 +186,7 @@ impl World {
         self.accept(owner, self.offer(amount, None))
     }
 
-    fn accept(&mut self, owner: &str, offer: Action) -> B256 {
+    pub fn accept(&mut self, owner: &str, offer: Action) -> B256 {
         let id = made(self.write(owner, offer).unwrap()).0;
         self.edit("birch", id, Edit::Accept).unwrap();
         id

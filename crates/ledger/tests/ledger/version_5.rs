@@ -1,0 +1,92 @@
+//! Rules that begin with protocol version 5.
+
+use alloy_primitives::Address;
+use kestrel_ledger::rules::{
+    Action, Command, CommandError, Edit, Kind, NewHoldTime, NewParams, Party, Rotation,
+};
+use kestrel_protocol::{Answer, Leg, Question, Reason, order::RunOrder, parameter::Parameter};
+
+use crate::{
+    movements::with_approver,
+    payments::denials,
+    world::{HOLD_MS, World, leg},
+};
+
+fn just_activated() -> World {
+    let mut world = with_approver();
+    world.execute(Command::activate(5.try_into().unwrap()));
+    world
+}
+
+#[test]
+fn a_request_that_cannot_apply_is_refused_at_once() {
+    let mut world = just_activated();
+    let fees = Rotation::Fees { address: Address::ZERO };
+    let price = NewParams {
+        values: [(Parameter::MinGasPrice, 5_000_000_000)].into(),
+        hold_time: NewHoldTime { usual_ms: Some(1), cap_ms: None },
+    };
+    let least_ms = 2 * world.ledger.params().floor_ms();
+    for (action, refusal) in [
+        (Action::SetConfirmer("typo".into(), None), CommandError::UnknownConfirmer),
+        (Action::RotateKey(Box::new(fees.into())), CommandError::BadFeeAccount),
+        (Action::Amend(price.into()), CommandError::HoldTimeTooShort { least_ms }),
+    ] {
+        assert_eq!(world.write("operator", action), Err(refusal));
+    }
+    assert_eq!(world.ledger.requests(), []);
+}
+
+#[test]
+fn a_bank_hears_of_its_drawers_denied_draws_whatever_strangers_send() {
+    let mut world = just_activated();
+    for reference in 0..32 {
+        let mut offer = world.offer(1, None);
+        if let (Action::CreateAllocation { drawer, .. }, 16..) = (&mut offer, reference) {
+            drawer.address = None;
+        }
+        let id = world.accept("alder", offer);
+        let strangers = Leg { sender: Address::repeat_byte(0xee), ..leg(reference, id, 2) };
+        world.hold(&[strangers]).unwrap_err();
+    }
+    let id = world.live(1, None);
+    world.hold(&[leg(40, id, 2)]).unwrap_err();
+    world.hold(&[Leg { recipient: "cedar".into(), ..leg(41, id, 1) }]).unwrap_err();
+    world.reload();
+    world.commit();
+
+    let told = denials(&world, "alder");
+    let own =
+        [Reason::AllocationInsufficient, Reason::WrongRecipient].map(|it| (Some((id, it)), 1));
+    assert_eq!(told[..2], own);
+    assert!(told[2..16].iter().all(|it| it.0.unwrap().1 == Reason::AllocationInsufficient));
+    assert_eq!(told[16..], [(None, 18)]);
+}
+
+#[test]
+fn an_edit_whose_deadline_passes_in_an_election_ends_at_its_deadline() {
+    let mut world = just_activated();
+    let id = world.live(5, None);
+    world.hold(&[leg(1, id, 1)]).unwrap();
+    let closes_by_ms = world.edit("alder", id, Edit::Revoke).unwrap().closes_by_ms;
+    world.pass(HOLD_MS - 300);
+    world.pass(400);
+    let last = world.updates(Party::Bank(world.bank("alder")), 0).pop().unwrap();
+    assert_eq!((last.kind, last.time_ms), (Kind::Revoked, closes_by_ms));
+    assert_eq!(world.ledger.heartbeat().time_ms, world.now_ms);
+}
+
+#[test]
+fn the_version_in_force_is_the_new_one_when_its_first_block_is_rebuilt() {
+    let mut world = just_activated();
+    let id = world.live(5, None);
+    world.hold(&[leg(1, id, 1)]).unwrap();
+    world.extend(vec![(Question::Close(RunOrder::default().into()), Answer::Closed)]);
+    world.edit("alder", id, Edit::Revoke).unwrap();
+    world.pass(HOLD_MS);
+    for _ in 0..2 {
+        world.open();
+        assert!(matches!(world.builder.entries[0].1, Answer::Keep(_)));
+        assert_eq!(world.ledger.heartbeat().protocol_version, 5);
+    }
+}
