@@ -135,6 +135,11 @@ pub enum Refusal {
     BadDeputy { name: String },
     #[error("the new key has not signed for this participant, or a participant has it already")]
     BadNewKey,
+    #[error(
+        "the operator's files may have a key of genesis, so both officers must replace it, with \
+         `kestrel operator set-confirmer`"
+    )]
+    FirstKey,
 }
 
 /// A statement that Harrowgate has applied, with the confirmers' epoch that it began.

@@ -105,6 +105,10 @@ impl Ledger {
         if novelty == Novelty::New && (is_taken || !new.is_possessed(self.params().chain_id)) {
             return Err(Refusal::BadNewKey);
         }
+        let is_first = self.genesis_config.confirmers.get(&new.participant) == Some(&signed.signer);
+        if novelty == Novelty::New && is_first && self.distrusts_first_secrets() {
+            return Err(Refusal::FirstKey);
+        }
         Ok(novelty)
     }
 

@@ -56,12 +56,14 @@ impl Ledger {
         self.tokens.iter().any(|(hash, it)| *it == Party::Approver && !self.is_first_token(hash))
     }
 
-    /// The operator's files have each bank's first token, so it only reads once there are two officers.
+    /// The operator's files may have every secret of genesis, so those lose rights once there are two officers.
+    pub(super) fn distrusts_first_secrets(&self) -> bool {
+        self.is_active(5) && !self.genesis_config.single_officer && self.has_two_officers()
+    }
+
+    /// Whether it only reads.
     pub(super) fn is_spent_first_token(&self, hash: &B256) -> bool {
-        self.is_active(5)
-            && !self.genesis_config.single_officer
-            && self.is_first_token(hash)
-            && self.has_two_officers()
+        self.is_first_token(hash) && self.distrusts_first_secrets()
     }
 
     /// The members that still have the token that `init` made.

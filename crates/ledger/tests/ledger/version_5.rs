@@ -2,11 +2,18 @@
 
 use alloy_primitives::Address;
 use kestrel_ledger::rules::{
-    Action, Command, CommandError, Edit, Kind, NewHoldTime, NewParams, Party, Rotation,
+    Action, Command, CommandError, Edit, Kind, NewHoldTime, NewParams, NewToken, Party, Rotation,
+    token_hash,
 };
-use kestrel_protocol::{Answer, Leg, Question, Reason, order::RunOrder, parameter::Parameter};
+use kestrel_protocol::{
+    Answer, Leg, Question, Reason,
+    mandates::{NewKey, Refusal, Signed},
+    order::RunOrder,
+    parameter::Parameter,
+};
 
 use crate::{
+    blocks::{CHAIN_ID, key},
     movements::with_approver,
     payments::denials,
     world::{HOLD_MS, World, leg},
@@ -89,4 +96,19 @@ fn the_version_in_force_is_the_new_one_when_its_first_block_is_rebuilt() {
         assert!(matches!(world.builder.entries[0].1, Answer::Keep(_)));
         assert_eq!(world.ledger.heartbeat().protocol_version, 5);
     }
+}
+
+#[test]
+fn a_confirmers_first_key_cannot_replace_itself_once_there_are_two_officers() {
+    let replace = |world: &mut World, (name, sequence), old, new| {
+        let new = NewKey::new(CHAIN_ID, (name, world.ledger.recovery(), sequence), &key(new));
+        let signed = Signed::new(CHAIN_ID, new, &key(old));
+        world.execute(Command::ReplaceKey(Box::new(signed.into()))).stated()
+    };
+    let mut world = just_activated();
+    replace(&mut world, ("west", 1), "west", "own").unwrap();
+    let own = NewToken { hash: token_hash("second") };
+    world.write("approver", Action::RotateOwnToken(own.into())).unwrap();
+    assert_eq!(replace(&mut world, ("north", 1), "north", "taken"), Err(Refusal::FirstKey));
+    replace(&mut world, ("west", 2), "own", "next").unwrap();
 }
