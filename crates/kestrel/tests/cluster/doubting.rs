@@ -53,7 +53,12 @@ async fn reopen_refuses_while_nothing_shows_which_tokens_were_replaced() {
 
         // The certificate vouches for the token.
         for read in [&["operator", "banks"][..], &["audit"]] {
-            eventually(read[0], async || hosts.run(read).await.code.filter(|it| *it == 0)).await;
+            let passes = async || {
+                let ran = hosts.run(read).await;
+                eprint!("{}", ran.stderr);
+                ran.code.filter(|it| *it == 0)
+            };
+            eventually(read[0], passes).await;
         }
         hosts.run(&["operator", "reopen"]).await.failed_naming(&["tokens", "--without-archive"]);
         hosts.run(&["operator", "reopen", "--without-archive"]).await.succeeded();
