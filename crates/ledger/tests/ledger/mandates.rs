@@ -1,6 +1,6 @@
 //! The limits on what participants sign. The builder's simulation tests what commits do with it.
 
-use kestrel_ledger::rules::{Action, Command, read_stand_ins};
+use kestrel_ledger::rules::{Action, Command, NewToken, read_stand_ins, token_hash};
 use kestrel_protocol::{
     ledger::{Rejection, Verdict},
     mandates::{Mandate, NewKey, Refusal, STATEMENTS_PER_DAY, Signed},
@@ -8,6 +8,7 @@ use kestrel_protocol::{
 
 use crate::{
     blocks::{CHAIN_ID, CONFIRMERS, key},
+    movements::with_approver,
     version_3::under_version_3,
     version_4::under_version_4,
     world::World,
@@ -91,4 +92,16 @@ fn a_copy_of_a_commit_may_lack_what_the_first_lacked_even_once_the_mandate_has_e
     assert_eq!(world.submit(block), Verdict::Committed);
     let missing = Rejection::MissingConfirmation { participant: "west".into() };
     assert_eq!(world.submit(without_deputy), Verdict::Rejected(missing));
+}
+
+/// A known bug: `init` leaves the keys that it makes in the operator's folder.
+#[test]
+#[should_panic(expected = "a key from the operator's files chose who confirms")]
+fn a_key_that_init_made_cannot_choose_a_participants_deputies() {
+    let mut world = with_four(with_approver());
+    world.execute(Command::activate(5.try_into().unwrap()));
+    let own = NewToken { hash: token_hash("second") };
+    world.write("approver", Action::RotateOwnToken(own.into())).unwrap();
+    let given = give(&mut world, "north", 1, &["fir"]);
+    assert!(given.is_err(), "a key from the operator's files chose who confirms");
 }
