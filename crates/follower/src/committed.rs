@@ -5,21 +5,26 @@ use futures::{
     stream::{self, BoxStream},
 };
 use kestrel_chain::Step;
-use kestrel_net::Feed;
+use kestrel_net::{Feed, Net};
 use kestrel_node::Node;
 use kestrel_protocol::{
-    Position, Proposal,
+    Params, Position, Proposal,
     ledger::{FollowLedger, Heartbeat},
     log::FollowLog,
 };
 
 /// Harrowgate's signed commits, from block `first` on, which is at least 1.
 pub fn commits(node: &Node, first: u64) -> BoxStream<'static, Proposal> {
+    commits_through(&node.net, &node.genesis.params, first)
+}
+
+/// As [`commits`], for a command.
+pub fn commits_through(net: &Net, params: &Params, first: u64) -> BoxStream<'static, Proposal> {
     let start = FollowLedger { commit: first, holds_epoch: 0, holds_len: 0 };
     let next = |mut feed: Feed<FollowLedger>| async move {
         Some((stream::iter(feed.next().await.update.commits), feed))
     };
-    stream::unfold(node.net.ledger_feed(start, &node.genesis.params), next).flatten().boxed()
+    stream::unfold(net.ledger_feed(start, params), next).flatten().boxed()
 }
 
 /// Whether the log has other records than those that block `head` was made from. A log loses

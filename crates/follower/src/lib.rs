@@ -56,7 +56,7 @@ mod watchdog;
 
 pub use chase::Chase;
 pub use checkpoints::{Checkpoints, Saved};
-pub use committed::commits;
+pub use committed::{commits, commits_through};
 pub use decode::longest_gather;
 pub use format::{read_snapshot, write_snapshot};
 pub use inputs::{Input, Inputs, LogInput};

@@ -88,6 +88,9 @@ pub fn serve(node: &Node) {
         let failed = |error: kestrel_raft::Fatal| CallError::Unavailable(error.to_string());
         async move { blocking(move || number_recovery(&data_dir, unix_s)).await.map_err(failed) }
     });
+    if node.role == Role::Log {
+        kestrel_rpc::receipts_backup::serve(node);
+    }
     crate::restore::provenance::serve(node);
 }
 

@@ -49,7 +49,7 @@ mod workers;
 
 pub use front::run as run_front;
 pub use history::{
-    backfill::{FetchBlock, Page},
+    backfill::{FetchBlock, Page, backup as receipts_backup},
     borrow::ListParts,
 };
 pub use node::run;

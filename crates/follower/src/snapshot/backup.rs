@@ -58,8 +58,13 @@ pub async fn back_up(
 }
 
 fn write(block: &Block, path: &Path) -> io::Result<()> {
-    let mut file = File::create(path)?;
+    let file = File::create(path)?;
     write_snapshot(block, BufWriter::new(&file))?;
+    append_digest(file, path)
+}
+
+/// Ends the `file` that has just been written at `path`, and syncs it.
+pub fn append_digest(mut file: File, path: &Path) -> io::Result<()> {
     file.write_all(digest(File::open(path)?)?.as_slice())?;
     file.sync_all()
 }
@@ -76,12 +81,17 @@ fn digest(mut input: impl Read) -> io::Result<B256> {
 
 /// The block whose state the file holds, if the file is whole.
 pub fn check(path: &Path) -> anyhow::Result<Proposal> {
+    check_digest(path)?;
+    Ok(block_in(path)?)
+}
+
+pub fn check_digest(path: &Path) -> anyhow::Result<()> {
     let (mut file, mut stored) = (File::open(path)?, Vec::new());
     let bytes = file.metadata()?.len().saturating_sub(B256::len_bytes() as u64);
     let found = digest((&file).take(bytes))?;
     file.read_to_end(&mut stored)?;
     ensure!(found.as_slice() == stored, "it is damaged or cut short");
-    Ok(block_in(path)?)
+    Ok(())
 }
 
 fn block_in(path: &Path) -> io::Result<Proposal> {
@@ -91,7 +101,12 @@ fn block_in(path: &Path) -> io::Result<Proposal> {
 
 /// Gives the log's replica in `data_dir` this state to serve.
 pub fn install(path: &Path, data_dir: &Path) -> io::Result<()> {
-    let mut copy = File::create(data_dir.join(FILE))?;
+    copy_into(path, data_dir, FILE)
+}
+
+/// Copies a backup's file into a data folder, durably.
+pub fn copy_into(path: &Path, data_dir: &Path, name: &str) -> io::Result<()> {
+    let mut copy = File::create(data_dir.join(name))?;
     io::copy(&mut File::open(path)?, &mut copy)?;
     copy.sync_all()?;
     File::open(data_dir)?.sync_all()

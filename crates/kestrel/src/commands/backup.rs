@@ -22,13 +22,14 @@ use kestrel_raft::{
     encode,
 };
 use kestrel_retention::epochs::{Past, Reaches, Timeline, check_not_before};
+use kestrel_rpc::receipts_backup;
 use tempfile::TempPath;
 
 use super::cluster_arg::ClusterArg;
 use crate::past::{ChainArchive, Inquiry};
 use crate::restore::{
     archive::{Archives, Plan, last_record_ms},
-    backup::{Checked, Files},
+    backup::{Backup, Checked, Files},
     damage, date,
     fence::stop_old_hosts,
     provenance::Provenance,
@@ -170,9 +171,9 @@ const COPY_ATTEMPTS: usize = 3;
 const LOG_WAIT: Duration = Duration::from_secs(10);
 
 fn files_in(folder: &Path) -> Files {
-    let [ledger, log, state] =
-        ["ledger", "log", "state"].map(|name| folder.join(format!("{name}.backup")));
-    Files { ledger, log, state }
+    let [ledger, log, state, receipts] =
+        ["ledger", "log", "state", "receipts"].map(|name| folder.join(format!("{name}.backup")));
+    Files { ledger, log, state, receipts }
 }
 
 fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
@@ -188,12 +189,12 @@ pub async fn backup(args: BackupArgs) -> anyhow::Result<()> {
     fs::create_dir_all(&folder).with_context(in_folder)?;
     let directory = File::open(&folder).with_context(in_folder)?;
     ensure!(directory.try_lock().is_ok(), "another backup is being written to {}", in_folder());
-    let Files { ledger, log, state } = files_in(&folder);
+    let Files { ledger, log, state, receipts } = files_in(&folder);
     // The log's file gets its name last, so a backup that has that one is whole.
-    let paths = [state, ledger, log];
+    let paths = [state, receipts, ledger, log];
     let partial = |path: &PathBuf| path.with_added_extension("partial");
     // A command that was killed between its renames has left part of a backup.
-    if !paths[2].exists() && partial(&paths[2]).exists() {
+    if !paths[3].exists() && partial(&paths[3]).exists() {
         let mut named = paths.iter().filter(|path| path.exists());
         named.try_for_each(|path| fs::rename(path, partial(path))).with_context(in_folder)?;
     }
@@ -201,10 +202,11 @@ pub async fn backup(args: BackupArgs) -> anyhow::Result<()> {
         ensure!(!path.exists(), "{} exists; a backup never overwrites another", path.display());
     }
 
-    let [state, ledger, log] = paths.each_ref().map(partial);
-    let drafts = [&state, &ledger, &log].map(TempPath::try_from_path);
+    let [state, receipts, ledger, log] = paths.each_ref().map(partial);
+    let drafts = [&state, &receipts, &ledger, &log].map(TempPath::try_from_path);
     let drafts = drafts.into_iter().collect::<Result<Vec<_>, _>>()?;
-    let checked = copy(&net, &genesis, &Files { ledger, log, state }, without_state).await?;
+    let checked =
+        copy(&net, &genesis, &Files { ledger, log, state, receipts }, without_state).await?;
 
     let mut written = drafts.into_iter().zip(&paths).filter(|(draft, _)| draft.exists());
     written.try_for_each(|(draft, path)| draft.persist(path))?;
@@ -240,6 +242,9 @@ async fn copy(
         copied.context("backing up the log")?;
         let backup = files.check(genesis)?;
         if backup.needs_no_archive() || without_state {
+            if !without_state {
+                copy_receipts(net, genesis, &backup, &files.receipts).await?;
+            }
             return Ok(backup.checked);
         }
     }
@@ -247,6 +252,25 @@ async fn copy(
         "the records after the wallets' state left the log's window before they were copied; raise \
          `retain` under [archive], or {ADVICE}"
     )
+}
+
+/// A backup without them is better than none, so rpc nodes that are down do not fail it.
+async fn copy_receipts(
+    net: &Net,
+    genesis: &Genesis,
+    backup: &Backup,
+    path: &Path,
+) -> anyhow::Result<()> {
+    let Some(dropped) = backup.dropped.last() else { return Ok(()) };
+    let Checked { id, head, .. } = backup.checked;
+    let copied = receipts_backup::back_up((net, &genesis.params), id.id, (dropped.end, head), path);
+    if let Some(number) = copied.await.context("backing up the receipts")? {
+        eprintln!(
+            "warning: no rpc node gave block {number}, so this backup needs the archive for the \
+             receipts of that block and earlier ones"
+        );
+    }
+    receipts_backup::check(path).map(drop).with_context(|| path.display().to_string())
 }
 
 pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
@@ -308,6 +332,9 @@ async fn from_backup(
     provenance.write(data_dir)?;
     if *role == Role::Log && backup.state_end.is_some() {
         state_backup::install(&files.state, data_dir).context("copying the wallets' state")?;
+    }
+    if *role == Role::Log && files.receipts.try_exists()? {
+        receipts_backup::install(&files.receipts, data_dir).context("copying the receipts")?;
     }
     let checked = backup.checked;
     let source = (Origin { role: *role, genesis: genesis.hash }, checked.id);

@@ -33,6 +33,8 @@ pub struct Files {
     pub log: PathBuf,
     /// A backup that has the whole log has no such file, and nor has one of release 0.4.0 or earlier.
     pub state: PathBuf,
+    /// Only a backup with a state has these.
+    pub receipts: PathBuf,
 }
 
 pub struct Backup {
@@ -105,6 +107,11 @@ impl Files {
         let both = format!("{} and {}", ledger_file.display(), log_file.display());
         let id = ledger.pair_with(&log);
         let id = id.with_context(|| format!("{both} are from different backups"))?;
+        if self.receipts.try_exists()? {
+            let name = self.receipts.display().to_string();
+            let of = kestrel_rpc::receipts_backup::check(&self.receipts).context(name.clone())?;
+            ensure!(of == id.id, "{name} and {} are from different backups", log_file.display());
+        }
 
         let head = blocks.last().map(|head| (head.header.number, head.manifest.end()));
         let (head, needed) = head.unwrap_or_default();

@@ -7,6 +7,8 @@
 //! Harrowgate's signed feed. Blocks that no peer has, and those of protocol version 1, whose
 //! refusals have no root, are derived here from the log.
 
+pub mod backup;
+
 use std::{
     future::pending,
     ops::RangeInclusive,
@@ -17,7 +19,10 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, future::join_all};
+use futures::{
+    FutureExt,
+    future::{join, join_all},
+};
 use kestrel_chain::Block;
 use kestrel_follower::{Replay, archived_state, load_genesis};
 use kestrel_history::{HistoryError, Reach, Summary, Times, rlp_length};
@@ -50,8 +55,8 @@ use crate::{
 /// Outcomes are read this many at a time.
 const CHUNK: u32 = 128;
 /// A page ends with the outcome that takes it past this size.
-const PAGE_BYTES: usize = 1 << 20;
-const FETCH_TIME: Duration = Duration::from_secs(10);
+pub(super) const PAGE_BYTES: usize = 1 << 20;
+pub(super) const FETCH_TIME: Duration = Duration::from_secs(10);
 /// A call lasts while it moves, but a peer is not trusted to end its page.
 const PAGE_TIME: Duration = Duration::from_secs(60);
 /// How many peers are asked for block 0, and how long they get.
@@ -62,7 +67,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// After this many such rounds the node derives the blocks itself.
 const ROUNDS: u32 = 5;
 /// The blocks that are worth opening the feed of commits anew, to fetch them or to skip them.
-const SPAN: u64 = 64;
+pub(super) const SPAN: u64 = 64;
 
 /// Asks for a finalized block's result, with its outcomes from index `first` on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,7 +130,8 @@ pub async fn fill(node: &Node, blocks: &Arc<Blocks>) -> anyhow::Result<()> {
     let recalling = async { recalling.await.map(|()| has_recalled.store(true, Relaxed)) };
     let filling =
         async { tokio::try_join!(biased; recalling, fill_gap(node, blocks, &has_recalled)) };
-    let covering = borrow::cover_gap(node, blocks).then(|()| pending());
+    let covering =
+        join(borrow::cover_gap(node, blocks), backup::take(node, blocks)).then(|_| pending());
     tokio::select! { biased; filled = filling => filled.map(drop), never = covering => never }
 }
 
@@ -221,7 +227,8 @@ async fn fetch_all(
                 if commit.manifest.v2().is_none() {
                     return Ok(Some(update.heartbeat.first_v2_block.map_or(u64::MAX, |it| it - 1)));
                 }
-                let fetched = fetch_from_any(&node.net, blocks, &commit, &mut turn).await;
+                let fetched =
+                    fetch_from_any(&node.net, &blocks.params().limits, &commit, &mut turn).await;
                 let Some((summary, outcomes)) = fetched else {
                     tracing::warn!(number, "no peer has this block");
                     return Ok(Some(u64::MAX));
@@ -241,7 +248,7 @@ async fn fetch_all(
 /// A checked block from any other rpc node, starting with the one that last helped.
 pub(super) async fn fetch_from_any(
     net: &Net,
-    blocks: &Blocks,
+    limits: &Limits,
     commit: &Proposal,
     turn: &mut usize,
 ) -> Option<(Summary, Vec<Outcome>)> {
@@ -251,7 +258,7 @@ pub(super) async fn fetch_from_any(
         for _ in 0..peers.len() {
             let peer = &peers[*turn % peers.len()].name;
             if !net.shuns(peer)
-                && let Some(block) = take_from(net, peer, blocks, commit).await
+                && let Some(block) = take_from(net, peer, limits, commit).await
             {
                 return Some(block);
             }
@@ -262,13 +269,13 @@ pub(super) async fn fetch_from_any(
     None
 }
 
-async fn take_from(
+pub(super) async fn take_from(
     net: &Net,
     peer: &str,
-    blocks: &Blocks,
+    limits: &Limits,
     commit: &Proposal,
 ) -> Option<(Summary, Vec<Outcome>)> {
-    let fetched = fetch(net, peer, commit, &blocks.params().limits).await?;
+    let fetched = fetch(net, peer, commit, limits).await?;
     let (commit, number) = (commit.clone(), commit.header.number);
     let checked = blocking(move || {
         let result = fetched?;

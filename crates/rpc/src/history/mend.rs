@@ -73,7 +73,8 @@ impl Work {
                 if commit.manifest.v2().is_none() || commit.header.number != self.left.start {
                     return Ok(());
                 }
-                let fetched = fetch_from_any(&node.net, blocks, &commit, &mut turn).await;
+                let fetched =
+                    fetch_from_any(&node.net, &blocks.params().limits, &commit, &mut turn).await;
                 let Some((summary, outcomes)) = fetched else { return Ok(()) };
                 self.push(move |it| it.encode(&summary, outcomes.into_iter())).await?;
                 if self.left.is_empty() {

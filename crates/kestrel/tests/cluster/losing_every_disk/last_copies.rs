@@ -193,3 +193,21 @@ async fn a_backup_that_needs_the_state_fails_if_nobody_has_it() {
     net.run(&["backup", "monday"]).await.failed_naming(&["wallets' state", "--without-state"]);
     assert!(files_under(&net.home().join("monday")).is_empty());
 }
+
+#[tokio::test]
+async fn a_backup_alone_gives_back_the_receipts_of_its_window() {
+    let mut net = older_than_its_window().await;
+    let paid = pay(&net.client, DEV_KEYS[1], PAYEE).await;
+    let receipt = async |net: &Devnet| {
+        net.client.rpc::<serde_json::Value>("eth_getTransactionReceipt", json!([paid])).await.ok()
+    };
+    let before = eventually("a receipt", async || receipt(&net).await).await;
+    pay(&net.client, DEV_KEYS[2], PAYEE).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    destroy(&mut net).await;
+    remove_all(&net, "");
+
+    restore_backup(&net).await;
+    net.resume(&[]).await;
+    assert_eq!(eventually("the old receipt", async || receipt(&net).await).await, before);
+}
