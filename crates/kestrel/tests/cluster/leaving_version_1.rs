@@ -31,6 +31,9 @@ struct InFlight {
     /// Accepted by its recipient only after a withdrawal from it was refused for good.
     accepted_late: B256,
     open: Vec<Outcome>,
+    /// The active protocol version. Chains of earlier ones move to version 3 by themselves.
+    #[serde(default)]
+    version: u64,
 }
 
 /// A transaction, with the status and reason that it must end with.
@@ -47,7 +50,8 @@ pub async fn assert_goes_on(net: &Devnet) {
 
 /// If its holds `may_last`, the leg that a revocation waits for may still commit.
 pub async fn assert_goes_on_with_holds(net: &Devnet, may_last: bool) {
-    let InFlight { accepted_late, open } = files::read_json(&net.home().join("open.json")).unwrap();
+    let InFlight { accepted_late, open, version } =
+        files::read_json(&net.home().join("open.json")).unwrap();
     let client = &net.client;
     for (hash, status, reason) in open {
         let ended = outcome(client, hash).await;
@@ -65,7 +69,7 @@ pub async fn assert_goes_on_with_holds(net: &Devnet, may_last: bool) {
     pay(client, DEV_KEYS[0], Address::repeat_byte(9)).await;
     let nonce = json!([refused.sender, "latest"]);
     assert_eq!(client.rpc::<U64>("eth_getTransactionCount", nonce).await.unwrap(), U64::ZERO);
-    assert_eq!(net.status().await["protocolVersion"], 3);
+    assert_eq!(net.status().await["protocolVersion"], version.max(3));
     activate(net, &[]).await;
     let first = outcome(client, refused.hash).await;
     assert_eq!(first.reason.as_deref(), Some("allocation_not_accepted"));
@@ -141,8 +145,9 @@ pub async fn write_in_flight(
     let will_change = ["harrowgate_listBanks", "harrowgate_listAllocations", "eth_getProof"];
     denied.push(hash);
     save_answers(&net, &denied, |method| !will_change.contains(&method)).await;
+    let version = net.status().await["protocolVersion"].as_u64().unwrap_or(1);
     ended.extend(send_without_provers(&net).await);
-    let in_flight = InFlight { accepted_late, open: ended };
+    let in_flight = InFlight { accepted_late, open: ended, version };
     fs::write(net.home().join("open.json"), json!(in_flight).to_string()).unwrap();
     let release = std::env::var("KESTREL_RELEASE").unwrap();
     let mut backup = tokio::process::Command::new(release);

@@ -37,6 +37,10 @@ async fn the_archive_of_release_0_3_brings_its_chain_back() {
 #[ignore = "writes the fixture; KESTREL_RELEASE must name a binary of release 0.3.0"]
 async fn write_the_fixture() {
     crate::losing_every_disk::converting::write_the_fixtures().await;
+    write_with_archive(FIXTURE).await;
+}
+
+pub async fn write_with_archive(fixture: &str) {
     let flags = [ONE_OF_EACH, &["--provers", "8", "--retain", "30s"]].concat();
     let (net, denied) = chain_with_history(&flags).await;
 
@@ -55,5 +59,5 @@ async fn write_the_fixture() {
         let find = async || files_under(&net.home().join(ARCHIVE)).into_iter().find(is_segment);
         eventually("a segment in the archive", find).await;
     }
-    write_in_flight(net, vec![denied], ended, FIXTURE).await;
+    write_in_flight(net, vec![denied], ended, fixture).await;
 }

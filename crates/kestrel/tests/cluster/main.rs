@@ -31,6 +31,7 @@ mod keeping_time;
 mod leaving_version_1;
 mod leaving_version_2;
 mod leaving_version_3;
+mod leaving_version_4;
 mod limiting;
 mod limping;
 mod load;
