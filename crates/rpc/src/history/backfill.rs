@@ -75,7 +75,7 @@ pub struct FetchBlock {
     pub number: u64,
     pub first: u32,
 }
-call!(FetchBlock => Page, "/rpc/FetchBlock", &[Role::Rpc]);
+call!(FetchBlock => Page, "/rpc/FetchBlock", &[Role::Rpc, Role::Operator]);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Page {
