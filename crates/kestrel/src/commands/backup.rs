@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -11,10 +12,13 @@ use anstream::{eprintln, println};
 use anyhow::{Context, bail, ensure};
 use chrono::{DateTime, FixedOffset};
 use kestrel_follower::state_backup;
-use kestrel_ledger::rules::Ledger;
+use kestrel_ledger::rules::{GenesisConfig, Ledger};
 use kestrel_log::Log;
 use kestrel_net::{Net, blocking, files};
-use kestrel_node::{Node, config::Config};
+use kestrel_node::{
+    Node,
+    config::{Config, Keys},
+};
 use kestrel_protocol::{Genesis, Position, Role, log::GetLogStart};
 use kestrel_raft::{
     BackupId, Machine,
@@ -389,32 +393,62 @@ async fn from_archive(
     }
     // The entries drop segments too, so only their replay shows which the archive must have.
     let existed = data_dir.try_exists()?;
-    let replayed = ledger.replay((&archives.ledger, genesis), stop, (name, data_dir));
-    let (replay, dropped) = replayed.await?;
-    if let Err(refused) = args.accept(damage::of_ledger(&archives.ledger, dropped).await?) {
+    let (least_head, rules) = (ledger.least_head(stop), replay_config(config, genesis)?);
+    let (replay, dropped) =
+        ledger.replay((&archives.ledger, rules), stop, (name, data_dir)).await?;
+    let head = replay.machine.record().number;
+    let check = async {
+        ensure!(
+            head >= least_head,
+            "the archive shows that block {least_head} was committed, but its entries lead only to \
+             block {head} here.\nNothing was changed. Restore with the release and the keys.json \
+             that the ledger ran with"
+        );
+        args.accept(damage::of_ledger(&archives.ledger, dropped).await?)
+    };
+    if let Err(refused) = check.await {
         drop(replay);
         if !existed {
             fs::remove_dir_all(data_dir)?;
         }
         return Err(refused);
     }
-    let head = replay.machine.record().number;
     provenance.write(data_dir)?;
     blocking(move || replay.finish(id)).await?;
     Ok(format!("the archive: {}", Checked { id, head, at_ms: stop.now_ms }))
+}
+
+/// What a replica of the ledger runs with. A log's host lacks the first tokens, so a replay there may
+/// take another course, and is never kept.
+fn replay_config(config: &Config, genesis: &Genesis) -> anyhow::Result<Arc<GenesisConfig>> {
+    let tokens = match config.role {
+        Role::Ledger => Keys::read(&config.keys)?.secrets.token_hashes,
+        _ => Some(Default::default()),
+    };
+    let tokens = tokens
+        .with_context(|| format!("{}: secrets.tokenHashes: missing", config.keys.display()))?;
+    Ok(GenesisConfig::new(genesis, &tokens)?.into())
 }
 
 /// What the two groups' commands would find lost. The ledger is replayed beside the data folder.
 async fn damage_to_both(
     archives: &Archives,
     Plan { ledger, stop, log, .. }: Plan,
-    Config { name, data_dir, .. }: &Config,
+    config @ Config { name, role, data_dir, .. }: &Config,
     genesis: &Genesis,
 ) -> anyhow::Result<Vec<String>> {
     let volume = data_dir.ancestors().find(|it| it.is_dir()).unwrap_or(".".as_ref());
     let scratch = tempfile::tempdir_in(volume)?;
-    let replayed = ledger.replay((&archives.ledger, genesis), stop, (name, scratch.path()));
-    let (_, dropped) = replayed.await?;
+    let (least_head, rules) = (ledger.least_head(stop), replay_config(config, genesis)?);
+    let (replay, mut dropped) =
+        ledger.replay((&archives.ledger, rules), stop, (name, scratch.path())).await?;
+    if replay.machine.record().number < least_head {
+        ensure!(
+            *role == Role::Log,
+            "the ledger's entries do not lead to block {least_head} here, so nothing was changed"
+        );
+        dropped.clear();
+    }
     let mut lost = damage::of_log(&archives.log, &log).await?;
     lost.extend(damage::of_ledger(&archives.ledger, dropped).await?);
     Ok(lost)

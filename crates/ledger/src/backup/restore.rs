@@ -167,15 +167,24 @@ impl Source {
         self.stops.iter().rev().nth(left_out).copied()
     }
 
+    /// The last block that the entries show to have been committed by `stop`, without applying them.
+    /// Only a child of the head is ever admitted, so each vouches for its parent.
+    pub fn least_head(&self, stop: Place) -> u64 {
+        let asked = self.summary.blocks.iter().rev().zip(self.stops.iter().rev().skip(1));
+        let by_then = asked.filter(|(_, before)| before.index() <= stop.index());
+        by_then.map(|(block, _)| block.header.number - 1).max().unwrap_or(0)
+    }
+
     /// Rebuilds the ledger at `stop` in the empty `data_dir` of the node `name`, which stays unused
     /// until the replay is finished. Also returns the newest segments that only the archive has.
+    /// The rules read `config`, so it must be the one that the replicas ran with.
     pub async fn replay(
         self,
-        (archive, genesis): (&Archive, &Genesis),
+        (archive, config): (&Archive, Arc<GenesisConfig>),
         stop: Place,
         (name, data_dir): (&str, &Path),
     ) -> anyhow::Result<(Replay<Ledger>, Vec<Segment>)> {
-        let (config, origin) = (config(genesis)?, origin(genesis));
+        let origin = Origin { role: Role::Ledger, genesis: config.genesis_hash() };
         let (input, source) = (self.snapshot.open(&self.holder).await?, self.snapshot.name);
         let (name, data_dir) = (name.to_owned(), data_dir.to_owned());
         let begin =
@@ -212,7 +221,7 @@ fn origin(genesis: &Genesis) -> Origin {
     Origin { role: Role::Ledger, genesis: genesis.hash }
 }
 
-/// Every copy has the tokens of its own time.
+/// Enough to look at a copy, but not to apply entries to it, since it lacks the first tokens.
 fn config(genesis: &Genesis) -> anyhow::Result<Arc<GenesisConfig>> {
     Ok(Arc::new(GenesisConfig::new(genesis, &Default::default())?))
 }
