@@ -172,8 +172,8 @@ enum Route {
 /// What a command has learned of the chain's past.
 pub struct Inquiry {
     pub archived: Archived,
-    /// The median of the replicas' clocks.
-    clock_s: u64,
+    /// The median of the replicas' clocks, unless a witness knows of a later recovery.
+    least_recovery_s: u64,
     route: Option<Route>,
 }
 
@@ -186,13 +186,17 @@ impl Inquiry {
         let ask = async |name| {
             let peer = net.peer(name);
             let (clock_s, archived) = peer.call(&AskPast(limit), limit + CALL_MARGIN).await?;
-            anyhow::Ok(Self { archived, clock_s, route: Some(Route::Replica(peer)) })
+            anyhow::Ok(Self {
+                archived,
+                least_recovery_s: clock_s,
+                route: Some(Route::Replica(peer)),
+            })
         };
         let mut answers = try_join_all(replicas.map(ask)).await?;
-        answers.sort_by_key(|it| it.clock_s);
-        let clock_s = answers.get(answers.len() / 2).map_or(0, |it| it.clock_s);
+        answers.sort_by_key(|it| it.least_recovery_s);
+        let clock_s = answers.get(answers.len() / 2).map_or(0, |it| it.least_recovery_s);
         let best = answers.into_iter().max_by_key(|it| it.archived.weight());
-        Ok(Self { clock_s, ..best.context("no replica answers")? })
+        Ok(Self { least_recovery_s: clock_s, ..best.context("no replica answers")? })
     }
 
     /// For a command that runs on a replica's own machine.
@@ -204,9 +208,14 @@ impl Inquiry {
         let archived = Archived::read(&archive, limit).await;
         Self {
             archived,
-            clock_s: unix_ms() / 1000,
+            least_recovery_s: unix_ms() / 1000,
             route: archive.ok().flatten().map(Route::Direct),
         }
+    }
+
+    /// The same, where a witness knows of a recovery with this `number`.
+    pub fn after_recovery(self, number: u64) -> Self {
+        Self { least_recovery_s: self.least_recovery_s.max(number.saturating_add(1)), ..self }
     }
 
     pub fn past(&self) -> Option<&Past> {
@@ -219,7 +228,7 @@ impl Inquiry {
         let known =
             last_recovery(folder)?.into_iter().chain(self.past().map(Past::last_recovery_s));
         let last = known.chain(parents.keys().map(|it| it.lineage.forced_s)).max();
-        Ok(self.clock_s.max(last.unwrap_or(0) + 1))
+        Ok(self.least_recovery_s.max(last.unwrap_or(0) + 1))
     }
 
     /// `None` if there is no archive to claim an epoch in. A leader claims one once there is.

@@ -14,7 +14,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use kestrel_net::{Topology, blocking};
+use kestrel_net::{Net, Topology, blocking};
 use kestrel_node::Node;
 use kestrel_protocol::{Role, call};
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct AskWitness;
-call!(AskWitness => u64, "/raft/AskWitness", &[Role::Log, Role::Ledger]);
+call!(AskWitness => u64, "/raft/AskWitness", &[Role::Log, Role::Ledger, Role::Operator]);
 
 /// The highest number of the other group that this replica has heard.
 #[derive(Clone)]
@@ -95,4 +95,13 @@ pub async fn ask(node: &Node) -> u64 {
         report_wait(node, None);
     }
     highest.load(Relaxed)
+}
+
+/// For a command: the highest number of `group` that any replica of the other one gives.
+pub async fn witnessed_recovery(net: &Net, group: Role) -> u64 {
+    let (other, topology) =
+        (if group == Role::Log { Role::Ledger } else { Role::Log }, net.topology());
+    let ask = async |name: &str| net.peer(name).call(&AskWitness, PATIENCE).await;
+    let asked = futures::future::join_all(topology.of_role(other).map(|it| ask(&it.name)));
+    asked.await.into_iter().flatten().max().unwrap_or(0)
 }

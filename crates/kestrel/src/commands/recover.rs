@@ -89,7 +89,9 @@ pub async fn running_replicas(cluster: Cluster, force: Force) -> anyhow::Result<
         let inquiry = Inquiry::through(&net, group.present().map(|(name, _)| name), BRIEFLY).await;
         let survivor = group.survivor().context("no replica has any of the group's data")?;
         epoch::Recovery::draft(
-            inquiry.context("run this again")?,
+            inquiry
+                .context("run this again")?
+                .after_recovery(admin::witnessed_recovery(&net, role).await),
             (role, survivor),
             replace.clone(),
             folder,

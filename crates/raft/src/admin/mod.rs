@@ -26,4 +26,5 @@ pub use crate::{
     forced::{last_recovery, number_recovery},
     identity::{Bootstrap, Identify},
     quorum::mark::{erase_mark, mark_path},
+    witness::witnessed_recovery,
 };

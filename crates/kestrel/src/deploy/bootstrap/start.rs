@@ -45,7 +45,9 @@ impl Start<'_> {
         let needs_archive = !seen.is_vouched_for && !provenance.is_drill;
         let names = self.replicas.iter().map(|it| &*it.name);
         let limit = if needs_archive { PATIENTLY } else { BRIEFLY };
-        let inquiry = Inquiry::through(self.net, names, limit).await?;
+        let inquiry = Inquiry::through(self.net, names, limit)
+            .await?
+            .after_recovery(self.witnesses.last_recovery());
         let (archive, unread) = in_archive(&inquiry.archived, record);
         let seen = Seen { archive, is_drill: provenance.is_drill, ..seen };
         let plan = plan::make(self.replicas, record, seen).map_err(|refused| match unread {
@@ -61,9 +63,7 @@ impl Start<'_> {
         let forced_s = match (order.from, last_recovery(self.folder)?) {
             (None, _) => 0,
             (_, Some(number)) if is_resumed && !seen.is_drill => number,
-            _ => inquiry
-                .next_recovery(self.folder, &provenance.parents)?
-                .max(self.witnesses.last_recovery() + 1),
+            _ => inquiry.next_recovery(self.folder, &provenance.parents)?,
         };
         if !is_resumed && !seen.is_drill {
             if record.is_none() && !seen.is_vouched_for {

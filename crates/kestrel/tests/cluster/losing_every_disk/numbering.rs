@@ -109,3 +109,40 @@ async fn the_audit_of_a_second_drill_finds_no_fork_although_both_have_one_genera
         net.run(&["audit"]).await.succeeded();
     }
 }
+
+#[tokio::test]
+async fn running_replicas_that_missed_a_recovery_are_forced_with_a_higher_number() {
+    let mut net = start_small(&[]).await;
+    let (logs, ahead_s) = (["log-1", "log-2", "log-3"], kestrel_net::unix_ms() / 1000 + 86_400);
+    net.stop().await;
+    for node in net.client.cluster.nodes.iter().filter(|node| node.role.uses_archive()) {
+        let config = Config { archive: None, ..Config::read(&node.config).unwrap() };
+        fs::write(&node.config, toml::to_string(&config).unwrap()).unwrap();
+    }
+    net.restart("ledger-1");
+    let first = net.node("log-1").clone();
+    let config = first.config.to_str().unwrap();
+    net.run(&["replica", "recover", "--config", config, "--force", "--without-harrowgate"])
+        .await
+        .succeeded();
+    // This is what the command writes on a machine whose clock is a day ahead.
+    number_recovery(&first.data_dir, ahead_s).unwrap();
+    fs::remove_dir_all(&net.node("log-3").data_dir).unwrap();
+    ["log-1", "log-3"].into_iter().for_each(|name| net.restart(name));
+    let heard = net.node("ledger-1").data_dir.join("other-recovery.json");
+    eventually("the ledger to hear of it", async || heard.exists().then_some(())).await;
+
+    for name in ["log-1", "log-3"] {
+        net.kill(name).await;
+        fs::remove_dir_all(&net.node(name).data_dir).unwrap();
+    }
+    logs.into_iter().for_each(|name| net.restart(name));
+    let can_go_on = async || {
+        let shown = net.run(&["replica", "recover"]).await;
+        shown.stdout.contains("with --force").then_some(())
+    };
+    eventually("a halted log", can_go_on).await;
+    net.run(&["replica", "recover", "--force"]).await.succeeded();
+    let number = last_recovery(&net.home().join(".kestrel")).unwrap();
+    assert!(number > Some(ahead_s), "the recovery's number fell");
+}
