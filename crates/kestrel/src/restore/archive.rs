@@ -106,10 +106,11 @@ impl Archives {
             bail!(past.undecided(why));
         };
         if named.is_empty() {
-            past.check_nothing_dropped(
-                &chain.kept(life.lineage, log.lineage),
-                &ledger.summary.jumps,
-            )?;
+            let (mut kept, jumps) = (chain.kept(life.lineage, log.lineage), &ledger.summary.jumps);
+            if past.check_nothing_dropped(&kept, jumps).is_err() {
+                kept.extend(self.continued_by(&log, &logs, &past).await?);
+            }
+            past.check_nothing_dropped(&kept, jumps)?;
         }
         let others = histories.iter().map(|other| other.life).filter(|other| *other != life);
         let later = others.filter(|other| other.last_ms > life.first_ms);
@@ -128,6 +129,28 @@ impl Archives {
         let id = BackupId { id: B128::from_slice(&digest[..B128::len_bytes()]), of };
         let reached = reached(&past, (life.lineage, stop), &log);
         Ok(Plan { id, ledger, stop, log, reached, losses, notes })
+    }
+
+    /// The logs whose last archived rows `log` has too. No epoch names such a parent if the log was
+    /// forced twice while the archive was away, since a log records only its last fork.
+    async fn continued_by(
+        &self,
+        log: &Archived,
+        logs: &Survey,
+        past: &Past,
+    ) -> Result<Vec<Timeline>, Error> {
+        let mut continued = Vec::new();
+        for (other, reach) in past.reaches().into_iter().filter(|(it, _)| it.role == Role::Log) {
+            let ends = logs.histories.iter().filter(|it| it.lineage == Some(other.lineage));
+            let mut has_all = ends.clone().any(|it| last_record_ms(it) >= reach.time_ms);
+            for it in ends {
+                let last = Position(it.end().0.saturating_sub(1))..it.end();
+                has_all = has_all
+                    && log.rows(&self.log, last).await?.contains(&(it.end(), it.last_row.clone()));
+            }
+            continued.extend(has_all.then_some(other));
+        }
+        Ok(continued)
     }
 
     /// The latest state of `history` whose blocks one of the logs has the records of.

@@ -47,14 +47,30 @@ async fn declaring_the_chain_stops_a_log_that_runs_on_a_copy_of_its_folder() {
 
 #[tokio::test]
 async fn a_log_that_was_forced_while_the_archive_was_away_is_restored_with_no_flag() {
+    assert_restored_after_forcing(1).await;
+}
+
+#[tokio::test]
+async fn a_log_that_was_forced_twice_while_the_archive_was_away_needs_no_history_named() {
+    assert_restored_after_forcing(2).await;
+}
+
+async fn assert_restored_after_forcing(times: usize) {
     let mut net = start_small(&["--logs", "1"]).await;
     until_archived(&net).await;
     let [archive, away] = ["archive", "away"].map(|name| net.home().join(".kestrel").join(name));
     net.kill("log-1").await;
     fs::rename(&archive, &away).unwrap();
-    let config = net.node("log-1").config.to_str().unwrap();
-    let forced = net.run(&["replica", "recover", "--config", config, "--force"]).await;
-    assert!(forced.stderr.contains("once it is back"), "{forced:?}");
+    for earlier in 0..times {
+        if earlier > 0 {
+            net.restart("log-1");
+            net.until_ready("log-1").await;
+            net.kill("log-1").await;
+        }
+        let config = net.node("log-1").config.to_str().unwrap();
+        let forced = net.run(&["replica", "recover", "--config", config, "--force"]).await;
+        assert!(forced.stderr.contains("once it is back"), "{forced:?}");
+    }
     fs::rename(&away, &archive).unwrap();
     net.restart("log-1");
     until_epochs_are_used(&net, 2).await;
