@@ -9,7 +9,7 @@
 **Fix.** Such a backup has a fourth file, with the results of the window's blocks. The command fetches them from rpc nodes, and checks each against Harrowgate's commit as a new rpc node does.
 The log's restored replica serves the file through the call that rpc nodes use among themselves, and they check it again.
 
-Copying an older state was rejected, since nobody keeps the state at the window's start.
+The first attempt copied nothing, because only rpc nodes were allowed that call. One of release 0.4.0 still refuses it, and the command then warns. Copying an older state was rejected, since nobody keeps the state at the window's start.
 
 **What it does not mend.** With the archive lost, the blocks before the window are gone. A node then cannot tell that a hash or an ID is unknown, and says so where it would have said `null`.
 
