@@ -3,7 +3,7 @@
 use std::fs;
 
 use alloy_primitives::{Address, Bytes};
-use kestrel::{client::Client, wallet::DEV_KEYS};
+use kestrel::wallet::DEV_KEYS;
 
 use super::{LONG_AGO, bring_back, destroy, start_small, until_archived};
 use crate::{
@@ -58,7 +58,7 @@ async fn a_write_that_was_refused_for_its_first_token_stays_refused() {
     }
     let _nodes = hosts.spawn(&cluster, "all");
     run("bootstrap --replace 1").await.succeeded();
-    let ledger = cluster.nodes.iter().find(|it| it.name == "ledger-1").unwrap();
-    crate::harness::until_ready(&Client::new(cluster.clone()).unwrap(), ledger).await;
+    let reopen = async || (run("operator reopen").await.code == Some(0)).then_some(());
+    eventually("the end of the review", reopen).await;
     assert_eq!(free().await, before, "the refused transfer was made");
 }

@@ -128,14 +128,17 @@ async fn running_replicas_that_missed_a_recovery_are_forced_with_a_higher_number
     // This is what the command writes on a machine whose clock is a day ahead.
     number_recovery(&first.data_dir, ahead_s).unwrap();
     fs::remove_dir_all(&net.node("log-3").data_dir).unwrap();
-    ["log-1", "log-3"].into_iter().for_each(|name| net.restart(name));
+    let (second, old) = (net.node("log-2").data_dir.clone(), net.home().join("old"));
+    fs::rename(&second, &old).unwrap();
+    logs.into_iter().for_each(|name| net.restart(name));
     let heard = net.node("ledger-1").data_dir.join("other-recovery.json");
     eventually("the ledger to hear of it", async || heard.exists().then_some(())).await;
 
-    for name in ["log-1", "log-3"] {
+    for name in logs {
         net.kill(name).await;
         fs::remove_dir_all(&net.node(name).data_dir).unwrap();
     }
+    fs::rename(old, second).unwrap();
     logs.into_iter().for_each(|name| net.restart(name));
     let can_go_on = async || {
         let shown = net.run(&["replica", "recover"]).await;
