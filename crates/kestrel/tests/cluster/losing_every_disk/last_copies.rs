@@ -197,13 +197,17 @@ async fn a_backup_that_needs_the_state_fails_if_nobody_has_it() {
 #[tokio::test]
 async fn a_backup_alone_gives_back_the_receipts_of_its_window() {
     let mut net = older_than_its_window().await;
+    // The payment stays in the window, however long the backup takes.
+    net.stop().await;
+    net.resume(&["--retain", "1d"]).await;
     let paid = pay(&net.client, DEV_KEYS[1], PAYEE).await;
     let receipt = async |net: &Devnet| {
         net.client.rpc::<serde_json::Value>("eth_getTransactionReceipt", json!([paid])).await.ok()
     };
     let before = eventually("a receipt", async || receipt(&net).await).await;
     pay(&net.client, DEV_KEYS[2], PAYEE).await;
-    net.run(&["backup", "monday"]).await.succeeded();
+    let copied = net.run(&["backup", "monday"]).await;
+    assert!(copied.code == Some(0) && copied.stderr.is_empty(), "{copied:?}");
     destroy(&mut net).await;
     remove_all(&net, "");
 

@@ -40,6 +40,9 @@ const MAGIC: [u8; 8] = *b"KRES\x01\0\0\0";
 const HEADER_BYTES: usize = MAGIC.len() + B128::len_bytes();
 /// In the data folder of the log's restored replica.
 const FILE: &str = "restored-receipts";
+const COMMITS_TIME: Duration = Duration::from_secs(60);
+/// Each lasts about 5 s, and an rpc node may lag the head.
+const FETCH_ATTEMPTS: usize = 4;
 const ASK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Writes the results of the blocks up to `head` that end after `log_start`, the newest first. It stops
@@ -58,7 +61,12 @@ pub async fn back_up(
             lacking = 0;
             break;
         }
-        let fetched = fetch_from_any(net, &params.limits, &commit, &mut turn).await;
+        let mut fetched = None;
+        for _ in 0..FETCH_ATTEMPTS {
+            if fetched.is_none() {
+                fetched = fetch_from_any(net, &params.limits, &commit, &mut turn).await;
+            }
+        }
         let Some((summary, outcomes)) = fetched else { break };
         let (header, payout) = (summary.header, summary.payout);
         write_pages(BlockResult { header, payout, outcomes, state_diff: None }, &mut file)?;
@@ -94,14 +102,10 @@ fn write_pages(mut block: BlockResult, file: &mut File) -> anyhow::Result<()> {
 /// The commits from block `last` back, as far as Harrowgate gives them and they vouch for a result.
 fn commits_down(net: &Net, params: &Params, last: u64) -> impl Stream<Item = Proposal> {
     let earlier = move |last: u64| async move {
-        // A span may reach back into an archive that is lost.
-        for count in [SPAN.min(last), 1].into_iter().filter(move |_| last > 0) {
-            let commits = commits_through(net, params, last + 1 - count).take(count as usize);
-            if let Ok(commits) = timeout(FETCH_TIME, commits.collect::<Vec<_>>()).await {
-                return Some((stream::iter(commits.into_iter().rev()), last - count));
-            }
-        }
-        None
+        let count = Some(SPAN.min(last)).filter(|count| *count > 0)?;
+        let commits = commits_through(net, params, last + 1 - count).take(count as usize);
+        let commits = timeout(COMMITS_TIME, commits.collect::<Vec<_>>()).await.ok()?;
+        Some((stream::iter(commits.into_iter().rev()), last - count))
     };
     let commits = stream::unfold(last, earlier).flatten();
     commits.take_while(|commit| std::future::ready(commit.manifest.v2().is_some()))
