@@ -19,7 +19,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
 pub use self::json_rpc::{ClientError, JsonRpc, RpcError};
-pub(crate) use self::review_pass::with_review_pass;
+pub(crate) use self::review_pass::ReviewPass;
 use crate::wallet;
 
 /// Enough for a transfer, or for one call to the gateway.

@@ -124,20 +124,19 @@ pub enum Unserved {
 #[derive(Clone)]
 pub struct Records {
     client: Client,
+    pass: crate::client::ReviewPass,
     pub net: Net,
 }
 
 impl Records {
     pub fn new(client: Client) -> anyhow::Result<Self> {
-        Ok(Self { net: client.cluster.operator_net()?, client })
+        Ok(Self { net: client.cluster.operator_net()?, client, pass: Default::default() })
     }
 
     async fn ledger<T: DeserializeOwned>(&self, method: &str, params: Value) -> anyhow::Result<T> {
         let (cluster, token) = (&self.client.cluster, &self.client.cluster.operator_token);
         let call = |params| self.client.ledger(token, method, params);
-        crate::client::with_review_pass(cluster, token, params, call)
-            .await
-            .context("cannot read Harrowgate")
+        self.pass.call(cluster, token, params, call).await.context("cannot read Harrowgate")
     }
 
     pub async fn books(&self) -> anyhow::Result<Books> {

@@ -7,31 +7,41 @@ use kestrel_net::files;
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{Role, ledger::GetReview, log::NodeSignature};
 use serde_json::{Value, json};
+use tokio::sync::watch;
 
 use super::ClientError;
 
 const CALL_LIMIT: Duration = Duration::from_secs(30);
 
-/// Makes a call with `token`, and again with a pass if only a review has turned it away.
-pub async fn with_review_pass<T, Reply: Future<Output = Result<T, ClientError>>>(
-    cluster: &Cluster,
-    token: &str,
-    mut params: Value,
-    call: impl Fn(Value) -> Reply,
-) -> Result<T, ClientError> {
-    let mut closed = match call(params.clone()).await {
-        Err(ClientError::Refused(it)) if it.data["reason"] == "closed_for_review" => it,
-        reply => return reply,
-    };
-    match pass(cluster, token).await {
-        Ok(pass) => params["reviewPass"] = json!(pass),
-        Err(why) => {
+/// The last pass that was needed. Later calls carry it, since Harrowgate is slow to refuse one that does not.
+#[derive(Clone, Default)]
+pub struct ReviewPass(watch::Sender<Option<NodeSignature>>);
+
+impl ReviewPass {
+    /// Makes a call with `token`, and again with a new pass if only a review has turned it away.
+    pub async fn call<T, Reply: Future<Output = Result<T, ClientError>>>(
+        &self,
+        cluster: &Cluster,
+        token: &str,
+        mut params: Value,
+        call: impl Fn(Value) -> Reply,
+    ) -> Result<T, ClientError> {
+        if let Some(pass) = &*self.0.borrow() {
+            params["reviewPass"] = json!(pass);
+        }
+        let mut closed = match call(params.clone()).await {
+            Err(ClientError::Refused(it)) if it.data["reason"] == "closed_for_review" => it,
+            reply => return reply,
+        };
+        let pass = pass(cluster, token).await.map_err(|why| {
             closed.message =
                 format!("during a review this needs the operator's certificate: {why:#}");
-            return Err(ClientError::Refused(closed));
-        }
+            ClientError::Refused(closed)
+        })?;
+        params["reviewPass"] = json!(pass);
+        self.0.send_replace(pass);
+        call(params).await
     }
-    call(params).await
 }
 
 /// `None` if the review has just ended.

@@ -45,12 +45,12 @@ impl Api {
         (party, credential): (Party, Credential),
         fields: &mut Fields<'_>,
     ) -> Result<(), Error> {
+        let pass = fields.optional("reviewPass", Fields::take)?;
         // The requests are those of the review, which the approver has to answer.
         let is_private = !method.allows(Party::Builder) && !matches!(method, Read::ListRequests);
         if !(is_private && party.is_officer()) {
             return Ok(());
         }
-        let pass = fields.optional("reviewPass", Fields::take)?;
         let doubted = |ledger: &Ledger, tables: &dyn ReadTables| {
             ledger.doubts_token(party, tables).then(|| ledger.recovery())
         };

@@ -14,7 +14,7 @@ use super::{
     credentials::{Credentials, parse_token, read_token},
     output::Output,
 };
-use crate::client::{ClientError, JsonRpc, is_protected, with_review_pass};
+use crate::client::{ClientError, JsonRpc, ReviewPass, is_protected};
 
 /// The most rows that every listing gives in a page.
 const PAGE: usize = 1_000;
@@ -49,6 +49,7 @@ pub struct Session {
     pub folder: Option<PathBuf>,
     /// Where to find the operator's certificate, which vouches for the token during a review.
     pub reviewer: Option<Cluster>,
+    pass: ReviewPass,
     pub command_id: String,
     /// Whether the user has yet to see that ID.
     is_id_new: bool,
@@ -89,6 +90,7 @@ impl Session {
             token,
             folder,
             reviewer: None,
+            pass: ReviewPass::default(),
             is_id_new: options.command_id.is_none(),
             command_id: options.command_id.unwrap_or_else(crate::client::new_command_id),
             output: Output { json: options.json },
@@ -99,7 +101,7 @@ impl Session {
         let method = format!("harrowgate_{method}");
         let call = |it| self.rpc.call(&self.urls, Some(&self.token), &method, json!([it]));
         match &self.reviewer {
-            Some(cluster) => with_review_pass(cluster, &self.token, params, call).await,
+            Some(cluster) => self.pass.call(cluster, &self.token, params, call).await,
             None => call(params).await,
         }
     }
