@@ -9,7 +9,7 @@ use hyper_util::rt::TokioExecutor;
 use serde_json::json;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use crate::{LIMITS, PAGE_BYTES, Peer, Port, TIMEOUT, call};
@@ -30,7 +30,7 @@ async fn until_served(port: &Port) -> Peer {
         loop {
             match ask(port, REPLY_BYTES).await {
                 (true, peer) => return peer,
-                _ => tokio::time::sleep(Duration::from_millis(50)).await,
+                _ => sleep(Duration::from_millis(50)).await,
             }
         }
     };
@@ -40,7 +40,9 @@ async fn until_served(port: &Port) -> Peer {
 #[tokio::test]
 async fn unread_replies_are_bounded_and_give_way_to_a_client_that_reads() {
     let port = Port::start(json!({ "replies_mib": 100, "stall_seconds": NEVER }), None).await;
-    let hoarders = [until_served(&port).await, until_served(&port).await];
+    // A full socket takes some more at TCP's first probe of its window, which counts as reading.
+    let hoard = async || (until_served(&port).await, sleep(Duration::from_secs(2)).await).0;
+    let hoarders = [hoard().await, hoard().await];
     assert!(ask(&port, 10_000).await.0);
     let _third = until_served(&port).await;
     let read = async |mut peer: Peer| {
@@ -94,7 +96,7 @@ async fn a_stalled_body_and_a_stalled_subscriber_are_ended() {
     // Only a write shows that the socket has closed, without reading from it.
     let closed = async {
         while socket.0.write_all(&[0x8a, 0x80, 0, 0, 0, 0]).await.is_ok() {
-            tokio::time::sleep(Duration::from_millis(50)).await;
+            sleep(Duration::from_millis(50)).await;
         }
     };
     timeout(TIMEOUT, closed).await.unwrap();
@@ -171,7 +173,7 @@ async fn a_subscriber_that_reads_slowly_is_not_taken_for_one_that_has_stopped() 
     socket.send_frame(0x81, &endless.to_string()).await;
     for _ in 0..90 {
         socket.0.read_exact(&mut piece).await.unwrap();
-        tokio::time::sleep(Duration::from_millis(80)).await;
+        sleep(Duration::from_millis(80)).await;
     }
     socket.0.read_exact(&mut vec![0; REPLY_BYTES]).await.unwrap();
 }
