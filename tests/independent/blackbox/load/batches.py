@@ -3,10 +3,12 @@
 import json
 
 from blackbox.load.world import World
-from blackbox.recorder import Json
+from blackbox.recorder import Json, is_definite
 
 SEND, STATUS = "eth_sendRawTransaction", "kestrel_getTransactionStatus"
 OTHER_CALL = {"jsonrpc": "2.0", "id": "other", "method": "eth_chainId", "params": []}
+UNKNOWN_HASH = "0x" + "00" * 32
+TRIES = 3
 ODD_IDS = [None, 0, 0, -1, 1.5, 2**64 - 1, 2**64, "", 'a "b" \\ \n \u00e9', True, [1]]
 
 
@@ -31,14 +33,16 @@ async def compare_at(world: World, url: str, calls: list[Json]) -> None:
         async with world.recorder.session.post(url, json=body) as reply:
             return json.loads(await reply.text() or "null")
 
-    world.recorder.write(
-        "comparison",
-        url=url,
-        calls=calls,
-        alone=[await post(call) for call in calls],
-        pure=await post(calls),
-        mixed=await post([*calls, OTHER_CALL]),
-    )
+    # The three are asked at different moments, and an election makes a node unsure for one of them.
+    for tries_left in reversed(range(TRIES)):
+        alone = [await post(call) for call in calls]
+        pure, mixed = await post(calls), await post([*calls, OTHER_CALL])
+        is_last = not tries_left or all(map(is_definite, filter(None, [*alone, *pure, *mixed])))
+        kind = "comparison" if is_last else "doubted_comparison"
+        world.recorder.write(kind, url=url, calls=calls, alone=alone, pure=pure, mixed=mixed)
+        if is_last:
+            return
+        await world.recorder.settle(STATUS, UNKNOWN_HASH, url=url)
 
 
 async def compare(world: World) -> None:
