@@ -60,6 +60,8 @@ pub struct Ranking {
     /// Each client's connections, and the most that one may have without being greedy.
     weights: HashMap<Client, usize>,
     fair_weight: usize,
+    /// What a client with a token keeps even while it is idle.
+    tokens_weight: usize,
     ranks: BinaryHeap<Reverse<Rank>>,
     /// Those that a newcomer may take, last first: how many its client has until it goes, and its ID.
     surplus: Vec<(usize, u64)>,
@@ -130,6 +132,7 @@ impl Ranking {
         let mut ranking = Self {
             lasts_until: Some(now + RANKING_LASTS * open.len() as u32),
             fair_weight: limit / 4,
+            tokens_weight: limit.div_ceil(TOKENS_SHARE),
             leaving: leaving.iter().map(|connection| connection.id).collect(),
             ..Self::default()
         };
@@ -156,6 +159,10 @@ impl Ranking {
         let is_new = is_newest || now - connection.opened_at < NEW;
         let standing = match state.standing(has_over(self.fair_weight), is_new, now) {
             Standing::New if has_over(FEW) => Standing::NewAmongMany,
+            // Its token could not help it back in, since a new connection is closed unread.
+            Standing::KnownUnused if !state.is_proxy() && !has_over(self.tokens_weight) => {
+                Standing::InUse
+            }
             standing => standing,
         };
         Rank { standing, active_at: state.active_at, is_new, id: connection.id }
@@ -205,7 +212,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_full_port_closes_a_hoarders_connections_first_and_a_banks_after_other_idle_ones() {
+    async fn a_full_port_closes_a_hoarders_connections_first_and_a_banks_last() {
         let all = Arc::default();
         let (working, idle, bank) = (open(&all, 1), open(&all, 2), open(&all, 9));
         bank.1.authenticate(Client::Token([1; 32]));
@@ -222,7 +229,8 @@ mod tests {
         drop(idle);
         let newer = open(&all, 6);
         all.shed(4, &newer.1);
-        assert_eq!([&bank, &working, &newer].map(is_closed), [true, false, false]);
+        assert_eq!([&bank, &working].map(is_closed), [false, false]);
+        assert_eq!(new.iter().chain([&newer]).filter(|place| is_closed(place)).count(), 1);
     }
 
     #[tokio::test(start_paused = true)]
