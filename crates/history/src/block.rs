@@ -170,10 +170,12 @@ impl StoredBlock {
         Ok(Self { summary: Summary { times, ..summary }, record, chunks: head.slice_ref(chunks) })
     }
 
+    /// It leaves out the chunks that would take it past `most_bytes`, but never the first.
     pub(crate) async fn outcomes(
         &self,
         storage: &Storage,
         indices: Range<u32>,
+        most_bytes: usize,
         reach: Reach,
     ) -> Result<Vec<Outcome>> {
         assert!(indices.end <= self.summary.outcomes(), "the block has these outcomes");
@@ -183,17 +185,16 @@ impl StoredBlock {
         }
         let chunks = indices.start / CHUNK..indices.end.div_ceil(CHUNK);
         let page = |chunk| Page::parse(&mut &self.chunks[chunk as usize * Page::BYTES..]);
-        let (object, pages) =
+        let (object, mut pages) =
             (self.record.object(storage), Vec::from_iter(chunks.clone().map(page)));
-        reach.may_hold(pages.iter().map(|page| page.len as usize).sum())?;
-        let read = match pages[..] {
+        pages.truncate(fitting(pages.iter().map(|page| page.len as usize), most_bytes, reach)?);
+        let mut read = match pages[..] {
             // An outcome is read to see that it is the one sought, and then again for the reply.
             [page] => vec![storage.page(object, page, reach).await?],
             _ => storage.pages(object, pages, reach).await?,
         };
-        reach.may_hold(
-            read.iter().flat_map(|it| uncompressed_size(it)).map(|(size, _)| size).sum(),
-        )?;
+        let sizes = read.iter().map(|it| uncompressed_size(it).map_or(0, |(size, _)| size));
+        read.truncate(fitting(sizes, most_bytes, reach)?);
         for (chunk, packed) in chunks.zip(read) {
             let unpacked = decompress_size_prepended(&packed).or(Err(DeserializeBadEncoding))?;
             let mut rest = &unpacked[..];
@@ -207,4 +208,17 @@ impl StoredBlock {
         }
         Ok(found)
     }
+}
+
+/// How many of `sizes` to take. It fails if `reach` may not hold them.
+fn fitting(
+    mut sizes: impl Iterator<Item = usize>,
+    most_bytes: usize,
+    reach: Reach,
+) -> Result<usize> {
+    let (mut count, mut bytes) = (1, sizes.next().unwrap_or(0));
+    while let Some(size) = sizes.next().filter(|size| bytes + size <= most_bytes) {
+        (count, bytes) = (count + 1, bytes + size);
+    }
+    reach.may_hold(bytes).map(|()| count)
 }

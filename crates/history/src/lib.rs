@@ -162,7 +162,17 @@ impl History {
         indices: Range<u32>,
         reach: Reach,
     ) -> Result<Vec<Outcome>> {
-        reach.wait(block.outcomes(&self.storage, indices, reach))
+        reach.wait(block.outcomes(&self.storage, indices, usize::MAX, reach))
+    }
+
+    /// The first of [`Self::outcomes`]: those of one chunk, or of as many as a small read may hold.
+    pub fn first_outcomes(
+        &self,
+        block: &StoredBlock,
+        indices: Range<u32>,
+        reach: Reach,
+    ) -> Result<Vec<Outcome>> {
+        reach.wait(block.outcomes(&self.storage, indices, Reach::SMALL_BYTES, reach))
     }
 
     /// How many times fewer reads than usual should wait for the archive at once, from 1 to 16. More

@@ -256,3 +256,16 @@ fn a_block_keeps_its_times_on_this_disk() {
     put(&history, 1..9);
     assert_eq!(history.block(0, Reach::Disk).unwrap().summary, timed);
 }
+
+#[test]
+fn a_scan_unpacks_one_chunk_of_large_outcomes_at_a_time_and_many_of_small_ones() {
+    let site = Site::new();
+    let (history, count) = (History::open(site.without_archive("rpc-1")).unwrap(), 4 * CHUNK);
+    for (number, bytes, expected) in [(0, 100, count), (1, 20_000, CHUNK)] {
+        let padded = |index| Outcome { raw: vec![0; bytes].into(), ..outcome(number, index) };
+        history.put(&summary(number, count), (0..count).map(padded)).unwrap();
+        let block = history.block(number, Reach::Disk).unwrap();
+        let first = history.first_outcomes(&block, 0..count, Reach::Disk).unwrap();
+        assert_eq!(first.len() as u32, expected);
+    }
+}

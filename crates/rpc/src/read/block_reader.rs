@@ -44,14 +44,33 @@ impl BlockReader<'_> {
     }
 
     pub fn outcome(&self, index: u32) -> Result<Outcome> {
-        Ok(self.outcomes(index..index + 1)?.swap_remove(0))
+        Ok(self.first_outcomes(index..index + 1)?.swap_remove(0))
     }
 
-    pub fn outcomes(&self, indices: Range<u32>) -> Result<Vec<Outcome>> {
+    /// Each with its index. It holds only a page of them at a time, and ends at its first error.
+    pub fn outcomes(&self, mut rest: Range<u32>) -> impl Iterator<Item = Result<(u32, Outcome)>> {
+        let mut page = Vec::new().into_iter();
+        std::iter::from_fn(move || {
+            let index = rest.next()?;
+            if page.len() == 0 {
+                match self.first_outcomes(index..rest.end.min(index + PAGE)) {
+                    Ok(outcomes) => page = outcomes.into_iter(),
+                    Err(error) => {
+                        rest = 0..0;
+                        return Some(Err(error));
+                    }
+                }
+            }
+            page.next().map(|outcome| Ok((index, outcome)))
+        })
+    }
+
+    /// Those of `indices`, or only the first if they are stored and large.
+    fn first_outcomes(&self, indices: Range<u32>) -> Result<Vec<Outcome>> {
         Ok(match (&self.live, &self.stored) {
             (_, Some(stored)) => {
                 reach::unless_abandoned()?;
-                self.history.outcomes(stored, indices, reach::current())?
+                self.history.first_outcomes(stored, indices, reach::current())?
             }
             (live, None) => {
                 live.iter().flat_map(|live| indices.clone().map(|at| live.outcome(at))).collect()
@@ -86,14 +105,12 @@ impl BlockReader<'_> {
             }
             return Ok(());
         }
-        for first in (start..included).step_by(PAGE as usize) {
-            for (index, outcome) in (first..).zip(self.outcomes(first..included.min(first + PAGE))?)
+        for found in self.outcomes(start..included) {
+            let (index, outcome) = found?;
+            if outcome.ending.executed().is_some_and(|ran| wanted(&ran.logs))
+                && visit(index, &outcome)?.is_break()
             {
-                if outcome.ending.executed().is_some_and(|ran| wanted(&ran.logs))
-                    && visit(index, &outcome)?.is_break()
-                {
-                    return Ok(());
-                }
+                break;
             }
         }
         Ok(())
@@ -122,8 +139,9 @@ impl BlockReader<'_> {
         let included = self.summary.included;
         let page = |page: u32| {
             let indices = page * PAGE..included.min((page + 1) * PAGE);
-            let outcomes = reach::with(Reach::Disk, || self.outcomes(indices.clone()))?;
-            indices.zip(&outcomes).map(|(index, outcome)| convert(index, outcome)).collect()
+            let converted =
+                self.outcomes(indices).map(|it| it.and_then(|(at, it)| convert(at, &it)));
+            reach::with(Reach::Disk, || converted.collect())
         };
         let pages = (0..included.div_ceil(PAGE)).into_par_iter().map(page);
         let pages: Vec<Vec<T>> = spread(|| pages.collect::<Result<_>>())?;

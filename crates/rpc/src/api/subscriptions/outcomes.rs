@@ -194,7 +194,8 @@ fn first_refusals(txs: &TxIndex, block: &BlockReader) -> Result<Vec<Refused>> {
     }
     let (indices, number) = (block.summary.included..block.summary.outcomes(), block.id().number);
     let mut refused = Vec::new();
-    for (index, outcome) in indices.clone().zip(block.outcomes(indices)?) {
+    for found in block.outcomes(indices) {
+        let (index, outcome) = found?;
         if txs.is_first(&outcome, Place { number, index })? {
             let hash = outcome.hash;
             refused.extend(Cause::of(&outcome.ending).map(|cause| Refused { hash, cause }));
