@@ -34,7 +34,10 @@ use super::{
     in_groups,
     search::LogSearch,
 };
-use crate::backend::{Backend, Counted};
+use crate::{
+    backend::{Backend, Counted},
+    limits::QUOTA_UNIT_BYTES,
+};
 
 /// Up to 1,024 groups leave for the log together.
 const SHAPE: Shape = Shape { queue: QUEUED_GROUPS, batch: 1_024, slots: 4 };
@@ -170,6 +173,8 @@ impl Link {
             if shed.contains(&it.tx.sender) { turned_away() } else { Verdict::InDoubt }
         };
         let mut replies = Vec::from_iter(requests.iter().map(|it| (unsent(it), Position(0))));
+        let large =
+            || sent.iter().map(|at| &requests[*at].tx).filter(|it| it.raw.len() > QUOTA_UNIT_BYTES);
         match answer {
             Some(Appended::At(first, repeats)) => {
                 let end = Position(first.0 + sent.len() as u64);
@@ -182,6 +187,11 @@ impl Link {
                         false => Verdict::Known(Fate::Open),
                     };
                 }
+            }
+            // The log has less room for large sends, and they must not take the others with them.
+            Some(Appended::Busy) if (1..sent.len()).contains(&large().count()) => {
+                shed.extend(large().map(|tx| tx.sender));
+                return Box::pin(self.append(requests, shed)).await;
             }
             Some(Appended::Busy) => {
                 sent.iter().for_each(|at| replies[*at].0 = turned_away());

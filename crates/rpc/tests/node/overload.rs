@@ -187,3 +187,12 @@ async fn no_later_nonce_overtakes_a_send_that_is_shed_after_a_second_look() {
     assert!(is_shed(&answers[0], &needy) && answers[2].is_ok(), "{answers:?}");
     assert!(is_shed(&answers[1], &later), "{:?} follows a gap", answers[1]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_payment_is_not_shed_for_sharing_an_append_with_a_large_transaction() {
+    let (world, rpc) = World::start().await;
+    let large = alice().sign(testing::unsigned(0, PAYEE.into(), 1, vec![0; 1_000]));
+    world.stores().backlog_is_full_for = Some(large.hash);
+    let answers = send_batch(&rpc, &[&large, &bob().pay(0, PAYEE, 1)]).await;
+    assert!(is_shed(&answers[0], &large) && answers[1].is_ok(), "{answers:?}");
+}
