@@ -2,7 +2,7 @@
 
 use std::{
     net::{IpAddr, Ipv6Addr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
 };
 
 use http::HeaderMap;
@@ -45,6 +45,15 @@ impl Caller {
     /// No two connections of a process have the same.
     pub fn connection_id(&self) -> u64 {
         self.connection.id
+    }
+
+    /// Leaves a mark on the connection, for a later call to find.
+    pub fn mark(&self) {
+        self.connection.is_marked.store(true, SeqCst);
+    }
+
+    pub fn take_mark(&self) -> bool {
+        self.connection.is_marked.swap(false, SeqCst)
     }
 
     pub(crate) fn scope<F: Future>(self, work: F) -> impl Future<Output = F::Output> + use<F> {

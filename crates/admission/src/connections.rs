@@ -34,6 +34,7 @@ pub(crate) struct Connection {
     /// Its port is closing, and it is this connection's turn to go.
     pub dismissed: CancellationToken,
     pub at_gate: Mutex<Visitor>,
+    pub is_marked: AtomicBool,
     opened_at: Instant,
     is_http2: AtomicBool,
     state: Mutex<State>,
@@ -94,6 +95,7 @@ impl Connection {
             closing: CancellationToken::new(),
             dismissed: CancellationToken::new(),
             at_gate: Mutex::default(),
+            is_marked: false.into(),
             opened_at: now,
             is_http2: false.into(),
             state: Mutex::new(state),

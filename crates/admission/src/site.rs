@@ -53,7 +53,8 @@ impl Site {
         }
     }
 
-    /// `stamp` adds headers to every response, as that leaves.
+    /// `stamp` adds headers to every response. It runs when the request arrives, so that they say
+    /// nothing newer than any of the answers.
     pub fn stamped(self, stamp: impl Fn(&mut HeaderMap) + Send + Sync + 'static) -> Self {
         Self { stamp: Some(Box::new(stamp)), ..self }
     }
@@ -63,6 +64,8 @@ impl Site {
         caller: Caller,
         mut request: Request,
     ) -> impl Future<Output = Response> {
+        let mut stamps = HeaderMap::new();
+        self.stamp.iter().for_each(|stamp| stamp(&mut stamps));
         let responding = match self.calls.as_ref().filter(|_| request.method() == Method::POST) {
             Some(calls) => calls(caller, request),
             None => {
@@ -72,7 +75,7 @@ impl Site {
             }
         };
         responding.map(move |mut response| {
-            self.stamp.iter().for_each(|stamp| stamp(response.headers_mut()));
+            response.headers_mut().extend(stamps);
             response
         })
     }

@@ -303,7 +303,6 @@ impl FeedWitness {
                     head: read.number,
                     time_ms: read.record.as_ref().map_or(0, |(_, last)| last.timestamp_ms),
                 });
-                self.node.data.note_forced(Role::Log, log.forced_s);
                 if !self.is_clear(read.check_log(&log)) {
                     return;
                 }
@@ -311,6 +310,10 @@ impl FeedWitness {
                     && !self.is_clear(self.check_committed_records().await)
                 {
                     return;
+                }
+                // Clients take the number to say that all which this node has read has been compared.
+                if read.seams.is_empty() {
+                    self.node.data.note_forced(Role::Log, log.forced_s);
                 }
                 self.node.net.note_end(Role::Log, log.end.0);
                 found.send_modify(|targets| _ = targets.log.get_or_insert(log.end));

@@ -5,6 +5,7 @@ use std::{
     io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Instant,
 };
 
 use kestrel_net::{
@@ -62,6 +63,8 @@ pub struct DataIdentity {
     has_left: watch::Sender<bool>,
     /// When the ledger and the log were last forced to go on, as far as this process has heard.
     forced_s: Arc<Mutex<[u64; 2]>>,
+    /// When either last rose.
+    recovered_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl DataIdentity {
@@ -79,7 +82,18 @@ impl DataIdentity {
 
     pub fn note_forced(&self, group: Role, unix_s: u64) {
         let known_s = &mut self.forced_s.lock()[usize::from(group == Role::Log)];
-        *known_s = unix_s.max(*known_s);
+        if unix_s > *known_s {
+            (*known_s, *self.recovered_at.lock()) = (unix_s, Some(Instant::now()));
+        }
+    }
+
+    pub fn ledger_forced_s(&self) -> u64 {
+        self.forced_s.lock()[0]
+    }
+
+    /// Whether [`Self::recovery`] has risen since then.
+    pub fn has_recovered_since(&self, then: Instant) -> bool {
+        *self.recovered_at.lock() >= Some(then)
     }
 
     /// For a front, which hears only the whole number.
@@ -198,8 +212,8 @@ pub(crate) fn open(
     }
     health.set("generation", stored.generation);
     let (stored, has_left) = (Arc::new(stored.into()), watch::Sender::default());
-    let (health, forced_s) = (health.clone(), Arc::default());
-    Ok((lock, DataIdentity { path: file, stored, health, has_left, forced_s }))
+    let (health, (forced_s, recovered_at)) = (health.clone(), Default::default());
+    Ok((lock, DataIdentity { path: file, stored, health, has_left, forced_s, recovered_at }))
 }
 
 fn remove(path: &Path) -> Result<(), SetupError> {

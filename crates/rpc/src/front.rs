@@ -11,11 +11,12 @@ use axum::{
 };
 use futures::FutureExt;
 use kestrel_admission::{
-    Budget, Caller, Responding, Site, Turnstile,
+    Budget, Caller, Responding, Site, Turnstile, batch_began,
     jsonrpc::{Answer, Encoded, Methods, Params, Service},
 };
-use kestrel_node::Node;
+use kestrel_node::{Node, data_dir::DataIdentity};
 use kestrel_protocol::Role;
+use serde_json::Map;
 use tower_http::cors::CorsLayer;
 
 use crate::{
@@ -29,6 +30,9 @@ use crate::{
 };
 
 const SEND: &str = "eth_sendRawTransaction";
+const CHECK_HEAD: &str = "kestrel_checkHead";
+const RECOVERED: &str =
+    "cannot tell: this batch may have answers from before a recovery; ask again";
 const BLOCK_NUMBER: &str = "eth_blockNumber";
 /// It is not `busy`, which viem repeats so often that refusing a payment would cost more than making it.
 const CROWDED: &str =
@@ -90,6 +94,7 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
     add_constants(&mut table, node.genesis.params.chain_id);
     add_beginnings(&mut table, &backend);
     add_reads(&mut table, &backend);
+    add_freshness(&mut table, &backend, &node.data);
     let holds = holds.clone();
     table.add(RECEIPT, move |call| {
         let holds = holds.clone();
@@ -151,6 +156,30 @@ fn add_reads(table: &mut Methods, backend: &Arc<dyn Backend>) {
     for names in SUBSCRIPTIONS {
         let backend = backend.clone();
         table.add_subscription(names, move |params| backend.subscribe(names.subscribe, params));
+    }
+}
+
+/// The calls that say what the headers would. A client takes them to hold for its other calls.
+fn add_freshness(table: &mut Methods, backend: &Arc<dyn Backend>, data: &DataIdentity) {
+    for name in ["kestrel_getRecovery", CHECK_HEAD] {
+        let (backend, data) = (backend.clone(), data.clone());
+        table.add(name, move |call| {
+            let (reading, data) = (backend.read(name, vec![call]), data.clone());
+            async move {
+                let result = reading.await.remove(0)?;
+                if batch_began().is_some_and(|at| data.has_recovered_since(at.into_std())) {
+                    return Err(Error::Unavailable(RECOVERED.into()).into());
+                }
+                if name == CHECK_HEAD
+                    && Caller::current().take_mark()
+                    && let Ok(mut check) = serde_json::from_str::<Map<_, _>>(result.get())
+                {
+                    check.insert("stale".into(), true.into());
+                    return answer(Ok(check));
+                }
+                Ok(result)
+            }
+        });
     }
 }
 

@@ -94,7 +94,10 @@ impl SyncState {
     pub fn freshness(&self) -> Freshness {
         if *self.peers_head.lock() == PeersHead::Recovered {
             Freshness::MissedRecovery
-        } else if self.is_behind_peers() || self.readiness.get().is_some_and(|it| !it.is_ready()) {
+        } else if self.is_behind_peers()
+            || self.may_be_undone()
+            || self.readiness.get().is_some_and(|it| !it.is_ready())
+        {
             Freshness::Behind
         } else if self.progress.heartbeat().end > self.progress.read() || !self.hears_harrowgate() {
             Freshness::Unsure
@@ -124,6 +127,11 @@ impl SyncState {
     /// Whether others have lately said that they hear a Harrowgate which this node does not.
     pub fn peers_hear_harrowgate(&self) -> bool {
         self.peers_told_at.lock().is_some_and(|at| at.elapsed() <= PEERS_SILENCE)
+    }
+
+    /// A node hears of a recovery before its feed has shown that its own blocks have outlasted that.
+    fn may_be_undone(&self) -> bool {
+        self.data.ledger_forced_s() > self.progress.heartbeat().forced_s
     }
 
     fn is_behind_peers(&self) -> bool {

@@ -16,6 +16,7 @@ use std::{
     time::Duration,
 };
 
+use kestrel_admission::Caller;
 use kestrel_history::HistoryError;
 use kestrel_net::Group;
 use kestrel_protocol::ledger::GetHead;
@@ -66,10 +67,13 @@ pub async fn noting_staleness<T>(request: impl Future<Output = T>) -> (T, bool) 
     IS_STALE.scope(Cell::new(false), async { (request.await, IS_STALE.with(Cell::get)) }).await
 }
 
-/// Marks the reply to the present HTTP request. A WebSocket's replies have no header to mark.
+/// Marks the reply to the present HTTP request. A WebSocket's replies have no header, so there the
+/// next `kestrel_checkHead` tells.
 pub fn mark_stale() {
     metrics::counter!("kestrel_rpc_stale_reads_total").increment(1);
-    let _ = IS_STALE.try_with(|is_stale| is_stale.set(true));
+    if IS_STALE.try_with(|is_stale| is_stale.set(true)).is_err() {
+        Caller::current().mark();
+    }
 }
 
 pub struct HeadCheck {

@@ -294,7 +294,8 @@ impl Judge {
         if denied.is_empty() {
             return;
         }
-        let is_current = self.head_check.wait().await;
+        // One check can fail in an election.
+        let is_current = self.head_check.wait().await || self.head_check.wait().await;
         for case in denied {
             let broken = is_current.then(|| case.tx.broken_rule(&self.parts)).flatten();
             case.verdict = broken.map_or(Verdict::InDoubt, Verdict::Rejected);

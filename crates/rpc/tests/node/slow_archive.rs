@@ -38,7 +38,10 @@ async fn archive(txs: impl IntoIterator<Item = SignedTx>) -> (World, Memory, Rpc
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn long_searches_of_logs_leave_room_for_another_large_read() {
-    let (_world, store, rpc) = archive([logs_for_gas(alice(), 0, 7_000_000)]).await;
+    // These give the block a second chunk, so that no cache keeps it.
+    let payments = (1..130).map(|nonce| alice().pay(nonce, PAYEE, 1));
+    let noisy = logs_for_gas(alice(), 0, 7_000_000);
+    let (_world, store, rpc) = archive([noisy].into_iter().chain(payments)).await;
     let (asked, mut last_asked) = watch::channel(String::new());
     store.set_faults(move |_, key| {
         asked.send_replace(key.into());

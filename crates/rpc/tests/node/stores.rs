@@ -86,6 +86,8 @@ pub struct Stores {
     pub disowns_head: bool,
     /// When Harrowgate was last forced to go on.
     pub forced_s: u64,
+    /// A check of the log finds that a forced recovery has lost every record.
+    pub log_is_lost: bool,
     /// Harrowgate's answer to any check of legs.
     pub leg_check: Option<Reason>,
     pub checks_no_legs: bool,
@@ -156,6 +158,7 @@ impl Stores {
             unfed_commits: 0,
             disowns_head: false,
             forced_s: 0,
+            log_is_lost: false,
             leg_check: None,
             checks_no_legs: false,
             append_calls: 0,
@@ -467,8 +470,8 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
         Ok(LogChecked {
             end: stores.end(),
             generation: 0,
-            forced_s: 0,
-            record: record.map(Record::digest),
+            forced_s: stores.log_is_lost.into(),
+            record: record.filter(|_| !stores.log_is_lost).map(Record::digest),
         })
     });
     let stores = stores.clone();

@@ -128,3 +128,34 @@ async fn a_read_that_finds_the_head_undone_is_not_answered() {
     assert_eq!(reading.await.unwrap_err()["code"], -32002);
     tokio::time::timeout(TIMEOUT, rpc.node.health.alarmed()).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_names_a_new_recovery_gives_no_outcome_that_it_has_yet_to_compare() {
+    let (world, rpc) = World::start().await;
+    let [paid, _] = payments();
+    world.stores().append(paid.clone());
+    world.finalize(&rpc).await;
+    world.stores().ledger_is_down = true;
+    // It stays in the moment between hearing of a recovery and comparing its head.
+    rpc.node.data.note_forced(kestrel_protocol::Role::Ledger, 1);
+    assert_eq!(rpc.call("kestrel_getRecovery", json!([])).await, hex(1));
+    assert_eq!(rpc.error("eth_getTransactionReceipt", json!([paid.hash])).await["code"], -32002);
+
+    world.stores().forced_s = 1;
+    world.stores().ledger_is_down = false;
+    rpc.wait_for_status(&paid, "finalized").await;
+    world.finalize(&rpc).await;
+    world.stores().ledger_is_down = true;
+    assert_eq!(rpc.status(&paid).await["status"], "finalized");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_has_read_what_the_log_has_lost_never_names_that_recovery() {
+    let (world, rpc) = World::start().await;
+    let [lost, _] = payments();
+    rpc.send(&lost).await;
+    rpc.wait_for_status(&lost, "accepted").await;
+    world.stores().log_is_lost = true;
+    tokio::time::timeout(TIMEOUT, rpc.node.health.alarmed()).await.unwrap();
+    assert_eq!(rpc.node.data.recovery(), 0);
+}

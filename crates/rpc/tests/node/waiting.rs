@@ -128,3 +128,20 @@ async fn small_blocks_that_wait_for_a_slow_disk_hold_up_no_answer() {
     assert_eq!(logs.as_array().unwrap().len(), 150);
     assert!(!world.block_file("rpc-1", 1).exists());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_socket_can_tell_that_a_pending_read_lacked_what_waits_for_harrowgate() {
+    use jsonrpsee::{core::client::ClientT, rpc_params};
+    let (world, rpc) = World::start().await;
+    let front = world.front("front-1", 1).await;
+    world.stores().pause_builder();
+    world.stores().append(withdrawal(alice(), 0));
+    world.stores().append(bob().pay(0, PAYEE, 7));
+    for node in [rpc, front].iter() {
+        let socket = node.subscribe("eth", json!(["newHeads"])).await.socket;
+        let ask = async |method, params| socket.request::<Value, _>(method, params).await.unwrap();
+        let is_stale = async || ask("kestrel_checkHead", rpc_params![]).await["stale"] == true;
+        assert_eq!(ask("eth_getBalance", rpc_params![PAYEE, "pending"]).await, hex(0));
+        assert_eq!([is_stale().await, is_stale().await], [true, false]);
+    }
+}

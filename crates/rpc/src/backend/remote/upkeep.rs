@@ -100,6 +100,8 @@ impl Shared {
             // A node hears of a recovery a moment before it finds that its own head was undone.
             if last_recovery.replace(recovery).is_some_and(|last| last != recovery) {
                 doubted_head = Some(head);
+                // It may have worked out these answers before it heard.
+                session.give_up_unanswered();
             }
             if Some(head) > doubted_head {
                 self.shown_head.fetch_max(head, SeqCst);

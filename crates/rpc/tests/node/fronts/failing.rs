@@ -250,3 +250,44 @@ async fn a_filter_of_pending_transactions_keeps_what_a_poll_that_was_given_up_he
     assert_eq!(json!(seen), json!([first.hash, second.hash]));
     assert_eq!(front.call("eth_getFilterChanges", json!([filter])).await, json!([]));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_that_outlasts_a_recovery_has_no_undone_receipt_under_the_new_number() {
+    let (world, old) = World::start().await;
+    let front = world.front("front-1", 1).await;
+    let [undone, open] = [alice(), bob()].map(|it| it.pay(0, PAYEE, 1));
+    world.stores().append(undone.clone());
+    world.finalize(&front).await;
+    front.send(&open).await;
+    let receipts =
+        [&undone, &open].map(|it| request(0, "eth_getTransactionReceipt", json!([it.hash])));
+    let mut held =
+        pin!(reqwest::Client::new().post(format!("{}/wallet", front.url)).json(&receipts).send());
+    assert_waits(&mut held).await;
+    // As when a second rpc node tells it, while the first still holds the call.
+    front.node.data.note_recovery(1);
+    old.stop().await;
+
+    let response = held.await.unwrap();
+    assert_eq!(response.headers()["kestrel-recovery"], "0");
+    assert_eq!(response.json::<serde_json::Value>().await.unwrap()[0]["result"]["status"], hex(1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_that_began_before_a_recovery_is_not_told_the_new_number() {
+    let (world, rpc) = World::start().await;
+    // The check then takes a second.
+    world.stores().unfed_commits = 1;
+    let batch =
+        json!([request(0, "kestrel_checkHead", json!([])), request(1, "eth_chainId", json!([]))]);
+    let recovering = async {
+        for unix_s in 1.. {
+            rpc.node.data.note_forced(kestrel_protocol::Role::Log, unix_s);
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        replies = rpc.post(batch.to_string()) => assert_eq!(replies[0]["error"]["code"], -32002, "{replies}"),
+        () = recovering => unreachable!(),
+    }
+}
