@@ -12,3 +12,5 @@ The random test of repeated losses had full blocks, but it checked only the orde
 **Test.** `a_rebuilt_block_that_fills_sooner_refuses_nothing`.
 
 **What it costs.** Nothing.
+
+The first form of that test passed without the fix, since its leftovers happened to end in the same block both times. It now tries forty shapes.

@@ -11,3 +11,5 @@
 **Test.** `a_payment_does_not_time_out_while_it_waits_for_its_place`.
 
 **What it costs.** While such a transaction is overdue, others time out only at a cut.
+A false order can now hold one back until the time that Harrowgate lets an order reach, where it used to time out.
+The test of false orders gave them no such end, and failed. It now gives them Harrowgate's, counted from the end of the log, as a second reader advised.

@@ -27,5 +27,6 @@ With 128 blocks in flight no node asks the next question at all, which would hav
 Every run of the simulation now checks the open block's order too, and no longer excuses a loss that involves a liar.
 
 **What it costs.** A rebuild starts when a verifier reaches the next question, which on a chain with few legs is up to one block interval later. Lost blocks keep their statuses until then. While every verifier is down, no block opens after a loss.
+The page's test of a freeze waited for the rewind with the verifiers paused, and failed for that. It now resumes them first.
 
 **What is left.** A lying verifier can give a false order for the open block, as it could already discard any by objecting. Repeated losses of over two million items between them keep only the oldest.

@@ -56,6 +56,12 @@ async fn reopen(
     if let Some(problem) = replica.read(|ledger, _| keys.problem(ledger)) {
         return Err(CallError::Invalid(problem.into()));
     }
+    if let Some(wallet) = replica.read(|ledger, tables| ledger.wallet_to_block(tables)) {
+        return Err(CallError::Invalid(format!(
+            "the lost history had blocked {wallet:#x}, which Harrowgate could not do again; run \
+             `kestrel operator block-wallet`, after `rotate-key fees` if it gets the fees"
+        )));
+    }
     Ok(replica.submit(Command::ReopenAfter(reviewed).into()).await.map(drop)?)
 }
 

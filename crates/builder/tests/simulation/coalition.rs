@@ -18,6 +18,7 @@ use kestrel_chain::Block;
 use kestrel_chain::testing;
 use kestrel_ledger::rules::{Command, Ledger, Reply};
 use kestrel_log::Log;
+use kestrel_protocol::holds::{Object, ReportOrder};
 use kestrel_protocol::ledger::LogRecovery;
 use kestrel_protocol::{Params, Position};
 use kestrel_raft::{Machine, MemoryTables};
@@ -173,6 +174,10 @@ impl Coalition {
         machine.go_on_by_force(Some(generation), unix_s, tables);
         let log = LogRecovery { forced_s: 0, now_ms: self.now_ms };
         self.execute(Command::NoteLogRecovery(Some(log)));
+        let stopped_at = Object { entry: self.ledger.machine.holds_tip().1, blames_builder: false };
+        let call = ReportOrder { stopped_at, order: Default::default() }.into();
+        let participant = self.ledger.machine.confirmers().keys().next().unwrap().clone();
+        self.execute(Command::ReportOrder { participant, call });
         self.execute(Command::ReopenAfter(self.ledger.machine.recovery()));
 
         self.oracle = Oracle::new(self.backup.oracle.keys.clone());

@@ -212,14 +212,15 @@ fn a_false_order_leaves_no_transaction_open_and_every_block_derivable() {
         let mut it = random_chain(seed, rng);
         it.build(2, |_| true);
         it.list.truncate(rng.random_range(0..it.list.len()));
-        let sent = it.chain.log.from(Position(0)).iter().filter_map(|step| step.tx());
-        let last_sent_ms = sent.map(|tx| tx.timestamp_ms).max().unwrap();
+        let last_ms = latest_end_ms(&it.chain.params, it.chain.log.now_ms);
+        it.chain.log.outwait_queue(&it.chain.params);
+        it.chain.cut();
         let mut any =
             || Position([rng.random_range(0..140), u64::MAX][usize::from(rng.random_bool(0.1))]);
         let order = RunOrder {
             start: any(),
             end: any(),
-            last_ms: latest_end_ms(&it.chain.params, last_sent_ms),
+            last_ms,
             unrun: (0..30).map(|_| any()).collect(),
             late: (0..30).map(|_| LateRun { tx: any(), after: any() }).collect(),
         };
@@ -299,22 +300,25 @@ fn an_order_binds_nothing_before_its_start() {
 
 #[test]
 fn a_rebuilt_block_that_fills_sooner_refuses_nothing() {
-    let mut chain =
-        Harness::with(|params| params.limits.block_gas = params.limits.tx_gas + 100_000);
-    let wallets = chain.wallets.clone();
-    wallets[1..].iter().for_each(|it| _ = chain.send(withdraw_one(*it, 0, B256::ZERO)));
-    let pay = |nonce| chain.send(wallets[0].pay(nonce, wallets[1].address, 1)).hash;
-    // Each run of early nonces fills several blocks with leftovers.
-    let nonces = (0..6).flat_map(|run| (1..16).chain([0]).map(move |it| 16 * run + it));
-    let payments = Vec::from_iter(nonces.chain(96..130).map(pay));
-    (0..40).for_each(|_| chain.cut());
-    let mut it = Rebuilder { chain, list: Vec::new() };
-    let lost = hashes(&it.build(usize::MAX, |_| false));
-    assert_eq!(lost.len(), payments.len());
-    it.cut_back(0);
-    let blocks = it.build(usize::MAX, |_| true);
-    assert_eq!(Vec::from_iter(blocks.iter().flat_map(|it| refused(it))), []);
-    assert!(hashes(&blocks).ends_with(&lost));
+    // Early nonces fill several blocks with leftovers. For some counts, that is one more the second time.
+    for (early, cuts) in (8..16).flat_map(|early| (0..5).map(move |cuts| (early, cuts))) {
+        let mut chain =
+            Harness::with(|params| params.limits.block_gas = params.limits.tx_gas + 100_000);
+        let [alice, bob] = [0, 1].map(|index| chain.wallets[index]);
+        let mut sent = vec![chain.send(withdraw_one(bob, 0, B256::ZERO)).hash];
+        let pay = |nonce| alice.pay(nonce, bob.address, 1);
+        (1..early).chain([0]).for_each(|nonce| _ = chain.send(pay(nonce)));
+        (0..cuts).for_each(|_| chain.cut());
+        (early..30).for_each(|nonce| _ = chain.send(pay(nonce)));
+        (0..20).for_each(|_| chain.cut());
+        sent.extend((0..30).map(|nonce| pay(nonce).hash));
+        let mut it = Rebuilder { chain, list: Vec::new() };
+        assert_eq!(hashes(&it.build(usize::MAX, |_| false)), sent[1..]);
+        it.cut_back(0);
+        let blocks = it.build(usize::MAX, |_| true);
+        assert_eq!(Vec::from_iter(blocks.iter().flat_map(|it| refused(it))), []);
+        assert_eq!(hashes(&blocks), sent);
+    }
 }
 
 #[test]

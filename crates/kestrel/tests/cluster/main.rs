@@ -8,6 +8,7 @@ mod backing_up;
 mod banking;
 mod benchmarking;
 mod bootstrapping;
+mod carrying_over;
 mod certifying;
 mod closing_days;
 mod confirming_time;

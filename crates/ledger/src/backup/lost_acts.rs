@@ -1,7 +1,8 @@
 //! Finds the tokens that a lost history ended, the banks that it froze and the wallets that it blocked.
 //!
 //! Nothing that gives a right is taken from there, since the restore may have been made to undo it.
-//! Entries have commands and no results, so one that may have been refused counts too.
+//! Entries have commands and no results, so a restriction that may have been refused counts too,
+//! and a lifting that may have been does not.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -67,15 +68,18 @@ async fn carry_over_once(
             search.read_entries(pieces, index, archive, replica).await?;
         }
     }
-    let mut rest = replica.read(|ledger, _| search.restrictions(ledger));
-    loop {
-        let restrictions = rest.drain(..rest.len().min(RESTRICTIONS_PER_COMMAND)).collect();
-        let part = CarryOver { after, restrictions, is_last: rest.is_empty() };
+    let found = replica.read(|ledger, _| search.restrictions(ledger));
+    for restrictions in found.chunks(RESTRICTIONS_PER_COMMAND) {
+        let restrictions = restrictions.to_vec();
+        let part = CarryOver { after, restrictions, is_last: false };
         replica.propose(Command::CarryOver(part.into()).into()).await?;
-        if rest.is_empty() {
-            return Ok(());
-        }
     }
+    if let Some(problem) = search.unread.filter(|_| replica.read(|it, _| it.needs_lost_history())) {
+        anyhow::bail!(problem);
+    }
+    let end = CarryOver { after, restrictions: Vec::new(), is_last: true };
+    replica.propose(Command::CarryOver(end.into()).into()).await?;
+    Ok(())
 }
 
 #[derive(Default)]
@@ -90,6 +94,10 @@ struct Search {
     takeovers: BTreeMap<B256, BankId>,
     /// With their times.
     lost: Vec<(u64, Write)>,
+    /// What an earlier try in this review has carried over. The operator may have lifted it since.
+    carried: BTreeSet<Restriction>,
+    /// The last part of the lost history that could not be read.
+    unread: Option<String>,
 }
 
 impl Search {
@@ -107,7 +115,9 @@ impl Search {
                         search.takeovers.insert(it.id, it.bank);
                     }
                 }
-                Deed::Activated { .. } | Deed::Restored { .. } | Deed::CarriedOver(_) => {}
+                Deed::Restored { .. } => search.carried.clear(),
+                Deed::CarriedOver(restriction) => _ = search.carried.insert(restriction),
+                Deed::Activated { .. } => {}
             }
         }
         search
@@ -121,12 +131,14 @@ impl Search {
         origin: Origin,
     ) -> anyhow::Result<u64> {
         let mut snapshots = std::pin::pin!(history.every_snapshot(archive));
+        let mut problem = None;
         while let Some(snapshot) = snapshots.try_next().await? {
             if snapshot.label.now_ms < self.since_ms {
                 return Ok(snapshot.label.index);
             }
             let keep = |table, _: &Bytes, _: &Bytes| table == ROOT;
-            let Ok(contents) = snapshot.scan(archive, origin, keep).await? else { continue };
+            let scanned = snapshot.scan(archive, origin, keep).await?;
+            let Ok(contents) = scanned.map_err(|lost| problem = Some(lost)) else { continue };
             for Act { time_ms, deed, .. } in read_acts(0, &contents.tables) {
                 let Deed::Command { by, token_hash, id, action, outcome } = deed else { continue };
                 let write = Write { party: by, token_hash, command_id: id, action: *action };
@@ -140,6 +152,7 @@ impl Search {
             }
             return Ok(snapshot.label.index);
         }
+        self.unread = problem.or(self.unread.take());
         Ok(0)
     }
 
@@ -151,9 +164,14 @@ impl Search {
         archive: &Archive,
         replica: &Replica<Ledger>,
     ) -> anyhow::Result<()> {
+        // A history that ended before its first snapshot starts with its first piece.
+        let mut reached = pieces.first().filter(|_| after == 0).map_or(after, |first| first.after);
+        let end = pieces.iter().map(|piece| piece.last).max().unwrap_or(0);
         let mut fetched = Piece::fetch_each(archive, pieces);
-        while let Some((_, entries)) = fetched.try_next().await? {
+        while let Some((piece, entries)) = fetched.try_next().await? {
             let (Ok(entries), replica) = (entries, replica.clone()) else { continue };
+            self.note_gap(reached, piece.after);
+            reached = reached.max(piece.last);
             let unknown = move || {
                 let mut found = Vec::new();
                 for (time_ms, command) in entries.commands_after(after) {
@@ -167,7 +185,15 @@ impl Search {
             };
             blocking(unknown).await?.into_iter().for_each(|(ms, write)| self.note(ms, write));
         }
+        self.note_gap(reached, end);
         Ok(())
+    }
+
+    fn note_gap(&mut self, after: u64, last: u64) {
+        if after < last {
+            self.unread =
+                Some(format!("no readable piece has its entries {} to {last}", after + 1));
+        }
     }
 
     fn note(&mut self, time_ms: u64, write: Write) {
@@ -177,11 +203,19 @@ impl Search {
         }
     }
 
-    fn restrictions(mut self, ledger: &Ledger) -> Vec<Restriction> {
+    fn restrictions(&mut self, ledger: &Ledger) -> Vec<Restriction> {
         self.lost.sort_by_key(|(time_ms, _)| *time_ms);
-        let last =
-            BTreeMap::from_iter(self.lost.iter().filter_map(|it| self.effect(&it.1, ledger)));
-        last.into_iter().filter_map(|(restriction, holds)| holds.then_some(restriction)).collect()
+        let (mut found, mut ids) = (BTreeSet::new(), BTreeSet::new());
+        for (_, write) in &self.lost {
+            let has_applied = ids.insert((write.party, &write.command_id))
+                && !found.contains(&Restriction::EndToken(write.party, write.token_hash));
+            match self.effect(write, ledger) {
+                Some((restriction, true)) => _ = found.insert(restriction),
+                Some((restriction, false)) if has_applied => _ = found.remove(&restriction),
+                _ => {}
+            }
+        }
+        found.difference(&self.carried).copied().collect()
     }
 
     /// The restriction that a write sets (true) or lifts.
@@ -191,11 +225,24 @@ impl Search {
         let reader =
             |name: &str| ledger.readers_of(write.party).find(|it| it.0 == name).map(|it| it.1);
         match &write.action {
+            // Harrowgate has recorded these, and forbidden them.
+            Action::RotateToken(..) | Action::SetFrozen(..) | Action::SetBlocked(_)
+                if write.party != Party::Operator =>
+            {
+                None
+            }
+            Action::Approve(_) if write.party != Party::Approver => None,
+            Action::RotateToken(Party::Approver, _) => None,
             Action::RotateOwnToken(_) | Action::RotateToken(Party::Operator, _) => {
                 ends(write.party, write.token_hash)
             }
             Action::RotateToken(party, _) => replaces(*party),
-            Action::AppointOfficer(new) => replaces(new.officer),
+            Action::AppointOfficer(new)
+                if new.officer == Party::Approver && !ledger.has_approver() =>
+            {
+                ends(Party::Approver, B256::ZERO)
+            }
+            Action::AppointOfficer(new) if new.officer.is_officer() => replaces(new.officer),
             Action::Approve(request) => replaces(Party::Bank(*self.takeovers.get(&request.id)?)),
             Action::AddReader(new) => ends(write.party, reader(&new.name)?),
             Action::RemoveReader(old) => ends(write.party, reader(&old.name)?),

@@ -90,7 +90,7 @@ impl Ledger {
     }
 
     pub(super) fn open_edition(&mut self) -> Result<&mut Edition, CommandError> {
-        self.schedule.open(self.next_block())
+        self.schedule.open(self.next_block(), self.wallets_per_block())
     }
 
     pub(super) fn amended(&self, new: &NewParams) -> Result<(Params, HoldTimer), CommandError> {

@@ -7,7 +7,7 @@ use kestrel_protocol::{encoding::Extensible, gateway};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{CommandError, Done, Ledger, Outcome, tables::ROOT};
+use super::{CommandError, Done, Ledger, Outcome, schedule::WALLETS_PER_BLOCK, tables::ROOT};
 
 /// Every follower keeps in memory each wallet that has ever been blocked.
 pub(super) const MAX_BLOCKED: u64 = 1_000_000;
@@ -47,6 +47,11 @@ pub fn read_blocked(from: Address, tables: &dyn ReadTables) -> impl Iterator<Ite
 }
 
 impl Ledger {
+    /// All that a review decides must hold from the first new block.
+    pub(super) fn wallets_per_block(&self) -> usize {
+        if self.is_closed() && self.is_active(5) { MAX_BLOCKED as usize } else { WALLETS_PER_BLOCK }
+    }
+
     /// For when the editions that wait have been given other blocks.
     pub(super) fn renumber_blockings(&self, tables: &mut dyn Tables) {
         for edition in &self.schedule.waiting {

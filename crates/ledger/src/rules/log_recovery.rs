@@ -66,7 +66,7 @@ impl Ledger {
             self.mark_lost(Loss { from, is_recovery: true }, tables);
         }
         self.list.root.kept_ends_ms.clear();
-        self.schedule.bring_forward(self.next_block());
+        self.schedule.bring_forward(self.next_block(), self.wallets_per_block());
         if self.is_active(5) {
             self.renumber_blockings(tables);
         }

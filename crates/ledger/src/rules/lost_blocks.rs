@@ -47,11 +47,7 @@ impl Ledger {
         tables: &mut dyn Tables,
     ) {
         let listed = self.list.range(0..u64::MAX).filter_map(Listed::kept_order);
-        let mut size: usize = listed.map(|order| order.size()).sum();
-        let fits = |order: &&RunOrder| {
-            size += order.size();
-            size <= MAX_SIZE_KEPT
-        };
+        let room = MAX_SIZE_KEPT.saturating_sub(listed.map(|order| order.size()).sum());
         let earlier = self.lost_blocks.as_ref();
         let is_lost = !checked.is_empty() && *open_block != RunOrder::default();
         let open_block = is_lost.then(|| Arc::new(open_block.clone()));
@@ -59,11 +55,9 @@ impl Ledger {
             .chain(&open_block)
             .chain(unchecked.iter().filter_map(Listed::kept_order));
         let parts = parts.chain(earlier.map(|lost| &lost.order));
-        let parts = Vec::from_iter(parts.map(|order| &**order).take_while(fits));
-        if parts.is_empty() {
-            return;
-        }
-        let mut order = RunOrder::join(&parts);
+        let parts = Vec::from_iter(parts.map(|order| &**order));
+        let mut joined = (1..=parts.len()).rev().map(|count| RunOrder::join(&parts[..count]));
+        let Some(mut order) = joined.find(|order| order.size() <= room) else { return };
         // One verifier's word must not bind the log's whole future.
         order.last_ms = order.last_ms.min(latest_end_ms(self.listed_params(), self.now_ms));
         let removed = (self.list.tip().len..).zip(checked.iter().chain(unchecked));

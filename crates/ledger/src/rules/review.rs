@@ -13,12 +13,14 @@ use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Action, BankId, Blocking, Deed, Done, Edit, Ledger, Party, Stage, Write, read_acts,
-    tables::ROOT,
+    Action, BankId, Blocking, Deed, Done, Edit, Ledger, Party, Stage, Write, blocked::read_wallet,
+    read_acts, tables::ROOT,
 };
 
 /// The last recovery whose lost history has been dealt with.
 const CARRIED_ROW: &[u8] = b"carried-over";
+/// A wallet that could not be blocked again, and the recovery after which that was tried.
+const UNBLOCKED_ROW: &[u8] = b"not-carried-over";
 
 /// Rights that the lost history had taken away.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,19 +120,36 @@ impl Ledger {
             && !self.has_new_token(party, tables)
     }
 
+    /// A wallet that the lost history had blocked, and that only the officers can block again. It is
+    /// the account for fees, if the recovery has undone a change of that.
+    pub fn wallet_to_block(&self, tables: &dyn ReadTables) -> Option<Address> {
+        let (wallet, after): (Address, Recovery) = decode(&tables.get(ROOT, UNBLOCKED_ROW)?);
+        let is_blocked = read_wallet(wallet, tables).is_some_and(|row| row.change.is_blocked);
+        (self.is_closed() && after == self.recovery() && !is_blocked).then_some(wallet)
+    }
+
     pub(super) fn carry_over(&mut self, lost: &CarryOver, tables: &mut dyn Tables) {
         if self.awaits_carry_over(tables) != Some(lost.after) {
             return;
         }
         for &restriction in &lost.restrictions {
             let has_applied = match restriction {
+                // The lost history had appointed one, and so had ended the banks' first tokens.
+                Restriction::EndToken(Party::Approver, hash) if !self.has_approver() => {
+                    self.give_unusable_token(Party::Approver, hash, tables);
+                    true
+                }
                 Restriction::EndToken(_, hash) => self.end_token(hash, tables),
                 Restriction::Freeze(bank) => {
                     self.set_frozen(bank, true, tables);
                     true
                 }
                 Restriction::Block(wallet) => {
-                    self.set_blocked(Blocking { wallet, is_blocked: true }, tables).is_ok()
+                    let outcome = self.set_blocked(Blocking { wallet, is_blocked: true }, tables);
+                    if outcome.is_err() {
+                        tables.put(ROOT, UNBLOCKED_ROW, encode(&(wallet, lost.after)));
+                    }
+                    outcome.is_ok()
                 }
             };
             if has_applied {

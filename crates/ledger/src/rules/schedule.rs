@@ -22,7 +22,7 @@ const ROW: &[u8] = b"amendments";
 /// Twice the blocks that can be in flight.
 pub(super) const MAX_WAITING: usize = 256;
 /// Every follower reads an amendment twice, in the hold list and in a manifest.
-const WALLETS_PER_BLOCK: usize = 1_024;
+pub(super) const WALLETS_PER_BLOCK: usize = 1_024;
 
 /// The rules from one block on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,9 +84,13 @@ impl Schedule {
 
     /// The edition for a change that is made while `next_block` is the next to open. Changes keep
     /// their order, so each was checked against exactly what precedes it.
-    pub(super) fn open(&mut self, next_block: u64) -> Result<&mut Edition, CommandError> {
+    pub(super) fn open(
+        &mut self,
+        next_block: u64,
+        most_wallets: usize,
+    ) -> Result<&mut Edition, CommandError> {
         let newest = self.newest();
-        let is_full = newest.wallets.len() >= WALLETS_PER_BLOCK;
+        let is_full = newest.wallets.len() >= most_wallets;
         let first_block = next_block.max(newest.first_block + u64::from(is_full));
         if first_block > newest.first_block {
             if self.waiting.len() >= MAX_WAITING {
@@ -99,10 +103,9 @@ impl Schedule {
 
     /// One block takes the place of all that were abandoned, so a change that waited for its number
     /// would lapse for as long as they had lasted.
-    pub(super) fn bring_forward(&mut self, next_block: u64) {
+    pub(super) fn bring_forward(&mut self, next_block: u64, most_wallets: usize) {
         for mut edition in std::mem::take(&mut self.waiting) {
-            let fits =
-                |it: &mut Edition| it.wallets.len() + edition.wallets.len() <= WALLETS_PER_BLOCK;
+            let fits = |it: &mut Edition| it.wallets.len() + edition.wallets.len() <= most_wallets;
             if let Some(mut earlier) = self.waiting.pop_if(fits) {
                 Arc::make_mut(&mut earlier.wallets).extend(&*edition.wallets);
                 edition.wallets = earlier.wallets;

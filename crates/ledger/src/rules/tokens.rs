@@ -154,12 +154,22 @@ impl Ledger {
             return self.end_readers(party, name.as_deref(), tables) > 0;
         }
         let Some(party) = self.authenticate(hash) else { return false };
+        self.give_unusable_token(party, hash, tables);
+        true
+    }
+
+    pub(super) fn give_unusable_token(
+        &mut self,
+        party: Party,
+        secret: B256,
+        tables: &mut dyn Tables,
+    ) {
         // Only a hash that somebody has guessed and taken is refused.
         loop {
-            let mut unusable = self.new_id(hash);
+            let mut unusable = self.new_id(secret);
             unusable[..ENDED.len()].copy_from_slice(&ENDED);
             if self.rotate_token(party, unusable, tables).is_ok() {
-                return true;
+                return;
             }
         }
     }

@@ -13,7 +13,7 @@ use crate::{
     world::{World, leg},
 };
 
-fn under_version_5() -> World {
+pub fn under_version_5() -> World {
     let mut world = under_version_4();
     world.execute(Command::activate(5.try_into().unwrap()));
     world.settle(&[]);

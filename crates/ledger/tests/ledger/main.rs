@@ -8,6 +8,7 @@ mod archiving;
 mod bad_input;
 mod blocks;
 mod builder;
+mod carrying_over;
 mod commits;
 mod cutting_back;
 mod days;

@@ -68,6 +68,27 @@ async fn tokens_banks_and_wallets_that_the_archive_shows_shut_out_stay_so() {
 }
 
 #[tokio::test]
+async fn the_blocking_of_a_former_account_for_fees_is_not_dropped() {
+    let mut net = Devnet::start(&[]).await;
+    let block: serde_json::Value =
+        net.client.rpc("eth_getBlockByNumber", serde_json::json!(["latest", false])).await.unwrap();
+    let old = block["miner"].as_str().unwrap();
+
+    let acts = ["operator rotate-key fees".into(), format!("operator block-wallet {old}")];
+    run(&net, "backup monday").await.succeeded();
+    for line in &acts {
+        run(&net, line).await.succeeded();
+    }
+    until_archived(&net).await;
+    restore(&mut net).await;
+    for line in &acts {
+        run(&net, "operator reopen").await.failed_naming(&[old, "block-wallet"]);
+        run(&net, line).await.succeeded();
+    }
+    run(&net, "operator reopen").await.succeeded();
+}
+
+#[tokio::test]
 async fn what_a_review_decides_holds_from_the_first_new_block() {
     let mut net = Devnet::start(&[]).await;
     let allocation = net.client.live_allocation(0, 1, coins(10)).await.unwrap();

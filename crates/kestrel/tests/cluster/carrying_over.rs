@@ -1,0 +1,103 @@
+//! What a restored deployment with two officers takes from the archive of its lost history.
+
+use std::{fs, path::PathBuf};
+
+use alloy_primitives::Address;
+use kestrel_protocol::Role;
+
+use crate::{
+    harness::{Ran, eventually, kestrel},
+    hosts::{Hosts, REPLICAS, WORKERS},
+};
+
+async fn run(hosts: &Hosts, line: &str) -> Ran {
+    hosts.run(&Vec::from_iter(line.split(' '))).await
+}
+
+/// The ledger's, oldest first.
+fn pieces(hosts: &Hosts) -> Vec<PathBuf> {
+    let children =
+        |path: PathBuf| fs::read_dir(path).into_iter().flatten().map(|it| it.unwrap().path());
+    let lineages =
+        children(hosts.home().join("archive")).flat_map(|it| children(it.join("ledger/entries")));
+    let mut pieces = Vec::from_iter(lineages.flat_map(children).flat_map(children));
+    pieces.retain(|it| !it.file_name().unwrap().to_str().unwrap().contains(['.', '#']));
+    pieces.sort();
+    pieces
+}
+
+/// Returns how many pieces there are, once they have all that has happened.
+async fn until_archived(hosts: &Hosts) -> usize {
+    let before = pieces(hosts).len();
+    eventually("more pieces", async || Some(pieces(hosts).len()).filter(|it| *it > before + 2))
+        .await
+}
+
+/// Restores a backup from before `lose`, which returns a piece to damage, if any.
+async fn review(lose: impl AsyncFnOnce(&Hosts) -> Option<usize>, check: impl AsyncFnOnce(&Hosts)) {
+    let hosts = Hosts::new().await;
+    let archive = hosts.home().join("archive");
+    fs::create_dir(&archive).unwrap();
+    let all = format!("{REPLICAS}\n{WORKERS}\n[archive]\nurl = 'file://{}'", archive.display());
+    let cluster = hosts.init(&[("all", &all)]).await;
+    let mut nodes = hosts.start(&cluster, "all").await;
+    until_archived(&hosts).await;
+    run(&hosts, "backup monday").await.succeeded();
+    let damaged = lose(&hosts).await;
+    until_archived(&hosts).await;
+    Hosts::kill(&mut nodes).await;
+    if let Some(index) = damaged {
+        let piece = &pieces(&hosts)[index];
+        fs::write(piece, vec![0; fs::read(piece).unwrap().len()]).unwrap();
+    }
+    for node in cluster.of_role(Role::Log).chain(cluster.of_role(Role::Ledger)) {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        let restore = ["restore", "monday", "--config", node.config.to_str().unwrap()];
+        kestrel(hosts.home(), &restore).await.succeeded();
+    }
+    let _nodes = hosts.spawn(&cluster, "all");
+    run(&hosts, "bootstrap --replace 1").await.succeeded();
+    let acts =
+        async || run(&hosts, "operator acts").await.stdout.contains("carryOver").then_some(());
+    eventually("a blocking is carried over", acts).await;
+    check(&hosts).await;
+}
+
+fn wallet(byte: u8) -> String {
+    Address::repeat_byte(byte).to_string()
+}
+
+#[tokio::test]
+async fn commands_that_were_forbidden_count_for_nothing() {
+    let lose = async |hosts: &Hosts| {
+        run(hosts, &format!("operator block-wallet {}", wallet(1))).await.succeeded();
+        for (verb, byte) in [("unblock", 1), ("block", 2)] {
+            let token = "--token-file deployment/approver.token";
+            let line = format!("operator {verb}-wallet {} {token}", wallet(byte));
+            run(hosts, &line).await.failed_naming(&["forbidden"]);
+        }
+        None
+    };
+    review(lose, async |hosts| {
+        run(hosts, "operator reopen").await.succeeded();
+        let listed = run(hosts, "operator blocked-wallets").await.succeeded();
+        assert!(listed.contains(&wallet(1)) && !listed.contains(&wallet(2)), "{listed}");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn reopen_refuses_while_a_piece_is_lost_and_the_others_are_carried_over() {
+    let lose = async |hosts: &Hosts| {
+        let count = until_archived(hosts).await;
+        run(hosts, &format!("operator block-wallet {}", wallet(1))).await.succeeded();
+        Some(count - 1)
+    };
+    review(lose, async |hosts| {
+        run(hosts, "operator reopen").await.failed_naming(&["--without-archive"]);
+        run(hosts, "operator reopen --without-archive").await.succeeded();
+        assert_eq!(run(hosts, "operator acts").await.succeeded().matches("carryOver").count(), 1);
+        assert!(run(hosts, "operator blocked-wallets").await.succeeded().contains(&wallet(1)));
+    })
+    .await;
+}
