@@ -226,8 +226,8 @@ test("a freeze rewinds the block that was in flight", async () => {
   await search((await withdraw(allocation, "bank-02")).id);
   await sees("story", /Withdrawal\s*proposed/);
   await net.kestrel("operator", "freeze", "bank-01");
-  await sees("rewinds", "Work lost");
   signal("verifier", "SIGCONT");
+  await sees("rewinds", "Work lost");
   await sees("refusals", "bank_frozen");
 });
 
