@@ -63,6 +63,15 @@ pub fn exit(code: i32) -> ! {
     std::process::exit(code)
 }
 
+/// Is shown why the process is about to [`fail`], and may run it again instead of returning.
+pub static BEFORE_FAILING: std::sync::OnceLock<fn(&str)> = std::sync::OnceLock::new();
+
+/// Ends a process that cannot go on, for a `cause` that it has printed.
+pub fn fail(cause: &str, code: i32) -> ! {
+    BEFORE_FAILING.get().inspect(|hook| hook(cause));
+    exit(code)
+}
+
 pub(crate) fn dropped_lines() -> u64 {
     STDERR.state.lock().dropped
 }

@@ -91,6 +91,6 @@ impl Fatal {
     /// machine that was reading it has no way to back out of half a command.
     pub(crate) fn stop(self) -> ! {
         tracing::error!("{self}");
-        kestrel_node::output::exit(1)
+        kestrel_node::output::fail(&self.to_string(), 1)
     }
 }

@@ -6,13 +6,14 @@ use std::{
     backtrace::{Backtrace, BacktraceStatus},
     io::{self, IsTerminal},
     path::PathBuf,
-    sync::OnceLock,
+    sync::{LazyLock, OnceLock},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
 use kestrel_node::{Alarm, Node, config::Config, drain::Drain, output};
 use kestrel_protocol::Role;
+use nix::errno::Errno;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -20,6 +21,10 @@ use crate::devnet::faults;
 
 /// Set once the node is open. Until then it has nothing to hand over.
 static DRAIN: OnceLock<Drain> = OnceLock::new();
+static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// A node that keeps running out of descriptors starts over no more often than this.
+const SHORTEST_RUN: Duration = Duration::from_secs(1);
 
 /// Run one node of any role
 ///
@@ -46,7 +51,7 @@ pub struct Args {
 pub fn run(args: Args) -> ! {
     if let Err(error) = run_to_end(args) {
         output::print(format_args!("error: {error:#}"));
-        output::exit(1);
+        output::fail(&format!("{error:#}"), 1);
     }
     output::exit(0)
 }
@@ -60,6 +65,8 @@ fn run_to_end(args: Args) -> anyhow::Result<()> {
     crate::allocator::keep_freed_memory();
     start_logging()?;
     exit_on_panic();
+    LazyLock::force(&STARTED);
+    output::BEFORE_FAILING.get_or_init(|| start_over_if_out_of_descriptors);
     drain_on_signals(config.drain.limit())?;
     if args.supervised {
         kestrel_node::parent_pipe::when_parent_ends(|| output::exit(0));
@@ -143,6 +150,18 @@ fn start_over() -> io::Error {
     }
 }
 
+/// A store that could not open a file cannot go on, but nothing is wrong with its disk. Starting over
+/// closes every descriptor, and raises the limit as far as the system allows.
+fn start_over_if_out_of_descriptors(cause: &str) {
+    // A library may report only that an earlier write failed, so this also tries for itself.
+    let now = std::fs::File::open("/dev/null").err().map(|it| it.to_string()).unwrap_or_default();
+    if [cause, &now].iter().any(|text| text.contains(Errno::EMFILE.desc())) {
+        output::print("out of file descriptors, so starting over; raise this process's limit");
+        std::thread::sleep(SHORTEST_RUN.saturating_sub(STARTED.elapsed()));
+        output::print(format_args!("cannot start over: {}", start_over()));
+    }
+}
+
 async fn run_role(node: Node) -> anyhow::Result<()> {
     if matches!(node.role, Role::Ledger | Role::Log) {
         crate::past::serve(&node);
@@ -211,7 +230,7 @@ fn exit_on_panic() {
         if backtrace.status() == BacktraceStatus::Captured {
             output::print(backtrace);
         }
-        output::exit(101)
+        output::fail(&panic.to_string(), 101)
     }));
 }
 
