@@ -14,18 +14,19 @@ use kestrel_protocol::{
     },
     order::MAX_SIZE_KEPT,
     parameter::Parameter,
-    terms::{GetHandovers, Handover, MAX_HANDOVERS},
+    terms::{Handover, MAX_HANDOVERS},
 };
 use kestrel_raft::{Error, ReadTables, Replica};
 use metrics::counter;
 use tokio::sync::Mutex;
 
 use crate::{
+    outages::Outages,
     participants::participant_of,
     reader::Reader,
     rules::{
-        Command, Ledger, extension_size, has_only_new_ids, read_context, read_handovers,
-        read_settled_ids, read_settlement,
+        Command, Ledger, extension_size, has_only_new_ids, read_context, read_settled_ids,
+        read_settlement,
     },
 };
 
@@ -34,8 +35,9 @@ const FEW_LEGS: usize = 32;
 /// An extension of this size is worth a wait to save replicating it twice.
 const MANY_LEGS: usize = 256;
 
-pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>) {
-    let server = Server { replica: replica.clone(), extending: Arc::default() };
+pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>, outages: Outages) {
+    let server =
+        Server { replica: replica.clone(), outages: outages.into(), extending: Arc::default() };
     let this = server.clone();
     net.handle(move |caller: Caller, call: ExtendHolds| this.clone().extend(caller, call));
     let (this, asked) = (server.clone(), net.clone());
@@ -96,8 +98,6 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>) {
         this.clone().submit(Command::NoteLogRecovery(log))
     });
     let this = server.clone();
-    net.handle(move |_: Caller, GetHandovers {}| this.clone().read(|_, it| read_handovers(it)));
-    let this = server.clone();
     net.handle(move |caller: Caller, call: ShowSignedHead| this.clone().check_head(caller, call));
     let this = server.clone();
     net.handle(move |_: Caller, Activate { version }| {
@@ -109,6 +109,7 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>) {
 #[derive(Clone)]
 struct Server {
     replica: Replica<Ledger>,
+    outages: Arc<Outages>,
     /// Held for each large extension until it has been applied.
     extending: Arc<Mutex<()>>,
 }
@@ -139,7 +140,9 @@ impl Server {
         };
         // A key that has been replaced proves nothing, since it may have been stolen.
         let is_own = move || Handover::lead_to(chain_id, &handovers, own, key);
-        let is_lost = self.replica.read(|ledger, tables| ledger.has_silently_lost(&signed, tables));
+        let is_lost = self.replica.read(|ledger, tables| {
+            ledger.has_silently_lost(&signed, tables) || self.outages.contradict(&signed, ledger)
+        });
         if !is_lost || !blocking(is_own).await {
             return Ok(());
         }

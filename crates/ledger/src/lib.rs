@@ -28,6 +28,7 @@ pub mod backup;
 mod calls;
 mod feed;
 mod node;
+mod outages;
 mod participants;
 mod reader;
 mod retention;

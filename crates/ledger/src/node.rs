@@ -12,7 +12,9 @@ use metrics::gauge;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    api, backup, calls, feed, participants,
+    api, backup, calls, feed,
+    outages::Outages,
+    participants,
     reader::Reader,
     retention::{LedgerOwner, migrate},
     review,
@@ -42,7 +44,8 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let reads = reads.map(|(archive, _)| archive);
     let reader = Arc::new(Reader::new(replica.clone(), reads.clone()));
 
-    calls::serve(&node.net, &replica, &reader);
+    let outages = Outages::read(&node);
+    calls::serve(&node.net, &replica, &reader, outages.clone());
     keys.clone().serve(&node.net, replica.clone());
     review::serve(&node.net, &replica, keys.clone(), reads.is_some());
     participants::serve(&node.net, &replica);
@@ -80,6 +83,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         fatal = replica.failed() => Err(fatal.into()),
         ended = feeding => Ok(ended?),
         never = carry_over => never,
+        never = outages.keep(&replica) => never,
         never = keep_time(&replica) => never,
         never = report(&replica, &keys, &node.health) => never,
     }

@@ -8,17 +8,17 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use alloy_primitives::B256;
 use futures::{StreamExt, stream::FuturesUnordered};
-use kestrel_net::{Net, SetupError, files};
+use kestrel_net::{Net, SetupError, blocking, files};
 use kestrel_node::config::{Keys, LaterSecrets};
 use kestrel_protocol::{
     Role, SecretKey,
-    terms::{DeriveProverKey, GetProverTerms, Handover},
+    terms::{DeriveProverKey, GetHandovers, GetProverTerms, Handover},
 };
 use kestrel_raft::Replica;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::rules::{Ledger, Rotation};
+use crate::rules::{Ledger, Rotation, read_handovers};
 
 const PROVER_LIMIT: Duration = Duration::from_secs(6);
 /// A salt that starts with this goes on with the [`id`] of a later secret, and 16 random bytes.
@@ -108,7 +108,32 @@ impl ServiceKeys {
         secret.as_ref().unwrap_or(&self.of_genesis).mix("kestrel/prover-salt/4", stored)
     }
 
+    /// Rotations that overlap are signed by the same key. A disk from between them would not believe the
+    /// second, since it knows that key as replaced. So each is signed again by the key that it did replace.
+    fn handovers(&self, replica: &Replica<Ledger>) -> Vec<Handover> {
+        let (chain_id, stored) = replica.read(|ledger, tables| {
+            let with_salt = |it: Handover| (it, ledger.salt_before(it.next));
+            (
+                ledger.params().chain_id,
+                Vec::from_iter(read_handovers(tables).into_iter().map(with_salt)),
+            )
+        });
+        let sign = |(stored, salt): (Handover, Option<_>)| {
+            let replaced = salt.and_then(|salt| Some(self.secret_for(salt)?.derive(salt)));
+            replaced.map_or(stored, |key| Handover::sign(chain_id, stored.next, &key))
+        };
+        stored.into_iter().map(sign).collect()
+    }
+
     pub fn serve(self: Arc<Self>, net: &Net, replica: Replica<Ledger>) {
+        let shared = (self.clone(), replica.clone());
+        net.handle(move |_, GetHandovers {}| {
+            let (keys, replica) = shared.clone();
+            async move {
+                replica.barrier().await?;
+                Ok(blocking(move || keys.handovers(&replica)).await)
+            }
+        });
         net.handle(move |_, GetProverTerms {}| {
             let (keys, replica) = (self.clone(), replica.clone());
             async move {

@@ -1,6 +1,6 @@
 //! What builders, verifiers and rpc nodes do when a group loses history, and when it is restored.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, time::Duration};
 
 use alloy_primitives::{Address, U256};
 use kestrel::wallet::DEV_KEYS;
@@ -127,8 +127,8 @@ async fn followers_stop_when_the_log_loses_records_until_a_restore() {
 }
 
 /// With no archive and no builder, every ledger goes back to a disk from before a bank's command. The
-/// followers in `restarted` are down meanwhile.
-async fn lose_a_command(restarted: &[&str]) {
+/// followers in `restarted` are down meanwhile, and while the ledgers then restart `more` times.
+async fn lose_a_command(restarted: &[&str], more: usize) {
     let (mut net, ledgers) = (start().await, replicas("ledger"));
     net.kill("builder-1").await;
     let without_archive = async |net: &Devnet, name: &str| {
@@ -151,6 +151,14 @@ async fn lose_a_command(restarted: &[&str]) {
         net.kill(name).await;
     }
     restart(&mut net, &ledgers, put_back).await;
+    for _ in 0..more {
+        for name in &ledgers {
+            net.until_ready(name).await;
+        }
+        // Checkpoints pass the jump in time meanwhile.
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        restart(&mut net, &ledgers, async |_, _| ()).await;
+    }
     restarted.iter().for_each(|name| net.restart(name));
     until_closed_for_review(&net).await;
     net.run(&["operator", "reopen"]).await.succeeded();
@@ -161,12 +169,17 @@ async fn lose_a_command(restarted: &[&str]) {
 
 #[tokio::test]
 async fn a_running_follower_shows_harrowgate_a_loss_that_took_no_block() {
-    lose_a_command(&[]).await;
+    lose_a_command(&[], 0).await;
 }
 
 #[tokio::test]
 async fn a_restarted_follower_shows_harrowgate_a_loss_that_took_no_block() {
-    lose_a_command(&["rpc-1", "verifier-1"]).await;
+    lose_a_command(&["rpc-1", "verifier-1"], 0).await;
+}
+
+#[tokio::test]
+async fn a_loss_can_still_be_shown_after_the_replicas_have_restarted_again() {
+    lose_a_command(&["rpc-1", "verifier-1"], 1).await;
 }
 
 #[tokio::test]

@@ -122,9 +122,24 @@ pub struct Ledger {
     // Losses of history, in this group and in the log.
     pub(super) restores: Restores,
     pub(super) fencing: Fencing,
-    pub(super) skipped: Skipped,
+    pub(super) seen: Seen,
 
     pub(super) v1: v1::State,
+}
+
+/// What this replica has noticed since it loaded its tables. No command's outcome depends on it.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Seen {
+    pub skipped: Skipped,
+    /// The latest ledger keys, each with the salt of the key that it replaced.
+    pub rotations: Vec<(kestrel_protocol::PublicKey, Option<B256>)>,
+}
+
+/// Replicas with the same state may have seen different things.
+impl PartialEq for Seen {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 impl Machine for Ledger {
@@ -218,7 +233,7 @@ impl Ledger {
             history: History::default(),
             feeds: genesis_config.registry.parties().map(|party| Feed::after(party, 0)).collect(),
             restores: Restores::default(),
-            skipped: Skipped::default(),
+            seen: Seen::default(),
             fencing: Fencing::OPENING,
             v1: v1::State::default(),
         }
@@ -240,7 +255,7 @@ impl Ledger {
 
     /// Does what has fallen due before a command.
     pub(super) fn advance(&mut self, now_ms: u64, tables: &mut dyn Tables) {
-        self.skipped.note(self.now_ms, now_ms);
+        self.seen.skipped.note(self.now_ms, now_ms);
         // No command comes during an election or an outage, so time stops at a deadline inside one.
         if let Some(deadline_ms) = self.deadline_before(now_ms).filter(|_| self.is_active(5)) {
             self.now_ms = self.now_ms.max(deadline_ms);

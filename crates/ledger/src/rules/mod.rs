@@ -107,6 +107,7 @@ pub use rotation::{Rotation, ServiceKey, read_handovers};
 pub use schedule::{Edition, Schedule};
 pub use screening::{Screened, has_only_new_ids};
 pub use settled::{Settlement, read_parties, read_settlement};
+pub use skipped::Skipped;
 pub use sources::SourceFeed;
 pub use stand_ins::read_stand_ins;
 pub use tables::ROOT;

@@ -169,7 +169,8 @@ impl Ledger {
         let has_it = signed.number == 0
             || read_proposal(signed.number, tables)
                 .is_some_and(|it| it.header.hash() == signed.hash);
-        let has_its_time = signed.time_ms <= self.now_ms && !self.skipped.contains(signed.time_ms);
+        let has_its_time =
+            signed.time_ms <= self.now_ms && !self.skipped().contains(signed.time_ms);
         !(has_it && has_its_time) && self.is_unexplained(signed.recovery())
     }
 

@@ -76,6 +76,11 @@ fn former_key_row(last_block: u64) -> Vec<u8> {
 impl Ledger {
     pub(super) fn rotate_key(&mut self, rotation: &Rotation, tables: &mut dyn Tables) -> Outcome {
         rotation.check(tables)?;
+        if let Rotation::Ledger { handover, .. } = rotation {
+            let seen = &mut self.seen.rotations;
+            seen.push((handover.next, self.schedule.newest().ledger_salt));
+            seen.drain(..seen.len().saturating_sub(MAX_HANDOVERS));
+        }
         let edition = self.open_edition()?;
         let params = Arc::make_mut(&mut edition.params);
         match *rotation {
@@ -92,6 +97,11 @@ impl Ledger {
             Rotation::Fees { address } => params.operator = address,
         }
         Ok(Done::KeyRotated { key: rotation.public(), first_block: edition.first_block })
+    }
+
+    /// The salt of the ledger key that `key` replaced, if this replica has seen that happen.
+    pub fn salt_before(&self, key: PublicKey) -> Option<Option<B256>> {
+        self.seen.rotations.iter().find(|(next, _)| *next == key).map(|(_, salt)| *salt)
     }
 
     /// Moves the schedule past a block that has just committed.

@@ -84,3 +84,18 @@ async fn a_ledger_that_has_lost_two_rotations_knows_its_later_head() {
     assert!(!believes_with(&group, &key("third"), broken).await);
     assert!(believes(&group, &["ledger", "second", "third"]).await, "it stayed open");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_from_between_overlapping_rotations_can_be_shown_each_later_key() {
+    let group = Group::start().await;
+    // Each command is then signed before any has been committed.
+    let slow = group.slow_down_links();
+    let rotate = |_| group.write("operator", "rotateKey", json!({ "key": "ledger" }));
+    futures::future::join_all((0..6).map(rotate)).await;
+    drop(slow);
+    let ledger = group.builder().group(Role::Ledger);
+    let handovers = ledger.call(&GetHandovers {}, TIMEOUT).await.unwrap();
+    for on_disk in &handovers {
+        assert!(Handover::lead_to(CHAIN_ID, &handovers, on_disk.next, handovers[5].next.into()));
+    }
+}
