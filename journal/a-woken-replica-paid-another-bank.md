@@ -17,3 +17,6 @@ The smaller fix, a check in the ledger's state machine, was not taken. It would 
 `commands_are_forwarded_to_and_from_release_0_4_0` shows that the longer call is still understood.
 
 **Cost.** A few bytes in each forwarded batch. A write that is in flight at a recovery is refused or left in doubt. A replica of release 0.4.0 keeps the bug until it is upgraded.
+
+**A weak test.** The test of reads often passed with the fix taken out. The woken replica asked for pre-votes, learnt of the later term from the answer, and forgot its leader before the read got there.
+The test now drops those answers. A seeded search in `forced/search.rs` covers the rule too.

@@ -3,6 +3,9 @@
 //! It leaps, as no run of elections can, and it holds the time. So the Raft log itself shows every
 //! replica where entries may be missing, whoever leads and whatever crashes afterwards.
 
+#[cfg(test)]
+mod search;
+
 use std::{fs, io::ErrorKind, path::Path};
 
 use kestrel_net::{

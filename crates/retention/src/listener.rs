@@ -4,6 +4,9 @@
 //! somebody has been listening ever since. So a new leader goes on from the last one's word if that
 //! reached the archive just before, and after any longer gap it says that it does not know.
 
+#[cfg(test)]
+mod search;
+
 use std::time::Duration;
 
 use kestrel_archive::Error;

@@ -64,6 +64,10 @@ async fn wake(group: &Group, member: usize) {
 #[tokio::test]
 async fn a_member_that_slept_through_a_recovery_reads_nothing_from_the_undone_history() {
     let (group, paused) = recover_without_a_paused_member().await;
+    // The answer to a pre-vote would make it forget its leader, and so fail the read for another reason.
+    let calls = ["/raft/Vote"].map(String::from).into();
+    let fault = Fault::DropReplies { calls, share: 1.0 };
+    (0..3).filter(|it| *it != paused).for_each(|member| group.inject(member, fault.clone()));
     let (read, ()) = tokio::join!(group.client.try_read(paused), wake(&group, paused));
     assert!(read.is_err() && group.client.try_read(paused).await.is_err());
 }
