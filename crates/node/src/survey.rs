@@ -154,6 +154,8 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
             "archiveProblem",
             "archiveTailProblem",
             "epochProblem",
+            "wakingProblem",
+            "votersProblem",
             "snapshotProblem",
             "timeProblem",
             "timeSourceProblem",

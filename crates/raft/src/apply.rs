@@ -195,7 +195,16 @@ impl<M: Machine> Applier<M> {
                 return Ok(Some(write));
             }
         }
-        Ok(self.read().at.last_write)
+        Ok(self.last_applied_write())
+    }
+
+    /// Whether a forced start put `entry` in the log.
+    pub fn has_jumped_to(&self, entry: LogId) -> bool {
+        self.read().at.recoveries.last_reached() == Some(entry)
+    }
+
+    pub fn last_applied_write(&self) -> Option<Write> {
+        self.read().at.last_write
     }
 
     pub fn apply(&self, entry: Entry) -> Replies {

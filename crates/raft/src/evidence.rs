@@ -82,6 +82,11 @@ impl Recoveries {
         self.gaps.last()?.0
     }
 
+    /// The entry that the latest one jumped to.
+    pub fn last_reached(&self) -> Option<LogId> {
+        Some(self.gaps.last()?.1)
+    }
+
     /// Whether `member`'s disk, which ends at `last`, is one that the operator has given up.
     fn gave_up(&self, member: MemberId, disk: DiskState, last: Option<LogId>) -> bool {
         self.gaps.last().is_some_and(|(_, to)| last < Some(*to))

@@ -14,7 +14,7 @@ use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Identity, Machine, Replica, forced, types::LogId, witness::Witness};
+use crate::{Identity, Machine, Replica, Voters, forced, types::LogId, witness::Witness};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(500);
 const ASK_LIMIT: Duration = Duration::from_secs(4);
@@ -24,6 +24,9 @@ struct AskLineage {
     /// The caller's own, since an old replica may not have its address. Release 0.4.0 does not say.
     #[serde(default)]
     own: Option<Lineage>,
+    /// Its group's, for a replica whose disk and topology are both from before the caller joined.
+    #[serde(default)]
+    voters: Option<Voters>,
 }
 call!(AskLineage => Lineage, "/raft/Lineage", &[Role::Log, Role::Ledger]);
 
@@ -81,7 +84,9 @@ pub async fn run<M: Machine>(
 ) -> ! {
     let (identity, topology) = (replica.identity(), net.watch_topology());
     let (this, own_name, own_health) = (replica.clone(), net.name().to_owned(), health.clone());
-    net.handle(move |caller, AskLineage { own: theirs }| {
+    net.handle(move |caller, AskLineage { own: theirs, voters }| {
+        let is_fellow = caller.role == role && theirs.is_some_and(|it| it.identity == identity);
+        voters.into_iter().filter(|_| is_fellow).for_each(|voters| this.hear_of(voters));
         let is_listed = topology.borrow().node(&caller.name).is_some();
         if let Some(theirs) = theirs.filter(|_| is_listed) {
             theirs.judge([&caller.name, &own_name], &this, &own_health);
@@ -90,7 +95,7 @@ pub async fn run<M: Machine>(
         ready(Ok(Lineage { went_on_to, ..Lineage::of(&this) }))
     });
     let ask = async |name: String, of: Role| {
-        let question = AskLineage { own: Some(Lineage::of(replica)) };
+        let question = AskLineage { own: Some(Lineage::of(replica)), voters: replica.voters() };
         let theirs = net.peer(&name).call(&question, ASK_LIMIT).await.ok()?;
         theirs.judge([&name, net.name()], replica, health);
         Some(theirs.forced_s)

@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use crate::{
-    Error, Machine, Status,
+    Error, Machine, Permit, Status,
     apply::Applier,
     elect::Elections,
     queue::{Done, Priority, Queue},
@@ -44,8 +44,8 @@ pub struct Proposer<M: Machine> {
     to_leader: Queue<M::Reply>,
     quorum: QuorumTracker,
     status: watch::Receiver<Status>,
-    /// See [`crate::Replica::take_commands_until`].
-    pub deadline: Arc<Mutex<Option<Instant>>>,
+    /// See [`crate::Replica::serve_under`].
+    pub permit: Arc<Mutex<Permit>>,
 }
 
 impl<M: Machine> Proposer<M> {
@@ -58,12 +58,11 @@ impl<M: Machine> Proposer<M> {
         status: watch::Receiver<Status>,
     ) -> Self {
         let (leading, own) = (status.clone(), quorum.clone());
-        let deadline = Arc::new(Mutex::new(None));
-        let until = deadline.clone();
+        let permit = Arc::new(Mutex::new(Permit::ENDED));
+        let held = permit.clone();
         let to_raft =
             Queue::start(ENTRY_SPACING, move |commands: Vec<Bytes>, priority, forced_s| {
-                let is_in_time =
-                    commands.is_empty() || until.lock().is_none_or(|it| Instant::now() < it);
+                let is_in_time = commands.is_empty() || !held.lock().has_ended();
                 let written = (is_in_time
                     && elections.takes_writes()
                     && forced_s == own.forced_s())
@@ -83,7 +82,7 @@ impl<M: Machine> Proposer<M> {
                 |reply: Bytes| encoding::decode(&reply).expect("it answers a known command");
             async move { Ok(done.await?.map(decode)) }
         });
-        Self { to_raft, to_leader, quorum, status, deadline }
+        Self { to_raft, to_leader, quorum, status, permit }
     }
 
     /// One attempt, as the leader.

@@ -12,10 +12,10 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 
 use crate::{
-    Applied, Error, Fatal, Identity, Machine, ReadTables, Status, View,
+    Applied, Error, Fatal, Identity, Machine, Permit, ReadTables, Status, View,
     admin::members::Newcomer,
     apply::{Applier, StateMachine},
-    elect::Elections,
+    elect::{Elections, outgrown::Voters},
     encode,
     evidence::HistoryCheck,
     forced,
@@ -31,6 +31,7 @@ use crate::{
 /// How long a checkpoint is waited for before one is forced, which holds up applying.
 const NEXT_CHECKPOINT: Duration = Duration::from_millis(700);
 const CHECKPOINT_POLL: Duration = Duration::from_millis(10);
+const PERMIT_POLL: Duration = Duration::from_millis(10);
 
 pub type Raft<M> = openraft::Raft<Types, StateMachine<M>>;
 
@@ -50,6 +51,8 @@ pub struct Parts<M: Machine> {
     pub quorum: QuorumTracker,
     pub elections: Elections,
     pub newcomer: Mutex<Option<Newcomer>>,
+    /// The latest that another replica or the archive has told of.
+    pub later_voters: Mutex<Option<Voters>>,
     pub status: watch::Receiver<Status>,
     pub failure: watch::Receiver<Option<Fatal>>,
 }
@@ -90,15 +93,41 @@ impl<M: Machine> Replica<M> {
         Ok((only_reply(done), in_doubt))
     }
 
-    /// From `deadline` on, this replica puts no command in the log until it is given a later one. It
-    /// still votes, follows and leads. One that is never given a deadline has none.
-    pub fn take_commands_until(&self, deadline: tokio::time::Instant) {
-        *self.0.proposer.deadline.lock() = Some(deadline);
+    /// A replica whose chain has an archive needs a permit to put a command in the log, to pass a barrier
+    /// and to be ready. Without one it still votes, follows and leads.
+    pub fn serve_under(&self, permit: Permit) {
+        *self.0.proposer.permit.lock() = permit;
+    }
+
+    pub(crate) fn may_serve(&self) -> bool {
+        !self.0.proposer.permit.lock().has_ended()
+    }
+
+    /// For how long the group has taken no command, unless an operator has made it go on since.
+    pub fn silence(&self) -> Option<Duration> {
+        let last = self.0.applier.last_applied_write()?;
+        let is_own = forced::unix_s(last.entry.leader_id.term) >= self.forced_s()
+            && !self.0.applier.has_jumped_to(last.entry);
+        is_own.then(|| Duration::from_millis(self.now_ms().saturating_sub(last.clock_ms)))
     }
 
     /// Returns once this replica has applied everything acknowledged before the call, so that the
     /// next read is linearizable. It writes nothing, unless the group is in trouble.
     pub async fn barrier(&self) -> Result<(), Error> {
+        let began = Instant::now();
+        while !self.may_serve() {
+            if self.0.status.borrow().recovering {
+                return Err(Error::Recovering);
+            } else if began.elapsed() >= PATIENCE {
+                return Err(Error::NoQuorum);
+            }
+            kestrel_net::next_tick(PERMIT_POLL).await;
+        }
+        self.barrier_without_permit().await
+    }
+
+    /// The same for the work that decides whether this replica may serve.
+    pub async fn barrier_without_permit(&self) -> Result<(), Error> {
         let Status { leading, in_touch, .. } = *self.0.status.borrow();
         let read = if in_touch { self.0.reads.last_commit(leading).await.ok() } else { None };
         match read {

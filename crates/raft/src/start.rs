@@ -12,7 +12,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Fatal, FolderState, Identity, Machine, Replica, Status,
+    Fatal, FolderState, Identity, Machine, Permit, Replica, Status,
     admin::members,
     apply::{Applier, StateMachine},
     arrival, bootstrap, clock, compact,
@@ -173,9 +173,13 @@ impl<M: Machine> Replica<M> {
             quorum,
             elections,
             newcomer: Default::default(),
+            later_voters: Default::default(),
             status,
             failure,
         }));
+        if node.archive.is_none() || node.is_drill() {
+            replica.serve_under(Permit::ENDLESS);
+        }
         let copies = Copies::new(node, &replica);
         server::serve(replica.clone(), node, copies.clone());
 

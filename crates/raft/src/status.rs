@@ -218,7 +218,7 @@ pub async fn run<M: Machine>(
                 is_alone: peers.is_alone,
                 ..Status::judge(&raft, own, has_time, moving, slow)
             };
-            health.set_ready(now.in_touch && peers.behind < MAX_BEHIND);
+            health.set_ready(now.in_touch && peers.behind < MAX_BEHIND && replica.may_serve());
             let is_calm = now.is_steady(raft.state.is_leader()) && moved.elapsed() < CALM_WITHIN;
             if *status.borrow() != now {
                 now.report(health);

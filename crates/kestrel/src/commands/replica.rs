@@ -6,10 +6,12 @@ use std::{path::PathBuf, time::Duration};
 
 use anstream::println;
 use anyhow::bail;
-use kestrel_net::Net;
+use futures::future::join_all;
+use kestrel_net::{CallError, Net};
 use kestrel_node::config::Config;
 use kestrel_protocol::Role;
 use kestrel_raft::admin::{ListMembers, MemberState};
+use kestrel_retention::epochs::ConfirmEpoch;
 
 use super::{cluster_arg::ClusterArg, recover};
 
@@ -85,6 +87,14 @@ enum Action {
         #[command(flatten)]
         cluster: ClusterArg,
     },
+    /// Tell the groups that nothing has replaced them, so that they go on without the archive
+    ///
+    /// A group that has stood still cannot tell whether the chain was restored or recovered on other
+    /// hosts meanwhile. If it was, this starts a second chain.
+    ConfirmEpoch {
+        #[command(flatten)]
+        cluster: ClusterArg,
+    },
     /// Let a halted group go on. CAN LOSE DATA
     ///
     /// Without --force, it changes nothing: it shows what every reachable node knows, and what going
@@ -101,7 +111,8 @@ enum Action {
         /// commit over lost records. Nothing is risked if the ledger is being forced too
         #[arg(long, requires_all = ["config", "force"])]
         without_harrowgate: bool,
-        /// Stop any hosts that still run this group in these epochs, and give up what only they hold
+        /// Stop any hosts that still run this group in these epochs, and give up what only they hold.
+        /// With an archive it is required, and a refusal prints it
         #[arg(long, value_name = "EPOCHS", value_delimiter = ',', requires = "force")]
         replace: Vec<u64>,
         #[command(flatten)]
@@ -122,6 +133,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             members::replace(&cluster.read()?, &old, &new).await
         }
         Action::ConfirmTime { cluster } => confirm_time(&cluster.read()?.operator_net()?).await,
+        Action::ConfirmEpoch { cluster } => confirm_epoch(&cluster.read()?.operator_net()?).await,
         Action::Recover { config: Some(config), force, without_harrowgate, replace, .. } => {
             let force = force.then(|| replace.into_iter().collect());
             recover::stopped_replica(&Config::read(&config)?, force, without_harrowgate).await
@@ -135,14 +147,31 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 async fn confirm_time(net: &Net) -> anyhow::Result<()> {
     let answers = kestrel_raft::admin::confirm_time(net).await;
-    for (name, answer) in &answers {
+    print_confirmations(&answers, "no replica that answers has this machine's time")
+}
+
+async fn confirm_epoch(net: &Net) -> anyhow::Result<()> {
+    let topology = net.topology();
+    let replicas = topology.of_role(Role::Ledger).chain(topology.of_role(Role::Log));
+    let tell = async |name: &str| {
+        (name.to_owned(), net.peer(name).call(&ConfirmEpoch {}, CALL_LIMIT).await)
+    };
+    let answers = join_all(replicas.map(|node| tell(&node.name))).await;
+    print_confirmations(&answers, "no replica with an archive answers")
+}
+
+fn print_confirmations(
+    answers: &[(String, Result<(), CallError>)],
+    if_none: &str,
+) -> anyhow::Result<()> {
+    for (name, answer) in answers {
         match answer {
             Ok(()) => println!("{name:<16} confirmed"),
             Err(error) => println!("{name:<16} not confirmed: {error}"),
         }
     }
     if answers.iter().all(|(_, answer)| answer.is_err()) {
-        bail!("no replica that answers has this machine's time");
+        bail!("{if_none}");
     }
     Ok(())
 }

@@ -65,7 +65,7 @@ async fn lose_all_but(net: &mut Devnet, role: Role, survivor: &str) {
 
 async fn order(net: &Devnet, survivor: &str, flags: &[&str]) -> Ran {
     let config = net.node(survivor).config.to_str().unwrap();
-    net.run(&[&["replica", "recover", "--config", config, "--force"], flags].concat()).await
+    net.force(&[&["replica", "recover", "--config", config, "--force"], flags].concat()).await
 }
 
 async fn start_group(net: &mut Devnet, role: Role) {

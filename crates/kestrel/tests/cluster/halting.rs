@@ -151,7 +151,7 @@ async fn recover_names_a_replica_of_another_identity_and_goes_on_once_that_is_em
     fs::remove_dir_all(&stray.data_dir).unwrap();
     net.restart(&stray.name);
     until_halted(&operator, Role::Ledger, 2).await;
-    net.run(&["replica", "recover", "--force"]).await.succeeded();
+    net.force(&["replica", "recover", "--force"]).await.succeeded();
     crate::restoring::reopen(&net).await;
     pay(&net.client, DEV_KEYS[1], PAYEE).await;
     assert_eq!(paid(&net.client).await, coins(2));

@@ -116,6 +116,16 @@ pub async fn kestrel(dir: &Path, args: &[&str]) -> Ran {
     Ran { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
 }
 
+/// Runs a forced recovery as the manual says: with the `--replace` that it prints, if it asks for one.
+pub async fn force(dir: &Path, args: &[&str]) -> Ran {
+    let ran = kestrel(dir, args).await;
+    if !ran.stderr.contains("would serve a second chain") {
+        return ran;
+    }
+    let (epochs, _) = ran.stdout.split_once("give --replace ").unwrap().1.split_once(':').unwrap();
+    kestrel(dir, &[args, &["--replace", epochs]].concat()).await
+}
+
 /// Sends one coin, and waits until that is finalized.
 pub async fn pay(client: &Client, key: B256, to: Address) -> B256 {
     // A starved node can lag the log by seconds. It then takes nothing, and asks for another try.
@@ -206,6 +216,10 @@ impl Devnet {
 
     pub async fn run(&self, args: &[&str]) -> Ran {
         kestrel(self.home(), args).await
+    }
+
+    pub async fn force(&self, args: &[&str]) -> Ran {
+        force(self.home(), args).await
     }
 
     pub async fn status(&self) -> Value {

@@ -220,7 +220,7 @@ async fn a_site_is_lost_and_then_a_process_restarts_and_a_machine_reboots(role: 
     for words in ["unproven", "no answer", "RISK", "Nothing was changed"] {
         assert!(shown.contains(words), "{shown}");
     }
-    scene.net.run(&recover).await.succeeded();
+    scene.net.force(&recover).await.succeeded();
     if role == Role::Ledger {
         scene.until_status_says("`kestrel operator reopen`").await;
         scene.net.run(&["operator", "reopen"]).await.succeeded();
@@ -253,7 +253,7 @@ async fn three_disks_are_old(role: Role) {
     assert_eq!(scene.sum(&all, "kestrel_ready").await, 0.0);
     scene.until_status_says("3 have an empty or old disk").await;
 
-    let shown = scene.net.run(&["replica", "recover", "--force"]).await.succeeded();
+    let shown = scene.net.force(&["replica", "recover", "--force"]).await.succeeded();
     assert!(shown.contains("EXPECT TO LOSE DATA"), "{shown}");
     scene.net.kill(witness).await;
     scene.swap_disks(witness);

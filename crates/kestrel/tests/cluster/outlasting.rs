@@ -252,7 +252,7 @@ async fn a_refill_waits_while_its_sources_are_short_of_descriptors() {
         if survivors.contains(&node.name) {
             let config = node.config.to_str().unwrap();
             let force = ["replica", "recover", "--config", config, "--force"];
-            devnet.run(&[&force[..], &["--without-harrowgate"]].concat()).await.succeeded();
+            devnet.force(&[&force[..], &["--without-harrowgate"]].concat()).await.succeeded();
         } else {
             fs::remove_dir_all(&node.data_dir).unwrap();
         }
@@ -281,4 +281,29 @@ async fn a_refill_waits_while_its_sources_are_short_of_descriptors() {
         assert!(sources.iter().all(is_running));
     }
     load.check(&client).await;
+}
+
+#[tokio::test]
+async fn no_node_exits_when_it_runs_out_of_descriptors() {
+    let devnet = Devnet::start(&[]).await;
+    let (nodes, load) = (&devnet.client.cluster.nodes, Load::start(&devnet.client));
+    load.goes_on().await;
+    let hard = rlimit::Resource::NOFILE.get().unwrap().1;
+    for pid in nodes.iter().map(|node| node.pid.unwrap() as i32) {
+        rlimit::prlimit(pid, rlimit::Resource::NOFILE, Some((8, hard)), None).unwrap();
+    }
+    // Some soon need a file, for a checkpoint or a scrub. The others do without.
+    let one_has_run_out = async || {
+        assert!(nodes.iter().all(is_running), "a node has exited");
+        let mut logs = nodes.iter().map(|node| fs::read_to_string(node.log_file()).unwrap());
+        logs.find(|log| log.contains("so starting over"))
+    };
+    eventually("a node run out", one_has_run_out).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    for node in nodes {
+        assert!(is_running(node), "{} has exited", node.name);
+        leave_descriptors(node.pid.unwrap(), None);
+    }
+    load.check(&devnet.client).await;
+    assert!(nodes.iter().all(is_running));
 }

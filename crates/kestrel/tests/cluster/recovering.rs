@@ -69,7 +69,8 @@ async fn the_ledger_is_forced_back_from_its_one_surviving_disk() {
         }
     }
     assert!(net.run(&recover[..4]).await.succeeded().contains("Nothing was changed"));
-    net.run(&recover).await.succeeded();
+    net.run(&recover).await.failed_naming(&["a second chain", "--replace 1"]);
+    net.force(&recover).await.succeeded();
     LEDGERS.into_iter().for_each(|name| net.restart(name));
     crate::restoring::reopen(&net).await;
     pay(&net.client, DEV_KEYS[0], PAYEE).await;
@@ -88,7 +89,7 @@ async fn recover_says_which_disks_may_hold_what_an_earlier_recovery_gave_up() {
         fs::rename(folder, folder.with_extension("lost")).unwrap();
     }
     let config = config(&net, survivor);
-    net.run(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
+    net.force(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
     LEDGERS.into_iter().for_each(|name| net.restart(name));
     for name in LEDGERS {
         net.until_ready(name).await;
@@ -105,7 +106,7 @@ async fn recover_says_which_disks_may_hold_what_an_earlier_recovery_gave_up() {
         net.run(&["replica", "recover"]).await.stdout.find("ledger-2, ledger-3 is from before")
     };
     eventually("the command to name those disks", says_so).await;
-    net.run(&["replica", "recover", "--force"]).await.failed_naming(&["history_lost"]);
+    net.force(&["replica", "recover", "--force"]).await.failed_naming(&["history_lost"]);
 }
 
 pub async fn force_the_log(net: &mut Devnet) {
@@ -117,7 +118,7 @@ pub async fn force_the_log(net: &mut Devnet) {
     }
     net.kill(&survivor).await;
     let config = config(net, &survivor);
-    net.run(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
+    net.force(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
     others.chain([survivor.as_str()]).for_each(|name| net.restart(name));
 }
 
@@ -198,7 +199,7 @@ async fn banks_can_tell_what_was_lost(force: impl AsyncFnOnce(&mut Devnet)) {
 async fn banks_can_tell_what_forcing_a_stopped_replica_lost() {
     banks_can_tell_what_was_lost(async |net| {
         let config = config(net, LEDGERS[0]);
-        net.run(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
+        net.force(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
         LEDGERS.into_iter().for_each(|name| net.restart(name));
     })
     .await;
@@ -213,7 +214,7 @@ async fn banks_can_tell_what_forcing_the_running_replicas_lost() {
             (shown.code == Some(0) && !shown.stdout.contains("no answer")).then_some(())
         };
         eventually("every replica to answer", all_answer).await;
-        net.run(&["replica", "recover", "--force"]).await.succeeded();
+        net.force(&["replica", "recover", "--force"]).await.succeeded();
     })
     .await;
 }

@@ -149,3 +149,49 @@ async fn a_restore_gives_a_replaced_replica_no_vote() {
     let listed = members(&hosts).await;
     assert!(listed.contains("ledger-2") && !listed.contains("ledger-1"), "{listed}");
 }
+
+#[tokio::test]
+async fn the_archive_keeps_an_image_of_a_grown_groups_first_host_from_going_on_alone() {
+    let hosts = Hosts::new().await;
+    let archive = hosts.root("archive");
+    fs::create_dir(&archive).unwrap();
+    let workers = format!("{WORKERS}\nlogs = 1\n[archive]\nurl = 'file://{}'", archive.display());
+    let layout = [("workers", &*workers), ("a", "ledgers = 1"), ("b", "ledgers = 1")];
+    let first = hosts.init(&layout[..2]).await;
+    let on_a = hosts.copy_out(&first, "a");
+    let (_workers, mut a) = (hosts.spawn(&first, "workers"), hosts.spawn(&on_a, "a"));
+    hosts.run(&["bootstrap"]).await.succeeded();
+    let client = Client::new(first).unwrap();
+    for node in &client.cluster.nodes {
+        until_ready(&client, node).await;
+    }
+    Hosts::kill(&mut a).await;
+    let [host, image] = ["a", "image"].map(|name| hosts.root(name));
+    assert!(Command::new("cp").arg("-R").args([&host, &image]).status().unwrap().success());
+
+    let grown = hosts.init(&layout).await;
+    a = hosts.spawn(&hosts.copy_out(&grown, "a"), "a");
+    a.extend(hosts.spawn(&grown, "b"));
+    hosts.run(&["replica", "add", "ledger-2", "--allow-unsafe"]).await.succeeded();
+    let is_recorded = async || {
+        let objects = crate::archiving::files_under(&archive).into_iter();
+        let mut records = objects.filter(|it| it.to_str().unwrap().contains("/epochs/voters-"));
+        records.find(|it| {
+            !it.to_str().unwrap().contains('#')
+                && fs::read_to_string(it).is_ok_and(|it| it.contains("ledger-2"))
+        })
+    };
+    eventually("the voters in the archive", is_recorded).await;
+    Hosts::kill(&mut a).await;
+    fs::remove_dir_all(&host).and_then(|()| fs::rename(image, &host)).unwrap();
+    kestrel_raft::admin::erase_mark(&host.join("nodes/ledger-1/data")).unwrap();
+
+    let _a = hosts.spawn(&on_a, "a");
+    let ledger = client.cluster.of_role(Role::Ledger).next().unwrap();
+    let knows = async || {
+        let status = client.node_status(ledger).await?;
+        assert!(!status.ready, "the group has forked");
+        serde_json::to_string(&status).unwrap().find("the current topology")
+    };
+    eventually("it to learn of the other voter", knows).await;
+}

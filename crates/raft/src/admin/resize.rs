@@ -51,7 +51,7 @@ pub(crate) async fn add<M: Machine>(
              `replica replace` each of them"
         )));
     }
-    // Their hosts may come back with the topology of that time too, and then nothing tells them.
+    // Their hosts may come back with the topology of that time too, and out of reach of any witness.
     if step.members.voter_ids().count() >= 2 * FEWEST_SAFE && !allow_unsafe {
         return Err(CallError::Invalid(format!(
             "if the {role} group once had fewer than half of the voters that it would have, images \

@@ -232,21 +232,8 @@ async fn a_leader_that_is_to_be_removed_leaves_that_to_its_successor() {
 
 #[tokio::test]
 async fn the_first_member_of_a_grown_group_does_not_go_on_alone_from_an_old_disk() {
-    let mut group = Group::with_spares(1, 2).await;
-    group.client.put(10, 100).await;
-    group.kill(0);
-    copy_folder(&group.data(0), &group.file("old"));
-    (0..3).for_each(|member| group.start(member));
-    for new in [1, 2].map(name) {
-        group.resize_until(&Add { new, allow_unsafe: true }, Replacing::Done).await;
-    }
-    group.client.put(10, 100).await;
-    group.verify().await;
-
-    (0..3).for_each(|member| group.kill(member));
-    group.wipe(0);
-    fs::rename(group.file("old"), group.data(0)).unwrap();
-    admin::erase_mark(&group.data(0)).unwrap();
+    let (mut group, _) = grow_and_go_back_to_an_image().await;
+    (1..3).for_each(|member| group.kill(member));
     // One that answers with more must hold it back as a silent one does.
     for member in 0..2 {
         group.start(member);
@@ -257,6 +244,51 @@ async fn the_first_member_of_a_grown_group_does_not_go_on_alone_from_an_old_disk
     group.start(2);
     group.client.put(10, 100).await;
     group.verify().await;
+}
+
+/// Grows a group from one voter to three, puts the first back on its old disk, and returns its old topology.
+async fn grow_and_go_back_to_an_image() -> (Group, kestrel_net::Topology) {
+    let mut group = Group::with_spares(1, 2).await;
+    group.client.put(10, 100).await;
+    group.kill(0);
+    copy_folder(&group.data(0), &group.file("old"));
+    (0..3).for_each(|member| group.start(member));
+    for new in [1, 2].map(name) {
+        group.resize_until(&Add { new, allow_unsafe: true }, Replacing::Done).await;
+    }
+    group.client.put(10, 100).await;
+    group.verify().await;
+    group.kill(0);
+    group.wipe(0);
+    fs::rename(group.file("old"), group.data(0)).unwrap();
+    admin::erase_mark(&group.data(0)).unwrap();
+    let mut topology = group.cluster.topology.clone();
+    topology.nodes.truncate(1);
+    (group, topology)
+}
+
+#[tokio::test]
+async fn newer_members_stop_a_first_member_that_is_back_on_an_image_of_its_host() {
+    let (mut group, topology) = grow_and_go_back_to_an_image().await;
+    (1..3).for_each(|member| group.signal(member, "STOP"));
+    group.start_with_topology(0, &topology);
+    eventually("it to lead", async || group.client.look(0).await.filter(|it| it.leading)).await;
+    (1..3).for_each(|member| group.signal(member, "CONT"));
+    assert!(group.stopped(0).await.contains("the current topology"));
+    group.client.put(10, 100).await;
+    group.verify().await;
+}
+
+/// A known issue. With no archive and no newer member in reach, the image sees what it would see after
+/// a power cut on the day that it was taken, and then it has to go on.
+#[tokio::test]
+#[should_panic(expected = "the group has forked")]
+async fn an_image_of_a_first_member_that_no_witness_reaches_does_not_go_on_alone() {
+    let (mut group, topology) = grow_and_go_back_to_an_image().await;
+    (1..3).for_each(|member| group.kill(member));
+    group.start_with_topology(0, &topology);
+    let put = eventually("a write", async || group.client.try_put(0, ELECTIONS).await.ok());
+    assert!(tokio::time::timeout(20 * ELECTIONS, put).await.is_err(), "the group has forked");
 }
 
 /// Otherwise two leaders that are both being replaced hand the lead back and forth.

@@ -13,7 +13,8 @@ use tokio::{sync::watch, time::sleep};
 use super::{
     ClaimError, Extents, Own, Past, Reach, Reaches, Timeline, epochs_archive,
     tenure::{Standing, Tenure},
-    waking,
+    voters,
+    waking::Guard,
 };
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,9 +43,8 @@ pub async fn hold_epoch<M: Machine, Reading: Future<Output = Result<Extents, Err
     // The role has opened the same archive, and does not start if it cannot.
     let Some(chain) = node.open_archive().ok().flatten() else { return };
     let (store, extents) = (epochs_archive(&chain), || extents(chain.clone()));
-    let allow = |deadline| replica.take_commands_until(deadline);
-    let guard = waking::guard(&store, || read_own().timeline, allow);
-    tokio::join!(guard, look_while_leading((node, replica), &store, &read_own, extents));
+    let guard = Guard { node, replica, store: &store, own: || read_own().timeline };
+    tokio::join!(guard.run(), look_while_leading((node, replica), &store, &read_own, extents));
 }
 
 async fn look_while_leading<M: Machine, Reading: Future<Output = Result<Extents, Error>>>(
@@ -58,11 +58,11 @@ async fn look_while_leading<M: Machine, Reading: Future<Output = Result<Extents,
         let unknown = || CallError::Unavailable("this replica does not lead".into());
         ready(leading.borrow().ok_or_else(unknown))
     });
-    let (mut tenure, mut report) = (Tenure::default(), Report::default());
+    let (mut tenure, mut report, mut recorded) = (Tenure::default(), Report::default(), None);
     loop {
         // A leader that has been deposed, or has yet to apply its own recovery, speaks for nobody.
         let is_leading = replica.status().borrow().leading;
-        if !is_leading || replica.barrier().await.is_err() {
+        if !is_leading || replica.barrier_without_permit().await.is_err() {
             led.send_replace(None);
             report = Report::default();
             report.publish(node);
@@ -70,7 +70,7 @@ async fn look_while_leading<M: Machine, Reading: Future<Output = Result<Extents,
             replica.status().wait_for(|status| status.leading).await.ok();
             continue;
         }
-        let own = read_own();
+        let (own, now_voting) = (read_own(), replica.voters());
         led.send_replace(Some(own.timeline));
         match tenure.look(store, &own, extents(), rand::random()).await {
             Ok(standing @ (Standing::Chain(number) | Standing::Contested(number))) => {
@@ -90,13 +90,19 @@ async fn look_while_leading<M: Machine, Reading: Future<Output = Result<Extents,
         }
         // The nonce is committed before the epoch is claimed, so a barrier now shows it if it exists.
         let copied = |own: Own| tenure.epochs.declared_without(own.timeline, &own.declarations?);
-        if copied(own).is_some()
-            && replica.barrier().await.is_ok()
+        if copied(own.clone()).is_some()
+            && replica.barrier_without_permit().await.is_ok()
             && let Some(by) = copied(read_own())
         {
             node.health.raise(is_a_copy(by));
         }
         report.publish(node);
+        if let Some(now) =
+            now_voting.map(|it| (own.timeline, it)).filter(|it| Some(it) != recorded.as_ref())
+            && voters::record(store, now.0, &now.1).await.is_ok()
+        {
+            recorded = Some(now);
+        }
         sleep(LOOK_INTERVAL).await;
     }
 }

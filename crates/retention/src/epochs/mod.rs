@@ -14,9 +14,10 @@
 //! | `store` | reading and claiming epochs, in steps that may be interrupted anywhere |
 //! | `tenure` | what a leader does about them, in one look |
 //! | `holder` | the leader's loop of those looks, and its status |
-//! | `waking` | holding commands back after a start or a freeze, until the epochs have been read |
+//! | `waking` | holding clients back after a start or a pause, until the epochs have been read |
+//! | `voters` | each history's voters, for hosts that come back from old images |
 //!
-//! Only the last four do any I/O.
+//! Only the last five do any I/O.
 //!
 //! # Invariants
 //!
@@ -38,6 +39,7 @@ mod store;
 mod tenure;
 #[cfg(test)]
 mod tests;
+mod voters;
 mod waking;
 
 pub use choice::{Chain, TooOld, Undecided, check_not_before};
@@ -50,3 +52,4 @@ pub use store::{
     ClaimError, OBJECTION_WAIT, check_for_objections, confirm, epochs_archive, read, reserve,
 };
 pub use tenure::Own;
+pub use waking::ConfirmEpoch;

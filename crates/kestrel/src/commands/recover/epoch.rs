@@ -84,6 +84,7 @@ impl Recovery {
             last_known: last_epoch(folder)?,
             nonce: rand::random(),
         })?;
+        epoch.iter().try_for_each(|epoch| inquiry.check_replaces_all(epoch))?;
         Ok(Self { inquiry, number, epoch })
     }
 

@@ -108,6 +108,7 @@ async fn a_log_that_was_forced_is_not_paired_with_blocks_of_the_records_that_it_
     net.kill("log-1").await;
     keep_disk(&log);
     net.restart("log-1");
+    net.until_ready("log-1").await;
     let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
     until_archived(&net).await;
     net.kill("log-1").await;
@@ -116,7 +117,7 @@ async fn a_log_that_was_forced_is_not_paired_with_blocks_of_the_records_that_it_
     let config = log.config.to_str().unwrap();
     let warned = net.run(&["replica", "recover", "--config", config]).await.succeeded();
     assert!(warned.contains(REACHES_FURTHER), "{warned}");
-    net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+    force_naming_nothing(&net, config).await;
     net.restart("log-1");
     net.until_ready("log-1").await;
     // Other records take the log past the ledger's head again.
@@ -188,6 +189,14 @@ async fn refused_for_want_of_a_choice(net: &Devnet, why: &str) -> String {
     name.unwrap()
 }
 
+/// A group must be able to go on while the archive is away. It claims its epoch later.
+async fn force_naming_nothing(net: &Devnet, config: &str) {
+    let [archive, away] = ["archive", "away"].map(|name| net.home().join(".kestrel").join(name));
+    fs::rename(&archive, &away).unwrap();
+    net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+    fs::rename(&away, &archive).unwrap();
+}
+
 fn keep_disk(node: &ClusterNode) {
     let paths = [&node.data_dir, &node.data_dir.with_extension("old")];
     assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
@@ -223,7 +232,7 @@ async fn forced_recoveries_that_were_never_reopened_do_not_hide_what_the_first_u
     // The second recovery loses nothing.
     for count in [2, 3] {
         let config = ledger.config.to_str().unwrap();
-        net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+        force_naming_nothing(&net, config).await;
         net.restart("ledger-1");
         until_histories_have_snapshots(&net, count).await;
         until_archived(&net).await;
@@ -247,7 +256,7 @@ async fn a_trial_recovery_on_a_copied_disk_does_not_take_the_chains_place_by_bei
     fs::remove_dir_all(&ledger.data_dir).unwrap();
     fs::rename(ledger.data_dir.with_extension("old"), &ledger.data_dir).unwrap();
     let config = ledger.config.to_str().unwrap();
-    net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+    force_naming_nothing(&net, config).await;
     net.restart("ledger-1");
     until_histories_have_snapshots(&net, 2).await;
     net.run(&["operator", "reopen"]).await.succeeded();
@@ -337,11 +346,7 @@ async fn old_hosts_that_take_a_payment_and_are_forced_do_not_take_the_chains_pla
     let config = net.node("ledger-1").config.to_str().unwrap();
     let force = ["replica", "recover", "--config", config, "--force"];
     net.run(&force).await.failed_naming(&[UNDOES_A_RESTORE]);
-    // A group must be able to go on while the archive is away. It claims its epoch later.
-    let [archive, away] = ["archive", "away"].map(|name| net.home().join(".kestrel").join(name));
-    fs::rename(&archive, &away).unwrap();
-    net.run(&force).await.succeeded();
-    fs::rename(&away, &archive).unwrap();
+    force_naming_nothing(&net, config).await;
     net.restart("ledger-1");
     until_histories_have_snapshots(&net, 3).await;
     eventually("its claim", async || objects(&net, "/epochs/3.mark").pop()).await;
@@ -417,7 +422,7 @@ async fn recoveries_that_lost_nothing_leave_no_choice_to_make() {
         // Each history outlives the loss that a recovery is allowed.
         tokio::time::sleep(RESTORE_LOSS + Duration::from_secs(3)).await;
         net.kill("ledger-1").await;
-        net.run(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
+        force_naming_nothing(&net, &config).await;
         net.restart("ledger-1");
         until_histories_have_snapshots(&net, count).await;
     }

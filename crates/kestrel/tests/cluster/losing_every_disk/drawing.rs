@@ -106,10 +106,7 @@ async fn live_through(net: &mut Devnet, rng: &mut StdRng) -> (Vec<(B256, Instant
             Event::ForcedRecovery => {
                 net.kill("ledger-1").await;
                 let config = net.node("ledger-1").config.to_str().unwrap();
-                let force =
-                    ["replica", "recover", "--config", config, "--force", "--replace", "1,2"];
-                // The drill was not declared, so a recovery after it has to name it.
-                net.run(&force[..if undone.is_empty() { 5 } else { 7 }]).await.succeeded();
+                net.force(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
                 net.restart("ledger-1");
                 net.until_ready("ledger-1").await;
                 net.run(&["operator", "reopen"]).await.succeeded();

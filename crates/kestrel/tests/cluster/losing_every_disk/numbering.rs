@@ -39,7 +39,7 @@ async fn a_recovery_whose_clock_was_ahead_does_not_outnumber_the_next() {
     let (ledger, ahead_s) = (net.node("ledger-1").clone(), kestrel_net::unix_ms() / 1000 + 86_400);
     net.kill("ledger-1").await;
     let config = ledger.config.to_str().unwrap();
-    net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+    net.force(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
     // This is what the command writes on a machine whose clock is a day ahead.
     number_recovery(&ledger.data_dir, ahead_s).unwrap();
     net.restart("ledger-1");
@@ -72,7 +72,7 @@ async fn with_no_archive_a_survivor_that_missed_a_recovery_still_outnumbers_it()
     assert!(
         Command::new("cp").arg("-R").args([&ledger.data_dir, &old]).status().unwrap().success()
     );
-    net.run(&force).await.succeeded();
+    net.force(&force).await.succeeded();
     // This is what the command writes on a machine whose clock is a day ahead.
     number_recovery(&ledger.data_dir, ahead_s).unwrap();
     net.restart("ledger-1");
@@ -88,7 +88,7 @@ async fn with_no_archive_a_survivor_that_missed_a_recovery_still_outnumbers_it()
         let config = Config { archive: None, ..Config::read(&node.config).unwrap() };
         fs::write(&node.config, toml::to_string(&config).unwrap()).unwrap();
     }
-    net.run(&force).await.succeeded();
+    net.force(&force).await.succeeded();
     net.restart("ledger-1");
     let log = ledger.log_file();
     let waits = async || fs::read_to_string(&log).unwrap().find("waiting for most log replicas");

@@ -1,5 +1,7 @@
 //! Epochs on real processes: drills, old hosts that were never stopped, old copies and old files.
 
+mod waking;
+
 use std::{collections::BTreeMap, fs, path::PathBuf, process::Command, time::Duration};
 
 use alloy_primitives::Address;

@@ -178,7 +178,7 @@ async fn a_restore_outnumbers_a_recovery_that_only_followers_remember() {
         let node = net.node(name).clone();
         net.kill(name).await;
         let config = node.config.to_str().unwrap();
-        net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+        net.force(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
         number_recovery(&node.data_dir, number).unwrap();
         net.restart(name);
         net.until_ready(name).await;
