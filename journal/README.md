@@ -330,6 +330,22 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Frozen hosts woke as a second chain](old-hosts-woke-as-a-second-chain.md)
 - [A restore, empty replicas and quick reboots took wrong clocks as true](wrong-clocks-were-taken-as-true.md)
 - [After a restore, rpc nodes overwrote the archive's index](a-restore-rewrote-the-index.md)
+- [A backup alone gave back no receipts of its window](a-backup-without-its-receipts.md)
+- [A forced recovery that lost nothing reordered blocks](a-forced-recovery-reordered-blocks.md)
+- [A restore dropped the blocking of a former account for fees](a-former-fee-account-went-free.md)
+- [A restore applied refused writes, and lost every later block](a-replay-without-the-first-tokens.md)
+- [A restore lowered the recovery number](a-restore-lowered-the-recovery-number.md)
+- [The `restored` update had the backup's time](a-restored-update-had-the-backups-time.md)
+- [A review skipped pieces that it could not read](a-review-skipped-unreadable-pieces.md)
+- [`listDays` took a cursor that a restore had undone](an-undone-cursor-of-days.md)
+- [A reply had the new recovery number and an undone outcome](an-undone-outcome-under-the-new-recovery-number.md)
+- [A review's blockings spilled past the first new block](blockings-spilled-past-the-first-block.md)
+- [A restore lost acknowledged sends that followers had seen](followers-did-not-witness-the-log.md)
+- [Forcing running replicas lowered the recovery number](forcing-lowered-the-recovery-number.md)
+- [A restore took the witnesses' silence for the chain's end](silence-was-taken-for-the-end.md)
+- [A restore ignored the second store's newest pieces](the-second-stores-newest-pieces.md)
+- [A restore asked for a history after two recoveries that lost nothing](two-forks-without-the-archive.md)
+- [Replaced hosts still served when they woke](woken-hosts-still-served.md)
 
 ### Replicas, disks and clocks
 
@@ -363,6 +379,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A leader deadlocked as it resigned](a-resigning-leader-deadlocked.md)
 - [Overlapping rotations hid lost blocks](overlapping-rotations.md)
 - [Clocks that were slow at a boot delayed every later payment](slow-clocks-delayed-every-payment.md)
+- [A thief of the first service keys followed every rotation](a-thief-followed-every-rotation.md)
+- [Old images of its first hosts forked a grown group](old-images-forked-a-grown-group.md)
+- [A repeated rotation lacked its first result](repeated-rotations.md)
 
 ### Links and followers
 
@@ -389,6 +408,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Callers followed a deposed leader that still named itself](a-leader-that-names-itself.md)
 - [A distant prover never learnt a rotated key](distant-provers-and-a-new-key.md)
 - [An rpc node that reached only a follower of the log served an undone block](only-the-logs-leader-knew-the-head.md)
+- [Shared connections collapsed a node at its plain URL](shared-connections-collapsed-the-plain-url.md)
+- [Three losses that a follower could not show](three-losses-that-a-witness-could-not-show.md)
 
 ### The archive and history
 
@@ -417,6 +438,10 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A snapshot of over 84 GB could not be stored](a-snapshot-past-the-last-part.md)
 - [Claims trusted the bucket's conditional put](claims-trusted-the-conditional-put.md)
 - [Three habits of real buckets](three-habits-of-real-buckets.md)
+- [Cancelling a move finished it, into a place that was gone](a-cancel-finished-the-move.md)
+- [The first snapshot of the wallets' state was limited to 84 GB](a-first-snapshot-past-the-last-part.md)
+- [A slow archive took away each connection's reserve](a-slow-archive-took-away-the-reserve.md)
+- [A test of an old archive took "busy" for a failure](a-test-took-busy-for-a-failure.md)
 
 ### Rules of the chain
 
@@ -438,6 +463,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A plain payment was refused as heavy](a-payment-was-refused-as-heavy.md)
 - [A rebuilt block reordered senders](a-rebuilt-block-reordered-senders.md)
 - [Shortening proofs and the hold time together livelocked the chain](shorter-proofs-and-a-shorter-hold.md)
+- [A rebuilt block that filled sooner refused good payments](a-full-rebuilt-block-made-a-gap.md)
+- [A rebuilt first block of version 5 was reported as version 4](version-in-force-of-a-rebuilt-block.md)
 
 ### Wallets
 
@@ -508,6 +535,26 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The sixth repeat of a payment got a hash](the-sixth-repeat-got-a-hash.md)
 - [Two replacements at once swapped the lead back and forth](two-replacements-swapped-the-lead.md)
 - [viem called a refused payment a success](viem-called-a-refusal-a-success.md)
+- [A confirmer was approved after its verifier had gone](a-confirmer-was-approved-unchecked.md)
+- [A node that was cut off rejected sends by old rules](a-cut-off-node-rejected-by-old-rules.md)
+- [A full log left gaps in a batch](a-full-log-left-gaps-in-a-batch.md)
+- [A passing doubt failed the comparison of batches](a-passing-doubt-failed-the-comparison-of-batches.md)
+- [A payment timed out while it waited for its place](a-payment-timed-out-before-its-place.md)
+- [A scan unpacked 1,024 outcomes of any size](a-scan-unpacked-a-thousand-outcomes-of-any-size.md)
+- [A WebSocket hid a stale pending read](a-socket-hid-a-stale-pending-read.md)
+- [An election ended an edit after its `closesBy`](an-election-ended-an-edit-late.md)
+- [A block that was lost before its seal was reordered](an-open-block-was-reordered.md)
+- [Four addresses locked everybody else out](four-addresses-locked-others-out.md)
+- [Large batches through a front had no deadline, and held up other calls](large-batches-through-a-front.md)
+- [Nodes exited when they ran out of descriptors](nodes-exited-without-descriptors.md)
+- [Payments were shed with the large sends that shared their append](payments-were-shed-with-large-sends.md)
+- [`reopen` gave revived tokens back in silence](reopening-without-a-record.md)
+- [A request that could never apply exited with 0](requests-that-could-never-apply.md)
+- [Strangers' refusals hid a denied draw](strangers-hid-a-denied-draw.md)
+- [The check of order excused too much](the-check-of-order-excused-too-much.md)
+- [The doctor took any error for a missing case](the-doctor-took-any-error-for-a-missing-case.md)
+- [A test saw the wrong hoarder evicted](the-wrong-hoarder-was-evicted.md)
+- [Upgrading from the real release 0.4.0](upgrading-from-the-real-0-4.md)
 
 ### Banks
 
@@ -544,6 +591,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [One officer took wallets' coin as fees](one-officer-took-coin-as-fees.md)
 - [One wei broke a bank's statement](one-wei-broke-a-statement.md)
 - [The officers' records were wrong in four ways](the-record-of-acts-after-a-restore.md)
+- [A restore obeyed commands that had been refused](a-restore-obeyed-refused-commands.md)
+- [A restore undid the first approver, and so revived the banks' first tokens](a-restore-undid-the-first-approver.md)
+- [An activation locked banks out without a word](an-activation-locked-banks-out.md)
+- [One officer replaced a confirmer's key](one-officer-replaced-a-confirmers-key.md)
+- [Read-only tokens multiplied a bank's subscriptions](read-tokens-multiplied-subscriptions.md)
 
 ### Admission and load
 
@@ -581,6 +633,10 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [One client failed everybody's old reads](one-client-failed-everybodys-old-reads.md)
 - [One subscriber stalled a front](one-subscriber-stalled-a-front.md)
 - [The default backlog ignored the state's memory](the-backlog-ignored-the-state.md)
+- [A log leader that could not reach Harrowgate kept the old backlog limit](a-cut-off-leader-kept-the-old-backlog.md)
+- [Access lists and estimates filled an rpc node's memory](access-lists-filled-memory.md)
+- [An outage after a raised backlog stopped rpc nodes reading the log](an-outage-after-a-raised-backlog.md)
+- [Three searches of logs failed everybody's large old reads](three-searches-failed-large-old-reads.md)
 
 ### The operator's tools and the manual
 
@@ -621,3 +677,5 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [`status` failed after a finished move](status-failed-after-a-move.md)
 - [The page said more than it knew](the-page-said-more-than-it-knew.md)
 - [The manual's systemd unit required the archive](the-unit-required-the-archive.md)
+- [`status` passed while an rpc node could not use the second store](status-ignored-an-rpc-nodes-store.md)
+- [`status` passed when it reached no leader](status-saw-no-leader.md)
