@@ -74,7 +74,7 @@ impl Ledger {
     }
 
     /// A devnet, and a chain from an earlier release, have none until one is appointed.
-    pub(super) fn has_approver(&self) -> bool {
+    pub fn has_approver(&self) -> bool {
         self.tokens.values().any(|party| *party == Party::Approver)
     }
 
