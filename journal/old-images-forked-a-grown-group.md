@@ -11,6 +11,8 @@ If it was elected before it heard, it stops with `history_lost`. A barrier comes
 
 The archive's last entry would have been a simpler witness. But that would also halt a group whose disks are all old, which is meant to go on and close for review.
 
+The check first ran on Raft's own thread, where it could wait for the status. `raft_never_waits_for_a_reader_of_the_status` caught that.
+
 **Cost.** A replica that has rebooted waits 1.5 s before it stands, so a group resumes that much later after a power cut. One small object for each change of voters.
 
 **What has no fix.** An image that no witness reaches has the inputs of a power cut on the day that it was taken, after which it must go on. Until a witness does reach it, what it acknowledges is lost.

@@ -14,7 +14,8 @@ That age is in the replicated state, so no restart clears the doubt, and a follo
 
 Having a recovery name its parent by itself was rejected: a trial on a copied disk would then stop the live chain.
 
-**Cost.** A chain that resumes after 10 s while its archive is away waits for it, or for the operator. A leap of a wall clock holds that replica for one reading of the epochs.
+**Cost.** A chain that resumes after 10 s while its archive is away waits for it, or for the operator. That partly takes back [an earlier fix](the-unit-required-the-archive.md): a node still starts while the archive is away,
+but a whole group no longer serves by itself then. A leap of a wall clock holds that replica for one reading of the epochs.
 
 **What has no fix.** Hosts that never stand still, and reach neither the archive nor a survivor, get exactly the inputs of a chain whose archive is away. Any rule that stops the first stops the second, which is promised to move.
 A pause of under 10 s counts as none, so that a restart does not stop such a chain either.

@@ -200,7 +200,6 @@ pub async fn run<M: Machine>(replica: Replica<M>, net: Net, health: Health) -> R
         never = resign::to_join_ledger(&replica, &net) => never,
         stopped = stand_when_due(&replica, &net, &health, &turn) => stopped,
         never = measure(&replica, &net, &health, &turn) => never,
-        never = outgrown::stop_a_fork(&replica, &health) => never,
         never = name_leader(&replica, &net) => never,
     }
 }

@@ -210,6 +210,7 @@ impl<M: Machine> Replica<M> {
                 async { members::finish_changes(&this, &net).await }.boxed(),
                 async { release_once_led(holds, this.status()).await }.boxed(),
                 async { lineage::run(&this, &net, role, &health, witness).await }.boxed(),
+                async { elect::outgrown::stop_a_fork(&this, &health).await }.boxed(),
                 async { scrub::run(&this, data_dir).await }.boxed(),
                 async { descriptors::keep_reserve().await }.boxed(),
                 async { copies.tidy(&set_status).await }.boxed(),

@@ -65,7 +65,8 @@ impl<M: Machine> Replica<M> {
     }
 }
 
-/// Stops a leader that the first members elected before any witness had reached them.
+/// Stops a leader that the first members elected before any witness had reached them. It reads the
+/// status, so it must not run on the group's thread.
 pub async fn stop_a_fork<M: Machine>(replica: &Replica<M>, health: &Health) -> ! {
     loop {
         kestrel_net::next_tick(ASK_INTERVAL).await;
@@ -90,8 +91,12 @@ pub async fn stop_a_fork<M: Machine>(replica: &Replica<M>, health: &Health) -> !
 pub async fn rule_out<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health) {
     // An image's host has rebooted, and its group was serving when it was taken.
     if !replica.0.quorum.sender().vouches() && replica.silence().is_some() {
-        let mut status = replica.status();
-        timeout(WITNESS_WAIT, status.wait_for(|it| it.vouches)).await.ok();
+        let rejoined = async {
+            while !replica.0.quorum.sender().vouches() {
+                sleep(super::STEP).await;
+            }
+        };
+        timeout(WITNESS_WAIT, rejoined).await.ok();
     }
     while let Some(names) = may_have_gone_on(replica, net).await {
         let awaited = format!(
