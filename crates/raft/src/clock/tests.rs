@@ -473,6 +473,15 @@ fn each_reboot_adds_at_most_ten_seconds_to_the_lead_of_the_time() {
     reboot_thrice(&[], [(9_500, Some(9)), (18_500, Some(18)), (29_000, None)]);
 }
 
+/// A known issue. Clocks that are a little ahead after a reboot look just like a short outage.
+#[test]
+#[should_panic(expected = "a reboot has put the time ahead")]
+fn with_no_source_no_reboot_puts_the_time_ahead() {
+    let mut world = after_downtime(0, &[9_000; 5]);
+    world.run(2 * STEADY_TO_SET_MS);
+    assert!(world.error_ms().is_none_or(|ms| ms < 500), "a reboot has put the time ahead");
+}
+
 #[test]
 fn with_a_source_quick_reboots_do_not_add_up() {
     reboot_thrice(&[0], [(2_500, Some(2)), (4_500, Some(4)), (6_500, None)]);
