@@ -145,3 +145,17 @@ async fn replaced_hosts_that_never_paused_and_reach_no_witness_acknowledge_nothi
     let transfer = timeout(6 * RESTORE_LOSS, until_it_transfers(&old)).await;
     assert!(transfer.is_err(), "a replaced host has acknowledged a transfer");
 }
+
+/// A known issue. They take the empty place for a new archive.
+#[tokio::test]
+#[should_panic(expected = "a replaced host has acknowledged a transfer")]
+async fn replaced_hosts_that_wake_to_an_emptied_archive_acknowledge_nothing() {
+    let old = start_with_a_mount(&REPLICAS).await;
+    signal(&old, Signal::SIGSTOP);
+    unmount(&old);
+    let _new = restore_beside(&old, REPLACE).await;
+    fs::create_dir(old.home().join("mount")).unwrap();
+    signal(&old, Signal::SIGCONT);
+    let transfer = timeout(6 * RESTORE_LOSS, until_it_transfers(&old)).await;
+    assert!(transfer.is_err(), "a replaced host has acknowledged a transfer");
+}
