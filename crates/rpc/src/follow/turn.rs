@@ -105,7 +105,7 @@ fn read_pending_block(chain: &Chain) -> Reading {
         pending_txs: chain.pending().txs().len() as u64,
         unsealed_records: chain.log_end().0 - start.0,
         unsealed_cuts: cuts.take(2).count(),
-        awaits_holds: chain.question().is_some(),
+        awaits_holds: chain.question().is_some() || chain.has_lost_blocks(),
         ..Reading::default()
     }
 }

@@ -24,12 +24,14 @@ use super::{
     case::{Case, Verdict},
     checker::Check,
     judge::Step,
-    order::{Gaps, Order, not_behind_suspects},
+    order::{Gaps, Order, not_behind_suspects, reopen_unfunded},
 };
 use crate::{backend::Counted, error::Result};
 
 /// How long the repeats of a caller that is being shed may wait to be told so.
 const CROWDED_TIME: Duration = Duration::from_millis(200);
+/// How many new wallets of one wave may each be funded by the one before. The rest are in doubt.
+const FUNDING_ROUNDS: usize = 8;
 pub const UNJUDGED: &str = "it may have to be rejected, which takes long";
 
 pub struct Batch<'a> {
@@ -114,18 +116,27 @@ impl<'a> Batch<'a> {
     }
 
     /// Judges what the first step left, and appends what passes then, with all that waited for it.
+    /// That may fund later sends, which then take another round.
     async fn append_afresh(&self, mut wave: Wave<'a>) -> Wave<'a> {
-        // Past the deadline, a send that still passes may be on its way to the log.
-        if !wave.needs(Step::AdmitAfresh) || Instant::now() >= self.deadline {
-            return wave;
+        for rounds_left in (0..FUNDING_ROUNDS).rev() {
+            // Past the deadline, a send that still passes may be on its way to the log.
+            if !wave.needs(Step::AdmitAfresh) || Instant::now() >= self.deadline {
+                break;
+            }
+            let judge = |group| self.judge(Step::AdmitAfresh, group, self.deadline);
+            let counted = join_all(Vec::from_iter(wave.groups.iter_mut().map(judge))).await;
+            let counted = together(counted.into_iter().chain([wave.groups[0].counted.take()]));
+            let mut cases = Vec::from_iter(wave.cases());
+            Gaps::default().shed_behind(&mut cases);
+            let undecided = if rounds_left > 0 { Verdict::Suspect } else { Verdict::InDoubt };
+            if !reopen_unfunded(&mut cases, &undecided) || rounds_left == 0 {
+                let appender = &self.admission.appender;
+                self.in_time(appender.append(&mut cases, counted, vec![], self.deadline)).await;
+                break;
+            }
+            wave.groups[0].counted = counted;
+            wave = self.append(wave).await;
         }
-        let judge = |group| self.judge(Step::AdmitAfresh, group, self.deadline);
-        let counted = join_all(Vec::from_iter(wave.groups.iter_mut().map(judge))).await;
-        let counted = together(counted.into_iter().chain([wave.groups[0].counted.take()]));
-        let mut cases = Vec::from_iter(wave.cases());
-        Gaps::default().shed_behind(&mut cases);
-        self.in_time(self.admission.appender.append(&mut cases, counted, vec![], self.deadline))
-            .await;
         wave
     }
 

@@ -56,6 +56,18 @@ pub fn not_behind_suspects<'a>(cases: &'a mut [&mut Case]) -> Vec<&'a mut Case> 
     cases.iter_mut().map(|case| &mut **case).filter(is_clear).collect()
 }
 
+/// Takes back each rejection for funds that follows a send which is yet to be appended, and so may
+/// bring them. True if there was any.
+pub fn reopen_unfunded(cases: &mut [&mut Case], undecided: &Verdict) -> bool {
+    let mut has_reopened = false;
+    for case in cases.iter_mut().skip_while(|case| case.verdict != Verdict::Passes) {
+        if matches!(&case.verdict, Verdict::Rejected(it) if it.reason == "insufficient_funds") {
+            (case.verdict, has_reopened) = (undecided.clone(), true);
+        }
+    }
+    has_reopened
+}
+
 /// What one batch has on its way to the log, and what it has had shed.
 #[derive(Default)]
 pub struct Order {
@@ -65,7 +77,12 @@ pub struct Order {
 
 impl Order {
     pub fn must_wait(&self, case: &Case) -> bool {
-        may_be_appended(case) && self.on_their_way.contains(&case.tx.record.sender)
+        match case.verdict {
+            Verdict::Passes => self.on_their_way.contains(&case.tx.record.sender),
+            // Any earlier send may bring its funds.
+            Verdict::Suspect => !self.on_their_way.is_empty(),
+            _ => false,
+        }
     }
 
     /// Returns the senders whose later cases must wait for [`Self::end`].

@@ -196,3 +196,19 @@ async fn a_payment_is_not_shed_for_sharing_an_append_with_a_large_transaction() 
     let answers = send_batch(&rpc, &[&large, &bob().pay(0, PAYEE, 1)]).await;
     assert!(is_shed(&answers[0], &large) && answers[1].is_ok(), "{answers:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_rejects_no_wallet_that_its_earlier_sends_have_funded() {
+    let (_world, rpc) = World::start().await;
+    rpc.send(&alice().pay(0, PAYEE, 1)).await;
+    assert_eq!(rpc.pending_nonce(alice()).await, hex(1));
+    let [first, second] = [98, 99].map(testing::Wallet::new);
+    let batch = [
+        alice().pay(0, PAYEE, 2),
+        alice().pay(1, first.address, testing::BALANCE / 4),
+        first.pay(0, second.address, testing::BALANCE / 8),
+        second.pay(0, PAYEE, 1),
+    ];
+    let answers = send_batch(&rpc, &batch.each_ref()).await;
+    assert!(answers[0].is_err() && answers[1..].iter().all(Result::is_ok), "{answers:?}");
+}
