@@ -9,4 +9,5 @@ Both give this answer, which means that nothing was taken and that the client sh
 
 A first guess was that the node waited for its history, since the test has just appended a copy of an old transaction. But that search runs apart from execution.
 
-**Fix.** `pay` tries again after this one answer, within the harness's usual limit. A node that stays behind still fails the test.
+**Fix.** That payment tries again after this one answer, within the harness's usual limit. A node that stays behind still fails the test.
+The retry was first put in `pay` itself. A model that reviewed it objected that fault tests rely on a ready node taking a payment at once.

@@ -128,14 +128,7 @@ pub async fn force(dir: &Path, args: &[&str]) -> Ran {
 
 /// Sends one coin, and waits until that is finalized.
 pub async fn pay(client: &Client, key: B256, to: Address) -> B256 {
-    // A starved node can lag the log by seconds. It then takes nothing, and asks for another try.
-    let is_behind =
-        |error: &anyhow::Error| error.to_string().contains("busy: this node is behind the log");
-    let send = async || {
-        let sent = client.send(key, to, coins(1), Bytes::new()).await;
-        Some(sent).filter(|it| !it.as_ref().is_err_and(is_behind))
-    };
-    let hash = eventually("a node that has caught up with the log", send).await.unwrap();
+    let hash = client.send(key, to, coins(1), Bytes::new()).await.unwrap();
     assert_eq!(outcome(client, hash).await.status, "finalized");
     hash
 }
