@@ -230,8 +230,8 @@ async fn copy(
     const ADVICE: &str = "give --without-state for a backup that needs the archive";
     let origin = |role| Origin { role, genesis: genesis.hash };
     for _ in 0..COPY_ATTEMPTS {
-        if files.state.exists() {
-            fs::remove_file(&files.state)?;
+        for stale in [&files.state, &files.receipts].into_iter().filter(|path| path.exists()) {
+            fs::remove_file(stale)?;
         }
         let log_start = net.group(Role::Log).call(&GetLogStart, LOG_WAIT).await;
         let log_start = log_start.context("backing up the log")?;

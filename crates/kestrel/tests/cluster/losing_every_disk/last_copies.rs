@@ -206,6 +206,9 @@ async fn a_backup_alone_gives_back_the_receipts_of_its_window() {
     };
     let before = eventually("a receipt", async || receipt(&net).await).await;
     pay(&net.client, DEV_KEYS[2], PAYEE).await;
+    // A backup that was killed leaves this.
+    fs::create_dir(net.home().join("monday")).unwrap();
+    fs::write(net.home().join("monday/receipts.backup.partial"), "cut").unwrap();
     let copied = net.run(&["backup", "monday"]).await;
     assert!(copied.code == Some(0) && copied.stderr.is_empty(), "{copied:?}");
     destroy(&mut net).await;
