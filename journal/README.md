@@ -346,6 +346,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A restore ignored the second store's newest pieces](the-second-stores-newest-pieces.md)
 - [A restore asked for a history after two recoveries that lost nothing](two-forks-without-the-archive.md)
 - [Replaced hosts still served when they woke](woken-hosts-still-served.md)
+- [A backup that was killed while it copied receipts failed the next](stale-receipts-failed-a-backup.md)
 
 ### Replicas, disks and clocks
 
@@ -555,6 +556,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The doctor took any error for a missing case](the-doctor-took-any-error-for-a-missing-case.md)
 - [A test saw the wrong hoarder evicted](the-wrong-hoarder-was-evicted.md)
 - [Upgrading from the real release 0.4.0](upgrading-from-the-real-0-4.md)
+- [A batch rejected a wallet that it had just funded](a-batch-rejected-a-wallet-that-it-had-funded.md)
+- [With no time source, each reboot can add 10 s](reboots-add-ten-seconds-each.md)
 
 ### Banks
 

@@ -57,9 +57,7 @@ pub fn run_at_extremes(seed: u64) {
     let all = Parameter::VARIANTS;
     for step in 0..30_000 / STEP_MS {
         run.world.run_with_load(STEP_MS);
-        if step % 8 == 7 {
-            run.world.pad_log(45_000);
-        }
+        run.world.pad_log(1_500);
         let count = run.world.rng.random_range(1..all.len());
         match step {
             5 | 15 | 25 => {

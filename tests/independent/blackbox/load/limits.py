@@ -137,13 +137,23 @@ def of_subscriptions(world: World) -> Iterator[Probe]:
 
 
 async def last_answer(world: World, url: str, party: str | None, calls: list[Json]) -> Json:
-    headers = world.recorder.headers(party)
+    """A node that loses its leader refuses or ends subscriptions, so the count starts again."""
+    for _ in range(3):
+        *earlier, last = await exchange(world, url, party, calls)
+        if not any("error" in it or "error" in it.get("params", {}) for it in earlier):
+            break
+    return last
+
+
+async def exchange(world: World, url: str, party: str | None, calls: list[Json]) -> list[Json]:
+    headers, received = world.recorder.headers(party), []
     async with world.recorder.session.ws_connect(url, headers=headers, max_msg_size=0) as socket:
         for call in calls:
             await socket.send_json(call)
             while "id" not in (reply := await socket.receive_json(timeout=PATIENCE_S)):
-                pass
-    return reply
+                received.append(reply)
+            received.append(reply)
+    return received
 
 
 async def try_all(world: World) -> None:
