@@ -47,10 +47,10 @@ async function serve(t: TestContext, cwd: string, [program, ...args]: string[], 
   t.after(() => (child.kill("SIGKILL"), ended));
   let output = "";
   for (const stream of [child.stdout, child.stderr]) stream.on("data", (text) => (output += text));
-  return (pattern: RegExp) =>
+  return (pattern: RegExp, from = 0) =>
     eventually(`${pattern}`, () => {
       assert.equal(child.exitCode, null, output);
-      return pattern.exec(output);
+      return pattern.exec(output.slice(from));
     }).catch((error) => assert.fail(`${error}\n${output}`));
 }
 
@@ -93,7 +93,10 @@ test("Ponder backfills 30,000 events with a handler that reads a contract", asyn
   const port = await freePort();
   const command = ["ponder", "start", "--schema=test", "--hostname=127.0.0.1", `--port=${port}`];
   const sees = await serve(t, copyOfProject(t, "ponder"), command, settings);
-  const { input: output } = await sees(/Completed backfill indexing/);
+  // Ponder's pace is its own, so only a backfill that stands still ends this wait.
+  let output = "";
+  while (!output.includes("Completed backfill indexing"))
+    output += (await sees(/Indexed block range|Completed backfill indexing/, output.length)).input;
   const rows: [Hex, number, number, number][] = await (
     await fetch(`http://127.0.0.1:${port}/transfers`)
   ).json();

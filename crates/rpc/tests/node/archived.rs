@@ -26,15 +26,19 @@ async fn launch_with(world: &World, name: &str, archive: &Path, secret: [u8; 32]
     world.run(node).ready().await
 }
 
-/// Finalizes blocks until the first 64 and their index have left the disk, and the node has a
-/// checkpoint past them. Then it stops the node.
 pub async fn outlast_window(world: &World, rpc: Rpc) {
-    while world.finalize(&rpc).await.header.number < 90 {}
-    world.checkpoint(&rpc).await;
+    pass_window(world, &rpc).await;
+    rpc.stop().await;
+}
+
+/// Finalizes blocks until the first 64 and their index have left the disk, and the node has a
+/// checkpoint past them.
+pub async fn pass_window(world: &World, rpc: &Rpc) {
+    while world.finalize(rpc).await.header.number < 90 {}
+    world.checkpoint(rpc).await;
     let index = rpc.node.data_dir.join("history/index");
     let names = || index.read_dir().unwrap().flatten().map(|entry| entry.file_name());
     until(async || names().all(|name| name.to_str().unwrap()[..12] >= *"000000000064")).await;
-    rpc.stop().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -7,7 +7,7 @@ use kestrel_protocol::log::SignedTx;
 use serde_json::{Value, json};
 
 use crate::{
-    archived::{launch, outlast_window},
+    archived::{launch, pass_window},
     world::{PAYEE, Rpc, TIMEOUT, World, bob, hex, until},
 };
 
@@ -80,6 +80,24 @@ async fn a_history_that_an_earlier_release_mixed_raises_an_alarm() {
     assert_alarm(mixed_history().await.launch("rpc-1").await).await;
 }
 
+/// The end of the blocks that the node's catalog in the archive covers.
+async fn archived_below(node: &kestrel_node::Node) -> u64 {
+    let folder = tempfile::tempdir().unwrap();
+    let setup = kestrel_history::Setup {
+        folder: folder.path().into(),
+        chain: node.genesis.hash,
+        node: node.name.clone(),
+        secret: node.own_secret,
+        archive: node.open_archive().unwrap(),
+        may_upload: false,
+        window: Default::default(),
+        turn: (0, 1),
+        more_keys: Box::new(|_| Vec::new()),
+    };
+    let recall = || kestrel_history::History::open(setup).unwrap().recall().unwrap();
+    kestrel_net::blocking(recall).await.parts.last().map_or(0, |part| part.blocks.end)
+}
+
 /// Takes off what release 0.2.0 did not write, and seals the catalog again.
 fn as_release_2_wrote(catalog: &Path) {
     let sealed = fs::read(catalog).unwrap();
@@ -107,7 +125,9 @@ async fn a_mixed_catalog_is_taken_back_from_the_archive_only_up_to_its_first_und
     let catalog = format!("{:x}/history/catalogs/rpc-1", rpc.node.genesis.hash);
     let catalog = archive.path().join(catalog);
     // The first catalog that it uploads may end before the undone blocks.
-    outlast_window(&world, rpc).await;
+    pass_window(&world, &rpc).await;
+    until(async || archived_below(&rpc.node).await > 21).await;
+    rpc.stop().await;
     as_release_2_wrote(&catalog);
 
     world.stores().forced_s = 1;
