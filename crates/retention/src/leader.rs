@@ -33,6 +33,7 @@ const OPEN_SHARE: u32 = 4;
 const LONGEST_OPEN: Duration = Duration::from_secs(600);
 const SEGMENTS_AT_ONCE: usize = 3;
 const SEGMENTS_PER_ROUND: usize = 32;
+const LARGEST_MARK: usize = 16 << 10;
 
 /// Asks a replica for the size of an object in its own archive, if it finds one.
 #[derive(Clone, Serialize, Deserialize)]
@@ -176,6 +177,9 @@ impl<O: Owner> Retention<O> {
             let needed_from_ms = self.owner.needed_from_ms().await?;
             due.retain(|segment| segment.last_ms < needed_from_ms);
         }
+        if !due.is_empty() {
+            self.check_shared().await?;
+        }
         self.for_each(due, async |segment| self.confirm(segment).await, Step::Drop).await
     }
 
@@ -216,8 +220,6 @@ impl<O: Owner> Retention<O> {
     }
 
     /// The upload may be a whole window old, so the last chance to mend it is taken, in both stores.
-    /// A majority must see it too,
-    /// or a folder that is not shared would leave one copy, on the leader's machine.
     async fn confirm(&self, segment: Segment) -> anyhow::Result<()> {
         match segment.scrub(&self.archive).await {
             Err(error) if error.is_loss() => {
@@ -227,13 +229,22 @@ impl<O: Owner> Retention<O> {
             }
             scrubbed => scrubbed?,
         }
-        let (net, find) = (&self.node.net, FindArchived(segment.name()));
+        Ok(())
+    }
+
+    /// A folder that is not shared would leave each segment on whichever machines had led. Finding
+    /// the segment proves nothing for that reason, so a majority must find a mark that only this
+    /// replica writes. The reply has only a size, which is therefore what differs each time.
+    async fn check_shared(&self) -> anyhow::Result<()> {
+        let (net, size) = (&self.node.net, rand::random_range(1..=LARGEST_MARK));
+        let find = FindArchived(format!("probe/{}-drops", self.node.name));
+        self.archive.first().store(&find.0, vec![0; size].into()).await?;
         let topology = net.topology();
         let others = topology.of_role(self.node.role).filter(|other| other.name != self.node.name);
         let others: Vec<_> = others.map(|other| net.peer(&other.name)).collect();
         let asks =
             FuturesUnordered::from_iter(others.iter().map(|other| other.call(&find, CALL_LIMIT)));
-        let (replicas, size) = (1 + others.len(), Ok(Some(segment.object_bytes())));
+        let (replicas, size) = (1 + others.len(), Ok(Some(size as u64)));
         // A replica that is silent must not slow this down.
         let seen =
             1 + asks.filter(move |found| ready(*found == size)).take(replicas / 2).count().await;

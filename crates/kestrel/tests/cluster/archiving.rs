@@ -221,6 +221,15 @@ async fn nothing_is_dropped_until_most_replicas_share_the_archive() {
         use_folder(&mut net, replica, replica).await;
     }
     until_status_says(&net, "only 1 of 3 replicas find").await;
+    // The next leader stores the same segments in its own folder, so that most replicas have them.
+    let first = net.leader(Role::Log).await;
+    net.kill(&first).await;
+    net.leader(Role::Log).await;
+    net.restart(&first);
+    net.until_ready(&first).await;
+    for key in &DEV_KEYS[..5] {
+        pay(&net.client, *key, Address::ZERO).await;
+    }
     assert_eq!(log_start(&net).await, 0);
 
     // An empty folder is filled from the replicas' disks, and one replica may be silent.
