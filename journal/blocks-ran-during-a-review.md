@@ -15,6 +15,6 @@ Turning sends away during the review was considered. A stranger would only send 
 **What is left.** The lost blocks' tombstones are not carried over, so refused bytes can run if their cause is gone too. Only execution of the lost blocks gives those tombstones,
 and every follower would need them from a new form of amendment. With no record at all, a stranger's copy of signed bytes cannot be told from the wallet's own. A wallet that has given a payment up should spend its nonce.
 
-**The tests** are `what_a_review_decides_holds_from_the_first_new_block` and `a_bank_can_take_back_its_consent_and_its_token_but_give_nothing`. `refused_bytes_stay_refused_after_a_restore` is expected to fail.
+**The tests** are `what_a_review_decides_holds_from_the_first_new_block` and `a_bank_can_take_back_its_consent_and_its_token_but_give_nothing`. The refusals were [carried over later](refused-transactions-ran-after-a-restore.md).
 
 **The cost.** No payment becomes final during a review, even one with no leg.

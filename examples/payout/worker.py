@@ -33,6 +33,7 @@ NEEDS_NEW_COPY = {
     "nonce_used",
     "deferred_too_long",
     "too_heavy_to_rebuild",
+    "refused_before",
     "price_floor",
     "underpriced",
     "below_base_fee",

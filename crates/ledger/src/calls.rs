@@ -15,6 +15,7 @@ use kestrel_protocol::{
     order::MAX_SIZE_KEPT,
     parameter::Parameter,
     terms::{Handover, MAX_HANDOVERS},
+    undone::KeepRefused,
 };
 use kestrel_raft::{Error, ReadTables, Replica};
 use metrics::counter;
@@ -50,6 +51,8 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>, outages
     });
     let this = server.clone();
     net.handle(move |_: Caller, _: ProvingLate| this.clone().submit(Command::ProvingLate));
+    let this = server.clone();
+    net.handle(move |_: Caller, report: KeepRefused| this.clone().keep_refused(report));
     let (this, history) = (server.clone(), reader.clone());
     net.handle(move |_: Caller, GetSettledAt(id)| {
         let (replica, reader) = (this.replica.clone(), history.clone());
@@ -238,6 +241,16 @@ impl Server {
             return Ok(());
         }
         self.submit(Command::ReportOrder { participant, call: call.into() }).await
+    }
+
+    /// Every rpc node sends much the same, and only what is new needs to be replicated.
+    async fn keep_refused(self, report: KeepRefused) -> Result<(), CallError> {
+        let _turn = self.extending.clone().lock_owned().await;
+        self.replica.barrier().await?;
+        if !self.replica.read(|ledger, _| ledger.is_news(&report)) {
+            return Ok(());
+        }
+        self.submit(Command::KeepRefused(report.into())).await
     }
 
     async fn object(self, participant: Option<String>, call: Object) -> Result<(), CallError> {

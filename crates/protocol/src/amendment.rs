@@ -3,12 +3,16 @@
 //! The hold list and manifests hash an amendment, so its encoding is frozen for each protocol version.
 //! It starts with that version, which says what follows.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
 use alloy_primitives::Address;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::Params;
+use crate::{Params, TxHash};
 
 /// The rules from one block on.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,13 +23,19 @@ pub struct Amendment {
     pub recoveries: Recoveries,
     /// The wallets that it blocks (true) and unblocks. It has none before that version either.
     pub wallets: Arc<BTreeMap<Address, bool>>,
+    /// The transactions that undone blocks had refused, and that therefore must never run. It has
+    /// none before version 5.
+    pub refused: Arc<BTreeSet<TxHash>>,
 }
 
 impl Amendment {
+    /// The most of [`Self::refused`], since one manifest has to hold them.
+    pub const MAX_REFUSED: usize = 1 << 18;
+
     /// An amendment on a chain that has never been restored or recovered by force.
     pub fn new(version: u32, params: impl Into<Arc<Params>>) -> Self {
-        let (recoveries, wallets) = Default::default();
-        Self { version, params: params.into(), recoveries, wallets }
+        let (recoveries, wallets, refused) = Default::default();
+        Self { version, params: params.into(), recoveries, wallets, refused }
     }
 
     /// Names these recoveries, if its version can.
@@ -62,15 +72,18 @@ struct Json {
     recoveries: Recoveries,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     wallets: Arc<BTreeMap<Address, bool>>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    refused: Arc<BTreeSet<TxHash>>,
 }
 
 impl Serialize for Amendment {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Self { version, params, recoveries, wallets } = self;
+        let Self { version, params, recoveries, wallets, refused } = self;
         match *version {
             _ if to.is_human_readable() => Json::serialize(self, to),
             ..Recoveries::FIRST_VERSION => (version, params).serialize(to),
-            _ => (version, params, recoveries, wallets).serialize(to),
+            Recoveries::FIRST_VERSION => (version, params, recoveries, wallets).serialize(to),
+            _ => (version, params, recoveries, wallets, refused).serialize(to),
         }
     }
 }
@@ -80,7 +93,7 @@ impl<'de> Deserialize<'de> for Amendment {
         if from.is_human_readable() {
             Json::deserialize(from)
         } else {
-            from.deserialize_tuple(4, ByVersion)
+            from.deserialize_tuple(5, ByVersion)
         }
     }
 }
@@ -105,7 +118,11 @@ impl<'de> de::Visitor<'de> for ByVersion {
                 fields.next_element()?.ok_or_else(|| missing("wallets"))?,
             ),
         };
-        Ok(Amendment { version, params, recoveries, wallets })
+        let refused = match version {
+            ..=Recoveries::FIRST_VERSION => Default::default(),
+            _ => fields.next_element()?.ok_or_else(|| missing("refused"))?,
+        };
+        Ok(Amendment { version, params, recoveries, wallets, refused })
     }
 }
 
@@ -132,8 +149,9 @@ mod tests {
     }
 
     #[test]
-    fn amendments_of_both_forms_come_back_from_every_encoding() {
-        let all = vec![amendment(3), amendment(4), amendment(3)];
+    fn amendments_of_each_form_come_back_from_every_encoding() {
+        let newest = Amendment { refused: Arc::new([B256::ZERO].into()), ..amendment(5) };
+        let all = vec![amendment(3), amendment(4), newest, amendment(3)];
         let read: [Vec<Amendment>; 3] = [
             postcard::from_bytes(&postcard::to_stdvec(&all).unwrap()).unwrap(),
             encoding::decode(&encoding::encode(&all).unwrap()).unwrap(),

@@ -42,6 +42,7 @@ mod reason;
 pub mod result;
 pub mod terms;
 pub mod tx;
+pub mod undone;
 pub mod v1;
 
 pub use amendment::{Amendment, Recoveries};

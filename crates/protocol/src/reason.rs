@@ -60,6 +60,7 @@ pub enum Reason {
     GasCap,
 
     TooHeavyToRebuild,
+    RefusedBefore,
 }
 
 impl Reason {
@@ -107,6 +108,9 @@ impl Reason {
             }
             Self::TooHeavyToRebuild => {
                 "Its block was lost, and the new one had no time left to run it in its place; sign again."
+            }
+            Self::RefusedBefore => {
+                "It was refused in a block that a restore or a recovery has undone, and stays refused."
             }
             Self::WalletBlocked => {
                 "The operator has blocked a wallet that sends this, authorizes it, or would pay or be paid by it."

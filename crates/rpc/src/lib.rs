@@ -51,5 +51,6 @@ pub use front::run as run_front;
 pub use history::{
     backfill::{FetchBlock, Page, backup as receipts_backup},
     borrow::ListParts,
+    undone::report_undone_refusals,
 };
 pub use node::run;

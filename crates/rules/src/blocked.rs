@@ -1,4 +1,4 @@
-//! The wallets that the operator has blocked.
+//! The wallets that the operator has blocked, and the transactions that undone blocks had refused.
 //!
 //! They are the storage of one account, so the state root covers them, and checkpoints, rewinds and
 //! past state need nothing new. Only an amendment writes there, before its block's first transaction.
@@ -8,12 +8,16 @@
 //! | A wallet's address | 1 while it is blocked, and 2 once it has been unblocked |
 //! | 2^160 | How many wallets have such a value |
 //! | 2^160 + n | The nth of them, counted from 1 |
+//! | 2^161 | How many transactions are listed |
+//! | 2^161 + n | The hash of the nth, counted from 1 |
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use alloy_primitives::{Address, U256, address, map::AddressMap};
-use kestrel_protocol::Changes;
+use alloy_primitives::{
+    Address, U256, address,
+    map::{AddressMap, B256Set},
+};
+use kestrel_protocol::{Amendment, Changes, TxHash};
 use revm::context::JournalEntry;
 use smallvec::SmallVec;
 
@@ -21,6 +25,7 @@ use crate::{AccountView, StateView};
 
 pub const ADDRESS: Address = address!("0xb10cced000000000000000000000000000007447");
 const COUNT_SLOT: U256 = U256::from_limbs([0, 0, 1 << 32, 0]);
+const REFUSED_COUNT_SLOT: U256 = U256::from_limbs([0, 0, 1 << 33, 0]);
 const BLOCKED: U256 = U256::ONE;
 const UNBLOCKED: U256 = U256::from_limbs([2, 0, 0, 0]);
 
@@ -35,7 +40,10 @@ pub fn is_blocked(view: &dyn StateView, wallet: Address) -> bool {
 
 /// A copy of that storage, which spares execution two hashes and two walks of a trie for each payment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Index(Arc<AddressMap<bool>>);
+pub struct Index {
+    wallets: Arc<AddressMap<bool>>,
+    refused: Arc<B256Set>,
+}
 
 impl Index {
     /// `storage` reads a slot of [`ADDRESS`].
@@ -44,30 +52,49 @@ impl Index {
             let wallet = storage(&(COUNT_SLOT + U256::from(nth)));
             (Address::from_word(wallet.into()), storage(&wallet) == BLOCKED)
         };
-        Self(Arc::new((1..=storage(&COUNT_SLOT).to()).map(entry).collect()))
+        let hash = |nth: u64| TxHash::from(storage(&(REFUSED_COUNT_SLOT + U256::from(nth))));
+        Self {
+            wallets: Arc::new((1..=storage(&COUNT_SLOT).to()).map(entry).collect()),
+            refused: Arc::new((1..=storage(&REFUSED_COUNT_SLOT).to()).map(hash).collect()),
+        }
     }
 
     #[inline]
     pub fn has(&self, wallet: &Address) -> bool {
-        self.0.get(wallet) == Some(&true)
+        self.wallets.get(wallet) == Some(&true)
     }
 
-    /// Takes an amendment's wallets, and returns the writes that keep the storage the same.
+    #[inline]
+    pub fn was_refused(&self, hash: &TxHash) -> bool {
+        self.refused.contains(hash)
+    }
+
+    /// Takes an amendment's lists, and returns the writes that keep the storage the same.
     /// `account` is that of [`ADDRESS`].
     pub fn amend(
         &mut self,
-        wallets: &BTreeMap<Address, bool>,
+        Amendment { wallets, refused, .. }: &Amendment,
         account: AccountView,
     ) -> Option<Changes> {
-        wallets.first_key_value()?;
-        let (all, mut storage) = (Arc::make_mut(&mut self.0), Vec::new());
-        for (&wallet, &is_blocked) in wallets {
+        if wallets.is_empty() && refused.is_empty() {
+            return None;
+        }
+        let (all, mut storage) = (Arc::make_mut(&mut self.wallets), Vec::new());
+        for (&wallet, &is_blocked) in wallets.iter() {
             storage.push((word(wallet), if is_blocked { BLOCKED } else { UNBLOCKED }));
             if all.insert(wallet, is_blocked).is_none() {
                 storage.push((COUNT_SLOT + U256::from(all.len()), word(wallet)));
             }
         }
         storage.push((COUNT_SLOT, U256::from(all.len())));
+        for &hash in refused.iter() {
+            if Arc::make_mut(&mut self.refused).insert(hash) {
+                storage.push((REFUSED_COUNT_SLOT + U256::from(self.refused.len()), hash.into()));
+            }
+        }
+        if !refused.is_empty() {
+            storage.push((REFUSED_COUNT_SLOT, U256::from(self.refused.len())));
+        }
         // Ethereum deletes an account that has no nonce, balance or code.
         let change = AccountView { nonce: 1, ..account }.as_change(storage);
         Some(Changes { accounts: vec![(ADDRESS, change)], code: Vec::new() })

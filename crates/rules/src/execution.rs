@@ -260,7 +260,7 @@ impl<E: Executor> Execution<E> {
             (self.env.version, self.env.params) = (version, params);
         }
         let blocks_wallets = amendment.as_ref().and_then(|amendment| {
-            self.env.blocked.amend(&amendment.wallets, self.executor.account(blocked::ADDRESS))
+            self.env.blocked.amend(amendment, self.executor.account(blocked::ADDRESS))
         });
         self.add_entry(question, Answer::End { end_ms, amendment }, Vec::new());
         self.progress.end_ms = Some(end_ms);

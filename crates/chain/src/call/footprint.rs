@@ -64,7 +64,7 @@ fn open(parent: &Block, block: &Block) -> (State, Vec<Changes>) {
     let installed = installed_by_upgrade(old, &block.env, |address| parent.account(address));
     let amendment = block.manifest.amendment();
     let wallets = amendment.and_then(|amendment| {
-        parent.env.blocked.clone().amend(&amendment.wallets, parent.account(blocked::ADDRESS))
+        parent.env.blocked.clone().amend(amendment, parent.account(blocked::ADDRESS))
     });
     let all = Vec::from_iter(leaving_v1.into_iter().chain(installed).chain(wallets));
     (all.iter().fold(parent.state.clone(), |state, changes| state.apply(changes)), all)

@@ -175,3 +175,23 @@ fn a_tightened_limit_is_named_and_leaves_no_later_nonce_waiting() {
         assert_eq!(refused(&block), [(first, reason), (later, Reason::EarlierTransactionRefused)]);
     }
 }
+
+#[test]
+fn what_an_undone_block_refused_never_runs_and_leaves_its_nonce_free() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    let [queued, late, instead] =
+        [(1, 1), (0, 2), (0, 3)].map(|it| alice.pay(it.0, bob.address, it.1));
+    chain.send(queued.clone());
+    block_with(&mut chain, None);
+    let listed = Arc::new([queued.hash, late.hash].into());
+    let amendment = Amendment { refused: listed, ..Amendment::new(VERSION, chain.params.clone()) };
+    let block = block_with(&mut chain, Some(amendment));
+    let restored = Block::from_checkpoint(&chain.params, block.checkpoint(), block.state.clone());
+    chain.head = Arc::new(restored.unwrap());
+    for tx in [&late, &late, &instead] {
+        chain.send(tx.clone());
+    }
+    let block = block_with(&mut chain, None);
+    assert_eq!(refused(&block), [late.hash, queued.hash].map(|it| (it, Reason::RefusedBefore)));
+    assert_eq!(included(&block), [instead.hash]);
+}

@@ -113,6 +113,9 @@ async fn until_alarm(
         kestrel_follower::show_signed_head(&node);
         node.net.spawn(kestrel_follower::delete_old_checkpoints(node.clone()));
     }
+    if node.role == Role::Rpc {
+        node.net.spawn(kestrel_rpc::report_undone_refusals(node.clone()));
+    }
     if node.health.alarm().is_some() {
         node.net.spawn(kestrel_verifier::keep_mandate_suspended(node.clone()));
         if is_follower {

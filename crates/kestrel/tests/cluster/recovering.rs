@@ -4,9 +4,11 @@ use std::fs;
 
 use alloy_primitives::{Address, U64, U256};
 use kestrel::{client::Client, wallet::DEV_KEYS};
+use kestrel_protocol::Role;
 use serde_json::{Value, json};
 
 use crate::{
+    archiving::until_logged,
     harness::{Devnet, coins, eventually, kestrel, outcome, pay},
     hosts::{Hosts, REPLICAS, WORKERS},
     restoring::{ask, updates},
@@ -57,7 +59,7 @@ async fn a_backup_takes_the_chain_back_to_when_it_was_made() {
 async fn the_ledger_is_forced_back_from_its_one_surviving_disk() {
     let mut net = Devnet::start(&[]).await;
     pay(&net.client, DEV_KEYS[0], PAYEE).await;
-    let survivor = net.leader(kestrel_protocol::Role::Ledger).await;
+    let survivor = net.leader(Role::Ledger).await;
     let survivor_config = config(&net, &survivor);
     let recover = ["replica", "recover", "--config", &survivor_config, "--force"];
     net.run(&recover).await.failed_naming(&["a running node is using it"]);
@@ -109,8 +111,50 @@ async fn recover_says_which_disks_may_hold_what_an_earlier_recovery_gave_up() {
     net.force(&["replica", "recover", "--force"]).await.failed_naming(&["history_lost"]);
 }
 
+/// Waits until some rpc node has every block so far on its disk, which it writes in the background.
+pub async fn until_stored(net: &Devnet) {
+    let head = async || net.client.rpc::<U64>("eth_blockNumber", json!([])).await.ok();
+    let head: u64 = eventually("the head", head).await.to();
+    let files = kestrel_history::BlockFiles::new(net.node("rpc-1").data_dir.join("history"));
+    let is_stored = async || files.backwards().next().filter(|it| it.summary.header.number >= head);
+    eventually("its file", is_stored).await;
+}
+
+#[tokio::test]
+async fn blocks_that_are_rebuilt_after_a_forced_recovery_run_nothing_that_was_finally_refused() {
+    let mut net = Devnet::start(&[]).await;
+    let (client, [survivor, lost @ ..]) = (net.client.clone(), LEDGERS);
+    let allocation = client.live_allocation(0, 1, coins(1)).await.unwrap();
+    let bank = &client.cluster.banks[0].token;
+    on_every_replica(&client, bank, "harrowgate_getBalance").await.unwrap();
+    net.kill(survivor).await;
+    net.run(&["bank", "--as", "bank-01", "revoke", &allocation.to_string()]).await.succeeded();
+    let (refused, _) = client.withdraw(DEV_KEYS[0], allocation, "bank-02", coins(1)).await.unwrap();
+    assert_eq!(outcome(&client, refused).await.status, "refused");
+    let instead = pay(&client, DEV_KEYS[0], PAYEE).await;
+    until_stored(&net).await;
+    for name in lost {
+        net.kill(name).await;
+        fs::remove_dir_all(&net.node(name).data_dir).unwrap();
+    }
+    let config = config(&net, survivor);
+    net.force(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
+    LEDGERS.into_iter().for_each(|name| net.restart(name));
+
+    until_logged(&net, &["rpc-1"], "reported what undone blocks refused").await;
+    let followers = client.cluster.nodes.iter().filter(|it| Role::FOLLOWERS.contains(&it.role));
+    for node in followers.clone() {
+        net.kill(&node.name).await;
+        fs::remove_dir_all(&node.data_dir).unwrap();
+    }
+    followers.for_each(|node| net.restart(&node.name));
+    crate::restoring::reopen(&net).await;
+    assert_eq!(outcome(&client, refused).await.status, "refused");
+    assert_eq!(outcome(&client, instead).await.status, "finalized");
+}
+
 pub async fn force_the_log(net: &mut Devnet) {
-    let survivor = net.leader(kestrel_protocol::Role::Log).await;
+    let survivor = net.leader(Role::Log).await;
     // The leader goes last, so it has all that anybody has read.
     let others = ["log-1", "log-2", "log-3"].into_iter().filter(|name| *name != survivor);
     for name in others.clone() {
@@ -154,7 +198,7 @@ async fn banks_can_tell_what_was_lost(force: impl AsyncFnOnce(&mut Devnet)) {
     let kept = updates(&client, &payee, &json!("0x0")).await.unwrap();
     assert_eq!(recovery(&client).await, Some(0));
     // With no builder there is no block to lose, and so no follower raises an alarm.
-    let builders: Vec<_> = client.cluster.of_role(kestrel_protocol::Role::Builder).collect();
+    let builders: Vec<_> = client.cluster.of_role(Role::Builder).collect();
     for builder in &builders {
         net.kill(&builder.name).await;
     }

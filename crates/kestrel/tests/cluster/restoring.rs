@@ -38,9 +38,13 @@ pub async fn updates(client: &Client, token: &str, after: &Value) -> Result<Vec<
 
 /// Only the replicas lose their data. The other nodes must drop theirs by themselves.
 pub async fn restore(net: &mut Devnet) {
+    restore_without(net, &[Role::Ledger, Role::Log]).await;
+}
+
+pub async fn restore_without(net: &mut Devnet, lost: &[Role]) {
     net.stop().await;
-    let replicas = [Role::Ledger, Role::Log].map(|role| net.client.cluster.of_role(role));
-    replicas.into_iter().flatten().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    let lost = lost.iter().flat_map(|role| net.client.cluster.of_role(*role));
+    lost.for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
     for name in ["ledger-2", "log-3"] {
         let config = net.node(name).config.to_str().unwrap();
         net.run(&["restore", "monday", "--config", config]).await.succeeded();

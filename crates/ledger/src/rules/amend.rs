@@ -115,7 +115,8 @@ impl Ledger {
         let Versions { active, head, head_recoveries, .. } = self.versions;
         let Edition { first_block, params, wallets, .. } = self.schedule.at(self.next_block());
         let under = |version| Amendment::new(version, params.clone());
-        let wanted = under(active).after(self.heartbeat().recoveries());
+        let wanted = Amendment { refused: self.lost_refusals.clone(), ..under(active) };
+        let wanted = wanted.after(self.heartbeat().recoveries());
         if *first_block == self.next_block() {
             return Some(Amendment { wallets: wallets.clone(), ..wanted });
         }

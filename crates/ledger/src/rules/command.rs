@@ -7,6 +7,7 @@ use kestrel_protocol::{
     holds::{ExtendHolds, Extended, Object, ReportOrder, StoredExtension},
     ledger::{LogRecovery, Recovery, Verdict},
     mandates::{Mandate, NewKey, Refusal, Seal, Signed},
+    undone::KeepRefused,
 };
 use kestrel_raft::Tables;
 use kestrel_retention::Step;
@@ -79,6 +80,7 @@ pub enum Command {
         participant: String,
         call: Extensible<ReportOrder>,
     },
+    KeepRefused(Extensible<KeepRefused>),
 }
 
 /// Here and in [`Suspension`], `participant` is the one that the topology lists for the calling verifier.
@@ -152,6 +154,10 @@ impl Ledger {
             }
             Command::ReportOrder { participant, call } => {
                 self.report_order(participant, &call, tables);
+                Reply::Nothing
+            }
+            Command::KeepRefused(report) => {
+                self.keep_refused(&report, tables);
                 Reply::Nothing
             }
             Command::ProvingLate => {

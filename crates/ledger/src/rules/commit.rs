@@ -235,6 +235,7 @@ impl Ledger {
         self.head = ChainRecord { number, hash, end, running_hash: *running_hash };
         self.versions.move_head(&submission.manifest);
         self.move_schedule(number, tables);
+        self.forget_refusals(submission.manifest.amendment(), tables);
         self.has_lapsed_early = false;
         self.relax_hold_time(&submission.manifest, tables);
         self.book.changes.record(None);

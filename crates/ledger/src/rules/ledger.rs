@@ -22,6 +22,7 @@ use super::{
     hold_time::HoldTimer,
     log_recovery::Fencing,
     lost_blocks::LostBlocks,
+    lost_refusals::LostRefusals,
     mandates::Standings,
     read_memo,
     readers::Reader,
@@ -111,6 +112,7 @@ pub struct Ledger {
     pub(super) edit_wait: EditWait,
     pub(super) hold_timer: HoldTimer,
     pub(super) lost_blocks: Option<LostBlocks>,
+    pub(super) lost_refusals: LostRefusals,
     /// Whether a builder's word has emptied the hold list since the last commit.
     pub(super) has_lapsed_early: bool,
 
@@ -229,6 +231,7 @@ impl Ledger {
             edit_wait: EditWait::default(),
             hold_timer: HoldTimer::default(),
             lost_blocks: None,
+            lost_refusals: LostRefusals::default(),
             has_lapsed_early: false,
             history: History::default(),
             feeds: genesis_config.registry.parties().map(|party| Feed::after(party, 0)).collect(),

@@ -46,6 +46,7 @@ mod judging;
 mod ledger;
 mod log_recovery;
 mod lost_blocks;
+mod lost_refusals;
 mod mandates;
 mod movements;
 mod orders;

@@ -28,6 +28,7 @@ use super::{
     hold_time::HoldTimer,
     ledger::{Cash, Confirmers},
     lost_blocks::LostBlocks,
+    lost_refusals,
     readers::Reader,
     restores::Jump,
     sources::Changes,
@@ -158,6 +159,7 @@ impl Ledger {
         self.read_standings(tables);
         self.hold_timer = HoldTimer::read(tables);
         self.lost_blocks = LostBlocks::read(tables);
+        self.lost_refusals = lost_refusals::read(tables);
         self.schedule.read(tables);
     }
 

@@ -6,9 +6,10 @@ use kestrel_ledger::rules::{
     read_blocked,
 };
 use kestrel_protocol::{
-    Amendment, Answer, Proof, Submission, gateway,
+    Amendment, Answer, Proof, Submission, TxHash, gateway,
     ledger::{LogRecovery, Rejection, Verdict},
     parameter::Parameter::{self, *},
+    undone::KeepRefused,
 };
 
 use crate::{
@@ -189,4 +190,25 @@ fn a_blocking_that_a_restore_brings_forward_is_listed_with_its_new_block() {
     kestrel_raft::Machine::go_on_by_force(&mut world.ledger, Some(1), 0, &mut world.tables);
     assert_eq!(world.ledger.schedule().newest().first_block, next);
     assert_eq!(read_blocked(WALLET, &world.tables).next().unwrap().first_block, next);
+}
+
+#[test]
+fn the_first_block_after_a_review_lists_what_was_reported_as_refused_during_it() {
+    let mut world = crate::lost_orders::under_version_5();
+    let report = |world: &mut World, byte| {
+        let (after, hashes) = (world.ledger.recovery(), [TxHash::repeat_byte(byte)].into());
+        world.execute(Command::KeepRefused(KeepRefused { after, hashes }.into()));
+    };
+    report(&mut world, 1);
+    world.builder.is_recovering = true;
+    world.execute(Command::HeadLost(world.ledger.recovery()));
+    [2, 3, 2].into_iter().for_each(|byte| report(&mut world, byte));
+    world.reload();
+    world.execute(Command::ReopenAfter(world.ledger.recovery()));
+    report(&mut world, 4);
+    world.execute(Command::NoteLogRecovery(Some(LogRecovery { forced_s: 0, now_ms: 0 })));
+    world.catch_up();
+    (0..2).for_each(|_| open_next(&mut world));
+    let [Some(first), None] = &listed(&world)[..] else { panic!("{:?}", listed(&world)) };
+    assert_eq!(*first.refused, [2, 3].map(TxHash::repeat_byte).into());
 }

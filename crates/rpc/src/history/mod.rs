@@ -8,6 +8,7 @@ pub mod mend;
 mod recall;
 pub mod recorder;
 pub mod restored;
+pub mod undone;
 mod verify;
 pub mod writer;
 

@@ -181,6 +181,9 @@ impl<E: Executor> Execution<E> {
         let next_nonce = self.nonce(tx.sender);
         if tx.nonce < next_nonce {
             Some(Decision::Refuse(Reason::NonceUsed))
+        } else if self.env.blocked.was_refused(&tx.hash) {
+            // Anybody can send it, so it must not disturb the sender's others.
+            Some(Decision::Refuse(Reason::RefusedBefore))
         } else if self.env.blocked.has(&tx.sender) {
             Some(self.refusal_unrun(tx, Reason::WalletBlocked))
         } else if tx.nonce > next_nonce && self.is_behind_refusal(tx, next_nonce) {

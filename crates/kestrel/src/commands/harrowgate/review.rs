@@ -1,26 +1,33 @@
 //! What the operator does with its certificate while Harrowgate is closed for review.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
-use anstream::println;
+use anstream::{eprintln, println};
+use futures::future::join_all;
+use kestrel_net::Net;
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{
-    Role,
-    ledger::{GetHead, GetReview, ReclaimToken, Reopen, SkipLostHistory},
+    Amendment, Role,
+    ledger::{GetHead, GetReview, ReclaimToken, Recovery, Reopen, SkipLostHistory},
+    undone::ReportRefused,
 };
 
 /// A review is timed from the ledger's first command, which may come this long after it is ready.
 const FIRST_TICK: Duration = Duration::from_secs(1);
 const CALL_LIMIT: Duration = Duration::from_secs(30);
+/// An rpc node that gives no answer for this long is taken to be down.
+const SILENCE_LIMIT: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(100);
 
 pub async fn reopen(
     cluster: &Cluster,
     without_archive: bool,
     keep_version: bool,
 ) -> anyhow::Result<()> {
-    let ledger = cluster.operator_net()?.group(Role::Ledger);
-    let started = std::time::Instant::now();
+    let net = cluster.operator_net()?;
+    let ledger = net.group(Role::Ledger);
+    let started = Instant::now();
     let Some((recovery, age_ms)) = ledger.call(&GetReview, CALL_LIMIT).await? else {
         println!("Harrowgate is open already.");
         return Ok(());
@@ -36,6 +43,12 @@ pub async fn reopen(
          tokens that the lost history replaced work again. Run `kestrel operator activate` first, \
          or accept that with --keep-version"
     );
+    if version >= 5 {
+        let topology = net.topology();
+        let reports =
+            topology.of_role(Role::Rpc).map(|it| report_refused(&net, &it.name, recovery));
+        join_all(reports).await;
+    }
     if without_archive {
         ledger.call(&SkipLostHistory(recovery), CALL_LIMIT).await?;
     }
@@ -43,6 +56,28 @@ pub async fn reopen(
     anyhow::ensure!(ledger.call(&GetReview, CALL_LIMIT).await?.is_none(), unreviewed);
     println!("Harrowgate is open, in generation {}.", recovery.generation);
     Ok(())
+}
+
+/// Waits until an rpc node has told Harrowgate what undone blocks refused, or the review is over.
+async fn report_refused(net: &Net, name: &str, review: Recovery) {
+    let (node, ledger, mut heard) = (net.peer(name), net.group(Role::Ledger), Instant::now());
+    let problem = loop {
+        match node.call(&ReportRefused(review), SILENCE_LIMIT).await {
+            Ok(Some(..Amendment::MAX_REFUSED)) => return,
+            Ok(Some(count)) => break format!("could report only {count} refusals"),
+            Ok(None) => heard = Instant::now(),
+            Err(error) if heard.elapsed() >= SILENCE_LIMIT => break format!("is silent ({error})"),
+            Err(_) => {}
+        }
+        tokio::time::sleep(POLL).await;
+        if !matches!(ledger.call(&GetReview, CALL_LIMIT).await, Ok(Some((it, _))) if it == review) {
+            return;
+        }
+    };
+    eprintln!(
+        "warning: {name} {problem}. A transaction that an undone block refused can run again, unless \
+         another rpc node has reported it."
+    );
 }
 
 pub async fn reclaim_token(cluster: &Cluster, hash: B256) -> anyhow::Result<()> {

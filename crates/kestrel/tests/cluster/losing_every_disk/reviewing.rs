@@ -6,12 +6,13 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256};
 use alloy_sol_types::SolCall;
 use kestrel::wallet::{self, DEV_KEYS};
-use kestrel_protocol::gateway::withdrawCall;
+use kestrel_protocol::{Role, gateway::withdrawCall};
 
 use super::until_archived;
 use crate::{
     harness::{Devnet, Ran, coins, eventually, outcome},
-    restoring::restore,
+    recovering::until_stored,
+    restoring::{restore, restore_without},
 };
 
 async fn run(net: &Devnet, line: &str) -> Ran {
@@ -108,10 +109,20 @@ async fn what_a_review_decides_holds_from_the_first_new_block() {
     }
 }
 
-/// A known bug: a restore undoes the tombstones of the lost blocks, even if the archive has those.
+#[tokio::test]
+async fn refused_bytes_stay_refused_after_a_restore() {
+    send_refused_bytes_after(restore).await;
+}
+
+/// A known bug: only rpc nodes' disks are searched for what undone blocks refused.
 #[tokio::test]
 #[should_panic(expected = "refused bytes ran after a restore")]
-async fn refused_bytes_stay_refused_after_a_restore() {
+async fn refused_bytes_stay_refused_after_a_restore_with_every_rpc_nodes_disk_lost() {
+    let lost = [Role::Ledger, Role::Log, Role::Rpc];
+    send_refused_bytes_after(async |net| restore_without(net, &lost).await).await;
+}
+
+async fn send_refused_bytes_after(restore: impl AsyncFnOnce(&mut Devnet)) {
     let mut net = Devnet::start(&[]).await;
     let allocation = net.client.live_allocation(0, 1, coins(1)).await.unwrap();
     run(&net, "backup monday").await.succeeded();
@@ -132,6 +143,7 @@ async fn refused_bytes_stay_refused_after_a_restore() {
     run(&net, &format!("bank --as bank-01 revoke {allocation}")).await.succeeded();
     let refused = eventually("a send", &send).await;
     assert_eq!(outcome(&client, refused).await.status, "refused");
+    until_stored(&net).await;
     until_archived(&net).await;
     restore(&mut net).await;
     run(&net, "operator reopen").await.succeeded();

@@ -1,0 +1,48 @@
+//! The [refusals of undone blocks](kestrel_protocol::undone), from the review until a block has them.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use kestrel_protocol::{Amendment, TxHash, undone::KeepRefused};
+use kestrel_raft::{ReadTables, Tables, decode, encode};
+
+use super::{Ledger, tables::ROOT};
+
+const ROW: &[u8] = b"lost-refusals";
+
+pub(super) type LostRefusals = Arc<BTreeSet<TxHash>>;
+
+pub(super) fn read(tables: &dyn ReadTables) -> LostRefusals {
+    tables.get(ROOT, ROW).map(|row| decode(&row)).unwrap_or_default()
+}
+
+impl Ledger {
+    /// Outside a review, an rpc node has no say in what may run.
+    pub fn is_news(&self, report: &KeepRefused) -> bool {
+        self.is_closed()
+            && self.is_active(5)
+            && report.after == self.recovery()
+            && self.lost_refusals.len() < Amendment::MAX_REFUSED
+            && !report.hashes.is_subset(&self.lost_refusals)
+    }
+
+    pub(super) fn keep_refused(&mut self, report: &KeepRefused, tables: &mut dyn Tables) {
+        if self.is_news(report) {
+            let room = Amendment::MAX_REFUSED - self.lost_refusals.len();
+            let new =
+                Vec::from_iter(report.hashes.difference(&self.lost_refusals).take(room).copied());
+            Arc::make_mut(&mut self.lost_refusals).extend(new);
+            tables.put(ROOT, ROW, encode(&self.lost_refusals));
+        }
+    }
+
+    pub(super) fn forget_refusals(
+        &mut self,
+        committed: Option<&Amendment>,
+        tables: &mut dyn Tables,
+    ) {
+        if committed.is_some_and(|it| !it.refused.is_empty() && it.refused == self.lost_refusals) {
+            self.lost_refusals = LostRefusals::default();
+            tables.delete(ROOT, ROW);
+        }
+    }
+}
