@@ -45,6 +45,7 @@ pub(crate) enum Edit {
     Served(Served),
     Outage { end_ms: u64, excused_ms: Option<u64> },
     KeptOrder(Option<Arc<RunOrder>>),
+    DeferredLate(Address, Option<u64>),
 }
 
 /// It is serialized as the edits that build it.
@@ -57,6 +58,8 @@ pub struct CrossBlockState {
     /// The senders that have been refused at their next nonce since the last cut, with that nonce.
     pub(crate) blocked: BTreeMap<Address, u64>,
     pub(crate) turns: Turns,
+    /// The senders whose turn began with a transaction that had been queued, and when it began.
+    pub(crate) deferred_late: BTreeMap<Address, u64>,
     pub(crate) budgets: Budgets,
     pub(crate) v1_limits: v1::SenderLimits,
     /// What is left to follow of the order of lost blocks.
@@ -137,6 +140,12 @@ impl CrossBlockState {
                 Edit::Blocked(sender, self.blocked.insert(sender, nonce))
             }
             Edit::Blocked(sender, None) => Edit::Blocked(sender, self.blocked.remove(&sender)),
+            Edit::DeferredLate(sender, Some(since_ms)) => {
+                Edit::DeferredLate(sender, self.deferred_late.insert(sender, since_ms))
+            }
+            Edit::DeferredLate(sender, None) => {
+                Edit::DeferredLate(sender, self.deferred_late.remove(&sender))
+            }
             Edit::AddTombstone(tombstone) => {
                 self.tombstones.insert(tombstone);
                 Edit::RemoveTombstone(tombstone)
@@ -178,6 +187,10 @@ impl CrossBlockState {
         }
         if let Some(order) = &self.kept_order {
             hasher.update(postcard::to_stdvec(&("order", order)).expect("it can be encoded"));
+        }
+        if !self.deferred_late.is_empty() {
+            let late = ("late", &self.deferred_late);
+            hasher.update(postcard::to_stdvec(&late).expect("they can be encoded"));
         }
         hasher.finalize()
     }
@@ -225,6 +238,8 @@ impl From<CrossBlockState> for Edits {
             .map(|(&end_ms, &excused_ms)| Edit::Outage { end_ms, excused_ms: Some(excused_ms) });
         let edits = queued.chain(limits).chain(blocked).chain(floors).chain(tombstones);
         let order = state.kept_order.clone().map(|order| Edit::KeptOrder(Some(order)));
+        let late = state.deferred_late.iter().map(|(&at, &ms)| Edit::DeferredLate(at, Some(ms)));
+        let turns = turns.chain(late);
         Self(edits.chain(turns).chain(budgets).chain(served).chain(outages).chain(order).collect())
     }
 }
@@ -252,7 +267,8 @@ impl TryFrom<Edits> for CrossBlockState {
                 | Edit::Standing(..)
                 | Edit::Served(_)
                 | Edit::Outage { .. }
-                | Edit::KeptOrder(_) => true,
+                | Edit::KeptOrder(_)
+                | Edit::DeferredLate(..) => true,
             };
             is_sound.then(|| state.apply(edit)).ok_or("the cross-block state is damaged")?;
         }

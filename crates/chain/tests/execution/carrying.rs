@@ -192,6 +192,27 @@ fn a_payment_outlives_a_call_that_fills_its_gap_and_spends_the_whole_budget() {
 }
 
 #[test]
+fn what_is_deferred_once_its_gap_is_filled_has_a_whole_wait_for_its_turn() {
+    let (mut chain, (alice, bob)) = (Harness::new(), alice_and_bob());
+    chain.block();
+    chain.log.now_ms += 1_000;
+    let call = chain.send(alice.heavy(1, 30_000, kestrel_chain::testing::Then::Stop)).hash;
+    let payment = chain.send(alice.pay(2, bob.address, 1)).hash;
+    (0..chain.params.carry_ms / chain.params.block_interval_ms).for_each(|_| _ = chain.block());
+    let filler = chain.send(alice.pay(0, bob.address, 1)).hash;
+    let block = chain.block();
+    assert_eq!((included(&block), refused(&block)), (vec![filler], vec![]));
+    let restored = kestrel_chain::Block::from_checkpoint(
+        &chain.params,
+        block.checkpoint(),
+        block.state.clone(),
+    );
+    chain.head = restored.unwrap().into();
+    let block = chain.block();
+    assert_eq!((included(&block), refused(&block)), (vec![call, payment], vec![]));
+}
+
+#[test]
 fn payments_whose_gap_is_filled_in_time_wait_for_room_in_a_block() {
     let mut chain =
         Harness::with(|params| params.limits.block_gas = params.limits.tx_gas + 100_000);

@@ -158,19 +158,23 @@ impl<E: Executor> Execution<E> {
 
     /// The first queued transaction from `position` on, if it has waited too long while the log was up.
     fn first_overdue(&self, position: Position) -> Option<&Arc<Tx>> {
-        self.cross_block.queue.first_from(position).filter(|tx| {
-            let since_ms =
-                tx.timestamp_ms + self.cross_block.outages.excused_since(tx.timestamp_ms);
-            self.progress.now_ms.saturating_sub(since_ms) >= longest_wait_ms(&self.env.params)
-        })
+        self.cross_block.queue.first_from(position).filter(|tx| self.is_long_past(tx.timestamp_ms))
     }
 
-    /// Whether `tx` waits only for room in a block, or for a deferred one that came later than itself.
+    fn is_long_past(&self, time_ms: u64) -> bool {
+        let since_ms = time_ms + self.cross_block.outages.excused_since(time_ms);
+        self.progress.now_ms.saturating_sub(since_ms) >= longest_wait_ms(&self.env.params)
+    }
+
+    /// Whether `tx` waits only for room in a block, or for a deferred one that came later than itself
+    /// or has not had a whole wait since it left the queue.
     fn had_its_gap_filled(&self, tx: &Tx) -> bool {
         let is_filler = |next: &Arc<Tx>| next.position > tx.position;
         self.env.has(Fork::FilledGapsWait)
             && (!self.cross_block.turns.has(tx.sender)
-                || self.queued_at_next_nonce(tx.sender).is_some_and(is_filler))
+                || self.queued_at_next_nonce(tx.sender).is_some_and(is_filler)
+                || (self.cross_block.deferred_late.get(&tx.sender))
+                    .is_some_and(|ms| !self.is_long_past(*ms)))
             && self.missing_nonce(tx).is_none()
     }
 
@@ -236,6 +240,9 @@ impl<E: Executor> Execution<E> {
     pub(super) fn defer(&mut self, tx: &Arc<Tx>) {
         if !self.cross_block.turns.has(tx.sender) {
             self.send_to_back(tx.sender);
+            if self.env.has(Fork::FilledGapsWait) && tx.position < self.end() {
+                self.edit(Edit::DeferredLate(tx.sender, Some(self.progress.now_ms)));
+            }
         }
         self.enqueue(tx, false);
     }
@@ -254,6 +261,9 @@ impl<E: Executor> Execution<E> {
     fn end_turn(&mut self, sender: Address) {
         self.progress.budgets.is_turn_begun &= self.cross_block.turns.first(0) != Some(sender);
         self.edit(Edit::Turn(sender, None));
+        if self.cross_block.deferred_late.contains_key(&sender) {
+            self.edit(Edit::DeferredLate(sender, None));
+        }
     }
 
     pub(super) fn enqueue(&mut self, tx: &Arc<Tx>, ready: bool) {
