@@ -207,15 +207,9 @@ impl Ledger {
             false => self.base_after_recovery(unix_s, named.is_some() || self.is_active(3)),
         };
         let jump = Jump { base, foreign_after: self.base_at(self.now_ms / 1000) };
-        let is_restore = generation > self.restores.generation;
         self.restores.generation = self.restores.generation.max(generation);
         self.restores.forced_s = unix_s;
         self.close_for_review(jump, tables);
-        // Followers start over, and must not show blocks that the review may forbid.
-        if is_restore && self.awaits_lost_order() {
-            self.cut_back(self.list.root.head.len, tables);
-            self.list.root.kept_ends_ms.clear();
-        }
         // Followers ignore a list of a lower epoch, and builders resume their copy by its version.
         let beyond = |count: u64| (count + 1).max(base.saturating_mul(FEED_STEPS_PER_NUMBER));
         self.list.root.epoch = beyond(self.list.root.epoch);

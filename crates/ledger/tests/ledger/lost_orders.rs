@@ -7,6 +7,7 @@ use kestrel_protocol::{
     ledger::{Rejection, Verdict},
     order::{MAX_SIZE_IN_BLOCK, MAX_SIZE_KEPT, RunOrder},
 };
+use kestrel_raft::Machine;
 
 use crate::{
     version_4::under_version_4,
@@ -62,4 +63,14 @@ fn no_block_opens_whose_order_might_not_be_kept() {
     assert_eq!(try_to_open(&mut world), (vec![], Some(Stopped::ListFull)));
     world.commit();
     assert_eq!(try_to_open(&mut world).1, None);
+}
+
+#[test]
+fn a_restore_keeps_the_order_of_the_blocks_that_were_in_flight() {
+    let mut world = under_version_5();
+    let id = world.live_from("cedar", 100);
+    world.hold(&[leg(1, id, 10)]).unwrap();
+    world.ledger.go_on_by_force(Some(1), 5, &mut world.tables);
+    assert!(world.ledger.awaits_lost_order());
+    assert_eq!(world.allocation(id).held, 0);
 }
