@@ -125,7 +125,7 @@ impl fmt::Display for Location {
 pub struct Retention(pub Duration);
 
 impl Retention {
-    const SHORTEST: Duration = Duration::from_secs(30);
+    pub const SHORTEST: Duration = Duration::from_secs(30);
 }
 
 impl Default for Retention {

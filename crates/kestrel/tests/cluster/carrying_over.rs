@@ -3,9 +3,12 @@
 use std::{fs, path::PathBuf};
 
 use alloy_primitives::Address;
+use kestrel_node::cluster::Cluster;
 use kestrel_protocol::Role;
+use tokio::process::Child;
 
 use crate::{
+    banking::field,
     harness::{Ran, eventually, kestrel},
     hosts::{Hosts, REPLICAS, WORKERS},
 };
@@ -35,6 +38,13 @@ async fn until_archived(hosts: &Hosts) -> usize {
 
 /// Restores a backup from before `lose`, which returns a piece to damage, if any.
 async fn review(lose: impl AsyncFnOnce(&Hosts) -> Option<usize>, check: impl AsyncFnOnce(&Hosts)) {
+    let (hosts, _, _nodes) = first_review(lose).await;
+    check(&hosts).await;
+}
+
+async fn first_review(
+    lose: impl AsyncFnOnce(&Hosts) -> Option<usize>,
+) -> (Hosts, Cluster, Vec<Child>) {
     let hosts = Hosts::new().await;
     let archive = hosts.home().join("archive");
     fs::create_dir(&archive).unwrap();
@@ -50,17 +60,22 @@ async fn review(lose: impl AsyncFnOnce(&Hosts) -> Option<usize>, check: impl Asy
         let piece = &pieces(&hosts)[index];
         fs::write(piece, vec![0; fs::read(piece).unwrap().len()]).unwrap();
     }
+    let nodes = restore(&hosts, &cluster, 1).await;
+    (hosts, cluster, nodes)
+}
+
+async fn restore(hosts: &Hosts, cluster: &Cluster, epoch: u64) -> Vec<Child> {
     for node in cluster.of_role(Role::Log).chain(cluster.of_role(Role::Ledger)) {
         fs::remove_dir_all(&node.data_dir).unwrap();
         let restore = ["restore", "monday", "--config", node.config.to_str().unwrap()];
         kestrel(hosts.home(), &restore).await.succeeded();
     }
-    let _nodes = hosts.spawn(&cluster, "all");
-    run(&hosts, "bootstrap --replace 1").await.succeeded();
+    let nodes = hosts.spawn(cluster, "all");
+    run(hosts, &format!("bootstrap --replace {epoch}")).await.succeeded();
     let acts =
-        async || run(&hosts, "operator acts").await.stdout.contains("carryOver").then_some(());
+        async || run(hosts, "operator acts").await.stdout.contains("carryOver").then_some(());
     eventually("a blocking is carried over", acts).await;
-    check(&hosts).await;
+    nodes
 }
 
 fn wallet(byte: u8) -> String {
@@ -100,4 +115,66 @@ async fn reopen_refuses_while_a_piece_is_lost_and_the_others_are_carried_over() 
         assert!(run(hosts, "operator blocked-wallets").await.succeeded().contains(&wallet(1)));
     })
     .await;
+}
+
+#[tokio::test]
+async fn commands_that_were_refused_or_cancelled_count_for_nothing() {
+    let lose = async |hosts: &Hosts| {
+        let line = format!("operator block-wallet {}", wallet(0));
+        run(hosts, &line).await.failed_naming(&["wallet_needed"]);
+        let asked =
+            run(hosts, "operator rotate-token bank-01 --new-token-file new").await.succeeded();
+        run(hosts, &format!("operator cancel-request {}", field(&asked, "id"))).await.succeeded();
+        run(hosts, &format!("operator block-wallet {}", wallet(1))).await.succeeded();
+        // Its entry cannot show whether this had expired.
+        let old = "--command-id @0000000000001/old";
+        run(hosts, &format!("operator unblock-wallet {} {old}", wallet(1))).await.succeeded();
+        None
+    };
+    review(lose, async |hosts| {
+        assert_eq!(run(hosts, "operator acts").await.succeeded().matches("carryOver").count(), 1);
+        run(hosts, "operator reopen").await.succeeded();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_second_restore_takes_what_the_first_carried_over() {
+    let mut piece = PathBuf::new();
+    let (hosts, cluster, mut nodes) = first_review(async |hosts| {
+        run(hosts, &format!("operator block-wallet {}", wallet(1))).await.succeeded();
+        piece = pieces(hosts).remove(0);
+        None
+    })
+    .await;
+    run(&hosts, "operator reopen").await.succeeded();
+    until_archived(&hosts).await;
+    Hosts::kill(&mut nodes).await;
+    fs::remove_dir_all(piece.ancestors().nth(2).unwrap()).unwrap();
+    let _nodes = restore(&hosts, &cluster, 2).await;
+    assert!(run(&hosts, "operator blocked-wallets").await.succeeded().contains(&wallet(1)));
+}
+
+#[tokio::test]
+async fn a_freeze_is_not_carried_over_to_a_bank_that_was_admitted_again() {
+    let admit = async |hosts: &Hosts, name: &str, byte| {
+        let hash = alloy_primitives::B256::repeat_byte(byte).to_string();
+        hosts.run_as_both(&["operator", "add-bank", name, "--token-hash", &hash]).await.succeeded();
+    };
+    let (hosts, cluster, mut nodes) = first_review(async |hosts| {
+        admit(hosts, "oak", 1).await;
+        run(hosts, "operator freeze oak").await.succeeded();
+        run(hosts, &format!("operator block-wallet {}", wallet(1))).await.succeeded();
+        None
+    })
+    .await;
+    admit(&hosts, "elm", 2).await;
+    fs::remove_dir_all(hosts.home().join("monday")).unwrap();
+    run(&hosts, "backup monday").await.succeeded();
+    until_archived(&hosts).await;
+    Hosts::kill(&mut nodes).await;
+    let _nodes = restore(&hosts, &cluster, 2).await;
+    run(&hosts, "operator reopen").await.succeeded();
+    let acts = run(&hosts, "operator acts").await.succeeded();
+    assert_eq!(acts.matches("carryOver").count(), acts.matches(&wallet(1)).count(), "{acts}");
 }

@@ -33,8 +33,10 @@ impl Api {
         pass: Option<NodeSignature>,
     ) -> Result<(), Error> {
         self.admit(Credential(write.token_hash), |party| party == write.party).await?;
-        let review =
-            self.replica.read(|it, tables| it.review().filter(|_| !write.is_repeat(tables)));
+        let review = self.replica.read(|it, tables| {
+            let needs_pass = write.needs_review_pass(it.doubts_token(write.party, tables));
+            it.review().filter(|_| needs_pass && !write.is_repeat(tables))
+        });
         review.map_or(Ok(()), |(it, _)| self.verify_pass(it, Credential(write.token_hash), pass))
     }
 

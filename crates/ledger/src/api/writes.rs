@@ -61,7 +61,7 @@ impl Api {
 
         self.check_version(&action).await?;
         let write = Write { party, token_hash: credential.0, command_id, action };
-        if write.needs_review_pass() {
+        if write.needs_review_pass(true) {
             self.check_pass(&write, pass).await?;
         }
         if party == Party::Operator {

@@ -11,7 +11,7 @@ use std::{
 
 use alloy_primitives::B256;
 use futures::TryStreamExt;
-use kestrel_archive::Archive;
+use kestrel_archive::{Archive, Retention};
 use kestrel_net::blocking;
 use kestrel_node::Node;
 use kestrel_raft::{Bytes, Replica, admin::Origin};
@@ -19,8 +19,8 @@ use kestrel_retention::{RESTORE_LOSS, while_leading};
 
 use super::{History, entries::Piece, lineage_of};
 use crate::rules::{
-    Act, Action, BankId, CarryOver, Command, Deed, Done, Entry, Ledger, Party, ROOT, Restriction,
-    Stage, Write, read_acts,
+    Act, Action, BankId, CarryOver, Command, Deed, Done, Entry, Ledger, NEVER_BLOCKED, Party, ROOT,
+    Restriction, Rotation, Stage, Write, issued_ms, read_acts,
 };
 
 const POLL: Duration = Duration::from_millis(100);
@@ -82,6 +82,21 @@ async fn carry_over_once(
     Ok(())
 }
 
+enum Lost {
+    Write(Box<Write>),
+    /// That history had itself taken this from an earlier one, which may be gone.
+    CarriedOver(Restriction),
+}
+
+impl Lost {
+    fn write(&self) -> Option<&Write> {
+        match self {
+            Self::Write(write) => Some(write),
+            Self::CarriedOver(_) => None,
+        }
+    }
+}
+
 #[derive(Default)]
 struct Search {
     /// The end of the last review, which dealt with all that was lost before it.
@@ -92,8 +107,12 @@ struct Search {
     kept: BTreeSet<(Party, String)>,
     /// The bank of each request for a new token.
     takeovers: BTreeMap<B256, BankId>,
+    /// The requests to change the account for fees.
+    fee_changes: BTreeSet<B256>,
     /// With their times.
-    lost: Vec<(u64, Write)>,
+    lost: Vec<(u64, Lost)>,
+    /// The banks that were admitted in a review. Another history may have given their IDs to others.
+    readmitted: BTreeSet<BankId>,
     /// What an earlier try in this review has carried over. The operator may have lifted it since.
     carried: BTreeSet<Restriction>,
     /// The last part of the lost history that could not be read.
@@ -106,19 +125,42 @@ impl Search {
             ledger.token_hashes().filter(|it| !ledger.has_new_token(it.0, tables)).collect()
         });
         let mut search = Self { tokens, ..Self::default() };
+        let mut is_in_review = false;
         for Act { time_ms, deed, .. } in read_acts(0, &replica.view()) {
             match deed {
-                Deed::Reopened => search.since_ms = time_ms,
+                Deed::Reopened => {
+                    (search.since_ms, is_in_review) = (time_ms, false);
+                    search.readmitted.clear();
+                }
                 Deed::Command { by, id, outcome, .. } => {
                     search.kept.insert((by, id));
-                    if let Ok(Done::Takeover(it, Stage::Pending)) = *outcome {
-                        search.takeovers.insert(it.id, it.bank);
+                    let done = match *outcome {
+                        Ok(Done::Order(_, _, Some(approved))) => Ok(*approved),
+                        other => other,
+                    };
+                    match done {
+                        Ok(Done::Takeover(it, Stage::Pending)) => {
+                            _ = search.takeovers.insert(it.id, it.bank)
+                        }
+                        Ok(Done::Order(it, Stage::Pending, _)) if changes_fees(&it.action) => {
+                            _ = search.fee_changes.insert(it.id)
+                        }
+                        Ok(Done::BankAdded(bank)) if is_in_review => {
+                            _ = search.readmitted.insert(bank)
+                        }
+                        _ => {}
                     }
                 }
-                Deed::Restored { .. } => search.carried.clear(),
+                Deed::Restored { .. } => {
+                    is_in_review = true;
+                    search.carried.clear();
+                }
                 Deed::CarriedOver(restriction) => _ = search.carried.insert(restriction),
                 Deed::Activated { .. } => {}
             }
+        }
+        for bank in &search.readmitted {
+            search.tokens.remove(&Party::Bank(*bank));
         }
         search
     }
@@ -140,13 +182,16 @@ impl Search {
             let scanned = snapshot.scan(archive, origin, keep).await?;
             let Ok(contents) = scanned.map_err(|lost| problem = Some(lost)) else { continue };
             for Act { time_ms, deed, .. } in read_acts(0, &contents.tables) {
+                if let Deed::CarriedOver(restriction) = deed {
+                    self.note(time_ms, Lost::CarriedOver(restriction));
+                }
                 let Deed::Command { by, token_hash, id, action, outcome } = deed else { continue };
                 let write = Write { party: by, token_hash, command_id: id, action: *action };
                 match *outcome {
                     Ok(Done::Takeover(it, Stage::Pending)) => {
                         _ = self.takeovers.insert(it.id, it.bank)
                     }
-                    Ok(_) => self.note(time_ms, write),
+                    Ok(_) => self.note(time_ms, Lost::Write(write.into())),
                     Err(_) => {}
                 }
             }
@@ -176,14 +221,14 @@ impl Search {
                 let mut found = Vec::new();
                 for (time_ms, command) in entries.commands_after(after) {
                     let Entry::V2(command) = postcard::from_bytes(command)? else { continue };
-                    let acts = writes_in(command).into_iter().filter(Write::is_privileged);
-                    found.extend(
-                        acts.filter(|it| !it.is_repeat(&replica.view())).map(|it| (time_ms, it)),
-                    );
+                    let is_new = |it: &Write| it.is_privileged() && !it.is_repeat(&replica.view());
+                    let acts =
+                        acts_in(command).into_iter().filter(|it| it.write().is_none_or(is_new));
+                    found.extend(acts.map(|it| (time_ms, it)));
                 }
                 anyhow::Ok(found)
             };
-            blocking(unknown).await?.into_iter().for_each(|(ms, write)| self.note(ms, write));
+            blocking(unknown).await?.into_iter().for_each(|(ms, act)| self.note(ms, act));
         }
         self.note_gap(reached, end);
         Ok(())
@@ -196,18 +241,30 @@ impl Search {
         }
     }
 
-    fn note(&mut self, time_ms: u64, write: Write) {
-        if time_ms >= self.since_ms && !self.kept.contains(&(write.party, write.command_id.clone()))
-        {
-            self.lost.push((time_ms, write));
+    fn note(&mut self, time_ms: u64, act: Lost) {
+        let is_kept = |it: &Write| self.kept.contains(&(it.party, it.command_id.clone()));
+        if time_ms >= self.since_ms && !act.write().is_some_and(is_kept) {
+            self.lost.push((time_ms, act));
         }
     }
 
     fn restrictions(&mut self, ledger: &Ledger) -> Vec<Restriction> {
         self.lost.sort_by_key(|(time_ms, _)| *time_ms);
         let (mut found, mut ids) = (BTreeSet::new(), BTreeSet::new());
-        for (_, write) in &self.lost {
-            let has_applied = ids.insert((write.party, &write.command_id))
+        for (index, (time_ms, act)) in self.lost.iter().enumerate() {
+            let write = match act {
+                Lost::Write(write) if self.may_have_applied(index, write, ledger) => write,
+                Lost::Write(_) => continue,
+                Lost::CarriedOver(restriction) => {
+                    found.insert(*restriction);
+                    continue;
+                }
+            };
+            let may_have_expired = issued_ms(write.command_id.as_bytes()).is_some_and(|ms| {
+                Duration::from_millis(time_ms.saturating_sub(ms)) >= Retention::SHORTEST
+            });
+            let has_applied = !may_have_expired
+                && ids.insert((write.party, &write.command_id))
                 && !found.contains(&Restriction::EndToken(write.party, write.token_hash));
             match self.effect(write, ledger) {
                 Some((restriction, true)) => _ = found.insert(restriction),
@@ -215,7 +272,41 @@ impl Search {
                 _ => {}
             }
         }
+        found.retain(|it| match it {
+            Restriction::Freeze(bank) => {
+                ledger.registry().has(*bank) && !self.readmitted.contains(bank)
+            }
+            _ => true,
+        });
         found.difference(&self.carried).copied().collect()
+    }
+
+    /// It is false where the other lost acts, or the restored state, show that the one at `index` did nothing.
+    fn may_have_applied(&self, index: usize, write: &Write, ledger: &Ledger) -> bool {
+        let any = |acts: &[(u64, Lost)], test: &dyn Fn(&Action) -> bool| {
+            acts.iter().filter_map(|(_, it)| it.write()).any(|it| test(&it.action))
+        };
+        let (earlier, later) = self.lost.split_at(index);
+        match &write.action {
+            Action::SetBlocked(it) if it.wallet == ledger.schedule().newest().params.operator => {
+                any(earlier, &|it| {
+                    changes_fees(it)
+                        || matches!(it, Action::Approve(it) if self.fee_changes.contains(&it.id))
+                })
+            }
+            Action::SetBlocked(it) => !NEVER_BLOCKED.contains(&it.wallet),
+            // It is only a request, and an entry does not show the ID that it got.
+            Action::RotateToken(Party::Bank(_), _)
+                if self.tokens.contains_key(&Party::Approver) =>
+            {
+                any(
+                    later,
+                    &|it| matches!(it, Action::Approve(it) if !self.takeovers.contains_key(&it.id)),
+                )
+            }
+            Action::RotateOwnToken(new) => !self.tokens.values().any(|hash| *hash == new.hash),
+            _ => true,
+        }
     }
 
     /// The restriction that a write sets (true) or lifts.
@@ -246,19 +337,22 @@ impl Search {
             Action::Approve(request) => replaces(Party::Bank(*self.takeovers.get(&request.id)?)),
             Action::AddReader(new) => ends(write.party, reader(&new.name)?),
             Action::RemoveReader(old) => ends(write.party, reader(&old.name)?),
-            &Action::SetFrozen(bank, is_frozen) => {
-                ledger.registry().has(bank).then_some((Restriction::Freeze(bank), is_frozen))
-            }
+            &Action::SetFrozen(bank, is_frozen) => Some((Restriction::Freeze(bank), is_frozen)),
             Action::SetBlocked(it) => Some((Restriction::Block(it.wallet), it.is_blocked)),
             _ => None,
         }
     }
 }
 
-fn writes_in(command: Command) -> Vec<Write> {
+fn changes_fees(action: &Action) -> bool {
+    matches!(action, Action::RotateKey(key) if matches!(***key, Rotation::Fees { .. }))
+}
+
+fn acts_in(command: Command) -> Vec<Lost> {
     match command {
-        Command::Screened(_, command) => writes_in(*command),
-        Command::Writes(writes) => writes,
+        Command::Screened(_, command) => acts_in(*command),
+        Command::Writes(writes) => writes.into_iter().map(|it| Lost::Write(it.into())).collect(),
+        Command::CarryOver(it) => it.restrictions.iter().copied().map(Lost::CarriedOver).collect(),
         _ => Vec::new(),
     }
 }

@@ -11,6 +11,8 @@ use super::{CommandError, Done, Ledger, Outcome, schedule::WALLETS_PER_BLOCK, ta
 
 /// Every follower keeps in memory each wallet that has ever been blocked.
 pub(super) const MAX_BLOCKED: u64 = 1_000_000;
+/// The chain needs these, as it does the account for fees.
+pub const NEVER_BLOCKED: [Address; 2] = [gateway::ADDRESS, Address::ZERO];
 const COUNT_ROW: &[u8] = b"wallets-listed";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,8 +75,7 @@ impl Ledger {
             None => listed += 1,
         }
         if is_blocked
-            && [gateway::ADDRESS, Address::ZERO, self.schedule.newest().params.operator]
-                .contains(&wallet)
+            && (NEVER_BLOCKED.contains(&wallet) || wallet == self.schedule.newest().params.operator)
         {
             return Err(CommandError::WalletNeeded);
         }

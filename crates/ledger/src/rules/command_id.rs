@@ -10,7 +10,7 @@ pub fn dated_command_id(issued_ms: u64, name: impl std::fmt::Display) -> String 
     format!("@{issued_ms:0DIGITS$}/{name}")
 }
 
-pub(super) fn issued_ms(command_id: &[u8]) -> Option<u64> {
+pub(crate) fn issued_ms(command_id: &[u8]) -> Option<u64> {
     let (digits, rest) = command_id.strip_prefix(b"@")?.split_first_chunk::<DIGITS>()?;
     let is_dated = rest.starts_with(b"/") && digits.iter().all(u8::is_ascii_digit);
     is_dated.then(|| digits.iter().fold(0, |time_ms, digit| time_ms * 10 + u64::from(digit - b'0')))

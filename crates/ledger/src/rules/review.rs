@@ -58,11 +58,11 @@ impl Action {
 }
 
 impl Write {
-    /// Whether a review lets it through only with a [`review_pass`].
-    pub fn needs_review_pass(&self) -> bool {
+    /// Whether a review lets it through only with a [`review_pass`]. See [`Ledger::doubts_token`].
+    pub fn needs_review_pass(&self, is_doubted: bool) -> bool {
         match (self.party, &self.action) {
             // Every request from before the review has been cancelled.
-            (Party::Approver, Action::Approve(_) | Action::CancelRequest(_)) => false,
+            (Party::Approver, Action::Approve(_) | Action::CancelRequest(_)) => is_doubted,
             (party, action) => party.is_officer() && !action.only_restricts(),
         }
     }

@@ -153,7 +153,11 @@ impl Ledger {
             let name = self.readers_of(party).find(|it| it.1 == hash).map(|it| it.0.to_owned());
             return self.end_readers(party, name.as_deref(), tables) > 0;
         }
-        let Some(party) = self.authenticate(hash) else { return false };
+        let Some(party) = self.authenticate(hash) else {
+            // Redoing a lost admission or rotation would bring it back.
+            retire(&hash, Party::Operator, tables);
+            return false;
+        };
         self.give_unusable_token(party, hash, tables);
         true
     }

@@ -1,7 +1,7 @@
 //! What the rules make of the restrictions that a lost history had.
 
 use alloy_primitives::{Address, B256};
-use kestrel_ledger::rules::{CarryOver, Command, CommandError, Party, Restriction};
+use kestrel_ledger::rules::{Action, CarryOver, Command, CommandError, Party, Restriction};
 
 use crate::{lost_orders::under_version_5, world::World};
 
@@ -29,4 +29,12 @@ fn the_first_new_block_takes_every_blocking() {
     let wallet = |number: u64| Address::right_padding_from(&number.to_be_bytes());
     let world = carry_over((1..=3_000).map(wallet).map(Restriction::Block).collect());
     assert_eq!(world.ledger.schedule().at(world.ledger.record().number + 1).wallets.len(), 3_000);
+}
+
+#[test]
+fn a_token_that_only_the_lost_history_had_and_replaced_cannot_be_installed_again() {
+    let leaked = B256::repeat_byte(7);
+    let mut world = carry_over(vec![Restriction::EndToken(Party::Builder, leaked)]);
+    let outcome = world.write("operator", Action::RotateToken(Party::Builder, leaked));
+    assert_eq!(outcome, Err(CommandError::TokenInUse));
 }

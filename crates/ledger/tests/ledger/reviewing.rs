@@ -129,3 +129,15 @@ async fn an_officers_token_that_no_record_has_cleared_reads_no_banks_business() 
     operator.group(Role::Ledger).call(&ReclaimToken(token_hash("new")), TIMEOUT).await.unwrap();
     group.read("new", "listBanks", json!({})).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_approvers_token_that_no_record_has_cleared_approves_nothing() {
+    let group = deployment(VERSION, &["approver"]).await;
+    let review = close(&group).await;
+    let new = json!({ "tokenHash": token_hash("thief") });
+    let request = json!({ "id": group.write("alder", "rotateOwnToken", new).await["id"] });
+    assert_eq!(attempt(&group, "approver", "approve", &request).await, CLOSED);
+    let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
+    ledger.call(&SkipLostHistory(review), TIMEOUT).await.unwrap();
+    assert_eq!(attempt(&group, "approver", "approve", &request).await, "done");
+}
