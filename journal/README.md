@@ -347,6 +347,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A restore asked for a history after two recoveries that lost nothing](two-forks-without-the-archive.md)
 - [Replaced hosts still served when they woke](woken-hosts-still-served.md)
 - [A backup that was killed while it copied receipts failed the next](stale-receipts-failed-a-backup.md)
+- [A restore reordered the blocks that were in flight](a-restore-reordered-blocks-in-flight.md)
+- [Refused transactions ran after a restore or a forced recovery](refused-transactions-ran-after-a-restore.md)
 
 ### Replicas, disks and clocks
 
@@ -443,6 +445,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The first snapshot of the wallets' state was limited to 84 GB](a-first-snapshot-past-the-last-part.md)
 - [A slow archive took away each connection's reserve](a-slow-archive-took-away-the-reserve.md)
 - [A test of an old archive took "busy" for a failure](a-test-took-busy-for-a-failure.md)
+- [Folders that were not shared passed for one archive after an election](unshared-archives-passed-after-an-election.md)
 
 ### Rules of the chain
 
@@ -466,6 +469,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Shortening proofs and the hold time together livelocked the chain](shorter-proofs-and-a-shorter-hold.md)
 - [A rebuilt block that filled sooner refused good payments](a-full-rebuilt-block-made-a-gap.md)
 - [A rebuilt first block of version 5 was reported as version 4](version-in-force-of-a-rebuilt-block.md)
+- [Payments whose gap was filled late were refused as heavy](a-late-gap-left-no-time-for-a-turn.md)
 
 ### Wallets
 
@@ -558,6 +562,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Upgrading from the real release 0.4.0](upgrading-from-the-real-0-4.md)
 - [A batch rejected a wallet that it had just funded](a-batch-rejected-a-wallet-that-it-had-funded.md)
 - [With no time source, each reboot can add 10 s](reboots-add-ten-seconds-each.md)
+- [Tests starved each other in CI](tests-starved-each-other-in-ci.md)
+- [The carry-over misread a lost history](the-carry-over-misread-a-lost-history.md)
+- [Two revived tokens made a new one before the carry-over](two-revived-tokens-made-a-new-one.md)
 
 ### Banks
 
