@@ -78,11 +78,8 @@ pub(super) fn copy(
     });
     match read {
         Ok((outcomes, block)) if block.summary.header.hash() == hash => {
-            let summary = Summary {
-                is_digested: version >= FIRST_VERSION
-                    && !std::env::var("UNFIX").is_ok_and(|it| it == "a"),
-                ..block.summary.clone()
-            };
+            let summary =
+                Summary { is_digested: version >= FIRST_VERSION, ..block.summary.clone() };
             new.put(&summary, outcomes.into_iter())
         }
         _ => Ok(()),
