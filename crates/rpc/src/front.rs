@@ -15,7 +15,6 @@ use kestrel_admission::{
     jsonrpc::{Answer, Encoded, Methods, Params, Service},
 };
 use kestrel_node::{Node, data_dir::DataIdentity};
-use kestrel_protocol::Role;
 use serde_json::Map;
 use tower_http::cors::CorsLayer;
 
@@ -82,7 +81,7 @@ fn with_headers(responding: Responding) -> Responding {
 }
 
 fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Methods {
-    let admission = Arc::new(Admission::spawn(backend.clone(), node.net.group(Role::Log)));
+    let admission = Arc::new(Admission::spawn(backend.clone(), node));
     let (mut table, sends) = (Methods::default(), admission.clone());
     // A send passes a gate of its own, since `busy` would promise that the log has no copy.
     table.add_grouped(SEND, move |calls| {

@@ -33,8 +33,8 @@ use alloy_primitives::Bytes;
 use futures::{StreamExt, stream};
 use kestrel_admission::Gate;
 use kestrel_crypto::keccak_each;
-use kestrel_net::Group;
-use kestrel_protocol::TxHash;
+use kestrel_node::{Health, Node, data_dir::DataIdentity};
+use kestrel_protocol::{Role, TxHash};
 use tokio::time::timeout_at;
 
 use self::{
@@ -59,6 +59,8 @@ const CROWDED: &str = "too many sends are waiting";
 
 pub struct Admission {
     backend: Arc<dyn Backend>,
+    data: DataIdentity,
+    health: Health,
     gate: Gate,
     pub senders_head: SendersHead,
     pace: RejectionPace,
@@ -67,13 +69,15 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn spawn(backend: Arc<dyn Backend>, log: Group) -> Self {
+    pub fn spawn(backend: Arc<dyn Backend>, node: &Node) -> Self {
         Self {
+            data: node.data.clone(),
+            health: node.health.clone(),
             gate: Gate::new(SENDS),
             senders_head: SendersHead::new(backend.clone()),
             pace: RejectionPace::new(),
             checker: Checker::spawn(backend.clone()),
-            appender: Appender::spawn(backend.clone(), log),
+            appender: Appender::spawn(backend.clone(), node.net.group(Role::Log)),
             backend,
         }
     }
@@ -83,8 +87,9 @@ impl Admission {
         let arrived = Instant::now();
         self.senders_head.note_send();
         let answers = if self.can_soon_judge(arrived).await
+            && let began = Instant::now()
             && let answers = self.send_in_groups(&raws, arrived).await
-            && self.backend.can_judge()
+            && self.can_vouch_for(began)
         {
             answers
         } else {
@@ -94,6 +99,14 @@ impl Admission {
         let pacing = self.pace.wait_after(&answers, raws.iter().map(|raw| raw.len()));
         timeout_at((arrived + SEND_TIME).into(), pacing).await.ok();
         answers
+    }
+
+    /// Whether an answer that was true at that time may still be given. A recovery may have undone it,
+    /// and a node that finds such a loss by itself raises an alarm.
+    pub fn can_vouch_for(&self, true_at: Instant) -> bool {
+        self.backend.can_judge()
+            && !self.data.has_recovered_since(true_at)
+            && self.health.alarm().is_none()
     }
 
     async fn can_soon_judge(&self, arrived: Instant) -> bool {

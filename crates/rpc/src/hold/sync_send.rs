@@ -1,7 +1,8 @@
 //! `eth_sendRawTransactionSync` (EIP-7966): a send that is answered with its final receipt.
 //!
 //! It fails as a send does until the transaction is accepted. After that its only error is
-//! [`Error::NotFinal`], since any other could be taken to mean that nothing was paid.
+//! [`Error::NotFinal`], since any other could be taken to mean that nothing was paid. But an answer
+//! that a recovery may have undone while it was held becomes a doubt.
 
 use std::{
     sync::{
@@ -54,20 +55,32 @@ async fn answer_all(
     let raws = calls.iter().flatten().map(|(raw, _)| raw.clone()).collect();
     // Boxed, so that its memory is free while the calls wait.
     let mut sent = Box::pin(admission.send_all(raws)).await.into_iter();
-    let (holds, reply_bytes) = (&holds, &AtomicUsize::new(0));
+    let (holds, reply_bytes, sent_at) = (&holds, &AtomicUsize::new(0), Instant::now());
     let answers = calls.into_iter().map(|call| {
-        let accepted = call
-            .and_then(|(_, deadline)| Ok((sent.next().expect("each send is answered")?, deadline)));
+        let call = call.map(|(raw, deadline)| {
+            let sent = sent.next().expect("each send is answered");
+            (sent.as_ref().map_or_else(|_| keccak256(raw), |hash| *hash), sent, deadline)
+        });
         async move {
-            let (hash, deadline) = accepted?;
-            let receipt = final_receipt(holds, hash, deadline).await;
+            let (hash, sent, deadline) = call?;
+            if let Err(error) = sent {
+                return Ok((hash, Err(error), sent_at));
+            }
             let fits = |it: &Encoded| {
                 reply_bytes.fetch_add(it.get().len(), Relaxed) <= SERVER.response_bytes
             };
-            Ok(receipt.filter(fits).ok_or(Error::NotFinal(hash))?)
+            Ok(match final_receipt(holds, hash, deadline).await.filter(fits) {
+                Some(receipt) => (hash, Ok(receipt), Instant::now()),
+                None => (hash, Err(Error::NotFinal(hash)), sent_at),
+            })
         }
     });
-    join_all(Vec::from_iter(answers)).await
+    let unless_undone = |held: Result<(TxHash, Result<Encoded>, Instant)>| {
+        let (hash, answer, true_at) = held?;
+        if admission.can_vouch_for(true_at.into_std()) { answer } else { Err(Error::InDoubt(hash)) }
+    };
+    let held = join_all(Vec::from_iter(answers)).await;
+    held.into_iter().map(|held| Ok(unless_undone(held)?)).collect()
 }
 
 async fn final_receipt(holds: &Holds, hash: TxHash, deadline: Instant) -> Option<Encoded> {

@@ -309,3 +309,26 @@ async fn a_drain_does_not_close_a_connection_just_as_its_next_poll_is_due() {
     stream.read_to_string(&mut replies).await.ok();
     assert_eq!(replies.matches("200 OK").count(), 2, "{replies}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_synchronous_send_that_is_held_through_a_loss_in_the_log_is_in_doubt() {
+    for is_at_a_front in [true, false] {
+        let (world, rpc) = World::start().await;
+        let front = world.front("front-1", 1).await;
+        let url = if is_at_a_front { &front.url } else { &rpc.url }.replace("http", "ws");
+        let socket = WsClientBuilder::default().build(url).await.unwrap();
+        let lost = alice().pay(0, PAYEE, 1);
+        let mut held = pin!(socket.request::<Value, _>(SYNC, rpc_params![&lost.raw, 30_000]));
+        assert_waits(&mut held).await;
+        rpc.wait_for_status(&lost, "accepted").await;
+        if is_at_a_front {
+            // As when a second rpc node tells it.
+            front.node.data.note_recovery(1);
+        } else {
+            world.stores().log_is_lost = true;
+        }
+        let Err(ClientError::Call(error)) = held.await else { panic!("it has no error") };
+        assert!(error.message().starts_with("in doubt"), "{error}");
+        assert_eq!(error.data().unwrap().get(), json!(lost.hash).to_string());
+    }
+}
