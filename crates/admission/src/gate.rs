@@ -25,6 +25,8 @@ pub const SHEDDING_LASTS: Duration = Duration::from_secs(2);
 /// This many groups of a request get in together or not at all. A request is answered whole, so if
 /// each got a little in, all that are shed would wait for that, and their callers would send again.
 const TOGETHER: usize = 16;
+/// One in this many units of the capacity can be had only through the lane.
+const KEPT_FOR_LANE: usize = 16;
 /// How often the first in line looks for room.
 const POLL: Duration = Duration::from_millis(5);
 /// The quickest service is taken from between one and two spans of this length.
@@ -41,7 +43,7 @@ pub struct GateShape {
     pub patience: Duration,
     /// Up to this rate, a delay is a fault and no overload, so turning work away would not help.
     pub light_per_s: f64,
-    /// The units that may hold tickets, whatever the delays. The lane may add to them.
+    /// The units that may hold tickets, whatever the delays.
     pub capacity: usize,
 }
 
@@ -166,10 +168,14 @@ impl State {
         now: Instant,
     ) -> usize {
         let (mut room, admitted_per_s) = (self.room(room_ahead, now), self.admitted.per_s(now));
+        let (mut free, kept) =
+            (self.shape.capacity - self.inside(), self.shape.capacity / KEPT_FOR_LANE);
         let fits = |together: &&[usize]| {
             let (units, had_room) = (together.iter().sum(), room > 0);
-            room = room.saturating_sub(units);
-            had_room || self.lane.take(caller, units, admitted_per_s, now)
+            let Some(left) = free.checked_sub(units) else { return false };
+            (room, free) = (room.saturating_sub(units), left);
+            (had_room && free >= kept)
+                || self.lane.take(caller, units, admitted_per_s, free as f64 / kept as f64, now)
         };
         let count = groups.chunks(TOGETHER).take_while(fits).map(<[_]>::len).sum();
         let units: usize = groups[..count].iter().sum();
@@ -183,18 +189,21 @@ impl State {
         self.quickest.0.into_iter().flatten().min().unwrap_or_default()
     }
 
+    fn inside(&self) -> usize {
+        (self.entered - self.left) as usize
+    }
+
+    /// How many more units the delays allow.
     fn room(&mut self, room_ahead: usize, now: Instant) -> usize {
-        let inside = (self.entered - self.left) as usize;
-        let free = self.shape.capacity.saturating_sub(inside);
         if self.offered.per_s(now) <= self.shape.light_per_s {
-            return free;
+            return usize::MAX;
         }
         let (service, is_shedding) = (self.service(), is_recent(self.shed_at, now));
         let delay = self.shape.delay / if is_shedding { 2 } else { 1 };
         let own = self.window.fill(delay + service, is_shedding, now);
         // What is inside will join the queue ahead, apart from what the distance always keeps on its way.
         let on_its_way = (self.admitted.per_s(now) * service.as_secs_f64()) as usize;
-        free.min(own.room()).min(room_ahead.saturating_sub(inside.saturating_sub(on_its_way)))
+        own.room().min(room_ahead.saturating_sub(self.inside().saturating_sub(on_its_way)))
     }
 }
 

@@ -60,20 +60,23 @@ impl Lane {
         (CLIENT_WEIGHT * scaled(client) + scaled(connection)) / (CLIENT_WEIGHT + 1.0)
     }
 
+    /// `room` is the share of the gate's room for the lane that would be left. That too goes by rank.
     pub fn take(
         &mut self,
         caller: &Caller,
         units: usize,
         admitted_per_s: f64,
+        room: f64,
         now: Instant,
     ) -> bool {
         let ((level, at), rank) = (self.level, self.rank(caller, now));
         let level = (level + (now - at).div_duration_f64(DEPTH)).min(1.0);
         let depth = (SHARE * admitted_per_s).max(LEAST_PER_S) * DEPTH.as_secs_f64();
         let rest = level - units as f64 / depth;
-        if rest >= rank {
+        let fits = rest.min(room) >= rank;
+        if fits {
             self.level = (rest, now);
         }
-        rest >= rank
+        fits
     }
 }

@@ -191,3 +191,17 @@ async fn a_first_stage_that_has_stopped_holds_a_bounded_amount_even_at_a_light_l
     let outcome = play(30, [&|_| 0, &|_| 0], 0, &[(0, 8, &|_| 3_000)]).await;
     assert!((10.0..15.0).contains(&outcome.shed[0][0]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_takes_no_more_than_the_capacity_and_leaves_some_for_a_modest_caller() {
+    let (gate, mut held) = (Gate::new(SHAPE), Vec::new());
+    let [flood, modest] =
+        [0, 1].map(|it| Caller { client: Client::Token([it; 32]), ..Caller::default() });
+    let enter = async |units| gate.arrive(units).enter(&[units], || usize::MAX).await;
+    for _ in 0..100 {
+        let burst = join_all((0..500).map(|_| flood.clone().scope(enter(64)))).await;
+        held.extend(burst.into_iter().flatten());
+    }
+    assert!(64 * held.len() <= SHAPE.capacity, "{} are inside", 64 * held.len());
+    assert_eq!(modest.scope(enter(1)).await.len(), 1);
+}

@@ -44,14 +44,15 @@ impl Gaps {
     }
 }
 
-/// The cases that follow none which has yet to be judged afresh.
+/// The cases that follow none of their sender's which has yet to be judged afresh. Any such case could
+/// leave a gap, or take the nonce or the funds by which the earlier one is judged.
 pub fn not_behind_suspects<'a>(cases: &'a mut [&mut Case]) -> Vec<&'a mut Case> {
     let mut suspects = Gaps::default();
     let is_clear = |case: &&mut Case| {
         if case.verdict == Verdict::Suspect {
             suspects.note(case);
         }
-        case.verdict != Verdict::Passes || suspects.before(case).is_none()
+        case.verdict != Verdict::Passes || !suspects.0.contains_key(&case.tx.record.sender)
     };
     cases.iter_mut().map(|case| &mut **case).filter(is_clear).collect()
 }

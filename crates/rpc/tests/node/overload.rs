@@ -98,7 +98,7 @@ async fn sends_that_wait_for_the_log_are_bounded_and_the_rest_of_a_batch_is_shed
         assert!(answers.is_sorted_by_key(|answer| is_shed(answer, &payment)));
         taken += answers.iter().filter(|answer| !is_shed(answer, &payment)).count();
     }
-    assert!((1..50_000).contains(&taken), "{taken}");
+    assert!((1..=32_768).contains(&taken), "{taken}");
 
     world.stores().delayed = None;
     until(async || rpc.call("kestrel_getPipeline", json!([])).await["busy"] == false).await;
@@ -211,4 +211,13 @@ async fn a_batch_rejects_no_wallet_that_its_earlier_sends_have_funded() {
     ];
     let answers = send_batch(&rpc, &batch.each_ref()).await;
     assert!(answers[0].is_err() && answers[1..].iter().all(Result::is_ok), "{answers:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_later_send_of_a_batch_does_not_change_why_an_earlier_one_is_rejected() {
+    let (_world, rpc) = World::start().await;
+    let batch = [testing::BALANCE, 1].map(|amount| alice().pay(0, PAYEE, amount));
+    let answers = send_batch(&rpc, &batch.each_ref()).await;
+    assert_eq!(answers[0].as_ref().unwrap_err()["data"]["reason"], "insufficient_funds");
+    assert_eq!(answers[1], Ok(json!(batch[1].hash)));
 }
