@@ -12,6 +12,7 @@ The log's restored replica serves the file through the call that rpc nodes use a
 The first attempt copied nothing, because only rpc nodes were allowed that call. One of release 0.4.0 still refuses it, and the command then warns. Copying an older state was rejected, since nobody keeps the state at the window's start.
 
 **What it does not mend.** With the archive lost, the blocks before the window are gone. A node then cannot tell that a hash or an ID is unknown, and says so where it would have said `null`.
+`null` would be false for a payment in a lost block, so only a backup that holds the keys of the whole history could mend that. `after_a_restore_from_a_backup_alone_a_node_says_that_a_hash_is_unknown` is expected to fail.
 
 **Test.** `a_backup_alone_gives_back_the_receipts_of_its_window`.
 

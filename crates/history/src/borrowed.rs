@@ -1,30 +1,80 @@
-//! Another node's index in the archive, which tells a new node that a hash is in no old block.
+//! Another node's index, which tells a new node that a hash is in no old block. It is read in the
+//! archive, or with none it is copied to this disk.
 //!
 //! A manifest's [digest](kestrel_protocol::hashes) covers the keys of all transactions, so one pass
 //! over a part shows that it lacks none. Nothing vouches for the places or for the other keys. So a
 //! borrowed part can only rule a hash out, and never gives an answer.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fs, ops::RangeInclusive};
 
 use alloy_primitives::{B256, map::HashMap};
 use futures::future::try_join_all;
 use kestrel_protocol::{TxHash, hashes::BlockDigest};
 
 use crate::{
-    History, Key, Part, Reach,
+    History, HistoryError, Key, Part, Reach,
     error::Result,
     keys::digested,
-    tree::{Builder, KEY_BYTES, Packs},
+    storage::{Hash, open_local, read_range},
+    tree::{Builder, KEY_BYTES, PACK_BYTES, Packs},
 };
 
+/// Every copy has this ID, so that none shares a folder with a part of this node's own.
+const COPY: Hash = [0; 32];
+
+impl Part {
+    pub const PACK_BYTES: usize = PACK_BYTES;
+
+    /// The objects that hold its keys.
+    pub fn key_packs(&self) -> RangeInclusive<u32> {
+        0..=self.keys.page.pack
+    }
+
+    /// The part that reads what [`History::copy_pack`] has stored.
+    pub fn as_copied(&self) -> Self {
+        let mut copy = self.clone();
+        copy.id = COPY;
+        copy
+    }
+}
+
 impl History {
-    /// The parts that another node can read in the archive.
-    pub fn archived_parts(&self) -> Vec<Part> {
+    /// The parts that another node can read in the archive, or with none can copy from this one.
+    pub fn lent_parts(&self) -> Vec<Part> {
         let contents = self.contents();
         let parts = contents.prefix().iter().filter(|part| {
-            part.blocks.end <= contents.archived_below && !contents.unarchived.contains(&part.id)
+            self.storage.remote.is_none()
+                || (part.blocks.end <= contents.archived_below
+                    && !contents.unarchived.contains(&part.id))
         });
         parts.map(|part| Part::clone(part)).collect()
+    }
+
+    /// Up to `most` bytes of one of a part's objects on this disk. Their receiver checks them.
+    pub fn read_pack(&self, part: &Part, pack: u32, offset: u32, most: usize) -> Result<Vec<u8>> {
+        let (object, start) = (part.object(&self.storage, pack), u64::from(offset));
+        let file = open_local(&object)?;
+        let end = file.metadata()?.len().clamp(start, start + most as u64);
+        read_range(&file, start..end)?.ok_or(HistoryError::Damaged(object.name))
+    }
+
+    /// Stores an object of another node's part, until [`Self::remove_copies`] or the next start.
+    pub fn copy_pack(&self, part: &Part, pack: u32, bytes: &[u8]) -> Result<()> {
+        let _changes = self.changes()?;
+        Ok(self.storage.write(&part.as_copied().object(&self.storage, pack).path, bytes)?)
+    }
+
+    pub fn remove_copies(&self, kept: &[Part]) -> Result<()> {
+        let (_changes, folder) = (self.changes()?, &self.storage.folder);
+        for entry in fs::read_dir(folder.join("index"))? {
+            let path = entry?.path();
+            if path.to_string_lossy().ends_with(&*blake3::Hash::from(COPY).to_hex())
+                && kept.iter().all(|part| folder.join(part.name()) != path)
+            {
+                fs::remove_dir_all(path)?;
+            }
+        }
+        Ok(())
     }
 
     /// Reads all the keys of a part that nobody vouches for, and gives the digest to which they lead

@@ -17,7 +17,7 @@ pub(crate) const KEY_BYTES: usize = 16;
 const INNER_BYTES: usize = KEY_BYTES + Page::BYTES;
 /// At this size, the pages above the last two levels of a year's index fit in the cache.
 const PAGE_BYTES: usize = if cfg!(test) { 400 } else { 16 << 10 };
-const PACK_BYTES: usize = if cfg!(test) { 20_000 } else { 16 << 20 };
+pub(crate) const PACK_BYTES: usize = if cfg!(test) { 20_000 } else { 16 << 20 };
 /// The leaves that a scan reads at once.
 const SCANNED_PAGES: usize = 64;
 

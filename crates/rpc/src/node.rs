@@ -52,9 +52,11 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
 
 async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
     let (history, upkeep) = history::open(&node).await?;
-    let options = Options { mode: Mode::Speculate, latest_start: history.last() };
+    let options =
+        Options { mode: Mode::Speculate, latest_start: backfill::latest_start(&node, &history) };
     let Follower { head, mut inputs, checkpoints, .. } =
         kestrel_follower::start(&node, options).await?;
+    backfill::note_start(&node, &history, head.header.number);
     node.health.set("waitingFor", "Harrowgate");
     committed::check(&node, &history).await?;
     history::restored::take_back(&node, &history, head.header.number).await;

@@ -21,8 +21,8 @@ fn archived(site: &Site, node: &str, change: impl Fn(u64, &mut Vec<Outcome>)) ->
         let summary = Summary { is_digested: true, ..summary(number, outcomes.len() as u32) };
         history.put(&summary, outcomes.into_iter()).unwrap();
     }
-    until("its parts", || history.archived_parts().iter().map(Part::len).eq([64, 8]));
-    history.archived_parts()
+    until("its parts", || history.lent_parts().iter().map(Part::len).eq([64, 8]));
+    history.lent_parts()
 }
 
 #[test]

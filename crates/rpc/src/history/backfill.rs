@@ -8,6 +8,7 @@
 //! refusals have no root, are derived here from the log.
 
 pub mod backup;
+mod start;
 
 use std::{
     future::pending,
@@ -38,6 +39,7 @@ use kestrel_protocol::{
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
+pub use self::start::{latest_start, note_start};
 use super::{
     borrow,
     recall::recall,
@@ -132,7 +134,9 @@ pub async fn fill(node: &Node, blocks: &Arc<Blocks>) -> anyhow::Result<()> {
         async { tokio::try_join!(biased; recalling, fill_gap(node, blocks, &has_recalled)) };
     let covering =
         join(borrow::cover_gap(node, blocks), backup::take(node, blocks)).then(|_| pending());
-    tokio::select! { biased; filled = filling => filled.map(drop), never = covering => never }
+    tokio::select! { biased; filled = filling => filled?, never = covering => never };
+    borrow::remove_copies(blocks, Vec::new()).await;
+    Ok(())
 }
 
 async fn fill_gap(

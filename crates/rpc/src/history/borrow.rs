@@ -1,26 +1,34 @@
 //! Lets a new node say that a hash is unknown long before it has every block.
 //!
-//! It asks another rpc node which parts its index has, reads them in the archive, and checks them
-//! against the digests in Harrowgate's commits. That takes 16 bytes and no signature for each
-//! transaction. Blocks before protocol version 4 have no digest, so it waits until it has those itself.
+//! It asks another rpc node which parts its index has, reads them in the archive, or with none copies
+//! them from that node, and checks them against the digests in Harrowgate's commits. That takes 16 bytes
+//! and no signature for each transaction.
+//!
+//! Blocks before protocol version 4 have no digest, so it waits until it has those itself.
 
 use std::{future::ready, sync::Arc, time::Duration};
 
 use alloy_primitives::B256;
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kestrel_follower::{commits, ledger_head};
 use kestrel_history::{History, Part};
-use kestrel_net::Net;
+use kestrel_net::{CallError, Net, blocking};
 use kestrel_node::Node;
 use kestrel_protocol::{Manifest, Role, call, hashes};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use super::backfill::PAGE_BYTES;
 use crate::read::blocks::Blocks;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-const LIST_TIME: Duration = Duration::from_secs(10);
+const CALL_TIME: Duration = Duration::from_secs(10);
+/// A part is checked only once it is copied, so a peer could fill the disk. One that is larger than
+/// these allow is left, since the blocks themselves would be hardly larger.
+const BYTES_PER_RECORD: u64 = 128;
+const BYTES_PER_BLOCK: u64 = 1_024;
 /// An index has up to seven parts of its largest size.
 const PARTS_AT_ONCE: usize = 8;
 
@@ -28,14 +36,31 @@ const PARTS_AT_ONCE: usize = 8;
 pub struct ListParts {}
 call!(ListParts => Vec<Part>, "/rpc/ListParts", &[Role::Rpc]);
 
+/// Asks for [`PAGE_BYTES`] of one of a part's objects. Fewer are its last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct FetchPack {
+    part: Part,
+    pack: u32,
+    offset: u32,
+}
+call!(FetchPack => Bytes, "/rpc/FetchPack", &[Role::Rpc]);
+
 pub fn serve(net: &Net, history: Arc<History>) {
-    net.handle(move |_, ListParts {}| ready(Ok(history.archived_parts())));
+    let listed = history.clone();
+    net.handle(move |_, ListParts {}| ready(Ok(listed.lent_parts())));
+    net.handle(move |_, FetchPack { part, pack, offset }| {
+        let history = history.clone();
+        async move {
+            let read = blocking(move || history.read_pack(&part, pack, offset, PAGE_BYTES)).await;
+            read.map(Bytes::from).map_err(|error| CallError::Unavailable(error.to_string()))
+        }
+    });
 }
 
 /// Returns once the history has no gap, or checked parts cover it.
 pub async fn cover_gap(node: &Node, blocks: &Blocks) {
     let (mut parts, mut covered_below) = (Vec::new(), 1);
-    while node.archive.is_some() && blocks.history_gap().is_err() {
+    while blocks.history_gap().is_err() {
         let mut rest = covered_below.max(blocks.history.complete_below())..=blocks.started_from;
         let Some(first) = rest.find(|number| !blocks.history.contains(*number)) else {
             tracing::info!(parts = parts.len(), "this node can now tell that a hash is unknown");
@@ -48,6 +73,14 @@ pub async fn cover_gap(node: &Node, blocks: &Blocks) {
             None => sleep(RETRY_AFTER).await,
         }
         parts.extend(more);
+        remove_copies(blocks, parts.clone()).await;
+    }
+}
+
+pub async fn remove_copies(blocks: &Blocks, kept: Vec<Part>) {
+    let history = blocks.history.clone();
+    if let Err(error) = blocking(move || history.remove_copies(&kept)).await {
+        tracing::warn!(%error, "a copy of a peer's index stays until the next start");
     }
 }
 
@@ -58,7 +91,7 @@ async fn borrow_from(node: &Node, history: &Arc<History>, first: u64) -> Option<
     let peers = topology.of_role(Role::Rpc).map(|it| &it.name);
     let peer = peers.filter(|it| **it != node.name && !net.shuns(it)).choose(&mut rand::rng())?;
     let mut parts =
-        timeout(LIST_TIME, net.peer(peer).call(&ListParts {}, LIST_TIME)).await.ok()?.ok()?;
+        timeout(CALL_TIME, net.peer(peer).call(&ListParts {}, CALL_TIME)).await.ok()?.ok()?;
     let (head, mut next) = (ledger_head(node).await.number, first);
     parts.retain(|Part { blocks, .. }| {
         let follows = blocks.contains(&next) && blocks.end <= head + 1;
@@ -73,8 +106,14 @@ async fn borrow_from(node: &Node, history: &Arc<History>, first: u64) -> Option<
 async fn checked(node: &Node, history: &Arc<History>, peer: &str, part: Part) -> Option<Part> {
     // The peer may have yet to learn that a restore has undone its blocks.
     let last = commits(node, part.blocks.end - 1).next().await;
-    let after = digest_in(Some(last.filter(|it| it.header.hash() == part.last_hash)?.manifest));
-    let before = digest_in(manifest_of(node, part.blocks.start.saturating_sub(1)).await);
+    let last = last.filter(|it| it.header.hash() == part.last_hash)?.manifest;
+    let parent = manifest_of(node, part.blocks.start.saturating_sub(1)).await;
+    let records = last.end().0.saturating_sub(parent.as_ref().map_or(0, |it| it.end().0));
+    let part = match node.archive {
+        Some(_) => part,
+        None => copied(&node.net, history, peer, part, records).await?,
+    };
+    let (before, after) = (digest_in(parent), digest_in(Some(last)));
     let (this, read) = (history.clone(), part.clone());
     let found = history.on_archive_thread(move || this.digest_after(&read, before)).await.flatten();
     let found =
@@ -84,6 +123,35 @@ async fn checked(node: &Node, history: &Arc<History>, peer: &str, part: Part) ->
         return None;
     }
     Some(part)
+}
+
+/// An unchecked copy of the keys of a part, whose blocks span so many `records`.
+async fn copied(
+    net: &Net,
+    history: &Arc<History>,
+    peer: &str,
+    part: Part,
+    records: u64,
+) -> Option<Part> {
+    let mut room =
+        records * BYTES_PER_RECORD + (part.blocks.end - part.blocks.start) * BYTES_PER_BLOCK;
+    (u64::from(*part.key_packs().end()) <= room / Part::PACK_BYTES as u64).then_some(())?;
+    for pack in part.key_packs() {
+        let mut bytes = Vec::new();
+        for offset in (0..Part::PACK_BYTES as u32).step_by(PAGE_BYTES) {
+            let call = FetchPack { part: part.clone(), pack, offset };
+            let page =
+                timeout(CALL_TIME, net.peer(peer).call(&call, CALL_TIME)).await.ok()?.ok()?;
+            bytes.extend_from_slice(&page);
+            if page.len() != PAGE_BYTES {
+                break;
+            }
+        }
+        room = room.checked_sub(bytes.len() as u64)?;
+        let (history, part) = (history.clone(), part.clone());
+        blocking(move || history.copy_pack(&part, pack, &bytes)).await.ok()?;
+    }
+    Some(part.as_copied())
 }
 
 /// Block 0 is no commit.

@@ -176,9 +176,13 @@ impl Blocks {
     /// a block in the gap may have this transaction, and may wait for the archive to see.
     pub fn gap_for(&self, hash: TxHash) -> impl FnOnce() -> Result<()> {
         let (gap, borrowed) = (self.history_gap(), self.borrowed.get());
-        move || match borrowed.filter(|_| gap.is_err()) {
-            Some(parts) if !self.history.may_have(parts, hash, reach::current())? => Ok(()),
-            _ => gap,
+        move || {
+            let Some(parts) = borrowed.filter(|_| gap.is_err()) else { return gap };
+            match self.history.may_have(parts, hash, reach::current()) {
+                // Copies are removed as the gap closes.
+                Ok(true) | Err(HistoryError::Absent(_)) => gap,
+                found => Ok(found.map(drop)?),
+            }
         }
     }
 

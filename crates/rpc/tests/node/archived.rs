@@ -142,9 +142,6 @@ async fn a_wiped_node_puts_back_the_index_and_blocks_that_its_archive_has_lost_s
         fs::remove_dir_all(world.data_dir("rpc-1").join("history")).unwrap();
         let rpc = launch(&world, "rpc-1", archive.path()).await;
         until(async || answers(&rpc, &txs).await.is_ok()).await;
-        // It has dropped its checkpoint if that was past the catalog, and could not start without
-        // one once the start of the log is hidden.
-        world.checkpoint(&rpc).await;
         rpc.stop().await;
 
         world.stores().hides_start = has_peer;

@@ -137,3 +137,18 @@ async fn a_peer_that_forges_a_block_is_named_and_another_is_asked() {
     assert_eq!(answers(&rpc, &txs).await.unwrap(), before);
     assert!(!rpc.node.net.accused().contains_key("rpc-2"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_stopped_while_it_fills_its_history_keeps_its_checkpoint() {
+    let (world, rpc) = World::start().await;
+    some_history(&world, &rpc).await;
+    world.lose_history(rpc).await;
+    let (rpc, newest) = (world.launch("rpc-1").await.ready().await, world.block_file("rpc-1", 2));
+    until(async || newest.exists()).await;
+    rpc.stop().await;
+    std::fs::remove_file(newest).unwrap();
+
+    world.stores().hides_start = true;
+    let rpc = world.launch("rpc-1").await.ready().await;
+    assert_eq!(rpc.call("eth_blockNumber", json!([])).await, "0x2");
+}

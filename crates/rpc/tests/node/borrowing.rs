@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::{
-    archived::launch,
+    archived,
     restarting::some_history,
     world::{PAYEE, Rpc, World, alice, bob, until},
 };
@@ -21,13 +21,20 @@ use crate::{
 const LOOKUPS: [&str; 3] =
     ["eth_getTransactionReceipt", "eth_getTransactionByHash", "kestrel_getTransactionStatus"];
 
+async fn launch(world: &World, name: &str, archive: Option<&TempDir>) -> Rpc {
+    match archive {
+        Some(archive) => archived::launch(world, name, archive.path()).await,
+        None => world.launch(name).await.ready().await,
+    }
+}
+
 /// A chain of 24 blocks, the peer that has them, and three transactions that ended in them. The old
 /// blocks will take as long to reach `rpc-1` as those of a long chain would.
-async fn long_chain(archive: &TempDir) -> (World, Rpc, [SignedTx; 3]) {
+async fn long_chain(archive: Option<&TempDir>) -> (World, Rpc, [SignedTx; 3]) {
     let world = World::new(testing::params()).await;
     let rpc = world.launch("rpc-1").await.ready().await;
     let txs = some_history(&world, &rpc).await;
-    let peer = launch(&world, "rpc-2", archive.path()).await;
+    let peer = launch(&world, "rpc-2", archive).await;
     while world.finalize(&rpc).await.header.number < 22 {}
     world.lose_history(rpc).await;
     // Its turn to upload comes only some blocks later.
@@ -39,9 +46,12 @@ async fn long_chain(archive: &TempDir) -> (World, Rpc, [SignedTx; 3]) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_new_node_says_that_a_hash_is_unknown_before_it_has_checked_every_block() {
-    let archive = TempDir::new().unwrap();
-    let (world, _peer, txs) = long_chain(&archive).await;
-    let rpc = launch(&world, "rpc-1", archive.path()).await;
+    assert_tells_unknown_from_old(Some(&TempDir::new().unwrap())).await;
+}
+
+async fn assert_tells_unknown_from_old(archive: Option<&TempDir>) {
+    let (world, _peer, txs) = long_chain(archive).await;
+    let rpc = launch(&world, "rpc-1", archive).await;
     for method in LOOKUPS {
         rpc.wait_for(method, json!([bob().pay(7, PAYEE, 1).hash]), Value::is_null).await;
         for tx in &txs {
@@ -55,15 +65,19 @@ async fn a_new_node_says_that_a_hash_is_unknown_before_it_has_checked_every_bloc
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_peer_whose_index_leaves_out_payments_is_named_and_causes_no_false_null() {
-    let archive = TempDir::new().unwrap();
-    let (world, peer, txs) = long_chain(&archive).await;
+    assert_false_index_is_refused(Some(&TempDir::new().unwrap())).await;
+}
+
+async fn assert_false_index_is_refused(archive: Option<&TempDir>) {
+    let (world, peer, txs) = long_chain(archive).await;
     let (source, limit) = (world.open("rpc-3").await.net, Duration::from_secs(60));
     let list = async || source.peer("rpc-2").call(&ListParts {}, limit).await.unwrap_or_default();
     until(async || list().await.len() > 2).await;
     let mut stretched = list().await.remove(2);
     stretched.blocks.start = 0;
     // A part's folder is named for its blocks.
-    let index = archive.path().join(format!("{:x}/history/index", peer.node.genesis.hash));
+    let chain = archive.map(|it| it.path().join(format!("{:x}", peer.node.genesis.hash)));
+    let index = chain.unwrap_or(world.data_dir("rpc-2")).join("history/index");
     for name in index.read_dir().unwrap().map(|it| it.unwrap().file_name().into_string().unwrap()) {
         if let Some(rest) = name.strip_prefix("000000000016") {
             std::os::unix::fs::symlink(&name, index.join(format!("000000000000{rest}"))).unwrap();
@@ -71,7 +85,7 @@ async fn a_peer_whose_index_leaves_out_payments_is_named_and_causes_no_false_nul
     }
     peer.node.net.handle(move |_: Caller, ListParts {}| ready(Ok(vec![stretched.clone()])));
 
-    let rpc = launch(&world, "rpc-1", archive.path()).await;
+    let rpc = launch(&world, "rpc-1", archive).await;
     until(async || rpc.node.net.accused().contains_key("rpc-2")).await;
     for method in LOOKUPS {
         assert_eq!(rpc.error(method, json!([txs[0].hash])).await["code"], -32002, "{method}");
@@ -79,21 +93,11 @@ async fn a_peer_whose_index_leaves_out_payments_is_named_and_causes_no_false_nul
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a new node could not say that a hash is unknown")]
 async fn with_no_archive_a_new_node_says_that_a_hash_is_unknown() {
-    let (world, rpc) = World::start().await;
-    some_history(&world, &rpc).await;
-    let unknown = json!([bob().pay(7, PAYEE, 1).hash]);
-    let peer = world.launch("rpc-2").await.ready().await;
-    peer.wait_for("eth_getTransactionReceipt", unknown.clone(), Value::is_null).await;
-    world.lose_history(rpc).await;
+    assert_tells_unknown_from_old(None).await;
+}
 
-    // The old blocks take as long to arrive as those of a long chain would.
-    peer.node.net.handle(|_: Caller, _: FetchBlock| pending::<Result<Page, CallError>>());
-    world.stores().hides_start = true;
-    let rpc = world.launch("rpc-1").await.ready().await;
-    let receipt = rpc.try_call("eth_getTransactionReceipt", unknown).await;
-    let cannot_tell = receipt.as_ref().is_err_and(|error| error["code"] == -32002);
-    assert!(!cannot_tell, "a new node could not say that a hash is unknown");
-    assert_eq!(receipt, Ok(Value::Null));
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copied_index_that_leaves_out_payments_causes_no_false_null() {
+    assert_false_index_is_refused(None).await;
 }

@@ -218,3 +218,21 @@ async fn a_backup_alone_gives_back_the_receipts_of_its_window() {
     net.resume(&[]).await;
     assert_eq!(eventually("the old receipt", async || receipt(&net).await).await, before);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the restored chain cannot say that a hash is unknown")]
+async fn after_a_restore_from_a_backup_alone_a_node_says_that_a_hash_is_unknown() {
+    let mut net = older_than_its_window().await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    destroy(&mut net).await;
+    remove_all(&net, "");
+    restore_backup(&net).await;
+    net.resume(&[]).await;
+    assert_payee_has(&net, 1).await;
+
+    let unknown = json!([B256::repeat_byte(7)]);
+    let ask =
+        async || net.client.rpc::<()>("eth_getTransactionReceipt", unknown.clone()).await.ok();
+    let null = tokio::time::timeout(Duration::from_secs(5), eventually("null", ask)).await;
+    null.expect("the restored chain cannot say that a hash is unknown");
+}
