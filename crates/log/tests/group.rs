@@ -224,12 +224,17 @@ fn rejections_cannot_make_a_replica_write_more_often_than_an_idle_leader() {
         let log = rpc.group(Role::Log);
         log.call(&append(&[1]), LIMIT).await.unwrap();
         let leader = rpc.peer(&log.leader().unwrap());
-        for _ in 0..40 {
+        let (mut rounds, mut unpaced) = (0, 0);
+        // The cuts of a stall could earn every round, and the test would then show nothing.
+        while rounds < 40.max(unpaced + 25) {
             leader.call(&SettleLog, LIMIT).await.ok();
+            rounds += 1;
+            if rounds >= 40 {
+                // Each wrote two commands. The first round is free, and every ten cuts earn one.
+                unpaced = 2 + log.call(&GetLogEnd, LIMIT).await.unwrap().0 as u32 / 10;
+            }
         }
-        // Each wrote two commands. The first round is free, and every ten cuts earn one.
-        let unpaced = 2 + log.call(&GetLogEnd, LIMIT).await.unwrap().0 as u32 / 10;
-        let least = Duration::from_millis(200) * 40_u32.saturating_sub(unpaced);
+        let least = Duration::from_millis(200) * (rounds - unpaced);
         assert!(started.elapsed() >= least, "each wrote at once");
     });
 }

@@ -151,7 +151,6 @@ mod tests {
     use std::time::Duration;
 
     use futures::FutureExt;
-    use kestrel_admission::{Reserve, Shape};
     use kestrel_chain::testing;
     use kestrel_history::{History, Setup};
     use tokio::{sync::mpsc, time::timeout};
@@ -161,8 +160,10 @@ mod tests {
     #[tokio::test]
     async fn a_batch_leaves_a_moving_line_in_which_a_lone_call_goes_on_waiting() {
         let (shape, second) = (crate::limits::ARCHIVE_READS, Duration::from_secs(1));
-        let budget = Budget::new(Shape { reserve: Reserve::NONE, ..shape });
+        let budget = Budget::new(shape);
         let all = budget.take(shape.client_share).await.unwrap();
+        let reserved = Vec::from_iter(std::iter::from_fn(|| budget.claim(1)));
+        assert_eq!(reserved.len(), shape.reserve.capacity / 2);
         let began = Some(tokio::time::Instant::now());
         let succeeding = async {
             loop {
