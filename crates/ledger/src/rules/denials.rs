@@ -1,8 +1,8 @@
 //! Tells banks of the draws on their allocations that a block refused.
 //!
 //! It is done at the commit, since until then a denial can be taken back. A refusal is free, so
-//! they are counted, and a block adds only so many updates. From version 5 on, those that
-//! anybody can cause are named last, so that they hide no others.
+//! they are counted, and strangers' add only so many updates to a block. From version 5 on, those of
+//! a wallet that may draw are all named, which takes no more updates than their legs would have.
 
 use std::collections::BTreeMap;
 
@@ -17,8 +17,8 @@ use super::{
     hold_list::{Listed, Note},
 };
 
-/// How many pairs of an allocation and a reason a block names, to one bank and in all. A bank gets
-/// one more update that counts the rest.
+/// Once a block has named this many pairs of an allocation and a reason, to one bank or in all, it
+/// names no more for strangers. A bank gets one more update that counts the rest.
 const NAMED_TO_A_BANK: usize = 16;
 const NAMED_IN_A_BLOCK: usize = 512;
 
@@ -31,37 +31,23 @@ pub struct Denials {
     pub block: u64,
 }
 
-/// Who sent a denied leg, in the order in which denials are named.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Sender {
-    NamedDrawer,
-    /// The allocation lets anybody draw.
-    AnyDrawer,
-    Stranger,
-}
-
 struct Denied {
     id: B256,
     banks: [BankId; 2],
     reason: Reason,
-    sender: Sender,
+    /// Whether it is named only while there is room.
+    is_rationed: bool,
 }
 
 impl Denied {
     fn of(listed: &Listed) -> Option<Self> {
         let Answer::Denied(Denial { reason, .. }) = listed.entry.answer else { return None };
-        let unnamed = match reason {
-            Reason::AlreadySettled | Reason::WrongRecipient | Reason::WrongDrawer => {
-                Sender::Stranger
-            }
-            _ => Sender::AnyDrawer,
-        };
-        let (id, banks, sender) = match listed.note {
-            Note::DeniedToDrawer { id, banks } => (id, banks, Sender::NamedDrawer),
-            Note::DeniedOn { id, banks } => (id, banks, unnamed),
+        let (id, banks, is_rationed) = match listed.note {
+            Note::DeniedToDrawer { id, banks } => (id, banks, false),
+            Note::DeniedOn { id, banks } => (id, banks, true),
             _ => return None,
         };
-        Some(Self { id, banks, reason, sender })
+        Some(Self { id, banks, reason, is_rationed })
     }
 }
 
@@ -84,7 +70,8 @@ impl Ledger {
         let id = (denial.reason != Reason::AllocationMissing).then_some(leg.allocation)?;
         let allocation = self.allocation(id, tables)?;
         let banks = [allocation.owner, allocation.recipient()?];
-        Some(match self.is_active(5) && allocation.drawer.address == Some(leg.sender) {
+        let may_draw = allocation.drawer.address.is_none_or(|named| named == leg.sender);
+        Some(match self.is_active(5) && may_draw {
             true => Note::DeniedToDrawer { id, banks },
             false => Note::DeniedOn { id, banks },
         })
@@ -97,9 +84,7 @@ impl Ledger {
         tables: &mut dyn Tables,
     ) {
         let mut denied = Vec::from_iter(entries.filter_map(Denied::of));
-        if self.is_active(5) {
-            denied.sort_by_key(|it| it.sender);
-        }
+        denied.sort_by_key(|it| it.is_rationed);
         for (bank, Tally { named, rest }) in tally(denied) {
             let named = named.into_iter().map(|((id, reason), count)| {
                 let allocation = self.allocation(id, tables).expect("no allocation is forgotten");
@@ -115,15 +100,15 @@ impl Ledger {
 
 fn tally(denied: Vec<Denied>) -> BTreeMap<BankId, Tally> {
     let (mut tallies, mut room) = (BTreeMap::<_, Tally>::new(), NAMED_IN_A_BLOCK);
-    for Denied { id, banks, reason, .. } in denied {
+    for Denied { id, banks, reason, is_rationed } in denied {
         for bank in &banks[usize::from(banks[0] == banks[1])..] {
             let Tally { named, rest } = tallies.entry(*bank).or_default();
             let has_room = room > 0 && named.len() < NAMED_TO_A_BANK;
             match named.get_mut(&(id, reason)) {
                 Some(count) => *count += 1,
-                None if has_room => {
+                None if has_room || !is_rationed => {
                     named.insert((id, reason), 1);
-                    room -= 1;
+                    room = room.saturating_sub(1);
                 }
                 None => *rest += 1,
             }

@@ -71,7 +71,7 @@ pub(super) enum Note {
     },
     /// The order of the block that the entry closes.
     Ran(Arc<RunOrder>),
-    /// From version 5 on, in place of `DeniedOn` if the allocation names the leg's sender as its drawer.
+    /// From version 5 on, in place of `DeniedOn` if the leg's sender may draw on the allocation.
     DeniedToDrawer {
         id: B256,
         banks: [BankId; 2],

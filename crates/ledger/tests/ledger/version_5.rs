@@ -2,8 +2,8 @@
 
 use alloy_primitives::Address;
 use kestrel_ledger::rules::{
-    Action, Command, CommandError, Edit, Kind, NewHoldTime, NewParams, NewToken, Party, Rotation,
-    token_hash,
+    Action, Command, CommandError, Edit, Expiry, Kind, NewHoldTime, NewParams, NewToken, Party,
+    Rotation, token_hash,
 };
 use kestrel_protocol::{
     Answer, Leg, Question, Reason,
@@ -65,9 +65,34 @@ fn a_bank_hears_of_its_drawers_denied_draws_whatever_strangers_send() {
     let told = denials(&world, "alder");
     let own =
         [Reason::AllocationInsufficient, Reason::WrongRecipient].map(|it| (Some((id, it)), 1));
-    assert_eq!(told[..2], own);
-    assert!(told[2..16].iter().all(|it| it.0.unwrap().1 == Reason::AllocationInsufficient));
-    assert_eq!(told[16..], [(None, 18)]);
+    assert_eq!(told[16..18], own);
+    assert!(told[..16].iter().all(|it| it.0.unwrap().1 == Reason::AllocationInsufficient));
+    assert_eq!(told[18..], [(None, 16)]);
+}
+
+#[test]
+fn no_refusals_hide_a_denied_draw_on_an_allocation_that_anybody_may_draw_on() {
+    let (mut world, mut expected) = (just_activated(), Vec::new());
+    for reference in 0..600 {
+        let (recipient, drawer) = (world.bank("birch"), None.into());
+        let offer =
+            Action::CreateAllocation { recipient, amount: 1, drawer, expiry: Expiry::Never };
+        let id = world.accept("alder", offer);
+        for copy in 0..2 {
+            world.hold(&[leg(2 * reference + copy, id, 2)]).unwrap_err();
+        }
+        expected.push((Some((id, Reason::AllocationInsufficient)), 2));
+    }
+    world.commit();
+    for bank in ["alder", "birch"] {
+        let told = denials(&world, bank);
+        assert!(
+            told == expected,
+            "{bank} was told {} things, and last {:?}",
+            told.len(),
+            told.last()
+        );
+    }
 }
 
 #[test]
