@@ -1,5 +1,8 @@
 //! Proofs that become slower than the hold time, while a bank keeps revoking what is in flight.
 
+use kestrel_ledger::rules::{NewHoldTime, NewParams};
+use kestrel_protocol::{Amendment, VERSION, parameter::Parameter};
+
 use super::*;
 
 /// The reference deployment, at a quarter of its times.
@@ -65,4 +68,32 @@ fn blocks_go_on_committing_while_most_provers_renew_their_leases_and_never_finis
     world.run_with_load(60_000);
     // A block can meet each stuck prover in turn, before any is known to be slow.
     assert_waits_at_most(&finish(world), FLOOR_MS + 6 * (PROOF_MS + SLACK_MS));
+}
+
+#[test]
+fn blocks_go_on_committing_when_proofs_and_the_hold_time_are_shortened_together() {
+    const SHORT_MS: u64 = 1_000;
+    let (proof_ms, interval_ms, hold_ms) = ((QUICK_MS, QUICK_MS), INTERVAL_MS, HOLD_MS);
+    let shape = Shape { proof_ms, interval_ms, hold_ms, wallets: 500, ..shape(2, PROVERS) };
+    let (mut world, wallets) = (World::new(1, shape), &mut (0..));
+    run_with_revocations(&mut world, wallets, 2 * QUICK_MS);
+
+    let values =
+        [Parameter::ShortestProofMs, Parameter::LongestProofMs].map(|it| (it, SHORT_MS)).into();
+    let params = world.params.amended(&values).unwrap();
+    let least_ms = Some(2 * params.floor_ms());
+    let new = NewParams { values, hold_time: NewHoldTime { usual_ms: least_ms, cap_ms: least_ms } };
+    let Some(Done::Amended { first_block }) =
+        world.write(Party::Operator, Action::Amend(new.into()))
+    else {
+        panic!("the amendment was refused")
+    };
+    world.promises.list.amendments.insert(first_block, Amendment::new(VERSION, params));
+    world.promises.list.hold_ms = least_ms;
+    world.stand_in.set_terms(world.ledger.machine.schedule().prover_terms(|salt| salt));
+
+    let longest_ms = run_with_revocations(&mut world, wallets, 2 * HOLD_MS);
+    assert!(longest_ms <= QUICK_MS, "no block committed for {longest_ms} ms");
+    assert_eq!(world.promises.count(Lapses), 0);
+    assert_eq!(Some(world.ledger.machine.hold_time().present_ms), least_ms);
 }
