@@ -123,6 +123,7 @@ impl Builder {
 
     pub fn on_proof(&mut self, now_ms: u64, prover: &str, block: BlockHash, proof: Proof) {
         if !self.chain.prove(block, proof) && self.chain.uncommitted_block(block).is_some() {
+            tracing::warn!(prover, %block, "a proof does not verify");
             self.provers.distrust(now_ms, prover);
         }
     }

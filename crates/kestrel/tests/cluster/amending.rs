@@ -258,8 +258,11 @@ async fn miss_a_rotation(provers: &str) -> Devnet {
 #[tokio::test]
 async fn a_block_is_proved_again_once_its_only_prover_hears_of_the_new_key() {
     let net = miss_a_rotation("1").await;
-    // Its proof has been refused by then.
-    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let log = || fs::read_to_string(net.node("builder-1").log_file()).unwrap();
+    eventually("its proof be refused", async || {
+        log().contains("a proof does not verify").then_some(())
+    })
+    .await;
     let control = Control::beside(&net.node("prover-1").config);
     control.remove("test").unwrap();
     assert!(control.apply().await.unwrap());

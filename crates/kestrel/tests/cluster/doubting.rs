@@ -6,6 +6,7 @@ use alloy_primitives::B256;
 use kestrel::client::Client;
 use kestrel_protocol::{Role, SecretKey};
 use serde_json::json;
+use tokio::net::TcpSocket;
 
 use crate::{
     banking::field,
@@ -89,16 +90,26 @@ async fn a_confirmer_is_not_approved_once_its_verifier_has_gone() {
 #[tokio::test]
 async fn status_fails_if_it_reaches_no_leader() {
     let net = Devnet::start(&[]).await;
-    // An election can bring a leader into reach.
-    let failed = eventually("status fails", async || {
-        let mut cluster = (*net.client.cluster).clone();
-        let leader = net.leader(Role::Log).await;
-        cluster.nodes.retain(|node| node.name != leader);
-        fs::write(net.home().join(".kestrel/old.json"), json!(cluster).to_string()).unwrap();
-        Some(net.run(&["status", "--cluster", ".kestrel/old.json"]).await)
-            .filter(|ran| ran.stdout.contains("No leader of the log answers"))
-    });
-    assert_eq!(failed.await.code, Some(1));
+    // A socket that is bound, and does not listen, refuses every connection.
+    let closed = TcpSocket::new_v4().unwrap();
+    closed.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    for (role, is_listed) in
+        [Role::Log, Role::Ledger].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        // An election can bring a leader into reach.
+        let failed = eventually("status fails", async || {
+            let mut cluster = (*net.client.cluster).clone();
+            let leader = net.leader(role).await;
+            cluster.nodes.retain(|node| is_listed || node.name != leader);
+            if let Some(node) = cluster.nodes.iter_mut().find(|node| node.name == leader) {
+                node.ops = format!("http://{}", closed.local_addr().unwrap());
+            }
+            fs::write(net.home().join(".kestrel/old.json"), json!(cluster).to_string()).unwrap();
+            Some(net.run(&["status", "--cluster", ".kestrel/old.json"]).await)
+                .filter(|ran| ran.stdout.contains(&format!("No leader of the {role} answers")))
+        });
+        assert_eq!(failed.await.code, Some(1));
+    }
 }
 
 #[tokio::test]

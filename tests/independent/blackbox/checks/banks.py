@@ -17,6 +17,8 @@ TICK_MS = 1000
 MOST_DOUBLINGS = 3
 SOURCE_METHODS = re.compile("Allocation|Acceptance|Deposit|returnWithdrawal")
 NOT_FOR_BANKS = ("harrowgate_getCommit", "harrowgate_listBanks", "harrowgate_getBacking")
+# Refusals that are not a command's result.
+UNRECORDED = ("command_expired", "not_activated", "unknown_bank")
 
 
 def may_have_expired(record: Record, call: Json) -> bool:
@@ -29,7 +31,8 @@ def answer_of(record: Record, call: Json) -> tuple[Json, Json]:
     """A reply in today's form. Release 0.4.0 did not mark a command's refusal as `recorded`."""
     error = call.get("error")
     spans = (it for it in record.lines["old release"] if it["url"] == call["url"])
-    if error and any(it["since"] < call["t0"] < it["until"] for it in spans):
+    is_result = error and error["code"] in (-32000, -32003) and reason_of(call) not in UNRECORDED
+    if error and is_result and any(it["since"] < call["t0"] < it["until"] for it in spans):
         error = error | {"data": error.get("data", {}) | {"recorded": True}}
     return call.get("result"), error
 
