@@ -18,7 +18,11 @@ impl Api {
         let mut fields = Fields::new(params)?;
         let gone = fields.optional("gone", Fields::take)?.unwrap_or_default();
         let may_lock_out = fields.optional("lockOutBanks", Fields::take)?.unwrap_or(false);
+        let pass = fields.optional("reviewPass", Fields::take)?;
         fields.finish()?;
+        if let Some((review, _)) = self.replica.read(|ledger, _| ledger.review()) {
+            self.verify_pass(review, credential, pass)?;
+        }
 
         let banks = self.replica.read(|ledger, _| ledger.locked_out_by_version_5());
         if let Some(bank) = banks.first().filter(|_| !may_lock_out) {

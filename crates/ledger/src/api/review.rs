@@ -64,7 +64,7 @@ impl Api {
         review.map_or(Ok(()), |review| self.verify_pass(review, credential, pass))
     }
 
-    fn verify_pass(
+    pub fn verify_pass(
         &self,
         review: Recovery,
         Credential(hash): Credential,

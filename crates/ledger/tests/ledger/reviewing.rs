@@ -16,8 +16,16 @@ const CLOSED: &str = "closed_for_review";
 
 pub async fn reopen(group: &Group, review: Recovery) {
     let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
-    ledger.call(&SkipLostHistory(review), TIMEOUT).await.unwrap();
     ledger.call(&Reopen(review), TIMEOUT).await.unwrap();
+}
+
+/// A deployment reopens only once it is told to do without the lost history.
+async fn reopen_without_archive(group: &Group, review: Recovery) {
+    let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
+    let refusal = ledger.call(&Reopen(review), TIMEOUT).await.unwrap_err();
+    assert!(refusal.to_string().contains("--without-archive"), "{refusal}");
+    ledger.call(&SkipLostHistory(review), TIMEOUT).await.unwrap();
+    reopen(group, review).await;
 }
 
 pub async fn close(group: &Group) -> Recovery {
@@ -97,7 +105,7 @@ async fn a_bank_can_take_back_its_consent_and_its_token_but_give_nothing() {
     let new = json!({ "tokenHash": token_hash("new") });
     let request = group.write("alder", "rotateOwnToken", new).await;
 
-    reopen(&group, review).await;
+    reopen_without_archive(&group, review).await;
     for token in ["alder", "new"] {
         assert_eq!(attempt(&group, token, "transfer", &transfer).await, "unauthenticated");
     }
@@ -140,4 +148,20 @@ async fn an_approvers_token_that_no_record_has_cleared_approves_nothing() {
     let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
     ledger.call(&SkipLostHistory(review), TIMEOUT).await.unwrap();
     assert_eq!(attempt(&group, "approver", "approve", &request).await, "done");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_activation_needs_the_certificate_too() {
+    let group = deployment(4, &["approver"]).await;
+    let review = close(&group).await;
+    let activate = async |terms| group.send(Some("operator"), "activate", json!([terms])).await;
+    assert_eq!(activate(json!({})).await.unwrap_err()["reason"], CLOSED);
+
+    let message = review_pass(group.nodes[0].genesis.hash, review, token_hash("operator"));
+    let pass = group.cluster.client("operator", Role::Operator).sign(message.as_bytes());
+    // It goes on to ask the other nodes, which this group lacks.
+    assert_eq!(
+        activate(json!({ "reviewPass": pass })).await.unwrap_err()["reason"],
+        "nodes_missing"
+    );
 }
