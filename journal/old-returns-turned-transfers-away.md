@@ -11,3 +11,5 @@
 **The test** is `returns_that_wait_for_the_archive_turn_no_transfer_away`.
 
 **The cost.** Reads of the archive now share that budget, `old_repeats`, with writes.
+
+**A weak test.** At first the test passed without the fix. A batch's turn is for 1,024 writes at most, so two banks left room for a third's 100 transfers. It now also sends a batch that needs a whole turn, and fails without the fix.

@@ -105,6 +105,14 @@ call!(Reopen => (), "/ledger/Reopen", &[Role::Operator]);
 pub struct SkipLostHistory(pub Recovery);
 call!(SkipLostHistory => (), "/ledger/SkipLostHistory", &[Role::Operator]);
 
+/// Answers once the leader has stored in the archive every entry that it has applied.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitUpload {
+    /// Whether that upload should begin now, and not at its usual time.
+    pub is_urgent: bool,
+}
+call!(AwaitUpload => (), "/ledger/AwaitUpload", &[Role::Ledger]);
+
 /// During a review, makes this the hash of the operator's token.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReclaimToken(pub B256);

@@ -59,6 +59,8 @@ pub struct Api {
     pub genesis_config: Arc<GenesisConfig>,
     pub keys: Arc<ServiceKeys>,
     pub has_archive: bool,
+    /// A drill only reads the archive.
+    pub uploads: bool,
     pub writer: Writer,
     /// Tokens that were valid a moment ago, and when.
     recent_tokens: Mutex<B256Map<(Holder, Seen)>>,
@@ -71,7 +73,7 @@ pub struct Api {
 }
 
 pub fn router(
-    Node { net, limits: settings, archive, .. }: &Node,
+    node @ Node { net, limits: settings, archive, .. }: &Node,
     replica: &Replica<Ledger>,
     genesis_config: &Arc<GenesisConfig>,
     reader: Arc<Reader>,
@@ -83,6 +85,7 @@ pub fn router(
         genesis_config: genesis_config.clone(),
         keys,
         has_archive: archive.is_some(),
+        uploads: archive.is_some() && !node.is_drill(),
         writer: Writer::spawn(
             replica,
             reader.clone(),

@@ -18,6 +18,7 @@ use super::{
     writer::Answered,
 };
 use crate::{
+    backup::await_upload,
     calls,
     rules::{Action, CommandError, Done, Outcome, Party, Registry, Write},
 };
@@ -67,7 +68,14 @@ impl Api {
         if party == Party::Operator {
             self.check_safe(&write).await?;
         }
+        // Repeats are not rationed, so they must not cause uploads.
+        let is_new_act = write.is_privileged() && !write.is_repeat(&self.replica.view());
         let done = self.write(write, forced_s).await;
+        if let Ok(Done::TokenRotated(_) | Done::Takeover(..) | Done::Reader(_)) = done
+            && self.uploads
+        {
+            await_upload(&self.net, is_new_act).await;
+        }
         // A first result may have been read from tables that have been replaced since.
         if self.replica.forced_s() != forced_s {
             return Err(kestrel_raft::Error::InDoubt.into());

@@ -7,6 +7,7 @@
 //! | `history` | how much the archive holds of each lineage, by its manifest |
 //! | `extents` | what the epochs need to know of them |
 //! | `upload` | the leader stores snapshots and entries |
+//! | `rounds` | when it does, and who waits for that |
 //! | `check` | the leader checks that a restore would work |
 //! | `copies` | the leader copies them to the second store |
 //! | `commits` | which blocks the entries commit |
@@ -21,6 +22,7 @@ mod extents;
 mod history;
 mod lost_acts;
 mod restore;
+mod rounds;
 mod snapshots;
 mod upload;
 
@@ -31,6 +33,8 @@ use kestrel_raft::Replica;
 use kestrel_retention::Lineage;
 pub(crate) use lost_acts::carry_over;
 pub use restore::{LAST_BLOCKS, Picker, Source, Summary};
+pub use rounds::UPLOAD_WAIT;
+pub(crate) use rounds::await_upload;
 pub use snapshots::Snapshot;
 pub(crate) use upload::keep_current;
 

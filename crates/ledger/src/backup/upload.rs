@@ -2,7 +2,7 @@
 //!
 //! The group records none of this. A new leader asks the archive where to go on.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use kestrel_archive::Archive;
 use kestrel_node::Node;
@@ -24,6 +24,7 @@ use super::{
     entries::{Piece, reach},
     history::{History, announce, update_manifests},
     lineage_of,
+    rounds::Rounds,
     snapshots::Snapshot,
 };
 use crate::rules::{Command, Ledger};
@@ -48,7 +49,8 @@ pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive
     let (replica, shared, log_reach) = (replica.clone(), Mutex::default(), Listener::default());
     // Replacing a lost piece or snapshot must not wait for the second store.
     let (both, archive) = (&archive, archive.first());
-    let backing_up = BackingUp { archive, replica, origin, watch, shared, log_reach };
+    let rounds = Rounds::serve(&node.net, &replica);
+    let backing_up = BackingUp { archive, replica, origin, watch, shared, log_reach, rounds };
     let copy = || keep_copies((both, origin), &backing_up.replica, &backing_up.watch);
     tokio::select! {
         never = while_leading(&backing_up.replica, copy) => never,
@@ -67,6 +69,7 @@ struct BackingUp {
     watch: Watch,
     shared: Mutex<Shared>,
     log_reach: Listener<LogReach>,
+    rounds: Arc<Rounds>,
 }
 
 /// What passes between the uploads and the checks.
@@ -156,8 +159,11 @@ impl BackingUp {
             if round.is_ok() && covered.is_some() {
                 self.watch.current_at(began);
             }
+            if round.is_ok() {
+                self.rounds.note_success(began);
+            }
             self.watch.upload_problem(problem(round));
-            sleep(PIECE_INTERVAL).await;
+            self.rounds.until_due().await;
         }
     }
 

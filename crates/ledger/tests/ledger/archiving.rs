@@ -3,14 +3,16 @@
 use std::{fs, path::PathBuf, process::Command, time::Duration};
 
 use alloy_primitives::B256;
+use futures::future::join_all;
 use kestrel_archive::{Location, Retention, Settings};
-use kestrel_ledger::rules::token_hash;
+use kestrel_ledger::{backup::UPLOAD_WAIT, rules::token_hash};
 use kestrel_protocol::{Role, ledger::Verdict};
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     group::{Group, TIMEOUT, offer, request, until},
+    one_officer::replace_token,
     sockets::{call, next, subscribe},
     world::leg,
 };
@@ -103,7 +105,7 @@ async fn old_history_is_served_from_the_archive_or_not_at_all_and_live_state_nev
     let absent: [Call; 2] =
         [settled.id, live].map(|id| ("cedar", "getWithdrawal", json!({ "id": id })));
     let ask = async |calls: &[Call]| {
-        futures::future::join_all(calls.iter().map(|call| answers(&group, call))).await.concat()
+        join_all(calls.iter().map(|call| answers(&group, call))).await.concat()
     };
     // The folder is not there yet, so nothing can have been dropped.
     until(|| {
@@ -211,7 +213,7 @@ async fn a_read_that_waits_for_the_archive_holds_up_no_subscription_and_ends_wit
     let settings = Settings::new(Location::Folder(home.path().into()), retain);
     let group = Group::configured(|node| node.archive = Some(settings.clone())).await;
     let create = async || group.write("alder", "createAllocation", offer()).await;
-    futures::future::join_all((0..100).map(|_| create())).await;
+    join_all((0..100).map(|_| create())).await;
     until(|| !segments(home.path().into()).is_empty() && has_dropped_all(&group)).await;
     let hung = Hung::new(home.path().into());
 
@@ -236,8 +238,9 @@ async fn a_read_that_waits_for_the_archive_holds_up_no_subscription_and_ends_wit
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn returns_that_wait_for_the_archive_turn_no_transfer_away() {
-    /// Two banks' batches of this size are all the writes that a replica runs at once.
     const RETURNS: usize = 1_280;
+    /// A batch's turn is for at most this many writes, and a replica has room for two such turns.
+    const TURN: usize = 1_024;
     let home = tempfile::tempdir().unwrap();
     let (folder, retain) = (home.path().join("archive"), Retention(Duration::from_secs(1)));
     fs::create_dir(&folder).unwrap();
@@ -255,27 +258,79 @@ async fn returns_that_wait_for_the_archive_turn_no_transfer_away() {
     until_only_archived(&group, &folder, &read).await;
     let _hung = Hung::new(folder);
 
-    let batch = async |bank, method, terms: Value, count| {
-        let calls = (0..count).map(|_| request(method, json!([group.command(terms.clone())])));
+    let calls = |method, terms: Value, count| {
+        Vec::from_iter((0..count).map(|_| request(method, json!([group.command(terms.clone())]))))
+    };
+    let batch = async |bank, calls: Vec<Value>| {
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
         let post = http.post(group.cluster.topology.nodes[0].url.as_ref().unwrap());
-        let reply = post.bearer_auth(bank).json(&Value::from_iter(calls)).send().await;
+        let reply = post.bearer_auth(bank).json(&calls).send().await;
         reply.unwrap().json::<Vec<Value>>().await.unwrap()
     };
-    let returns = futures::future::join_all(banks.into_iter().zip(&legs).map(|(bank, leg)| {
-        batch(bank, "returnWithdrawal", json!({ "id": leg.id, "reason": "AC04" }), RETURNS)
-    }));
+    let returning =
+        |id, count| calls("returnWithdrawal", json!({ "id": id, "reason": "AC04" }), count);
+    let transfer = async |count| {
+        let terms = json!({ "recipient": "birch", "amount": "0x1" });
+        for reply in batch("alder", calls("transfer", terms, count)).await {
+            assert_ne!(reply["error"]["data"]["reason"], "busy");
+        }
+    };
+    let payees = || banks.into_iter().zip(&legs);
+    let returns = join_all(payees().map(|(bank, leg)| batch(bank, returning(leg.id, RETURNS))));
     let transfers = async {
         loop {
-            let terms = json!({ "recipient": "birch", "amount": "0x1" });
-            for reply in batch("alder", "transfer", terms, 100).await {
-                assert_ne!(reply["error"]["data"]["reason"], "busy");
-            }
+            transfer(100).await;
             sleep(Duration::from_millis(100)).await;
         }
     };
     tokio::select! {
         _ = returns => {}
         _ = transfers => {}
+    }
+
+    // One return is enough to keep its batch's whole turn. An offer shows that the batch has begun.
+    let returns = join_all(payees().map(|(bank, leg)| {
+        let (offer, invalid) =
+            (calls("createAllocation", offer(), 1), calls("transfer", json!({}), TURN - 2));
+        batch(bank, [returning(leg.id, 1), invalid, offer].concat())
+    }));
+    let transfers = async {
+        for bank in banks {
+            while group.read(bank, "getBalance", json!({})).await["allocated"] == "0x0" {
+                sleep(Duration::from_millis(10)).await;
+            }
+        }
+        transfer(TURN).await;
+    };
+    tokio::select! {
+        _ = returns => {}
+        () = transfers => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_archive_has_a_tokens_replacement_by_the_time_that_it_is_acknowledged() {
+    let (home, retain) = (tempfile::tempdir().unwrap(), Retention(Duration::from_secs(3_600)));
+    let settings = Settings::new(Location::Folder(home.path().into()), retain);
+    let group = Group::configured(|node| node.archive = Some(settings.clone())).await;
+    let stored = |kind| {
+        objects(home.path().into())
+            .into_iter()
+            .filter(move |it| it.to_str().unwrap().contains(kind))
+    };
+    until(|| stored("/entries/").count() > 0 && stored("/snapshots/").count() > 0).await;
+    let mut token = "alder".to_owned();
+    for _ in 0..10 {
+        let (new, asked) = (format!("{token}'"), Instant::now());
+        replace_token(&group, &token, &new).await;
+        token = new;
+        // A replica that has waited this long answers all the same.
+        if asked.elapsed() < UPLOAD_WAIT {
+            let (mut pieces, hash) = (stored("/entries/").flat_map(fs::read), token_hash(&token));
+            assert!(
+                pieces.any(|it| it.windows(32).any(|it| *it == hash[..])),
+                "the archive lacks it"
+            );
+        }
     }
 }

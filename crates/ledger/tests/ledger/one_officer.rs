@@ -27,6 +27,14 @@ pub async fn attempt(group: &Group, token: &str, method: &str, terms: &Value) ->
     }
 }
 
+/// A reply that was in doubt is asked for again with the new token.
+pub async fn replace_token(group: &Group, old: &str, new: &str) {
+    let terms = group.command(json!({ "tokenHash": token_hash(new) }));
+    if group.send(Some(old), "rotateOwnToken", json!([terms])).await.is_err() {
+        group.read(new, "rotateOwnToken", terms).await;
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Needs {
     /// It moves somebody else's money, or decides who can.
@@ -185,4 +193,13 @@ async fn an_activation_locks_no_bank_out_unless_it_is_told_to() {
     // It goes on to ask the other nodes, which this group lacks.
     let told = activate(json!({ "lockOutBanks": true })).await;
     assert_eq!(told.unwrap_err()["reason"], "nodes_missing");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_status_names_what_the_operator_still_has_before_version_5() {
+    let group = deployment(4, &["approver"]).await;
+    replace_token(&group, "approver", "second").await;
+    replace_token(&group, "birch", "birch's own").await;
+    let parts = ["made: 2", "The operator can spend with it", "`init` may have made: 3"];
+    until(|| parts.iter().all(|part| note(&group).contains(part))).await;
 }

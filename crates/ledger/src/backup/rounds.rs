@@ -1,0 +1,68 @@
+//! Paces the leader's uploads, and lets an answer wait for one.
+//!
+//! A restore revives any token whose end the archive lacks, so such an end is uploaded at once.
+
+use std::{sync::Arc, time::Duration};
+
+use kestrel_net::{CallError, Caller, Net};
+use kestrel_protocol::{Role, ledger::AwaitUpload};
+use kestrel_raft::Replica;
+use kestrel_retention::PIECE_INTERVAL;
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, timeout},
+};
+
+use crate::rules::Ledger;
+
+/// A leak must be easy to end while the archive is away, so no answer waits longer than this.
+pub const UPLOAD_WAIT: Duration = Duration::from_secs(3);
+
+pub(crate) async fn await_upload(net: &Net, is_urgent: bool) {
+    if let Err(error) = net.group(Role::Ledger).call(&AwaitUpload { is_urgent }, UPLOAD_WAIT).await
+    {
+        tracing::warn!(%error, "a token has ended, and the archive may not show that yet");
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Rounds {
+    hurry: Notify,
+    /// When the last round that succeeded began.
+    last_began: watch::Sender<Option<Instant>>,
+}
+
+impl Rounds {
+    pub fn serve(net: &Net, replica: &Replica<Ledger>) -> Arc<Self> {
+        let rounds = Arc::new(Self::default());
+        let (served, replica) = (rounds.clone(), replica.clone());
+        net.handle(move |_: Caller, call: AwaitUpload| served.clone().next(replica.clone(), call));
+        rounds
+    }
+
+    async fn next(
+        self: Arc<Self>,
+        replica: Replica<Ledger>,
+        call: AwaitUpload,
+    ) -> Result<(), CallError> {
+        replica.barrier().await?;
+        let asked = Some(Instant::now());
+        if call.is_urgent {
+            self.hurry.notify_one();
+        }
+        let (mut last_began, mut status) = (self.last_began.subscribe(), replica.status());
+        tokio::select! {
+            _ = last_began.wait_for(|began| *began >= asked) => return Ok(()),
+            _ = status.wait_for(|status| !status.leading) => {}
+        }
+        Err(CallError::NotLeader { hint: status.borrow().leader.clone() })
+    }
+
+    pub fn note_success(&self, began: Instant) {
+        self.last_began.send_replace(Some(began));
+    }
+
+    pub async fn until_due(&self) {
+        timeout(PIECE_INTERVAL, self.hurry.notified()).await.ok();
+    }
+}
