@@ -30,6 +30,14 @@ With *x* = 1 that is a freeze or an empty allocation. A drawer that tries amount
 | Free refusals | Everything, for about 70 fees |
 | Settling whatever can, by a cap on refusals for each allocation | Everything, more slowly. One drawer can then lock the others out. |
 
+A second model checked this argument, and looked for a rule outside it. It built none of these:
+
+| Rule | Why it fails |
+| --- | --- |
+| Name the last leg that fails | The drawer swaps its legs. It would pass the test, and hide nothing. |
+| Name no leg when one caller made them all, which still serves bundlers | The drawer makes the second leg through a contract of its own, on any allocation with `drawer: "any"`. |
+| Hold part of a leg that is too large | The drawer is told, or paid, the exact balance. |
+
 An owner who must keep a balance from a drawer gives that drawer an allocation of its own.
 
 **Test.** `known_issues::a_drawer_cannot_learn_an_allocations_balance_without_paying`, which is expected to fail.

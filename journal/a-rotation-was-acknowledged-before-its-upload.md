@@ -12,5 +12,6 @@
 After such a loss, the restored state and the archive are the same whether or not the token was replaced, so no review can tell. It could only end every token, which the officers can already do bank by bank.
 
 **The tests.** `the_archive_has_a_tokens_replacement_by_the_time_that_it_is_acknowledged`. `a_restore_revives_no_token_that_was_replaced_while_the_archive_was_away` is expected to fail.
+The two tests `banks_can_tell_what_forcing_…_lost` had rested on the bug: they paid with the leaked token after `reopen`. Another bank now makes that allocation, and every replica must end the token.
 
 **The cost.** One more call between replicas, `AwaitUpload`. Each change of tokens adds a piece to the archive, and takes one upload longer. Under a leader of release 0.4.0 it is not uploaded early, and can wait the whole 3 s.

@@ -248,6 +248,7 @@ impl Health {
     /// | `dissenter` | builder | the participant whose recorded seal keeps the next block from committing |
     /// | `reference` | verifier | true if it runs only the reference executor and library cryptography |
     /// | `standbyFor` | verifier | the twin that verifies in its place |
+    /// | `issuedKey` | verifier | the participant's key whose seed is in `keys.json`, which the operator wrote |
     /// | `wrongKey` | verifier | why Harrowgate would not take its confirmations |
     /// | `inFlight` | builder | the number of uncommitted blocks on its preferred chain |
     /// | `proversNeeded` | builder | how many provers it takes for each block to find one free |

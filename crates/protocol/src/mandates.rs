@@ -136,8 +136,8 @@ pub enum Refusal {
     #[error("the new key has not signed for this participant, or a participant has it already")]
     BadNewKey,
     #[error(
-        "the operator's files may have a key of genesis, so both officers must replace it, with \
-         `kestrel operator set-confirmer`"
+        "the operator's files may have this key, so both officers must first register the \
+         participant's own, with `kestrel operator set-confirmer`"
     )]
     FirstKey,
 }

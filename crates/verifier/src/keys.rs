@@ -29,6 +29,7 @@ pub fn follow(
     shared: Arc<Shared>,
 ) -> watch::Receiver<bool> {
     node.health.set("keys", Vec::from_iter(ring.keys.iter().map(SecretKey::public)));
+    node.health.set("issuedKey", participant.key.as_ref().map(SecretKey::public));
     let (can_confirm, result) = watch::channel(false);
     let (ledger, health) = (node.net.group(Role::Ledger), node.health.clone());
     node.net.spawn(async move {

@@ -29,7 +29,7 @@ const NO_TIME_SOURCE: &str = "The description has no [time] section, so after ev
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
-  kestrel init --example > hosts.toml     # then put your hosts and an account in it
+  kestrel init --example > hosts.toml     # then put in your hosts, an account and the participants' keys
   kestrel init hosts.toml --dir deployment")]
 pub struct Args {
     /// A TOML description of the hosts and what runs on each

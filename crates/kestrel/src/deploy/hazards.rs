@@ -21,6 +21,7 @@ pub fn check(
 ) -> anyhow::Result<Vec<String>> {
     let is_open =
         nodes.iter().any(|node| node.role.serves_wallets() && !node.at.listen.is_loopback());
+    let keyless = of_participants(before, nodes);
     let nodes: Vec<_> = nodes.iter().map(Placement::info).collect();
     let (mut refused, known) = (of_addresses(chain, &nodes)?, of_addresses(chain, before)?);
     let mut warnings: Vec<_> = refused.extract_if(.., |it| known.contains(it)).collect();
@@ -30,6 +31,7 @@ pub fn check(
     if is_local && is_open && chain.funds_known_keys()? {
         if before.is_empty() { &mut refused } else { &mut warnings }.push(KNOWN_KEYS.into());
     }
+    refused.extend(keyless.filter(|_| !is_local));
     if !chain.funds_anybody() {
         if before.is_empty() && !is_local { &mut refused } else { &mut warnings }.push(
             "no account is funded, so nobody can ever pay for gas, not even to claim a deposit; a \
@@ -65,6 +67,20 @@ fn of_addresses(chain: &ChainSpec, nodes: &[NodeInfo]) -> anyhow::Result<Vec<Str
         found.push(KNOWN_KEYS.into());
     }
     Ok(found)
+}
+
+/// Only a new participant is given a key. One that is there already may have replaced its own since.
+fn of_participants(before: &[NodeInfo], nodes: &[Placement]) -> Option<String> {
+    let is_new = |node: &&Placement| before.iter().all(|old| old.participant != node.participant);
+    let keyless = nodes.iter().filter(is_new).filter(|node| node.own_keys.is_none());
+    let names = BTreeSet::from_iter(keyless.filter_map(|node| node.participant.as_deref()));
+    (!names.is_empty()).then(|| {
+        format!(
+            "whoever has this folder could confirm blocks for {}; have each run `kestrel \
+             participant make-keys NAME`, and add the lines that it prints",
+            Vec::from_iter(names).join(", ")
+        )
+    })
 }
 
 /// A deployment at one site, or a group of under three, makes no claim to outlast a site.

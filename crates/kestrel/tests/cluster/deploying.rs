@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use crate::{
     bootstrapping::stalled_saying,
     harness::{coins, eventually, kestrel, pay},
-    hosts::{Hosts, REPLICAS, WORKERS, init},
+    hosts::{Hosts, REPLICAS, WORKERS, init, own_keys},
 };
 
 #[tokio::test]
@@ -22,7 +22,13 @@ async fn the_example_is_safe_and_survives_any_host() {
     let example = kestrel(home.path(), &["init", "--example"]).await.succeeded();
     fs::write(home.path().join("hosts.toml"), &example).unwrap();
     kestrel(home.path(), &["init", "hosts.toml"]).await.failed_naming(&["[chain.accounts]"]);
-    let example = example.replace("# \"0x", "\"0x");
+    let mut example = example.replace("# \"0x", "\"0x");
+    for name in ["alder", "birch", "cedar"] {
+        fs::write(home.path().join("hosts.toml"), &example).unwrap();
+        let refused = kestrel(home.path(), &["init", "hosts.toml"]).await;
+        refused.failed_naming(&[&format!("could confirm blocks for {name}"), "make-keys"]);
+        example += &own_keys(name).await;
+    }
     let as_saved_on_windows = format!("\u{feff}{}", example.replace('\n', "\r\n"));
     let cluster = init(home.path(), &as_saved_on_windows).await;
 

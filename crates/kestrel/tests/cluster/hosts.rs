@@ -72,9 +72,14 @@ impl Hosts {
     /// Runs a command of the operator's, and approves the request that it makes.
     pub async fn run_as_both(&self, args: &[&str]) -> Ran {
         let asked = self.run(args).await;
-        let (id, token) = (crate::banking::field(&asked.stdout, "id"), "deployment/approver.token");
-        self.run(&["operator", "approve", id, "--token-file", token]).await.succeeded();
+        self.approve(&asked, &[]).await.succeeded();
         asked
+    }
+
+    /// Has the approver agree to the request that a command printed.
+    pub async fn approve(&self, asked: &Ran, flags: &[&str]) -> Ran {
+        let (id, token) = (crate::banking::field(&asked.stdout, "id"), "deployment/approver.token");
+        self.run(&[&["operator", "approve", id, "--token-file", token], flags].concat()).await
     }
 
     /// Runs a command on the deployment.
@@ -127,4 +132,10 @@ impl Hosts {
         }
         children
     }
+}
+
+/// The lines that a participant which has made its own keys gives the operator.
+pub async fn own_keys(participant: &str) -> String {
+    let home = TempDir::new().unwrap();
+    kestrel(home.path(), &["participant", "make-keys", participant]).await.succeeded()
 }

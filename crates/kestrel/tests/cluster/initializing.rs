@@ -40,7 +40,8 @@ async fn a_participants_own_key_outlives_its_files_being_copied_out_again() {
     let _core = hosts.start(&cluster, "core").await;
     stalled_saying(home, "deployment", "Harrowgate knows alder by the key").await;
     let public = B256::from(SecretKey::from(seed).public()).to_string();
-    hosts.run_as_both(&["operator", "set-confirmer", "alder", &public]).await;
+    let asked = hosts.run(&["operator", "set-confirmer", "alder", &public]).await;
+    hosts.approve(&asked, &["--unchecked"]).await.succeeded();
     let client = Client::new(cluster.clone()).unwrap();
     let load = Load::start(&client).await;
     pay(&client, DEV_KEYS[0], PAYEE).await;

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     About, Kind, Ledger, Party,
+    first_keys::VouchedFor,
     history::{Key, Subject},
     tables::ROOT,
     tokens::DAY_MS,
@@ -51,6 +52,7 @@ pub(super) struct Standings {
     pub by_name: BTreeMap<String, Standing>,
     /// It follows from those, and from the participants' keys.
     pub covers: Arc<Covers>,
+    pub vouched_for: VouchedFor,
 }
 
 /// Whether a statement that passed its checks has anything left to do.
@@ -88,6 +90,8 @@ impl Ledger {
         };
         if *any > 0 && self.confirmers.keys.len() < FEWEST_PARTICIPANTS {
             Err(Refusal::TooFewParticipants)
+        } else if *any > 0 && self.distrusts_key_of(participant) {
+            Err(Refusal::FirstKey)
         } else if deputies.len() > MAX_DEPUTIES {
             Err(Refusal::TooManyDeputies)
         } else if *any as usize > deputies.len() || (*any == 0 && !deputies.is_empty()) {
@@ -105,8 +109,7 @@ impl Ledger {
         if novelty == Novelty::New && (is_taken || !new.is_possessed(self.params().chain_id)) {
             return Err(Refusal::BadNewKey);
         }
-        let is_first = self.genesis_config.confirmers.get(&new.participant) == Some(&signed.signer);
-        if novelty == Novelty::New && is_first && self.distrusts_first_secrets() {
+        if novelty == Novelty::New && self.distrusts_key_of(&new.participant) {
             return Err(Refusal::FirstKey);
         }
         Ok(novelty)
@@ -279,6 +282,7 @@ impl Ledger {
             self.standings.by_name.insert(name, standing);
         }
         self.standings.covers = Arc::new(self.work_out_covers());
+        self.standings.vouched_for = VouchedFor::read(tables);
     }
 }
 

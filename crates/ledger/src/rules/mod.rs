@@ -7,7 +7,7 @@
 //! | `action`, `outcome`, `writes`, `edits`, `edit_wait`, `deposits`, `movements` | what banks and the operator ask for, and when it applies |
 //! | `hold_list`, `extend`, `cut_back`, `hold_time`, `judging` | the hold list, and how it grows and shrinks |
 //! | `examine`, `commit`, `denials`, `filing` | committing a block that the list starts with |
-//! | `mandates`, `stand_ins` | what participants sign for themselves, and committing without some of them |
+//! | `mandates`, `first_keys`, `stand_ins` | what participants sign for themselves, and committing without some of them |
 //! | `follow`, `sources` | what followers and builders are sent |
 //! | `allocation`, `book`, `closed` | allocations, while they are open and afterwards |
 //! | `history`, `settled`, `updates`, `blocks`, `command_id`, `screening` | what has happened, and how it is stored and looked up |
@@ -37,6 +37,7 @@ mod edits;
 mod examine;
 mod extend;
 mod filing;
+mod first_keys;
 mod follow;
 mod genesis_config;
 mod history;

@@ -82,7 +82,7 @@ impl Ledger {
         banks.map(|(_, bank)| self.registry.name(*bank).to_owned()).collect()
     }
 
-    /// What is left to do before no one officer can take a bank's cash, and every bank can use its own.
+    /// What is left to do before no one officer can take anybody's money, and every bank can use its own.
     pub fn officers_note(&self) -> Option<String> {
         if self.genesis_config.single_officer {
             return None;
@@ -101,7 +101,8 @@ impl Ledger {
             (_, false) => Some("The approver has yet to replace the token that `init` made"),
             _ => None,
         };
-        approver.map(str::to_owned).into_iter().chain(banks).reduce(|a, b| format!("{a}. {b}"))
+        let notes = [approver.map(str::to_owned), banks, self.first_keys_note()];
+        notes.into_iter().flatten().reduce(|a, b| format!("{a}. {b}"))
     }
 
     pub(super) fn check_new_token(

@@ -262,6 +262,7 @@ impl Ledger {
             None => self.confirmers.keys.remove(name),
             Some(key) => self.confirmers.keys.insert(name.to_owned(), *key),
         };
+        self.note_registration(name, tables);
         if old.as_ref() != key {
             self.on_confirmer_set(name, tables);
         }

@@ -1,6 +1,16 @@
 //! Bugs that are still open. Each test states the promise, and is expected to fail.
 
-use crate::world::{World, leg};
+use kestrel_ledger::rules::{Action, CarryOver, Command, Edit, Kind, NewToken, token_hash};
+use kestrel_protocol::ledger::Verdict;
+use serde_json::json;
+
+use crate::{
+    lost_orders::under_version_5,
+    mandates::with_two_officers,
+    movements::with_approver,
+    one_officer::{attempt, deployment, replace_token},
+    world::{HOLD_MS, World, leg},
+};
 
 #[test]
 #[should_panic(expected = "free refusals showed the exact balance")]
@@ -19,4 +29,55 @@ fn a_drawer_cannot_learn_an_allocations_balance_without_paying() {
     let if_it_fits = denial(1);
     let learned = amounts.partition_point(|amount| denial(*amount) == if_it_fits);
     assert_ne!(learned as u128, BALANCE, "free refusals showed the exact balance");
+}
+
+#[test]
+#[should_panic(expected = "keys from the operator's files confirmed a block")]
+fn keys_that_init_made_confirm_no_block_once_there_are_two_officers() {
+    let mut world = with_two_officers(with_approver());
+    world.pass(2_000);
+    world.open();
+    let verdict = world.submit(world.builder.first_block());
+    assert_ne!(verdict, Verdict::Committed, "keys from the operator's files confirmed a block");
+}
+
+#[test]
+#[should_panic(expected = "a token that had been replaced spent cash")]
+fn a_restore_revives_no_token_that_was_replaced_while_the_archive_was_away() {
+    let mut lost = under_version_5();
+    let mut world = lost.clone();
+    lost.write("alder", Action::RotateOwnToken(NewToken { hash: token_hash("new") }.into()))
+        .unwrap();
+
+    world.builder.is_recovering = true;
+    world.execute(Command::HeadLost(world.ledger.recovery()));
+    let (after, restrictions) = (world.ledger.recovery(), Vec::new());
+    world.execute(Command::CarryOver(CarryOver { after, restrictions, is_last: true }.into()));
+    world.execute(Command::ReopenAfter(after));
+    let spend = |world: &mut World| world.write("alder", world.offer(1, None));
+    assert_eq!(spend(&mut world), spend(&mut lost), "a token that had been replaced spent cash");
+}
+
+#[test]
+#[should_panic(expected = "the edit still waits at its `closesBy`")]
+fn a_bank_hears_of_an_edits_end_by_its_deadline_during_an_election() {
+    const ELECTION_MS: u64 = 300;
+    let mut world = under_version_5();
+    let id = world.live(5, None);
+    world.hold(&[leg(1, id, 1)]).unwrap();
+    world.edit("alder", id, Edit::Revoke).unwrap();
+    // No command applies from here until the deadline.
+    world.pass(HOLD_MS - ELECTION_MS);
+    let (last, _) = world.story("alder", 0).pop().unwrap();
+    assert_eq!(last, Kind::Revoked, "the edit still waits at its `closesBy`");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a token from the operator's files moved cash")]
+async fn first_tokens_move_no_cash_before_version_5_either() {
+    let group = deployment(4, &["approver"]).await;
+    replace_token(&group, "approver", "second").await;
+    let transfer = json!({ "recipient": "cedar", "amount": "0x1" });
+    let outcome = attempt(&group, "alder", "transfer", &transfer).await;
+    assert_ne!(outcome, "done", "a token from the operator's files moved cash");
 }

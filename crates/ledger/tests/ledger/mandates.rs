@@ -1,6 +1,8 @@
 //! The limits on what participants sign. The builder's simulation tests what commits do with it.
 
-use kestrel_ledger::rules::{Action, Command, NewToken, read_stand_ins, token_hash};
+use kestrel_ledger::rules::{
+    Action, Command, NewToken, Request, Write, Written, read_stand_ins, token_hash,
+};
 use kestrel_protocol::{
     ledger::{Rejection, Verdict},
     mandates::{Mandate, NewKey, Refusal, STATEMENTS_PER_DAY, Signed},
@@ -94,14 +96,40 @@ fn a_copy_of_a_commit_may_lack_what_the_first_lacked_even_once_the_mandate_has_e
     assert_eq!(world.submit(without_deputy), Verdict::Rejected(missing));
 }
 
-/// A known bug: `init` leaves the keys that it makes in the operator's folder.
-#[test]
-#[should_panic(expected = "a key from the operator's files chose who confirms")]
-fn a_key_that_init_made_cannot_choose_a_participants_deputies() {
-    let mut world = with_four(with_approver());
+pub fn with_two_officers(mut world: World) -> World {
     world.execute(Command::activate(5.try_into().unwrap()));
     let own = NewToken { hash: token_hash("second") };
     world.write("approver", Action::RotateOwnToken(own.into())).unwrap();
-    let given = give(&mut world, "north", 1, &["fir"]);
-    assert!(given.is_err(), "a key from the operator's files chose who confirms");
+    world
+}
+
+fn register(world: &mut World, name: &str) {
+    let key = Some(key(name).public().into());
+    world.write("operator", Action::SetConfirmer(name.into(), key)).unwrap();
+    let approve = Action::Approve(Request { id: world.ledger.requests()[0].id() }.into());
+    let write = Write { token_hash: token_hash("second"), ..world.command("approver", approve) };
+    assert!(matches!(world.try_write(write), Written::Applied(Ok(_))));
+}
+
+#[test]
+fn a_key_that_init_made_cannot_choose_a_participants_deputies() {
+    let mut world = with_two_officers(with_four(with_approver()));
+    for name in ["fir", "north"] {
+        assert_eq!(give(&mut world, name, 1, &["west"]), Err(Refusal::FirstKey));
+        assert_eq!(give(&mut world, name, 0, &[]), Ok(()));
+        register(&mut world, name);
+        world.reload();
+        assert_eq!(give(&mut world, name, 1, &["west"]), Ok(()));
+    }
+    assert!(world.ledger.officers_note().unwrap().contains("`init` may have made: 2"));
+}
+
+#[test]
+fn a_later_key_that_one_officer_registered_cannot_replace_itself() {
+    let mut world = with_two_officers(with_four(with_approver()));
+    let new = NewKey::new(CHAIN_ID, ("fir", world.ledger.recovery(), 1), &key("next"));
+    let replace = Command::ReplaceKey(Box::new(Signed::new(CHAIN_ID, new, &key("fir")).into()));
+    assert_eq!(world.execute(replace.clone()).stated(), Err(Refusal::FirstKey));
+    register(&mut world, "fir");
+    assert_eq!(world.execute(replace).stated(), Ok(()));
 }

@@ -3,7 +3,7 @@
 use alloy_primitives::B256;
 use anstream::eprintln;
 use anyhow::{Context, ensure};
-use kestrel_node::cluster::Cluster;
+use kestrel_node::{Status, cluster::Cluster};
 use serde_json::{Value, json};
 
 use super::session::Session;
@@ -12,8 +12,12 @@ use crate::client::Client;
 const ADVICE: &str = "No block commits until it confirms, so this attempt changed nothing. To go \
                       on all the same, give --unchecked";
 
-/// Fails unless a running verifier of `participant` has `key`.
-pub async fn check(cluster: Option<Cluster>, participant: &str, key: B256) -> anyhow::Result<()> {
+/// Fails unless a running verifier of `participant` has `key`. Returns the statuses of those that run.
+pub async fn check(
+    cluster: Option<Cluster>,
+    participant: &str,
+    key: B256,
+) -> anyhow::Result<Vec<Status>> {
     let cluster = cluster
         .with_context(|| format!("with --url, {participant}'s key cannot be checked. {ADVICE}"))?;
     let mut verifiers = cluster.nodes.clone();
@@ -25,10 +29,11 @@ pub async fn check(cluster: Option<Cluster>, participant: &str, key: B256) -> an
         held.any(|keys| keys.contains(&json!(key))),
         "no running verifier of {participant} has the key {key}. {ADVICE}"
     );
-    Ok(())
+    Ok(statuses.into_iter().flatten().collect())
 }
 
 /// The same for a request that is about to be approved, since its verifier may have gone meanwhile.
+/// An approval also vouches that the key is the participant's own.
 pub async fn check_request(session: &Session, id: B256) -> anyhow::Result<()> {
     let reply = session.read("listRequests", json!({})).await?;
     let mut requests = reply["requests"].as_array().into_iter().flatten();
@@ -38,7 +43,14 @@ pub async fn check_request(session: &Session, id: B256) -> anyhow::Result<()> {
     };
     let terms = json!([request["params"]["participant"], request["params"]["key"]]);
     let (participant, key): (String, B256) = serde_json::from_value(terms)?;
-    check(session.reviewer.clone(), &participant, key).await
+    let verifiers = check(session.reviewer.clone(), &participant, key).await?;
+    ensure!(
+        verifiers.iter().all(|it| it.details.get("issuedKey") != Some(&json!(key))),
+        "this key is from the keys.json that the operator wrote, so the operator could confirm for \
+         {participant}, and nothing was changed. Have it make its own with `kestrel participant \
+         new-key`, or give --unchecked"
+    );
+    Ok(())
 }
 
 /// Says so if `key` is about to replace another, which may be the participant's own.

@@ -32,7 +32,9 @@ async fn a_later_participant_that_has_its_own_key_is_left_alone() {
     let said = hosts.try_init(&layout, &[]).await.succeeded();
     assert!(!said.contains("confirms nothing") && !said.contains(issued), "{said}");
 
-    let undone = hosts.run_as_both(&["operator", "set-confirmer", "birch", issued]).await;
+    let undone = hosts.run(&["operator", "set-confirmer", "birch", issued]).await;
+    hosts.approve(&undone, &[]).await.failed_naming(&["the operator could confirm for birch"]);
+    hosts.approve(&undone, &["--unchecked"]).await.succeeded();
     assert!(undone.stderr.contains(&format!("replaces birch's key {own}")), "{undone:?}");
     Hosts::kill(&mut running).await;
     let said = hosts.try_init(&layout, &[]).await.succeeded();

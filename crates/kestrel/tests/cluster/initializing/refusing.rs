@@ -27,6 +27,10 @@ fn hosts(sites: &[&str]) -> String {
     (1..).zip(sites).map(host).collect()
 }
 
+async fn sound_chain() -> String {
+    FUNDED.to_owned() + &hosts::own_keys("alder").await
+}
+
 async fn init(home: &Path, description: &str, flags: &[&str]) -> Ran {
     fs::write(home.join("hosts.toml"), description).unwrap();
     kestrel(home, &[&["init", "hosts.toml"], flags].concat()).await
@@ -54,7 +58,7 @@ async fn an_unsafe_deployment_is_refused_and_one_that_exists_stays_manageable() 
         assert!(init(home.path(), &grown, &[]).await.succeeded().contains(why));
     }
 
-    let (home, sound) = (TempDir::new().unwrap(), FUNDED.to_owned() + &spread);
+    let (home, sound) = (TempDir::new().unwrap(), sound_chain().await + &spread);
     let mistyped = format!("chain.accounts.{} = '5'\n{sound}", KNOWN.replace("266", "267"));
     init(home.path(), &mistyped, &[]).await.failed_naming(&["checksum"]);
     init(home.path(), &sound, &[]).await.succeeded();
@@ -64,7 +68,7 @@ async fn an_unsafe_deployment_is_refused_and_one_that_exists_stays_manageable() 
 
 #[tokio::test]
 async fn an_archive_that_was_changed_in_a_nodes_config_is_not_put_back() {
-    let (home, nodes) = (TempDir::new().unwrap(), FUNDED.to_owned() + &hosts(&["a"]));
+    let (home, nodes) = (TempDir::new().unwrap(), sound_chain().await + &hosts(&["a"]));
     let (home, first) = (home.path(), format!("{nodes}[archive]\nurl = 'file:///mnt/first'"));
     init(home, &first, &[]).await.succeeded();
     let config = home.join("deployment/nodes/log-1/config.toml");
@@ -83,7 +87,7 @@ async fn an_archive_that_was_changed_in_a_nodes_config_is_not_put_back() {
 
 #[tokio::test]
 async fn a_value_is_read_as_it_was_meant_or_refused_by_name() {
-    let sound = FUNDED.to_owned() + &hosts(&["a"]);
+    let sound = sound_chain().await + &hosts(&["a"]);
     let refuses = async |description: String, words: &[&str]| {
         init(TempDir::new().unwrap().path(), &description, &[]).await.failed_naming(words);
     };
@@ -132,10 +136,10 @@ async fn a_value_is_read_as_it_was_meant_or_refused_by_name() {
 #[tokio::test]
 async fn a_contract_goes_into_genesis_only_if_it_is_well_formed_and_then_cannot_change() {
     const AT: &str = "0x00000000000000000000000000000000000c0de1";
-    let home = TempDir::new().unwrap();
+    let (home, own) = (TempDir::new().unwrap(), hosts::own_keys("alder").await);
     let with = |at: &str, fields: &str| {
         let contract = format!("chain.accounts.{AT} = '2'\nchain.contracts.{at} = {{ {fields} }}");
-        format!("{FUNDED}{contract}\n{}", hosts(&["a", "b", "c"]))
+        format!("{FUNDED}{contract}\n{own}{}", hosts(&["a", "b", "c"]))
     };
     for (at, fields, why) in [
         (AT, "code = '0x'", "runtime bytecode"),
