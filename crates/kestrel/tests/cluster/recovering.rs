@@ -11,7 +11,7 @@ use crate::{
     archiving::until_logged,
     harness::{Devnet, coins, eventually, kestrel, outcome, pay},
     hosts::{Hosts, REPLICAS, WORKERS},
-    restoring::{ask, updates},
+    restoring::{ask, until_ended, until_token_archived, updates},
 };
 
 const PAYEE: Address = Address::repeat_byte(0xaa);
@@ -175,13 +175,19 @@ async fn wallets_can_tell_that_the_log_was_forced() {
     eventually("wallets to be told", async || recovery(&client).await.filter(|it| *it > 0)).await;
 }
 
+fn for_each_replica(client: &Client) -> impl Iterator<Item = Client> {
+    client.cluster.ledger.iter().map(|url| {
+        let mut cluster = kestrel_node::cluster::Cluster::clone(&client.cluster);
+        cluster.ledger = vec![url.clone()];
+        Client::new(cluster).unwrap()
+    })
+}
+
 /// Every ledger replica gives this same answer to `token`.
 async fn on_every_replica(client: &Client, token: &str, method: &str) -> Result<Value, Value> {
     let mut answers = Vec::new();
-    for url in &client.cluster.ledger {
-        let mut cluster = kestrel_node::cluster::Cluster::clone(&client.cluster);
-        cluster.ledger = vec![url.clone()];
-        answers.push(ask(&Client::new(cluster).unwrap(), token, method, json!({})).await);
+    for replica in for_each_replica(client) {
+        answers.push(ask(&replica, token, method, json!({})).await);
     }
     answers.dedup();
     assert_eq!(answers.len(), 1, "{answers:#?}");
@@ -204,19 +210,22 @@ async fn banks_can_tell_what_was_lost(force: impl AsyncFnOnce(&mut Devnet)) {
     }
     on_every_replica(&client, &payee, "harrowgate_getBalance").await.unwrap();
     net.kill(LEDGERS[0]).await;
-    let lost = client.live_allocation(0, 1, coins(1)).await.unwrap();
+    let lost = client.live_allocation(2, 1, coins(1)).await.unwrap();
     let rotate = ["operator", "rotate-token", "bank-01", "--new-token-file", "token"];
     net.run(&rotate).await.succeeded();
+    until_token_archived(&net, "token").await;
     let seen = updates(&client, &payee, &json!("0x0")).await.unwrap();
     for name in &LEDGERS[1..] {
         net.kill(name).await;
         fs::remove_dir_all(&net.node(name).data_dir).unwrap();
     }
 
-    // The first answer that the leaked token gets, however early it asks.
-    let first = ask(&client, &leaked, "harrowgate_getBalance", json!({}));
-    let (first, ()) = tokio::join!(first, force(&mut net));
-    crate::restoring::assert_shut_out(first);
+    // No replica lets the leaked token in, however early it asks.
+    let shut_out = for_each_replica(&client).map(async |replica| {
+        until_ended(async || ask(&replica, &leaked, "harrowgate_getBalance", json!({})).await)
+            .await;
+    });
+    tokio::join!(futures::future::join_all(shut_out), force(&mut net));
     let later = on_every_replica(&client, &payee, "harrowgate_getBalance").await;
     assert_eq!(later.unwrap_err()["reason"], "closed_for_review");
     let says_so = async || net.run(&["status"]).await.stdout.contains("reopen").then_some(());
@@ -224,7 +233,7 @@ async fn banks_can_tell_what_was_lost(force: impl AsyncFnOnce(&mut Devnet)) {
     eventually("wallets to be told", async || recovery(&client).await.filter(|it| *it > 0)).await;
     net.run(&["operator", "reopen"]).await.succeeded();
 
-    assert_ne!(client.live_allocation(0, 1, coins(1)).await.unwrap(), lost);
+    assert_ne!(client.live_allocation(2, 1, coins(1)).await.unwrap(), lost);
     let undone = updates(&client, &payee, &seen.last().unwrap()["seq"]).await.unwrap_err();
     assert_eq!(undone["reason"], "history_restored");
     assert_eq!(undone["resumeAfter"], kept.last().unwrap()["seq"]);

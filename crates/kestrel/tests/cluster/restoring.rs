@@ -7,6 +7,7 @@ use kestrel::{
     client::{Client, ClientError},
     wallet::DEV_KEYS,
 };
+use kestrel_ledger::rules::token_hash;
 use kestrel_protocol::Role;
 use serde_json::{Value, json};
 
@@ -59,10 +60,37 @@ pub async fn reopen(net: &Devnet) {
     eventually("Harrowgate reopen", attempt).await;
 }
 
-/// For a token that was replaced in the lost history, which the archive may or may not have.
-pub fn assert_shut_out(answer: Result<Value, Value>) {
-    let reason = answer.unwrap_err()["reason"].take();
-    assert!(reason == "closed_for_review" || reason == "unauthenticated", "{reason}");
+/// The review shuts a leaked token out, until Harrowgate has ended it because of what the archive shows.
+pub async fn until_ended(call: impl AsyncFn() -> Result<Value, Value>) {
+    eventually("the leaked token end", async || {
+        let reason = call().await.unwrap_err()["reason"].take();
+        (reason != "closed_for_review").then(|| assert_eq!(reason, "unauthenticated"))
+    })
+    .await;
+}
+
+/// The answer to a rotation waits only so long for its upload.
+pub async fn until_token_archived(net: &Devnet, file: &str) {
+    let hash = token_hash(fs::read_to_string(net.home().join(file)).unwrap().trim());
+    eventually("the archive have the rotation", async || {
+        let files = crate::archiving::files_under(&net.home().join(".kestrel/archive"));
+        let under = |folder| files.iter().filter(move |it| it.to_str().unwrap().contains(folder));
+        under("/ledger/snapshots/").next()?;
+        let mut pieces = under("/ledger/entries/").flat_map(fs::read);
+        pieces.find(|piece| piece.windows(32).any(|it| *it == hash[..]))
+    })
+    .await;
+}
+
+async fn until_rpc_nodes_have(net: &Devnet, generation: u64) {
+    for url in net.client.cluster.rpc.chunks(1) {
+        let has_it = async || {
+            let told =
+                net.client.json_rpc.call(url, None, "kestrel_getGeneration", json!([])).await;
+            told.ok().filter(|told: &U64| *told == U64::from(generation))
+        };
+        eventually("an rpc node follow the restore", has_it).await;
+    }
 }
 
 pub async fn assert_generation(net: &Devnet, generation: u64) {
@@ -88,6 +116,7 @@ async fn a_restore_shows_to_every_client_and_stays_shut_until_the_operator_reope
     net.run(&["backup", "monday"]).await.succeeded();
     let rotate = ["operator", "rotate-token", "bank-01", "--new-token-file", "token"];
     net.run(&rotate).await.succeeded();
+    until_token_archived(&net, "token").await;
     let (lost, _) =
         net.client.withdraw(DEV_KEYS[0], allocation, "bank-02", coins(1)).await.unwrap();
     assert_eq!(outcome(&net.client, lost).await.status, "finalized");
@@ -99,9 +128,16 @@ async fn a_restore_shows_to_every_client_and_stays_shut_until_the_operator_reope
     restore(&mut net).await;
     let balance = async |client| ask(client, &leaked, "harrowgate_getBalance", json!({})).await;
     let client = net.client.clone();
-    assert_shut_out(balance(&client).await);
     let top_up = json!({ "commandId": "more", "id": allocation, "amount": "0x1" });
-    assert_shut_out(ask(&client, &leaked, "harrowgate_topUpAllocation", top_up).await);
+    let top_up =
+        async |token| ask(&client, token, "harrowgate_topUpAllocation", top_up.clone()).await;
+    tokio::join!(
+        until_ended(async || balance(&client).await),
+        until_ended(async || top_up(&leaked).await)
+    );
+    assert_eq!(top_up(&payee).await.unwrap_err()["reason"], "closed_for_review");
+    until_rpc_nodes_have(&net, 1).await;
+    assert_generation(&net, 1).await;
     assert_eq!(
         updates(&client, &payee, last_seen).await.unwrap_err()["reason"],
         "closed_for_review"
