@@ -99,7 +99,7 @@ impl<M: Machine> Replica<M> {
         *self.0.proposer.permit.lock() = permit;
     }
 
-    pub(crate) fn may_serve(&self) -> bool {
+    pub fn may_serve(&self) -> bool {
         !self.0.proposer.permit.lock().has_ended()
     }
 
@@ -109,6 +109,11 @@ impl<M: Machine> Replica<M> {
         let is_own = forced::unix_s(last.entry.leader_id.term) >= self.forced_s()
             && !self.0.applier.has_jumped_to(last.entry);
         is_own.then(|| Duration::from_millis(self.now_ms().saturating_sub(last.clock_ms)))
+    }
+
+    /// How far the running voters' median wall clock is ahead of the group's time.
+    pub fn lead_of_wall_clocks(&self) -> Duration {
+        Duration::from_millis(self.0.applier.clock.lead_of_walls_ms())
     }
 
     /// Returns once this replica has applied everything acknowledged before the call, so that the

@@ -10,6 +10,7 @@ use anstream::println;
 use anyhow::{Context, bail};
 use futures::FutureExt;
 use kestrel_node::cluster::{Cluster, ClusterNode};
+use kestrel_retention::epochs::{ConfirmEpoch, doubts_what_it_read};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
@@ -26,6 +27,7 @@ use crate::{
 /// The pause between two looks at the nodes that are not ready.
 const POLL_PER_NODE: Duration = Duration::from_millis(5);
 const LONGEST_POLL: Duration = Duration::from_millis(100);
+const CONFIRM_INTERVAL: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Start a whole cluster on this machine, one process per node
@@ -134,17 +136,21 @@ async fn start(client: &Client) -> anyhow::Result<()> {
     let bootstrap = bootstrap::run(client, bootstrap::Options::default(), Duration::MAX);
     tokio::select! {
         started = async { tokio::try_join!(bootstrap, until_ready(client).map(Ok)) } => started?,
-        failed = keep_confirming_time(client) => return failed,
+        failed = keep_confirming(client) => return failed,
     };
     Ok(())
 }
 
 /// Whoever starts a devnet is its operator, and means it to go on however long it was stopped.
-async fn keep_confirming_time(client: &Client) -> anyhow::Result<()> {
+async fn keep_confirming(client: &Client) -> anyhow::Result<()> {
     let net = client.cluster.operator_net()?;
     loop {
-        tokio::time::sleep(Duration::from_secs(2)).await;
+        tokio::time::sleep(CONFIRM_INTERVAL).await;
         kestrel_raft::admin::confirm_time(&net).await;
+        let statuses = client.node_statuses(&client.cluster.nodes).await;
+        for status in statuses.into_iter().flatten().filter(doubts_what_it_read) {
+            net.peer(&status.name).call(&ConfirmEpoch {}, CONFIRM_INTERVAL).await.ok();
+        }
     }
 }
 

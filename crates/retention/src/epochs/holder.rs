@@ -12,6 +12,8 @@ use tokio::{sync::watch, time::sleep};
 
 use super::{
     ClaimError, Extents, Own, Past, Reach, Reaches, Timeline, epochs_archive,
+    recognition::{Recognition, Recognized},
+    store::Store,
     tenure::{Standing, Tenure},
     voters,
     waking::Guard,
@@ -43,13 +45,19 @@ pub async fn hold_epoch<M: Machine, Reading: Future<Output = Result<Extents, Err
     // The role has opened the same archive, and does not start if it cannot.
     let Some(chain) = node.open_archive().ok().flatten() else { return };
     let (store, extents) = (epochs_archive(&chain), || extents(chain.clone()));
-    let guard = Guard { node, replica, store: &store, own: || read_own().timeline };
-    tokio::join!(guard.run(), look_while_leading((node, replica), &store, &read_own, extents));
+    let (store, recognition) = (&store, &Recognition::read(node));
+    let guard = Guard { node, replica, store, recognition, own: || read_own().timeline };
+    let recognized = Recognized { store, recognition, may_serve: || replica.may_serve() };
+    tokio::join!(
+        guard.run(),
+        recognition.learn(store),
+        look_while_leading((node, replica), &recognized, &read_own, extents)
+    );
 }
 
 async fn look_while_leading<M: Machine, Reading: Future<Output = Result<Extents, Error>>>(
     (node, replica): (&Node, &Replica<M>),
-    store: &Archive,
+    store: &impl Store,
     read_own: &impl Fn() -> Own,
     extents: impl Fn() -> Reading,
 ) {
@@ -97,8 +105,10 @@ async fn look_while_leading<M: Machine, Reading: Future<Output = Result<Extents,
             node.health.raise(is_a_copy(by));
         }
         report.publish(node);
+        recorded = recorded.filter(|_| voters::has_group(&tenure.names, node.role));
         if let Some(now) =
             now_voting.map(|it| (own.timeline, it)).filter(|it| Some(it) != recorded.as_ref())
+            && replica.may_serve()
             && voters::record(store, now.0, &now.1).await.is_ok()
         {
             recorded = Some(now);

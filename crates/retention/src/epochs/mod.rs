@@ -15,9 +15,10 @@
 //! | `tenure` | what a leader does about them, in one look |
 //! | `holder` | the leader's loop of those looks, and its status |
 //! | `waking` | holding clients back after a start or a pause, until the epochs have been read |
+//! | `recognition` | telling an emptied archive from a new one |
 //! | `voters` | each history's voters, for hosts that come back from old images |
 //!
-//! Only the last five do any I/O.
+//! Only the last six do any I/O.
 //!
 //! # Invariants
 //!
@@ -31,6 +32,7 @@ mod choice;
 mod convert;
 mod draft;
 mod holder;
+mod recognition;
 mod record;
 mod register;
 #[cfg(test)]
@@ -52,4 +54,4 @@ pub use store::{
     ClaimError, OBJECTION_WAIT, check_for_objections, confirm, epochs_archive, read, reserve,
 };
 pub use tenure::Own;
-pub use waking::ConfirmEpoch;
+pub use waking::{ConfirmEpoch, doubts_what_it_read};

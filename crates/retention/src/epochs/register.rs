@@ -85,6 +85,13 @@ impl Epochs {
         self.used().rfind(|it| it.replaces.contains(&timeline))
     }
 
+    /// The group's current epoch, if it is that of a later recovery in the generation of `timeline`.
+    pub(super) fn forced_past(&self, Timeline { role, lineage }: Timeline) -> Option<&Epoch> {
+        let current = self.current(role)?;
+        let other = current.timeline(role)?.lineage;
+        (other.identity == lineage.identity && other.forced_s > lineage.forced_s).then_some(current)
+    }
+
     /// A later epoch that has taken the place of `timeline` if it was used, and whose mark is lost.
     pub(super) fn perhaps_replacing(&self, timeline: Timeline) -> Option<&Epoch> {
         let later = self.lost_marks.range(self.number_of(timeline)..);

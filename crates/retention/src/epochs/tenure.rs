@@ -56,7 +56,7 @@ pub(super) enum Standing {
 /// What one replica remembers between looks.
 #[derive(Clone, Default)]
 pub(super) struct Tenure {
-    names: BTreeSet<String>,
+    pub names: BTreeSet<String>,
     pub epochs: Epochs,
     looks_left: u32,
 }

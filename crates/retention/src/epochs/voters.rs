@@ -6,12 +6,19 @@ use std::collections::BTreeSet;
 
 use kestrel_archive::Error;
 use kestrel_net::checked;
+use kestrel_protocol::Role;
 use kestrel_raft::Voters;
 
 use super::{Timeline, store::Store};
 
 fn prefix(Timeline { role, lineage }: Timeline) -> String {
     format!("voters-{role}-{lineage}_")
+}
+
+/// Whether any history of this group has recorded its voters.
+pub(super) fn has_group(names: &BTreeSet<String>, role: Role) -> bool {
+    let prefix = format!("voters-{role}-");
+    names.iter().any(|it| it.starts_with(&prefix))
 }
 
 pub(super) async fn record(store: &impl Store, of: Timeline, voters: &Voters) -> Result<(), Error> {

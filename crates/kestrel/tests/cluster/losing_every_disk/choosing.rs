@@ -190,14 +190,14 @@ async fn refused_for_want_of_a_choice(net: &Devnet, why: &str) -> String {
 }
 
 /// A group must be able to go on while the archive is away. It claims its epoch later.
-async fn force_naming_nothing(net: &Devnet, config: &str) {
+pub async fn force_naming_nothing(net: &Devnet, config: &str) {
     let [archive, away] = ["archive", "away"].map(|name| net.home().join(".kestrel").join(name));
     fs::rename(&archive, &away).unwrap();
     net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
     fs::rename(&away, &archive).unwrap();
 }
 
-fn keep_disk(node: &ClusterNode) {
+pub fn keep_disk(node: &ClusterNode) {
     let paths = [&node.data_dir, &node.data_dir.with_extension("old")];
     assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
 }

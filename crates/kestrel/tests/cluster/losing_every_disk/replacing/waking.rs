@@ -12,7 +12,13 @@ use tokio::time::{sleep, timeout};
 use super::{
     REPLICAS, restore_beside, start_small, until_archived, until_status_says, until_superseded,
 };
-use crate::harness::{Devnet, eventually};
+use crate::{
+    harness::{Devnet, eventually},
+    losing_every_disk::{
+        choosing::{force_naming_nothing, keep_disk},
+        objects,
+    },
+};
 
 const REPLACE: &[&str] = &["--from-archive", super::super::LONG_AGO, "--replace", "1"];
 
@@ -104,11 +110,7 @@ async fn a_chain_that_wakes_without_the_archive_goes_on_at_the_operators_word() 
     sleep(RESTORE_LOSS).await;
     signal(&net, Signal::SIGCONT);
     until_status_says(&net, 1, "kestrel replica confirm-epoch").await;
-    let goes_on = async || {
-        net.run(&["replica", "confirm-epoch"]).await.succeeded();
-        transfers(&net).await.then_some(())
-    };
-    eventually("a transfer", goes_on).await;
+    confirm(&net).await;
 }
 
 #[tokio::test]
@@ -146,16 +148,95 @@ async fn replaced_hosts_that_never_paused_and_reach_no_witness_acknowledge_nothi
     assert!(transfer.is_err(), "a replaced host has acknowledged a transfer");
 }
 
-/// A known issue. They take the empty place for a new archive.
+/// Tries transfers until the ledger says that it waits for the operator, for this reason.
+async fn assert_waits(net: &Devnet, reason: &str) {
+    let waits = async || {
+        let status = net.client.node_status(net.node("ledger-1")).await;
+        assert!(!transfers(net).await, "a replaced host has acknowledged a transfer");
+        status?.details.get("wakingProblem")?.as_str()?.contains(reason).then_some(())
+    };
+    eventually("the ledger wait for the operator", waits).await;
+    let transfer = timeout(RESTORE_LOSS, until_it_transfers(net)).await;
+    assert!(transfer.is_err(), "a replaced host has acknowledged a transfer");
+}
+
+async fn confirm(net: &Devnet) {
+    let goes_on = async || {
+        net.run(&["replica", "confirm-epoch"]).await.succeeded();
+        transfers(net).await.then_some(())
+    };
+    eventually("a transfer", goes_on).await;
+}
+
+async fn until_archive_is_seen(net: &Devnet) {
+    for name in REPLICAS {
+        let file = net.node(name).data_dir.join("archive-seen");
+        eventually("a replica see its archive", async || file.exists().then_some(())).await;
+    }
+}
+
 #[tokio::test]
-#[should_panic(expected = "a replaced host has acknowledged a transfer")]
 async fn replaced_hosts_that_wake_to_an_emptied_archive_acknowledge_nothing() {
     let old = start_with_a_mount(&REPLICAS).await;
+    until_archive_is_seen(&old).await;
     signal(&old, Signal::SIGSTOP);
     unmount(&old);
-    let _new = restore_beside(&old, REPLACE).await;
+    let _new = tokio::join!(restore_beside(&old, REPLACE), sleep(RESTORE_LOSS));
     fs::create_dir(old.home().join("mount")).unwrap();
     signal(&old, Signal::SIGCONT);
-    let transfer = timeout(6 * RESTORE_LOSS, until_it_transfers(&old)).await;
-    assert!(transfer.is_err(), "a replaced host has acknowledged a transfer");
+    assert_waits(&old, "emptied").await;
+}
+
+#[tokio::test]
+async fn a_chain_that_restarts_on_an_emptied_archive_goes_on_at_the_operators_word() {
+    let mut net = start_with_a_mount(&[]).await;
+    until_archive_is_seen(&net).await;
+    let stop_and_empty = async |net: &mut Devnet| {
+        net.stop().await;
+        let archive = net.home().join(".kestrel/archive");
+        fs::remove_dir_all(&archive).and_then(|()| fs::create_dir(&archive)).unwrap();
+        sleep(RESTORE_LOSS).await;
+    };
+    // Starting a devnet is such a word.
+    stop_and_empty(&mut net).await;
+    net.resume(&[]).await;
+    until_it_transfers(&net).await;
+
+    stop_and_empty(&mut net).await;
+    REPLICAS.iter().for_each(|name| net.restart(name));
+    assert_waits(&net, "emptied").await;
+    confirm(&net).await;
+}
+
+#[tokio::test]
+async fn a_pause_that_only_the_wall_clock_shows_counts_while_the_archive_is_away() {
+    let net = start_with_a_mount(&REPLICAS).await;
+    unmount(&net);
+    let control = Control::beside(&net.node("ledger-1").config);
+    control.add("test", &Fault::Clock { offset_ms: 3_600_000 }).unwrap();
+    eventually("the leap", async || control.apply().await.ok()).await;
+    assert_waits(&net, "cannot read the archive").await;
+    confirm(&net).await;
+}
+
+#[tokio::test]
+async fn hosts_that_wake_after_a_recovery_without_the_archive_acknowledge_nothing() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    until_archived(&net).await;
+    net.stop().await;
+    let ledger = net.node("ledger-1").clone();
+    keep_disk(&ledger);
+    force_naming_nothing(&net, ledger.config.to_str().unwrap()).await;
+    REPLICAS.iter().for_each(|name| net.restart(name));
+    let claim = eventually("its claim", async || objects(&net, "/epochs/2.mark").pop());
+    tokio::join!(claim, sleep(RESTORE_LOSS));
+
+    net.kill("ledger-1").await;
+    fs::remove_dir_all(&ledger.data_dir).unwrap();
+    fs::rename(ledger.data_dir.with_extension("old"), &ledger.data_dir).unwrap();
+    kestrel_raft::admin::erase_mark(&ledger.data_dir).unwrap();
+    net.restart("ledger-1");
+    assert_waits(&net, "a later recovery in epoch 2").await;
+    // The recovery may have been a trial on a copied disk.
+    confirm(&net).await;
 }
