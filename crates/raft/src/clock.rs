@@ -226,11 +226,13 @@ impl Clock {
             state.hear(&member, reading, between);
         }
         state.adjust(voters, uptime_ms());
-        if state.offset_ms().is_some() {
+        if let Some(offset_ms) = state.offset_ms() {
             let wall_ahead_ms = own.wall_ms as i64 - state.now_ms(now_ms) as i64;
             metrics::gauge!("kestrel_raft_wall_clock_ahead_seconds")
                 .set(wall_ahead_ms as f64 / 1e3);
             if !was_set {
+                // A process that stamped an entry and died before this would need an outside clock.
+                self.file.write_all_at(Saved::encode(offset_ms).as_bytes(), 0).ok();
                 tracing::info!(wall_ahead_ms, "set the group's clock");
             }
         }
@@ -264,7 +266,6 @@ async fn until_set<M: Machine>(replica: &Replica<M>, net: &Net, role: Role, heal
     };
     while !clock.is_set() {
         join_all(net.topology().of_role(other).map(|node| ask(node.name.clone()))).await;
-        clock.state.lock().asked_witnesses();
         sleep(ASK_INTERVAL).await;
         let voters = voter_names(replica, net, role).len();
         let step_ms = clock.state.lock().unconfirmed_step_ms(voters, uptime_ms());

@@ -6,11 +6,11 @@
 //! - It *slews* toward the time that a majority of them have steadily shown, by at most 1%.
 //! - It is *set* from them when no replica has one, which is so only after they have all rebooted.
 //!   That step goes no further than the other group's time. If that group has none either,
-//!   nothing on these machines can tell an outage from a leap. So a step of more than a few seconds
-//!   waits until an *outside* clock agrees: the time sources', or an operator's. So does any step that
-//!   the sources or the other group contradict. Only a new group takes its wall clocks as they are.
+//!   nothing on these machines can tell an outage from a leap, however short. So the step waits
+//!   until an *outside* clock agrees: the time sources', or an operator's. So does a step that the
+//!   other group contradicts. Only a new group takes its wall clocks as they are.
 
-use std::{cmp::Ordering, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +20,7 @@ pub const SLEW_DIVISOR: u64 = 100;
 pub const STEADY_MS: u64 = 60_000;
 /// The same when there is no time to go on from, and the group waits.
 pub const STEADY_TO_SET_MS: u64 = 5_000;
-/// The longest step from the last entry's time that is taken on the word of the wall clocks alone.
-/// Forward, it is taken without that wait.
+/// The longest step forward from the last entry's time that is taken without that wait.
 pub const SHORT_DOWNTIME_MS: u64 = 10_000;
 /// An outside clock confirms a time that is this close to what its reading can mean.
 const OUTSIDE_AGREEMENT_MS: u64 = 5_000;
@@ -92,11 +91,10 @@ pub struct GroupClock {
     adjusted_ms: u64,
     /// The most that the offset of the other group's time can be.
     witness_ms: Option<i64>,
-    has_asked_witnesses: bool,
     is_founder: bool,
     operator: Option<Outside>,
     /// The time sources that answered when they were last asked.
-    sources: Option<Vec<Outside>>,
+    sources: Vec<Outside>,
     /// When this replica was first seen to have rejoined.
     rejoined_ms: Option<u64>,
 }
@@ -112,10 +110,9 @@ impl GroupClock {
             walls,
             adjusted_ms: uptime_ms,
             witness_ms,
-            has_asked_witnesses: false,
             is_founder: false,
             operator: None,
-            sources: None,
+            sources: Vec::new(),
             rejoined_ms,
         }
     }
@@ -125,17 +122,12 @@ impl GroupClock {
         self.is_founder = true;
     }
 
-    /// Notes that each replica of the other group has answered, or has had its time to.
-    pub fn asked_witnesses(&mut self) {
-        self.has_asked_witnesses = true;
-    }
-
     pub fn hear_operator(&mut self, clock: Outside) {
         self.operator = Some(clock);
     }
 
     pub fn hear_sources(&mut self, sources: Vec<Outside>) {
-        self.sources = Some(sources);
+        self.sources = sources;
     }
 
     /// Notes that this replica has rejoined, so its group can go on without whoever is still away.
@@ -263,15 +255,8 @@ impl GroupClock {
         if let Some(witness_ms) = self.witness_ms.filter(is_reached) {
             return Some(offset_ms.min(witness_ms));
         }
-        let sources = self.sources.as_ref()?;
-        let agreeing = sources.iter().filter(|it| it.confirms(offset_ms)).count();
-        let is_short = self.step_ms(offset_ms, uptime_ms).unsigned_abs() <= SHORT_DOWNTIME_MS;
-        let may_step = match (2 * agreeing).cmp(&sources.len()) {
-            Ordering::Greater => true,
-            Ordering::Equal => is_short && self.has_asked_witnesses && self.witness_ms.is_none(),
-            Ordering::Less => false,
-        };
-        may_step.then_some(offset_ms)
+        let agreeing = self.sources.iter().filter(|it| it.confirms(offset_ms)).count();
+        (2 * agreeing > self.sources.len()).then_some(offset_ms)
     }
 
     /// How far an offset would take the time past the last entry's.

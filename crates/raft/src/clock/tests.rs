@@ -129,7 +129,6 @@ impl World {
                     Outside::new([self.true_ms.saturating_add_signed(*error_ms); 2], [uptime_ms; 2])
                 };
                 clock.hear_sources(self.source_errors_ms.iter().map(read).collect());
-                clock.asked_witnesses();
                 clock.adjust(&self.names, uptime_ms);
                 machine.saved_offset_ms = clock.offset_ms();
             }
@@ -257,7 +256,7 @@ fn after_downtime(down_ms: u64, errors_ms: &[i64]) -> World {
 
 #[test]
 fn after_every_machine_has_rebooted_the_time_steps_to_what_a_majority_shows() {
-    let mut short = after_downtime(SHORT_DOWNTIME_MS / 2, &[0; 5]);
+    let mut short = after_downtime(SHORT_DOWNTIME_MS / 2, &[0; 5]).with_sources(&[0]);
     short.run(STEP_MS);
     assert!(short.error_ms().unwrap().abs() < 50);
 
@@ -447,7 +446,7 @@ fn a_leap_does_not_move_the_time_even_if_every_machine_has_rebooted() {
 }
 
 #[test]
-fn after_a_reboot_the_time_is_at_most_ten_seconds_ahead_unless_most_sources_share_the_error() {
+fn after_a_reboot_the_time_is_at_most_five_seconds_ahead_unless_most_sources_share_the_error() {
     let leaps_ms = [1_000, 4_000, 9_000, 11_000, 59_000, 600_000, 8 * HOUR_MS];
     for error_ms in leaps_ms.into_iter().flat_map(|it| [it, -it]) {
         for down_ms in [0, 4_000, 30_000, 8 * HOUR_MS as u64] {
@@ -456,7 +455,7 @@ fn after_a_reboot_the_time_is_at_most_ten_seconds_ahead_unless_most_sources_shar
                 world.run(4 * STEADY_TO_SET_MS);
                 let case = format!("{error_ms} ms out, down for {down_ms} ms, with {sources:?}");
                 if let Some(ahead_ms) = world.error_ms() {
-                    assert!(ahead_ms <= SHORT_DOWNTIME_MS as i64, "{case}");
+                    assert!(ahead_ms <= 5_000, "{case}");
                     continue;
                 }
                 let mut world = world.with_sources(&[error_ms, 0, 0]);
@@ -469,13 +468,20 @@ fn after_a_reboot_the_time_is_at_most_ten_seconds_ahead_unless_most_sources_shar
 }
 
 #[test]
-fn each_reboot_adds_at_most_ten_seconds_to_the_lead_of_the_time() {
-    reboot_thrice(&[], [(9_500, Some(9)), (18_500, Some(18)), (29_000, None)]);
+fn with_no_source_even_a_quick_reboot_waits_for_the_operator_and_then_has_the_right_time() {
+    reboot_thrice(&[], [(9_500, None), (18_500, None), (29_000, None)]);
+    let mut world = after_downtime(SHORT_DOWNTIME_MS / 2, &[0; 5]);
+    world.run(STEP_MS);
+    assert_eq!(world.error_ms(), None);
+    let operator =
+        Outside::new([world.true_ms; 2], [world.true_ms - world.machines[0].booted_ms; 2]);
+    world.machines[0].clock.as_mut().unwrap().hear_operator(operator);
+    world.run(STEP_MS);
+    assert!(world.error_ms().unwrap().abs() < 50);
 }
 
-/// A known issue. Clocks that are a little ahead after a reboot look just like a short outage.
+/// Clocks that are a little ahead after a reboot look just like a short outage.
 #[test]
-#[should_panic(expected = "a reboot has put the time ahead")]
 fn with_no_source_no_reboot_puts_the_time_ahead() {
     let mut world = after_downtime(0, &[9_000; 5]);
     world.run(2 * STEADY_TO_SET_MS);
@@ -517,7 +523,6 @@ fn restored_tables_are_no_word_for_the_wall_clocks() {
     let clock = super::Clock::open(&folder.path().join("clock"), START_MS).unwrap();
     let mut clock = clock.state.into_inner();
     clock.hear_sources(Vec::new());
-    clock.asked_witnesses();
     for passed_ms in (0..=2 * STEADY_TO_SET_MS).step_by(STEP_MS as usize) {
         let (at_ms, wall_ms) = (now_ms + passed_ms, START_MS + HOUR_MS as u64 + passed_ms);
         clock.hear("own", clock.reading(wall_ms, false, at_ms), [at_ms; 2]);
