@@ -100,8 +100,10 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>, outages
     net.handle(move |_: Caller, NoteLogRecovery(log)| {
         this.clone().submit(Command::NoteLogRecovery(log))
     });
-    let this = server.clone();
-    net.handle(move |caller: Caller, call: ShowSignedHead| this.clone().check_head(caller, call));
+    let (this, asking) = (server.clone(), net.clone());
+    net.handle(move |caller: Caller, call: ShowSignedHead| {
+        this.clone().check_head(asking.clone(), caller, call)
+    });
     let this = server.clone();
     net.handle(move |_: Caller, Activate { version }| {
         this.clone().submit(Command::activate(version))
@@ -130,7 +132,12 @@ impl Server {
         Ok(self.replica.submit(command.into()).await.map(drop)?)
     }
 
-    async fn check_head(self, caller: Caller, call: ShowSignedHead) -> Result<(), CallError> {
+    async fn check_head(
+        self,
+        net: Net,
+        caller: Caller,
+        call: ShowSignedHead,
+    ) -> Result<(), CallError> {
         let params = self.clone().read(|it, _| it.schedule().newest().params.clone()).await?;
         let (chain_id, own) = (params.chain_id, params.ledger_key);
         let ShowSignedHead { signed, handovers } = call;
@@ -143,6 +150,9 @@ impl Server {
         };
         // A key that has been replaced proves nothing, since it may have been stolen.
         let is_own = move || Handover::lead_to(chain_id, &handovers, own, key);
+        if !self.replica.read(|ledger, _| ledger.skipped().reaches_back_to(signed.time_ms)) {
+            self.outages.ask_others(&net, &self.replica).await;
+        }
         let is_lost = self.replica.read(|ledger, tables| {
             ledger.has_silently_lost(&signed, tables) || self.outages.contradict(&signed, ledger)
         });

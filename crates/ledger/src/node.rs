@@ -83,7 +83,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         fatal = replica.failed() => Err(fatal.into()),
         ended = feeding => Ok(ended?),
         never = carry_over => never,
-        never = outages.keep(&replica) => never,
+        never = outages.keep(&node.net, &replica) => never,
         never = keep_time(&replica) => never,
         never = report(&replica, &keys, &node.health) => never,
     }

@@ -127,8 +127,8 @@ async fn followers_stop_when_the_log_loses_records_until_a_restore() {
 }
 
 /// With no archive and no builder, every ledger goes back to a disk from before a bank's command. The
-/// followers in `restarted` are down meanwhile, and while the ledgers then restart `more` times.
-async fn lose_a_command(restarted: &[&str], more: usize) {
+/// followers in `restarted` are down meanwhile, and during `afterwards`, which gets a time that was lost.
+async fn lose_a_command(restarted: &[&str], afterwards: impl AsyncFnOnce(&mut Devnet, u64)) {
     let (mut net, ledgers) = (start().await, replicas("ledger"));
     net.kill("builder-1").await;
     let without_archive = async |net: &Devnet, name: &str| {
@@ -151,14 +151,7 @@ async fn lose_a_command(restarted: &[&str], more: usize) {
         net.kill(name).await;
     }
     restart(&mut net, &ledgers, put_back).await;
-    for _ in 0..more {
-        for name in &ledgers {
-            net.until_ready(name).await;
-        }
-        // Checkpoints pass the jump in time meanwhile.
-        tokio::time::sleep(Duration::from_secs(4)).await;
-        restart(&mut net, &ledgers, async |_, _| ()).await;
-    }
+    afterwards(&mut net, made_ms).await;
     restarted.iter().for_each(|name| net.restart(name));
     until_closed_for_review(&net).await;
     net.run(&["operator", "reopen"]).await.succeeded();
@@ -169,17 +162,48 @@ async fn lose_a_command(restarted: &[&str], more: usize) {
 
 #[tokio::test]
 async fn a_running_follower_shows_harrowgate_a_loss_that_took_no_block() {
-    lose_a_command(&[], 0).await;
+    lose_a_command(&[], async |_, _| ()).await;
 }
 
 #[tokio::test]
 async fn a_restarted_follower_shows_harrowgate_a_loss_that_took_no_block() {
-    lose_a_command(&["rpc-1", "verifier-1"], 0).await;
+    lose_a_command(&["rpc-1", "verifier-1"], async |_, _| ()).await;
 }
 
 #[tokio::test]
 async fn a_loss_can_still_be_shown_after_the_replicas_have_restarted_again() {
-    lose_a_command(&["rpc-1", "verifier-1"], 1).await;
+    let restart_again = async |net: &mut Devnet, _| {
+        for name in &replicas("ledger") {
+            net.until_ready(name).await;
+        }
+        // Checkpoints pass the jump in time meanwhile.
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        restart(net, &replicas("ledger"), async |_, _| ()).await;
+    };
+    lose_a_command(&["rpc-1", "verifier-1"], restart_again).await;
+}
+
+/// A copy leaves a replica with tables from after the jump in time, and no record of that.
+#[tokio::test]
+async fn a_loss_can_still_be_shown_after_each_replica_in_turn_has_lost_its_record_of_the_jump() {
+    let forget_in_turn = async |net: &mut Devnet, lost_ms| {
+        let files = replicas("ledger").map(|it| net.node(&it).data_dir.join("outages.json"));
+        let has_jump = |file| {
+            let kept: Value = serde_json::from_slice(&fs::read(file).ok()?).ok()?;
+            let all: Vec<(u64, u64)> = serde_json::from_value(kept["skipped"].clone()).unwrap();
+            all.into_iter().find(|(from_ms, to_ms)| (*from_ms..*to_ms).contains(&lost_ms))
+        };
+        for file in &files {
+            eventually("a record of the jump", async || has_jump(file)).await;
+        }
+        // Checkpoints pass the jump in time meanwhile.
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        for (name, file) in replicas("ledger").into_iter().zip(&files) {
+            restart(net, &[name], async |_, _| fs::remove_file(file).unwrap()).await;
+            eventually("the replica learn of the jump", async || has_jump(file)).await;
+        }
+    };
+    lose_a_command(&["rpc-1", "verifier-1"], forget_in_turn).await;
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@
 //! loaded its tables, which include the jump from an old disk's time to the present. The node keeps
 //! the earlier ones in a file.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,13 @@ const SHORTEST_MS: u64 = 250;
 const MOST: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Skipped(VecDeque<(u64, u64)>);
+#[serde(transparent)]
+pub struct Skipped {
+    stretches: BTreeSet<(u64, u64)>,
+    /// The time from which every command has been noted.
+    #[serde(skip)]
+    since_ms: Option<u64>,
+}
 
 impl Ledger {
     pub fn skipped(&self) -> &Skipped {
@@ -29,22 +35,31 @@ impl Ledger {
 
 impl Skipped {
     pub fn note(&mut self, from_ms: u64, to_ms: u64) {
+        self.since_ms.get_or_insert(from_ms);
         if to_ms.saturating_sub(from_ms) >= SHORTEST_MS {
-            self.0.push_front((from_ms, to_ms));
-            self.0.truncate(MOST);
+            self.insert((from_ms, to_ms));
         }
     }
 
-    /// Adds the stretches of `other` that are later than all of these, and says if there were any.
-    pub fn add_later(&mut self, other: &Self) -> bool {
-        let last = self.0.front().copied();
-        let later = Vec::from_iter(other.0.iter().take_while(|it| Some(**it) > last));
-        later.iter().rev().for_each(|(from_ms, to_ms)| self.note(*from_ms, *to_ms));
-        !later.is_empty()
+    /// Says if the stretch is new, and not too old to keep.
+    fn insert(&mut self, stretch: (u64, u64)) -> bool {
+        self.stretches.insert(stretch)
+            && (self.stretches.len() <= MOST || self.stretches.pop_first() != Some(stretch))
+    }
+
+    /// Adds the stretches of `other`, and says if any was new.
+    pub fn add(&mut self, other: &Self) -> bool {
+        let new = &other.stretches - &self.stretches;
+        new.into_iter().filter(|stretch| self.insert(*stretch)).count() > 0
     }
 
     pub fn contains(&self, time_ms: u64) -> bool {
-        self.0.iter().any(|&(from_ms, to_ms)| from_ms < time_ms && time_ms < to_ms)
+        self.stretches.iter().any(|&(from_ms, to_ms)| from_ms < time_ms && time_ms < to_ms)
+    }
+
+    /// Whether a stretch over this time would have been noted here.
+    pub fn reaches_back_to(&self, time_ms: u64) -> bool {
+        self.since_ms.is_some_and(|since_ms| since_ms <= time_ms)
     }
 }
 
