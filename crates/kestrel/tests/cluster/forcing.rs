@@ -235,14 +235,9 @@ async fn a_verifier_goes_back_to_its_key_when_a_forced_ledger_undoes_a_change() 
     net.run(&["operator", "set-confirmer", participant, &key]).await.succeeded();
     // Nothing shows when the builder and the verifier have taken up the new key.
     tokio::time::sleep(Duration::from_secs(2)).await;
-    let head = async |net: &Devnet| net.client.rpc::<Value>("eth_blockNumber", json!([])).await;
-    let stuck_at = head(&net).await.unwrap();
     force(&mut net, Role::Ledger, "ledger-3").await;
     set_fault(&net, "verifier-1", None).await;
-    crate::restoring::reopen(&net).await;
-    // A send is rightly in doubt until the rpc node has followed the recovery.
-    eventually("a commit", async || head(&net).await.ok().filter(|it| *it != stuck_at)).await;
-    pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    tokio::join!(crate::restoring::reopen(&net), pay(&net.client, DEV_KEYS[0], PAYEE));
 }
 
 #[tokio::test]

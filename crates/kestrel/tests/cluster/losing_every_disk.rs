@@ -66,12 +66,15 @@ async fn restore_with_only(net: &Devnet, name: &str, flags: &[&str]) -> Ran {
 
 /// Restores both groups, and starts and reopens the chain.
 async fn bring_back(net: &mut Devnet, flags: &[&str]) {
+    restore_and_start(net, flags).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+}
+
+async fn restore_and_start(net: &mut Devnet, flags: &[&str]) {
     for name in ["log-1", "ledger-1"] {
         restore_with(net, name, flags).await.succeeded();
     }
     net.resume(&[]).await;
-    // The archives of earlier releases are at earlier versions.
-    net.run(&["operator", "reopen", "--keep-version"]).await.succeeded();
 }
 
 async fn restore_backup(net: &Devnet) {

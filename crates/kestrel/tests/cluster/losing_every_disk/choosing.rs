@@ -102,6 +102,15 @@ async fn a_drill_that_begins_after_the_chain_has_stopped_does_not_take_its_place
 
 #[tokio::test]
 async fn a_log_that_was_forced_is_not_paired_with_blocks_of_the_records_that_it_lost() {
+    force_a_log_that_lacks_a_blocks_records(force_as_advised).await;
+}
+
+#[tokio::test]
+async fn a_log_that_was_forced_without_the_archive_is_not_paired_with_blocks_that_it_lost() {
+    force_a_log_that_lacks_a_blocks_records(force_naming_nothing).await;
+}
+
+async fn force_a_log_that_lacks_a_blocks_records(force: impl AsyncFn(&Devnet, &str)) {
     let mut net = start_small(&["--logs", "1"]).await;
     let log = net.node("log-1").clone();
     let old = log.data_dir.with_extension("old");
@@ -117,7 +126,7 @@ async fn a_log_that_was_forced_is_not_paired_with_blocks_of_the_records_that_it_
     let config = log.config.to_str().unwrap();
     let warned = net.run(&["replica", "recover", "--config", config]).await.succeeded();
     assert!(warned.contains(REACHES_FURTHER), "{warned}");
-    force_naming_nothing(&net, config).await;
+    force(&net, config).await;
     net.restart("log-1");
     net.until_ready("log-1").await;
     // Other records take the log past the ledger's head again.
@@ -187,6 +196,10 @@ async fn refused_for_want_of_a_choice(net: &Devnet, why: &str) -> String {
     let name = listed.and_then(|line| line.split_whitespace().next()).map(str::to_owned);
     refused.failed_naming(&[why, "--history"]);
     name.unwrap()
+}
+
+async fn force_as_advised(net: &Devnet, config: &str) {
+    net.force(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
 }
 
 /// A group must be able to go on while the archive is away. It claims its epoch later.
@@ -416,13 +429,22 @@ async fn a_restore_that_was_given_up_unused_leaves_no_choice_to_make() {
 
 #[tokio::test]
 async fn recoveries_that_lost_nothing_leave_no_choice_to_make() {
+    restore_after_recoveries_that_lost_nothing(force_as_advised).await;
+}
+
+#[tokio::test]
+async fn recoveries_without_the_archive_that_lost_nothing_leave_no_choice_to_make() {
+    restore_after_recoveries_that_lost_nothing(force_naming_nothing).await;
+}
+
+async fn restore_after_recoveries_that_lost_nothing(force: impl AsyncFn(&Devnet, &str)) {
     let mut net = start_small(&["--logs", "1"]).await;
     let config = net.node("ledger-1").config.to_str().unwrap().to_owned();
     for count in [2, 3] {
         // Each history outlives the loss that a recovery is allowed.
         tokio::time::sleep(RESTORE_LOSS + Duration::from_secs(3)).await;
         net.kill("ledger-1").await;
-        force_naming_nothing(&net, &config).await;
+        force(&net, &config).await;
         net.restart("ledger-1");
         until_histories_have_snapshots(&net, count).await;
     }

@@ -10,7 +10,7 @@ use serde_json::json;
 use super::{
     bring_back,
     choosing::{end_the_drill, start_a_drill},
-    destroy, is_final, restore, until_archived, until_status_says,
+    destroy, is_final, restore, restore_and_start, until_archived, until_status_says,
 };
 use crate::{
     following::ONE_OF_EACH,
@@ -34,6 +34,11 @@ async fn assert_is_whole(net: &Devnet) {
     net.run(&["audit", "--from-genesis"]).await.succeeded();
 }
 
+pub async fn bring_back_at_its_version(net: &mut Devnet) {
+    restore_and_start(net, &[]).await;
+    net.run(&["operator", "reopen", "--keep-version"]).await.succeeded();
+}
+
 #[tokio::test]
 async fn the_archive_alone_brings_back_a_chain_that_was_restored_and_forced() {
     let net = start_on_archive(FORCED).await;
@@ -48,7 +53,7 @@ async fn its_leaders_record_their_epochs_and_leave_a_restore_no_choice_to_make()
     assert_is_whole(&net).await;
     until_archived(&net).await;
     destroy(&mut net).await;
-    bring_back(&mut net, &[]).await;
+    bring_back_at_its_version(&mut net).await;
     assert_is_whole(&net).await;
 }
 
@@ -73,7 +78,7 @@ async fn a_restore_that_was_given_up_is_neither_taken_nor_dropped_until_it_is_na
     until_archived(&net).await;
     net.run(&["bootstrap", "--replace", "0"]).await.succeeded();
     destroy(&mut net).await;
-    bring_back(&mut net, &[]).await;
+    bring_back_at_its_version(&mut net).await;
     assert_is_whole(&net).await;
 }
 

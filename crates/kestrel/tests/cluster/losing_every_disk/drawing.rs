@@ -21,7 +21,7 @@ use rand::{
 };
 
 use super::{
-    choosing::{RAN_AGAIN, end_the_drill, start_a_drill},
+    choosing::{RAN_AGAIN, end_the_drill, force_naming_nothing, start_a_drill},
     destroy, is_final, objects, restore_with, start_small, until_archived,
 };
 use crate::harness::{Devnet, pay};
@@ -106,7 +106,13 @@ async fn live_through(net: &mut Devnet, rng: &mut StdRng) -> (Vec<(B256, Instant
             Event::ForcedRecovery => {
                 net.kill("ledger-1").await;
                 let config = net.node("ledger-1").config.to_str().unwrap();
-                net.force(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+                // The drill was not declared, so a recovery after it has to name it.
+                if undone.is_empty() {
+                    force_naming_nothing(net, config).await;
+                } else {
+                    let force = ["replica", "recover", "--config", config, "--force"];
+                    net.force(&force).await.succeeded();
+                }
                 net.restart("ledger-1");
                 net.until_ready("ledger-1").await;
                 net.run(&["operator", "reopen"]).await.succeeded();
@@ -136,15 +142,17 @@ async fn whatever_the_archive_has_been_through_a_restore_is_right_or_refused() {
     let name = |path: PathBuf| Some(path.file_name()?.to_str()?.split_once('_')?.0.to_owned());
     let chain = snapshots.filter_map(name).max().unwrap();
     let record = net.home().join(".kestrel/bootstrap.json");
-    let recorded = fs::read(&record).unwrap();
-    for harms in 0..RESTORES {
-        // Each trial starts from the same moment, so the deployment forgets the last one too.
-        fs::write(&record, &recorded).unwrap();
+    let (recorded, mut later) = (fs::read(&record).unwrap(), Vec::new());
+    // Each trial starts from the same moment, but in the last the deployment knows of a later epoch.
+    // The archive is then an old copy, which takes the operator's consent.
+    for (harms, knows_more) in (0..RESTORES).map(|harms| (harms, false)).chain([(0, true)]) {
+        fs::write(&record, if knows_more { &later } else { &recorded }).unwrap();
         fs::remove_dir_all(net.home().join(".kestrel/archive")).unwrap();
         whole.keys().for_each(|path| fs::create_dir_all(path.parent().unwrap()).unwrap());
         put_back(&whole);
         (0..harms.min(2)).for_each(|_| harm(&net, &KINDS, rng));
         let both = async |flags: &[&str]| {
+            let flags = &[flags, knows_more.then_some("--accept-loss").as_slice()].concat();
             [restore_with(&net, "log-1", flags).await, restore_with(&net, "ledger-1", flags).await]
         };
         let mut restored = both(&[]).await;
@@ -170,5 +178,6 @@ async fn whatever_the_archive_has_been_through_a_restore_is_right_or_refused() {
         }
         net.run(&["audit", "--from-genesis"]).await.succeeded();
         destroy(&mut net).await;
+        later = fs::read(&record).unwrap();
     }
 }
