@@ -98,6 +98,29 @@ async fn with_no_archive_a_survivor_that_missed_a_recovery_still_outnumbers_it()
     assert!(last_recovery(&ledger.data_dir).unwrap() > Some(seen), "the recovery's number fell");
 }
 
+/// A known issue. Nothing that the restore can read has heard of the recovery's number.
+#[tokio::test]
+#[should_panic(expected = "the recovery's number fell")]
+async fn a_restore_outnumbers_a_recovery_of_which_no_witness_is_left() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    let (ledger, ahead_s) = (net.node("ledger-1").clone(), kestrel_net::unix_ms() / 1000 + 86_400);
+    net.kill("ledger-1").await;
+    let config = ledger.config.to_str().unwrap();
+    net.force(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+    // This is what the command writes on a machine whose clock is a day ahead.
+    number_recovery(&ledger.data_dir, ahead_s).unwrap();
+    net.restart("ledger-1");
+    let seen = until_recovery_is_above(&net, ahead_s - 1).await;
+
+    destroy(&mut net).await;
+    let archive = net.home().join(".kestrel/archive");
+    fs::remove_dir_all(&archive).and_then(|()| fs::create_dir(archive)).unwrap();
+    restore_backup(&net).await;
+    net.resume(&[]).await;
+    assert!(last_recovery(&ledger.data_dir).unwrap().unwrap() > seen, "the recovery's number fell");
+}
+
 #[tokio::test]
 async fn the_audit_of_a_second_drill_finds_no_fork_although_both_have_one_generation() {
     let mut net = start_small(&["--logs", "1"]).await;
