@@ -71,6 +71,16 @@ pub fn unix_s(term: u64) -> u64 {
     term / LEAP
 }
 
+/// Whether a leader that has `applied` this entry takes a command from the history numbered `made_s`.
+pub fn takes_command(applied: Option<LogId>, made_s: u64) -> bool {
+    history_of(applied) == made_s
+}
+
+/// The number of the last recovery before this entry, or 0.
+pub fn history_of(entry: Option<LogId>) -> u64 {
+    entry.map_or(0, |entry| unix_s(entry.leader_id.term))
+}
+
 /// Whether the group was forced to go on between these two neighbouring entries.
 pub fn lies_between(before: LogId, after: LogId) -> bool {
     leaps(before.leader_id.term, after.leader_id.term)

@@ -20,6 +20,7 @@ use crate::{
     Error, Machine, Permit, Status,
     apply::Applier,
     elect::Elections,
+    forced,
     queue::{Done, Priority, Queue},
     quorum::QuorumTracker,
     replica::{Raft, metrics_of},
@@ -65,7 +66,7 @@ impl<M: Machine> Proposer<M> {
                 let is_in_time = commands.is_empty() || !held.lock().has_ended();
                 let written = (is_in_time
                     && elections.takes_writes()
-                    && forced_s == own.forced_s())
+                    && forced::takes_command(own.last_applied(), forced_s))
                 .then(|| {
                     let (clock_ms, (rejoining, incarnations)) =
                         (applier.clock.now_ms(), own.take_rejoining());

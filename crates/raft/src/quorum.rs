@@ -140,7 +140,7 @@ impl QuorumTracker {
 
     /// See [`Replica::forced_s`](crate::Replica::forced_s).
     pub fn forced_s(&self) -> u64 {
-        self.last_applied().map_or(0, |last| forced::unix_s(last.leader_id.term))
+        forced::history_of(self.last_applied())
     }
 
     /// See [`OwnDisk::missing`].

@@ -2,37 +2,28 @@
 //!
 //! It only proposes commands, each of which names its segment and does nothing a second time. So a
 //! new leader goes on from the group's state, and nothing else waits for any of it.
-//!
-//! A drop needs the second store, the other replicas and the other group, any of which may hang. So
-//! drops have a loop of their own, and an upload waits only for the first store.
 
 use std::{future::ready, time::Duration};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use futures::{
-    StreamExt, TryStreamExt,
-    stream::{self, FuturesUnordered},
-};
+use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_archive::{Archive, Error};
 use kestrel_net::blocking;
 use kestrel_node::Node;
 use kestrel_protocol::{Position, Role, call};
 use kestrel_raft::{Machine, Replica};
 use metrics::{Gauge, counter, gauge};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{Progress, Segment, Step, problem, segments};
+use crate::{
+    Progress, Segment, Step,
+    rounds::{Group, ROUND, Rounds},
+    segments,
+};
 
-const ROUND: Duration = Duration::from_millis(500);
 const CALL_LIMIT: Duration = Duration::from_secs(10);
-/// A segment that fills slowly is sealed after this share of the window, or this long if that is less.
-const OPEN_SHARE: u32 = 4;
-const LONGEST_OPEN: Duration = Duration::from_secs(600);
-const SEGMENTS_AT_ONCE: usize = 3;
-const SEGMENTS_PER_ROUND: usize = 32;
 const LARGEST_MARK: usize = 16 << 10;
 
 /// Asks a replica for the size of an object in its own archive, if it finds one.
@@ -83,47 +74,17 @@ impl<O: Owner> Retention<O> {
             let archive = archive.clone();
             async move { Ok(archive.size(&name).await.ok()) }
         });
-        let problems = Mutex::new([None, None]);
-        let note = |job: usize, problem: Option<String>| {
-            let mut problems = problems.lock();
-            problems[job] = problem;
-            let first = problems.iter().flatten().next();
-            self.gauge("archive_failing").set(u8::from(first.is_some()));
-            self.node.health.set("archiveProblem", first);
+        let note = |problem: Option<&String>| {
+            self.gauge("archive_failing").set(u8::from(problem.is_some()));
+            self.node.health.set("archiveProblem", problem);
         };
-        tokio::join!(
-            self.repeat(
-                |progress, is_retry| self.archive_due(progress, is_retry),
-                |it| note(0, it)
-            ),
-            self.repeat(|progress, _| self.drop_due(progress), |it| note(1, it)),
-            self.report(),
-            self.scrub()
-        );
-    }
-
-    /// Runs `round` again and again while this replica leads, and tells it whether the last failed.
-    async fn repeat<Round: Future<Output = anyhow::Result<()>>>(
-        &self,
-        round: impl Fn(Progress, bool) -> Round,
-        note: impl Fn(Option<String>),
-    ) {
-        let (role, mut has_failed) = (self.node.role, false);
-        loop {
-            kestrel_net::next_tick(ROUND).await;
-            let is_leading = self.replica.status().borrow().leading;
-            let progress = if is_leading { self.progress().await } else { None };
-            let why = match progress {
-                Some(progress) => problem(round(progress, has_failed).await),
-                None => None,
-            };
-            let problem = why.map(|why| format!("the {role}'s disks keep growing: {why}"));
-            if let Some(problem) = problem.as_ref().filter(|_| !has_failed) {
-                tracing::warn!("{problem}");
-            }
-            has_failed = problem.is_some();
-            note(problem);
-        }
+        let rounds = Rounds {
+            group: self,
+            role: self.node.role,
+            archive: &self.archive,
+            window: self.window,
+        };
+        tokio::join!(rounds.run(note), self.report(), self.scrub());
     }
 
     async fn report(&self) {
@@ -144,60 +105,22 @@ impl<O: Owner> Retention<O> {
         }
     }
 
-    fn age(&self, time_ms: u64) -> Duration {
-        Duration::from_millis(self.replica.now_ms().saturating_sub(time_ms))
+    pub(crate) fn gauge(&self, name: &str) -> Gauge {
+        gauge!(format!("kestrel_{}_{name}", self.node.role))
+    }
+}
+
+impl<O: Owner> Group for Retention<O> {
+    fn is_leading(&self) -> bool {
+        self.replica.status().borrow().leading
     }
 
-    async fn archive_due(
-        &self,
-        Progress { open, archived_end, .. }: Progress,
-        is_retry: bool,
-    ) -> anyhow::Result<()> {
-        let waiting = self.sealed(archived_end, SEGMENTS_PER_ROUND).await;
-        let is_old =
-            open.bytes > 0 && self.age(open.first_ms) >= LONGEST_OPEN.min(self.window / OPEN_SHARE);
-        if is_old {
-            self.propose(Step::Seal(open.first)).await?;
-        }
-        if is_retry {
-            self.archive.probe().await?;
-        }
-        self.for_each(waiting, async |segment| self.upload(segment).await, Step::Archived).await
+    fn now_ms(&self) -> u64 {
+        self.replica.now_ms()
     }
 
-    async fn drop_due(
-        &self,
-        Progress { archived_end, kept_from, .. }: Progress,
-    ) -> anyhow::Result<()> {
-        let mut due = self.sealed(kept_from, SEGMENTS_PER_ROUND).await;
-        due.retain(|segment| {
-            segment.end <= archived_end && self.age(segment.last_ms) >= self.window
-        });
-        if !due.is_empty() {
-            let needed_from_ms = self.owner.needed_from_ms().await?;
-            due.retain(|segment| segment.last_ms < needed_from_ms);
-        }
-        if !due.is_empty() {
-            self.check_shared().await?;
-        }
-        self.for_each(due, async |segment| self.confirm(segment).await, Step::Drop).await
-    }
-
-    /// Proposes `done` for each segment in turn, once `work` has succeeded for it.
-    async fn for_each<Work: Future<Output = anyhow::Result<()>>>(
-        &self,
-        segments: Vec<Segment>,
-        work: impl Fn(Segment) -> Work,
-        done: fn(Position) -> Step,
-    ) -> anyhow::Result<()> {
-        let firsts: Vec<_> = segments.iter().map(|segment| segment.first).collect();
-        let work: Vec<_> = segments.into_iter().map(work).collect();
-        let mut worked = stream::iter(work).buffered(SEGMENTS_AT_ONCE);
-        for first in firsts {
-            worked.try_next().await?;
-            self.propose(done(first)).await?;
-        }
-        Ok(())
+    async fn needed_from_ms(&self) -> anyhow::Result<u64> {
+        self.owner.needed_from_ms().await
     }
 
     async fn propose(&self, step: Step) -> Result<(), kestrel_raft::Error> {
@@ -209,7 +132,7 @@ impl<O: Owner> Retention<O> {
         blocking(move || segments::sealed(&replica.view(), first).take(most).collect()).await
     }
 
-    pub(crate) async fn upload(&self, segment: Segment) -> anyhow::Result<()> {
+    async fn upload(&self, segment: Segment) -> anyhow::Result<()> {
         let replica = self.replica.clone();
         let file = blocking(move || {
             let file = Bytes::from(segment.object(&replica.view()));
@@ -217,19 +140,6 @@ impl<O: Owner> Retention<O> {
         });
         let file = file.await.with_context(|| format!("this disk lacks {}", segment.name()))?;
         Ok(self.archive.store(&segment.name(), file).await?)
-    }
-
-    /// The upload may be a whole window old, so the last chance to mend it is taken, in both stores.
-    async fn confirm(&self, segment: Segment) -> anyhow::Result<()> {
-        match segment.scrub(&self.archive).await {
-            Err(error) if error.is_loss() => {
-                tracing::warn!(%error, "archiving a segment again");
-                self.upload(segment).await?;
-                segment.scrub(&self.archive).await?;
-            }
-            scrubbed => scrubbed?,
-        }
-        Ok(())
     }
 
     /// A folder that is not shared would leave each segment on whichever machines had led. Finding
@@ -256,12 +166,8 @@ impl<O: Owner> Retention<O> {
         Ok(())
     }
 
-    pub(crate) async fn progress(&self) -> Option<Progress> {
+    async fn progress(&self) -> Option<Progress> {
         let replica = self.replica.clone();
         blocking(move || replica.read(|machine, _| O::progress(machine))).await
-    }
-
-    pub(crate) fn gauge(&self, name: &str) -> Gauge {
-        gauge!(format!("kestrel_{}_{name}", self.node.role))
     }
 }

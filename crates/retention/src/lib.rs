@@ -25,6 +25,7 @@ mod lineage;
 mod listener;
 mod manifest;
 mod rota;
+mod rounds;
 mod scrub;
 mod segments;
 mod sharing;

@@ -20,7 +20,7 @@ use tokio::{
 };
 
 use self::findings::Findings;
-use crate::{Owner, Retention, Segment, sealed, suspects::Stamps};
+use crate::{Owner, Retention, Segment, rounds::Group, sealed, suspects::Stamps};
 
 const LEAST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(60);

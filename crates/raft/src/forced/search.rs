@@ -1,7 +1,7 @@
 //! A seeded search over forced recoveries, with replicas that are killed during one or sleep through one.
 //!
-//! Raft is modelled, with whole logs for messages. The terms of recoveries, who may stand, and when a
-//! read may be answered are the replica's own rules.
+//! Raft is modelled, with whole logs for messages. The terms of recoveries, who may stand, when a
+//! read may be answered and which commands a leader takes are the replica's own rules.
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -69,7 +69,7 @@ impl Group {
             15 => self.force_from(own),
             16 => self.go_on(),
             17..25 => self.stand(own),
-            25..45 => self.read(own),
+            25..45 => self.serve(own),
             _ if !member.leads => {}
             45..60 => member.append(),
             _ => self.replicate(own, other),
@@ -145,13 +145,22 @@ impl Group {
         }
     }
 
-    fn read(&mut self, own: usize) {
+    /// The member forwards a command that it has made from its state, and answers a read.
+    fn serve(&mut self, own: usize) {
         let confirmed_commit = |leader: &Member| {
             self.majority(|it| leader.leads && it.ballot == leader.ballot)?;
             leader.log[..leader.applied].last().copied().filter(|it| it.leader_id == leader.ballot)
         };
-        let Some(commit) = self.members.iter().find_map(confirmed_commit) else { return };
+        let confirmed = self.members.iter().find_map(|it| Some((it, confirmed_commit(it)?)));
+        let Some((leader, commit)) = confirmed else { return };
         let state = &self.members[own].log[..self.members[own].applied];
+        if super::takes_command(Some(commit), super::history_of(state.last().copied())) {
+            assert!(
+                leader.log.starts_with(state),
+                "seed {}: a command of an undone history",
+                self.seed
+            );
+        }
         let at = Checkpoint { applied: state.last().copied(), ..Checkpoint::default() };
         if Applied::from(&at).includes(commit) {
             assert!(state.contains(&commit), "seed {}: a read of an undone history", self.seed);
