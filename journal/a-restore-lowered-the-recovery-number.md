@@ -11,3 +11,6 @@
 **Test.** `a_restore_outnumbers_a_recovery_that_only_followers_remember`.
 
 **Cost.** None beyond [the followers' note of the log](followers-did-not-witness-the-log.md).
+
+**What has no fix.** With no follower and no archive, a restore has the same inputs whatever number the lost recovery took, so no rule can outnumber it. Adding a day only moves the bound. Ranking by the generation first would make the number fall
+when a restore is undone. `a_restore_outnumbers_a_recovery_of_which_no_witness_is_left` is expected to fail.

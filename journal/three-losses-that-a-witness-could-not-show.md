@@ -14,6 +14,6 @@ Believing a replaced key for a while was rejected, since its thief could then cl
 
 **Cost.** A follower makes ten small writes a second, in place and with no sync. A ledger replica syncs one small file after each election.
 
-**What is left.** A loss after the last heartbeat has no witness. A leader that was refilled by a copy after the jump does not know of it. A replica knows which key a rotation replaced only until it restarts, and followers ask at once.
+**What is left.** A loss after the last heartbeat has no witness. A leader that was refilled by a copy [now asks the others](a-refilled-leader-missed-a-loss.md). A replica knows which key a rotation replaced only until it restarts, and followers ask at once.
 
 **Tests.** `a_new_stream_shows_the_very_last_head_even_if_its_own_time_is_earlier`, `a_loss_can_still_be_shown_after_the_replicas_have_restarted_again` and `a_disk_from_between_overlapping_rotations_can_be_shown_each_later_key`.

@@ -20,7 +20,6 @@ but a whole group no longer serves by itself then. A leap of a wall clock holds 
 **What has no fix.** Hosts that never stand still, and reach neither the archive nor a survivor, get exactly the inputs of a chain whose archive is away. Any rule that stops the first stops the second, which is promised to move.
 A pause of under 10 s counts as none, so that a restart does not stop such a chain either.
 
-**Still open.** A model that tested this from outside found that replaced hosts serve if their archive's place has been emptied, as after a move. They take it for a new archive, and claim an epoch there.
-A fix has to hold back that claim too, and must still let a chain get its first archive.
+Later fixes cover [an emptied archive](woken-hosts-served-from-an-emptied-archive.md), [a recovery without the archive](a-recovery-without-the-archive-stopped-nobody.md) and [two gaps in the check](two-gaps-in-the-check-on-waking.md).
 
 **Tests.** Those in `losing_every_disk::replacing::waking`, of which `replaced_hosts_that_never_paused_and_reach_no_witness_acknowledge_nothing` is expected to fail, and `the_ledger_is_forced_back_from_its_one_surviving_disk`.
