@@ -26,6 +26,8 @@ async fn run(seed: u64) -> usize {
     let now_ms = || began.elapsed().as_millis() as u64;
     let (other_runs, heard_ms) = (Cell::new(true), Cell::new(0));
     let (mut newest, mut has_archive, mut inherited) = (None::<Piece>, true, 0);
+    // The other group may have started and stopped at any time at which nobody listened.
+    let mut unwatched_until_ms = 0;
     for _ in 0..TERMS {
         let (listener, elected_ms) = (Listener::default(), now_ms());
         let archived = newest.filter(|_| has_archive).and_then(|it| Some((it.word?, it.stored_ms)));
@@ -39,7 +41,7 @@ async fn run(seed: u64) -> usize {
                 let word = listener.last_word();
                 match word {
                     Some(word) => assert!(
-                        heard_ms.get() <= word + LOSS_MS,
+                        heard_ms.get() <= word + LOSS_MS && unwatched_until_ms <= word,
                         "seed {seed}: a word hides a loss"
                     ),
                     None => assert!(!is_unbroken, "seed {seed}: an election has lost the word"),
@@ -55,7 +57,11 @@ async fn run(seed: u64) -> usize {
             () = listener.listen(elected_ms, ready(Ok(archived)), ask) => unreachable!(),
             () = lead => {}
         }
-        sleep(Duration::from_millis(rng.random_range(0..2 * LOSS_MS))).await;
+        let gap_ms = rng.random_range(0..2 * LOSS_MS);
+        sleep(Duration::from_millis(gap_ms)).await;
+        if gap_ms > LOSS_MS {
+            unwatched_until_ms = now_ms();
+        }
     }
     inherited
 }
