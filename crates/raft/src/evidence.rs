@@ -11,7 +11,7 @@ use openraft::{EntryPayload, raft::AppendEntriesRequest};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Fatal, Machine,
+    Fatal, Machine, forced,
     order::DiskState,
     quorum::QuorumTracker,
     replica::Raft,
@@ -108,14 +108,24 @@ fn contradict(ours: LogId, theirs: LogId) -> bool {
     }
 }
 
+/// Whether a recovery lies between `leader` and this replica's `ballot`. The operator has then given up
+/// what only that leader committed, so it is no evidence against this replica.
+pub fn was_given_up(leader: LeaderId, ballot: Option<LeaderId>) -> bool {
+    ballot.is_some_and(|ballot| forced::leaps(leader.term, ballot.term))
+}
+
 /// An entry in `request` that rules out `committed`, for a replica that has voted for `ballot`.
 fn in_append(
     committed: LogId,
     ballot: Option<LeaderId>,
     request: &AppendEntriesRequest<Types>,
 ) -> Option<LogId> {
+    let (leader, ballot) = (request.vote.leader_id, ballot.max(Some(committed.leader_id)));
+    if was_given_up(leader, ballot) {
+        return None;
+    }
     // A deposed leader may well hold entries that were never committed.
-    let is_current = Some(request.vote.leader_id) >= ballot.max(Some(committed.leader_id));
+    let is_current = Some(leader) >= ballot;
     let held = request.entries.iter().map(|entry| entry.log_id).chain(request.prev_log_id);
     let mut claims = held.filter(|_| is_current).chain(request.leader_commit);
     claims.find(|theirs| contradict(committed, *theirs))
@@ -227,6 +237,19 @@ mod tests {
         }
         assert_eq!(shown(3, id(3, 10), id(1, 1)), None);
         assert_eq!(shown(3, id(3, 10), id(3, 9)), Some(id(3, 9)));
+    }
+
+    #[test]
+    fn after_a_recovery_only_the_leader_that_slept_through_it_is_contradicted() {
+        let heard = |own: LogId, commit: LogId| {
+            let vote = Vote::new_committed(commit.leader_id.term, 1);
+            let (prev_log_id, entries, leader_commit) = (None, Vec::new(), Some(commit));
+            let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit };
+            in_append(own, Some(own.leader_id), &request)
+        };
+        let (undone, recovered) = (id(1, 763), id(forced::term(1_800_000_000, 1), 59));
+        assert_eq!(heard(recovered, undone), None, "a woken leader stops the recovered group");
+        assert_eq!(heard(undone, recovered), Some(recovered));
     }
 
     #[test]

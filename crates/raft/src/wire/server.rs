@@ -22,7 +22,7 @@ use crate::{
     clock::ReadClock,
     copy::{Copies, hold_until_caught_up, pins},
     elect,
-    evidence::HistoryCheck,
+    evidence::{HistoryCheck, was_given_up},
     identity::Gate,
     order::DiskState,
     read_index::{ReadBallot, ReadCommit, ReadIndex, own_commit},
@@ -228,6 +228,9 @@ impl<M: Machine> Server<M> {
         let applier = &self.replica.0.applier;
         let own_order = applier.folder.order().map_err(stopped)?;
         let write = applier.last_write().await.map_err(stopped)?;
+        if was_given_up(order.vote.leader_id, self.replica.0.quorum.ballot()) {
+            return self.current_vote().await;
+        }
         self.history.copy(&at, DiskState { write: write.map(|it| it.entry), order: own_order })?;
         if at.applied.is_some_and(|last| last.leader_id > order.vote.leader_id) {
             return Err(stopped("the copy is from after the caller's time as leader"));
