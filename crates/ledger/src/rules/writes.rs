@@ -128,6 +128,9 @@ impl Ledger {
             | Action::SetCurrency(_)
             | Action::AppointOfficer(_)
             | Action::CancelRequest(_) => Err(CommandError::Forbidden),
+            Action::RemoveReader(_) if self.is_spent_first_token(&secret) => {
+                Err(CommandError::FirstToken)
+            }
             // A leak must be easy to end, whatever has happened to the bank.
             Action::RemoveReader(ref old) => self.remove_reader(write.party, &old.name, tables),
             _ if self.is_retired(bank) => Err(CommandError::BankRetired),

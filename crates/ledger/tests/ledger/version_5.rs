@@ -2,8 +2,8 @@
 
 use alloy_primitives::Address;
 use kestrel_ledger::rules::{
-    Action, Command, CommandError, Edit, Expiry, Kind, NewHoldTime, NewParams, NewToken, Party,
-    Rotation, token_hash,
+    Action, Command, CommandError, Edit, Expiry, Kind, NewHoldTime, NewParams, NewReader, NewToken,
+    Party, ReaderName, Rotation, token_hash,
 };
 use kestrel_protocol::{
     Answer, Leg, Question, Reason,
@@ -14,6 +14,7 @@ use kestrel_protocol::{
 
 use crate::{
     blocks::{CHAIN_ID, key},
+    mandates::with_two_officers,
     movements::with_approver,
     payments::denials,
     world::{HOLD_MS, World, leg},
@@ -136,4 +137,13 @@ fn a_confirmers_first_key_cannot_replace_itself_once_there_are_two_officers() {
     world.write("approver", Action::RotateOwnToken(own.into())).unwrap();
     assert_eq!(replace(&mut world, ("north", 1), "north", "taken"), Err(Refusal::FirstKey));
     replace(&mut world, ("west", 2), "own", "next").unwrap();
+}
+
+#[test]
+fn a_first_token_that_only_reads_removes_no_read_only_token() {
+    let mut world = with_approver();
+    let auditor = NewReader { name: "auditor".into(), token_hash: token_hash("reads") };
+    world.write("alder", Action::AddReader(auditor.into())).unwrap();
+    let remove = Action::RemoveReader(ReaderName { name: "auditor".into() }.into());
+    assert_eq!(with_two_officers(world).write("alder", remove), Err(CommandError::FirstToken));
 }
