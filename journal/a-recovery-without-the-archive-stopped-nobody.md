@@ -14,4 +14,4 @@ Having the late claim name its parent was rejected again, since a trial on a cop
 
 **What is left.** Old hosts that never stood still, or that read the archive before the forced group has claimed its epoch, go on until the operator names them. `kestrel status` fails on both clusters until then.
 
-**Test.** `hosts_that_wake_after_a_recovery_without_the_archive_acknowledge_nothing`.
+**Tests.** `hosts_that_wake_after_a_recovery_without_the_archive_acknowledge_nothing`, and `hosts_that_wake_before_the_archive_knows_of_a_recovery_acknowledge_nothing`, which is expected to fail.

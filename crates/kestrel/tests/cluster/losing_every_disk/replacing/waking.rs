@@ -219,24 +219,47 @@ async fn a_pause_that_only_the_wall_clock_shows_counts_while_the_archive_is_away
     confirm(&net).await;
 }
 
-#[tokio::test]
-async fn hosts_that_wake_after_a_recovery_without_the_archive_acknowledge_nothing() {
+/// Forces the ledger while the archive is away, and later starts it on its disk from before that.
+async fn wake_after_a_recovery(meanwhile: impl AsyncFnOnce(&mut Devnet)) -> Devnet {
     let mut net = start_small(&["--logs", "1"]).await;
     until_archived(&net).await;
     net.stop().await;
     let ledger = net.node("ledger-1").clone();
     keep_disk(&ledger);
     force_naming_nothing(&net, ledger.config.to_str().unwrap()).await;
-    REPLICAS.iter().for_each(|name| net.restart(name));
-    let claim = eventually("its claim", async || objects(&net, "/epochs/2.mark").pop());
-    tokio::join!(claim, sleep(RESTORE_LOSS));
+    tokio::join!(meanwhile(&mut net), sleep(RESTORE_LOSS));
 
-    net.kill("ledger-1").await;
     fs::remove_dir_all(&ledger.data_dir).unwrap();
     fs::rename(ledger.data_dir.with_extension("old"), &ledger.data_dir).unwrap();
     kestrel_raft::admin::erase_mark(&ledger.data_dir).unwrap();
     net.restart("ledger-1");
+    net
+}
+
+#[tokio::test]
+async fn hosts_that_wake_after_a_recovery_without_the_archive_acknowledge_nothing() {
+    let claim = async |net: &mut Devnet| {
+        REPLICAS.iter().for_each(|name| net.restart(name));
+        eventually("its claim", async || objects(net, "/epochs/2.mark").pop()).await;
+        net.kill("ledger-1").await;
+    };
+    let net = wake_after_a_recovery(claim).await;
     assert_waits(&net, "a later recovery in epoch 2").await;
     // The recovery may have been a trial on a copied disk.
     confirm(&net).await;
+}
+
+/// A known issue. Nothing that these hosts reach has heard of the recovery.
+#[tokio::test]
+#[should_panic(expected = "a replaced host has acknowledged a transfer")]
+async fn hosts_that_wake_before_the_archive_knows_of_a_recovery_acknowledge_nothing() {
+    let run_without_the_archive = async |net: &mut Devnet| {
+        let [archive, away] = [".kestrel/archive", "away"].map(|name| net.home().join(name));
+        fs::rename(&archive, &away).unwrap();
+        net.restart("ledger-1");
+        net.until_ready("ledger-1").await;
+        net.kill("ledger-1").await;
+        fs::rename(away, archive).unwrap();
+    };
+    assert_waits(&wake_after_a_recovery(run_without_the_archive).await, "a later recovery").await;
 }
