@@ -98,6 +98,7 @@ pub fn spawn(parts: &Parts, node: &Node) -> Local {
 }
 
 const NO_ROOM_FOR_RESULT: Error = Error::Busy("too many large results are waiting at this node");
+const NO_ROOM_FOR_PARAMS: Error = Error::Busy("too many large calls are waiting at this node");
 
 type ReadMethod = Box<dyn Fn(Vec<RawParams>) -> Answers + Send + Sync>;
 
@@ -156,6 +157,7 @@ struct Api {
     subscriptions: Budget,
     old_statuses: Budget,
     results: Budget,
+    parsed_values: Budget,
     block_replies: blocks::Replies,
     head_outcomes: Memo<Json>,
     brief_head_outcomes: Memo<Json>,
@@ -187,6 +189,7 @@ impl Api {
             subscriptions: jsonrpc::subscription_budget(settings),
             old_statuses: Budget::new(subscriptions::OLD_STATUSES),
             results: Budget::new(limits::RESULTS),
+            parsed_values: Budget::new(limits::PARSED_VALUES),
             block_replies: Default::default(),
             head_outcomes: Memo::default(),
             brief_head_outcomes: Memo::default(),
@@ -224,7 +227,7 @@ fn watch_bytes(terms: usize) -> usize {
     limits::SUBSCRIPTION_BYTES + terms * limits::TERM_BYTES
 }
 
-fn json(value: &impl Serialize) -> Result<Json> {
+pub fn json(value: &impl Serialize) -> Result<Json> {
     serde_json::value::to_raw_value(value).map_err(|error| Error::Unavailable(error.to_string()))
 }
 
@@ -292,9 +295,22 @@ impl Methods {
         name: &'static str,
         method: impl Fn(Arc<Api>, Params) -> Replying + Send + Sync + 'static,
     ) {
-        let api = self.api.clone();
+        let (api, method) = (self.api.clone(), Arc::new(method));
         let answer_all = move |calls: Vec<RawParams>| {
-            let ask = |params: RawParams| method(api.clone(), params.into_owned());
+            let ask = |params: RawParams| {
+                let (api, params) = (api.clone(), params.into_owned());
+                let values = params::count_values(params.as_str().unwrap_or_default());
+                // A call with too many is never parsed.
+                if values <= limits::FEW_VALUES || values > limits::PARAM_VALUES {
+                    return method(api, params).left_future();
+                }
+                let method = method.clone();
+                let counted = async move {
+                    let _room = api.parsed_values.take(values).await.or(Err(NO_ROOM_FOR_PARAMS))?;
+                    method(api, params).await
+                };
+                counted.boxed().right_future()
+            };
             join_all(calls.into_iter().map(ask)).boxed()
         };
         self.table.insert(name, Box::new(answer_all));

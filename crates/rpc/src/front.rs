@@ -25,10 +25,9 @@ use crate::{
     hold::{BRIEF_PATH, Holds, RECEIPT, WALLET_URL, add_sync_send},
     limits, page,
     read::head_check::noting_staleness,
-    send::Admission,
+    send::{Admission, SEND},
 };
 
-const SEND: &str = "eth_sendRawTransaction";
 const CHECK_HEAD: &str = "kestrel_checkHead";
 const RECOVERED: &str =
     "cannot tell: this batch may have answers from before a recovery; ask again";

@@ -14,6 +14,15 @@ pub const SERVER: jsonrpc::Limits = jsonrpc::Limits {
 
 /// The JSON values in one call's parameters. Parsed, a value can take a hundred times its text.
 pub const PARAM_VALUES: usize = 32_768;
+/// The values in the parameters of running calls, but for calls with no more than [`FEW_VALUES`].
+pub const PARSED_VALUES: Shape = Shape {
+    name: "parameters",
+    capacity: 16 * PARAM_VALUES,
+    client_share: 8 * PARAM_VALUES,
+    reserve: Reserve { capacity: 2 * PARAM_VALUES, per_connection: 1_024, longest_use: None },
+    longest_wait: READ_QUEUE_TIME,
+};
+pub const FEW_VALUES: usize = 32;
 /// A receipt with more bytes of logs than this is rendered on a worker.
 pub const BRIEF_RECEIPT_BYTES: usize = 16 << 10;
 

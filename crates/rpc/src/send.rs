@@ -47,6 +47,7 @@ use crate::{
     limits::{CHECK_QUEUE_TIME, SEND_TIME, SEND_UNIT_BYTES, SENDS},
 };
 
+pub const SEND: &str = "eth_sendRawTransaction";
 /// The most sends in a group.
 const GROUP: usize = 64;
 /// Each group holds a unit of [`SENDS`] or more. One that found these queues full would be in doubt.

@@ -176,11 +176,21 @@ impl Running<'_> {
             let (jobs, count) = lanes.entry(method.budget).or_default();
             *count += 1;
             match method.kind {
-                Kind::Grouped(_) => {
-                    groups.entry(&call.method).or_insert((method, Vec::new())).1.push(index)
-                }
+                Kind::Grouped(_) => groups
+                    .entry(call.method.as_deref())
+                    .or_insert((method, Vec::new()))
+                    .1
+                    .push(index),
                 _ => jobs.push_back(Job::One(method, index)),
             }
+        }
+        let hosts = groups.iter().filter_map(|(name, (method, _))| Some((*name, method.guest?)));
+        for (host, guest) in Vec::from_iter(hosts) {
+            let guests = groups.remove(&Some(guest)).map(|(_, indices)| indices);
+            groups.entry(host).and_modify(|(_, indices)| {
+                indices.extend(guests.into_iter().flatten());
+                indices.sort_unstable();
+            });
         }
         for (method, indices) in groups.into_values() {
             lanes.entry(method.budget).or_default().0.push_front(Job::Group(method, indices));
@@ -260,7 +270,9 @@ impl Running<'_> {
         indices: Vec<usize>,
     ) -> Vec<(usize, Answer)> {
         let Kind::Grouped(call) = &method.kind else { unreachable!("only these are grouped") };
-        let answers = call(&indices.iter().map(|at| calls[*at].params()).collect::<Vec<_>>());
+        let is_guest = |index: usize| calls[indices[index]].method.as_deref() == method.guest;
+        let answers =
+            call(&Vec::from_iter(indices.iter().map(|at| calls[*at].params())), &is_guest);
         let answers = answers.await;
         assert_eq!(answers.len(), indices.len(), "a grouped method answers each call");
         let count = |(at, answer): (usize, _)| (at, self.count(method, &calls[at], answer));

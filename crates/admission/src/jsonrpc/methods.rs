@@ -20,9 +20,13 @@ pub type Params = jsonrpsee::types::Params<'static>;
 /// error ends it with that reason.
 pub type Push = Box<dyn FnOnce(Sink) -> BoxFuture<'static, Result<(), String>> + Send>;
 
+/// Whether the call at this index of a group is of its [guest](Methods::add_grouped_with).
+type IsGuest<'a> = &'a dyn Fn(usize) -> bool;
 type Handler<T> = Box<dyn Fn(Params) -> BoxFuture<'static, T> + Send + Sync>;
 type GroupHandler = Box<
-    dyn Fn(&[jsonrpsee::types::Params]) -> BoxFuture<'static, Vec<Answer<Encoded>>> + Send + Sync,
+    dyn Fn(&[jsonrpsee::types::Params], IsGuest) -> BoxFuture<'static, Vec<Answer<Encoded>>>
+        + Send
+        + Sync,
 >;
 type OtherHandler = Box<dyn Fn(&str, Params) -> BoxFuture<'static, Answer<Encoded>> + Send + Sync>;
 type Amends = Box<dyn Fn(&Params) -> Option<ErrorObjectOwned> + Send + Sync>;
@@ -58,6 +62,7 @@ pub(super) struct Method {
     /// Which of the budgets its calls wait for.
     pub budget: Option<usize>,
     pub amends: Option<Amends>,
+    pub guest: Option<&'static str>,
     omits_own_data: bool,
 }
 
@@ -98,8 +103,25 @@ impl Methods {
         name: &'static str,
         method: impl Fn(&[jsonrpsee::types::Params]) -> F + Send + Sync + 'static,
     ) {
+        self.add_grouped_with(name, None, move |calls, _| method(calls));
+    }
+
+    /// The same. In a request that has both, it also gets the calls of `guest`, a grouped method of the
+    /// same budget, so that the two keep one order.
+    pub fn add_grouped_with<
+        R: Into<Encoded> + 'static,
+        F: Future<Output = Vec<Answer<R>>> + Send + 'static,
+    >(
+        &mut self,
+        name: &'static str,
+        guest: Option<&'static str>,
+        method: impl Fn(&[jsonrpsee::types::Params], IsGuest) -> F + Send + Sync + 'static,
+    ) {
         let encoded = |all: Vec<Answer<R>>| all.into_iter().map(|it| it.map(R::into)).collect();
-        self.insert(name, Kind::Grouped(Box::new(move |calls| method(calls).map(encoded).boxed())));
+        let handler: GroupHandler =
+            Box::new(move |calls, is_guest| method(calls, is_guest).map(encoded).boxed());
+        self.insert(name, Kind::Grouped(handler));
+        self.by_name.get_mut(name).expect("it was added").guest = guest;
     }
 
     /// Gives `answer` every call of a method that has not been added, with that method's name.
@@ -164,7 +186,7 @@ impl Methods {
     }
 
     fn method(&self, kind: Kind) -> Method {
-        Method { kind, budget: self.budget, amends: None, omits_own_data: false }
+        Method { kind, budget: self.budget, amends: None, guest: None, omits_own_data: false }
     }
 
     fn insert(&mut self, name: &'static str, kind: Kind) {

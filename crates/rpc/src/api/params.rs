@@ -48,7 +48,7 @@ impl<'a> Args<'a> {
 }
 
 /// Each value in a list or an object follows its opening bracket or a comma.
-fn count_values(json: &str) -> usize {
+pub fn count_values(json: &str) -> usize {
     let (mut count, mut is_in_string, mut bytes) = (0, false, json.bytes());
     while let Some(byte) = bytes.next() {
         match byte {

@@ -21,17 +21,21 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Holds;
 use crate::{
-    api::Args,
+    api::{Args, json},
     error::{Error, Result},
     limits::{LONGEST_SYNC_SEND, SERVER, SHORTEST_HOLD},
-    send::Admission,
+    send::{Admission, SEND},
 };
 
 const SYNC_SEND: &str = "eth_sendRawTransactionSync";
 
 pub fn add_sync_send(table: &mut Methods, admission: Arc<Admission>, holds: Arc<Holds>) {
-    table.add_grouped(SYNC_SEND, move |calls| {
-        answer_all(admission.clone(), holds.clone(), calls.iter().map(parse).collect())
+    table.add_grouped_with(SYNC_SEND, Some(SEND), move |calls, is_plain| {
+        let calls = calls.iter().enumerate().map(|(index, call)| match is_plain(index) {
+            true => Ok((Args::only_hex(call, "transaction")?, None)),
+            false => parse(call).map(|(raw, deadline)| (raw, Some(deadline))),
+        });
+        answer_all(admission.clone(), holds.clone(), calls.collect())
     });
     table.answer_if_withheld(SYNC_SEND, |call| {
         parse(call).ok().map(|(raw, _)| Error::NotFinal(keccak256(raw)).into())
@@ -47,10 +51,11 @@ fn parse(call: &Params) -> Result<(Bytes, Instant)> {
     Ok((raw, Instant::now() + patience))
 }
 
+/// A call with no deadline is a plain send.
 async fn answer_all(
     admission: Arc<Admission>,
     holds: Arc<Holds>,
-    calls: Vec<Result<(Bytes, Instant)>>,
+    calls: Vec<Result<(Bytes, Option<Instant>)>>,
 ) -> Vec<Answer<Encoded>> {
     let raws = calls.iter().flatten().map(|(raw, _)| raw.clone()).collect();
     // Boxed, so that its memory is free while the calls wait.
@@ -63,9 +68,9 @@ async fn answer_all(
         });
         async move {
             let (hash, sent, deadline) = call?;
-            if let Err(error) = sent {
-                return Ok((hash, Err(error), sent_at));
-            }
+            let Some(deadline) = deadline.filter(|_| sent.is_ok()) else {
+                return Ok((hash, sent.and_then(|hash| Ok(json(&hash)?.into())), sent_at));
+            };
             let fits = |it: &Encoded| {
                 reply_bytes.fetch_add(it.get().len(), Relaxed) <= SERVER.response_bytes
             };

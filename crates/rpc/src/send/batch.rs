@@ -30,8 +30,10 @@ use crate::{backend::Counted, error::Result};
 
 /// How long the repeats of a caller that is being shed may wait to be told so.
 const CROWDED_TIME: Duration = Duration::from_millis(200);
-/// How many new wallets of one wave may each be funded by the one before. The rest are in doubt.
-const FUNDING_ROUNDS: usize = 8;
+/// How often one wave may stop for a send whose funds the earlier ones may bring. Later such sends are
+/// in doubt, as they are once the batch has only this long left.
+const FUNDING_ROUNDS: usize = 64;
+const LAST_ROUND_TIME: Duration = Duration::from_secs(3);
 pub const UNJUDGED: &str = "it may have to be rejected, which takes long";
 
 pub struct Batch<'a> {
@@ -128,8 +130,9 @@ impl<'a> Batch<'a> {
             let counted = together(counted.into_iter().chain([wave.groups[0].counted.take()]));
             let mut cases = Vec::from_iter(wave.cases());
             Gaps::default().shed_behind(&mut cases);
-            let undecided = if rounds_left > 0 { Verdict::Suspect } else { Verdict::InDoubt };
-            if !reopen_unfunded(&mut cases, &undecided) || rounds_left == 0 {
+            let is_last = rounds_left == 0 || Instant::now() + LAST_ROUND_TIME >= self.deadline;
+            let undecided = if is_last { Verdict::InDoubt } else { Verdict::Suspect };
+            if !reopen_unfunded(&mut cases, &undecided) || is_last {
                 let appender = &self.admission.appender;
                 self.in_time(appender.append(&mut cases, counted, vec![], self.deadline)).await;
                 break;

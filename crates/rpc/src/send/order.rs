@@ -1,7 +1,9 @@
-//! Keeps a batch in nonce order from being shed with a gap.
+//! Keeps a batch in order, and from being shed with a gap.
 //!
 //! The log may turn one append away and take the next. So a sender's sends leave for it only once
 //! that sender's earlier ones in the batch have been answered, and are shed if those were.
+//!
+//! A send that has to be judged afresh holds back all that follow it, since they may depend on it.
 
 use alloy_primitives::{
     Address,
@@ -26,14 +28,11 @@ impl Gaps {
     }
 
     fn note_if_shed(&mut self, case: &Case) {
-        if matches!(case.verdict, Verdict::Shed(_)) {
-            self.note(case);
-        }
-    }
-
-    fn note(&mut self, case: &Case) {
         let record = &case.tx.record;
-        if record.nonce >= case.tx.sealed_nonce && self.before(case).is_none() {
+        if matches!(case.verdict, Verdict::Shed(_))
+            && record.nonce >= case.tx.sealed_nonce
+            && self.before(case).is_none()
+        {
             self.0.insert(record.sender, (record.nonce, case.verdict.clone()));
         }
     }
@@ -44,17 +43,13 @@ impl Gaps {
     }
 }
 
-/// The cases that follow none of their sender's which has yet to be judged afresh. Any such case could
-/// leave a gap, or take the nonce or the funds by which the earlier one is judged.
+/// The cases before the first that may yet pass when it is judged afresh.
 pub fn not_behind_suspects<'a>(cases: &'a mut [&mut Case]) -> Vec<&'a mut Case> {
-    let mut suspects = Gaps::default();
-    let is_clear = |case: &&mut Case| {
-        if case.verdict == Verdict::Suspect {
-            suspects.note(case);
-        }
-        case.verdict != Verdict::Passes || !suspects.0.contains_key(&case.tx.record.sender)
-    };
-    cases.iter_mut().map(|case| &mut **case).filter(is_clear).collect()
+    cases.iter_mut().map(|case| &mut **case).take_while(|case| !may_pass_later(case)).collect()
+}
+
+fn may_pass_later(Case { tx, verdict, .. }: &Case) -> bool {
+    *verdict == Verdict::Suspect && tx.record.nonce >= tx.sealed_nonce
 }
 
 /// Takes back each rejection for funds that follows a send which is yet to be appended, and so may
@@ -73,13 +68,17 @@ pub fn reopen_unfunded(cases: &mut [&mut Case], undecided: &Verdict) -> bool {
 #[derive(Default)]
 pub struct Order {
     on_their_way: AddressSet,
+    /// Whether one of those may pass only later.
+    has_suspect: bool,
     gaps: Gaps,
 }
 
 impl Order {
     pub fn must_wait(&self, case: &Case) -> bool {
         match case.verdict {
-            Verdict::Passes => self.on_their_way.contains(&case.tx.record.sender),
+            Verdict::Passes => {
+                self.has_suspect || self.on_their_way.contains(&case.tx.record.sender)
+            }
             // Any earlier send may bring its funds.
             Verdict::Suspect => !self.on_their_way.is_empty(),
             _ => false,
@@ -92,11 +91,13 @@ impl Order {
         let leaving = cases.iter().filter(|case| may_be_appended(case));
         let senders = Vec::from_iter(leaving.map(|case| case.tx.record.sender));
         self.on_their_way.extend(&senders);
+        self.has_suspect |= cases.iter().any(|case| may_pass_later(case));
         senders
     }
 
     pub fn end(&mut self, senders: &[Address], cases: &[&mut Case]) {
         senders.iter().for_each(|sender| _ = self.on_their_way.remove(sender));
+        self.has_suspect &= !self.on_their_way.is_empty();
         cases.iter().for_each(|case| self.gaps.note_if_shed(case));
     }
 }

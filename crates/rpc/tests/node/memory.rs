@@ -114,3 +114,18 @@ async fn outputs_do_not_pile_up_while_their_legs_are_checked() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn parsed_parameters_do_not_pile_up() {
+    if is_alone() {
+        let (_world, rpc) = World::start().await;
+        let note = Vec::from([r#"{"":0}"#; 16_000]).join(",");
+        let options = format!(r#"{{"limit":1,"tracerConfig":{{"note":[{note}]}}}}"#);
+        let call =
+            request(0, "debug_traceCall", json!([{ "to": Address::ZERO }, "latest", "OPTIONS"]));
+        let call = call.to_string().replace(r#""OPTIONS""#, &options);
+        let replies = rpc.post(format!("[{}]", vec![call; 130].join(","))).await;
+        assert_eq!(replies.as_array().unwrap().iter().find(|it| it.get("result").is_none()), None);
+        assert_peak_below(600, "debug_traceCall");
+    }
+}

@@ -183,9 +183,9 @@ async fn no_later_nonce_overtakes_a_send_that_is_shed_after_a_second_look() {
         stores.append(alice().pay(0, bob().address, testing::BALANCE / 2));
         stores.backlog_is_full_for = Some(needy.hash);
     }
-    let answers = send_batch(&rpc, &[&needy, &later, &alice().pay(1, PAYEE, 1)]).await;
-    assert!(is_shed(&answers[0], &needy) && answers[2].is_ok(), "{answers:?}");
-    assert!(is_shed(&answers[1], &later), "{:?} follows a gap", answers[1]);
+    let answers = send_batch(&rpc, &[&alice().pay(1, PAYEE, 1), &needy, &later]).await;
+    assert!(answers[0].is_ok() && is_shed(&answers[1], &needy), "{answers:?}");
+    assert!(is_shed(&answers[2], &later), "{:?} follows a gap", answers[2]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -220,4 +220,33 @@ async fn a_later_send_of_a_batch_does_not_change_why_an_earlier_one_is_rejected(
     let answers = send_batch(&rpc, &batch.each_ref()).await;
     assert_eq!(answers[0].as_ref().unwrap_err()["data"]["reason"], "insufficient_funds");
     assert_eq!(answers[1], Ok(json!(batch[1].hash)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_send_of_a_batch_overtakes_one_that_an_earlier_send_has_funded() {
+    let (world, rpc) = World::start().await;
+    let new = testing::Wallet::new(99);
+    let mut batch = vec![alice().pay(0, new.address, testing::BALANCE / 2), new.pay(0, PAYEE, 1)];
+    // They fill several groups.
+    batch.extend((0..200).map(|nonce| bob().pay(nonce, PAYEE, 1)));
+    assert!(send_batch(&rpc, &Vec::from_iter(&batch)).await.iter().all(Result::is_ok));
+    let block = world.finalize(&rpc).await;
+    assert!(block.txs.iter().map(|tx| tx.hash).eq(batch.iter().map(|tx| tx.hash)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn plain_and_synchronous_sends_of_one_batch_keep_their_order() {
+    let (world, rpc) = World::start().await;
+    let txs = Vec::from_iter((0..3).flat_map(|it| [alice(), bob()].map(|w| w.pay(it, PAYEE, 1))));
+    let call = |(id, tx): (usize, &SignedTx)| match id % 2 {
+        0 => request(id, "eth_sendRawTransaction", json!([tx.raw])),
+        _ => request(id, "eth_sendRawTransactionSync", json!([tx.raw, 1])),
+    };
+    let replies = rpc.post(Value::from_iter(txs.iter().enumerate().map(call)).to_string()).await;
+    assert_eq!(
+        (&replies[4]["result"], &replies[5]["error"]["code"]),
+        (&json!(txs[4].hash), &json!(4))
+    );
+    let block = world.finalize(&rpc).await;
+    assert!(block.txs.iter().map(|tx| tx.hash).eq(txs.iter().map(|tx| tx.hash)));
 }
