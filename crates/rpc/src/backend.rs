@@ -53,8 +53,9 @@ pub trait Backend: Send + Sync {
 
     fn subscribe(&self, method: &str, params: Params) -> BoxFuture<'static, Answer<Push>>;
 
-    /// The head's number, for when `eth_blockNumber` fails beside a send.
-    fn name_trusted_head(&self) -> BoxFuture<'_, u64>;
+    /// The head's number, for when `eth_blockNumber` fails beside a send. `None` if a recovery may have
+    /// undone it.
+    fn name_trusted_head(&self) -> BoxFuture<'_, Option<u64>>;
 
     /// The head's number and its end in the log, once that is not `number`. It can go back.
     fn head_after(&self, number: u64) -> BoxFuture<'_, (u64, Position)>;

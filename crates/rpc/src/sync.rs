@@ -1,14 +1,12 @@
 //! How this node stands against the rest of the cluster.
 
 use std::{
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
 use kestrel_node::{Health, data_dir::DataIdentity, heard::HEARING_LASTS};
+use kestrel_protocol::ledger::Heartbeat;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -51,6 +49,22 @@ pub enum PeersHead {
     Recovered,
 }
 
+/// A head's number, which only rises until Harrowgate is next forced to recover.
+#[derive(Default)]
+pub struct HighestHead(Mutex<(u64, u64)>);
+
+impl HighestHead {
+    pub fn raise(&self, forced_s: u64, number: u64) {
+        let mut highest = self.0.lock();
+        *highest = (forced_s, number).max(*highest);
+    }
+
+    fn get(&self, forced_s: u64) -> u64 {
+        let (noted_s, number) = *self.0.lock();
+        if noted_s == forced_s { number } else { 0 }
+    }
+}
+
 pub struct SyncState {
     blocks: Arc<Blocks>,
     /// The generation of the chain that this run follows. Only a restore raises it.
@@ -68,9 +82,9 @@ pub struct SyncState {
     /// See [`Health::is_isolated`].
     pub is_isolated: watch::Sender<bool>,
     /// The highest head that a replica of the log has named to this node.
-    pub logs_head: Mutex<u64>,
+    pub logs_head: HighestHead,
     /// The highest that a client has been told by [`Self::name_trusted_head`].
-    named_head: AtomicU64,
+    named_head: HighestHead,
 }
 
 impl SyncState {
@@ -86,8 +100,8 @@ impl SyncState {
             peers_told_at: Mutex::default(),
             is_stranded: watch::Sender::new(false),
             is_isolated: watch::Sender::new(false),
-            logs_head: Mutex::default(),
-            named_head: AtomicU64::new(0),
+            logs_head: HighestHead::default(),
+            named_head: HighestHead::default(),
         }
     }
 
@@ -135,17 +149,19 @@ impl SyncState {
     }
 
     fn is_behind_peers(&self) -> bool {
-        let named = PeersHead::At(self.named_head.load(Ordering::SeqCst));
+        let named = PeersHead::At(self.named_head.get(self.progress.heartbeat().forced_s));
         let peers_head = *self.peers_head.lock();
         peers_head.max(named) > PeersHead::At(self.blocks.head_number())
     }
 
     /// The newest head that a replica has vouched for, to tell a client. Builders and other rpc nodes
     /// may lie. This node is then behind until it has that block, so that no later read goes back.
-    pub fn name_trusted_head(&self) -> u64 {
-        let logs_head = *self.logs_head.lock();
-        let head = logs_head.max(self.progress.heartbeat().number).max(self.blocks.head_number());
-        self.named_head.fetch_max(head, Ordering::SeqCst).max(head)
+    pub fn name_trusted_head(&self) -> Option<u64> {
+        let Heartbeat { number, forced_s, .. } = self.progress.heartbeat();
+        (!self.may_be_undone()).then_some(())?;
+        let head = self.logs_head.get(forced_s).max(number).max(self.blocks.head_number());
+        self.named_head.raise(forced_s, head);
+        Some(self.named_head.get(forced_s).max(head))
     }
 
     /// Stricter than [`Self::harrowgate_reachable`], which outlasts an election.

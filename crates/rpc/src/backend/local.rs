@@ -56,7 +56,7 @@ impl Backend for Local {
             .boxed()
     }
 
-    fn name_trusted_head(&self) -> BoxFuture<'_, u64> {
+    fn name_trusted_head(&self) -> BoxFuture<'_, Option<u64>> {
         ready(self.parts.sync.name_trusted_head()).boxed()
     }
 

@@ -246,15 +246,15 @@ impl Backend for Remote {
         subscription::start(self.0.clone(), method.into(), text_of(&params)).boxed()
     }
 
-    fn name_trusted_head(&self) -> BoxFuture<'_, u64> {
+    fn name_trusted_head(&self) -> BoxFuture<'_, Option<u64>> {
         Box::pin(async {
             mark_stale();
             let number =
                 match self.0.ask(Caller::current().connection_id(), Topic::TrustedHead).await {
                     Some((Told::TrustedHead { number }, _)) => number,
-                    _ => 0,
+                    _ => Some(self.0.shown_head.load(SeqCst)).filter(|shown| *shown > 0)?,
                 };
-            self.0.shown_head.fetch_max(number, SeqCst).max(number)
+            Some(self.0.shown_head.fetch_max(number, SeqCst).max(number))
         })
     }
 

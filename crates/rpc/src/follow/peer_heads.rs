@@ -27,8 +27,7 @@ pub async fn watch(blocks: &Blocks, sync: &SyncState, net: &Net) -> ! {
                 let mut heads = ask_peers(net, role, GetHeardHead(known)).map(from_wire);
                 while let Some(head) = heads.next().await {
                     if let (Role::Log, PeersHead::At(number)) = (role, head) {
-                        let mut highest = sync.logs_head.lock();
-                        *highest = number.max(*highest);
+                        sync.logs_head.raise(known.forced_s, number);
                     }
                     if head != PeersHead::Unknown && !sync.hears_harrowgate() {
                         *sync.peers_told_at.lock() = Some(Instant::now());

@@ -43,6 +43,6 @@ impl SendersHead {
             sleep_until((arrived + TOGETHER).into()).await;
         }
         (self.backend.can_judge() && has_sent()).then_some(())?;
-        Some(self.backend.name_trusted_head().await)
+        self.backend.name_trusted_head().await
     }
 }

@@ -284,3 +284,45 @@ async fn a_node_that_has_named_a_head_which_it_lacks_gives_no_lower_one() {
     world.stores().ledger_is_down_for = None;
     rpc.wait_for("eth_getBlockByNumber", finalized, |it| it["number"] == hex(1)).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_head_that_was_named_beside_a_send_is_forgotten_once_a_recovery_has_undone_it() {
+    let (world, rpc) = World::start().await;
+    world.stores().log_tells_head = true;
+    commit_unheard(&world);
+    commit_unheard(&world);
+    rpc.wait_for("eth_syncing", json!([]), |it| it["highestBlock"] == hex(2)).await;
+    let payment = alice().pay(0, PAYEE, 1);
+    let ask =
+        async || tokio::join!(rpc.try_call("eth_blockNumber", json!([])), rpc.try_send(&payment)).0;
+    until(async || ask().await == Ok(hex(2))).await;
+
+    world.stores().commits.clear();
+    world.stores().forced_s = 1;
+    world.stores().ledger_is_down_for = None;
+    until(async || rpc.node.data.recovery() == 1 && rpc.node.health.is_ready()).await;
+    let pipeline = |is_it: bool| {
+        rpc.wait_for("kestrel_getPipeline", json!([]), move |it| it["harrowgateReachable"] == is_it)
+    };
+    pipeline(true).await;
+    world.stores().ledger_is_down = true;
+    pipeline(false).await;
+    until(async || ask().await.inspect(|head| assert_eq!(*head, hex(0))).is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_head_that_a_recovery_may_have_undone_is_named_beside_a_send() {
+    let (world, rpc) = World::start().await;
+    let front = world.front("front-1", 1).await;
+    world.finalize(&front).await;
+    world.stores().ledger_is_down = true;
+    // It stays in the moment between hearing of a recovery and comparing its head.
+    rpc.node.data.note_forced(kestrel_protocol::Role::Ledger, 1);
+    let payment = alice().pay(0, PAYEE, 1);
+    for node in [&rpc, &front] {
+        until(async || node.node.data.recovery() == 1).await;
+        let (head, _) =
+            tokio::join!(node.try_call("eth_blockNumber", json!([])), node.try_send(&payment));
+        assert_eq!(head.unwrap_err()["code"], -32002);
+    }
+}

@@ -33,7 +33,8 @@ pub struct Stores {
     fence: Fence,
     /// The timestamp of the next record. It moves only at a cut.
     now_ms: u64,
-    commits: Vec<Proposal>,
+    genesis: Proposal,
+    pub commits: Vec<Proposal>,
     builder: Chain,
     judge: Judge,
     epoch: u64,
@@ -128,6 +129,7 @@ impl Stores {
             fence: Fence::default(),
             settles_before_appends_of: None,
             now_ms: testing::CREATED_MS,
+            genesis: genesis.proposal(),
             commits: Vec::new(),
             builder: Chain::new(genesis),
             judge: Judge { params, denials: HashMap::new(), is_paused: false, amendment: None },
@@ -354,7 +356,7 @@ impl Stores {
     }
 
     fn heartbeat(&self) -> Heartbeat {
-        let head = self.commits.last().cloned().unwrap_or_else(|| self.builder.head().proposal());
+        let head = self.commits.last().unwrap_or(&self.genesis);
         Heartbeat {
             time_ms: self.clock_ms(),
             number: head.header.number,

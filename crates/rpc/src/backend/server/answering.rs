@@ -76,7 +76,10 @@ impl Question {
             Topic::Unfinished { hash, number } => {
                 Told::Unfinished { found: self.find(hash, number).await }
             }
-            Topic::TrustedHead => Told::TrustedHead { number: backend.name_trusted_head().await },
+            Topic::TrustedHead => {
+                let number = backend.name_trusted_head().await;
+                number.map_or(Told::Nothing, |number| Told::TrustedHead { number })
+            }
             Topic::HeadAfter { number } => {
                 let (number, end) = backend.head_after(number).await;
                 Told::Head { number, end }
