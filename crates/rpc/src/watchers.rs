@@ -2,6 +2,7 @@
 //! behind is cut off.
 
 use std::{
+    collections::VecDeque,
     hash::Hash,
     sync::{
         Arc,
@@ -14,7 +15,7 @@ use kestrel_admission::{Caller, Client};
 use kestrel_chain::Tx;
 use kestrel_protocol::TxHash;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::mpsc;
+use tokio::sync::Notify;
 
 use crate::{
     error::{Error, Result},
@@ -91,7 +92,8 @@ struct Watcher {
     owner: Owner,
     interest: Interest,
     /// `None` once the subscriber has been cut off.
-    queue: Mutex<Option<mpsc::UnboundedSender<Arc<[Change]>>>>,
+    queue: Mutex<Option<VecDeque<Arc<[Change]>>>>,
+    offered: Notify,
     /// Changes in the queue. This is the queue's bound.
     backlog: AtomicUsize,
     /// Changes in the queues of all filtered watchers, if this is one.
@@ -113,11 +115,19 @@ impl Watcher {
         if backlog > SUBSCRIBER_BACKLOG || (is_lagging && self.all_backlogs.iter().any(is_crowded))
         {
             *queue = None;
+            self.taken(backlog);
         }
-        queue.take_if(|queue| {
+        if let Some(queue) = &mut *queue {
             self.counts().for_each(|backlog| _ = backlog.fetch_add(count, Ordering::Relaxed));
-            queue.send(changes).is_err()
-        });
+            queue.push_back(changes);
+        }
+        self.offered.notify_one();
+    }
+
+    /// The oldest changes, if any wait. `None` once the subscriber has been cut off.
+    fn take(&self) -> Option<Option<Arc<[Change]>>> {
+        let mut queue = self.queue.lock();
+        Some(queue.as_mut()?.pop_front().inspect(|changes| self.taken(changes.len())))
     }
 
     fn taken(&self, count: usize) {
@@ -150,11 +160,10 @@ impl Watchers {
     }
 
     fn watch_for(self: &Arc<Self>, owner: Owner, interest: Interest) -> Result<Watch> {
-        let (queue, changes) = mpsc::unbounded_channel();
-        let (queue, backlog) = (Mutex::new(Some(queue)), AtomicUsize::new(0));
+        let (queue, (offered, backlog)) = (Mutex::new(Some(VecDeque::new())), Default::default());
         let mut index = self.0.write();
         let all_backlogs = (interest.terms() > 0).then(|| index.backlogs.clone());
-        let watcher = Arc::new(Watcher { owner, interest, queue, backlog, all_backlogs });
+        let watcher = Arc::new(Watcher { owner, interest, queue, offered, backlog, all_backlogs });
         let interest = &watcher.interest;
         let by_hash = interest.hashes.iter().filter_map(|it| index.by_hash.get(it));
         let by_sender = interest.senders.iter().filter_map(|it| index.by_sender.get(it));
@@ -176,7 +185,7 @@ impl Watchers {
         let by_sender = if is_crowded { &mut index.by_sole_sender } else { &mut index.by_sender };
         link(by_sender, &interest.senders, &watcher);
         drop(index);
-        Ok(Watch { watchers: self.clone(), watcher, changes })
+        Ok(Watch { watchers: self.clone(), watcher })
     }
 
     /// Those of `txs` whose change to `stage` anybody would hear of. It does not read them if nobody listens.
@@ -284,7 +293,6 @@ fn unlink<Key: Eq + Hash>(lists: &mut Lists<Key>, keys: &[Key], watcher: &Arc<Wa
 pub struct Watch {
     watchers: Arc<Watchers>,
     watcher: Arc<Watcher>,
-    changes: mpsc::UnboundedReceiver<Arc<[Change]>>,
 }
 
 impl Watch {
@@ -294,19 +302,22 @@ impl Watch {
 
     /// The next changes, or `None` once the subscriber has been cut off.
     pub async fn next(&mut self) -> Option<Arc<[Change]>> {
-        let changes = self.changes.recv().await?;
-        self.watcher.taken(changes.len());
-        Some(changes)
+        tokio::task::consume_budget().await;
+        loop {
+            match self.watcher.take()? {
+                Some(changes) => return Some(changes),
+                None => self.watcher.offered.notified().await,
+            }
+        }
     }
 
     /// The changes that are waiting, or `None` once the subscriber has been cut off.
     pub fn drain(&mut self) -> Option<Vec<Change>> {
         let mut drained = Vec::new();
-        while let Ok(changes) = self.changes.try_recv() {
+        while let Some(changes) = self.watcher.take()? {
             drained.extend_from_slice(&changes);
         }
-        self.watcher.taken(drained.len());
-        (!self.changes.is_closed()).then_some(drained)
+        Some(drained)
     }
 }
 
@@ -402,7 +413,7 @@ mod tests {
         drop(kept);
         let changes = [accepted(1, 1), accepted(2, 2), accepted(3, 1)];
         watchers.publish(Stage::Accepted, changes.into_iter());
-        let shares = [&mut wallet, &mut other].map(|it| it.changes.try_recv().unwrap());
+        let shares = [&mut wallet, &mut other].map(|it| it.watcher.take().flatten().unwrap());
         assert_eq!(*shares[0], [changes[0], changes[2]]);
         assert!(Arc::ptr_eq(&shares[0], &shares[1]), "each watcher costs a copy");
         drop((wallet, other));
@@ -441,5 +452,14 @@ mod tests {
             assert_eq!(reading.drain().unwrap().len(), SUBSCRIBER_BACKLOG / 10);
         }
         assert_eq!(stuck.drain(), None);
+    }
+
+    #[test]
+    fn a_subscriber_that_is_cut_off_keeps_no_changes() {
+        let watchers = Arc::new(Watchers::default());
+        let watch = watchers.watch(Interest::arrivals()).unwrap();
+        let changes: Arc<[Change]> = vec![accepted(1, 1); 1_000].into();
+        (0..SUBSCRIBER_BACKLOG / 1_000 + 2).for_each(|_| watch.watcher.offer(changes.clone()));
+        assert_eq!(Arc::strong_count(&changes), 1);
     }
 }

@@ -118,3 +118,20 @@ async fn a_subscriber_that_stops_reading_holds_no_worker() {
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_outage_of_the_log_does_not_end_a_subscription_to_a_hash_that_the_node_lacks() {
+    let (world, rpc) = World::start().await;
+    let [unsent, paid] = [alice(), bob()].map(|it| it.pay(0, PAYEE, 1));
+    rpc.send(&paid).await;
+    world.finalize(&rpc).await;
+    world.stores().log_is_down = true;
+    let filter = json!({ "hashes": [paid.hash, unsent.hash], "statuses": ["finalized"] });
+    let mut pushes = rpc.subscribe("kestrel", json!(["transactionStatus", filter])).await;
+    expect(&mut pushes, &paid, "finalized").await;
+
+    world.stores().log_is_down = false;
+    world.stores().append(unsent.clone());
+    world.finalize(&rpc).await;
+    expect(&mut pushes, &unsent, "finalized").await;
+}

@@ -6,7 +6,7 @@ use crate::error::Result;
 
 /// It outlasts a brief outage of the archive.
 const PATIENCE: Duration = Duration::from_secs(30);
-const RETRY_AFTER: Duration = Duration::from_millis(500);
+pub const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// The searches of the history that one subscription makes at once.
 pub const SEARCHES: usize = 16;
 

@@ -1,6 +1,6 @@
 //! The `transactionStatus` subscription.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use alloy_primitives::{Address, map::B256Map};
 use kestrel_admission::Shape;
@@ -11,11 +11,12 @@ use tokio::task::JoinSet;
 
 use super::{
     Api, Sink, json,
-    patience::{SEARCHES, patiently},
+    patience::{RETRY_AFTER, SEARCHES, patiently},
     too_slow,
 };
 use crate::{
     error::{Error, Result},
+    follow::progress::Progress,
     limits::{CALLS, SUBSCRIPTION_TERMS},
     read::{
         reach::{is_out_of_reach, without_archive},
@@ -34,6 +35,8 @@ pub const OLD_STATUSES: Shape =
 const AUTHENTICATED: usize = 256;
 /// Final refusals that may wait for a search of the history. Past this the subscription ends.
 const DOUBTS: usize = 16_384;
+
+type Found = Vec<Result<Option<Status>>>;
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -75,23 +78,22 @@ impl TryFrom<Request> for Interest {
 pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
     let Interest { hashes, stages, .. } = watch.interest().clone();
     let listed = hashes.iter().map(|hash| (*hash, Listed::default())).collect();
-    let mut subscriber = Subscriber { api, sink, stages, listed, doubted: VecDeque::new() };
+    let mut subscriber =
+        Subscriber { api, sink, stages, listed, doubted: VecDeque::new(), unfound: Vec::new() };
 
     for hashes in hashes.chunks(LOOKUPS) {
         let found = first_statuses(api, hashes).await;
-        // A queued change may be older than what was found. The changes then tell it all, in order.
-        subscriber.forward(&watch.drain().ok_or_else(too_slow)?).await?;
-        for (&hash, status) in hashes.iter().zip(found) {
-            let has_changed = subscriber.listed[&hash].has_changed;
-            if let Some(status) = status?.filter(|it| it.stage().is_final() || !has_changed) {
-                subscriber.tell(hash, status).await?;
-            }
-        }
+        subscriber.tell_first(&mut watch, hashes, found).await?;
     }
 
     // No other change waits for a search, which may need the archive.
-    let mut searches = JoinSet::new();
+    let (mut searches, mut retries) = (JoinSet::new(), JoinSet::new());
     loop {
+        if retries.is_empty() && !subscriber.unfound.is_empty() {
+            let hashes =
+                subscriber.unfound.split_off(subscriber.unfound.len().saturating_sub(LOOKUPS));
+            retries.spawn(look_again(api.statuses.clone(), api.sync.progress.clone(), hashes));
+        }
         while searches.len() < SEARCHES
             && let Some(change) = subscriber.doubted.pop_front()
         {
@@ -99,6 +101,10 @@ pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
         }
         tokio::select! {
             changes = watch.next() => subscriber.forward(&changes.ok_or_else(too_slow)?).await?,
+            Some(retried) = retries.join_next() => {
+                let (hashes, found) = retried.expect("a lookup does not panic");
+                subscriber.tell_first(&mut watch, &hashes, found).await?;
+            }
             Some(searched) = searches.join_next() => {
                 if let Some(Change { hash, status, .. }) = searched.expect("a search does not panic")? {
                     subscriber.tell(hash, status).await?;
@@ -109,7 +115,7 @@ pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
 }
 
 /// Those that need the archive wait in a line of their own, so that no others wait for it.
-async fn first_statuses(api: &Api, hashes: &[TxHash]) -> Vec<Result<Option<Status>>> {
+async fn first_statuses(api: &Api, hashes: &[TxHash]) -> Found {
     let mut found = without_archive(api.statuses.first_statuses(hashes)).await;
     let old = found.iter_mut().zip(hashes).filter(|(status, _)| is_out_of_reach(status));
     let (places, hashes): (Vec<_>, Vec<TxHash>) = old.map(|(it, hash)| (it, *hash)).unzip();
@@ -119,6 +125,20 @@ async fn first_statuses(api: &Api, hashes: &[TxHash]) -> Vec<Result<Option<Statu
         places.into_iter().zip(statuses).for_each(|(place, status)| *place = status);
     }
     found
+}
+
+async fn look_again(
+    statuses: Arc<Statuses>,
+    progress: Arc<Progress>,
+    hashes: Vec<TxHash>,
+) -> (Vec<TxHash>, Found) {
+    loop {
+        tokio::time::sleep(RETRY_AFTER).await;
+        if progress.log_reachable(Instant::now()) {
+            let found = statuses.first_statuses(&hashes).await;
+            return (hashes, found);
+        }
+    }
 }
 
 /// A doubted refusal, unless its hash has an earlier outcome.
@@ -134,6 +154,8 @@ struct Subscriber<'a> {
     listed: B256Map<Listed>,
     /// Final refusals that may be of later copies.
     doubted: VecDeque<Change>,
+    /// Listed hashes whose lookup found the log away, or this node busy.
+    unfound: Vec<TxHash>,
 }
 
 #[derive(Default)]
@@ -144,6 +166,26 @@ struct Listed {
 }
 
 impl Subscriber<'_> {
+    async fn tell_first(
+        &mut self,
+        watch: &mut Watch,
+        hashes: &[TxHash],
+        found: Found,
+    ) -> Result<()> {
+        // A queued change may be older than what was found. The changes then tell it all, in order.
+        self.forward(&watch.drain().ok_or_else(too_slow)?).await?;
+        for (&hash, status) in hashes.iter().zip(found) {
+            let has_changed = self.listed[&hash].has_changed;
+            if matches!(status, Err(Error::Unavailable(_) | Error::Busy(_))) {
+                self.unfound.push(hash);
+            } else if let Some(status) = status?.filter(|it| it.stage().is_final() || !has_changed)
+            {
+                self.tell(hash, status).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn forward(&mut self, changes: &[Change]) -> Result<()> {
         for changes in changes.chunks(AUTHENTICATED) {
             let is_open = |change: &&Change| !change.status.stage().is_final();
