@@ -60,6 +60,8 @@ pub struct Node {
     pub ledger_cursor: FollowLedger,
     pub sources: SourceStream,
     pub competes: bool,
+    /// If set, it executes at most 2,048 records in a tick, so that undone work costs it time.
+    pub takes_single_steps: bool,
     /// What its link adds to each message, and what a prover takes beyond the usual time.
     pub link_ms: u64,
     pub extra_proof_ms: u64,
@@ -82,6 +84,7 @@ impl Node {
             heads: vec![genesis],
             sources: SourceStream::default(),
             competes: false,
+            takes_single_steps: false,
             link_ms: 0,
             extra_proof_ms: 0,
             extra_commit_ms: 0,

@@ -7,6 +7,7 @@ mod legs;
 mod lies;
 mod mandates;
 mod order;
+mod overload;
 mod provers;
 mod slow_proofs;
 mod slowness;

@@ -51,7 +51,8 @@ impl World {
         let (mut proved, mut renewal) = (None, None);
         let (mut seals, life) = (None, node.life);
         // A real node takes inputs between any two steps of its work.
-        let most_steps = if self.is_chaotic && self.rng.random_bool(0.5) { 1 } else { usize::MAX };
+        let is_single = node.takes_single_steps || (self.is_chaotic && self.rng.random_bool(0.5));
+        let most_steps = if is_single { 1 } else { usize::MAX };
         let publish = |role, records| Message::Publish { from: index, role, records };
         match &mut node.process {
             Some(Process::Builder(builder)) => {
