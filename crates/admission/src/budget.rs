@@ -218,7 +218,7 @@ impl Permit {
     }
 
     /// Whether others wait while this one's client has at least an even share.
-    pub(crate) fn is_contended(&self) -> bool {
+    pub fn is_contended(&self) -> bool {
         !self.is_reserved && self.budget.0.lock().is_contended(self.caller.client)
     }
 }

@@ -37,6 +37,7 @@ pub(crate) struct Connection {
     pub is_marked: AtomicBool,
     opened_at: Instant,
     is_http2: AtomicBool,
+    has_hoarded: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -98,6 +99,7 @@ impl Connection {
             is_marked: false.into(),
             opened_at: now,
             is_http2: false.into(),
+            has_hoarded: false.into(),
             state: Mutex::new(state),
         }
     }
@@ -112,6 +114,15 @@ impl Connection {
             count_closed(cause);
             self.closing.cancel();
         }
+    }
+
+    pub fn close_as_hoarder(&self) {
+        self.has_hoarded.store(true, Relaxed);
+        self.close("unread");
+    }
+
+    pub fn has_hoarded(&self) -> bool {
+        self.has_hoarded.load(Relaxed)
     }
 
     pub fn authenticate(&self, client: Client) {

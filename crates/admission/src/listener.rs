@@ -18,21 +18,23 @@ use hyper_util::{
 };
 use kestrel_faults::{Injector, Remote};
 use kestrel_net::{listen, threads};
+use parking_lot::Mutex;
 use rlimit::Resource;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite},
     net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
+    time::Instant,
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{
     either::Either, io::InspectWriter, sync::CancellationToken, task::AbortOnDropHandle,
 };
 
-use self::door::{Door, Kind};
+use self::door::{Door, Kind, REMEMBERED};
 use crate::{
-    Caller, Client, Settings, Site,
+    Caller, Client, Recent, Settings, Site,
     connections::{CloseAll, Connection, Connections, HTTP2_WEIGHT, count_closed},
     jsonrpc::count_pages,
     settings::seconds,
@@ -63,6 +65,8 @@ struct Port {
     descriptor_share: f64,
     connections: Arc<Connections>,
     closing: CancellationToken,
+    /// When each client last had a connection closed for its unread replies.
+    hoarders: Mutex<Recent<Client, Instant>>,
 }
 
 /// Serves HTTP/1.1, HTTP/2 and upgrades to WebSocket, until it is dropped. The port takes at most
@@ -78,7 +82,9 @@ pub async fn serve(
     closing: CancellationToken,
 ) {
     let (site, connections) = (site.map_router(count_pages).into(), Arc::default());
-    let port = Port { tls, site, injector, settings, descriptor_share, connections, closing };
+    let hoarders = Mutex::default();
+    let port =
+        Port { tls, site, injector, settings, descriptor_share, connections, closing, hoarders };
     let port = Arc::new(port);
     let _close_all = CloseAll(port.connections.clone());
     // On a thread of its own, the door hands connections to the back of the request threads' queue.
@@ -110,8 +116,8 @@ impl Port {
                 }
                 accepted = listener.accept(), if !is_closing && door.is_open(most) => match accepted {
                     Ok((stream, peer)) => {
-                        let (peer, is_proxy) = (peer.ip(), self.settings.trusts(peer.ip()));
-                        if door.join(Client::at(peer), is_proxy, (stream, peer), most).is_some() {
+                        let (peer, kind) = (peer.ip(), self.known_kind(peer.ip()));
+                        if door.join(Client::at(peer), kind, (stream, peer), most).is_some() {
                             count_closed("crowd");
                         }
                     }
@@ -122,6 +128,14 @@ impl Port {
                 },
             }
         }
+    }
+
+    fn known_kind(&self, peer: IpAddr) -> Option<Kind> {
+        if self.settings.trusts(peer) {
+            return Some(Kind::Returning);
+        }
+        let hoarded_at = self.hoarders.lock().get(&Client::at(peer))?;
+        (hoarded_at.elapsed() < REMEMBERED).then_some(Kind::Hoarder)
     }
 
     /// The descriptor limit can change while the process runs.
@@ -164,6 +178,9 @@ impl Port {
                 () = connection.closing.cancelled() => {}
                 _ = self.speak(stream, peer, &connection) => {}
                 () = idled => connection.close("idle"),
+            }
+            if connection.has_hoarded() {
+                self.hoarders.lock().insert(Client::at(peer), Instant::now());
             }
             Ok(())
         })

@@ -57,6 +57,7 @@ pub use open::{MoreKeys, Setup};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 pub use part::Part;
 pub use rebuild::Rebuild;
+pub use remote::giving_way;
 pub use storage::Reach;
 use storage::Storage;
 pub use summary::{Summary, Times, rlp_length};

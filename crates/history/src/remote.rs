@@ -2,6 +2,7 @@
 //! delays nor its TLS and checksums take time from requests.
 
 use std::{
+    cell::RefCell,
     ops::Range,
     sync::{
         Arc,
@@ -13,7 +14,10 @@ use std::{
 use bytes::Bytes;
 use kestrel_archive::{Archive, Error};
 use kestrel_net::threads;
-use tokio::runtime::Runtime;
+use tokio::{
+    runtime::Runtime,
+    sync::{Mutex, Semaphore, SemaphorePermit},
+};
 
 use crate::{
     HistoryError,
@@ -23,6 +27,8 @@ use crate::{
 
 /// One search reads from every part at once.
 const READS_AT_ONCE: usize = 128;
+/// How many of those may be ones that [give way](giving_way), while the archive keeps up.
+const HEAVY_READS: usize = 96;
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// A read that times out while others are answered has only been in a queue, and has this many tries.
 const TRIES: usize = 3;
@@ -33,6 +39,19 @@ const MOST_CONGESTION: usize = 16;
 const PROBE: &str = "catalogs/-";
 const UNTRIED: &str = "its last read failed";
 const PROBE_PAUSE: Duration = Duration::from_millis(500);
+
+thread_local! {
+    static IS_HEAVY: RefCell<Option<Box<dyn Fn() -> bool>>> = const { RefCell::new(None) };
+}
+
+/// Runs `work` so that, whenever `is_heavy`, its reads wait in a line of their own. One search makes
+/// many, and on the way to the archive everybody else's would queue behind them.
+pub fn giving_way<T>(is_heavy: impl Fn() -> bool + 'static, work: impl FnOnce() -> T) -> T {
+    IS_HEAVY.set(Some(Box::new(is_heavy)));
+    let result = work();
+    IS_HEAVY.take();
+    result
+}
 
 pub(crate) struct Remote {
     /// `None` only while it is being dropped.
@@ -46,6 +65,9 @@ pub(crate) struct Remote {
     answered_reads: AtomicUsize,
     /// It rises with each slow read, and falls with each quick one.
     congestion: AtomicUsize,
+    heavy_reads: Semaphore,
+    /// Its holder is the next heavy read, which so goes by the latest congestion.
+    heavy_line: Mutex<()>,
     /// False in a drill, whose checks mend nothing.
     may_upload: bool,
 }
@@ -66,6 +88,8 @@ impl Remote {
             is_away: Arc::default(),
             answered_reads: 0.into(),
             congestion: 1.into(),
+            heavy_reads: Semaphore::new(HEAVY_READS),
+            heavy_line: Mutex::default(),
             may_upload,
         })
     }
@@ -87,6 +111,7 @@ impl Remote {
         range: Range<u64>,
         check: impl FnOnce(Bytes) -> Option<T> + Clone + Send + 'static,
     ) -> Result<T> {
+        let _turn = self.turn_if_heavy().await;
         if self.is_away.load(Relaxed) {
             return Err(Error::Unavailable(UNTRIED.into()).into());
         }
@@ -118,6 +143,12 @@ impl Remote {
             }
         }
         read
+    }
+
+    async fn turn_if_heavy(&self) -> Option<SemaphorePermit<'_>> {
+        IS_HEAVY.with_borrow(|it| it.as_ref().is_some_and(|is_heavy| is_heavy())).then_some(())?;
+        let _first = self.heavy_line.lock().await;
+        self.heavy_reads.acquire_many(self.congestion() as u32).await.ok()
     }
 
     fn note_pace(&self, took: Duration) {
@@ -222,7 +253,7 @@ impl Drop for Remote {
 
 #[cfg(test)]
 mod tests {
-    use futures::executor::block_on;
+    use futures::{FutureExt, StreamExt, executor::block_on, stream::FuturesUnordered};
     use kestrel_archive::testing::{Fault, Memory};
 
     use super::*;
@@ -239,5 +270,20 @@ mod tests {
         let read = |name: &str| remote.read(name.into(), 0..4, Some);
         let (queued, quick) = block_on(futures::future::join(read("queued"), read("quick")));
         assert_eq!([queued, quick, block_on(read("quick"))].map(Result::unwrap), ["page"; 3]);
+    }
+
+    #[test]
+    fn a_read_overtakes_a_crowd_of_reads_that_give_way() {
+        for gives_way in [false, true] {
+            let store = Memory::default();
+            let remote = Remote::new(store.archive("history"), true).unwrap();
+            block_on(remote.store("page", "page".into())).unwrap();
+            store.set_faults(|_, _| Some(Fault::Slow(Duration::from_millis(100))));
+            let read = || Box::pin(remote.read("page".into(), 0..4, Some));
+            let mut crowd = Vec::from_iter((0..1_000).map(|_| read()));
+            giving_way(move || gives_way, || crowd.retain_mut(|it| it.now_or_never().is_none()));
+            let ahead = block_on(FuturesUnordered::from_iter(crowd).take_until(read()).count());
+            assert_eq!(ahead < 500, gives_way, "{ahead} went ahead");
+        }
     }
 }

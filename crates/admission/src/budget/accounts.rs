@@ -320,7 +320,7 @@ impl Accounts {
         while lacking > 0
             && let Some((_, held, connection)) = hoarders.pop()
         {
-            connection.close("unread");
+            connection.close_as_hoarder();
             lacking = lacking.saturating_sub(held);
         }
         lacking == 0
@@ -353,7 +353,7 @@ impl Accounts {
         while excess > 0
             && let Some(((.., held), connection)) = holders.pop()
         {
-            connection.close("unread");
+            connection.close_as_hoarder();
             excess = excess.saturating_sub(held);
         }
     }

@@ -17,7 +17,7 @@ const PATIENCE: (Duration, usize) = (Duration::from_millis(700), 1_024);
 /// A wallet connects again each time that it gives up on a held call, which viem does three times.
 const RETURNS: u8 = 4;
 /// A client that has not got in for this long is a stranger again. It outlasts a held call.
-const REMEMBERED: Duration = Duration::from_secs(60);
+pub const REMEMBERED: Duration = Duration::from_secs(60);
 
 /// From the first to get in to the first to be refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,10 +26,12 @@ pub enum Kind {
     Returning,
     Stranger,
     Frequent,
+    /// Its client has lately been closed for unread replies, and so gets no patience.
+    Hoarder,
 }
 
 pub struct Door<T> {
-    lines: [VecDeque<(Client, Kind, T)>; 3],
+    lines: [VecDeque<(Client, Kind, T)>; 4],
     /// How often each client has got in, and when it last did.
     visits: Recent<Client, (u8, Instant), { 1 << 17 }>,
     /// Since when the line has been nearly full, and how many have got in meanwhile.
@@ -52,31 +54,39 @@ impl<T> Door<T> {
         let has_stood =
             |(since, passed): (Instant, _)| since.elapsed() >= PATIENCE.0 && passed >= PATIENCE.1;
         self.waiting() < most
+            || self.has_hoarder()
             || self.crowded.is_some_and(has_stood)
             || self.refused_at.is_some_and(|at| at.elapsed() < SHEDDING_LASTS)
     }
 
-    /// Returns the connection that is refused, if this one overflows the line.
+    fn has_hoarder(&self) -> bool {
+        !self.lines[Kind::Hoarder as usize].is_empty()
+    }
+
+    /// Returns the connection that is refused, if this one overflows the line. With no `kind`, its
+    /// client's visits decide that.
     pub fn join(
         &mut self,
         client: Client,
-        is_proxy: bool,
+        kind: Option<Kind>,
         connection: T,
         most: usize,
     ) -> Option<T> {
-        let kind = match self.visits_of(client) {
-            _ if is_proxy => Kind::Returning,
+        let kind = kind.unwrap_or_else(|| match self.visits_of(client) {
             0 => Kind::Stranger,
             1..=RETURNS => Kind::Returning,
             _ => Kind::Frequent,
-        };
+        });
         self.lines[kind as usize].push_back((client, kind, connection));
         if self.waiting() >= most {
             self.crowded.get_or_insert_with(|| (Instant::now(), 0));
         } else if self.waiting() <= most / 2 {
             self.crowded = None;
         }
-        (self.waiting() > most).then(|| self.refused_at = Some(Instant::now()))?;
+        (self.waiting() > most).then_some(())?;
+        if !self.has_hoarder() {
+            self.refused_at = Some(Instant::now());
+        }
         self.lines.iter_mut().rev().find_map(VecDeque::pop_front).map(|(.., refused)| refused)
     }
 
@@ -103,7 +113,7 @@ mod tests {
     const MOST: usize = 4;
 
     fn join(door: &mut Door<u32>, client: u32) -> Option<u32> {
-        door.join(Client::at(Ipv4Addr::from(client).into()), false, client, MOST)
+        door.join(Client::at(Ipv4Addr::from(client).into()), None, client, MOST)
     }
 
     fn all_let_in(door: &mut Door<u32>) -> Vec<u32> {
@@ -140,5 +150,16 @@ mod tests {
         let refused = [2, 9, 3, 4, 5, 1, 9].map(|client| join(&mut door, client));
         assert_eq!(refused[4..], [Some(9), Some(2), Some(9)]);
         assert_eq!(all_let_in(&mut door), [1, 3, 4, 5]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hoarder_that_connects_again_keeps_nobody_in_the_kernels_queue() {
+        let mut door = Door::new();
+        (0..MOST).for_each(|_| _ = door.join(Client::Unknown, Some(Kind::Hoarder), 9, MOST));
+        for wallet in 0..4 {
+            assert!(door.is_open(MOST));
+            assert_eq!(join(&mut door, wallet), Some(9));
+        }
+        assert!(!door.is_open(MOST), "a wallet would be refused at once");
     }
 }

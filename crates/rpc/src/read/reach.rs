@@ -9,7 +9,7 @@ use std::{
 };
 
 use kestrel_admission::{Budget, Permit, batch_began};
-use kestrel_history::{HistoryError, Reach};
+use kestrel_history::{HistoryError, Reach, giving_way};
 use tokio::time::timeout_at;
 use tokio_util::sync::CancellationToken;
 
@@ -120,7 +120,10 @@ async fn beyond_memory<S: Source, T: Send + 'static>(
         let (run, abandoned) = (run.clone(), abandoned.clone());
         history.on_archive_thread(move || {
             ABANDONED.set(Some(abandoned));
-            let result = with(reach, run).inspect(|_| turn.note_success());
+            let turn = Arc::new(turn);
+            let held = Arc::downgrade(&turn);
+            let is_heavy = move || held.upgrade().is_some_and(|it| it.is_contended());
+            let result = giving_way(is_heavy, || with(reach, run)).inspect(|_| turn.note_success());
             ABANDONED.take();
             result
         })
