@@ -11,3 +11,5 @@
 **Tests.** `a_read_overtakes_a_crowd_of_reads_that_give_way`, which also shows that it does not without that line.
 
 **Cost.** Heavy clients make at most 96 calls at once, where they made 128.
+
+**Still open.** In one run with the fix, on a busy machine, the median was 2 s and 1 of the 20 still timed out. We suspect the flood's first burst, which leaves before any client waits, and did not test that.

@@ -47,10 +47,12 @@ impl<'a> Args<'a> {
     }
 }
 
-/// Each value in a list or an object follows its opening bracket or a comma.
+/// Each value in a list or an object follows its opening bracket or a comma. It stops at too many.
 pub fn count_values(json: &str) -> usize {
     let (mut count, mut is_in_string, mut bytes) = (0, false, json.bytes());
-    while let Some(byte) = bytes.next() {
+    while count <= PARAM_VALUES
+        && let Some(byte) = bytes.next()
+    {
         match byte {
             b'\\' => _ = bytes.next(),
             b'"' => is_in_string = !is_in_string,
