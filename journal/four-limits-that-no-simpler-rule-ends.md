@@ -10,3 +10,15 @@ Protocol version 4 was a chance to change the rules behind four open bugs. We re
 | [A drawer learns a balance](a-drawer-learns-the-balance.md) | A limit for each drawer, checked first | It hides only what lies above the limit. An allocation for each drawer does that already, with no new term. |
 
 Three of the four come from one promise: a refused transaction costs its sender nothing and leaves its nonce. Charging for refusals would be the simpler rule. But a bank's revocation would then cost an innocent wallet a fee and a nonce.
+
+## Two rules that we built later, and dropped
+
+Both ran in the harness of the tests of execution.
+
+| Rule | What happened |
+| --- | --- |
+| A deferred call in the first three lines never times out. | The honest call ran, but its wallet's next payment waited 46 blocks behind 20 flooding wallets, and 228 behind 100. A nonce cannot be replaced, so a flood could freeze a wallet for as long as it liked. Both tests of heavy calls still failed. |
+| A wallet always keeps 64 tombstones, in place of 8. | The test passed. But 40 wallets with 80 refusals each still gave a floor to one with 90, and each free wallet can take eight times the memory. |
+
+We argue that no rule ends these three while refusals are free. Until they have run, the honest call and the flood's cannot be told apart, so bounded work and a bounded wait must drop some of either.
+And a bounded record of unboundedly many refusals must also cover bytes that were never refused.
