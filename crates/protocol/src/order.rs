@@ -5,6 +5,8 @@
 //! blocks are lost, a verifier adds the order of the one that was open. Harrowgate lists them all
 //! before the first answer that differs, and execution follows that.
 
+use std::{borrow::Cow, collections::BTreeSet};
+
 use alloy_primitives::map::HashSet;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,9 @@ pub struct RunOrder {
     pub unrun: Vec<Position>,
     /// Those that ran after waiting, in the order in which they did. They may lie before `start`.
     pub late: Vec<LateRun>,
+    /// Each block's first record that was newer than the order it followed, with its timestamp. If an
+    /// older order goes past that position, it is about records that the log has lost.
+    pub newer_records: Vec<(Position, u64)>,
 }
 
 /// The transaction at `tx` ran between the record at `after` and the next.
@@ -40,7 +45,7 @@ pub struct LateRun {
 
 impl RunOrder {
     pub fn size(&self) -> usize {
-        self.unrun.len() + self.late.len()
+        self.unrun.len() + self.late.len() + self.newer_records.len().saturating_sub(1)
     }
 
     /// About how many legs would take as much room.
@@ -51,6 +56,9 @@ impl RunOrder {
     /// Joins the orders of blocks, each of which followed those before it or was built again under
     /// them. Such a block reports only what had no place yet, and ran that after whatever was due.
     pub fn join(parts: &[&Self]) -> Self {
+        let newer_records = parts.iter().flat_map(|part| &part.newer_records).copied();
+        let newer_records = Vec::from_iter(BTreeSet::from_iter(newer_records));
+        let parts = Vec::from_iter(parts.iter().map(|part| part.without_lost(&newer_records)));
         let mut placed = HashSet::<Position>::default();
         let late = parts.iter().flat_map(|part| &part.late).filter(|run| placed.insert(run.tx));
         let mut late = Vec::from_iter(late.copied());
@@ -71,7 +79,20 @@ impl RunOrder {
             last_ms: parts.iter().map(|part| part.last_ms).max().unwrap_or_default(),
             unrun: never_run.map(|same| same[0]).collect(),
             late,
+            newer_records,
         }
+    }
+
+    fn without_lost(&self, newer_records: &[(Position, u64)]) -> Cow<'_, Self> {
+        let is_reused = |it: &&(Position, u64)| it.0 < self.end && it.1 > self.last_ms;
+        let Some(&(end, _)) = newer_records.iter().find(is_reused) else {
+            return Cow::Borrowed(self);
+        };
+        let mut order = Self { end, ..self.clone() };
+        order.unrun.retain(|position| *position < end);
+        order.late.retain(|run| run.tx < end);
+        order.late.iter_mut().for_each(|run| run.after = run.after.min(Position(end.0 - 1)));
+        Cow::Owned(order)
     }
 }
 
@@ -93,6 +114,7 @@ mod tests {
             last_ms: end,
             unrun: unrun.iter().copied().map(Position).collect(),
             late: late.iter().map(run).collect(),
+            newer_records: Vec::new(),
         }
     }
 

@@ -123,6 +123,8 @@ struct Progress {
     budgets: Budgets,
     /// How many of the kept order's late runs are over.
     late_runs_passed: usize,
+    /// The first that was newer than the kept order, with its timestamp.
+    newer_record: Option<(Position, u64)>,
 }
 
 /// What counts towards a block's limits. Refused transactions count too, except for their gas.
@@ -297,6 +299,7 @@ impl<E: Executor> Execution<E> {
         assert!(step.tx().is_none_or(|tx| tx.position == self.end()), "steps come in log order");
         self.step_marks.push(self.mark());
         (self.progress.phase, self.progress.now_ms) = (Phase::Leftovers, step.timestamp_ms());
+        self.note_if_newer();
     }
 
     fn pause_if_due(&self) -> Result<(), Stop> {

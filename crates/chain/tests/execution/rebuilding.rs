@@ -223,6 +223,7 @@ fn a_false_order_leaves_no_transaction_open_and_every_block_derivable() {
             last_ms,
             unrun: (0..30).map(|_| any()).collect(),
             late: (0..30).map(|_| LateRun { tx: any(), after: any() }).collect(),
+            newer_records: Vec::new(),
         };
         it.list.push((Question::Rebuild, Answer::Keep(order.into())));
         let blocks = it.build(usize::MAX, |_| true);
@@ -336,4 +337,24 @@ fn a_payment_does_not_time_out_while_it_waits_for_its_place() {
     assert_eq!(hashes(&it.build(usize::MAX, |_| false)), [retry, payment]);
     it.cut_back(0);
     assert_eq!(hashes(&it.build(usize::MAX, |_| true)), [first, payment]);
+}
+
+#[test]
+fn the_order_of_records_that_the_log_lost_binds_no_others_after_a_second_loss() {
+    let mut chain = Harness::new();
+    let (start, last_ms) = (chain.log.end(), chain.log.now_ms);
+    chain.send(chain.wallets[0].pay(0, chain.wallets[0].address, 1));
+    chain.log.now_ms += 100;
+    for wallet in [chain.wallets[1], chain.wallets[2]] {
+        chain.send(wallet.pay(0, wallet.address, 1));
+    }
+    (0..2).for_each(|_| chain.cut());
+    let [second, third, end] = [1, 2, 3].map(|offset| Position(start.0 + offset));
+    let late = vec![LateRun { tx: second, after: third }];
+    let lost = RunOrder { start, end, last_ms, late, ..RunOrder::default() };
+    let mut it = Rebuilder { chain, list: vec![(Question::Rebuild, Answer::Keep(lost.into()))] };
+    let first = hashes(&it.build(usize::MAX, |_| true));
+    assert_eq!(first.len(), 3);
+    it.cut_back(1);
+    assert_eq!(hashes(&it.build(usize::MAX, |_| true)), first);
 }

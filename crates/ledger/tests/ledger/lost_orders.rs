@@ -1,10 +1,13 @@
 //! What Harrowgate does between a loss of blocks and a verifier's report of their order.
 
+use std::ops::Range;
+
+use alloy_primitives::B256;
 use kestrel_ledger::rules::{Action, Command};
 use kestrel_protocol::{
     Answer, Position, Question,
-    holds::{Stopped, latest_end_ms},
-    ledger::{Rejection, Verdict},
+    holds::{Object, Stopped, latest_end_ms},
+    ledger::{LogRecovery, Rejection, Verdict},
     order::{MAX_SIZE_IN_BLOCK, MAX_SIZE_KEPT, RunOrder},
 };
 use kestrel_raft::Machine;
@@ -73,4 +76,60 @@ fn a_restore_keeps_the_order_of_the_blocks_that_were_in_flight() {
     world.ledger.go_on_by_force(Some(1), 5, &mut world.tables);
     assert!(world.ledger.awaits_lost_order());
     assert_eq!(world.allocation(id).held, 0);
+}
+
+/// Lists a block with one leg on `allocation`, in which the transactions at `unrun` did not run.
+fn list_block(world: &mut World, allocation: B256, unrun: Range<u64>) {
+    world.open();
+    world
+        .hold(&[leg((1 + world.builder.entries.len()).try_into().unwrap(), allocation, 1)])
+        .unwrap();
+    let end = world.builder.entries.back().unwrap().0.position().next();
+    let order =
+        RunOrder { start: end, end, unrun: unrun.map(Position).collect(), ..RunOrder::default() };
+    let close = (Question::Close(order.into()), Answer::Closed);
+    assert_eq!(world.extend(vec![close]).answers, [Answer::Closed]);
+}
+
+fn assert_kept(world: &mut World, position: u64) {
+    let answers = try_to_open(world).0;
+    let is_kept =
+        matches!(&answers[..], [Answer::Keep(it)] if it.unrun.contains(&Position(position)));
+    assert!(is_kept, "the order at {position} is not kept");
+}
+
+/// A known bug: no verifier gets past a forged record, so none vouches for the order after it.
+#[test]
+#[should_panic(expected = "the order at 7 is not kept")]
+fn blocks_that_are_lost_for_a_forged_record_keep_their_order() {
+    let mut world = under_version_5();
+    let id = world.live_from("cedar", 100);
+    world.open();
+    let call = Object { entry: world.ledger.holds_tip().1, blames_builder: false };
+    world.now_ms += 2_000;
+    list_block(&mut world, id, 7..8);
+    let participant = world.ledger.confirmers().keys().next().unwrap().clone();
+    world.execute(Command::Object { participant, call });
+    world.execute(Command::NoteLogRecovery(Some(LogRecovery { forced_s: 9, now_ms: 0 })));
+    world.catch_up();
+    assert_kept(&mut world, 7);
+}
+
+/// A known bug: one manifest could not hold more.
+#[test]
+#[should_panic(expected = "the order at 7 is not kept")]
+fn a_second_loss_keeps_its_order_beside_the_largest_first() {
+    let mut world = under_version_5();
+    let id = world.live_from("cedar", 100);
+    let size = MAX_SIZE_IN_BLOCK as u64;
+    for block in 1..=MAX_SIZE_KEPT as u64 / size {
+        list_block(&mut world, id, block * size..(block + 1) * size);
+    }
+    world.execute(Command::NoteLogRecovery(Some(LogRecovery { forced_s: 9, now_ms: 0 })));
+    world.catch_up();
+    assert_kept(&mut world, size);
+    list_block(&mut world, id, 7..8);
+    world.execute(Command::NoteLogRecovery(Some(LogRecovery { forced_s: 10, now_ms: 0 })));
+    world.catch_up();
+    assert_kept(&mut world, 7);
 }

@@ -79,6 +79,13 @@ impl<E: Executor> Execution<E> {
         }
     }
 
+    pub(super) fn note_if_newer(&mut self) {
+        if self.progress.newer_record.is_none() && self.progress.now_ms > self.kept().order.last_ms
+        {
+            self.progress.newer_record = Some((self.end(), self.progress.now_ms));
+        }
+    }
+
     fn is_within_kept_order(&self) -> bool {
         self.kept().reaches(self.end(), self.progress.now_ms)
     }
@@ -104,13 +111,20 @@ impl<E: Executor> Execution<E> {
     }
 
     pub(super) fn rest_of_kept_order(&self) -> Option<RunOrder> {
-        let RunOrder { start, end, last_ms, unrun, late } = &*self.kept().order;
+        let RunOrder { start, end, last_ms, unrun, late, .. } = &*self.kept().order;
         let start = self.end().max(*start);
         let late = &late[self.progress.late_runs_passed..];
         let end = if self.is_within_kept_order() { *end } else { start };
         (start < end || !late.is_empty()).then(|| {
             let unrun = unrun[unrun.partition_point(|position| *position < start)..].to_vec();
-            RunOrder { start, end, last_ms: *last_ms, unrun, late: late.to_vec() }
+            RunOrder {
+                start,
+                end,
+                last_ms: *last_ms,
+                unrun,
+                late: late.to_vec(),
+                newer_records: Vec::new(),
+            }
         })
     }
 
@@ -156,6 +170,7 @@ impl<E: Executor> Execution<E> {
             last_ms: self.progress.now_ms,
             unrun: self.body.unrun.clone(),
             late: self.body.late.clone(),
+            newer_records: Vec::from_iter(self.progress.newer_record),
         }
     }
 
