@@ -7,7 +7,8 @@
 **The cause.** Before it dropped a segment, the leader asked whether a majority found that segment in their archives. Each leader stores what its own folder lacks, so after one election two of three did.
 The next segment could end up in another two, and no folder would have the whole log.
 
-**The fix.** The leader stores a mark under its own name, with a random size, and a majority must find that. It uses the old call, so replicas of release 0.4.0 answer it too.
+**The fix.** The leader stores a mark under its own name, with another size for each drop, and a majority must find that. It uses the old call, so replicas of release 0.4.0 answer it too.
+The size was at first random. A model that read the change saw that two retries a second would match an old mark in about two hours.
 
 **The test.** `nothing_is_dropped_until_most_replicas_share_the_archive` now forces that election.
 

@@ -24,7 +24,8 @@ use crate::{
 };
 
 const CALL_LIMIT: Duration = Duration::from_secs(10);
-const LARGEST_MARK: usize = 16 << 10;
+/// A prime, so that segments of one length give different marks.
+const LARGEST_MARK: usize = 16_381;
 
 /// Asks a replica for the size of an object in its own archive, if it finds one.
 #[derive(Clone, Serialize, Deserialize)]
@@ -144,9 +145,10 @@ impl<O: Owner> Group for Retention<O> {
 
     /// A folder that is not shared would leave each segment on whichever machines had led. Finding
     /// the segment proves nothing for that reason, so a majority must find a mark that only this
-    /// replica writes. The reply has only a size, which is therefore what differs each time.
-    async fn check_shared(&self) -> anyhow::Result<()> {
-        let (net, size) = (&self.node.net, rand::random_range(1..=LARGEST_MARK));
+    /// replica writes. The reply has only a size, so that differs for each drop. It stays the same
+    /// for retries, or one would at last match an old mark.
+    async fn check_shared(&self, kept_from: Position) -> anyhow::Result<()> {
+        let (net, size) = (&self.node.net, 1 + kept_from.0 as usize % LARGEST_MARK);
         let find = FindArchived(format!("probe/{}-drops", self.node.name));
         self.archive.first().store(&find.0, vec![0; size].into()).await?;
         let topology = net.topology();

@@ -33,7 +33,7 @@ pub(crate) trait Group {
     async fn propose(&self, step: Step) -> Result<(), kestrel_raft::Error>;
     async fn upload(&self, segment: Segment) -> anyhow::Result<()>;
     /// Fails unless a majority of the replicas have the same archive.
-    async fn check_shared(&self) -> anyhow::Result<()>;
+    async fn check_shared(&self, kept_from: Position) -> anyhow::Result<()>;
 }
 
 pub(crate) struct Rounds<'a, G> {
@@ -117,7 +117,7 @@ impl<G: Group> Rounds<'_, G> {
             due.retain(|segment| segment.last_ms < needed_from_ms);
         }
         if !due.is_empty() {
-            self.group.check_shared().await?;
+            self.group.check_shared(kept_from).await?;
         }
         self.for_each(due, async |segment| self.confirm(segment).await, Step::Drop).await
     }

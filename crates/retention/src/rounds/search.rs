@@ -84,7 +84,7 @@ impl Group for Model {
         Ok(self.archive.store(&segment.name(), object.into()).await?)
     }
 
-    async fn check_shared(&self) -> anyhow::Result<()> {
+    async fn check_shared(&self, _: Position) -> anyhow::Result<()> {
         self.ask_another_node().await
     }
 }
