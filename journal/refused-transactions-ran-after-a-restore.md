@@ -19,8 +19,16 @@ and each is refused with `refused_before`. The node reports as soon as it has st
 
 A copy of an included transaction is refused too, with `nonce_used`. A plain list of refusals would therefore have barred final payments, so the search takes out what an undone block included.
 
+**What the first version got wrong.** A model that tried to break it found five things within half an hour:
+
+- A second restore undid the list. Harrowgate now keeps it, and takes it back from the archive with the other restrictions.
+- A drill's refusals bound the real chain that took over its hosts. A drill's history is now marked, and left out.
+- An rpc node of another generation said "not yet" for ever, so `reopen` never ended. The reply now shows progress.
+- Blocks that had left the node's disk were missed with no warning. `reopen` now warns, but they are still missed.
+- The manual told operators to empty an alarmed node's folder, which could beat its report by half a second. It now says to reopen first.
+
 **The tests** are `refused_bytes_stay_refused_after_a_restore`, which was expected to fail, and `blocks_that_are_rebuilt_after_a_forced_recovery_run_nothing_that_was_finally_refused`.
-The rules have `what_an_undone_block_refused_never_runs_and_leaves_its_nonce_free` and `the_first_block_after_a_review_lists_what_was_reported_as_refused_during_it`.
+`refused_bytes_stay_refused_after_a_second_restore` covers the first of those five. The rules have `what_an_undone_block_refused_never_runs_and_leaves_its_nonce_free` and `the_first_block_after_a_review_lists_what_was_reported_as_refused_during_it`.
 
 **What is left.** Nothing is carried over from a block that no rpc node has on its disk, or past 262,144 hashes. `refused_bytes_stay_refused_after_a_restore_with_every_rpc_nodes_disk_lost` is expected to fail.
 

@@ -11,6 +11,9 @@
 | Two banks were admitted again in another order, and the wrong one was frozen. | A bank's number from another history is not applied to a bank that was admitted in a review. |
 | Redoing an admission installed a token that the lost history had replaced. | Every ended token is retired, even if nobody has it now. |
 
+A model that then tried to break these fixes found two more forms: a token that the officers had replaced for a bank of the lost history, and a refused blocking of a new account for fees. Both are now judged by the lost acts before them,
+and `a_lost_act_is_judged_by_the_lost_acts_before_it` shows them. That two more came so quickly suggests that guessing results will never be exact.
+
 Replaying the lost entries would give exact results. We did not, since it needs the whole ledger in memory a second time, and stops at the first lost piece.
 
 **The tests** are `commands_that_were_refused_or_cancelled_count_for_nothing`, `a_second_restore_takes_what_the_first_carried_over` and `a_token_that_only_the_lost_history_had_and_replaced_cannot_be_installed_again`.

@@ -17,8 +17,15 @@ pub struct KeepRefused {
 }
 call!(KeepRefused => (), "/ledger/KeepRefused", &[Role::Rpc]);
 
-/// Has an rpc node send its [`KeepRefused`] for this review. The reply is how many hashes that had,
-/// or `None` while the node is still reading its blocks.
+/// Has an rpc node send its [`KeepRefused`] for this review.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportRefused(pub Recovery);
-call!(ReportRefused => Option<usize>, "/rpc/ReportRefused", &[Role::Operator]);
+call!(ReportRefused => Search, "/rpc/ReportRefused", &[Role::Operator]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Search {
+    /// The count rises for as long as the node gets anywhere.
+    Going { blocks_read: u64 },
+    /// It is not whole if undone blocks have left the node's disk, or have too many refusals.
+    Done { is_whole: bool },
+}

@@ -178,3 +178,56 @@ async fn a_freeze_is_not_carried_over_to_a_bank_that_was_admitted_again() {
     let acts = run(&hosts, "operator acts").await.succeeded();
     assert_eq!(acts.matches("carryOver").count(), acts.matches(&wallet(1)).count(), "{acts}");
 }
+
+#[tokio::test]
+async fn a_lost_act_is_judged_by_the_lost_acts_before_it() {
+    let [leaked, new] = [1, 2].map(|byte| alloy_primitives::B256::repeat_byte(byte).to_string());
+    let admit = ["operator", "add-bank", "oak", "--token-hash", &leaked];
+    let lose = async |hosts: &Hosts| {
+        hosts.run_as_both(&admit).await.succeeded();
+        hosts
+            .run_as_both(&["operator", "rotate-token", "oak", "--token-hash", &new])
+            .await
+            .succeeded();
+        hosts
+            .run_as_both(&["operator", "rotate-key", "fees", "--address", &wallet(2)])
+            .await
+            .succeeded();
+        run(hosts, &format!("operator block-wallet {}", wallet(2)))
+            .await
+            .failed_naming(&["wallet_needed"]);
+        run(hosts, &format!("operator block-wallet {}", wallet(1))).await.succeeded();
+        None
+    };
+    review(lose, async |hosts| {
+        run(hosts, "operator reopen").await.succeeded();
+        let listed = run(hosts, "operator blocked-wallets").await.succeeded();
+        let reuse =
+            hosts.run(&["operator", "rotate-token", "bank-01", "--token-hash", &leaked]).await;
+        assert!(!listed.contains(&wallet(2)), "{listed}{reuse:?}");
+        reuse.failed_naming(&["token_in_use"]);
+    })
+    .await;
+}
+
+/// A known bug: the lost entries have no results, so they do not show which bank has which ID.
+#[tokio::test]
+#[should_panic(expected = "the lost freeze is not carried over")]
+async fn a_bank_that_was_admitted_and_frozen_after_the_backup_is_frozen_when_it_is_admitted_again()
+{
+    let hash = alloy_primitives::B256::repeat_byte(1).to_string();
+    let admit = ["operator", "add-bank", "oak", "--token-hash", &hash];
+    let lose = async |hosts: &Hosts| {
+        hosts.run_as_both(&admit).await.succeeded();
+        run(hosts, "operator freeze oak").await.succeeded();
+        run(hosts, &format!("operator block-wallet {}", wallet(1))).await.succeeded();
+        None
+    };
+    review(lose, async |hosts| {
+        hosts.run_as_both(&admit).await.succeeded();
+        run(hosts, "operator reopen").await.succeeded();
+        let acts = run(hosts, "operator acts").await.succeeded();
+        assert_eq!(acts.matches("carryOver").count(), 2, "the lost freeze is not carried over");
+    })
+    .await;
+}

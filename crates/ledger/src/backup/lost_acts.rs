@@ -1,8 +1,8 @@
 //! Finds the tokens that a lost history ended, the banks that it froze and the wallets that it blocked.
 //!
 //! Nothing that gives a right is taken from there, since the restore may have been made to undo it.
-//! Entries have commands and no results, so a restriction that may have been refused counts too,
-//! and a lifting that may have been does not.
+
+mod judging;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,16 +11,17 @@ use std::{
 
 use alloy_primitives::B256;
 use futures::TryStreamExt;
-use kestrel_archive::{Archive, Retention};
+use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_node::Node;
+use kestrel_protocol::{Amendment, TxHash, undone::KeepRefused};
 use kestrel_raft::{Bytes, Replica, admin::Origin};
 use kestrel_retention::{RESTORE_LOSS, while_leading};
 
 use super::{History, entries::Piece, lineage_of};
 use crate::rules::{
-    Act, Action, BankId, CarryOver, Command, Deed, Done, Entry, Ledger, NEVER_BLOCKED, Party, ROOT,
-    Restriction, Rotation, Stage, Write, issued_ms, read_acts,
+    Act, BankId, CarryOver, Command, Deed, Done, Entry, Ledger, Party, ROOT, Restriction, Stage,
+    Write, read_acts, read_kept_refusals,
 };
 
 const POLL: Duration = Duration::from_millis(100);
@@ -74,6 +75,11 @@ async fn carry_over_once(
         let part = CarryOver { after, restrictions, is_last: false };
         replica.propose(Command::CarryOver(part.into()).into()).await?;
     }
+    let hashes = search.refused.iter().take(Amendment::MAX_REFUSED).copied().collect();
+    let report = KeepRefused { after, hashes };
+    if replica.read(|ledger, _| ledger.is_news(&report)) {
+        replica.propose(Command::KeepRefused(report.into()).into()).await?;
+    }
     if let Some(problem) = search.unread.filter(|_| replica.read(|it, _| it.needs_lost_history())) {
         anyhow::bail!(problem);
     }
@@ -109,6 +115,8 @@ struct Search {
     takeovers: BTreeMap<B256, BankId>,
     /// The requests to change the account for fees.
     fee_changes: BTreeSet<B256>,
+    /// What other histories had themselves kept from running.
+    refused: BTreeSet<TxHash>,
     /// With their times.
     lost: Vec<(u64, Lost)>,
     /// The banks that were admitted in a review. Another history may have given their IDs to others.
@@ -142,7 +150,9 @@ impl Search {
                         Ok(Done::Takeover(it, Stage::Pending)) => {
                             _ = search.takeovers.insert(it.id, it.bank)
                         }
-                        Ok(Done::Order(it, Stage::Pending, _)) if changes_fees(&it.action) => {
+                        Ok(Done::Order(it, Stage::Pending, _))
+                            if judging::new_fee_account(&it.action).is_some() =>
+                        {
                             _ = search.fee_changes.insert(it.id)
                         }
                         Ok(Done::BankAdded(bank)) if is_in_review => {
@@ -181,6 +191,7 @@ impl Search {
             let keep = |table, _: &Bytes, _: &Bytes| table == ROOT;
             let scanned = snapshot.scan(archive, origin, keep).await?;
             let Ok(contents) = scanned.map_err(|lost| problem = Some(lost)) else { continue };
+            self.refused.extend(read_kept_refusals(&contents.tables));
             for Act { time_ms, deed, .. } in read_acts(0, &contents.tables) {
                 if let Deed::CarriedOver(restriction) = deed {
                     self.note(time_ms, Lost::CarriedOver(restriction));
@@ -218,17 +229,22 @@ impl Search {
             self.note_gap(reached, piece.after);
             reached = reached.max(piece.last);
             let unknown = move || {
-                let mut found = Vec::new();
+                let (mut found, mut refused) = (Vec::new(), BTreeSet::<TxHash>::new());
                 for (time_ms, command) in entries.commands_after(after) {
                     let Entry::V2(command) = postcard::from_bytes(command)? else { continue };
+                    if let Command::KeepRefused(report) = &command {
+                        refused.extend(&report.hashes);
+                    }
                     let is_new = |it: &Write| it.is_privileged() && !it.is_repeat(&replica.view());
                     let acts =
                         acts_in(command).into_iter().filter(|it| it.write().is_none_or(is_new));
                     found.extend(acts.map(|it| (time_ms, it)));
                 }
-                anyhow::Ok(found)
+                anyhow::Ok((found, refused))
             };
-            blocking(unknown).await?.into_iter().for_each(|(ms, act)| self.note(ms, act));
+            let (found, refused) = blocking(unknown).await?;
+            self.refused.extend(refused);
+            found.into_iter().for_each(|(ms, act)| self.note(ms, act));
         }
         self.note_gap(reached, end);
         Ok(())
@@ -247,105 +263,6 @@ impl Search {
             self.lost.push((time_ms, act));
         }
     }
-
-    fn restrictions(&mut self, ledger: &Ledger) -> Vec<Restriction> {
-        self.lost.sort_by_key(|(time_ms, _)| *time_ms);
-        let (mut found, mut ids) = (BTreeSet::new(), BTreeSet::new());
-        for (index, (time_ms, act)) in self.lost.iter().enumerate() {
-            let write = match act {
-                Lost::Write(write) if self.may_have_applied(index, write, ledger) => write,
-                Lost::Write(_) => continue,
-                Lost::CarriedOver(restriction) => {
-                    found.insert(*restriction);
-                    continue;
-                }
-            };
-            let may_have_expired = issued_ms(write.command_id.as_bytes()).is_some_and(|ms| {
-                Duration::from_millis(time_ms.saturating_sub(ms)) >= Retention::SHORTEST
-            });
-            let has_applied = !may_have_expired
-                && ids.insert((write.party, &write.command_id))
-                && !found.contains(&Restriction::EndToken(write.party, write.token_hash));
-            match self.effect(write, ledger) {
-                Some((restriction, true)) => _ = found.insert(restriction),
-                Some((restriction, false)) if has_applied => _ = found.remove(&restriction),
-                _ => {}
-            }
-        }
-        found.retain(|it| match it {
-            Restriction::Freeze(bank) => {
-                ledger.registry().has(*bank) && !self.readmitted.contains(bank)
-            }
-            _ => true,
-        });
-        found.difference(&self.carried).copied().collect()
-    }
-
-    /// It is false where the other lost acts, or the restored state, show that the one at `index` did nothing.
-    fn may_have_applied(&self, index: usize, write: &Write, ledger: &Ledger) -> bool {
-        let any = |acts: &[(u64, Lost)], test: &dyn Fn(&Action) -> bool| {
-            acts.iter().filter_map(|(_, it)| it.write()).any(|it| test(&it.action))
-        };
-        let (earlier, later) = self.lost.split_at(index);
-        match &write.action {
-            Action::SetBlocked(it) if it.wallet == ledger.schedule().newest().params.operator => {
-                any(earlier, &|it| {
-                    changes_fees(it)
-                        || matches!(it, Action::Approve(it) if self.fee_changes.contains(&it.id))
-                })
-            }
-            Action::SetBlocked(it) => !NEVER_BLOCKED.contains(&it.wallet),
-            // It is only a request, and an entry does not show the ID that it got.
-            Action::RotateToken(Party::Bank(_), _)
-                if self.tokens.contains_key(&Party::Approver) =>
-            {
-                any(
-                    later,
-                    &|it| matches!(it, Action::Approve(it) if !self.takeovers.contains_key(&it.id)),
-                )
-            }
-            Action::RotateOwnToken(new) => !self.tokens.values().any(|hash| *hash == new.hash),
-            _ => true,
-        }
-    }
-
-    /// The restriction that a write sets (true) or lifts.
-    fn effect(&self, write: &Write, ledger: &Ledger) -> Option<(Restriction, bool)> {
-        let ends = |party, hash| Some((Restriction::EndToken(party, hash), true));
-        let replaces = |party| ends(party, *self.tokens.get(&party)?);
-        let reader =
-            |name: &str| ledger.readers_of(write.party).find(|it| it.0 == name).map(|it| it.1);
-        match &write.action {
-            // Harrowgate has recorded these, and forbidden them.
-            Action::RotateToken(..) | Action::SetFrozen(..) | Action::SetBlocked(_)
-                if write.party != Party::Operator =>
-            {
-                None
-            }
-            Action::Approve(_) if write.party != Party::Approver => None,
-            Action::RotateToken(Party::Approver, _) => None,
-            Action::RotateOwnToken(_) | Action::RotateToken(Party::Operator, _) => {
-                ends(write.party, write.token_hash)
-            }
-            Action::RotateToken(party, _) => replaces(*party),
-            Action::AppointOfficer(new)
-                if new.officer == Party::Approver && !ledger.has_approver() =>
-            {
-                ends(Party::Approver, B256::ZERO)
-            }
-            Action::AppointOfficer(new) if new.officer.is_officer() => replaces(new.officer),
-            Action::Approve(request) => replaces(Party::Bank(*self.takeovers.get(&request.id)?)),
-            Action::AddReader(new) => ends(write.party, reader(&new.name)?),
-            Action::RemoveReader(old) => ends(write.party, reader(&old.name)?),
-            &Action::SetFrozen(bank, is_frozen) => Some((Restriction::Freeze(bank), is_frozen)),
-            Action::SetBlocked(it) => Some((Restriction::Block(it.wallet), it.is_blocked)),
-            _ => None,
-        }
-    }
-}
-
-fn changes_fees(action: &Action) -> bool {
-    matches!(action, Action::RotateKey(key) if matches!(***key, Rotation::Fees { .. }))
 }
 
 fn acts_in(command: Command) -> Vec<Lost> {

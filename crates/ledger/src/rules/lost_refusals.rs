@@ -8,11 +8,20 @@ use kestrel_raft::{ReadTables, Tables, decode, encode};
 use super::{Ledger, tables::ROOT};
 
 const ROW: &[u8] = b"lost-refusals";
+/// Those that blocks have listed. The next restore may undo that, and then finds them in the archive.
+const LISTED_ROW: &[u8] = b"listed-refusals";
 
 pub(super) type LostRefusals = Arc<BTreeSet<TxHash>>;
 
 pub(super) fn read(tables: &dyn ReadTables) -> LostRefusals {
     tables.get(ROOT, ROW).map(|row| decode(&row)).unwrap_or_default()
+}
+
+/// All that these tables know of, the newest first.
+pub(crate) fn read_kept_refusals(tables: &dyn ReadTables) -> impl Iterator<Item = TxHash> + use<> {
+    let rows = [ROW, LISTED_ROW]
+        .map(|row| tables.get(ROOT, row).map(|it| decode::<BTreeSet<TxHash>>(&it)));
+    rows.into_iter().flatten().flatten()
 }
 
 impl Ledger {
@@ -41,6 +50,9 @@ impl Ledger {
         tables: &mut dyn Tables,
     ) {
         if committed.is_some_and(|it| !it.refused.is_empty() && it.refused == self.lost_refusals) {
+            let listed =
+                BTreeSet::from_iter(read_kept_refusals(tables).take(Amendment::MAX_REFUSED));
+            tables.put(ROOT, LISTED_ROW, encode(&listed));
             self.lost_refusals = LostRefusals::default();
             tables.delete(ROOT, ROW);
         }

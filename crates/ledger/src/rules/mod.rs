@@ -97,6 +97,7 @@ pub use genesis_config::{GenesisConfig, GenesisConfigError, token_hash};
 pub use history::DATED_GRACE_MS;
 pub use hold_time::{HoldTime, NewHoldTime};
 pub use ledger::{Account, Ledger};
+pub(crate) use lost_refusals::read_kept_refusals;
 pub use mandates::Novelty;
 pub use movements::{Movement, Payment, Route};
 pub use orders::Order;

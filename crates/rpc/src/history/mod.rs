@@ -30,8 +30,12 @@ use crate::{
 pub async fn open(node: &Node) -> anyhow::Result<(Arc<History>, Upkeep)> {
     let folder = node.data_dir.join("history");
     let in_folder = format!("cannot use {}", folder.display());
+    let drill_mark = folder.join(undone::DRILL_MARK);
     let setup = setup(node, folder, node.open_archive()?);
     let history = Arc::new(blocking(move || History::open(setup)).await.context(in_folder)?);
+    if node.is_drill() {
+        std::fs::File::create(drill_mark)?.sync_all()?;
+    }
     Ok((history.clone(), Upkeep::start(history)?))
 }
 

@@ -8,15 +8,15 @@ use futures::future::join_all;
 use kestrel_net::Net;
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{
-    Amendment, Role,
+    Role,
     ledger::{GetHead, GetReview, ReclaimToken, Recovery, Reopen, SkipLostHistory},
-    undone::ReportRefused,
+    undone::{ReportRefused, Search},
 };
 
 /// A review is timed from the ledger's first command, which may come this long after it is ready.
 const FIRST_TICK: Duration = Duration::from_secs(1);
 const CALL_LIMIT: Duration = Duration::from_secs(30);
-/// An rpc node that gives no answer for this long is taken to be down.
+/// An rpc node that gets no further for this long is given up.
 const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
 
@@ -61,13 +61,15 @@ pub async fn reopen(
 /// Waits until an rpc node has told Harrowgate what undone blocks refused, or the review is over.
 async fn report_refused(net: &Net, name: &str, review: Recovery) {
     let (node, ledger, mut heard) = (net.peer(name), net.group(Role::Ledger), Instant::now());
+    let mut last = None;
     let problem = loop {
         match node.call(&ReportRefused(review), SILENCE_LIMIT).await {
-            Ok(Some(..Amendment::MAX_REFUSED)) => return,
-            Ok(Some(count)) => break format!("could report only {count} refusals"),
-            Ok(None) => heard = Instant::now(),
-            Err(error) if heard.elapsed() >= SILENCE_LIMIT => break format!("is silent ({error})"),
-            Err(_) => {}
+            Ok(Search::Done { is_whole: true }) => return,
+            Ok(Search::Done { .. }) => break "could report only the newest refusals".into(),
+            Ok(search) if last != Some(search) => (last, heard) = (Some(search), Instant::now()),
+            _ if heard.elapsed() < SILENCE_LIMIT => {}
+            Ok(_) => break "cannot compare its blocks with Harrowgate's".into(),
+            Err(error) => break format!("is silent ({error})"),
         }
         tokio::time::sleep(POLL).await;
         if !matches!(ledger.call(&GetReview, CALL_LIMIT).await, Ok(Some((it, _))) if it == review) {

@@ -114,6 +114,17 @@ async fn refused_bytes_stay_refused_after_a_restore() {
     send_refused_bytes_after(restore).await;
 }
 
+#[tokio::test]
+async fn refused_bytes_stay_refused_after_a_second_restore() {
+    send_refused_bytes_after(async |net| {
+        restore(net).await;
+        run(net, "operator reopen").await.succeeded();
+        until_archived(net).await;
+        restore_without(net, &[Role::Ledger, Role::Log, Role::Rpc]).await;
+    })
+    .await;
+}
+
 /// A known bug: only rpc nodes' disks are searched for what undone blocks refused.
 #[tokio::test]
 #[should_panic(expected = "refused bytes ran after a restore")]
