@@ -349,6 +349,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A backup that was killed while it copied receipts failed the next](stale-receipts-failed-a-backup.md)
 - [A restore reordered the blocks that were in flight](a-restore-reordered-blocks-in-flight.md)
 - [Refused transactions ran after a restore or a forced recovery](refused-transactions-ran-after-a-restore.md)
+- [A held send said "accepted" after a recovery had lost it](a-held-send-outlived-its-acceptance.md)
+- [A recovery without the archive stopped no old hosts](a-recovery-without-the-archive-stopped-nobody.md)
+- [A woken leader stopped the recovered group](a-woken-leader-stopped-the-recovered-group.md)
 
 ### Replicas, disks and clocks
 
@@ -385,6 +388,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A thief of the first service keys followed every rotation](a-thief-followed-every-rotation.md)
 - [Old images of its first hosts forked a grown group](old-images-forked-a-grown-group.md)
 - [A repeated rotation lacked its first result](repeated-rotations.md)
+- [A refilled leader could miss a loss from old disks](a-refilled-leader-missed-a-loss.md)
+- [Two gaps in a waking replica's check](two-gaps-in-the-check-on-waking.md)
 
 ### Links and followers
 
@@ -446,6 +451,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A slow archive took away each connection's reserve](a-slow-archive-took-away-the-reserve.md)
 - [A test of an old archive took "busy" for a failure](a-test-took-busy-for-a-failure.md)
 - [Folders that were not shared passed for one archive after an election](unshared-archives-passed-after-an-election.md)
+- [A first token that only reads removed read-only tokens](a-first-token-removed-read-only-tokens.md)
+- [A token's end was acknowledged before the archive had it (partly open)](a-rotation-was-acknowledged-before-its-upload.md)
+- [First tokens move cash until version 5 is active (open)](first-tokens-work-before-the-activation.md)
+- [With no archive, a new node could not say that a hash is unknown](no-archive-no-unknown-hash.md)
+- [Replaced hosts served from an emptied archive](woken-hosts-served-from-an-emptied-archive.md)
 
 ### Rules of the chain
 
@@ -565,6 +575,20 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Tests starved each other in CI](tests-starved-each-other-in-ci.md)
 - [The carry-over misread a lost history](the-carry-over-misread-a-lost-history.md)
 - [Two revived tokens made a new one before the carry-over](two-revived-tokens-made-a-new-one.md)
+- [A client that read no replies kept the door full](a-hoarder-held-the-door.md)
+- [A later send of a batch changed why an earlier one was rejected](a-later-send-changed-an-earlier-rejection.md)
+- [An outage of the log ended a new subscription](a-log-outage-ended-a-subscription.md)
+- [A node that was refilling its history dropped its checkpoint](a-refilling-node-dropped-its-checkpoint.md)
+- [A revived token activated a protocol version](a-revived-token-activated-a-version.md)
+- [An undone head was named beside a send](an-undone-head-beside-a-send.md)
+- [Do competing builders prolong an overload?](do-rivals-prolong-an-overload.md)
+- [Parsed parameters piled up](parsed-parameters-piled-up.md)
+- [Refusals hid a denied draw on an allocation that anybody may draw on](refusals-hid-a-draw-that-anybody-may-make.md)
+- [The lane let more sends wait than the manual allows](the-lane-overfilled-the-gate.md)
+- [The operator had the participants' keys (partly open)](the-operator-had-participants-keys.md)
+- [The order of lost records bound new transactions](the-order-of-lost-records-bound-new-ones.md)
+- [Which tests catch three halts when they are put back](three-halts-put-back.md)
+- [What the fixes of release 0.5 cost together](what-the-fixes-of-release-0-5-cost.md)
 
 ### Banks
 
@@ -647,6 +671,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Access lists and estimates filled an rpc node's memory](access-lists-filled-memory.md)
 - [An outage after a raised backlog stopped rpc nodes reading the log](an-outage-after-a-raised-backlog.md)
 - [Three searches of logs failed everybody's large old reads](three-searches-failed-large-old-reads.md)
+- [A batch of sends ran out of order](a-batch-ran-out-of-order.md)
+- [One bank's floods swell a ledger's memory (open)](floods-swell-a-ledgers-memory.md)
+- [Subscribers that were cut off kept their backlog](subscribers-kept-their-backlog.md)
 
 ### The operator's tools and the manual
 
@@ -689,3 +716,4 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The manual's systemd unit required the archive](the-unit-required-the-archive.md)
 - [`status` passed while an rpc node could not use the second store](status-ignored-an-rpc-nodes-store.md)
 - [`status` passed when it reached no leader](status-saw-no-leader.md)
+- [Old receipts queued behind others' pages of the index](old-receipts-queued-behind-pages.md)
