@@ -12,4 +12,5 @@
 
 **Cost.** Heavy clients make at most 96 calls at once, where they made 128.
 
-**Still open.** In one run with the fix, on a busy machine, the median was 2 s and 1 of the 20 still timed out. We suspect the flood's first burst, which leaves before any client waits, and did not test that.
+**A second step.** With that alone, 1 of the 20 still timed out, probably behind the flood's first burst, which leaves before any client waits. So a client with four turns uses that line too.
+None then failed in two runs on a less busy machine, and the median was about 1.4 s. The test is `a_client_with_many_turns_gives_way_before_anybody_waits`.

@@ -217,6 +217,11 @@ impl Permit {
         self.budget.0.lock().is_light(&self.caller)
     }
 
+    /// Whether its client holds as much as `count` such permits, beyond the reserve.
+    pub fn is_one_of(&self, count: usize) -> bool {
+        !self.is_reserved && self.budget.0.lock().held_by(self.caller.client) >= count * self.units
+    }
+
     /// Whether others wait while this one's client has at least an even share.
     pub fn is_contended(&self) -> bool {
         !self.is_reserved && self.budget.0.lock().is_contended(self.caller.client)

@@ -273,8 +273,12 @@ impl Accounts {
         self.open(caller).connections[&caller.connection.id].is_light(reserve, Instant::now())
     }
 
+    pub fn held_by(&self, client: Client) -> usize {
+        self.clients.get(&client).map_or(0, |client| client.usage.held)
+    }
+
     pub fn is_contended(&self, client: Client) -> bool {
-        let held = self.clients.get(&client).map_or(0, |client| client.usage.held);
+        let held = self.held_by(client);
         !self.with_waiters.is_empty() && held.saturating_mul(self.holders) >= self.held
     }
 

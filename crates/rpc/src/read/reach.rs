@@ -122,7 +122,7 @@ async fn beyond_memory<S: Source, T: Send + 'static>(
             ABANDONED.set(Some(abandoned));
             let turn = Arc::new(turn);
             let held = Arc::downgrade(&turn);
-            let is_heavy = move || held.upgrade().is_some_and(|it| it.is_contended());
+            let is_heavy = move || held.upgrade().is_some_and(|it| gives_way(&it));
             let result = giving_way(is_heavy, || with(reach, run)).inspect(|_| turn.note_success());
             ABANDONED.take();
             result
@@ -134,6 +134,12 @@ async fn beyond_memory<S: Source, T: Send + 'static>(
         return result;
     }
     wait(take_turn(large_archive_reads, 1).await?, Reach::Archive).await?
+}
+
+/// A flood's first searches would fill the way to the archive before anybody waits for a turn.
+fn gives_way(turn: &Permit) -> bool {
+    const MANY_TURNS: usize = 4;
+    turn.is_contended() || turn.is_one_of(MANY_TURNS)
 }
 
 /// A read counts as several `units` while the archive is slow, but as one in a connection's reserve.
@@ -224,5 +230,14 @@ mod tests {
         let budget = Budget::new(shape);
         let _all = budget.take(shape.capacity).await.unwrap();
         assert!(take_turn(&budget, 16).now_or_never().is_some_and(|turn| turn.is_ok()));
+    }
+
+    #[tokio::test]
+    async fn a_client_with_many_turns_gives_way_before_anybody_waits() {
+        let budget = Budget::new(crate::limits::ARCHIVE_READS);
+        let first = budget.try_take(1).unwrap();
+        assert!(!gives_way(&first));
+        let _more = [(); 8].map(|()| budget.try_take(1).unwrap());
+        assert!(gives_way(&first));
     }
 }
