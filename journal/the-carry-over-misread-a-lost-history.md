@@ -11,8 +11,10 @@
 | Two banks were admitted again in another order, and the wrong one was frozen. | A bank's number from another history is not applied to a bank that was admitted in a review. |
 | Redoing an admission installed a token that the lost history had replaced. | Every ended token is retired, even if nobody has it now. |
 
-A model that then tried to break these fixes found two more forms: a token that the officers had replaced for a bank of the lost history, and a refused blocking of a new account for fees. Both are now judged by the lost acts before them,
-and `a_lost_act_is_judged_by_the_lost_acts_before_it` shows them. That two more came so quickly suggests that guessing results will never be exact.
+A model that then tried to break these fixes found two more forms: a token that the officers had replaced for a bank of the lost history, and a refused blocking of a new account for fees.
+The first has a fix, which `a_token_that_the_officers_replaced_for_a_bank_of_the_lost_history_stays_ended` shows. For the second we took an approval that came straight after a request to be its own.
+The next model showed that this freed a wallet whose blocking had been confirmed, so we undid it, and `a_refused_blocking_of_a_new_account_for_fees_counts_for_nothing` is expected to fail.
+That model also revived tokens by redoing a takeover, a read-only token, or an admission before the archive was back. Those are open. Guessing results will never be exact: the archive should have the acts with their results.
 
 Replaying the lost entries would give exact results. We did not, since it needs the whole ledger in memory a second time, and stops at the first lost piece.
 

@@ -259,7 +259,7 @@ async fn a_reopen_that_was_waiting_does_not_open_the_recovery_that_ends_its_wait
             .await
     };
     assert_eq!(balance().await.unwrap_err()["reason"], "closed_for_review");
-    net.run(&["operator", "reopen"]).await.succeeded();
+    kestrel_once(&home, &["operator", "reopen"]).await.succeeded();
     balance().await.unwrap();
 }
 

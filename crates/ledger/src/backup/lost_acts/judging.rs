@@ -73,9 +73,7 @@ impl Search {
                         || matches!(it, Action::Approve(it) if self.fee_changes.contains(&it.id))
                 })
             }
-            Action::SetBlocked(it) => {
-                !NEVER_BLOCKED.contains(&it.wallet) && self.fee_account(earlier) != Some(it.wallet)
-            }
+            Action::SetBlocked(it) => !NEVER_BLOCKED.contains(&it.wallet),
             // It is only a request, and an entry does not show the ID that it got.
             Action::RotateToken(Party::Bank(_), _)
                 if self.tokens.contains_key(&Party::Approver) =>
@@ -88,19 +86,6 @@ impl Search {
             Action::RotateOwnToken(new) => !self.tokens.values().any(|hash| *hash == new.hash),
             _ => true,
         }
-    }
-
-    /// Where these acts have redirected the fees, if an approval came straight after the request.
-    fn fee_account(&self, acts: &[(u64, Lost)]) -> Option<Address> {
-        let writes = Vec::from_iter(acts.iter().filter_map(|(_, it)| it.write()));
-        let last = writes
-            .iter()
-            .rposition(|it| it.party == Party::Operator && new_fee_account(&it.action).is_some())?;
-        let approves =
-            |it: &&Write| it.party == Party::Approver && matches!(it.action, Action::Approve(_));
-        let is_done = !self.tokens.contains_key(&Party::Approver)
-            || writes.get(last + 1).is_some_and(approves);
-        new_fee_account(&writes[last].action).filter(|_| is_done)
     }
 
     /// The restriction that a write sets (true) or lifts.
