@@ -589,6 +589,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The order of lost records bound new transactions](the-order-of-lost-records-bound-new-ones.md)
 - [Which tests catch three halts when they are put back](three-halts-put-back.md)
 - [What the fixes of release 0.5 cost together](what-the-fixes-of-release-0-5-cost.md)
+- [Two quick stops ended a subscription at a front](two-quick-stops-ended-a-subscription.md)
 
 ### Banks
 

@@ -9,6 +9,8 @@
 - Each test was pinned to four cores by its slot's number, so a small cluster could share its cores with suites that had six times its weight.
 - The wait for Ponder asserted Ponder's speed.
 - `a_mixed_catalog_is_taken_back_from_the_archive_only_up_to_its_first_undone_block` stopped its node once the blocks had left the disk, and the catalog is uploaded after that.
+- Another test emptied an archive while a stopped node finished an upload, and one paid with a token that a recovery might carry over as ended.
+- A `reopen` that began before the ledger was up rightly refused. The tests now run it again once, as it asks. Two readers found that looser, since a rare false refusal would pass.
 - One failure was [a bug of the product](unshared-archives-passed-after-an-election.md).
 
 **The fixes.** A suite now locks four cores for itself, and up to three other tests share four, so the pool has 24 places on 32 cores. The weights are gone. No test's own limits, workload or seed changed.

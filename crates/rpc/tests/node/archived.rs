@@ -26,6 +26,12 @@ async fn launch_with(world: &World, name: &str, archive: &Path, secret: [u8; 32]
     world.run(node).ready().await
 }
 
+/// A node that was stopped in this process may still finish one upload meanwhile.
+async fn empty(archive: &Path) {
+    let chain = archive.read_dir().unwrap().next().unwrap().unwrap().path();
+    until(async || fs::remove_dir_all(&chain).is_ok()).await;
+}
+
 pub async fn outlast_window(world: &World, rpc: Rpc) {
     pass_window(world, &rpc).await;
     rpc.stop().await;
@@ -148,8 +154,7 @@ async fn a_wiped_node_puts_back_the_index_and_blocks_that_its_archive_has_lost_s
         if !has_peer {
             peer.stop().await;
         }
-        let history = archive.path().read_dir().unwrap().next().unwrap().unwrap().path();
-        fs::remove_dir_all(history).unwrap();
+        empty(archive.path()).await;
         let rpc = launch(&world, "rpc-1", archive.path()).await;
         let is_damaged = || rpc.node.health.status().details.contains_key("historyDamaged");
         until(async || is_damaged()).await;
@@ -170,7 +175,7 @@ async fn lost_blocks_are_put_back_though_the_disk_still_has_their_part_of_the_in
     rpc.stop().await;
     // With no record of the scrub's last pass, one is due at once.
     fs::remove_file(world.data_dir("rpc-1").join("history/scrub")).ok();
-    fs::remove_dir_all(archive.path().read_dir().unwrap().next().unwrap().unwrap().path()).unwrap();
+    empty(archive.path()).await;
 
     let rpc = launch(&world, "rpc-1", archive.path()).await;
     let is_found = |receipt: &Value| receipt["blockNumber"] == hex(1);

@@ -30,7 +30,7 @@ use crate::{
 
 /// It says what it has taken whenever it has no more, or after this many messages.
 const TAKEN_AT_ONCE: usize = 256;
-/// One that fails again this soon after it was resumed would fail anywhere, and ends.
+/// One that fails again this soon after it was resumed, at the same block, would fail anywhere, and ends.
 const SHORTEST_RUN: Duration = Duration::from_secs(1);
 /// No budget at the front counts the parameters, so longer ones are not kept for resuming.
 const KEPT_PARAMS_BYTES: usize = 4 << 10;
@@ -98,7 +98,7 @@ impl Subscription {
 
     /// Returns why it has ended.
     async fn run(mut self, mut question: Question, sink: Sink) -> String {
-        let mut resumed_at = None::<Instant>;
+        let mut last_failure = None::<(Instant, Option<u64>)>;
         loop {
             let least = if self.is_to_statuses { Lag::BehindFront } else { Lag::BehindOthers };
             let (lagging, leaves_lag) = (
@@ -110,9 +110,12 @@ impl Subscription {
                 () = lagging, if leaves_lag => (LAGS.into(), false),
                 reason = self.pass_on(question, &sink) => (reason, true),
             };
+            let block = self.last.map(|last| last.number.to()).max(self.first_block);
             let has_run = !has_failed
-                || resumed_at.replace(Instant::now()).is_none_or(|at| at.elapsed() > SHORTEST_RUN);
-            if let Some(block) = self.last.map(|last| last.number.to()).max(self.first_block)
+                || last_failure
+                    .replace((Instant::now(), block))
+                    .is_none_or(|(at, then)| then < block || at.elapsed() > SHORTEST_RUN);
+            if let Some(block) = block
                 && has_run
                 && let Ok((resumed, _)) = Box::pin(self.open(Some(block))).await
                 // A recovery may have undone blocks that it has given.
