@@ -590,6 +590,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Which tests catch three halts when they are put back](three-halts-put-back.md)
 - [What the fixes of release 0.5 cost together](what-the-fixes-of-release-0-5-cost.md)
 - [Two quick stops ended a subscription at a front](two-quick-stops-ended-a-subscription.md)
+- [The checker dated a loss too early](the-checker-dated-a-loss-too-early.md)
 
 ### Banks
 

@@ -47,16 +47,53 @@ class Losses:
         return bisect_left(self.heads, head) < bisect_left(self.heads, number)
 
 
+def rebuilds(record: Record) -> dict[str, list[tuple[float, int]]]:
+    """For each node, when it first took back a block that never committed, and that number."""
+    final = {status.get("blockHash") for status in record.kestrel["statuses"].values() if status}
+    shown: dict[tuple[str, str], Json] = {}
+    first: dict[tuple[str, str], tuple[float, int]] = {}
+    for push in record.pushes["transactionStatus"]:
+        status = push["result"]
+        key = push["subscription"], status["hash"]
+        before, shown[key] = shown.get(key, status), status
+        block = before.get("blockHash")
+        if before["status"] == "proposed" and block not in final and status != before:
+            first.setdefault((push["url"], str(block)), (push["t"], num(before["blockNumber"])))
+    found = defaultdict(list)
+    for (url, _), seen in first.items():
+        found[url].append(seen)
+    return found
+
+
+class Chances:
+    """Whether a transaction's block can have been lost after a node had executed it.
+
+    Blocks are rebuilt only once a verifier has reported their order, and older ones can commit
+    meanwhile. So a loss at an earlier head counts if the node was seen to rebuild after the send.
+    """
+
+    def __init__(self, record: Record) -> None:
+        self.record, self.heads, self.losses = record, heads_claimed(record), Losses(record)
+        self.rebuilds = rebuilds(record)
+
+    def of_a_loss(self, url: str, hash_: str) -> bool:
+        sent = self.record.first_sent[hash_]
+        head = self.heads[url].before(sent)
+        number = num(self.record.kestrel["statuses"][hash_]["blockNumber"])
+        was_late = any(sent < t and head < lost <= number for t, lost in self.rebuilds[url])
+        return self.losses.between(0 if was_late else head, number)
+
+
 def provisional(record: Record) -> Iterator[tuple[Json, Json, bool]]:
     """Each `refusing` status that was told, its final one, and whether a loss lay between."""
     told = [(line["url"], line["hash"], line) for line in record.lines["refusing"]]
     for call in record.answered("kestrel_getTransactionStatus"):
         if call["result"]["status"] == "refusing":
             told.append((call["url"], call["params"][0], call["result"]))
-    heads, losses = heads_claimed(record), Losses(record)
+    chances = Chances(record)
     for url, hash_, status in told:
-        final, head = record.kestrel["statuses"][hash_], heads[url].before(record.first_sent[hash_])
-        yield final | {"hash": hash_}, status, losses.between(head, num(final["blockNumber"]))
+        final = record.kestrel["statuses"][hash_] | {"hash": hash_}
+        yield final, status, chances.of_a_loss(url, hash_)
 
 
 def refusing_changes_only_with_a_lost_block(record: Record) -> Findings:

@@ -5,24 +5,12 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from blackbox.checks.blocks import subscriptions
-from blackbox.checks.chain import heads_claimed
-from blackbox.checks.holds import Losses
+from blackbox.checks.holds import Chances
 from blackbox.checks.record import BASE_FEE, GWEI, Findings, Record, num
 from blackbox.load.stock import SYNC, TIMED_OUT
 from blackbox.recorder import Json
 
 TRANSFER_GAS = 21_000
-
-
-class Chances:
-    """Whether a transaction's block can have been lost after a node had executed it."""
-
-    def __init__(self, record: Record) -> None:
-        self.record, self.heads, self.losses = record, heads_claimed(record), Losses(record)
-
-    def of_a_loss(self, url: str, hash_: str) -> bool:
-        head = self.heads[url].before(self.record.first_sent[hash_])
-        return self.losses.between(head, num(self.record.kestrel["statuses"][hash_]["blockNumber"]))
 
 
 def told(record: Record) -> Iterator[tuple[str, str, Json]]:
