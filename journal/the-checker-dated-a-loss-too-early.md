@@ -7,6 +7,9 @@ Those were rebuilt 160 ms after the freeze, as the builder's log shows. So its b
 
 **The cause.** Under protocol version 5 a rebuild waits for a verifier's report. The checker still took it to happen at the freeze.
 
-**The fix.** A loss at an earlier head counts too, but only if that node was seen to take back a proposed block after the send, which never committed, and lay between its head and the transaction's final block.
+**A first fix that was too loose.** Any earlier freeze counted, if that node was seen to take back a block after the send. A model that read the change rejected it: one freeze, early in a run, then excused every later rebuild that had no cause.
+In that run's record 1,587 early results still had to stand, of 1,593, which made it look harmless. But a correct run has no such rebuilds, so that count said nothing.
 
-**The test** is the record of that run, which is too large to keep here. **The cost** is that the check now accepts that one more case. In that record 1,587 early results must stand, where 1,593 did.
+**The fix.** The freeze must also be no older than the lost block, which is dated by the first send of any transaction that was shown in it. Whether a block committed is read from Harrowgate's own list.
+
+**The test** is `test_rebuilds.py`. Two of its four cases fail with the first fix. The record of the failed run was not kept, so the first case is a small copy of its story. **The cost** is that the check accepts that one more case.

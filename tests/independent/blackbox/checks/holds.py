@@ -4,6 +4,7 @@ import math
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from blackbox.checks.chain import heads_claimed
 from blackbox.checks.record import Findings, Record, num
@@ -47,21 +48,32 @@ class Losses:
         return bisect_left(self.heads, head) < bisect_left(self.heads, number)
 
 
-def rebuilds(record: Record) -> dict[str, list[tuple[float, int]]]:
-    """For each node, when it first took back a block that never committed, and that number."""
-    final = {status.get("blockHash") for status in record.kestrel["statuses"].values() if status}
+class Rebuild(NamedTuple):
+    """A node's first take-back of a block that never committed."""
+
+    seen: float
+    number: int
+    # When the first transaction that any node showed in that block was sent.
+    begun: float
+
+
+def rebuilds(record: Record) -> dict[str, list[Rebuild]]:
+    committed = set(record.hashes.values())
     shown: dict[tuple[str, str], Json] = {}
     first: dict[tuple[str, str], tuple[float, int]] = {}
+    begun: dict[str, float] = defaultdict(lambda: math.inf)
     for push in record.pushes["transactionStatus"]:
         status = push["result"]
         key = push["subscription"], status["hash"]
         before, shown[key] = shown.get(key, status), status
-        block = before.get("blockHash")
-        if before["status"] == "proposed" and block not in final and status != before:
-            first.setdefault((push["url"], str(block)), (push["t"], num(before["blockNumber"])))
+        if before["status"] != "proposed" or (block := before["blockHash"]) in committed:
+            continue
+        begun[block] = min(begun[block], record.first_sent[status["hash"]])
+        if status.get("blockHash") != block:
+            first.setdefault((push["url"], block), (push["t"], num(before["blockNumber"])))
     found = defaultdict(list)
-    for (url, _), seen in first.items():
-        found[url].append(seen)
+    for (url, block), (seen, number) in first.items():
+        found[url].append(Rebuild(seen, number, begun[block]))
     return found
 
 
@@ -69,7 +81,8 @@ class Chances:
     """Whether a transaction's block can have been lost after a node had executed it.
 
     Blocks are rebuilt only once a verifier has reported their order, and older ones can commit
-    meanwhile. So a loss at an earlier head counts if the node was seen to rebuild after the send.
+    meanwhile. So a cause at an earlier head counts if the node was seen to take a block back after
+    the send, and that block had begun by then.
     """
 
     def __init__(self, record: Record) -> None:
@@ -77,11 +90,11 @@ class Chances:
         self.rebuilds = rebuilds(record)
 
     def of_a_loss(self, url: str, hash_: str) -> bool:
-        sent = self.record.first_sent[hash_]
-        head = self.heads[url].before(sent)
+        sent, heads = self.record.first_sent[hash_], self.heads[url]
+        head = heads.before(sent)
         number = num(self.record.kestrel["statuses"][hash_]["blockNumber"])
-        was_late = any(sent < t and head < lost <= number for t, lost in self.rebuilds[url])
-        return self.losses.between(0 if was_late else head, number)
+        late = (it for it in self.rebuilds[url] if sent < it.seen and head < it.number <= number)
+        return self.losses.between(heads.before(min([sent, *(it.begun for it in late)])), number)
 
 
 def provisional(record: Record) -> Iterator[tuple[Json, Json, bool]]:
