@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::Bytes;
 use futures::{
     StreamExt,
     future::join_all,
@@ -24,14 +24,14 @@ use super::{
     case::{Case, Verdict},
     checker::Check,
     judge::Step,
-    order::{Gaps, Order, not_behind_suspects, reopen_unfunded},
+    order::{Gaps, Order, is_unfinished, not_behind_suspects, reopen_unfunded},
 };
 use crate::{backend::Counted, error::Result};
 
 /// How long the repeats of a caller that is being shed may wait to be told so.
 const CROWDED_TIME: Duration = Duration::from_millis(200);
-/// How often one wave may stop for a send whose funds the earlier ones may bring. Later such sends are
-/// in doubt, as they are once the batch has only this long left.
+/// How often one wave may stop for a send whose funds the earlier ones may bring. The next such send
+/// is in doubt with all that follow it, as it is once the batch has only this long left.
 const FUNDING_ROUNDS: usize = 64;
 const LAST_ROUND_TIME: Duration = Duration::from_secs(3);
 pub const UNJUDGED: &str = "it may have to be rejected, which takes long";
@@ -54,7 +54,7 @@ pub struct Group<'a> {
 #[derive(Default)]
 struct Wave<'a> {
     groups: Vec<Group<'a>>,
-    senders: Vec<Address>,
+    has_turn: bool,
 }
 
 impl<'a> Batch<'a> {
@@ -83,11 +83,14 @@ impl<'a> Batch<'a> {
                 Some(more) = confirming.next() => answers.extend(more),
                 Some(wave) = rejudging.next() => {
                     let mut wave: Wave = wave;
-                    order.end(&take(&mut wave.senders), &Vec::from_iter(wave.cases()));
+                    wave.end_turn(&mut order);
                     confirming.extend(wave.groups.into_iter().map(|group| self.confirm(group)));
                 }
                 Some(wave) = appending.next() => {
                     let mut wave: Wave = wave;
+                    if !wave.cases().any(|case| is_unfinished(case)) {
+                        wave.end_turn(&mut order);
+                    }
                     is_slow |= wave.needs(Step::AdmitAfresh);
                     rejudging.push_back(self.append_afresh(wave));
                 }
@@ -95,7 +98,7 @@ impl<'a> Batch<'a> {
                 else => return answers,
             }
             if !next.groups.is_empty() && !next.cases().any(|case| order.must_wait(case)) {
-                next.senders = order.begin(&mut Vec::from_iter(next.cases()));
+                next.has_turn = order.begin(&mut Vec::from_iter(next.cases()));
                 appending.push_back(self.append(take(&mut next)));
             } else if is_slow {
                 // A client can make that step slow, so what waits for it must not close the gate.
@@ -120,7 +123,7 @@ impl<'a> Batch<'a> {
     /// Judges what the first step left, and appends what passes then, with all that waited for it.
     /// That may fund later sends, which then take another round.
     async fn append_afresh(&self, mut wave: Wave<'a>) -> Wave<'a> {
-        for rounds_left in (0..FUNDING_ROUNDS).rev() {
+        for _ in 0..FUNDING_ROUNDS {
             // Past the deadline, a send that still passes may be on its way to the log.
             if !wave.needs(Step::AdmitAfresh) || Instant::now() >= self.deadline {
                 break;
@@ -130,15 +133,12 @@ impl<'a> Batch<'a> {
             let counted = together(counted.into_iter().chain([wave.groups[0].counted.take()]));
             let mut cases = Vec::from_iter(wave.cases());
             Gaps::default().shed_behind(&mut cases);
-            let is_last = rounds_left == 0 || Instant::now() + LAST_ROUND_TIME >= self.deadline;
-            let undecided = if is_last { Verdict::InDoubt } else { Verdict::Suspect };
-            if !reopen_unfunded(&mut cases, &undecided) || is_last {
-                let appender = &self.admission.appender;
-                self.in_time(appender.append(&mut cases, counted, vec![], self.deadline)).await;
-                break;
-            }
+            let has_reopened = reopen_unfunded(&mut cases);
             wave.groups[0].counted = counted;
             wave = self.append(wave).await;
+            if !has_reopened || Instant::now() + LAST_ROUND_TIME >= self.deadline {
+                break;
+            }
         }
         wave
     }
@@ -171,6 +171,12 @@ impl Group<'_> {
 impl Wave<'_> {
     fn cases(&mut self) -> impl Iterator<Item = &mut Case> {
         self.groups.iter_mut().flat_map(Group::cases)
+    }
+
+    fn end_turn(&mut self, order: &mut Order) {
+        if take(&mut self.has_turn) {
+            order.end(&Vec::from_iter(self.cases()));
+        }
     }
 
     fn needs(&mut self, step: Step) -> bool {

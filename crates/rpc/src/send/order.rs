@@ -1,14 +1,12 @@
 //! Keeps a batch in order, and from being shed with a gap.
 //!
-//! The log may turn one append away and take the next. So a sender's sends leave for it only once
-//! that sender's earlier ones in the batch have been answered, and are shed if those were.
+//! Appends overtake one another, and the log may turn one away and take the next. So a batch's sends
+//! leave for it only once the earlier ones have been answered, and are shed if their sender's were.
 //!
 //! A send that has to be judged afresh holds back all that follow it, since they may depend on it.
+//! If it gets no verdict, they are in doubt with it.
 
-use alloy_primitives::{
-    Address,
-    map::{AddressMap, AddressSet},
-};
+use alloy_primitives::map::AddressMap;
 
 use super::case::{Case, Verdict};
 
@@ -54,52 +52,51 @@ fn may_pass_later(Case { tx, verdict, .. }: &Case) -> bool {
 
 /// Takes back each rejection for funds that follows a send which is yet to be appended, and so may
 /// bring them. True if there was any.
-pub fn reopen_unfunded(cases: &mut [&mut Case], undecided: &Verdict) -> bool {
+pub fn reopen_unfunded(cases: &mut [&mut Case]) -> bool {
     let mut has_reopened = false;
     for case in cases.iter_mut().skip_while(|case| case.verdict != Verdict::Passes) {
         if matches!(&case.verdict, Verdict::Rejected(it) if it.reason == "insufficient_funds") {
-            (case.verdict, has_reopened) = (undecided.clone(), true);
+            (case.verdict, has_reopened) = (Verdict::Suspect, true);
         }
     }
     has_reopened
 }
 
-/// What one batch has on its way to the log, and what it has had shed.
+/// Lets one wave of a batch go to the log at a time.
 #[derive(Default)]
 pub struct Order {
-    on_their_way: AddressSet,
-    /// Whether one of those may pass only later.
-    has_suspect: bool,
+    is_taken: bool,
+    /// Whether a wave has left a send undecided that the later ones must not overtake.
+    has_stopped: bool,
     gaps: Gaps,
 }
 
 impl Order {
     pub fn must_wait(&self, case: &Case) -> bool {
-        match case.verdict {
-            Verdict::Passes => {
-                self.has_suspect || self.on_their_way.contains(&case.tx.record.sender)
-            }
-            // Any earlier send may bring its funds.
-            Verdict::Suspect => !self.on_their_way.is_empty(),
-            _ => false,
-        }
+        self.is_taken && may_be_appended(case)
     }
 
-    /// Returns the senders whose later cases must wait for [`Self::end`].
-    pub fn begin(&mut self, cases: &mut [&mut Case]) -> Vec<Address> {
+    /// True if later cases must wait for [`Self::end`].
+    pub fn begin(&mut self, cases: &mut [&mut Case]) -> bool {
         self.gaps.shed_behind(cases);
-        let leaving = cases.iter().filter(|case| may_be_appended(case));
-        let senders = Vec::from_iter(leaving.map(|case| case.tx.record.sender));
-        self.on_their_way.extend(&senders);
-        self.has_suspect |= cases.iter().any(|case| may_pass_later(case));
-        senders
+        for case in cases.iter_mut().filter(|case| self.has_stopped && is_unfinished(case)) {
+            case.verdict = Verdict::InDoubt;
+        }
+        let has_turn = cases.iter().any(|case| is_unfinished(case));
+        self.is_taken |= has_turn;
+        has_turn
     }
 
-    pub fn end(&mut self, senders: &[Address], cases: &[&mut Case]) {
-        senders.iter().for_each(|sender| _ = self.on_their_way.remove(sender));
-        self.has_suspect &= !self.on_their_way.is_empty();
+    pub fn end(&mut self, cases: &[&mut Case]) {
+        self.is_taken = false;
+        self.has_stopped |= cases.iter().any(|case| is_unfinished(case));
         cases.iter().for_each(|case| self.gaps.note_if_shed(case));
     }
+}
+
+/// Whether it has yet to take its place in the log, or to be denied one.
+pub fn is_unfinished(case: &Case) -> bool {
+    case.verdict == Verdict::Passes || may_pass_later(case)
 }
 
 fn may_be_appended(case: &Case) -> bool {

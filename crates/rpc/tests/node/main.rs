@@ -7,6 +7,7 @@ mod archived;
 mod backfill;
 mod backing_off;
 mod bad_input;
+mod batch_order;
 mod batches;
 mod borrowing;
 mod copies;

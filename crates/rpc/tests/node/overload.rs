@@ -9,7 +9,7 @@ use crate::world::{
     PAYEE, Rpc, World, alice, bob, hex, is_in_doubt, is_shed, request, until, withdrawal,
 };
 
-async fn send_batch(rpc: &Rpc, txs: &[&SignedTx]) -> Vec<Result<Value, Value>> {
+pub async fn send_batch(rpc: &Rpc, txs: &[&SignedTx]) -> Vec<Result<Value, Value>> {
     let call = |(id, tx): (_, &&SignedTx)| request(id, "eth_sendRawTransaction", json!([tx.raw]));
     let replies = rpc.post(Value::from_iter(txs.iter().enumerate().map(call)).to_string()).await;
     let answer = |reply: &Value| reply.get("result").cloned().ok_or_else(|| reply["error"].clone());
@@ -195,58 +195,4 @@ async fn a_payment_is_not_shed_for_sharing_an_append_with_a_large_transaction() 
     world.stores().backlog_is_full_for = Some(large.hash);
     let answers = send_batch(&rpc, &[&large, &bob().pay(0, PAYEE, 1)]).await;
     assert!(is_shed(&answers[0], &large) && answers[1].is_ok(), "{answers:?}");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_batch_rejects_no_wallet_that_its_earlier_sends_have_funded() {
-    let (_world, rpc) = World::start().await;
-    rpc.send(&alice().pay(0, PAYEE, 1)).await;
-    assert_eq!(rpc.pending_nonce(alice()).await, hex(1));
-    let [first, second] = [98, 99].map(testing::Wallet::new);
-    let batch = [
-        alice().pay(0, PAYEE, 2),
-        alice().pay(1, first.address, testing::BALANCE / 4),
-        first.pay(0, second.address, testing::BALANCE / 8),
-        second.pay(0, PAYEE, 1),
-    ];
-    let answers = send_batch(&rpc, &batch.each_ref()).await;
-    assert!(answers[0].is_err() && answers[1..].iter().all(Result::is_ok), "{answers:?}");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_later_send_of_a_batch_does_not_change_why_an_earlier_one_is_rejected() {
-    let (_world, rpc) = World::start().await;
-    let batch = [testing::BALANCE, 1].map(|amount| alice().pay(0, PAYEE, amount));
-    let answers = send_batch(&rpc, &batch.each_ref()).await;
-    assert_eq!(answers[0].as_ref().unwrap_err()["data"]["reason"], "insufficient_funds");
-    assert_eq!(answers[1], Ok(json!(batch[1].hash)));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_send_of_a_batch_overtakes_one_that_an_earlier_send_has_funded() {
-    let (world, rpc) = World::start().await;
-    let new = testing::Wallet::new(99);
-    let mut batch = vec![alice().pay(0, new.address, testing::BALANCE / 2), new.pay(0, PAYEE, 1)];
-    // They fill several groups.
-    batch.extend((0..200).map(|nonce| bob().pay(nonce, PAYEE, 1)));
-    assert!(send_batch(&rpc, &Vec::from_iter(&batch)).await.iter().all(Result::is_ok));
-    let block = world.finalize(&rpc).await;
-    assert!(block.txs.iter().map(|tx| tx.hash).eq(batch.iter().map(|tx| tx.hash)));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn plain_and_synchronous_sends_of_one_batch_keep_their_order() {
-    let (world, rpc) = World::start().await;
-    let txs = Vec::from_iter((0..3).flat_map(|it| [alice(), bob()].map(|w| w.pay(it, PAYEE, 1))));
-    let call = |(id, tx): (usize, &SignedTx)| match id % 2 {
-        0 => request(id, "eth_sendRawTransaction", json!([tx.raw])),
-        _ => request(id, "eth_sendRawTransactionSync", json!([tx.raw, 1])),
-    };
-    let replies = rpc.post(Value::from_iter(txs.iter().enumerate().map(call)).to_string()).await;
-    assert_eq!(
-        (&replies[4]["result"], &replies[5]["error"]["code"]),
-        (&json!(txs[4].hash), &json!(4))
-    );
-    let block = world.finalize(&rpc).await;
-    assert!(block.txs.iter().map(|tx| tx.hash).eq(txs.iter().map(|tx| tx.hash)));
 }

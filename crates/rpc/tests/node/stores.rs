@@ -67,6 +67,8 @@ pub struct Stores {
     pub backlog_is_full_for: Option<TxHash>,
     /// An append of several transactions never arrives, as if the link were too narrow for it.
     pub carries_only_single_appends: bool,
+    /// An append that has this transaction arrives only after so many attempts.
+    pub is_slow_for: Option<(TxHash, usize)>,
     /// Appends take effect, but their replies are lost.
     pub loses_replies: bool,
     /// The same, for the next append only.
@@ -151,6 +153,7 @@ impl Stores {
             carries_only_single_appends: false,
             loses_replies: false,
             loses_one_reply: false,
+            is_slow_for: None,
             delayed: None,
             log_is_down: false,
             log_is_down_for: None,
@@ -433,6 +436,12 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
         unless(stores.log_is_down)?;
         if stores.carries_only_single_appends && call.1.txs.fingerprints().count() > 1 {
             return Err(CallError::InDoubt("still on its way".into()));
+        }
+        if let Some((hash, attempts @ 1..)) = &mut stores.is_slow_for
+            && call.1.txs.unpack(call.0).iter().any(|tx| tx.hash == *hash)
+        {
+            *attempts -= 1;
+            return Err(CallError::InDoubt("lost on its way".into()));
         }
         if let Some(delayed) = &mut stores.delayed {
             delayed.push(call);
