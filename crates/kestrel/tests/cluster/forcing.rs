@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use crate::{
     following::{FOLLOWERS, ONE_OF_EACH},
-    harness::{Devnet, Ran, coins, eventually, kestrel_once, outcome, pay},
+    harness::{Devnet, Ran, coins, eventually, kestrel, outcome, pay},
     limping::set_fault,
     restoring::ask,
 };
@@ -249,7 +249,7 @@ async fn a_reopen_that_was_waiting_does_not_open_the_recovery_that_ends_its_wait
         net.signal(name, Signal::SIGSTOP);
     }
     let home = net.home().to_owned();
-    let (waited, ()) = tokio::join!(kestrel_once(&home, &["operator", "reopen"]), async {
+    let (waited, ()) = tokio::join!(kestrel(&home, &["operator", "reopen"]), async {
         tokio::time::sleep(Duration::from_secs(3)).await;
         force(&mut net, Role::Ledger, "ledger-3").await;
     });
@@ -259,7 +259,7 @@ async fn a_reopen_that_was_waiting_does_not_open_the_recovery_that_ends_its_wait
             .await
     };
     assert_eq!(balance().await.unwrap_err()["reason"], "closed_for_review");
-    kestrel_once(&home, &["operator", "reopen"]).await.succeeded();
+    kestrel(&home, &["operator", "reopen"]).await.succeeded();
     balance().await.unwrap();
 }
 

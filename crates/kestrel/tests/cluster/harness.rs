@@ -108,15 +108,8 @@ pub fn program() -> String {
     release
 }
 
-/// Runs `kestrel ARGS` to its end, in `dir`. A `reopen` that began before the ledger was up asks to be
-/// run again, and is, once.
+/// Runs `kestrel ARGS` to its end, in `dir`.
 pub async fn kestrel(dir: &Path, args: &[&str]) -> Ran {
-    let ran = kestrel_once(dir, args).await;
-    let was_early = ran.stderr.contains("recovered while this command waited");
-    if was_early { kestrel_once(dir, args).await } else { ran }
-}
-
-pub async fn kestrel_once(dir: &Path, args: &[&str]) -> Ran {
     let run = Command::new(program()).args(args).current_dir(dir).kill_on_drop(true).output();
     let output = tokio::time::timeout(TIMEOUT, run).await.expect("the command ends").unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();

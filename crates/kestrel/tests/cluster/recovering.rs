@@ -11,7 +11,7 @@ use crate::{
     archiving::until_logged,
     harness::{Devnet, coins, eventually, kestrel, outcome, pay},
     hosts::{Hosts, REPLICAS, WORKERS},
-    restoring::{ask, until_ended, until_token_archived, updates},
+    restoring::{ask, rotate_leaked_token, until_ended, updates},
 };
 
 const PAYEE: Address = Address::repeat_byte(0xaa);
@@ -211,9 +211,7 @@ async fn banks_can_tell_what_was_lost(force: impl AsyncFnOnce(&mut Devnet)) {
     on_every_replica(&client, &payee, "harrowgate_getBalance").await.unwrap();
     net.kill(LEDGERS[0]).await;
     let lost = client.live_allocation(2, 1, coins(1)).await.unwrap();
-    let rotate = ["operator", "rotate-token", "bank-01", "--new-token-file", "token"];
-    net.run(&rotate).await.succeeded();
-    until_token_archived(&net, "token").await;
+    rotate_leaked_token(&net).await;
     let seen = updates(&client, &payee, &json!("0x0")).await.unwrap();
     for name in &LEDGERS[1..] {
         net.kill(name).await;

@@ -1,14 +1,18 @@
 //! Every client can tell that the chain was restored, and access stays shut until it is reviewed.
 
-use std::fs;
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use alloy_primitives::{Address, U64};
 use kestrel::{
     client::{Client, ClientError},
     wallet::DEV_KEYS,
 };
-use kestrel_ledger::rules::token_hash;
-use kestrel_protocol::Role;
+use kestrel_ledger::{backup::UPLOAD_WAIT, rules::token_hash};
+use kestrel_node::cluster::Cluster;
+use kestrel_protocol::{Role, ledger::GetReview};
 use serde_json::{Value, json};
 
 use crate::{
@@ -16,6 +20,8 @@ use crate::{
     harness::{Devnet, coins, eventually, outcome, pay},
     load::Load,
 };
+
+const ROTATE: [&str; 5] = ["operator", "rotate-token", "bank-01", "--new-token-file", "token"];
 
 /// The result, or the `data` of the error.
 pub async fn ask(
@@ -54,10 +60,20 @@ pub async fn restore_without(net: &mut Devnet, lost: &[Role]) {
     stalled_saying(net.home(), ".kestrel", "`kestrel operator reopen`").await;
 }
 
-/// The command fails if it began before the recovery did.
+/// `operator reopen` refuses to end a review that began after the command did.
+pub async fn until_review_has_begun(cluster: &Cluster) {
+    let ledger = cluster.operator_net().unwrap().group(Role::Ledger);
+    eventually("the review begin", async || {
+        let review = ledger.call(&GetReview, Duration::from_secs(5)).await.ok()?;
+        review.filter(|(_, age_ms)| *age_ms > 0)
+    })
+    .await;
+}
+
+/// Reopens a ledger that may still be starting.
 pub async fn reopen(net: &Devnet) {
-    let attempt = async || net.run(&["operator", "reopen"]).await.code.filter(|it| *it == 0);
-    eventually("Harrowgate reopen", attempt).await;
+    until_review_has_begun(&net.client.cluster).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
 }
 
 /// The review shuts a leaked token out, until Harrowgate has ended it because of what the archive shows.
@@ -69,9 +85,15 @@ pub async fn until_ended(call: impl AsyncFn() -> Result<Value, Value>) {
     .await;
 }
 
-/// The answer to a rotation waits only so long for its upload.
-pub async fn until_token_archived(net: &Devnet, file: &str) {
-    let hash = token_hash(fs::read_to_string(net.home().join(file)).unwrap().trim());
+/// Replaces the first bank's token. The answer alone must make that outlive a disaster, unless it took
+/// so long that the ledger may have given up on the upload. That case is a known issue.
+pub async fn rotate_leaked_token(net: &Devnet) {
+    let began = Instant::now();
+    net.run(&ROTATE).await.succeeded();
+    if began.elapsed() < UPLOAD_WAIT {
+        return;
+    }
+    let hash = token_hash(fs::read_to_string(net.home().join("token")).unwrap().trim());
     eventually("the archive have the rotation", async || {
         let files = crate::archiving::files_under(&net.home().join(".kestrel/archive"));
         let under = |folder| files.iter().filter(move |it| it.to_str().unwrap().contains(folder));
@@ -114,9 +136,7 @@ async fn a_restore_shows_to_every_client_and_stays_shut_until_the_operator_reope
     let allocation = net.client.live_allocation(0, 1, coins(10)).await.unwrap();
     let load = Load::start(&net.client).await;
     net.run(&["backup", "monday"]).await.succeeded();
-    let rotate = ["operator", "rotate-token", "bank-01", "--new-token-file", "token"];
-    net.run(&rotate).await.succeeded();
-    until_token_archived(&net, "token").await;
+    rotate_leaked_token(&net).await;
     let (lost, _) =
         net.client.withdraw(DEV_KEYS[0], allocation, "bank-02", coins(1)).await.unwrap();
     assert_eq!(outcome(&net.client, lost).await.status, "finalized");
@@ -145,7 +165,7 @@ async fn a_restore_shows_to_every_client_and_stays_shut_until_the_operator_reope
 
     // Had the leg not waited for the review, it would have settled before the freeze.
     let (waiting, _) = client.withdraw(DEV_KEYS[2], allocation, "bank-02", coins(2)).await.unwrap();
-    net.run(&rotate).await.succeeded();
+    net.run(&ROTATE).await.succeeded();
     net.run(&["audit"]).await.succeeded();
     net.run(&["operator", "freeze", "bank-01"]).await.succeeded();
     net.run(&["operator", "reopen"]).await.succeeded();

@@ -272,7 +272,7 @@ async fn a_trial_recovery_on_a_copied_disk_does_not_take_the_chains_place_by_bei
     force_naming_nothing(&net, config).await;
     net.restart("ledger-1");
     until_histories_have_snapshots(&net, 2).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    crate::restoring::reopen(&net).await;
     let is_told = async || net.run(&["status"]).await.stdout.contains("restore with --history 0-");
     eventually("a note in the status", async || is_told().await.then_some(())).await;
     until_archived(&net).await;
@@ -448,7 +448,7 @@ async fn restore_after_recoveries_that_lost_nothing(force: impl AsyncFn(&Devnet,
         net.restart("ledger-1");
         until_histories_have_snapshots(&net, count).await;
     }
-    net.run(&["operator", "reopen"]).await.succeeded();
+    crate::restoring::reopen(&net).await;
     let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
     until_archived(&net).await;
     destroy(&mut net).await;
