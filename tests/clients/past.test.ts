@@ -93,10 +93,15 @@ test("Ponder backfills 30,000 events with a handler that reads a contract", asyn
   const port = await freePort();
   const command = ["ponder", "start", "--schema=test", "--hostname=127.0.0.1", `--port=${port}`];
   const sees = await serve(t, copyOfProject(t, "ponder"), command, settings);
-  // Ponder's pace is its own, so only a backfill that stands still ends this wait.
-  let output = "";
-  while (!output.includes("Completed backfill indexing"))
-    output += (await sees(/Indexed block range|Completed backfill indexing/, output.length)).input;
+  // Ponder's pace is its own, so it gets one wait for each range that has events, and one to finish.
+  // The funding and the rounds lie in at most `ROUNDS + 1` blocks, and no range splits a block.
+  for (let [ranges, indexed, read] = [0, 0, 0]; indexed <= EVENTS; ranges++) {
+    assert.ok(ranges <= ROUNDS, `${ranges} ranges had only ${indexed} events`);
+    const range = await sees(/Indexed block range.*?event_count=([1-9]\d*)\D/, read);
+    indexed += Number(range[1]);
+    read += range.index + range[0].length;
+  }
+  const { input: output } = await sees(/Completed backfill indexing/);
   const rows: [Hex, number, number, number][] = await (
     await fetch(`http://127.0.0.1:${port}/transfers`)
   ).json();
