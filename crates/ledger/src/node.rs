@@ -70,7 +70,9 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     };
     let carry_over = async {
         match &reads {
-            Some(archive) => backup::carry_over(&node, &replica, archive).await,
+            Some(archive) => {
+                backup::carry_over(&node, &replica, genesis_config.clone(), archive).await
+            }
             None => pending().await,
         }
     };

@@ -126,12 +126,15 @@ async fn commands_that_were_refused_or_cancelled_count_for_nothing() {
             run(hosts, "operator rotate-token bank-01 --new-token-file new").await.succeeded();
         run(hosts, &format!("operator cancel-request {}", field(&asked, "id"))).await.succeeded();
         run(hosts, &format!("operator block-wallet {}", wallet(1))).await.succeeded();
-        // Its entry cannot show whether this had expired.
+        run(hosts, &format!("operator block-wallet {}", wallet(2))).await.succeeded();
+        // Only its result shows that this had not expired.
         let old = "--command-id @0000000000001/old";
-        run(hosts, &format!("operator unblock-wallet {} {old}", wallet(1))).await.succeeded();
+        run(hosts, &format!("operator unblock-wallet {} {old}", wallet(2))).await.succeeded();
         None
     };
     review(lose, async |hosts| {
+        let listed = run(hosts, "operator blocked-wallets").await.succeeded();
+        assert!(listed.contains(&wallet(1)) && !listed.contains(&wallet(2)), "{listed}");
         assert_eq!(run(hosts, "operator acts").await.succeeded().matches("carryOver").count(), 1);
         run(hosts, "operator reopen").await.succeeded();
     })
@@ -197,9 +200,7 @@ async fn a_token_that_the_officers_replaced_for_a_bank_of_the_lost_history_stays
     .await;
 }
 
-/// A known bug: the lost entries do not show which request was approved.
 #[tokio::test]
-#[should_panic(expected = "a refused blocking took effect")]
 async fn a_refused_blocking_of_a_new_account_for_fees_counts_for_nothing() {
     let lose = async |hosts: &Hosts| {
         hosts
@@ -220,9 +221,7 @@ async fn a_refused_blocking_of_a_new_account_for_fees_counts_for_nothing() {
     .await;
 }
 
-/// A known bug: the lost entries have no results, so they do not show which bank has which ID.
 #[tokio::test]
-#[should_panic(expected = "the lost freeze is not carried over")]
 async fn a_bank_that_was_admitted_and_frozen_after_the_backup_is_frozen_when_it_is_admitted_again()
 {
     let hash = alloy_primitives::B256::repeat_byte(1).to_string();
@@ -238,6 +237,93 @@ async fn a_bank_that_was_admitted_and_frozen_after_the_backup_is_frozen_when_it_
         run(hosts, "operator reopen").await.succeeded();
         let acts = run(hosts, "operator acts").await.succeeded();
         assert_eq!(acts.matches("carryOver").count(), 2, "the lost freeze is not carried over");
+    })
+    .await;
+}
+
+fn with_hash(act: &str, byte: u8) -> String {
+    format!("operator {act} --token-hash {}", alloy_primitives::B256::repeat_byte(byte))
+}
+
+async fn run_as_both(hosts: &Hosts, line: &str) {
+    hosts.run_as_both(&Vec::from_iter(line.split(' '))).await.succeeded();
+}
+
+const REPLACED: [(&str, u8); 3] =
+    [("rotate-token bank-01", 1), ("add-bank oak", 2), ("add-read-token auditor", 3)];
+
+/// Installs the tokens of [`REPLACED`], and ends each again.
+async fn install_and_replace_tokens(hosts: &Hosts) {
+    let [takeover, admission, reader] = REPLACED.map(|(act, byte)| with_hash(act, byte));
+    run_as_both(hosts, &takeover).await;
+    run_as_both(hosts, &admission).await;
+    run(hosts, &reader).await.succeeded();
+    run_as_both(hosts, &with_hash("rotate-token bank-01", 4)).await;
+    run_as_both(hosts, &with_hash("rotate-token oak", 5)).await;
+    run(hosts, "operator remove-read-token auditor").await.succeeded();
+    run(hosts, &format!("operator block-wallet {}", wallet(1))).await.succeeded();
+}
+
+async fn assert_none_is_installed_again(hosts: &Hosts) {
+    for (act, byte) in REPLACED {
+        run(hosts, &with_hash(act, byte)).await.failed_naming(&["token_in_use"]);
+    }
+}
+
+#[tokio::test]
+async fn redoing_a_lost_act_installs_no_token_that_was_later_replaced_or_removed() {
+    let lose = async |hosts: &Hosts| {
+        install_and_replace_tokens(hosts).await;
+        None
+    };
+    let (hosts, cluster, _nodes) = first_review(lose).await;
+    assert_none_is_installed_again(&hosts).await;
+    run_as_both(&hosts, &with_hash("rotate-token bank-01", 4)).await;
+    run_as_both(&hosts, &with_hash("add-bank oak", 5)).await;
+    run(&hosts, "operator reopen").await.succeeded();
+    let has_copy =
+        || cluster.of_role(Role::Ledger).any(|it| it.data_dir.join("lost-history").exists());
+    eventually("the copy is deleted", async || (!has_copy()).then_some(())).await;
+}
+
+#[tokio::test]
+async fn past_a_lost_piece_no_token_is_installed_again_and_no_restriction_is_lifted() {
+    let lose = async |hosts: &Hosts| {
+        let count = until_archived(hosts).await;
+        install_and_replace_tokens(hosts).await;
+        run(hosts, &format!("operator unblock-wallet {}", wallet(1))).await.succeeded();
+        run(hosts, "operator freeze oak").await.succeeded();
+        Some(count - 1)
+    };
+    review(lose, async |hosts| {
+        assert_none_is_installed_again(hosts).await;
+        run_as_both(hosts, &with_hash("rotate-token bank-01", 6)).await;
+        // The leader searches again while this waits, and must leave that new token alone.
+        run(hosts, "operator reopen").await.failed_naming(&["--without-archive"]);
+        run(hosts, "operator reopen --without-archive").await.succeeded();
+        run_as_both(hosts, &with_hash("add-bank oak", 7)).await;
+        assert!(run(hosts, "operator blocked-wallets").await.succeeded().contains(&wallet(1)));
+        // They are the first token of bank-01, the blocking and the freeze.
+        let acts = run(hosts, "operator acts").await.succeeded();
+        assert_eq!(acts.matches("carryOver").count(), 3, "{acts}");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn what_the_backup_has_is_not_carried_over() {
+    let lose = async |hosts: &Hosts| {
+        run(hosts, "operator freeze bank-01").await.succeeded();
+        run(hosts, &format!("operator block-wallet {}", wallet(2))).await.succeeded();
+        fs::remove_dir_all(hosts.home().join("monday")).unwrap();
+        run(hosts, "backup monday").await.succeeded();
+        run(hosts, &format!("operator block-wallet {}", wallet(1))).await.succeeded();
+        None
+    };
+    review(lose, async |hosts| {
+        run(hosts, "operator reopen").await.succeeded();
+        let acts = run(hosts, "operator acts").await.succeeded();
+        assert_eq!(acts.matches("carryOver").count(), 1, "{acts}");
     })
     .await;
 }

@@ -82,6 +82,7 @@ fn view(Act { number, time_ms, deed }: Act, registry: &Registry) -> Value {
                     json!({ "party": registry.name(party), "endedToken": hash })
                 }
                 Restriction::Freeze(bank) => json!({ "frozen": registry.name(Party::Bank(bank)) }),
+                Restriction::FreezeByName(digest) => json!({ "frozen": digest }),
                 Restriction::Block(wallet) => json!({ "blocked": wallet }),
             };
             json!({ "act": "carryOver", "params": params })

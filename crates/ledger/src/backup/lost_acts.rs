@@ -1,11 +1,20 @@
 //! Finds the tokens that a lost history ended, the banks that it froze and the wallets that it blocked.
 //!
 //! Nothing that gives a right is taken from there, since the restore may have been made to undo it.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `replaying` | rebuilds a lost history's tables with the real machine |
+//! | `record` | reads what those tables restrict |
+//! | `unjudged` | assumes the worst of commands that no replay reaches |
 
-mod judging;
+mod record;
+mod replaying;
+mod unjudged;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -15,28 +24,42 @@ use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_node::Node;
 use kestrel_protocol::{Amendment, TxHash, undone::KeepRefused};
-use kestrel_raft::{Bytes, Replica, admin::Origin};
+use kestrel_raft::{Bytes, Machine, MemoryTables, Replica};
 use kestrel_retention::{RESTORE_LOSS, while_leading};
+use tokio::time::Instant;
 
-use super::{History, entries::Piece, lineage_of};
+use self::{
+    record::{Decisions, Record},
+    replaying::Replayer,
+};
+use super::{History, Snapshot, entries::Piece, lineage_of};
 use crate::rules::{
-    Act, BankId, CarryOver, Command, Deed, Done, Entry, Ledger, Party, ROOT, Restriction, Stage,
-    Write, read_acts, read_kept_refusals,
+    Action, CarryOver, Command, Deed, Entry, GenesisConfig, Ledger, Party, ROOT, Restriction,
+    Write, is_unusable_token, read_kept_refusals,
 };
 
 const POLL: Duration = Duration::from_millis(100);
-const RETRY: Duration = Duration::from_secs(2);
+/// The pause after a try that failed is as long as that took, within these bounds.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 const RESTRICTIONS_PER_COMMAND: usize = 256;
+/// Gives a ledger that has no approver one whose token nobody has.
+const HAS_APPROVER: Restriction = Restriction::EndToken(Party::Approver, B256::ZERO);
 
 /// The leader does this once in each review.
-pub(crate) async fn carry_over(node: &Node, replica: &Replica<Ledger>, archive: &Archive) -> ! {
-    let origin = Origin { role: node.role, genesis: node.genesis.hash };
-    let archive = &archive.listing_both();
+pub(crate) async fn carry_over(
+    node: &Node,
+    replica: &Replica<Ledger>,
+    config: Arc<GenesisConfig>,
+    archive: &Archive,
+) -> ! {
+    let (archive, replayer) = (&archive.listing_both(), &Replayer::new(node, config).await);
     let watch = || async {
         loop {
-            if let Err(error) = carry_over_once(replica, archive, origin).await {
+            let began = Instant::now();
+            if let Err(error) = carry_over_once(replica, archive, replayer).await {
                 tracing::warn!(%error, "cannot carry over what the lost history restricted");
-                tokio::time::sleep(RETRY).await;
+                tokio::time::sleep(began.elapsed().clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
             }
             kestrel_net::next_tick(POLL).await;
         }
@@ -47,40 +70,39 @@ pub(crate) async fn carry_over(node: &Node, replica: &Replica<Ledger>, archive: 
 async fn carry_over_once(
     replica: &Replica<Ledger>,
     archive: &Archive,
-    origin: Origin,
+    replayer: &Replayer,
 ) -> anyhow::Result<()> {
     let Some(after) = replica.read(|it, tables| it.awaits_carry_over(tables)) else {
         return Ok(());
     };
-    let own = replica.clone();
-    let mut search = blocking(move || Search::new(&own)).await;
     let mut others = History::all(archive).await?;
     others.retain(|history| history.life.lineage != lineage_of(replica));
+    others.sort_by_key(|history| history.life.lineage.rank());
     let kept_ms = replica.read(|ledger, _| ledger.jumps().last().map_or(0, |(_, ms)| ms));
     let reaches = |it: &History| it.life.last_ms + RESTORE_LOSS.as_millis() as u64 >= kept_ms;
     anyhow::ensure!(
         others.iter().any(reaches) || !replica.read(|ledger, _| ledger.needs_lost_history()),
         "the archive has no record of it"
     );
-    for history in others {
-        if history.life.last_ms >= search.since_ms {
-            let index = search.read_snapshot(&history, archive, origin).await?;
-            let pieces = Piece::after(archive, history.life.lineage, index).await?;
-            search.read_entries(pieces, index, archive, replica).await?;
-        }
+    let own = own_record(replica).await;
+    let (since_ms, kept) = (own.reopened_ms(), Kept::of(&own).into());
+    let mut search = Search { since_ms, archive, replayer, kept, found: Found::default() };
+    for history in others.iter().filter(|it| it.life.last_ms >= since_ms) {
+        search.read(history).await?;
     }
-    let found = replica.read(|ledger, _| search.restrictions(ledger));
-    for restrictions in found.chunks(RESTRICTIONS_PER_COMMAND) {
+    // The officers may have acted during the search.
+    let (found, own) = (search.found, own_record(replica).await);
+    for restrictions in found.lacking_in(&own).chunks(RESTRICTIONS_PER_COMMAND) {
         let restrictions = restrictions.to_vec();
         let part = CarryOver { after, restrictions, is_last: false };
         replica.propose(Command::CarryOver(part.into()).into()).await?;
     }
-    let hashes = search.refused.iter().take(Amendment::MAX_REFUSED).copied().collect();
+    let hashes = found.refused.iter().take(Amendment::MAX_REFUSED).copied().collect();
     let report = KeepRefused { after, hashes };
     if replica.read(|ledger, _| ledger.is_news(&report)) {
         replica.propose(Command::KeepRefused(report.into()).into()).await?;
     }
-    if let Some(problem) = search.unread.filter(|_| replica.read(|it, _| it.needs_lost_history())) {
+    if let Some(problem) = found.unread.filter(|_| replica.read(|it, _| it.needs_lost_history())) {
         anyhow::bail!(problem);
     }
     let end = CarryOver { after, restrictions: Vec::new(), is_last: true };
@@ -88,166 +110,73 @@ async fn carry_over_once(
     Ok(())
 }
 
+async fn own_record(replica: &Replica<Ledger>) -> Record {
+    let replica = replica.clone();
+    blocking(move || replica.read(|ledger, _| Record::begin(ledger)).finish(&replica.view())).await
+}
+
+/// A command that may restrict something, or lift a restriction.
 enum Lost {
     Write(Box<Write>),
     /// That history had itself taken this from an earlier one, which may be gone.
     CarriedOver(Restriction),
 }
 
-impl Lost {
-    fn write(&self) -> Option<&Write> {
-        match self {
-            Self::Write(write) => Some(write),
-            Self::CarriedOver(_) => None,
-        }
+/// The acts that the restore kept, by their authors and IDs. Those of the present review are left
+/// out, since one may redo a lost act under the same ID, with another result.
+struct Kept(BTreeMap<(Party, String), Box<Action>>);
+
+impl Kept {
+    fn of(own: &Record) -> Self {
+        let acts = own.split_at_restore().0.iter().filter_map(|act| {
+            let Deed::Command { by, id, action, .. } = &act.deed else { return None };
+            Some(((*by, id.clone()), action.clone()))
+        });
+        Self(acts.collect())
+    }
+
+    fn has(&self, write: &Write) -> bool {
+        let act = self.0.get(&(write.party, write.command_id.clone()));
+        act.is_some_and(|action| **action == write.action)
     }
 }
 
 #[derive(Default)]
-struct Search {
-    /// The end of the last review, which dealt with all that was lost before it.
-    since_ms: u64,
-    /// The tokens that the recovery brought back, unless they have been replaced since.
-    tokens: BTreeMap<Party, B256>,
-    /// The authors and IDs of the acts that this history has.
-    kept: BTreeSet<(Party, String)>,
-    /// The bank of each request for a new token.
-    takeovers: BTreeMap<B256, BankId>,
-    /// The requests to change the account for fees.
-    fee_changes: BTreeSet<B256>,
+struct Found {
+    ended_tokens: BTreeSet<Restriction>,
+    /// Each history's, the oldest first.
+    decisions: Vec<Decisions>,
+    /// The commands that no replay reached, each list with its history's record before them.
+    unjudged: Vec<(Vec<Lost>, Record)>,
     /// What other histories had themselves kept from running.
     refused: BTreeSet<TxHash>,
-    /// With their times.
-    lost: Vec<(u64, Lost)>,
-    /// The banks that were admitted in a review. Another history may have given their IDs to others.
-    readmitted: BTreeSet<BankId>,
-    /// What an earlier try in this review has carried over. The operator may have lifted it since.
-    carried: BTreeSet<Restriction>,
     /// The last part of the lost history that could not be read.
     unread: Option<String>,
 }
 
-impl Search {
-    fn new(replica: &Replica<Ledger>) -> Self {
-        let tokens = replica.read(|ledger, tables| {
-            ledger.token_hashes().filter(|it| !ledger.has_new_token(it.0, tables)).collect()
+impl Found {
+    fn lacking_in(&self, own: &Record) -> Vec<Restriction> {
+        let mut all = record::standing(&self.decisions, own.has_lost());
+        all.extend(&self.ended_tokens);
+        for (commands, lost) in &self.unjudged {
+            all.extend(unjudged::worst_case(commands, lost, own));
+        }
+        // The operator may have lifted what an earlier try in this review carried over.
+        for act in own.split_at_restore().1 {
+            if let Deed::CarriedOver(restriction) = act.deed {
+                all.remove(&own.by_name(restriction));
+            }
+        }
+        let lacking = all.into_iter().filter_map(|restriction| match restriction {
+            _ if restriction == HAS_APPROVER => (!own.has_approver()).then_some(restriction),
+            Restriction::EndToken(party, hash) => {
+                let holder = own.tokens.get(&hash).map_or(party, |(holder, _)| *holder);
+                let has_ended = own.retired.contains_key(&hash) || is_unusable_token(&hash);
+                (!has_ended).then_some(Restriction::EndToken(holder, hash))
+            }
+            _ => Some(restriction),
         });
-        let mut search = Self { tokens, ..Self::default() };
-        let mut is_in_review = false;
-        for Act { time_ms, deed, .. } in read_acts(0, &replica.view()) {
-            match deed {
-                Deed::Reopened => {
-                    (search.since_ms, is_in_review) = (time_ms, false);
-                    search.readmitted.clear();
-                }
-                Deed::Command { by, id, outcome, .. } => {
-                    search.kept.insert((by, id));
-                    let done = match *outcome {
-                        Ok(Done::Order(_, _, Some(approved))) => Ok(*approved),
-                        other => other,
-                    };
-                    match done {
-                        Ok(Done::Takeover(it, Stage::Pending)) => {
-                            _ = search.takeovers.insert(it.id, it.bank)
-                        }
-                        Ok(Done::Order(it, Stage::Pending, _))
-                            if judging::new_fee_account(&it.action).is_some() =>
-                        {
-                            _ = search.fee_changes.insert(it.id)
-                        }
-                        Ok(Done::BankAdded(bank)) if is_in_review => {
-                            _ = search.readmitted.insert(bank)
-                        }
-                        _ => {}
-                    }
-                }
-                Deed::Restored { .. } => {
-                    is_in_review = true;
-                    search.carried.clear();
-                }
-                Deed::CarriedOver(restriction) => _ = search.carried.insert(restriction),
-                Deed::Activated { .. } => {}
-            }
-        }
-        for bank in &search.readmitted {
-            search.tokens.remove(&Party::Bank(*bank));
-        }
-        search
-    }
-
-    /// Reads the newest that is whole, and returns its last entry.
-    async fn read_snapshot(
-        &mut self,
-        history: &History,
-        archive: &Archive,
-        origin: Origin,
-    ) -> anyhow::Result<u64> {
-        let mut snapshots = std::pin::pin!(history.every_snapshot(archive));
-        let mut problem = None;
-        while let Some(snapshot) = snapshots.try_next().await? {
-            if snapshot.label.now_ms < self.since_ms {
-                return Ok(snapshot.label.index);
-            }
-            let keep = |table, _: &Bytes, _: &Bytes| table == ROOT;
-            let scanned = snapshot.scan(archive, origin, keep).await?;
-            let Ok(contents) = scanned.map_err(|lost| problem = Some(lost)) else { continue };
-            self.refused.extend(read_kept_refusals(&contents.tables));
-            for Act { time_ms, deed, .. } in read_acts(0, &contents.tables) {
-                if let Deed::CarriedOver(restriction) = deed {
-                    self.note(time_ms, Lost::CarriedOver(restriction));
-                }
-                let Deed::Command { by, token_hash, id, action, outcome } = deed else { continue };
-                let write = Write { party: by, token_hash, command_id: id, action: *action };
-                match *outcome {
-                    Ok(Done::Takeover(it, Stage::Pending)) => {
-                        _ = self.takeovers.insert(it.id, it.bank)
-                    }
-                    Ok(_) => self.note(time_ms, Lost::Write(write.into())),
-                    Err(_) => {}
-                }
-            }
-            return Ok(snapshot.label.index);
-        }
-        self.unread = problem.or(self.unread.take());
-        Ok(0)
-    }
-
-    /// Goes on past any piece that is lost.
-    async fn read_entries(
-        &mut self,
-        pieces: Vec<Piece>,
-        after: u64,
-        archive: &Archive,
-        replica: &Replica<Ledger>,
-    ) -> anyhow::Result<()> {
-        // A history that ended before its first snapshot starts with its first piece.
-        let mut reached = pieces.first().filter(|_| after == 0).map_or(after, |first| first.after);
-        let end = pieces.iter().map(|piece| piece.last).max().unwrap_or(0);
-        let mut fetched = Piece::fetch_each(archive, pieces);
-        while let Some((piece, entries)) = fetched.try_next().await? {
-            let (Ok(entries), replica) = (entries, replica.clone()) else { continue };
-            self.note_gap(reached, piece.after);
-            reached = reached.max(piece.last);
-            let unknown = move || {
-                let (mut found, mut refused) = (Vec::new(), BTreeSet::<TxHash>::new());
-                for (time_ms, command) in entries.commands_after(after) {
-                    let Entry::V2(command) = postcard::from_bytes(command)? else { continue };
-                    if let Command::KeepRefused(report) = &command {
-                        refused.extend(&report.hashes);
-                    }
-                    let is_new = |it: &Write| it.is_privileged() && !it.is_repeat(&replica.view());
-                    let acts =
-                        acts_in(command).into_iter().filter(|it| it.write().is_none_or(is_new));
-                    found.extend(acts.map(|it| (time_ms, it)));
-                }
-                anyhow::Ok((found, refused))
-            };
-            let (found, refused) = blocking(unknown).await?;
-            self.refused.extend(refused);
-            found.into_iter().for_each(|(ms, act)| self.note(ms, act));
-        }
-        self.note_gap(reached, end);
-        Ok(())
+        lacking.collect()
     }
 
     fn note_gap(&mut self, after: u64, last: u64) {
@@ -256,19 +185,122 @@ impl Search {
                 Some(format!("no readable piece has its entries {} to {last}", after + 1));
         }
     }
+}
 
-    fn note(&mut self, time_ms: u64, act: Lost) {
-        let is_kept = |it: &Write| self.kept.contains(&(it.party, it.command_id.clone()));
-        if time_ms >= self.since_ms && !act.write().is_some_and(is_kept) {
-            self.lost.push((time_ms, act));
+struct Search<'a> {
+    /// See [`Record::reopened_ms`].
+    since_ms: u64,
+    archive: &'a Archive,
+    replayer: &'a Replayer,
+    kept: Arc<Kept>,
+    found: Found,
+}
+
+impl Search<'_> {
+    async fn read(&mut self, history: &History) -> anyhow::Result<()> {
+        let (snapshot, mut record) = self.read_snapshot(history).await?;
+        let mut reached = snapshot.as_ref().map_or(0, |it| it.label.index);
+        let pieces = Piece::after(self.archive, history.life.lineage, reached).await?;
+        let end = pieces.iter().map(|piece| piece.last).max().unwrap_or(0);
+        let (mut commands, has_gap) = self.read_entries(pieces.clone(), reached, end).await?;
+        // Otherwise a replay would add only acts that this history has.
+        let is_needed =
+            !commands.is_empty() || record.decisions.values().any(|it| it.act.is_none());
+        if let Some(snapshot) = snapshot.filter(|_| is_needed) {
+            match self.replayer.replay(self.archive, &snapshot, pieces).await? {
+                Ok(replayed) => {
+                    (reached, record) = replayed;
+                    if !has_gap {
+                        self.found.note_gap(reached, end);
+                    }
+                }
+                Err(problem) => self.found.unread = Some(format!("cannot replay it: {problem}")),
+            }
         }
+        let found = &mut self.found;
+        let retired = std::mem::take(&mut record.retired).into_iter();
+        found.ended_tokens.extend(retired.map(|(hash, party)| Restriction::EndToken(party, hash)));
+        found.ended_tokens.extend(record.has_approver().then_some(HAS_APPROVER));
+        let mut decisions = std::mem::take(&mut record.decisions);
+        commands.retain(|(last, _)| *last > reached);
+        if has_gap || !commands.is_empty() {
+            // What is missing may have taken back a lifting.
+            decisions.retain(|_, it| it.restricts);
+            found.unjudged.push((commands.into_iter().map(|(_, it)| it).collect(), record));
+        }
+        found.decisions.push(decisions);
+        Ok(())
+    }
+
+    /// The newest that is whole, and its record. With none, the record is that of genesis.
+    async fn read_snapshot(
+        &mut self,
+        history: &History,
+    ) -> anyhow::Result<(Option<Snapshot>, Record)> {
+        let mut snapshots = std::pin::pin!(history.every_snapshot(self.archive));
+        let (mut whole, mut tables, mut problem) = (None, MemoryTables::default(), None);
+        while let Some(snapshot) = snapshots.try_next().await? {
+            let keep = |table, _: &Bytes, _: &Bytes| table == ROOT;
+            let scanned = snapshot.scan(self.archive, self.replayer.origin, keep).await?;
+            let Ok(contents) = scanned.map_err(|lost| problem = Some(lost)) else { continue };
+            (whole, tables, problem) = (Some(snapshot), contents.tables, None);
+            break;
+        }
+        self.found.unread = problem.or(self.found.unread.take());
+        if whole.as_ref().is_some_and(|it| it.label.now_ms >= self.since_ms) {
+            self.found.refused.extend(read_kept_refusals(&tables));
+        }
+        let config = self.replayer.config.clone();
+        Ok((whole, blocking(move || Record::read(&Ledger::load(&config, &tables), &tables)).await))
+    }
+
+    /// The commands that this history lacks, each with the last index of its piece, and whether there
+    /// is a gap before entry `end`. It goes on past any piece that is lost.
+    async fn read_entries(
+        &mut self,
+        pieces: Vec<Piece>,
+        after: u64,
+        end: u64,
+    ) -> anyhow::Result<(Vec<(u64, Lost)>, bool)> {
+        // A history that ended before its first snapshot starts with its first piece.
+        let mut reached = pieces.first().filter(|_| after == 0).map_or(after, |first| first.after);
+        let (mut commands, mut has_gap) = (Vec::new(), false);
+        let mut fetched = Piece::fetch_each(self.archive, pieces);
+        while let Some((piece, entries)) = fetched.try_next().await? {
+            let Ok(entries) = entries else { continue };
+            has_gap |= reached < piece.after;
+            self.found.note_gap(reached, piece.after);
+            reached = reached.max(piece.last);
+            let (kept, since_ms) = (self.kept.clone(), self.since_ms);
+            let unknown = move || {
+                let (mut lost, mut refused) = (Vec::new(), BTreeSet::<TxHash>::new());
+                for (time_ms, command) in entries.commands_after(after) {
+                    let Entry::V2(command) = postcard::from_bytes(command)? else { continue };
+                    if let Command::KeepRefused(report) = &command {
+                        refused.extend(&report.hashes);
+                    }
+                    let is_new = |it: &Write| it.is_privileged() && !kept.has(it);
+                    if time_ms >= since_ms {
+                        lost.extend(acts_in(command, is_new));
+                    }
+                }
+                anyhow::Ok((lost, refused))
+            };
+            let (lost, refused) = blocking(unknown).await?;
+            self.found.refused.extend(refused);
+            commands.extend(lost.into_iter().map(|it| (piece.last, it)));
+        }
+        self.found.note_gap(reached, end);
+        Ok((commands, has_gap || reached < end))
     }
 }
 
-fn acts_in(command: Command) -> Vec<Lost> {
+fn acts_in(command: Command, is_wanted: impl Fn(&Write) -> bool) -> Vec<Lost> {
     match command {
-        Command::Screened(_, command) => acts_in(*command),
-        Command::Writes(writes) => writes.into_iter().map(|it| Lost::Write(it.into())).collect(),
+        Command::Screened(_, command) => acts_in(*command, is_wanted),
+        Command::Writes(writes) => {
+            writes.into_iter().filter(is_wanted).map(|it| Lost::Write(it.into())).collect()
+        }
         Command::CarryOver(it) => it.restrictions.iter().copied().map(Lost::CarriedOver).collect(),
         _ => Vec::new(),
     }

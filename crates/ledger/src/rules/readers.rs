@@ -32,6 +32,11 @@ impl Ledger {
         self.readers.get(&token_hash).map(|reader| reader.party)
     }
 
+    /// The party, the name and the hash of every read-only token.
+    pub(crate) fn readers(&self) -> impl Iterator<Item = (Party, &str, B256)> {
+        self.readers.iter().map(|(hash, reader)| (reader.party, reader.name.as_str(), *hash))
+    }
+
     /// The name and the hash of each of a party's read-only tokens.
     pub fn readers_of(&self, party: Party) -> impl Iterator<Item = (&str, B256)> {
         let own = self.readers.iter().filter(move |(_, reader)| reader.party == party);

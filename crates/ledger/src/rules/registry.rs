@@ -182,6 +182,7 @@ impl Ledger {
         self.tokens.insert(new.token_hash, party);
         self.book.changes.record(None);
         self.tell_with_operator(party, Kind::BankAdded, tables);
+        self.apply_waiting_freeze(bank, tables);
         Ok(Done::BankAdded(bank))
     }
 

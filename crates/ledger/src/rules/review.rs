@@ -3,7 +3,9 @@
 //! Any token may be one that had leaked and been replaced. So until the ledger reopens, a token
 //! alone can take rights away, and cannot give any.
 
-use alloy_primitives::{Address, B256};
+use std::collections::BTreeMap;
+
+use alloy_primitives::{Address, B256, keccak256};
 use kestrel_protocol::{
     BlockHash,
     holds::{Extended, Stopped},
@@ -13,8 +15,8 @@ use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Action, BankId, Blocking, Deed, Done, Edit, Ledger, Party, Stage, Write, blocked::read_wallet,
-    read_acts, tables::ROOT,
+    Action, BankId, Blocking, Deed, Done, Edit, Ledger, Party, Registry, Stage, Write,
+    blocked::read_wallet, fold_name, read_acts, tables::ROOT,
 };
 
 /// The last recovery whose lost history has been dealt with.
@@ -36,6 +38,40 @@ pub enum Restriction {
     EndToken(Party, B256),
     Freeze(BankId),
     Block(Address),
+    /// Freezes the bank whose name has this digest, at once or when it is admitted. The record of
+    /// acts then shows a `Freeze`.
+    FreezeByName(B256),
+}
+
+/// Every spelling of a name has the same.
+fn bank_digest(name: &str) -> B256 {
+    keccak256(fold_name(name))
+}
+
+impl Restriction {
+    pub fn freeze_by_name(name: &str) -> Self {
+        Self::FreezeByName(bank_digest(name))
+    }
+}
+
+impl Registry {
+    /// A freeze that means the same bank in every history.
+    pub fn freeze_by_name(&self, bank: BankId) -> Restriction {
+        Restriction::freeze_by_name(self.name(Party::Bank(bank)))
+    }
+}
+
+/// The row has the freeze, and when it was carried over.
+fn waiting_freeze_key(digest: &[u8]) -> Vec<u8> {
+    [b"freeze-".as_slice(), digest].concat()
+}
+
+/// The freezes that wait for their banks' admission, with their times.
+pub(crate) fn read_waiting_freezes(
+    tables: &dyn ReadTables,
+) -> impl Iterator<Item = (Restriction, u64)> {
+    let end = waiting_freeze_key(&[u8::MAX; 33]);
+    tables.range(ROOT, &waiting_freeze_key(&[]), Some(&end)).map(|(_, row)| decode(&row))
 }
 
 /// What the operator's certificate signs to give a token its full rights during one review.
@@ -128,9 +164,27 @@ impl Ledger {
         (self.is_closed() && after == self.recovery() && !is_blocked).then_some(wallet)
     }
 
+    /// Freezes a bank that has just been admitted, if a lost history had left it frozen.
+    pub(super) fn apply_waiting_freeze(&mut self, bank: BankId, tables: &mut dyn Tables) {
+        let key = waiting_freeze_key(&bank_digest(self.registry.name(Party::Bank(bank)))[..]);
+        if tables.get(ROOT, &key).is_some() {
+            tables.delete(ROOT, &key);
+            self.freeze_again(bank, tables);
+        }
+    }
+
+    fn freeze_again(&mut self, bank: BankId, tables: &mut dyn Tables) {
+        self.set_frozen(bank, true, tables);
+        self.record_act(Deed::CarriedOver(Restriction::Freeze(bank)), tables);
+    }
+
     pub(super) fn carry_over(&mut self, lost: &CarryOver, tables: &mut dyn Tables) {
         if self.awaits_carry_over(tables) != Some(lost.after) {
             return;
+        }
+        let mut banks = BTreeMap::<_, Vec<_>>::new();
+        for bank in self.registry.banks() {
+            banks.entry(self.registry.freeze_by_name(bank)).or_default().push(bank);
         }
         for &restriction in &lost.restrictions {
             let has_applied = match restriction {
@@ -143,6 +197,14 @@ impl Ledger {
                 Restriction::Freeze(bank) => {
                     self.set_frozen(bank, true, tables);
                     true
+                }
+                Restriction::FreezeByName(digest) => {
+                    let row = encode(&(restriction, self.now_ms));
+                    match banks.get(&restriction) {
+                        Some(banks) => banks.iter().for_each(|it| self.freeze_again(*it, tables)),
+                        None => tables.put(ROOT, &waiting_freeze_key(&digest[..]), row),
+                    }
+                    continue;
                 }
                 Restriction::Block(wallet) => {
                     let outcome = self.set_blocked(Blocking { wallet, is_blocked: true }, tables);

@@ -145,7 +145,7 @@ impl Ledger {
 
     /// Whether its token has ended, and nothing has replaced that yet.
     pub fn lacks_token(&self, party: Party) -> bool {
-        self.token_hashes().any(|(holder, hash)| holder == party && hash.starts_with(&ENDED))
+        self.token_hashes().any(|(holder, hash)| holder == party && is_unusable_token(&hash))
     }
 
     /// Ends a token of any kind, and gives no other. Returns whether anybody had it.
@@ -218,6 +218,17 @@ impl Ledger {
 /// Keeps a token that has ended from being given to anybody again.
 pub(super) fn retire(token_hash: &B256, party: Party, tables: &mut dyn Tables) {
     tables.put(ROOT, &retired_key(token_hash), encode(&party));
+}
+
+pub(crate) fn is_unusable_token(token_hash: &B256) -> bool {
+    token_hash.starts_with(&ENDED)
+}
+
+/// Every token that has ended, with the party that had it last.
+pub(crate) fn read_retired_tokens(tables: &dyn ReadTables) -> impl Iterator<Item = (B256, Party)> {
+    let end = [retired_key(&B256::repeat_byte(u8::MAX)), vec![0]].concat();
+    let rows = tables.range(ROOT, &retired_key(&B256::ZERO), Some(&end));
+    rows.filter_map(|(key, row)| Some((key.last_chunk::<32>()?.into(), decode(&row))))
 }
 
 fn retired_key(token_hash: &B256) -> Vec<u8> {

@@ -1,0 +1,138 @@
+//! Entries have commands and no results. This applies them to their own snapshot, in a scratch folder.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::ensure;
+use futures::TryStreamExt;
+use kestrel_archive::Archive;
+use kestrel_net::blocking;
+use kestrel_node::Node;
+use kestrel_raft::admin::{AdminError, Origin, Replay};
+use nix::sys::statvfs::statvfs;
+use tokio::sync::{Mutex, OwnedMutexGuard};
+
+use super::record::Record;
+use crate::{
+    backup::{Snapshot, entries::Piece},
+    rules::{Command, GenesisConfig, LONGEST_EDIT_WAIT_MS, Ledger},
+};
+
+const FOLDER: &str = "lost-history";
+/// The running replica shares the disk, so a replay gives up when less than this is free.
+const SPARE_BYTES: u64 = 256 << 20;
+/// Tables are allowed this many times their snapshot's size, for their indexes and compactions.
+const BYTES_PER_SNAPSHOT_BYTE: u64 = 2;
+
+pub(super) struct Replayer {
+    pub origin: Origin,
+    pub config: Arc<GenesisConfig>,
+    /// A replay's thread can outlast the term of the leader that began it.
+    folder: Arc<Mutex<PathBuf>>,
+}
+
+/// Deletes the folder when it is dropped.
+struct Scratch(OwnedMutexGuard<PathBuf>);
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        fs::remove_dir_all(&*self.0).ok();
+    }
+}
+
+struct Replaying {
+    replay: Replay<Ledger>,
+    // Last, so that the files are closed before they are deleted.
+    scratch: Scratch,
+}
+
+impl Replayer {
+    /// Deletes what a process that was killed in a replay has left.
+    pub async fn new(node: &Node, config: Arc<GenesisConfig>) -> Self {
+        let folder = Arc::new(Mutex::new(node.data_dir.join(FOLDER)));
+        let left = Scratch(folder.clone().lock_owned().await);
+        blocking(move || drop(left)).await;
+        Self { origin: Origin { role: node.role, genesis: node.genesis.hash }, config, folder }
+    }
+
+    /// The last entry that `pieces` lead to from `snapshot`, and the record there.
+    /// The inner error says why this host cannot replay them.
+    pub async fn replay(
+        &self,
+        archive: &Archive,
+        snapshot: &Snapshot,
+        pieces: Vec<Piece>,
+    ) -> anyhow::Result<anyhow::Result<(u64, Record)>> {
+        let mut copy = match self.begin(archive, snapshot).await? {
+            Ok(copy) => copy,
+            Err(problem) => return Ok(Err(problem)),
+        };
+        let (mut fetched, mut early_tokens) = (Piece::fetch_each(archive, pieces), BTreeMap::new());
+        while let Some((piece, entries)) = fetched.try_next().await? {
+            let Ok(entries) = entries else { continue };
+            // Until version 3, a token that was replaced left no row.
+            if !copy.replay.machine.is_active(3) {
+                early_tokens.extend(copy.replay.machine.token_hashes().map(|it| (it.1, it.0)));
+            }
+            let apply = move || {
+                check_room(&copy.scratch.0, 0)?;
+                copy.replay.apply(&entries, piece.last)?;
+                anyhow::Ok(copy)
+            };
+            copy = match blocking(apply).await {
+                Ok(copy) => copy,
+                Err(problem) => return Ok(Err(problem)),
+            };
+        }
+        let (reached, mut record) = blocking(move || copy.finish()).await;
+        early_tokens.retain(|hash, _| !record.tokens.contains_key(hash));
+        record.retired.extend(early_tokens);
+        Ok(Ok((reached, record)))
+    }
+
+    async fn begin(
+        &self,
+        archive: &Archive,
+        snapshot: &Snapshot,
+    ) -> anyhow::Result<anyhow::Result<Replaying>> {
+        let scratch = Scratch(self.folder.clone().lock_owned().await);
+        let (input, snapshot) = (snapshot.open(archive).await?, snapshot.clone());
+        let (config, origin) = (self.config.clone(), self.origin);
+        let begin = move || {
+            check_room(&scratch.0, snapshot.bytes.saturating_mul(BYTES_PER_SNAPSHOT_BYTE))?;
+            let input = (input, snapshot.name.as_ref());
+            let replay = Replay::begin(&config, input, origin, (FOLDER, &scratch.0))?;
+            anyhow::Ok(Replaying { replay, scratch })
+        };
+        match blocking(begin).await {
+            // It was whole a moment ago, so the archive has failed, and another try may succeed.
+            Err(error) if matches!(error.downcast_ref(), Some(AdminError::Backup { .. })) => {
+                Err(error)
+            }
+            begun => Ok(begun),
+        }
+    }
+}
+
+impl Replaying {
+    fn finish(mut self) -> (u64, Record) {
+        let end = self.replay.place();
+        self.replay.edit(|ledger, tables| {
+            // A bank's last writes may still be queued.
+            ledger.execute(end.now_ms + LONGEST_EDIT_WAIT_MS + 1, Command::Tick, tables);
+            (end.index(), Record::read(ledger, tables))
+        })
+    }
+}
+
+fn check_room(folder: &Path, bytes: u64) -> anyhow::Result<()> {
+    fs::create_dir_all(folder)?;
+    let (disk, needed) = (statvfs(folder)?, bytes.saturating_add(SPARE_BYTES));
+    let free = u128::from(disk.blocks_available()) * u128::from(disk.fragment_size());
+    ensure!(free >= needed.into(), "{} needs {needed} free bytes", folder.display());
+    Ok(())
+}
