@@ -84,7 +84,7 @@ impl Budget {
     /// Waits for the turn of the current caller. [`Shape::longest_wait`] starts again whenever
     /// another call of its request gets a turn or a result, so that a batch does not starve itself.
     pub async fn take(&self, units: usize) -> Result<Permit, Busy> {
-        let permit = match self.at_once(Caller::current(), units) {
+        let permit = match self.take_if_free(units) {
             Some(permit) => permit,
             None => Box::pin(self.wait_in_line(units)).await?,
         };
@@ -148,6 +148,11 @@ impl Budget {
         self.try_take_for(Caller::current(), units)
     }
 
+    /// As [`Self::try_take`], for a caller that will otherwise wait, and so is not turned away.
+    pub fn take_if_free(&self, units: usize) -> Option<Permit> {
+        self.at_once(Caller::current(), units)
+    }
+
     /// Takes `units` if the caller's connection has a claim on the reserve, or nothing is held.
     pub fn claim(&self, units: usize) -> Option<Permit> {
         let caller = Caller::current();
@@ -160,7 +165,7 @@ impl Budget {
         self.try_take_for(Caller { client, ..Caller::default() }, units)
     }
 
-    fn try_take_for(&self, caller: Caller, units: usize) -> Result<Permit, Busy> {
+    pub(crate) fn try_take_for(&self, caller: Caller, units: usize) -> Result<Permit, Busy> {
         self.at_once(caller, units).ok_or_else(|| self.refuse())
     }
 

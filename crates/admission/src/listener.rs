@@ -2,13 +2,17 @@
 
 mod door;
 mod plain;
+mod streams;
 
 use std::{
-    convert::Infallible, io::Cursor, net::IpAddr, ops::RangeInclusive, pin::pin, sync::Arc,
-    time::Duration,
+    convert::Infallible, future::ready, io::Cursor, net::IpAddr, ops::RangeInclusive, pin::pin,
+    sync::Arc, time::Duration,
 };
 
-use axum::{body::Body, response::Response};
+use axum::{
+    body::Body,
+    response::{IntoResponse, Response},
+};
 use futures::FutureExt;
 use http::{HeaderValue, Request, StatusCode, Version, header::CONNECTION};
 use hyper::{body::Incoming, service::service_fn};
@@ -32,9 +36,12 @@ use tokio_util::{
     either::Either, io::InspectWriter, sync::CancellationToken, task::AbortOnDropHandle,
 };
 
-use self::door::{Door, Kind, REMEMBERED};
+use self::{
+    door::{Door, Kind, REMEMBERED},
+    streams::{MOST_STREAMS, Streams},
+};
 use crate::{
-    Caller, Client, Recent, Settings, Site,
+    Busy, Caller, Client, Recent, Settings, Site,
     connections::{CloseAll, Connection, Connections, HTTP2_WEIGHT, count_closed},
     jsonrpc::count_pages,
     settings::seconds,
@@ -64,6 +71,7 @@ struct Port {
     settings: Settings,
     descriptor_share: f64,
     connections: Arc<Connections>,
+    streams: Streams,
     closing: CancellationToken,
     /// When each client last had a connection closed for its unread replies.
     hoarders: Mutex<Recent<Client, Instant>>,
@@ -82,9 +90,18 @@ pub async fn serve(
     closing: CancellationToken,
 ) {
     let (site, connections) = (site.map_router(count_pages).into(), Arc::default());
-    let hoarders = Mutex::default();
-    let port =
-        Port { tls, site, injector, settings, descriptor_share, connections, closing, hoarders };
+    let (hoarders, streams) = (Mutex::default(), Streams::new(&settings));
+    let port = Port {
+        tls,
+        site,
+        injector,
+        settings,
+        descriptor_share,
+        connections,
+        streams,
+        closing,
+        hoarders,
+    };
     let port = Arc::new(port);
     let _close_all = CloseAll(port.connections.clone());
     // On a thread of its own, the door hands connections to the back of the request threads' queue.
@@ -235,7 +252,7 @@ impl Port {
         http.http1().max_buf_size(BUFFER_BYTES).writev(true);
         let window = (HTTP2_WEIGHT * BUFFER_BYTES) as u32;
         http.http2().initial_connection_window_size(window).initial_stream_window_size(window / 4);
-        http.http2().max_header_list_size(BUFFER_BYTES as u32);
+        http.http2().max_header_list_size(BUFFER_BYTES as u32).max_concurrent_streams(MOST_STREAMS);
         let mut serving = pin!(http.serve_connection_with_upgrades(TokioIo::new(stream), service));
         tokio::select! {
             ended = &mut serving => return ended,
@@ -257,7 +274,19 @@ impl Port {
         let client = Client::behind(peer, request.headers(), &self.settings);
         let caller = Caller { client, connection: connection.clone(), patient_path: None };
         let port = self.clone();
-        self.site.clone().respond(caller, request).map(move |mut response| {
+        let (head, body) = request.into_parts();
+        let body = match head.version {
+            Version::HTTP_2 => self.streams.count(&caller, body),
+            _ => Ok(body),
+        };
+        let responding = match body {
+            Ok(body) => {
+                self.site.clone().respond(caller, Request::from_parts(head, body)).left_future()
+            }
+            // It has no text, which its client could leave unread.
+            Err(Busy) => ready(StatusCode::TOO_MANY_REQUESTS.into_response()).right_future(),
+        };
+        responding.map(move |mut response| {
             if port.closing.is_cancelled() && response.status() != StatusCode::SWITCHING_PROTOCOLS {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
