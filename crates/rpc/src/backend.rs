@@ -76,6 +76,15 @@ pub trait Backend: Send + Sync {
     /// If not, it is out of reach, or any verdict may rest on a block that has been undone.
     fn can_judge(&self) -> bool;
 
+    fn is_out_of_reach(&self) -> bool {
+        false
+    }
+
+    /// The end of this node's latest append. Only a backend that can be out of reach keeps it.
+    fn appended_end(&self) -> Position {
+        Position(0)
+    }
+
     /// The parameters that a new transaction must meet.
     fn params(&self) -> Arc<kestrel_protocol::Params>;
 

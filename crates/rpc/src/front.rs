@@ -87,7 +87,7 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
         let sends = sends.clone();
         answer_hex_calls(calls, "transaction", |raws| async move { sends.send_all(raws).await })
     });
-    add_sync_send(&mut table, admission.clone(), holds.clone());
+    add_sync_send(&mut table, admission.clone(), holds.clone(), node);
     table.budget(Budget::new(limits::CALLS));
     add_constants(&mut table, node.genesis.params.chain_id);
     add_beginnings(&mut table, &backend);

@@ -288,6 +288,14 @@ impl Backend for Remote {
         self.0.nodes.read().all().any(|node| node.condition.fitness < Fitness::MissedRecovery)
     }
 
+    fn is_out_of_reach(&self) -> bool {
+        self.0.nodes.read().all().next().is_none()
+    }
+
+    fn appended_end(&self) -> Position {
+        Position(self.0.appended.load(SeqCst))
+    }
+
     fn params(&self) -> Arc<kestrel_protocol::Params> {
         // With no node, nothing is judged, so these decide only what no amendment can change.
         let nodes = self.0.nodes.read();

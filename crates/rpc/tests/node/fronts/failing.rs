@@ -3,6 +3,7 @@
 use std::pin::pin;
 
 use futures::future::join_all;
+use kestrel_chain::testing;
 use kestrel_faults::{Fault, Injected};
 use serde_json::json;
 
@@ -289,5 +290,44 @@ async fn a_batch_that_began_before_a_recovery_is_not_told_the_new_number() {
     tokio::select! {
         replies = rpc.post(batch.to_string()) => assert_eq!(replies[0]["error"]["code"], -32002, "{replies}"),
         () = recovering => unreachable!(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_held_request_whose_front_loses_every_rpc_node_doubts_only_what_may_be_undone() {
+    #[derive(PartialEq)]
+    enum Log {
+        Whole,
+        Lost,
+        Down,
+    }
+    for log in [Log::Whole, Log::Lost, Log::Down] {
+        let (world, rpc) = World::start().await;
+        let front = world.front("front-1", 1).await;
+        let [plain, held] = [alice(), bob()].map(|it| it.pay(0, PAYEE, 1));
+        let batch = json!([
+            request(0, "eth_sendRawTransaction", json!([plain.raw])),
+            request(1, "eth_sendRawTransactionSync", json!([held.raw, 55_000])),
+            request(2, "eth_sendRawTransaction", json!(["0x00"])),
+        ]);
+        let mut answers = pin!(front.post(batch.to_string()));
+        while !world.stores().has(held.hash) {
+            assert_waits(&mut answers).await;
+        }
+        assert_waits(&mut answers).await;
+        // An rpc node that finds such a loss stops without a word, so the front must not hear of it.
+        let _isolation = cut(&front, &["rpc-1"]);
+        world.stores().log_is_down = log == Log::Down;
+        if log == Log::Lost {
+            let end = world.stores().end();
+            world.undo_all_after(testing::genesis(testing::params(), &[]).1);
+            world.stores().pad(end.0 as usize);
+        }
+        rpc.stop().await;
+
+        let answers = answers.await;
+        let codes = [0, 1, 2].map(|index| answers[index]["error"]["code"].as_i64());
+        let accepted = if log == Log::Whole { [None, Some(4)] } else { [Some(-32010); 2] };
+        assert_eq!(codes, [accepted[0], accepted[1], Some(-32003)], "{answers}");
     }
 }
