@@ -238,7 +238,7 @@ impl Backend for Remote {
     fn note_withheld(&self, poll: &Params) {
         // If its session has ended, the node has ended the filter by itself.
         if let Some(owner) = self.0.owner(POLL, poll) {
-            owner.ask_at_once(Topic::Withheld { poll: text_of(poll) }.into(), None);
+            owner.ask_at_once(Topic::Withheld { poll: text_of(poll) }.into());
         }
     }
 

@@ -1,7 +1,7 @@
 //! A front's end of its session with one rpc node.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -13,11 +13,11 @@ use futures::{
     StreamExt,
     channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded},
 };
-use kestrel_admission::{Caller, batch_began};
+use kestrel_admission::{Budget, Caller, Permit, Reserve, Shape, batch_began};
 use kestrel_net::{CallError, Peer, Replies};
 use kestrel_protocol::Position;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use crate::{
     backend::wire::{Ask, Asked, FromFront, Replied, ToFront, Told, Topic, gather},
@@ -25,8 +25,18 @@ use crate::{
 };
 
 const OPENING_TIME: Duration = Duration::from_secs(3);
-/// Larger questions take turns to wait in the outbox, with no more than [`QUEUED_BYTES`] between
-/// them, so that small ones never wait behind many.
+/// The bytes of reads and subscriptions that the rpc node is not known to have got to. It takes a
+/// session's questions in order, so these are what a flood can put ahead of another client's call, or
+/// of the question whose late answer would make the node count as silent.
+const UNHEARD: Shape = Shape {
+    name: "rpc_questions",
+    capacity: 2 << 20,
+    client_share: 1 << 20,
+    reserve: Reserve { capacity: 512 << 10, per_connection: 4 << 10, longest_use: None },
+    longest_wait: Duration::MAX,
+};
+/// Sends have passed the gate, and must stay in order. Larger groups of them take turns to wait in the
+/// outbox, with no more than [`QUEUED_BYTES`] between them.
 const SMALL_BYTES: usize = 32 << 10;
 const QUEUED_BYTES: usize = 1 << 20;
 
@@ -35,6 +45,8 @@ pub struct Session {
     /// The front's budgets bound the questions, and each has only a few items here.
     outbox: mpsc::UnboundedSender<(Asked, Option<OwnedSemaphorePermit>)>,
     queued_bytes: Arc<Semaphore>,
+    unheard_bytes: Budget,
+    given_up: Notify,
     state: Mutex<State>,
     lag: watch::Sender<Lag>,
 }
@@ -52,6 +64,8 @@ pub enum Lag {
 struct State {
     last_id: u64,
     open: HashMap<u64, Asker>,
+    /// In the order of their questions' numbers.
+    unheard: VecDeque<(u64, Permit)>,
     has_ended: bool,
 }
 
@@ -83,6 +97,8 @@ impl Session {
             name,
             outbox,
             queued_bytes,
+            unheard_bytes: Budget::new(UNHEARD),
+            given_up: Notify::new(),
             state: Mutex::default(),
             lag: watch::Sender::new(Lag::None),
         });
@@ -109,6 +125,12 @@ impl Session {
 
     /// Asks in the name of the current caller.
     pub async fn ask(self: &Arc<Self>, topic: Arc<Topic>) -> Question {
+        if matches!(*topic, Topic::Read { .. } | Topic::Subscribe { .. }) {
+            return match self.unheard_bytes.take_if_free(topic.bytes()) {
+                Some(room) => self.put(topic, None, Some(room)),
+                None => Box::pin(self.ask_in_turn(topic)).await,
+            };
+        }
         let place = match topic.bytes() {
             ..=SMALL_BYTES => None,
             bytes => {
@@ -117,13 +139,33 @@ impl Session {
                 turn.await.ok()
             }
         };
-        self.ask_at_once(topic, place)
+        self.put(topic, place, None)
     }
 
-    pub fn ask_at_once(
+    async fn ask_in_turn(self: &Arc<Self>, topic: Arc<Topic>) -> Question {
+        tokio::select! {
+            biased;
+            () = self.given_up.notified() => {
+                // No question has this number, and nothing can come to this inbox.
+                let (session, (_, inbox)) = (self.clone(), unbounded());
+                Question { session, id: 0, inbox, has_reached_client: false }
+            }
+            room = self.unheard_bytes.take_patiently(topic.bytes()) => {
+                self.put(topic, None, Some(room))
+            }
+        }
+    }
+
+    pub fn ask_at_once(self: &Arc<Self>, topic: Arc<Topic>) -> Question {
+        self.put(topic, None, None)
+    }
+
+    /// The session keeps `room`, so a client that hangs up does not free it early.
+    fn put(
         self: &Arc<Self>,
         topic: Arc<Topic>,
         place: Option<OwnedSemaphorePermit>,
+        room: Option<Permit>,
     ) -> Question {
         let (caller, (sender, inbox)) = (Caller::current(), unbounded());
         let can_move = !matches!(*topic, Topic::Condition { .. } | Topic::HeadAfter { .. });
@@ -132,6 +174,7 @@ impl Session {
             state.last_id += 1;
             if !state.has_ended {
                 state.open.insert(state.last_id, Asker { inbox: sender, can_move });
+                state.unheard.extend(room.map(|room| (state.last_id, room)));
             }
             state.last_id
         };
@@ -143,6 +186,7 @@ impl Session {
     }
 
     pub fn deliver(&self, items: Vec<Replied>) {
+        self.note_heard(items.iter().map(|item| item.id).max().unwrap_or_default());
         for Replied { id, told, is_last } in items {
             let inbox = {
                 let open = &mut self.state.lock().open;
@@ -158,10 +202,18 @@ impl Session {
         }
     }
 
+    /// An answer shows that the node has also got to all earlier questions. It is asked for its
+    /// condition all the time, so a slow read keeps no room while it runs.
+    fn note_heard(&self, id: u64) {
+        let unheard = &mut self.state.lock().unheard;
+        unheard.drain(..unheard.partition_point(|(asked, _)| *asked <= id));
+    }
+
     /// Gives up the questions that have no answer yet, so that they are put to another node.
     pub fn give_up_unanswered(&self) {
         let state = self.state.lock();
         state.open.values().filter(|asker| asker.can_move).for_each(|it| it.inbox.close_channel());
+        self.given_up.notify_waiters();
     }
 
     pub fn note_lag(&self, lag: Lag) {
@@ -178,6 +230,8 @@ impl Session {
         let mut state = self.state.lock();
         state.has_ended = true;
         state.open.clear();
+        self.given_up.notify_waiters();
+        state.unheard.clear();
         self.queued_bytes.close();
     }
 

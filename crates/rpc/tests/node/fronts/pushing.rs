@@ -139,3 +139,24 @@ async fn calls_overtake_the_answer_to_a_large_batch_of_statuses() {
         (&status, &json!(-32602))
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flood_of_simulations_ends_no_other_clients_subscription() {
+    let world = World::new(kestrel_chain::testing::params()).await;
+    let first = world.launch_with_injector("rpc-1").await.ready().await;
+    let (front, paid) = (world.front("front-1", 1).await.used_by(2), alice().pay(0, PAYEE, 1));
+    let wanted = json!({ "hashes": [paid.hash], "statuses": ["finalized"] });
+    let mut statuses = front.subscribe("kestrel", json!(["transactionStatus", wanted])).await;
+    let _second = add_second(&world, &front).await;
+    // The link stands for a busy node. Its part of the flood takes it far longer than a silence.
+    let kbit_s = 96_000.try_into().unwrap();
+    let _narrow = first.node.net.injector().unwrap().inject(Fault::CappedLink { kbit_s });
+    let call = json!({ "to": PAYEE, "data": format!("0x{}", "00".repeat(10_000)) });
+    let payload = json!([{ "blockStateCalls": [{ "calls": [call] }] }]);
+    let batch = json!(vec![request(0, "eth_simulateV1", payload); 250]).to_string();
+    futures::future::join_all((0..8).map(|_| front.post(batch.clone()))).await;
+
+    world.stores().append(paid.clone());
+    world.finalize(&front).await;
+    assert_eq!(statuses.next().await["status"], "finalized");
+}
