@@ -36,17 +36,21 @@ pub(crate) fn give_back_promptly(is_prompt: bool) {
     GIVES_BACK_PROMPTLY.store(is_prompt, Relaxed);
 }
 
+/// Hands back all free memory, apart from the pages that other threads hold.
+#[allow(unsafe_code)]
+pub(crate) fn give_back_freed() {
+    // SAFETY: any thread may collect its own pages between two calls of the allocator.
+    unsafe { libmimalloc_sys::mi_collect(true) }
+}
+
 /// Hands back the memory of a state that has been dropped, once that has been freed in the background.
 /// The allocator does so only while it is in use, so a process that goes on to idle would keep gigabytes.
 pub(crate) fn give_back_freed_state() {
     struct Last;
     impl Drop for Last {
-        #[allow(unsafe_code)]
         fn drop(&mut self) {
-            // SAFETY: any thread may collect its own pages between two calls of the allocator.
-            let collect = || unsafe { libmimalloc_sys::mi_collect(true) };
-            rayon::broadcast(|_| collect());
-            collect();
+            rayon::broadcast(|_| give_back_freed());
+            give_back_freed();
         }
     }
     kestrel_state::free_later(Last);

@@ -38,4 +38,5 @@ mod service_keys;
 pub mod statement;
 
 pub use api::Change;
+pub use api::spent::GIVE_BACK_FREED_MEMORY;
 pub use node::run;

@@ -63,6 +63,7 @@ fn run_to_end(args: Args) -> anyhow::Result<()> {
     std::fs::write("/proc/self/comm", "kestrel").ok();
     let config = Config::read(&args.config)?;
     crate::allocator::keep_freed_memory();
+    kestrel_ledger::GIVE_BACK_FREED_MEMORY.get_or_init(|| crate::allocator::give_back_freed);
     start_logging()?;
     exit_on_panic();
     LazyLock::force(&STARTED);

@@ -13,6 +13,7 @@ mod methods;
 mod reads;
 mod review;
 mod server;
+pub mod spent;
 mod statements;
 mod subscription;
 mod update_views;

@@ -28,6 +28,7 @@ use super::{
         OLD_UPDATES, SUBSCRIPTIONS, TRANSPORT, WRITES,
     },
     methods::{ACTIVATE, COMMIT, Change, Read, UPDATES},
+    spent::Spent,
     subscription,
     writer::Writer,
 };
@@ -70,6 +71,7 @@ pub struct Api {
     pub old_updates: Budget,
     pub reader: Arc<Reader>,
     pub turns: Turns,
+    spent: Spent,
 }
 
 pub fn router(
@@ -96,6 +98,7 @@ pub fn router(
         subscriptions: Budget::new(SUBSCRIPTIONS),
         old_updates: Budget::new(OLD_UPDATES),
         reader,
+        spent: Spent::default(),
         turns: Turns {
             disk: Budget::new(HISTORY_READERS),
             archive: Budget::new(ARCHIVE_READERS),
@@ -166,9 +169,9 @@ fn register<F: Future<Output = Answer> + Send + 'static>(
     methods.add(name, move |params| {
         let (api, timer, start) = (api.clone(), timer.clone(), Instant::now());
         async move {
-            let answer = method(api, Credential::current()?, params).await;
+            let answer = method(api.clone(), Credential::current()?, params).await;
             timer.record(start.elapsed());
-            Ok(answer?)
+            Ok(answer.inspect(|result| api.spent.count(result.get().len()))?)
         }
     });
 }
