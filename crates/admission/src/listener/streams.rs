@@ -76,6 +76,6 @@ impl HttpBody for Arriving {
     }
 
     fn size_hint(&self) -> SizeHint {
-        if self.first.is_ready() { self.announced.clone() } else { self.rest.size_hint() }
+        if self.first.is_ready() { self.announced } else { self.rest.size_hint() }
     }
 }
