@@ -11,4 +11,4 @@
 
 **Test.** `a_synchronous_send_that_is_held_through_a_loss_in_the_log_is_in_doubt`, at a front and at an rpc node.
 
-**Cost.** A send that outlasts a recovery is in doubt even if nothing was lost. So is one whose hold ends at a front that has lost every rpc node.
+**Cost.** A send that outlasts a recovery is in doubt even if nothing was lost. So was one whose hold ended at a front that had lost every rpc node, until [a later fix](a-front-doubted-a-whole-held-request.md).
