@@ -13,11 +13,11 @@ use kestrel_protocol::BlockHash;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Changes, History, HistoryError, Part, Reach, StoredBlock, Times,
+    Changes, History, HistoryError, Part, Reach, Setup, StoredBlock, Times,
     block::BlockKeys,
     error::Result,
     part::FAN_OUT,
-    storage::{Hash, Object},
+    storage::{Hash, Object, Storage},
 };
 
 pub(crate) const FORMAT_VERSION: u32 = 2;
@@ -63,6 +63,27 @@ pub struct Recalled {
     pub parts: Vec<Part>,
     /// Whether the last of their blocks vouches for the rest.
     pub is_one_chain: bool,
+}
+
+impl Recalled {
+    pub(crate) fn read(storage: &Storage, setup: &Setup) -> Result<Self> {
+        let Some(remote) = &storage.remote else { return Ok(Self::default()) };
+        let sealed =
+            Reach::Archive.wait(remote.fetch(&setup.archived_catalog_name(), MOST_BYTES))?;
+        let Some(sealed) = sealed else { return Ok(Self::default()) };
+        let catalog = Catalog::unseal(&sealed, &setup.secret)?.unwrap_or_else(|| {
+            tracing::warn!("this node's catalog in the archive is damaged, or is not its own");
+            Catalog::default()
+        });
+        let parts = catalog.parts.into_iter().map(Arc::unwrap_or_clone).collect();
+        Ok(Self { parts, is_one_chain: catalog.is_one_chain })
+    }
+}
+
+impl Setup {
+    pub(crate) fn archived_catalog_name(&self) -> String {
+        format!("catalogs/{}", self.node)
+    }
 }
 
 impl Catalog {
@@ -203,10 +224,6 @@ impl History {
         Ok(())
     }
 
-    pub(crate) fn archived_catalog_name(&self) -> String {
-        format!("catalogs/{}", self.setup.node)
-    }
-
     /// Whether each stored block is known to be an ancestor of the last. Whoever stores blocks
     /// keeps it so, once it is [marked](Self::mark_one_chain).
     pub fn is_one_chain(&self) -> bool {
@@ -223,16 +240,7 @@ impl History {
     /// A restore or a forced recovery may have undone some of these blocks, so check them before
     /// you [adopt](Self::adopt) them.
     pub fn recall(&self) -> Result<Recalled> {
-        let Some(remote) = &self.storage.remote else { return Ok(Recalled::default()) };
-        let sealed =
-            Reach::Archive.wait(remote.fetch(&self.archived_catalog_name(), MOST_BYTES))?;
-        let Some(sealed) = sealed else { return Ok(Recalled::default()) };
-        let catalog = Catalog::unseal(&sealed, &self.setup.secret)?.unwrap_or_else(|| {
-            tracing::warn!("this node's catalog in the archive is damaged, or is not its own");
-            Catalog::default()
-        });
-        let parts = catalog.parts.into_iter().map(Arc::unwrap_or_clone).collect();
-        Ok(Recalled { parts, is_one_chain: catalog.is_one_chain })
+        Recalled::read(&self.storage, &self.setup)
     }
 
     pub fn has_part(&self, part: &Part) -> bool {
@@ -267,6 +275,12 @@ impl History {
             Err(HistoryError::Archive(error)) if error.is_loss() => Ok(found),
             gathered => gathered.map(|()| found),
         }
+    }
+
+    /// Leaves the catalog in the archive as it is until block `number` is stored.
+    pub fn keep_archived_catalog_until(&self, number: u64) -> Result<()> {
+        self.changes()?.keeps_catalog_until = number;
+        Ok(())
     }
 
     /// Takes in recalled parts, whose blocks are all committed. Only from then on does this node

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::ROUND;
 use crate::{
-    History, Part, Reach,
+    Changes, History, Part, Reach,
     catalog::{Catalog, Contents},
     error::Result,
     part::FAN_OUT,
@@ -65,7 +65,9 @@ impl Retention {
             (parts.iter().map(|it| it.id).collect(), step.contents.archived_below);
         // While a merged part waits for its last blocks, the older catalog covers more.
         let is_whole = parts.last().is_some_and(|last| last.blocks.end == archived_below);
-        if is_whole && self.published != ids && history.changes()?.has_recalled {
+        let may_replace =
+            |it: &Changes| it.has_recalled && step.contents.last() >= Some(it.keeps_catalog_until);
+        if is_whole && self.published != ids && may_replace(&*history.changes()?) {
             // An archive that has gone back lacks the end of the last catalog, or something since.
             let last_end = match self.published_below {
                 Some(end) => end,
@@ -78,7 +80,7 @@ impl Retention {
             let sealed = Catalog { parts, archived_below, is_one_chain, ..Catalog::default() }
                 .seal(&history.setup.secret)?;
             Reach::Archive
-                .wait(step.remote.store(&history.archived_catalog_name(), sealed.into()))?;
+                .wait(step.remote.store(&history.setup.archived_catalog_name(), sealed.into()))?;
             (self.published, self.published_below) = (ids, Some(archived_below));
         }
         Ok(())

@@ -1,9 +1,10 @@
 //! Tells Harrowgate which transactions were [refused in undone blocks](kestrel_protocol::undone).
 //!
-//! It needs only the node's files, so it also works while an alarm has stopped the node.
+//! It needs only the node's files and the archive, so it also works while an alarm has stopped the node.
 
 use std::{
-    collections::BTreeSet,
+    cell::Cell,
+    collections::{BTreeSet, HashMap},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -12,17 +13,17 @@ use std::{
 };
 
 use kestrel_follower::ledger_head;
-use kestrel_history::{BlockFiles, StoredBlock};
+use kestrel_history::{ArchivedBlocks, BlockFiles, HistoryError, StoredBlock};
 use kestrel_net::blocking;
 use kestrel_node::{Node, set_aside::SetAside};
 use kestrel_protocol::{
-    Amendment, Reason, Role, TxHash,
+    Amendment, BlockHash, Reason, Role, TxHash,
     ledger::{GetReview, Recovery},
     undone::{KeepRefused, ReportRefused, Search},
 };
 use tokio::{runtime::Handle, sync::watch, time::sleep};
 
-use super::committed::is_committed;
+use super::{committed::is_committed, setup};
 
 /// A history's folder has this file if it is a drill's, whose refusals nobody was told.
 pub(super) const DRILL_MARK: &str = "drill";
@@ -70,29 +71,26 @@ async fn report(
         return Ok(None);
     }
     let mut folders = SetAside::history(&node.data_dir).copies()?;
-    folders.push(node.data_dir.join("history"));
+    let setup = setup(node, node.data_dir.join("history"), node.open_archive()?);
+    folders.push(setup.folder.clone());
     folders.retain(|folder| node.is_drill() || !folder.join(DRILL_MARK).exists());
     let (own, runtime) = (node.clone(), Handle::current());
     let search = move || {
-        let (mut hashes, mut is_whole) = (BTreeSet::new(), true);
-        let stands = |number, hash| runtime.block_on(is_committed(&own, head.number, number, hash));
+        let mut undone = Undone::new(|number, hash| {
+            blocks_read.fetch_add(1, Relaxed);
+            runtime.block_on(is_committed(&own, head.number, number, hash))
+        });
         for files in folders.into_iter().map(BlockFiles::new) {
-            // The parent of the oldest undone block so far.
-            let mut parent = None;
-            let undone = files.backwards().take_while(|block| {
-                let header = &block.summary.header;
-                blocks_read.fetch_add(1, Relaxed);
-                let is_undone = !stands(header.number, header.hash());
-                if is_undone {
-                    is_whole &= parent.is_none_or(|(_, hash)| hash == header.hash());
-                    parent = Some((header.number.saturating_sub(1), header.parent_hash));
-                }
-                is_undone
-            });
-            hashes.extend(refused_in(&files, undone, Amendment::MAX_REFUSED - hashes.len()));
-            is_whole &= parent.is_none_or(|(number, hash)| stands(number, hash));
+            undone.read(&files, files.backwards());
         }
-        (is_whole && hashes.len() < Amendment::MAX_REFUSED, hashes)
+        match ArchivedBlocks::recall(&setup) {
+            Ok(archived) => undone.read_archived(&archived),
+            Err(error) => {
+                warn_of(&error);
+                undone.has_missed_some |= undone.parents.is_empty();
+            }
+        }
+        (undone.is_whole(), undone.refused)
     };
     let (is_whole, hashes) = blocking(search).await;
     let count = hashes.len();
@@ -103,29 +101,81 @@ async fn report(
     Ok(Some((after, Search::Done { is_whole })))
 }
 
-/// At most `most` of the hashes whose first outcome in `blocks`, which go backwards, is a refusal.
-fn refused_in(
-    files: &BlockFiles,
-    blocks: impl Iterator<Item = StoredBlock>,
-    most: usize,
-) -> BTreeSet<TxHash> {
-    let (mut refused, mut may_have_copies) = (BTreeSet::new(), false);
-    for block in blocks {
+/// A search of the undone blocks.
+struct Undone<Stands> {
+    /// Whether Harrowgate still has the block with this number and hash.
+    stands: Stands,
+    /// For each undone block that has been read, its parent's number and hash.
+    parents: HashMap<BlockHash, (u64, BlockHash)>,
+    /// The hashes whose first outcome is a refusal, as far as one block can list them.
+    refused: BTreeSet<TxHash>,
+    may_have_copies: bool,
+    has_missed_some: bool,
+}
+
+impl<Stands: Fn(u64, BlockHash) -> bool> Undone<Stands> {
+    fn new(stands: Stands) -> Self {
+        let (parents, refused) = Default::default();
+        Self { stands, parents, refused, may_have_copies: false, has_missed_some: false }
+    }
+
+    fn is_whole(&self) -> bool {
+        let is_known =
+            |&(number, hash): &_| self.parents.contains_key(&hash) || (self.stands)(number, hash);
+        !self.has_missed_some
+            && self.refused.len() < Amendment::MAX_REFUSED
+            && self.parents.values().all(is_known)
+    }
+
+    /// Goes on where the disk's blocks end.
+    fn read_archived(&mut self, archived: &ArchivedBlocks) {
+        let Some((mut number, mut hash)) = archived.newest() else { return };
+        // The disk was then lost, with the last blocks, which had yet to be archived.
+        self.has_missed_some |= !self.parents.contains_key(&hash) && !(self.stands)(number, hash);
+        while let Some(parent) = self.parents.get(&hash) {
+            (number, hash) = *parent;
+        }
+        let blocks = archived.backwards(number).map_while(|it| it.inspect_err(warn_of).ok());
+        self.read(&archived.files, blocks);
+    }
+
+    /// Reads `blocks`, which go backwards, up to the first that stands.
+    fn read(&mut self, files: &BlockFiles, blocks: impl Iterator<Item = StoredBlock>) {
+        for block in blocks {
+            let header = &block.summary.header;
+            if (self.stands)(header.number, header.hash()) {
+                return;
+            }
+            let parent = (header.number.saturating_sub(1), header.parent_hash);
+            self.parents.insert(header.hash(), parent);
+            self.read_outcomes(files, &block);
+        }
+    }
+
+    fn read_outcomes(&mut self, files: &BlockFiles, block: &StoredBlock) {
+        let has_failed = Cell::new(false);
+        let note = |error: &_| {
+            warn_of(error);
+            has_failed.set(true);
+        };
         let outcomes = |indices| {
-            let warn = |error: &_| tracing::warn!(%error, "cannot read part of an undone block");
-            files.outcomes(&block, indices).flat_map(move |it| it.inspect_err(warn)).flatten()
+            files.outcomes(block, indices).flat_map(move |it| it.inspect_err(note)).flatten()
         };
         for outcome in outcomes(block.summary.included..block.summary.outcomes()) {
-            if refused.len() < most {
-                refused.insert(outcome.hash);
+            if self.refused.len() < Amendment::MAX_REFUSED {
+                self.refused.insert(outcome.hash);
                 let reason = outcome.ending.refusal().map(|(grounds, _)| grounds.reason);
-                may_have_copies |= reason == Some(Reason::NonceUsed);
+                self.may_have_copies |= reason == Some(Reason::NonceUsed);
             }
         }
         // A later copy of an included transaction is refused too, and that does not count.
-        for outcome in outcomes(0..if may_have_copies { block.summary.included } else { 0 }) {
-            refused.remove(&outcome.hash);
+        for outcome in outcomes(0..if self.may_have_copies { block.summary.included } else { 0 }) {
+            self.refused.remove(&outcome.hash);
         }
+        self.has_missed_some |= has_failed.get();
     }
-    refused
+}
+
+fn warn_of(error: &HistoryError) {
+    tracing::warn!(%error, "cannot read all of the undone blocks");
 }

@@ -65,7 +65,7 @@ async fn report_refused(net: &Net, name: &str, review: Recovery) {
     let problem = loop {
         match node.call(&ReportRefused(review), SILENCE_LIMIT).await {
             Ok(Search::Done { is_whole: true }) => return,
-            Ok(Search::Done { .. }) => break "could report only the newest refusals".into(),
+            Ok(Search::Done { .. }) => break "could report only some of the refusals".into(),
             Ok(search) if last != Some(search) => (last, heard) = (Some(search), Instant::now()),
             _ if heard.elapsed() < SILENCE_LIMIT => {}
             Ok(_) => break "cannot compare its blocks with Harrowgate's".into(),

@@ -1,19 +1,21 @@
 //! A restore gives back no access that the lost history had ended, and no block runs in its review.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B256, U64};
 use alloy_sol_types::SolCall;
 use kestrel::wallet::{self, DEV_KEYS};
 use kestrel_protocol::{Role, gateway::withdrawCall};
 
-use super::until_archived;
+use super::{objects, until_archived};
 use crate::{
     harness::{Devnet, Ran, coins, eventually, outcome},
     recovering::until_stored,
     restoring::{restore, restore_without},
 };
+
+const CATALOGS: &str = "/history/catalogs/";
 
 async fn run(net: &Devnet, line: &str) -> Ran {
     net.run(&Vec::from_iter(line.split(' '))).await
@@ -125,12 +127,48 @@ async fn refused_bytes_stay_refused_after_a_second_restore() {
     .await;
 }
 
-/// A known bug: only rpc nodes' disks are searched for what undone blocks refused.
+#[tokio::test]
+async fn refused_bytes_stay_refused_after_a_restore_with_every_rpc_nodes_disk_lost() {
+    send_refused_bytes_after(async |net| {
+        until_in_a_catalog(net).await;
+        restore_without(net, &[Role::Ledger, Role::Log, Role::Rpc]).await;
+        // By then the nodes have taken back their catalogs, and must have left them in the archive.
+        send(net, DEV_KEYS[2]).await;
+        until_archived(net).await;
+        restore_without(net, &[Role::Ledger, Role::Log, Role::Rpc]).await;
+    })
+    .await;
+}
+
+/// A known bug: an rpc node archives its blocks only in runs of eight.
 #[tokio::test]
 #[should_panic(expected = "refused bytes ran after a restore")]
-async fn refused_bytes_stay_refused_after_a_restore_with_every_rpc_nodes_disk_lost() {
-    let lost = [Role::Ledger, Role::Log, Role::Rpc];
-    send_refused_bytes_after(async |net| restore_without(net, &lost).await).await;
+async fn refused_bytes_stay_refused_if_no_rpc_node_has_kept_or_archived_their_block() {
+    send_refused_bytes_after(async |net| {
+        for name in ["rpc-1", "rpc-2"] {
+            net.kill(name).await;
+        }
+        objects(net, CATALOGS).iter().for_each(|it| fs::remove_file(it).unwrap());
+        restore_without(net, &[Role::Ledger, Role::Log, Role::Rpc]).await;
+    })
+    .await;
+}
+
+/// Makes blocks until a node's catalog in the archive has the present head.
+async fn until_in_a_catalog(net: &Devnet) {
+    let head: U64 = net.client.rpc("eth_blockNumber", serde_json::json!([])).await.unwrap();
+    let make_block = async || outcome(&net.client, send(net, DEV_KEYS[1]).await).await;
+    let catalog =
+        || objects(net, &format!("{CATALOGS}rpc-1")).pop().and_then(|it| fs::read(it).ok());
+    // Each new catalog has at least eight more blocks.
+    for _ in 0..=head.to::<u64>() / 8 {
+        let before = catalog();
+        eventually("a newer catalog", async || {
+            make_block().await;
+            (catalog() != before).then_some(())
+        })
+        .await;
+    }
 }
 
 async fn send_refused_bytes_after(restore: impl AsyncFnOnce(&mut Devnet)) {
