@@ -59,6 +59,10 @@ impl Ledger {
         if !self.is_active(version) {
             self.versions.raise_to(version);
             self.record_act(Deed::Activated { version }, tables);
+            // A recovery under an earlier version may have spread the changes over several blocks.
+            if self.is_active(5) && self.is_closed() && self.list.blocks() == 0 {
+                self.bring_changes_forward(tables);
+            }
         }
     }
 

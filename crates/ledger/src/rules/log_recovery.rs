@@ -66,6 +66,10 @@ impl Ledger {
             self.mark_lost(Loss { from, is_recovery: true }, tables);
         }
         self.list.root.kept_ends_ms.clear();
+        self.bring_changes_forward(tables);
+    }
+
+    pub(super) fn bring_changes_forward(&mut self, tables: &mut dyn Tables) {
         self.schedule.bring_forward(self.next_block(), self.wallets_per_block());
         if self.is_active(5) {
             self.renumber_blockings(tables);

@@ -193,6 +193,22 @@ fn a_blocking_that_a_restore_brings_forward_is_listed_with_its_new_block() {
 }
 
 #[test]
+fn a_review_that_activates_version_5_puts_every_waiting_blocking_in_the_first_new_block() {
+    let mut world = under_version_4();
+    (0..3).for_each(|_| open_next(&mut world));
+    let many = (1_000..3_100u64).map(|it| Address::left_padding_from(&it.to_le_bytes()));
+    let many = Vec::from_iter(many);
+    many.iter().for_each(|wallet| _ = first_block(&mut world, block(*wallet, true)));
+    kestrel_raft::Machine::go_on_by_force(&mut world.ledger, Some(1), 0, &mut world.tables);
+    world.execute(Command::activate(5.try_into().unwrap()));
+    let next = world.ledger.record().number + 1;
+    assert_eq!(first_block(&mut world, block(WALLET, true)), next);
+    for wallet in many {
+        assert_eq!(read_blocked(wallet, &world.tables).next().unwrap().first_block, next);
+    }
+}
+
+#[test]
 fn the_first_block_after_a_review_lists_what_was_reported_as_refused_during_it() {
     let mut world = crate::lost_orders::under_version_5();
     let report = |world: &mut World, byte| {
