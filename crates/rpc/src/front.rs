@@ -26,6 +26,7 @@ use crate::{
     limits, page,
     read::head_check::noting_staleness,
     send::{Admission, SEND},
+    waking::Waking,
 };
 
 const CHECK_HEAD: &str = "kestrel_checkHead";
@@ -91,7 +92,7 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
     table.budget(Budget::new(limits::CALLS));
     add_constants(&mut table, node.genesis.params.chain_id);
     add_beginnings(&mut table, &backend);
-    add_reads(&mut table, &backend);
+    add_reads(&mut table, &backend, Waking::spawn(&node.net));
     add_freshness(&mut table, &backend, &node.data);
     let holds = holds.clone();
     table.add(RECEIPT, move |call| {
@@ -132,13 +133,12 @@ async fn begin(turnstile: Arc<Turnstile>, read: impl FnOnce() -> Answers) -> Ans
 }
 
 /// Any method that is not named here goes to the backend too, so a new one needs no new front.
-fn add_reads(table: &mut Methods, backend: &Arc<dyn Backend>) {
+fn add_reads(table: &mut Methods, backend: &Arc<dyn Backend>, waking: Waking) {
     let reader = backend.clone();
     let read = move |name: &str, call| reader.read(name, vec![call]).map(|mut it| it.remove(0));
-    for name in ["eth_call", POLL] {
-        let read = read.clone();
-        table.add(name, move |call| read(name, call));
-    }
+    let (calling, polling) = (read.clone(), read.clone());
+    table.add("eth_call", move |call| calling("eth_call", call));
+    table.add(POLL, move |call| waking.clone().guard(polling(POLL, call)));
     table.add_others(read.clone());
     table.add("eth_getBlockByNumber", move |call| {
         let is_brief = Caller::current().patient_path == Some(BRIEF_PATH)

@@ -44,6 +44,7 @@ mod read;
 mod send;
 mod status;
 mod sync;
+mod waking;
 mod watchers;
 mod workers;
 

@@ -53,10 +53,11 @@ pub async fn serve<Responding: Future<Output = Response>>(
             Ok(Err(error)) => return Err(error),
             Ok(Ok(None)) | Err(_) => return Ok(Some(unread)),
         };
+        // A filter's poll takes its changes in its last step, so each step first looks for a hang-up.
         let writing = tokio::select! {
             biased;
-            response = responding => Box::pin(write(stream, response)),
             Err(hung_up) = read_ahead(stream, &mut unread) => return Err(hung_up),
+            response = responding => Box::pin(write(stream, response)),
         };
         if !writing.await? {
             return stream.shutdown().await.map(|()| None);
@@ -162,4 +163,25 @@ async fn write(stream: &mut (impl AsyncWrite + Unpin), response: Response) -> io
     }
     stream.flush().await?;
     Ok(!parts.headers.contains_key(CONNECTION))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, future::pending, pin::pin};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_whose_client_has_already_hung_up_is_not_finished() {
+        let (mut client, mut stream) = tokio::io::duplex(REQUEST_BYTES);
+        client.write_all(b"POST / HTTP/1.1\r\ncontent-length: 0\r\n\r\n").await.unwrap();
+        drop(client);
+        let is_finished = Cell::new(false);
+        let respond = |_| async {
+            is_finished.set(true);
+            Response::default()
+        };
+        assert!(serve(&mut stream, respond, pin!(pending())).await.is_err());
+        assert!(!is_finished.get());
+    }
 }

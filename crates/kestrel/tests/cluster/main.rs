@@ -48,6 +48,7 @@ mod old_history;
 mod operating;
 mod outlasting;
 mod piping;
+mod polling;
 mod reading;
 mod recovering;
 mod repeating;
