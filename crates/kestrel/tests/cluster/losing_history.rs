@@ -154,7 +154,7 @@ async fn lose_a_command(restarted: &[&str], afterwards: impl AsyncFnOnce(&mut De
     afterwards(&mut net, made_ms).await;
     restarted.iter().for_each(|name| net.restart(name));
     until_closed_for_review(&net).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    crate::restoring::reopen(&net).await;
     net.restart("builder-1");
     net.until_ready("rpc-1").await;
     pay(&net.client, DEV_KEYS[1], PAYEE).await;
