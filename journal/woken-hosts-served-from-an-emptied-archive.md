@@ -12,6 +12,6 @@ Looking for the group's epoch was rejected, since the other group's leader puts 
 
 **Cost.** A chain that is stopped for 10 s and given a new, empty archive needs `kestrel replica confirm-epoch`. A devnet gives that itself.
 
-**What is left.** A copy of the archive from before the restore cannot be told from the real one.
+**What is left.** A copy of the archive from before the restore cannot be told from the real one. A replica that stopped before it wrote `archive-seen`, which takes its first seconds with an archive, still takes an emptied one for new.
 
-**Tests.** `replaced_hosts_that_wake_to_an_emptied_archive_acknowledge_nothing` and `a_chain_that_restarts_on_an_emptied_archive_goes_on_at_the_operators_word`.
+**Tests.** `replaced_hosts_that_wake_to_an_emptied_archive_acknowledge_nothing` and `a_chain_that_restarts_on_an_emptied_archive_goes_on_at_the_operators_word`. `replaced_hosts_that_never_noted_their_archive_acknowledge_nothing_once_it_is_emptied` is expected to fail.

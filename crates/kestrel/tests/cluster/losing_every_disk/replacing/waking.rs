@@ -50,12 +50,9 @@ async fn start_with_a_mount(names: &[&str]) -> Devnet {
     mount(&net);
     for name in names {
         let path = net.node(name).config.clone();
-        let (was, config) = (fs::read(&path).unwrap(), Config::read(&path).unwrap());
-        let mut config = toml::Table::try_from(config).unwrap();
-        config["archive"]["url"] = format!("file://{}/mount", net.home().display()).into();
+        let was = fs::read(&path).unwrap();
         net.kill(name).await;
-        fs::write(&path, config.to_string()).unwrap();
-        net.restart(name);
+        restart_on_the_mount(&mut net, name);
         net.until_ready(name).await;
         fs::write(path, was).unwrap();
     }
@@ -63,6 +60,14 @@ async fn start_with_a_mount(names: &[&str]) -> Devnet {
     until_archived(&net).await;
     until_status_says(&net, 0, "Epoch 1 in the archive").await;
     net
+}
+
+fn restart_on_the_mount(net: &mut Devnet, name: &str) {
+    let path = &net.node(name).config;
+    let mut config = toml::Table::try_from(Config::read(path).unwrap()).unwrap();
+    config["archive"]["url"] = format!("file://{}/mount", net.home().display()).into();
+    fs::write(path, config.to_string()).unwrap();
+    net.restart(name);
 }
 
 fn mount(net: &Devnet) {
@@ -181,10 +186,31 @@ async fn replaced_hosts_that_wake_to_an_emptied_archive_acknowledge_nothing() {
     until_archive_is_seen(&old).await;
     signal(&old, Signal::SIGSTOP);
     unmount(&old);
-    let _new = tokio::join!(restore_beside(&old, REPLACE), sleep(RESTORE_LOSS));
+    let _new = restore_beside(&old, REPLACE).await;
     fs::create_dir(old.home().join("mount")).unwrap();
     signal(&old, Signal::SIGCONT);
+    let transfer = timeout(5 * RESTORE_LOSS, until_it_transfers(&old)).await;
+    assert!(transfer.is_err(), "a replaced host has acknowledged a transfer");
     assert_waits(&old, "emptied").await;
+}
+
+/// A known issue. These folders are as if the hosts had died in their first seconds with an archive,
+/// so they take the empty place for a new one.
+#[tokio::test]
+#[should_panic(expected = "a replaced host has acknowledged a transfer")]
+async fn replaced_hosts_that_never_noted_their_archive_acknowledge_nothing_once_it_is_emptied() {
+    let mut old = start_with_a_mount(&[]).await;
+    until_archive_is_seen(&old).await;
+    for name in REPLICAS {
+        old.kill(name).await;
+        fs::remove_file(old.node(name).data_dir.join("archive-seen")).unwrap();
+    }
+    unmount(&old);
+    let _new = tokio::join!(restore_beside(&old, REPLACE), sleep(RESTORE_LOSS));
+    fs::create_dir(old.home().join("mount")).unwrap();
+    REPLICAS.iter().for_each(|name| restart_on_the_mount(&mut old, name));
+    let transfer = timeout(10 * RESTORE_LOSS, until_it_transfers(&old)).await;
+    assert!(transfer.is_err(), "a replaced host has acknowledged a transfer");
 }
 
 #[tokio::test]
