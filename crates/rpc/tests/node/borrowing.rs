@@ -101,3 +101,22 @@ async fn with_no_archive_a_new_node_says_that_a_hash_is_unknown() {
 async fn a_copied_index_that_leaves_out_payments_causes_no_false_null() {
     assert_false_index_is_refused(None).await;
 }
+
+/// A peer lends only whole parts of its index, and here has none until after the new node has started.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_no_archive_a_new_node_says_that_a_hash_is_unknown_once_its_peer_has_a_part() {
+    let (world, rpc) = World::start().await;
+    let [paid, ..] = some_history(&world, &rpc).await;
+    let unknown = json!([bob().pay(7, PAYEE, 1).hash]);
+    let peer = world.launch("rpc-2").await.ready().await;
+    peer.wait_for("eth_getTransactionReceipt", unknown.clone(), Value::is_null).await;
+    world.lose_history(rpc).await;
+
+    // The old blocks take as long to arrive as those of a long chain would.
+    peer.node.net.handle(|_: Caller, _: FetchBlock| pending::<Result<Page, CallError>>());
+    world.stores().hides_start = true;
+    let rpc = world.launch("rpc-1").await.ready().await;
+    while world.finalize(&rpc).await.header.number < 7 {}
+    rpc.wait_for("eth_getTransactionReceipt", unknown, Value::is_null).await;
+    assert_eq!(rpc.error("eth_getTransactionReceipt", json!([paid.hash])).await["code"], -32002);
+}
