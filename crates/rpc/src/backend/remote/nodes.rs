@@ -13,8 +13,10 @@ use super::session::{Lag, Session};
 use crate::backend::wire::{Condition, Fitness};
 
 /// A node is [silent](Fitness::Silent) once it has not told its condition for this long, and for two
-/// round trips.
+/// round trips. The time for which the front's own threads were behind does not count.
 pub const SILENCE: Duration = Duration::from_millis(400);
+/// How often each node is asked for its condition.
+pub const TICK: Duration = Duration::from_millis(50);
 /// A round trip is the quickest of this many, so that it shows distance and not a queue.
 const ROUND_TRIPS: usize = 10;
 /// A node is near if its round trip is within this of twice the shortest.
@@ -26,6 +28,8 @@ pub struct RpcNode {
     pub session: Arc<Session>,
     pub condition: Condition,
     heard_at: Instant,
+    /// When its session's task should next run. Past that, an answer may be waiting here unread.
+    turn_due: Instant,
     round_trips: VecDeque<Duration>,
 }
 
@@ -43,7 +47,7 @@ impl RpcNode {
     }
 
     fn is_silent(&self, silence: Duration) -> bool {
-        self.heard_at.elapsed() > silence + 2 * self.round_trip()
+        Instant::now().min(self.turn_due) > self.heard_at + silence + 2 * self.round_trip()
     }
 
     pub fn fitness(&self, silence: Duration) -> Fitness {
@@ -67,10 +71,18 @@ impl Nodes {
         let mut round_trips = known.map(|it| it.round_trips).unwrap_or_default();
         round_trips.truncate(ROUND_TRIPS - 1);
         round_trips.push_front(took);
-        let node =
-            RpcNode { session: session.clone(), condition, heard_at: Instant::now(), round_trips };
+        let (heard_at, turn_due) = (Instant::now(), Instant::now() + TICK);
+        let node = RpcNode { session: session.clone(), condition, heard_at, turn_due, round_trips };
         self.by_name.insert(session.name.clone(), node);
         self.choose();
+    }
+
+    /// The task of that node's session has run, and will again after a [`TICK`].
+    pub fn note_turn(&mut self, name: &str) {
+        if let Some(node) = self.by_name.get_mut(name) {
+            node.heard_at += node.turn_due.elapsed();
+            node.turn_due = Instant::now() + TICK;
+        }
     }
 
     pub fn remove(&mut self, name: &str) {

@@ -13,14 +13,16 @@ use kestrel_protocol::{Position, Role};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Shared, nodes::SILENCE, session::Session};
+use super::{
+    Shared,
+    nodes::{SILENCE, TICK},
+    session::Session,
+};
 use crate::{
     backend::wire::{Fitness, ToFront, Told, Topic},
     follow::{mark::Floor, shedding::ask_peers},
 };
 
-/// How often each node is asked for its condition.
-const TICK: Duration = Duration::from_millis(50);
 /// A node [trails](Fitness::Trailing) while it lacks what was shown this many ticks ago.
 const TRAILING_TICKS: usize = 10;
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
@@ -73,10 +75,18 @@ impl Shared {
                     () = self.listen(&in_use.1, messages) => {}
                     _ = self.watch_condition(&in_use.1) => {}
                     () = self.watch_head(&in_use.1) => {}
+                    never = self.note_turns(&name) => never,
                 }
                 tracing::debug!(rpc = name, "a session has ended");
             }
             sleep(REDIAL_AFTER).await;
+        }
+    }
+
+    async fn note_turns(&self, name: &str) -> ! {
+        loop {
+            sleep(TICK).await;
+            self.nodes.write().note_turn(name);
         }
     }
 

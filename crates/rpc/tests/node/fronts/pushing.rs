@@ -160,3 +160,31 @@ async fn a_flood_of_simulations_ends_no_other_clients_subscription() {
     world.finalize(&front).await;
     assert_eq!(statuses.next().await["status"], "finalized");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_front_does_not_take_its_own_busy_threads_for_an_rpc_nodes_silence() {
+    let (world, _first) = World::start().await;
+    let (thread, node) =
+        (kestrel_net::threads::single("front").unwrap(), world.open("front-1").await);
+    let front = {
+        let _inside = thread.enter();
+        world.run(node)
+    };
+    let (front, paid) = (front.ready().await, alice().pay(0, PAYEE, 1));
+    let _second = add_second(&world, &front).await;
+    let wanted = json!(["transactionStatus", { "hashes": [paid.hash], "statuses": ["finalized"] }]);
+    let mut at_both_nodes = Vec::new();
+    for _ in 0..8 {
+        at_both_nodes.push(front.subscribe("kestrel", wanted.clone()).await);
+    }
+    for _ in 0..4 {
+        thread.spawn(async { std::thread::sleep(Duration::from_millis(600)) }).await.unwrap();
+        front.call("eth_blockNumber", json!([])).await;
+    }
+
+    world.stores().append(paid.clone());
+    world.finalize(&front).await;
+    for mut statuses in at_both_nodes {
+        assert_eq!(statuses.next().await["status"], "finalized");
+    }
+}
