@@ -19,6 +19,6 @@
 
 Each token is a client, so five can fill all 512 MiB of `replies_mib`, which the peaks include.
 
-**The test.** The part `flood` of `tests/statements/run`. Without the fix the replica keeps about 390 MiB after the flood, and with it that falls below 40.
+**The test.** The part `flood` of `tests/statements/run`. Without the fix the replica keeps about 390 MiB after the flood, and with it that falls to between 33 and 50.
 
 **The cost.** Large reads take about a sixth more CPU. While they go on, the replica's other work also loses its freed memory. That was not measured at a high rate of payments.
