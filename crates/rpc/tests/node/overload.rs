@@ -1,5 +1,7 @@
 //! Sends under overload.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use kestrel_chain::{Tx, testing};
 use kestrel_protocol::log::SignedTx;
@@ -186,6 +188,29 @@ async fn no_later_nonce_overtakes_a_send_that_is_shed_after_a_second_look() {
     let answers = send_batch(&rpc, &[&alice().pay(1, PAYEE, 1), &needy, &later]).await;
     assert!(answers[0].is_ok() && is_shed(&answers[1], &needy), "{answers:?}");
     assert!(is_shed(&answers[2], &later), "{:?} follows a gap", answers[2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_whose_first_send_is_shed_after_a_second_look_leaves_no_gap() {
+    let (world, rpc) = World::start().await;
+    let [needy, later] = [bob().pay(0, PAYEE, testing::BALANCE), bob().pay(1, PAYEE, 1)];
+    {
+        let mut stores = world.stores();
+        stores.feed_stops_at = Some(stores.end());
+        stores.append(alice().pay(0, bob().address, testing::BALANCE / 2));
+        stores.backlog_is_full_for = Some(needy.hash);
+    }
+    let batch = [&needy, &later, &alice().pay(1, PAYEE, 1)];
+    // The node reads of the funds for the first only after it has looked at it once.
+    let (answers, ()) = tokio::join!(send_batch(&rpc, &batch), async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        world.stores().feed_stops_at = None;
+    });
+    assert!(is_shed(&answers[0], &needy), "{answers:?}");
+    assert!(is_shed(&answers[1], &later), "{:?} follows a gap", answers[1]);
+    assert!(!world.stores().has(later.hash));
+    // The last may not overtake the first, so it shares the append that the log turns away.
+    assert!(is_shed(&answers[2], batch[2]) && !world.stores().has(batch[2].hash), "{answers:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
