@@ -1,4 +1,7 @@
-use std::ops::Range;
+use std::{
+    hash::{BuildHasher, RandomState},
+    ops::Range,
+};
 
 use kestrel_net::CallError;
 use kestrel_protocol::{
@@ -9,7 +12,10 @@ use kestrel_protocol::{
         ControlRecord, FenceMark, MAX_FORGED, REMEMBERED_MS, Repeats, SignedTx,
     },
 };
-use proptest::{prelude::*, test_runner::RngSeed};
+use proptest::{
+    prelude::*,
+    test_runner::{RngSeed, TestRunner},
+};
 
 use super::*;
 use crate::fixtures::{InMemory, RPC, no_repeats_from, order, params, tx};
@@ -291,60 +297,75 @@ fn tx_bytes(records: &[Record]) -> u64 {
     records.iter().map(size).sum()
 }
 
-/// The seed is fixed, unless `PROPTEST_RNG_SEED` gives one.
-fn config() -> ProptestConfig {
-    match ProptestConfig::default() {
-        config @ ProptestConfig { rng_seed: RngSeed::Random, .. } => {
-            ProptestConfig { rng_seed: RngSeed::Fixed(1), ..config }
-        }
-        config => config,
-    }
+#[test]
+fn any_history_keeps_the_invariants() {
+    try_histories(1, ProptestConfig::default().cases);
 }
 
-proptest! {
-    #![proptest_config(config())]
+/// Each run draws another seed, unless `PROPTEST_RNG_SEED` gives one.
+#[test]
+fn any_history_of_a_new_seed_keeps_the_invariants() {
+    let seed = match ProptestConfig::default().rng_seed {
+        RngSeed::Fixed(seed) => seed,
+        RngSeed::Random => RandomState::new().hash_one(()),
+    };
+    println!("PROPTEST_RNG_SEED={seed} repeats this run.");
+    try_histories(seed, 16);
+}
 
-    #[test]
-    fn any_history_keeps_the_invariants(steps in steps(), from in 0..100u64) {
-        let mut params = params();
-        (params.limits.backlog_records, params.limits.backlog_bytes) = (20, 600_000);
-        let mut log = InMemory::new(params);
-        let (mut now_ms, mut head, mut appends) = (0, 0, Vec::new());
-        for (wait_ms, step) in steps {
-            now_ms += wait_ms;
-            match step {
-                Step::Append(ids, settled) => {
-                    let txs: Vec<_> = ids.iter().map(|&id| tx(id, id as usize * 500)).collect();
-                    let answer = log.append(now_ms, txs.clone(), settled);
-                    let records = log.records(0);
-                    let end = if let At(first, _) = answer { first.0 } else { log.log.end().0 };
-                    head = settled.min(end).max(head);
-                    let split = appends.iter().find(|append: &&Range<u64>| append.contains(&head));
-                    let unsettled = &records[split.map_or(head, |append| append.start) as usize..end as usize];
-                    prop_assert_eq!(answer == Busy, end - head >= 20 || tx_bytes(unsettled) >= 600_000);
-                    if answer != Busy {
-                        appends.push(end..end + txs.len() as u64);
-                        let record = |tx| Record { timestamp_ms: now_ms, entry: Entry::Transaction(tx) };
-                        prop_assert_eq!(&records[end as usize..], Vec::from_iter(txs.into_iter().map(record)));
-                    }
+fn try_histories(seed: u64, cases: u32) {
+    let rng_seed = RngSeed::Fixed(seed);
+    let config =
+        ProptestConfig { rng_seed, cases, failure_persistence: None, ..Default::default() };
+    let check = |(steps, from)| check_history(steps, from);
+    TestRunner::new(config).run(&(steps(), 0..100u64), check).unwrap();
+}
+
+fn check_history(steps: Vec<(u64, Step)>, from: u64) -> Result<(), TestCaseError> {
+    let mut params = params();
+    (params.limits.backlog_records, params.limits.backlog_bytes) = (20, 600_000);
+    let mut log = InMemory::new(params);
+    let (mut now_ms, mut head, mut appends) = (0, 0, Vec::new());
+    for (wait_ms, step) in steps {
+        now_ms += wait_ms;
+        match step {
+            Step::Append(ids, settled) => {
+                let txs: Vec<_> = ids.iter().map(|&id| tx(id, id as usize * 500)).collect();
+                let answer = log.append(now_ms, txs.clone(), settled);
+                let records = log.records(0);
+                let end = if let At(first, _) = answer { first.0 } else { log.log.end().0 };
+                head = settled.min(end).max(head);
+                let split = appends.iter().find(|append: &&Range<u64>| append.contains(&head));
+                let unsettled =
+                    &records[split.map_or(head, |append| append.start) as usize..end as usize];
+                prop_assert_eq!(answer == Busy, end - head >= 20 || tx_bytes(unsettled) >= 600_000);
+                if answer != Busy {
+                    appends.push(end..end + txs.len() as u64);
+                    let record =
+                        |tx| Record { timestamp_ms: now_ms, entry: Entry::Transaction(tx) };
+                    prop_assert_eq!(
+                        &records[end as usize..],
+                        Vec::from_iter(txs.into_iter().map(record))
+                    );
                 }
-                Step::Control => log.publish(now_ms, order()),
-                Step::Tick => drop(log.apply(now_ms, Command::TICK)),
-                Step::Restart => log.restart(),
             }
-        }
-
-        let records = log.records(0);
-        prop_assert_eq!(records.len() as u64, log.log.end().0);
-        prop_assert_eq!(&log.records(from)[..], records.get(from as usize..).unwrap_or_default());
-        prop_assert!(records.is_sorted_by_key(|record| record.timestamp_ms));
-        prop_assert!(log.cuts().is_sorted_by(|a, b| a < b));
-        let mut last_cut_ms = None;
-        for Record { timestamp_ms, entry } in records {
-            if entry == Entry::Cut {
-                last_cut_ms = Some(timestamp_ms);
-            }
-            prop_assert_eq!(last_cut_ms, Some(timestamp_ms - timestamp_ms % 2_000));
+            Step::Control => log.publish(now_ms, order()),
+            Step::Tick => drop(log.apply(now_ms, Command::TICK)),
+            Step::Restart => log.restart(),
         }
     }
+
+    let records = log.records(0);
+    prop_assert_eq!(records.len() as u64, log.log.end().0);
+    prop_assert_eq!(&log.records(from)[..], records.get(from as usize..).unwrap_or_default());
+    prop_assert!(records.is_sorted_by_key(|record| record.timestamp_ms));
+    prop_assert!(log.cuts().is_sorted_by(|a, b| a < b));
+    let mut last_cut_ms = None;
+    for Record { timestamp_ms, entry } in records {
+        if entry == Entry::Cut {
+            last_cut_ms = Some(timestamp_ms);
+        }
+        prop_assert_eq!(last_cut_ms, Some(timestamp_ms - timestamp_ms % 2_000));
+    }
+    Ok(())
 }
