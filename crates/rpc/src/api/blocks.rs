@@ -19,8 +19,10 @@ use crate::{
         blocks::{Blocks, number_of},
         index::FoundTx,
         live_block::LiveBlock,
+        open::weight,
         reach::{self, Source},
     },
+    status::Status,
 };
 
 const TRANSACTIONS_ADVICE: &str =
@@ -42,7 +44,7 @@ pub fn register(methods: &mut Methods) {
     methods.add("eth_getHeaderByHash", |api, params| header(api, params, by_hash));
     methods.add("eth_getBlockReceipts", block_receipts);
     methods.add("eth_getTransactionByHash", transaction);
-    methods.add("eth_getTransactionReceipt", receipt);
+    methods.add_unchecked("eth_getTransactionReceipt", receipt);
 }
 
 /// Reads a method's first parameter, which names a block.
@@ -196,13 +198,17 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Option<Transaction
     api.statuses.find_tx(hash, render).await
 }
 
+const MAY_HAVE_LOST_NONCE: &str =
+    "cannot tell: a block that this node lacks may have given its nonce to another transaction";
+
 /// `null` also says that no other transaction has finally spent its nonce, since viem would return
 /// that one's receipt as this one's.
 async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<Json>> {
     enum Found {
         Receipt(Json),
-        Open { sender: Address, nonce: u64 },
+        Open { sender: Address, nonce: u64, weight: u32, is_refusing: bool },
     }
+    let is_current = api.head_check.before_read().await?;
     let hash: TxHash = Args::new(&params).required("transactionHash")?;
     // This comes first, so that a transaction that is open below has not spent its own nonce here.
     let head = api.blocks.view().head().block.clone();
@@ -215,12 +221,26 @@ async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<Json>> {
             }
             json(&render::receipt(&outcome, (block.header(), index))?).map(Found::Receipt)
         }
-        FoundTx::Open(open) => Ok(Found::Open { sender: open.tx.sender, nonce: open.tx.nonce }),
+        FoundTx::Open(open) => Ok(Found::Open {
+            sender: open.tx.sender,
+            nonce: open.tx.nonce,
+            weight: weight(&open.tx),
+            is_refusing: matches!(open.status(0), Status::Refusing(_)),
+        }),
     };
     match api.statuses.find_tx(hash, render).await? {
         Some(Found::Receipt(receipt)) => Ok(Some(receipt)),
-        Some(Found::Open { sender, nonce }) if nonce < head.account(sender).nonce => {
+        Some(Found::Open { sender, nonce, .. }) if nonce < head.account(sender).nonce => {
             Err(Error::NonceLost(hash))
+        }
+        // Stock clients ignore the stale mark, and may read the block that this node lacks at another.
+        Some(Found::Open { sender, weight, is_refusing, .. }) if !is_current => {
+            let progress = &api.sync.progress;
+            let has_others = api.txs.open.sender(sender).is_some_and(|it| it.open > weight);
+            match (is_refusing && has_others) || progress.heartbeat().end > progress.read() {
+                true => Err(Error::Unavailable(MAY_HAVE_LOST_NONCE.into())),
+                false => Ok(None),
+            }
         }
         _ => Ok(None),
     }

@@ -268,6 +268,33 @@ async fn a_receipt_is_never_null_once_another_transaction_has_finally_spent_its_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_may_lack_the_block_that_spent_a_nonce_gives_no_stale_null() {
+    for is_cut_from_the_log in [false, true] {
+        let (world, rpc) = World::start().await;
+        let (refused, bystander) = (withdrawal(alice(), 0), bob().pay(1, PAYEE, 1));
+        world.stores().deny(refused.hash, Reason::AllocationInsufficient);
+        rpc.send(&bystander).await;
+        rpc.send(&refused).await;
+        rpc.wait_for_status(&refused, "refusing").await;
+        let instead = alice().pay(0, PAYEE, 1);
+        if is_cut_from_the_log {
+            let mut stores = world.stores();
+            stores.feed_stops_at = Some(stores.end());
+            stores.append(instead);
+            let block = stores.propose();
+            stores.commit(&block);
+        } else {
+            rpc.send(&instead).await;
+            rpc.wait_for_status(&instead, "accepted").await;
+            world.stores().ledger_is_down = true;
+            assert_eq!(rpc.call(RECEIPT, json!([bystander.hash])).await, Value::Null);
+        }
+        let answer = rpc.try_call(RECEIPT, json!([refused.hash])).await;
+        assert_eq!(answer.map_err(|it| it["code"].clone()), Err(json!(-32002)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_draining_node_serves_a_socket_for_as_long_as_it_holds_one_of_its_calls() {
     let (_world, rpc) = World::start().await;
     let socket = WsClientBuilder::default().build(rpc.url.replace("http", "ws")).await.unwrap();
