@@ -26,6 +26,8 @@ use crate::{
 /// A read waits for this many cuts, and this much longer for execution to get through the last.
 const CUTS: u32 = 2;
 const EXECUTION_TIME: Duration = Duration::from_secs(2);
+/// A second is needed when a stall ends during a read, and a third only if a block is lost too.
+const ATTEMPTS: usize = 3;
 const POLL: Duration = Duration::from_millis(50);
 
 /// What a read depends on.
@@ -93,17 +95,44 @@ impl Api {
         self.sync.progress.reach_while_moving(end, CATCH_UP_TIME).await.then_some(()).ok_or(BEHIND)
     }
 
-    /// Waits until the pending block has run or refused what `subjects` depend on before `end`.
-    pub(super) async fn await_deferred(&self, subjects: &Subjects, end: Position) -> Result<()> {
-        let deadline = self.deadline_for_deferred();
+    /// Runs `read` once the pending block has run or refused what `subjects` depend on before `end`.
+    /// `read` also says whether a transaction before `end` waits for Harrowgate.
+    pub(super) async fn after_deferred<T, Reading: Future<Output = Result<(T, bool)>>>(
+        &self,
+        subjects: &Subjects,
+        end: Position,
+        read: impl Fn() -> Reading,
+    ) -> Result<(T, bool)> {
+        for _ in 0..ATTEMPTS {
+            let was_partial = self.await_deferred(subjects, end).await?;
+            let (answer, is_partial) = read().await?;
+            // Otherwise execution has gone on since the wait, and may have deferred more.
+            if is_partial || !was_partial {
+                return Ok((answer, is_partial));
+            }
+        }
+        Err(BEHIND)
+    }
+
+    /// Returns whether it saw a transaction before `end` that had yet to be judged.
+    async fn await_deferred(&self, subjects: &Subjects, end: Position) -> Result<bool> {
+        let (deadline, mut was_partial) = (self.deadline_for_deferred(), false);
         self.catch_up(end).await?;
-        while subjects.is_whole && self.pending_reads.has_deferred(end).await? {
-            pause_until(deadline, "some sender").await?;
+        let is_earlier = |position: Option<Position>| position.is_some_and(|it| it < end);
+        if subjects.is_whole {
+            was_partial = loop {
+                let deferrals = self.pending_reads.deferrals(end).await?;
+                if !is_earlier(deferrals.first) {
+                    break is_earlier(deferrals.first_unjudged);
+                }
+                pause_until(deadline, "some sender").await?;
+            };
         }
         for Awaited { sender, nonce, needs_code } in self.awaited(subjects, end).await? {
             loop {
-                let PendingAccount { account, deferred_from, .. } =
+                let PendingAccount { account, deferred_from, is_partial, .. } =
                     self.pending_reads.account(sender, end).await?;
+                was_partial |= is_partial;
                 let waits = deferred_from.is_some_and(|it| (it..account.nonce).contains(&nonce));
                 if !waits || (needs_code && !account.has_code()) {
                     break;
@@ -111,7 +140,7 @@ impl Api {
                 pause_until(deadline, sender).await?;
             }
         }
-        Ok(())
+        Ok(was_partial)
     }
 
     /// The forecast past `end`, which this node has reached, once both its scenarios have run or

@@ -142,17 +142,18 @@ impl Api {
         end: Position,
         read: Arc<impl Fn(&dyn StateView) -> Result<T> + Send + Sync + 'static>,
     ) -> Result<(Tried<Result<T>>, bool)> {
-        self.await_deferred(subjects, end).await?;
-        let (pending, on_judged) = (self.pending.clone(), read.clone());
-        let (asked_at, now_ms) = (Instant::now(), self.sync.progress.unix_ms());
         let is_for_a_transaction = subjects.is_for_a_transaction;
-        let judged = self.blocks.workers.run(move || {
-            let PendingCopy { state, is_partial } = pending.snapshot(asked_at, now_ms, end)?;
-            let needs_forecast = is_partial && is_for_a_transaction;
-            Ok((!needs_forecast).then(|| (Tried::once(on_judged(&*state)), is_partial)))
-        });
-        if let Some(answer) = judged.await? {
-            return Ok(answer);
+        let on_judged = || {
+            let (pending, read) = (self.pending.clone(), read.clone());
+            let (asked_at, now_ms) = (Instant::now(), self.sync.progress.unix_ms());
+            self.blocks.workers.run(move || {
+                let PendingCopy { state, is_partial } = pending.snapshot(asked_at, now_ms, end)?;
+                let needs_forecast = is_partial && is_for_a_transaction;
+                Ok(((!needs_forecast).then(|| Tried::once(read(&*state))), is_partial))
+            })
+        };
+        if let (Some(tried), is_partial) = self.after_deferred(subjects, end, on_judged).await? {
+            return Ok((tried, is_partial));
         }
         let outlooks = self.forecast(subjects, end).await?;
         let on_both = self.blocks.workers.run(move || {
@@ -180,8 +181,11 @@ impl Api {
         subjects: &Subjects,
     ) -> Result<(PendingAccount, Position)> {
         let end = self.barrier.log_end().await?;
-        self.await_deferred(subjects, end).await?;
-        Ok((self.pending_reads.account(address, end).await?, end))
+        let read = || async {
+            let account = self.pending_reads.account(address, end).await?;
+            Ok((account, account.is_partial))
+        };
+        Ok((self.after_deferred(subjects, end, read).await?.0, end))
     }
 
     /// The nonce that the account's next transaction needs. Each of its transactions that waits for

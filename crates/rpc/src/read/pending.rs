@@ -66,6 +66,14 @@ pub struct PendingAccount {
     pub price_floor: Option<PriceFloor>,
 }
 
+#[derive(Clone, Copy)]
+pub struct Deferrals {
+    /// Where the oldest deferred transaction was accepted.
+    pub first: Option<Position>,
+    /// The first record that may yet add one.
+    pub first_unjudged: Option<Position>,
+}
+
 /// The pending block's whole state.
 pub struct PendingCopy {
     pub state: Arc<kestrel_chain::PendingState>,
@@ -213,9 +221,13 @@ impl Pending {
         self.ask(Position(0), move |chain, _| chain.forecast_input(cursor)).await.ok()?
     }
 
-    /// Where the oldest deferred transaction was accepted, after every record before `end`.
-    pub async fn first_deferred(&self, end: Position) -> Result<Option<Position>> {
-        self.read_at(end, |chain: &Chain, _| chain.pending().first_deferred()).await
+    /// The deferred transactions after every record before `end`.
+    pub async fn deferrals(&self, end: Position) -> Result<Deferrals> {
+        let read = |chain: &Chain, _| Deferrals {
+            first: chain.pending().first_deferred(),
+            first_unjudged: first_unjudged(chain),
+        };
+        self.read_at(end, read).await
     }
 
     /// The transaction in the pending block that has made leg `id`, after every record before `end`.

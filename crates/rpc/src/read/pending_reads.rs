@@ -11,7 +11,7 @@ use crate::{
     limits::QUEUED_LOOKUPS,
     read::{
         barrier::{BEHIND, CROWDED, LogBarrier},
-        pending::{Pending, PendingAccount},
+        pending::{Deferrals, Pending, PendingAccount},
     },
 };
 
@@ -23,8 +23,7 @@ const DEFERRALS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, s
 pub struct PendingReads {
     barrier: Arc<LogBarrier>,
     accounts: Batcher<(Address, Position), Option<PendingAccount>>,
-    /// For each end, whether a transaction before it is deferred.
-    deferrals: Batcher<Position, Option<bool>>,
+    deferrals: Batcher<Position, Option<Deferrals>>,
 }
 
 impl PendingReads {
@@ -45,8 +44,8 @@ impl PendingReads {
         self.accounts.submit((address, end)).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
     }
 
-    /// Whether any transaction before `end` is deferred.
-    pub async fn has_deferred(&self, end: Position) -> Result<bool> {
+    /// The deferred transactions after every record before `end`, and perhaps after later ones.
+    pub async fn deferrals(&self, end: Position) -> Result<Deferrals> {
         self.deferrals.submit(end).await.map_err(|Full| CROWDED)?.ok_or(BEHIND)
     }
 }
@@ -63,8 +62,6 @@ async fn read_all(
     }
 }
 
-async fn find_deferred(pending: Arc<Pending>, ends: Vec<Position>) -> Vec<Option<bool>> {
-    let first = pending.first_deferred(ends.iter().copied().max().unwrap_or_default()).await;
-    let is_before = |end: Position| Some(first.as_ref().ok()?.is_some_and(|first| first < end));
-    ends.into_iter().map(is_before).collect()
+async fn find_deferred(pending: Arc<Pending>, ends: Vec<Position>) -> Vec<Option<Deferrals>> {
+    vec![pending.deferrals(ends.iter().copied().max().unwrap_or_default()).await.ok(); ends.len()]
 }

@@ -9,7 +9,7 @@ use kestrel_chain::testing::{BALANCE, Then, Wallet, unsigned};
 use kestrel_protocol::log::SignedTx;
 use serde_json::{Value, json};
 
-use crate::world::{PAYEE, Rpc, World, alice, bob, hex, withdrawal};
+use crate::world::{PAYEE, Rpc, World, alice, bob, hex, request, withdrawal};
 
 /// Deploys code that stores 1 in slot 0.
 const SETTER: [u8; 13] = [0x64, 0x60, 1, 0x5f, 0x55, 0, 0x5f, 0x52, 0x60, 5, 0x60, 27, 0xf3];
@@ -226,4 +226,28 @@ async fn the_pending_nonce_counts_what_the_forecast_defers_behind_an_authorizati
         assert_eq!(rpc.error("eth_getTransactionCount", params.clone()).await["code"], -32002);
         assert_eq!(across_cut(&world, &rpc, "eth_getTransactionCount", params).await, hex(3));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_unmarked_read_lacks_a_transaction_that_is_deferred_as_a_stall_ends() {
+    let (world, rpc) = World::start().await;
+    world.stores().pause_builder();
+    rpc.send(&withdrawal(bob(), 0)).await;
+    rpc.send(&alice().heavy(0, 100_000, Then::Stop)).await;
+    let params = json!([PAYEE, "pending"]);
+    rpc.call("eth_getCode", params.clone()).await;
+    // Endless loops keep the read from a worker, after it has found nothing deferred.
+    let endless = json!([{ "data": "0x5b5f56" }, "latest"]);
+    let loops = 1..=8 * std::thread::available_parallelism().unwrap().get();
+    let loops = loops.map(|id| request(id, "eth_call", endless.clone()));
+    let batch = Value::from_iter(loops.chain([request(0, "eth_getCode", params)]));
+    let resuming = async {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        world.stores().resume_builder();
+    };
+    let reply = reqwest::Client::new().post(&rpc.url).json(&batch).send();
+    let reply = tokio::join!(reply, resuming).0.unwrap();
+    let is_stale = reply.headers().contains_key("kestrel-stale");
+    let read = reply.json::<Vec<Value>>().await.unwrap().pop().unwrap();
+    assert!(is_stale || read["result"].is_null(), "it is unmarked: {read}");
 }
