@@ -36,6 +36,17 @@ async fn until_archived(hosts: &Hosts) -> usize {
         .await
 }
 
+async fn start() -> (Hosts, Cluster, Vec<Child>) {
+    let hosts = Hosts::new().await;
+    let archive = hosts.home().join("archive");
+    fs::create_dir(&archive).unwrap();
+    let all = format!("{REPLICAS}\n{WORKERS}\n[archive]\nurl = 'file://{}'", archive.display());
+    let cluster = hosts.init(&[("all", &all)]).await;
+    let nodes = hosts.start(&cluster, "all").await;
+    until_archived(&hosts).await;
+    (hosts, cluster, nodes)
+}
+
 /// Restores a backup from before `lose`, which returns a piece to damage, if any.
 async fn review(lose: impl AsyncFnOnce(&Hosts) -> Option<usize>, check: impl AsyncFnOnce(&Hosts)) {
     let (hosts, _, _nodes) = first_review(lose).await;
@@ -45,13 +56,7 @@ async fn review(lose: impl AsyncFnOnce(&Hosts) -> Option<usize>, check: impl Asy
 async fn first_review(
     lose: impl AsyncFnOnce(&Hosts) -> Option<usize>,
 ) -> (Hosts, Cluster, Vec<Child>) {
-    let hosts = Hosts::new().await;
-    let archive = hosts.home().join("archive");
-    fs::create_dir(&archive).unwrap();
-    let all = format!("{REPLICAS}\n{WORKERS}\n[archive]\nurl = 'file://{}'", archive.display());
-    let cluster = hosts.init(&[("all", &all)]).await;
-    let mut nodes = hosts.start(&cluster, "all").await;
-    until_archived(&hosts).await;
+    let (hosts, cluster, mut nodes) = start().await;
     run(&hosts, "backup monday").await.succeeded();
     let damaged = lose(&hosts).await;
     until_archived(&hosts).await;
@@ -64,7 +69,7 @@ async fn first_review(
     (hosts, cluster, nodes)
 }
 
-async fn restore(hosts: &Hosts, cluster: &Cluster, epoch: u64) -> Vec<Child> {
+async fn restore_backup(hosts: &Hosts, cluster: &Cluster, epoch: u64) -> Vec<Child> {
     for node in cluster.of_role(Role::Log).chain(cluster.of_role(Role::Ledger)) {
         fs::remove_dir_all(&node.data_dir).unwrap();
         let restore = ["restore", "monday", "--config", node.config.to_str().unwrap()];
@@ -72,6 +77,11 @@ async fn restore(hosts: &Hosts, cluster: &Cluster, epoch: u64) -> Vec<Child> {
     }
     let nodes = hosts.spawn(cluster, "all");
     run(hosts, &format!("bootstrap --replace {epoch}")).await.succeeded();
+    nodes
+}
+
+async fn restore(hosts: &Hosts, cluster: &Cluster, epoch: u64) -> Vec<Child> {
+    let nodes = restore_backup(hosts, cluster, epoch).await;
     let acts =
         async || run(hosts, "operator acts").await.stdout.contains("carryOver").then_some(());
     eventually("a blocking is carried over", acts).await;
@@ -326,4 +336,36 @@ async fn what_the_backup_has_is_not_carried_over() {
         assert_eq!(acts.matches("carryOver").count(), 1, "{acts}");
     })
     .await;
+}
+
+/// A known bug: nothing that survives shows the replacement, or that the archive lacks it.
+#[tokio::test]
+#[should_panic(expected = "a token that had been replaced works again")]
+async fn a_restore_revives_no_token_that_was_replaced_while_the_archive_was_away() {
+    let (hosts, cluster, mut nodes) = start().await;
+    run_as_both(&hosts, "operator rotate-token bank-01 --new-token-file leaked").await;
+    run(&hosts, "backup monday").await.succeeded();
+    until_archived(&hosts).await;
+    // With a file in their folder's place, no piece or snapshot can be stored.
+    let folder = pieces(&hosts)[0].ancestors().nth(4).unwrap().to_owned();
+    let aside = hosts.home().join("aside");
+    fs::rename(&folder, &aside).unwrap();
+    let replace = async || {
+        fs::remove_dir_all(&folder).ok();
+        fs::write(&folder, "").ok()
+    };
+    eventually("a file in the folder's place", replace).await;
+    run(&hosts, "bank --token-file leaked rotate-token --new-token-file new").await.succeeded();
+    Hosts::kill(&mut nodes).await;
+    fs::remove_file(&folder).unwrap();
+    fs::rename(&aside, &folder).unwrap();
+
+    let _nodes = restore_backup(&hosts, &cluster, 1).await;
+    let acts = async || run(&hosts, "operator acts").await.stdout.contains("restore").then_some(());
+    eventually("the review", acts).await;
+    run(&hosts, "operator reopen").await.succeeded();
+    run(&hosts, "bank --token-file new balance").await.failed_naming(&["unauthenticated"]);
+    let spent = run(&hosts, "bank --token-file leaked transfer 1 --to bank-02").await;
+    assert_ne!(spent.code, Some(0), "a token that had been replaced works again");
+    spent.failed_naming(&["unauthenticated"]);
 }

@@ -319,13 +319,15 @@ async fn the_archive_has_a_tokens_replacement_by_the_time_that_it_is_acknowledge
             .filter(move |it| it.to_str().unwrap().contains(kind))
     };
     until(|| stored("/entries/").count() > 0 && stored("/snapshots/").count() > 0).await;
-    let mut token = "alder".to_owned();
-    for _ in 0..10 {
+    let (mut token, mut checked) = ("alder".to_owned(), 0);
+    // A bank may replace its token 24 times a day, so this fails if most answers are late.
+    while checked < 10 {
         let (new, asked) = (format!("{token}'"), Instant::now());
         replace_token(&group, &token, &new).await;
         token = new;
         // A replica that has waited this long answers all the same.
         if asked.elapsed() < UPLOAD_WAIT {
+            checked += 1;
             let (mut pieces, hash) = (stored("/entries/").flat_map(fs::read), token_hash(&token));
             assert!(
                 pieces.any(|it| it.windows(32).any(|it| *it == hash[..])),

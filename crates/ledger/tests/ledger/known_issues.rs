@@ -1,6 +1,6 @@
 //! Bugs that are still open. Each test states the promise, and is expected to fail.
 
-use kestrel_ledger::rules::{Action, CarryOver, Command, Edit, Kind, NewToken, token_hash};
+use kestrel_ledger::rules::{Edit, Kind};
 use kestrel_protocol::ledger::Verdict;
 use serde_json::json;
 
@@ -39,23 +39,6 @@ fn keys_that_init_made_confirm_no_block_once_there_are_two_officers() {
     world.open();
     let verdict = world.submit(world.builder.first_block());
     assert_ne!(verdict, Verdict::Committed, "keys from the operator's files confirmed a block");
-}
-
-#[test]
-#[should_panic(expected = "a token that had been replaced spent cash")]
-fn a_restore_revives_no_token_that_was_replaced_while_the_archive_was_away() {
-    let mut lost = under_version_5();
-    let mut world = lost.clone();
-    lost.write("alder", Action::RotateOwnToken(NewToken { hash: token_hash("new") }.into()))
-        .unwrap();
-
-    world.builder.is_recovering = true;
-    world.execute(Command::HeadLost(world.ledger.recovery()));
-    let (after, restrictions) = (world.ledger.recovery(), Vec::new());
-    world.execute(Command::CarryOver(CarryOver { after, restrictions, is_last: true }.into()));
-    world.execute(Command::ReopenAfter(after));
-    let spend = |world: &mut World| world.write("alder", world.offer(1, None));
-    assert_eq!(spend(&mut world), spend(&mut lost), "a token that had been replaced spent cash");
 }
 
 #[test]
