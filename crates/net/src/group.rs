@@ -323,7 +323,12 @@ impl Search {
             }
             _ => {}
         }
-        self.last_error = Some(error);
+        // The deadline cuts the last attempt short, which must not hide why the others failed.
+        let is_cut_short = error.may_have_applied() && self.deadline <= Instant::now();
+        self.last_error = Some(match self.last_error.take() {
+            Some(CallError::Unavailable(why)) if is_cut_short => CallError::Unavailable(why),
+            _ => error,
+        });
     }
 
     fn give_up(self, role: Role) -> CallError {
