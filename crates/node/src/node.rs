@@ -152,7 +152,8 @@ impl Node {
         let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
         minimum_version::serve(&net, &config.data_dir);
-        if serves {
+        // A review asks an rpc node what its undone blocks refused, which are what its alarm is about.
+        if serves || role == Role::Rpc {
             net.listen(calls, group_thread.clone().map(|thread| (role, thread)));
         }
         // A replica converts its folder later, once its role has checked its own settings.

@@ -122,6 +122,15 @@ pub async fn until_stored(net: &Devnet) {
 
 #[tokio::test]
 async fn blocks_that_are_rebuilt_after_a_forced_recovery_run_nothing_that_was_finally_refused() {
+    undo_a_refusal(false).await;
+}
+
+#[tokio::test]
+async fn reopening_gets_the_report_of_an_rpc_node_that_has_an_alarm() {
+    undo_a_refusal(true).await;
+}
+
+async fn undo_a_refusal(reopens_before_emptying: bool) {
     let mut net = Devnet::start(&[]).await;
     let (client, [survivor, lost @ ..]) = (net.client.clone(), LEDGERS);
     let allocation = client.live_allocation(0, 1, coins(1)).await.unwrap();
@@ -142,13 +151,19 @@ async fn blocks_that_are_rebuilt_after_a_forced_recovery_run_nothing_that_was_fi
     LEDGERS.into_iter().for_each(|name| net.restart(name));
 
     until_logged(&net, &["rpc-1"], "reported what undone blocks refused").await;
+    if reopens_before_emptying {
+        let ran = net.run(&["operator", "reopen"]).await;
+        assert!(ran.code == Some(0) && !ran.stderr.contains("rpc-1"), "{ran:?}");
+    }
     let followers = client.cluster.nodes.iter().filter(|it| Role::FOLLOWERS.contains(&it.role));
     for node in followers.clone() {
         net.kill(&node.name).await;
         fs::remove_dir_all(&node.data_dir).unwrap();
     }
     followers.for_each(|node| net.restart(&node.name));
-    crate::restoring::reopen(&net).await;
+    if !reopens_before_emptying {
+        crate::restoring::reopen(&net).await;
+    }
     assert_eq!(outcome(&client, refused).await.status, "refused");
     assert_eq!(outcome(&client, instead).await.status, "finalized");
 }

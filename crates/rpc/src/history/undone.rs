@@ -5,6 +5,7 @@
 use std::{
     cell::Cell,
     collections::{BTreeSet, HashMap},
+    io::ErrorKind,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -14,7 +15,10 @@ use std::{
 
 use kestrel_follower::ledger_head;
 use kestrel_history::{ArchivedBlocks, BlockFiles, HistoryError, StoredBlock};
-use kestrel_net::blocking;
+use kestrel_net::{
+    blocking,
+    files::{self, Access},
+};
 use kestrel_node::{Node, set_aside::SetAside};
 use kestrel_protocol::{
     Amendment, BlockHash, Reason, Role, TxHash,
@@ -27,6 +31,8 @@ use super::{committed::is_committed, setup};
 
 /// A history's folder has this file if it is a drill's, whose refusals nobody was told.
 pub(super) const DRILL_MARK: &str = "drill";
+/// The hashes of the last report, since a second restore can undo their listing after their blocks are gone.
+const REPORTED_FILE: &str = "undone-refusals";
 const CALL_LIMIT: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -74,9 +80,14 @@ async fn report(
     let setup = setup(node, node.data_dir.join("history"), node.open_archive()?);
     folders.push(setup.folder.clone());
     folders.retain(|folder| node.is_drill() || !folder.join(DRILL_MARK).exists());
+    let file = node.data_dir.join(REPORTED_FILE);
+    let earlier = match std::fs::read(&file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => BTreeSet::new(),
+        read => read?.as_chunks().0.iter().map(TxHash::from).collect(),
+    };
     let (own, runtime) = (node.clone(), Handle::current());
     let search = move || {
-        let mut undone = Undone::new(|number, hash| {
+        let mut undone = Undone::new(earlier, |number, hash| {
             blocks_read.fetch_add(1, Relaxed);
             runtime.block_on(is_committed(&own, head.number, number, hash))
         });
@@ -88,6 +99,14 @@ async fn report(
             Err(error) => {
                 warn_of(&error);
                 undone.has_missed_some |= undone.parents.is_empty();
+            }
+        }
+        let room = Amendment::MAX_REFUSED - undone.refused.len();
+        undone.refused.extend(undone.earlier.iter().take(room));
+        if !own.is_drill() {
+            let bytes = Vec::from_iter(undone.refused.iter().flatten().copied());
+            if let Err(error) = files::replace(&file, &bytes, Access::Everyone) {
+                tracing::warn!(%error, "cannot keep what undone blocks refused");
             }
         }
         (undone.is_whole(), undone.refused)
@@ -109,14 +128,17 @@ struct Undone<Stands> {
     parents: HashMap<BlockHash, (u64, BlockHash)>,
     /// The hashes whose first outcome is a refusal, as far as one block can list them.
     refused: BTreeSet<TxHash>,
+    /// Those of the last report, which get what room is left.
+    earlier: BTreeSet<TxHash>,
     may_have_copies: bool,
     has_missed_some: bool,
 }
 
 impl<Stands: Fn(u64, BlockHash) -> bool> Undone<Stands> {
-    fn new(stands: Stands) -> Self {
+    fn new(earlier: BTreeSet<TxHash>, stands: Stands) -> Self {
         let (parents, refused) = Default::default();
-        Self { stands, parents, refused, may_have_copies: false, has_missed_some: false }
+        let may_have_copies = !earlier.is_empty();
+        Self { stands, parents, refused, earlier, may_have_copies, has_missed_some: false }
     }
 
     fn is_whole(&self) -> bool {
@@ -171,6 +193,7 @@ impl<Stands: Fn(u64, BlockHash) -> bool> Undone<Stands> {
         // A later copy of an included transaction is refused too, and that does not count.
         for outcome in outcomes(0..if self.may_have_copies { block.summary.included } else { 0 }) {
             self.refused.remove(&outcome.hash);
+            self.earlier.remove(&outcome.hash);
         }
         self.has_missed_some |= has_failed.get();
     }

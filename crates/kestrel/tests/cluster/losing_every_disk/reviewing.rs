@@ -140,6 +140,30 @@ async fn refused_bytes_stay_refused_after_a_restore_with_every_rpc_nodes_disk_lo
     .await;
 }
 
+#[tokio::test]
+async fn refused_bytes_stay_refused_after_a_second_restore_that_the_archive_cannot_help() {
+    send_refused_bytes_after(async |net| {
+        restore(net).await;
+        run(net, "operator reopen").await.succeeded();
+        for name in ["rpc-1", "rpc-2"] {
+            let set_aside = net.node(name).data_dir.join("set-aside/history");
+            eventually("the undone blocks deleted", async || {
+                outcome(&net.client, send(net, DEV_KEYS[1]).await).await;
+                (!set_aside.exists()).then_some(())
+            })
+            .await;
+        }
+        for name in ["rpc-1", "rpc-2", "ledger-1", "ledger-2", "ledger-3"] {
+            net.kill(name).await;
+        }
+        let records = [CATALOGS, "/ledger/entries/"].map(|part| objects(net, part)).concat();
+        records.iter().for_each(|it| fs::remove_file(it).unwrap());
+        restore(net).await;
+        run(net, "operator reopen --without-archive").await.succeeded();
+    })
+    .await;
+}
+
 /// A known bug: an rpc node archives its blocks only in runs of eight.
 #[tokio::test]
 #[should_panic(expected = "refused bytes ran after a restore")]
