@@ -352,6 +352,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A held send said "accepted" after a recovery had lost it](a-held-send-outlived-its-acceptance.md)
 - [A recovery without the archive stopped no old hosts](a-recovery-without-the-archive-stopped-nobody.md)
 - [A woken leader stopped the recovered group](a-woken-leader-stopped-the-recovered-group.md)
+- [With no archive, a second restore forgot the refusals](a-second-restore-forgot-refusals.md)
+- [A backup of release 0.4.0 delayed the review's blockings](an-old-backup-delayed-the-reviews-blockings.md)
+- [Undone refusals were lost with the rpc nodes' disks](refusals-were-lost-with-the-rpc-nodes-disks.md)
+- [`reopen` could not ask an rpc node that had an alarm](reopen-could-not-ask-an-alarmed-node.md)
+- [The carry-over guessed the results of lost acts](the-carry-over-guessed-results.md)
 
 ### Replicas, disks and clocks
 
@@ -418,6 +423,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [An rpc node that reached only a follower of the log served an undone block](only-the-logs-leader-knew-the-head.md)
 - [Shared connections collapsed a node at its plain URL](shared-connections-collapsed-the-plain-url.md)
 - [Three losses that a follower could not show](three-losses-that-a-witness-could-not-show.md)
+- [A call's deadline hid why it had been refused](a-deadline-hid-a-refusal.md)
 
 ### The archive and history
 
@@ -591,6 +597,12 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [What the fixes of release 0.5 cost together](what-the-fixes-of-release-0-5-cost.md)
 - [Two quick stops ended a subscription at a front](two-quick-stops-ended-a-subscription.md)
 - [The checker dated a loss too early](the-checker-dated-a-loss-too-early.md)
+- [A batch went on past a send that it had left in doubt](a-batch-went-on-past-a-send-in-doubt.md)
+- [A front that lost its rpc nodes doubted a whole held request](a-front-doubted-a-whole-held-request.md)
+- [A long batch reordered its senders](a-long-batch-reordered-senders.md)
+- [A pause of the node made filters skip](a-pause-made-filters-skip.md)
+- [A `pending` read missed a call that had just been deferred](a-pending-read-missed-a-newly-deferred-call.md)
+- [A stale `null` made viem call a refused payment a success](a-stale-null-made-a-refusal-a-success.md)
 
 ### Banks
 
@@ -674,8 +686,10 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [An outage after a raised backlog stopped rpc nodes reading the log](an-outage-after-a-raised-backlog.md)
 - [Three searches of logs failed everybody's large old reads](three-searches-failed-large-old-reads.md)
 - [A batch of sends ran out of order](a-batch-ran-out-of-order.md)
-- [One bank's floods swell a ledger's memory (open)](floods-swell-a-ledgers-memory.md)
+- [One bank's floods swell a ledger's memory](floods-swell-a-ledgers-memory.md)
 - [Subscribers that were cut off kept their backlog](subscribers-kept-their-backlog.md)
+- [A flood of simulations at a front ended others' subscriptions](a-flood-at-a-front-ended-subscriptions.md)
+- [HTTP/2 streams without bodies filled a node's memory](streams-without-bodies-filled-memory.md)
 
 ### The operator's tools and the manual
 
