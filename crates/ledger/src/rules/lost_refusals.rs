@@ -37,8 +37,10 @@ impl Ledger {
     pub(super) fn keep_refused(&mut self, report: &KeepRefused, tables: &mut dyn Tables) {
         if self.is_news(report) {
             let room = Amendment::MAX_REFUSED - self.lost_refusals.len();
-            let new =
-                Vec::from_iter(report.hashes.difference(&self.lost_refusals).take(room).copied());
+            let listed: BTreeSet<TxHash> =
+                tables.get(ROOT, LISTED_ROW).map(|row| decode(&row)).unwrap_or_default();
+            let new = report.hashes.difference(&self.lost_refusals);
+            let new = Vec::from_iter(new.filter(|it| !listed.contains(*it)).take(room).copied());
             Arc::make_mut(&mut self.lost_refusals).extend(new);
             tables.put(ROOT, ROW, encode(&self.lost_refusals));
         }

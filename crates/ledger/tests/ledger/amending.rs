@@ -228,3 +228,21 @@ fn the_first_block_after_a_review_lists_what_was_reported_as_refused_during_it()
     let [Some(first), None] = &listed(&world)[..] else { panic!("{:?}", listed(&world)) };
     assert_eq!(*first.refused, [2, 3].map(TxHash::repeat_byte).into());
 }
+
+#[test]
+fn refusals_that_a_standing_block_has_listed_take_no_room_in_a_later_review() {
+    let mut world = crate::lost_orders::under_version_5();
+    for (reported, expected) in [([1, 1], 1), ([1, 2], 2)] {
+        world.builder.is_recovering = true;
+        world.execute(Command::HeadLost(world.ledger.recovery()));
+        let (after, hashes) = (world.ledger.recovery(), reported.map(TxHash::repeat_byte).into());
+        world.execute(Command::KeepRefused(KeepRefused { after, hashes }.into()));
+        world.execute(Command::ReopenAfter(after));
+        world.execute(Command::NoteLogRecovery(Some(LogRecovery { forced_s: 0, now_ms: 0 })));
+        world.catch_up();
+        open_next(&mut world);
+        let first = listed(&world).remove(0).unwrap();
+        assert_eq!(*first.refused, [TxHash::repeat_byte(expected)].into());
+        world.commit();
+    }
+}
