@@ -357,6 +357,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Undone refusals were lost with the rpc nodes' disks](refusals-were-lost-with-the-rpc-nodes-disks.md)
 - [`reopen` could not ask an rpc node that had an alarm](reopen-could-not-ask-an-alarmed-node.md)
 - [The carry-over guessed the results of lost acts](the-carry-over-guessed-results.md)
+- [A reclaimed token was acknowledged before the archive had it](a-reclaimed-token-was-answered-before-its-upload.md)
+- [Old refusals took the room of later reviews](old-refusals-filled-later-reviews.md)
 
 ### Replicas, disks and clocks
 

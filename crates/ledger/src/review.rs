@@ -8,6 +8,7 @@ use kestrel_protocol::ledger::{ReclaimToken, Recovery, Reopen, SkipLostHistory};
 use kestrel_raft::Replica;
 
 use crate::{
+    backup::await_upload,
     rules::{Action, CarryOver, Command, Ledger, Party, Write, Written},
     service_keys::ServiceKeys,
 };
@@ -22,8 +23,17 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, keys: Arc<ServiceKeys>, has_a
     net.handle(move |_: Caller, Reopen(recovery)| {
         reopen(this.clone(), keys.clone(), recovery, has_archive)
     });
-    let this = replica.clone();
-    net.handle(move |_: Caller, ReclaimToken(hash)| reclaim_token(this.clone(), hash));
+    let (this, own_net) = (replica.clone(), net.clone());
+    net.handle(move |_: Caller, ReclaimToken(hash)| {
+        let (replica, net) = (this.clone(), own_net.clone());
+        async move {
+            reclaim_token(replica, hash).await?;
+            if has_archive {
+                await_upload(&net, true).await;
+            }
+            Ok(())
+        }
+    });
     let this = replica.clone();
     net.handle(move |_: Caller, SkipLostHistory(after)| skip_lost_history(this.clone(), after));
 }

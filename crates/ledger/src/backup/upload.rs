@@ -158,8 +158,6 @@ impl BackingUp {
             self.shared.lock().restorable = covered.map(|it| (it.lineage, it.last));
             if round.is_ok() && covered.is_some() {
                 self.watch.current_at(began);
-            }
-            if round.is_ok() {
                 self.rounds.note_success(began);
             }
             self.watch.upload_problem(problem(round));

@@ -6,7 +6,10 @@ use alloy_primitives::B256;
 use futures::future::join_all;
 use kestrel_archive::{Location, Retention, Settings};
 use kestrel_ledger::{backup::UPLOAD_WAIT, rules::token_hash};
-use kestrel_protocol::{Role, ledger::Verdict};
+use kestrel_protocol::{
+    Role,
+    ledger::{ReclaimToken, Verdict},
+};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -310,6 +313,15 @@ async fn returns_that_wait_for_the_archive_turn_no_transfer_away() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_archive_has_a_tokens_replacement_by_the_time_that_it_is_acknowledged() {
+    replacements_are_archived(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_archive_has_a_reclaimed_token_by_the_time_that_it_is_acknowledged() {
+    replacements_are_archived(true).await;
+}
+
+async fn replacements_are_archived(are_by_certificate: bool) {
     let (home, retain) = (tempfile::tempdir().unwrap(), Retention(Duration::from_secs(3_600)));
     let settings = Settings::new(Location::Folder(home.path().into()), retain);
     let group = Group::configured(|node| node.archive = Some(settings.clone())).await;
@@ -319,16 +331,25 @@ async fn the_archive_has_a_tokens_replacement_by_the_time_that_it_is_acknowledge
             .filter(move |it| it.to_str().unwrap().contains(kind))
     };
     until(|| stored("/entries/").count() > 0 && stored("/snapshots/").count() > 0).await;
+    let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
+    if are_by_certificate {
+        crate::reviewing::close(&group).await;
+    }
     let (mut token, mut checked) = ("alder".to_owned(), 0);
-    // A bank may replace its token 24 times a day, so this fails if most answers are late.
     while checked < 10 {
         let (new, asked) = (format!("{token}'"), Instant::now());
-        replace_token(&group, &token, &new).await;
+        assert!(new.len() < 30, "most answers are late");
+        match are_by_certificate {
+            true => ledger.call(&ReclaimToken(token_hash(&new)), TIMEOUT).await.unwrap(),
+            false => replace_token(&group, &token, &new).await,
+        }
         token = new;
         // A replica that has waited this long answers all the same.
         if asked.elapsed() < UPLOAD_WAIT {
             checked += 1;
-            let (mut pieces, hash) = (stored("/entries/").flat_map(fs::read), token_hash(&token));
+            // A new history's first snapshot may have it, and then no piece does.
+            let pieces = stored("/entries/").chain(stored("/snapshots/"));
+            let (mut pieces, hash) = (pieces.flat_map(fs::read), token_hash(&token));
             assert!(
                 pieces.any(|it| it.windows(32).any(|it| *it == hash[..])),
                 "the archive lacks it"
