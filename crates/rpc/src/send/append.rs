@@ -5,6 +5,7 @@
 //! that follows an answer of "in doubt" then voids every attempt that is still on its way.
 
 use std::{
+    mem::take,
     sync::{
         Arc, Weak,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -148,9 +149,13 @@ impl Appender {
 }
 
 impl Link {
-    /// Once the log has turned a sender away, its sends in the later calls are shed too.
+    /// Once the log has turned a sender away, its sends in the later calls are shed too. Once one is
+    /// in doubt, no later call is made, since its sends would overtake that one.
     async fn append_all(&self, mut requests: &[Request]) -> Vec<Reply> {
         let (mut replies, mut shed) = (Vec::with_capacity(requests.len()), AddressSet::default());
+        let is_doubt = |((verdict, _), request): (&Reply, &Request)| {
+            *verdict == Verdict::InDoubt && request.unanswered.strong_count() > 0
+        };
         while !requests.is_empty() {
             let (mut bytes, most_bytes) = (0, self.call_size.lock().bytes());
             let fitting = requests.iter().take(PackedTxs::MAX_COUNT).take_while(|request| {
@@ -160,6 +165,9 @@ impl Link {
             let (call, rest) = requests.split_at(fitting.count().max(1));
             replies.extend(self.append(call, &mut shed).await);
             requests = rest;
+            if replies[replies.len() - call.len()..].iter().zip(call).any(is_doubt) {
+                replies.extend(take(&mut requests).iter().map(|_| (Verdict::InDoubt, Position(0))));
+            }
         }
         replies
     }

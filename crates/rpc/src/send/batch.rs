@@ -24,7 +24,7 @@ use super::{
     case::{Case, Verdict},
     checker::Check,
     judge::Step,
-    order::{Gaps, Order, is_unfinished, not_behind_suspects, reopen_unfunded},
+    order::{Gaps, Order, is_unfinished, not_behind_suspects, reopen_unfunded, stop_at_doubt},
 };
 use crate::{backend::Counted, error::Result};
 
@@ -134,6 +134,7 @@ impl<'a> Batch<'a> {
             let mut cases = Vec::from_iter(wave.cases());
             Gaps::default().shed_behind(&mut cases);
             let has_reopened = reopen_unfunded(&mut cases);
+            stop_at_doubt(&mut cases, false);
             wave.groups[0].counted = counted;
             wave = self.append(wave).await;
             if !has_reopened || Instant::now() + LAST_ROUND_TIME >= self.deadline {

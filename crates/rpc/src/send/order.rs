@@ -4,7 +4,7 @@
 //! leave for it only once the earlier ones have been answered, and are shed if their sender's were.
 //!
 //! A send that has to be judged afresh holds back all that follow it, since they may depend on it.
-//! If it gets no verdict, they are in doubt with it.
+//! If a send gets no verdict, or is in doubt, those that follow it are in doubt with it.
 
 use alloy_primitives::map::AddressMap;
 
@@ -50,11 +50,26 @@ fn may_pass_later(Case { tx, verdict, .. }: &Case) -> bool {
     *verdict == Verdict::Suspect && tx.record.nonce >= tx.sealed_nonce
 }
 
-/// Takes back each rejection for funds that follows a send which is yet to be appended, and so may
-/// bring them. True if there was any.
+/// Whether a resend may be what puts it in the log.
+fn is_in_doubt(Case { tx, verdict, .. }: &Case) -> bool {
+    *verdict == Verdict::InDoubt && tx.record.nonce >= tx.sealed_nonce
+}
+
+/// Keeps out of the log whatever follows a send in doubt, or everything if `has_stopped`.
+pub fn stop_at_doubt(cases: &mut [&mut Case], mut has_stopped: bool) {
+    for case in cases {
+        has_stopped |= is_in_doubt(case);
+        if has_stopped && is_unfinished(case) {
+            case.verdict = Verdict::InDoubt;
+        }
+    }
+}
+
+/// Takes back each rejection for funds that follows an unfinished send, which may bring them.
+/// True if there was any.
 pub fn reopen_unfunded(cases: &mut [&mut Case]) -> bool {
     let mut has_reopened = false;
-    for case in cases.iter_mut().skip_while(|case| case.verdict != Verdict::Passes) {
+    for case in cases.iter_mut().skip_while(|case| !is_unfinished(case)) {
         if matches!(&case.verdict, Verdict::Rejected(it) if it.reason == "insufficient_funds") {
             (case.verdict, has_reopened) = (Verdict::Suspect, true);
         }
@@ -79,9 +94,7 @@ impl Order {
     /// True if later cases must wait for [`Self::end`].
     pub fn begin(&mut self, cases: &mut [&mut Case]) -> bool {
         self.gaps.shed_behind(cases);
-        for case in cases.iter_mut().filter(|case| self.has_stopped && is_unfinished(case)) {
-            case.verdict = Verdict::InDoubt;
-        }
+        stop_at_doubt(cases, self.has_stopped);
         let has_turn = cases.iter().any(|case| is_unfinished(case));
         self.is_taken |= has_turn;
         has_turn
@@ -96,7 +109,7 @@ impl Order {
 
 /// Whether it has yet to take its place in the log, or to be denied one.
 pub fn is_unfinished(case: &Case) -> bool {
-    case.verdict == Verdict::Passes || may_pass_later(case)
+    case.verdict == Verdict::Passes || may_pass_later(case) || is_in_doubt(case)
 }
 
 fn may_be_appended(case: &Case) -> bool {

@@ -108,3 +108,16 @@ async fn a_batch_that_runs_out_of_waits_for_funds_adds_nothing_more_and_a_resend
     let block = world.finalize(&rpc).await;
     assert!(block.txs.iter().map(|tx| tx.hash).eq(batch.iter().map(|tx| tx.hash)));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_that_follows_a_send_in_doubt_is_taken_or_rejected_for_funds() {
+    let new = testing::Wallet::new(99);
+    let funding = vec![alice().pay(0, new.address, testing::BALANCE / 2), new.pay(0, PAYEE, 1)];
+    for batch in [funding, Vec::from_iter((0..2_000).map(|nonce| alice().pay(nonce, PAYEE, 1)))] {
+        let (world, rpc) = World::start().await;
+        world.stores().is_slow_for = Some((batch[0].hash, usize::MAX));
+        let answers = send_batch(&rpc, &Vec::from_iter(&batch)).await;
+        assert_eq!(answers.iter().find(|answer| !is_in_doubt(answer)), None);
+        assert!(!batch.iter().any(|tx| world.stores().has(tx.hash)));
+    }
+}
