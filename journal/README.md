@@ -359,6 +359,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The carry-over guessed the results of lost acts](the-carry-over-guessed-results.md)
 - [A reclaimed token was acknowledged before the archive had it](a-reclaimed-token-was-answered-before-its-upload.md)
 - [Old refusals took the room of later reviews](old-refusals-filled-later-reviews.md)
+- [With a history's snapshot lost, a token that it ended can be installed again (open)](a-lost-snapshot-hides-ended-tokens.md)
 
 ### Replicas, disks and clocks
 

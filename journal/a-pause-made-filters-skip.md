@@ -11,3 +11,6 @@
 **Tests.** `a_request_whose_client_has_already_hung_up_is_not_finished` and `a_poll_that_waits_through_a_pause_takes_no_changes`.
 
 **Cost.** Filters resume 3 s later after such a pause. A client that closes its half of the connection after its request never gets a reply, where it used to get one if the call had no wait. A reply that is lost on its way still takes its changes.
+
+**What is left.** A model that tried the change paused a node for 1.5 s while Harrowgate was away. Of clients that had hung up meanwhile, 50 to 70% skipped on a WebSocket, and 11 to 24% after resetting an HTTP/2 stream. There a poll runs beside the task that would see the hang-up.
+We guessed that a closed socket's calls go on running, but a test showed that they do not. Nor did a thousand polls with a close frame behind each show the race in one process, so it has no test of its own.

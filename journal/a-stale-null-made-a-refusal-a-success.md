@@ -12,3 +12,6 @@ To fail every stale `null` would be simpler, but each stock wallet's wait would 
 **Test.** `a_node_that_may_lack_the_block_that_spent_a_nonce_gives_no_stale_null`.
 
 **Cost.** During an outage, a wait for a transaction that is being refused ends with an error if its sender has others open. By reading, the stale `null` remains at a node that has heard neither the denial nor the commit, and finds no peer that has.
+
+**What is left.** A model that tried the change showed that case. With one node hearing Harrowgate 2.5 s late and proofs of 0.5 s, viem called 19 and 16 of 120 refusals a success. With proofs of 5 s it called none so, but 69 of 120 waits ended with -32002.
+`a_node_that_has_heard_neither_a_denial_nor_its_commit_gives_no_stale_null` is expected to fail. To hold such a call until the node can tell a cut from an outage, which takes 3 s, has not been tried.

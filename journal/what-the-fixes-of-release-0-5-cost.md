@@ -17,3 +17,17 @@ python3 scripts/highest_rate.py --seconds 20 --seed SEED 40000 55000 70000 85000
 
 The host was busy with other work during the first pair, and most during the first run of release 0.4.0. In the other two pairs the fixes took 2% and 6% more CPU at 70,000 a second, and about 0.17 s more wait at 85,000.
 The reference load shows no difference. Steps of 20 s are too short to show that a rate lasts.
+
+## Just before the release
+
+The same method compared commit `9d4e45c6`, on a slower machine of that kind. Three small fixes came after it. The reference runs passed the bench's checks. The stepped runs had no violation, but were void, since their last steps shed sends.
+
+| Seeds 781927, 274594 and 896277 | Release 0.4.0 | With the fixes |
+| --- | --- | --- |
+| The reference load, until final | +0.046, +0.052, +0.060 s | +0.060, +0.053, +0.052 s |
+| The highest step that was held | 40,000; 55,000; 55,000 | 55,000; 55,000; 55,000 |
+| Until accepted at 55,000 a second, at p99 | 1,155, 125, 125 ms | 210, 190, 163 ms |
+| Cores at 55,000 a second | 22.2, 22.6, 22.6 | 23.4, 23.3, 22.8 |
+| Committed each second of 70,000 offered | 47,269; 62,868; 68,112 | 60,256; 62,178; 58,320 |
+
+The host was busy during the first run of release 0.4.0 again. The longer wait for acceptance fits [the second round trip of each batch](a-long-batch-reordered-senders.md), though we did not measure that alone.

@@ -294,6 +294,26 @@ async fn a_node_that_may_lack_the_block_that_spent_a_nonce_gives_no_stale_null()
     }
 }
 
+/// A known bug: such a node cannot tell its own cut from an outage, through which wallets must wait.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the receipt is a stale null")]
+async fn a_node_that_has_heard_neither_a_denial_nor_its_commit_gives_no_stale_null() {
+    let (world, rpc) = World::start().await;
+    let refused = withdrawal(alice(), 0);
+    rpc.send(&refused).await;
+    rpc.wait_for_status(&refused, "accepted").await;
+    {
+        let mut stores = world.stores();
+        stores.ledger_is_down = true;
+        stores.deny(refused.hash, Reason::AllocationInsufficient);
+        stores.append(alice().pay(0, PAYEE, 1));
+        let block = stores.propose();
+        stores.commit(&block);
+    }
+    let answer = rpc.try_call(RECEIPT, json!([refused.hash])).await;
+    assert_ne!(answer, Ok(Value::Null), "the receipt is a stale null");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_draining_node_serves_a_socket_for_as_long_as_it_holds_one_of_its_calls() {
     let (_world, rpc) = World::start().await;
