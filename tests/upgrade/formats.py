@@ -121,18 +121,25 @@ def sources() -> dict[str, str]:
     return {str(path.relative_to(ROOT)): path.read_text() for path in paths}
 
 
+def fault(old: Format, new: Format) -> str | None:
+    kept, added = new["members"][: (n := len(old["members"]))], new["members"][n:]
+    if kept != old["members"]:
+        return f"must still start with {old['members']}"
+    if added and old["grows"] == "nothing":
+        return f"is frozen, and cannot gain {added}"
+    if old["grows"] == "fields" and any("default" not in field for field in added):
+        return f"needs #[serde(default)] on each of {added}"
+    return None
+
+
 def breaks(released: Formats, now: Formats) -> Iterator[str]:
+    """A type that has left its crate is compared with the new ones of its name in other crates."""
     for key, old in released.items():
-        if key not in now:
-            yield f"{key} is gone"
-            continue
-        kept, added = (now[key]["members"][: (n := len(old["members"]))], now[key]["members"][n:])
-        if kept != old["members"]:
-            yield f"{key} must still start with {old['members']}"
-        elif added and old["grows"] == "nothing":
-            yield f"{key} is frozen, and cannot gain {added}"
-        elif old["grows"] == "fields" and any("default" not in field for field in added):
-            yield f"{key} needs #[serde(default)] on each of {added}"
+        name = key.split("::")[-1]
+        moved = [new for new in now if new not in released and new.endswith(f"::{name}")]
+        faults = [fault(old, now[new]) for new in ([key] if key in now else moved)]
+        if all(faults):
+            yield f"{key} {faults[0] if faults else 'is gone'}"
 
 
 def main() -> None:
