@@ -16,23 +16,21 @@
 //! None: a run lives in memory. A cluster that it started ends with it.
 
 mod census;
-pub mod check;
 mod client;
 mod devnet;
 pub mod faults;
 mod flood;
-pub mod history;
-mod machine;
 mod peer;
 mod play;
-pub mod report;
 mod run;
 mod samples;
 mod share;
 mod usage;
-pub mod workload;
 
-pub use flood::{Abuse, Counts, Flood};
+pub use flood::{Counts, Flood};
+use kestrel_verdict::machine;
+pub use kestrel_verdict::{check, history, report};
+pub use kestrel_workload::{self as workload, Abuse};
 pub use play::dev_addresses;
 pub use run::{Options, Target, run};
 pub use share::Share;

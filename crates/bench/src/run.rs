@@ -34,9 +34,9 @@ use crate::{
     history::{Clock, History, Listed, Setting, Time, TxId},
     peer,
     play::{Banks, Player, Stock, dev_addresses},
-    report::{Conditions, Report},
+    report::{Conditions, Event, Report, Usage},
     share::{self, Apart, Share},
-    usage::{Meter, Usage},
+    usage::Meter,
     workload::{Fault, Workload},
 };
 
@@ -332,7 +332,7 @@ async fn play_faults(
     runner: Arc<Runner>,
     start: tokio::time::Instant,
     stopped: oneshot::Receiver<()>,
-) -> (Vec<faults::Event>, Vec<String>) {
+) -> (Vec<Event>, Vec<String>) {
     let mut events = Vec::new();
     let report = |event| {
         anstream::eprintln!("{event}");

@@ -8,22 +8,12 @@ use std::{
 
 use futures::{StreamExt, stream};
 use kestrel_node::{Status, cluster::ClusterNode};
-use serde::Serialize;
 
 use crate::{
     client::Api,
     machine::pss_mib,
     usage::{AT_ONCE, TIMEOUT},
 };
-
-#[derive(Clone, Debug, Serialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Sample {
-    pub at_s: f64,
-    pub rss_mib_by_role: BTreeMap<String, f64>,
-    pub pss_mib_by_role: BTreeMap<String, f64>,
-    pub disk_mib_by_role: BTreeMap<String, f64>,
-}
 
 /// The PSS of each role's processes, of those that are on this machine.
 pub async fn pss_mib_by_role(api: &Api) -> BTreeMap<String, f64> {

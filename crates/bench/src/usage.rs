@@ -14,13 +14,14 @@ use nix::sys::{
     resource::{UsageWho, getrusage},
     time::TimeValLike,
 };
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::json;
 
 use crate::{
     client::Api,
     machine::Machine,
-    samples::{Sample, disk_mib_by_role, pss_mib_by_role},
+    report::{Sample, Usage},
+    samples::{disk_mib_by_role, pss_mib_by_role},
 };
 
 /// The name under which this process is listed beside the roles.
@@ -30,31 +31,6 @@ pub const AT_ONCE: usize = 32;
 /// Rounds are spaced so that a large cluster sees no more requests than this.
 const NODES_PER_S: u32 = 100;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Debug, Default, Serialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Usage {
-    /// The generator's, which is also the nodes' unless the cluster is elsewhere.
-    pub machine: Machine,
-    pub processes: usize,
-    /// The participants whose every verifier ran only the reference executor and library cryptography.
-    pub reference_participants: Vec<String>,
-    /// Summed over each role's processes, from time 0 to the end of the drain.
-    pub cpu_seconds_by_role: BTreeMap<String, f64>,
-    /// Summed over each role's processes, at the round when that sum was highest.
-    pub peak_rss_mib_by_role: BTreeMap<String, f64>,
-    /// The same for PSS, from the samples, which cover only the nodes on this machine.
-    pub peak_pss_mib_by_role: BTreeMap<String, f64>,
-    /// The most that any one process of each role had.
-    pub largest_rss_mib_by_role: BTreeMap<String, f64>,
-    /// The longest that a restarted process of each role took until a round found it ready.
-    pub slowest_restart_s_by_role: BTreeMap<String, f64>,
-    pub samples: Vec<Sample>,
-    pub blocks_discarded: u64,
-    pub proofs_started: u64,
-    /// By how many terms each Raft group moved on.
-    pub elections: BTreeMap<String, u64>,
-}
 
 /// The growth of a counter that goes back to zero when its process restarts.
 #[derive(Clone, Copy, Default)]

@@ -19,7 +19,8 @@ mod runner;
 mod sites;
 mod strike;
 
+use crate::report::Event;
 pub use error::FaultError;
 pub use random::RandomFaults;
 pub use runner::{Runner, Setup};
-pub use strike::{Event, needs_injector};
+pub use strike::needs_injector;

@@ -1,18 +1,17 @@
 //! Applies one fault to the processes that it has picked, and undoes it.
 
-use std::{collections::BTreeSet, fmt, future::pending, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 
 use futures::future::{join_all, try_join_all};
 use kestrel_faults::{Fault as Injected, Syncs};
 use kestrel_protocol::{Call, Submission, log::Append};
-use serde::{Deserialize, Serialize};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, sleep_until},
 };
 
 use super::{
-    FaultError,
+    Event, FaultError,
     process::{Disk, Process},
 };
 use crate::workload::{Action, Fault};
@@ -28,30 +27,6 @@ pub fn needs_injector(faults: &[Fault]) -> bool {
     faults.iter().any(|fault| {
         ![Kill, Pause, RestartEmpty, RestartOld, SlowCpu, Stop].contains(&fault.action)
     })
-}
-
-/// A fault struck, or was undone.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Event {
-    /// From time 0, as it happened.
-    pub at_s: f64,
-    pub action: String,
-    pub nodes: Vec<String>,
-    pub undone: bool,
-}
-
-impl fmt::Display for Event {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { at_s, action, nodes, undone } = self;
-        let (shown, more) = nodes.split_at(nodes.len().min(6));
-        let verb = if *undone { "ends" } else { "strikes" };
-        write!(f, "{at_s:.1} s: {action} {verb}")?;
-        if !shown.is_empty() {
-            write!(f, ": {}", shown.join(", "))?;
-        }
-        if more.is_empty() { Ok(()) } else { write!(f, " and {} more", more.len()) }
-    }
 }
 
 /// One fault, with the processes that it has picked.

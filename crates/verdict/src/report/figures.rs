@@ -9,7 +9,7 @@ use serde::Serialize;
 use strum::VariantArray;
 
 use super::{
-    Spread,
+    Event, Spread, Usage,
     bursts::{self, BurstFigures},
     commits::{self, FaultFigures},
     edits::{self, EditFigures},
@@ -20,9 +20,7 @@ use super::{
 };
 use crate::{
     check::Violation,
-    faults::Event,
     history::{Block, Excuse, Fate, History, Payment, Time, Tx},
-    usage::Usage,
     workload::Workload,
 };
 

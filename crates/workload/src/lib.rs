@@ -1,6 +1,7 @@
 //! The workload format: what wallets and banks do, and what fails when. See `docs/workloads.md`.
 
 mod fault;
+mod flood;
 mod load;
 mod maintenance;
 mod plan;
@@ -10,7 +11,8 @@ mod stock;
 mod tests;
 
 pub use fault::{Action, Fault, Pick, Unit};
+pub use flood::{Abuse, HeavyFlood};
 pub use load::{BadLeg, BurstKind, CallKind, EditKind, Load, SHUFFLE_SPREAD, Weights};
 pub use maintenance::{Maintenance, Task, Turns};
-pub use plan::{HeavyFlood, Phase, Population, Sites, System, Workload, WorkloadError};
+pub use plan::{Phase, Population, Sites, System, Workload, WorkloadError};
 pub use stock::{StockClientKind, StockWallets};

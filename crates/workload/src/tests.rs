@@ -10,7 +10,7 @@ fn parse(text: &str) -> Result<Workload, WorkloadError> {
 
 #[test]
 fn the_reference_workload_is_the_defaults() {
-    let reference = parse(include_str!("../../../../workloads/harrowgate.toml")).unwrap();
+    let reference = parse(include_str!("../../../workloads/harrowgate.toml")).unwrap();
     assert_eq!(reference, parse("").unwrap());
     assert_eq!(reference.floor(), Duration::from_secs(17));
 }

@@ -4,10 +4,8 @@ use std::{fmt, time::Duration};
 
 use serde::Serialize;
 
-use crate::{
-    faults::Event,
-    history::{Block, History, Time},
-};
+use super::Event;
+use crate::history::{Block, History, Time};
 
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "camelCase")]

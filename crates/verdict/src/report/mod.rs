@@ -3,12 +3,16 @@
 mod bursts;
 mod commits;
 mod edits;
+mod event;
 mod figures;
 mod refusals;
 mod spread;
 mod stages;
 mod stock;
 mod text;
+mod usage;
 
+pub use event::Event;
 pub use figures::{Conditions, Figures, Report};
 pub use spread::Spread;
+pub use usage::{Sample, Usage};

@@ -9,13 +9,12 @@ use std::{
 use toml::Value;
 
 use super::{
-    BurstKind, Fault, Load, Maintenance, StockWallets,
+    Abuse, BurstKind, Fault, HeavyFlood, Load, Maintenance, StockWallets,
     section::{
         ANY_TIME, Flag, Integer, KeyError, Kind, List, Name, Parsed, Range, SOME_TIME, Section,
         ZIPF,
     },
 };
-use crate::Abuse;
 
 /// The history is held in memory, at some 200 bytes for each transaction or edit.
 const MAX_ARRIVALS: usize = 250_000_000;
@@ -46,31 +45,6 @@ pub struct Workload {
     /// Ill-behaved clients beside the load.
     pub floods: Vec<Abuse>,
     pub heavy_flood: HeavyFlood,
-}
-
-/// The shape of the floods `heavy-paid` and `heavy-unpaid`.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct HeavyFlood {
-    pub wallets: u32,
-    /// Of each transaction.
-    pub gas: u32,
-}
-
-impl Default for HeavyFlood {
-    fn default() -> Self {
-        Self { wallets: 100, gas: 1 << 24 }
-    }
-}
-
-impl HeavyFlood {
-    fn read(mut keys: Section) -> Parsed<Self> {
-        let Self { wallets, gas } = Self::default();
-        let flood = Self {
-            wallets: keys.get("wallets", Integer(1..=1_000_000), wallets)?,
-            gas: keys.get("gas", Integer(120_000..=gas), gas)?,
-        };
-        keys.finish(flood)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
