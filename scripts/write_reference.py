@@ -102,7 +102,7 @@ def refusals() -> str:
 
 
 def command_errors() -> str:
-    variants = source("crates/ledger/src/rules/outcome.rs").partition("enum CommandError")[2]
+    variants = source("crates/ledger-rules/src/outcome.rs").partition("enum CommandError")[2]
     variant = r'#\[error\(\s*"(.*)"\s*\)\]\s*(?:#\[strum\(serialize = "(\w+)"\)\]\s*)?(\w+)'
     rows = (
         (f"`{reason or snake_case(name)}`", re.sub(r"{\w+}", "…", message))

@@ -16,7 +16,7 @@ ROOT = Path(__file__).resolve().parents[2]
 RECORD = Path(__file__).with_suffix(".json")
 # What these files declare is hashed, or stored by position, unless it is inside `Extensible`.
 STORED = re.compile(
-    r"crates/(ledger/src/rules/.*|log/src/(command|machine|fence|segments)|raft/src/types"
+    r"crates/(ledger-rules/src/.*|log/src/(command|machine|fence|segments)|raft/src/types"
     r"|protocol/src/(amendment|manifest|leg|batch|v1))\.rs"
 )
 ATTRIBUTE = r"#\[[^\[\]]*\]\s*"

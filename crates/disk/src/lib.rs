@@ -47,8 +47,8 @@ pub use files::{FileId, FileReader, Files};
 pub use fjall::Slice;
 pub use pool::{Arriving, Pool};
 pub use reopen::{SECTOR_BYTES, rewrite, sync_folder};
+pub use segments::Loan;
 use segments::{Changes, Readers, Segments};
-pub use segments::{Loan, parse_segment, push_segment_row, segment_key};
 use small_files::Settings;
 pub use table::{Kind, Table};
 

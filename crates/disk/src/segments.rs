@@ -23,6 +23,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use fjall::{Keyspace, OwnedWriteBatch, Readable};
+use kestrel_machine::{parse_segment, push_segment_row, segment_key};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
@@ -40,28 +41,6 @@ const EXTENT: u8 = 1;
 const LINK: u8 = 2;
 /// Added to the number of a row whose value starts with a pointer to its end. Rows' own are lower.
 const HAS_POINTER: u64 = 1 << 63;
-
-/// The key of a row of a segmented table.
-pub fn segment_key(segment: u64, row: u64) -> [u8; 16] {
-    (u128::from(segment) << 64 | u128::from(row)).to_be_bytes()
-}
-
-/// Adds a row as a segment's file has it: its number, its length and its value.
-pub fn push_segment_row(bytes: &mut Vec<u8>, row: u64, value: &[u8]) {
-    postcard::to_io(&(row, value.len()), &mut *bytes).expect("numbers encode");
-    bytes.extend_from_slice(value);
-}
-
-/// The rows in the bytes of a segment, or `None` if they are not whole rows.
-pub fn parse_segment(mut bytes: &[u8]) -> Option<Vec<(u64, &[u8])>> {
-    let mut rows = Vec::new();
-    while !bytes.is_empty() {
-        let row;
-        (row, bytes) = postcard::take_from_bytes(bytes).ok()?;
-        rows.push(row);
-    }
-    Some(rows)
-}
 
 #[derive(Serialize, Deserialize)]
 struct Extent {

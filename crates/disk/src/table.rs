@@ -27,7 +27,7 @@ pub enum Kind {
     /// Its large values go to *blob files*, which compaction never rewrites. One that is replaced
     /// or deleted may take its room until [`Store::reclaim`](crate::Store::reclaim).
     AppendOnly,
-    /// Its rows have [keys](crate::segment_key) that rise within each segment, and are read by
+    /// Its rows have [keys](kestrel_machine::segment_key) that rise within each segment, and are read by
     /// [`Store::rows`](crate::Store::rows). Removing a segment's number drops all its rows for good.
     Segmented,
 }

@@ -33,10 +33,10 @@ mod participants;
 mod reader;
 mod retention;
 mod review;
-pub mod rules;
 mod service_keys;
 pub mod statement;
 
 pub use api::Change;
 pub use api::spent::GIVE_BACK_FREED_MEMORY;
+pub use kestrel_ledger_rules as rules;
 pub use node::run;

@@ -76,7 +76,7 @@ impl Reader {
         let replica = self.replica.clone();
         let segment = blocking(move || holding(&replica.view(), position)).await;
         let Some(segment) = segment.filter(|it| it.is_dropped) else { return Ok(None) };
-        segment.fetch(self.archive()?).await.map(|_| Some(segment.end))
+        kestrel_retention::fetch_segment(segment, self.archive()?).await.map(|_| Some(segment.end))
     }
 
     fn archive(&self) -> Result<&Archive, Error> {

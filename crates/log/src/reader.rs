@@ -94,7 +94,9 @@ impl Reader {
         let archive = self.archive.clone();
         let fetch = async move {
             let read = match archive {
-                Some(archive) => segment.fetch(&archive).await.map_err(|error| error.to_string()),
+                Some(archive) => kestrel_retention::fetch_segment(segment, &archive)
+                    .await
+                    .map_err(|error| error.to_string()),
                 None => Err("this replica's config names no archive".into()),
             };
             read.map(|rows| rows.into_iter().map(StoredBatch::from_row).collect()).map_err(

@@ -80,9 +80,7 @@ struct PublicListener {
 }
 
 impl Node {
-    /// Every restore drill runs as this generation, which no real chain reaches. Each role learns
-    /// and stores the generation anyway, so none can forget that it belongs to a drill.
-    pub const DRILL_GENERATION: u64 = 23_001;
+    pub const DRILL_GENERATION: u64 = kestrel_protocol::Recoveries::DRILL_GENERATION;
 
     /// A drill reads the chain's archive, but must never write to it.
     pub fn is_drill(&self) -> bool {

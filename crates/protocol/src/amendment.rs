@@ -57,6 +57,9 @@ pub struct Recoveries {
 impl Recoveries {
     /// The first protocol version whose amendments name recoveries.
     pub const FIRST_VERSION: u32 = 4;
+    /// Every restore drill runs as this generation, which no real chain reaches. Each role learns
+    /// and stores the generation anyway, so none can forget that it belongs to a drill.
+    pub const DRILL_GENERATION: u64 = 23_001;
 
     fn is_default(&self) -> bool {
         *self == Self::default()

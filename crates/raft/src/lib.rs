@@ -56,7 +56,6 @@ mod evidence;
 mod forced;
 mod identity;
 mod lineage;
-mod machine;
 mod order;
 mod permit;
 mod propose;
@@ -69,7 +68,6 @@ mod scrub;
 mod start;
 mod status;
 mod store;
-mod tables;
 mod types;
 mod wire;
 mod witness;
@@ -79,11 +77,12 @@ pub use bytes::Bytes;
 pub use elect::outgrown::Voters;
 pub use error::{Error, Fatal};
 pub use identity::{BackupId, FolderState, Identity};
-pub use kestrel_disk::{parse_segment, push_segment_row, segment_key};
-pub use machine::Machine;
+pub use kestrel_machine::{
+    Machine, MemoryTables, ReadTables, Rows, Table, Tables, decode, encode, parse_segment,
+    push_segment_row, segment_key,
+};
 pub use permit::Permit;
 pub use queue::MAX_COMMAND_BYTES;
 pub use replica::Replica;
 pub use status::Status;
 pub use store::view::View;
-pub use tables::{MemoryTables, ReadTables, Rows, Table, Tables, decode, encode};

@@ -38,7 +38,8 @@ impl Archived {
         earlier: &[Segment],
         last: Segment,
     ) -> Result<Self, Error> {
-        let (_, last_row) = last.fetch(archive).await?.pop().expect("a sealed segment has a row");
+        let (_, last_row) =
+            crate::fetch_segment(last, archive).await?.pop().expect("a sealed segment has a row");
         let sealed = [earlier, &[last]].concat();
         Ok(Self { lineage, last_row, sealed, open: last.next(), rows: Vec::new() })
     }
@@ -61,7 +62,7 @@ impl Archived {
                 _ if entry.is_span() => {
                     manifest::open(archive, entry).await.map(|below| entries.extend(below))
                 }
-                _ => entry.fetch(archive).await.map(|rows| parts.push(rows)),
+                _ => crate::fetch_segment(entry, archive).await.map(|rows| parts.push(rows)),
             };
             match read {
                 Err(error) if error.is_loss() => break,
@@ -104,7 +105,8 @@ pub async fn find_damage(
             recent.push(entry);
         }
     }
-    let read = async |segment: Segment| (segment, segment.fetch(archive).await.map(drop));
+    let read =
+        async |segment: Segment| (segment, crate::fetch_segment(segment, archive).await.map(drop));
     let mut reads = stream::iter(recent).map(read).buffered(OBJECTS_AT_ONCE);
     while let Some((segment, read)) = reads.next().await {
         match read {

@@ -1,53 +1,26 @@
 //! Where each row lies in an archived segment, so that one can be fetched and checked by itself.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use kestrel_archive::{Archive, Error};
-use kestrel_protocol::Position;
-
-use crate::{
+use kestrel_machine::{
     Segment,
-    segments::{Hash, chained, row_hash, row_header_bytes},
+    index::{Place, places},
+    segments::row_hash,
 };
-
-/// A row's end, its length and its hash.
-pub(crate) const ENTRY_BYTES: usize = 8 + 4 + 32;
-
-pub(crate) fn push_entry(index: &mut Vec<u8>, end: Position, row: &[u8]) {
-    index.extend(end.0.to_be_bytes());
-    index.extend(u32::try_from(row.len()).expect("a row is far below 4 GiB").to_be_bytes());
-    index.extend(row_hash(row));
-}
+use kestrel_protocol::Position;
 
 #[derive(Debug)]
 pub struct Index {
     name: String,
-    rows: Vec<(Position, Range<u64>, Hash)>,
+    rows: Vec<Place>,
 }
 
 impl Index {
     /// The index of a segment that [has one](Segment::indexed).
     pub async fn fetch(archive: &Archive, segment: Segment) -> Result<Self, Error> {
         let (name, place) = (segment.name(), segment.bytes..segment.object_bytes());
-        archive.fetch_range(&name, place, move |bytes| Self::check(&segment, &bytes)).await
-    }
-
-    /// The hash covers no length, but a row that is read from a wrong place fails its own.
-    pub(crate) fn check(segment: &Segment, bytes: &[u8]) -> Option<Self> {
-        let (entries, []) = bytes.as_chunks::<ENTRY_BYTES>() else { return None };
-        let (mut rows, mut chain, mut offset) = (Vec::new(), segment.hash_before, 0);
-        for entry in entries {
-            let (end, rest) = entry.split_first_chunk()?;
-            let (length, hash) = rest.split_first_chunk()?;
-            let (end, length) = (Position(u64::from_be_bytes(*end)), u32::from_be_bytes(*length));
-            let (start, hash) = (offset + row_header_bytes(end, length as usize), hash.try_into());
-            offset = start + u64::from(length);
-            rows.push((end, start..offset, hash.ok()?));
-            chain = chained(chain, end, &hash.ok()?);
-        }
-        let index = Self { name: segment.name(), rows };
-        (chain == segment.hash && offset == segment.bytes).then_some(index)
+        let rows = archive.fetch_range(&name, place, move |bytes| places(&segment, &bytes)).await?;
+        Ok(Self { name, rows })
     }
 
     /// The row that holds `position`.

@@ -141,11 +141,11 @@ impl<G: Group> Rounds<'_, G> {
 
     /// The upload may be a whole window old, so the last chance to mend it is taken, in both stores.
     async fn confirm(&self, segment: Segment) -> anyhow::Result<()> {
-        match segment.scrub(self.archive).await {
+        match crate::stored::scrub_segment(segment, self.archive).await {
             Err(error) if error.is_loss() => {
                 tracing::warn!(%error, "archiving a segment again");
                 self.group.upload(segment).await?;
-                segment.scrub(self.archive).await?;
+                crate::stored::scrub_segment(segment, self.archive).await?;
             }
             scrubbed => scrubbed?,
         }

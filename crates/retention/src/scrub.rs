@@ -158,7 +158,7 @@ impl<O: Owner> Scrub<'_, O> {
     async fn read(&self, segment: Segment) -> Result<Option<Error>, Error> {
         let (archive, mut fault) = (&self.of.archive, None);
         for _ in 0..2 {
-            fault = segment.scrub(archive).await.err();
+            fault = crate::stored::scrub_segment(segment, archive).await.err();
             if fault.as_ref().is_none_or(Error::is_loss) {
                 break;
             }

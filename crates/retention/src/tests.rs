@@ -98,7 +98,7 @@ impl Log {
         let (open, mut served) = (self.progress.open, vec![0; self.progress.open.end.0 as usize]);
         let mut rows = open.check(&open.object(&self.tables).into()).unwrap();
         for segment in Vec::from_iter(sealed(&self.tables, Position(0))) {
-            rows.extend(segment.fetch(&self.archive).await.unwrap_or_default());
+            rows.extend(crate::fetch_segment(segment, &self.archive).await.unwrap_or_default());
         }
         rows.iter().for_each(|(end, row)| served[end.0 as usize - 1] = row[0]);
         served

@@ -9,7 +9,8 @@ use kestrel_faults::{Fault, Injector, Syncs};
 
 use super::links::append_lent;
 use super::*;
-use crate::{Snapshot, parse_segment, segment_key};
+use crate::Snapshot;
+use kestrel_machine::{parse_segment, segment_key};
 
 pub const SEGMENTED: [Table; 2] = [Table::segmented("bulk"), Table::plain("small")];
 const ROWS_PER_SEGMENT: u64 = 10;

@@ -9,12 +9,13 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use itertools::{EitherOrBoth, Itertools};
 use kestrel_disk::{Slice, Snapshot};
+use kestrel_machine::bounds;
 
 use super::{
     disk::Disk,
     staged::{Shared, Staged},
 };
-use crate::{Machine, ReadTables, Rows, Table, Tables, tables::bounds};
+use crate::{Machine, ReadTables, Rows, Table, Tables};
 
 /// A row's new value, or `None` if it was deleted.
 pub type Write = Option<Slice>;

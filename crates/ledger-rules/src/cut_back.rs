@@ -1,0 +1,152 @@
+//! The three things that cut the hold list back: a freeze, an edit that has waited as long as it
+//! may, and a verifier's objection.
+//!
+//! Every entry rests on the answers before it, so a cut always takes the rest of the list too.
+//!
+//! Only execution can tell what order the lost blocks ran in. So from protocol version 5 on, a freeze
+//! or a lapse ends the holds at once, and the entries stay until a verifier has been through them.
+
+use std::collections::BTreeMap;
+
+use kestrel_machine::Tables;
+use kestrel_protocol::holds::{Loss, Object, ReportOrder};
+use kestrel_protocol::order::RunOrder;
+use serde::{Deserialize, Serialize};
+
+use super::{About, BankId, CommandError, Done, Kind, Ledger, Outcome, Party, hold_list::Listed};
+
+/// Why a builder may not extend the hold list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bar {
+    /// The confirming participant whose verifier objected.
+    pub participant: String,
+    /// The false entry's index in the list.
+    pub entry: u64,
+    pub since_ms: u64,
+}
+
+impl Ledger {
+    /// The barred builders, by name.
+    pub fn bars(&self) -> &BTreeMap<String, Bar> {
+        &self.bars
+    }
+
+    /// Whether the list can grow no more until a verifier has sent a [`ReportOrder`].
+    pub fn awaits_lost_order(&self) -> bool {
+        self.list.lost_from().is_some()
+    }
+
+    /// Ends the holds that need a bank which has just been frozen.
+    pub(super) fn break_holds_of(&mut self, bank: BankId, tables: &mut dyn Tables) {
+        if let Some(index) = self.list.first_holding(|leg| self.held_source(leg).involves(bank)) {
+            self.lose_blocks(index, tables);
+        }
+    }
+
+    /// Empties the list if an edit will have reached its deadline within `ahead_ms`. Nothing has
+    /// committed for a long time then, so keeping part of the list would only let the next edit
+    /// cost another rebuild.
+    pub(super) fn lapse_holds_within(&mut self, ahead_ms: u64, tables: &mut dyn Tables) {
+        if self.book.has_lapsed(self.now_ms + ahead_ms) {
+            self.lose_blocks(self.list.root.head.len, tables);
+            self.double_hold_time(tables);
+        }
+    }
+
+    /// See [`ProvingLate`](kestrel_protocol::holds::ProvingLate). From version 3 on it empties the list
+    /// only once between commits, or a hostile builder could void proof after proof.
+    pub(super) fn lapse_holds_early(&mut self, tables: &mut dyn Tables) {
+        if !self.has_lapsed_early {
+            let before = self.holds_tip();
+            let floor_ms = self.schedule.at(self.head.number + 1).params.floor_ms();
+            self.lapse_holds_within(floor_ms, tables);
+            self.has_lapsed_early = self.is_active(3) && self.holds_tip() != before;
+        }
+    }
+
+    /// Ends the holds from `index` on, and with them their blocks.
+    pub(super) fn lose_blocks(&mut self, index: u64, tables: &mut dyn Tables) {
+        if !self.is_active(5) {
+            self.cut_back(index, tables);
+        } else if index < self.list.lost_from().unwrap_or(self.list.tip().len) {
+            self.mark_lost(Loss { from: index, is_recovery: false }, tables);
+        }
+    }
+
+    pub(super) fn mark_lost(&mut self, loss: Loss, tables: &mut dyn Tables) {
+        self.list.lose(loss).iter().for_each(|held| self.release(&held.leg, tables));
+    }
+
+    /// If blocks have been lost meanwhile, the verifier says the same again with their order.
+    pub(super) fn object(&mut self, participant: String, call: Object, tables: &mut dyn Tables) {
+        if !self.awaits_lost_order() {
+            self.cut_for_verifier(participant, call, &RunOrder::default(), tables);
+        }
+    }
+
+    pub(super) fn report_order(
+        &mut self,
+        participant: String,
+        call: &ReportOrder,
+        tables: &mut dyn Tables,
+    ) {
+        if self.awaits_lost_order() {
+            self.cut_for_verifier(participant, call.stopped_at, &call.order, tables);
+        }
+    }
+
+    /// Removes what is lost, and what the verifier's execution did not get past.
+    fn cut_for_verifier(
+        &mut self,
+        participant: String,
+        stopped_at: Object,
+        open_block: &RunOrder,
+        tables: &mut dyn Tables,
+    ) {
+        if !self.confirmers.keys.contains_key(&participant) || !self.list.reaches(stopped_at.entry)
+        {
+            return;
+        }
+        let index = stopped_at.entry.len - 1;
+        let from = self.list.lost_from().map_or(index, |from| from.min(index));
+        let was_abandoned = self.list.is_abandoned();
+        let removed = self.cut_back(from, tables);
+        let (checked, unchecked) = removed.split_at((index - from) as usize);
+        self.remember_lost(checked, open_block, unchecked, tables);
+        if was_abandoned {
+            // An entry for records that the log has lost is no lie.
+            return self.list.root.kept_ends_ms.clear();
+        } else if unchecked[0].entry.answer.lost_from().is_some() {
+            return;
+        }
+        // The later ones were named for blocks that no true execution makes.
+        self.list.root.kept_ends_ms.truncate(checked.iter().filter_map(Listed::end_ms).count());
+        let builder = unchecked[0].builder.to_string();
+        if stopped_at.blames_builder && !self.bars.contains_key(&builder) {
+            self.list.root.lead.take_if(|lead| **lead == builder);
+            let bar = Bar { participant, entry: index, since_ms: self.now_ms };
+            self.bars.insert(builder.clone(), bar);
+            self.tell(Party::Operator, Kind::BuilderBarred, 0, About::Builder(builder), tables);
+        }
+    }
+
+    pub(super) fn lift_bar(&mut self, builder: &str, tables: &mut dyn Tables) -> Outcome {
+        self.bars.remove(builder).ok_or(CommandError::NotBarred)?;
+        self.tell(Party::Operator, Kind::BarLifted, 0, About::Builder(builder.into()), tables);
+        Ok(Done::BarLifted(builder.into()))
+    }
+
+    /// Removes the entries from `index` on, and keeps their blocks' ends for the rebuild.
+    pub(super) fn cut_back(&mut self, index: u64, tables: &mut dyn Tables) -> Vec<Listed> {
+        let removed = self.list.truncate(index);
+        for end_ms in removed.iter().rev().filter_map(Listed::end_ms) {
+            self.list.root.kept_ends_ms.push_front(end_ms);
+        }
+        self.list.root.epoch += 1;
+        removed
+            .iter()
+            .flat_map(|listed| &listed.legs)
+            .for_each(|held| self.release(&held.leg, tables));
+        removed
+    }
+}

@@ -1,0 +1,223 @@
+//! Extending the hold list: Harrowgate answers a builder's questions for as long as the builder
+//! predicted its answers.
+
+use std::sync::Arc;
+
+use kestrel_machine::{ReadTables, Tables};
+use kestrel_protocol::{
+    Answer, Leg, Position, Question,
+    gateway::MAX_RECIPIENT_BYTES,
+    holds::{ExtendHolds, Extended, HoldEntry, Stopped, latest_end_ms, timely_end_ms},
+};
+
+use super::{
+    Ledger,
+    hold_list::{Listed, Note},
+};
+
+/// The list may be as large as this many blocks that are full of legs.
+const FULL_BLOCKS_IN_LIST: usize = 32;
+/// For a leg's payment reference and beneficiary together. The gateway allows less.
+const MAX_DETAILS_BYTES: usize = 512;
+
+/// The size of a call, of which only so much may be replicated.
+pub fn extension_size(call: &ExtendHolds) -> usize {
+    call.predictions.iter().map(|(question, _)| question.size()).sum()
+}
+
+impl Ledger {
+    pub(super) fn extend(
+        &mut self,
+        builder: String,
+        call: ExtendHolds,
+        screened: Option<Position>,
+        tables: &mut dyn Tables,
+    ) -> Extended {
+        let mut reply = Extended {
+            answers: Vec::new(),
+            stopped: None,
+            sources_version: self.book.changes.version(),
+        };
+        if self.bars.contains_key(&builder) {
+            return Extended { stopped: Some(Stopped::Barred), ..reply };
+        }
+        if self.log_forced_s().is_none() {
+            return Extended { stopped: Some(Stopped::AwaitingLog), ..reply };
+        }
+        let Some(listed) = self.already_listed(&call) else {
+            return Extended { stopped: Some(Stopped::Stale), ..reply };
+        };
+        let skipped = listed.len();
+        reply.answers = listed;
+        let builder = Arc::<str>::from(builder);
+        let extended =
+            call.predictions.into_iter().skip(skipped).try_for_each(|(question, predicted)| {
+                let mut answer = self.answer(&question, &predicted, screened, tables)?;
+                if let Some(order) = self.order_to_keep(&question, &answer, tables) {
+                    // The question will be asked again.
+                    if let Answer::End { end_ms, .. } = answer {
+                        self.list.root.kept_ends_ms.push_front(end_ms);
+                    }
+                    answer = Answer::Keep(order);
+                }
+                let is_predicted = answer.agrees_with(&predicted);
+                self.append(question, answer.clone(), builder.clone(), tables);
+                reply.answers.push(answer);
+                is_predicted.then_some(()).ok_or(Stopped::WrongPrediction)
+            });
+        reply.stopped = extended.err();
+        match (reply.stopped, reply.answers.last()) {
+            (None, _) if call.is_caught_up => self.on_caught_up(tables),
+            // No edit changes a block's end, so only legs give a reason to wait.
+            (Some(Stopped::WrongPrediction), Some(Answer::Held | Answer::Denied(_))) => {
+                self.edit_wait.on_wrong_prediction(self.now_ms);
+            }
+            _ => {}
+        }
+        if reply.answers.len() > skipped {
+            self.list.root.lead = Some(builder);
+        }
+        reply
+    }
+
+    /// Takes from a call the predictions that the list has already, and returns their answers. The
+    /// error is the reply to a call that the list has passed for good, which need not be replicated.
+    pub fn take_listed(
+        &self,
+        builder: &str,
+        call: &mut ExtendHolds,
+    ) -> Result<Vec<Answer>, Extended> {
+        let is_passed = call.epoch == self.list.root.epoch && call.after.len < self.list.tip().len;
+        if !is_passed || self.bars.contains_key(builder) || self.log_forced_s().is_none() {
+            return Ok(Vec::new());
+        }
+        let listed = self.already_listed(call).ok_or_else(|| Extended {
+            answers: Vec::new(),
+            stopped: Some(Stopped::Stale),
+            sources_version: self.book.changes.version(),
+        })?;
+        call.predictions.drain(..listed.len());
+        call.after = self.list.tip();
+        Ok(listed)
+    }
+
+    /// The answers to the call's first predictions, if another builder has just added the same.
+    /// Otherwise one that added its entries singly could keep every other call stale for ever.
+    /// `None` unless the call follows the list to its end, and has more to add after that.
+    fn already_listed(&self, call: &ExtendHolds) -> Option<Vec<Answer>> {
+        let list = &self.list;
+        let is_on_list = call.epoch == list.root.epoch
+            && list.point(call.after.len) == Some(call.after)
+            && list.lost_from().is_none();
+        let behind = is_on_list.then(|| list.tip().len - call.after.len)?;
+        (behind == 0 || behind < call.predictions.len() as u64).then_some(())?;
+        let pairs = list.range(call.after.len..u64::MAX).zip(&call.predictions);
+        let answers = pairs.map(|(Listed { entry, .. }, (question, predicted))| {
+            let is_same =
+                entry.answer.agrees_with(predicted) && entry.question == question.digest();
+            is_same.then(|| entry.answer.clone())
+        });
+        answers.collect()
+    }
+
+    fn answer(
+        &mut self,
+        question: &Question,
+        predicted: &Answer,
+        screened: Option<Position>,
+        tables: &dyn ReadTables,
+    ) -> Result<Answer, Stopped> {
+        if self.list_is_full() {
+            return Err(Stopped::ListFull);
+        }
+        match (question, predicted) {
+            (Question::Open { .. }, _) if !self.has_room_for_order() => Err(Stopped::ListFull),
+            (Question::Open { timestamp_ms, .. }, Answer::End { end_ms, .. }) => {
+                let end_ms = self.name_end(*timestamp_ms, *end_ms)?;
+                Ok(Answer::End { end_ms, amendment: self.due_amendment() })
+            }
+            (Question::Legs { .. }, _) if self.is_closed() => Err(Stopped::ClosedForReview),
+            (Question::Legs { legs, timestamp_ms }, Answer::Held | Answer::Denied(_))
+                if self.could_be_made(&legs.legs) =>
+            {
+                let judged = self.judge_screened(&legs.legs, *timestamp_ms, screened, tables);
+                let judged = judged.and_then(|()| self.check_leg_budget(&legs.legs));
+                Ok(judged.map_or_else(Answer::Denied, |()| Answer::Held))
+            }
+            (Question::Close(_), Answer::Closed) if self.is_active(5) => Ok(Answer::Closed),
+            _ => Err(Stopped::BadQuestion),
+        }
+    }
+
+    /// Only a commit makes room, so the head's child must always fit. Its denied entries are
+    /// bounded by nothing but the log's backlog.
+    fn list_is_full(&self) -> bool {
+        let limits = &self.schedule.at(self.head.number + 1).params.limits;
+        let first_block = if self.list.blocks() > 1 { 0 } else { limits.backlog_records as usize };
+        let room = FULL_BLOCKS_IN_LIST * limits.block_legs as usize;
+        self.list.size() >= room.saturating_add(first_block)
+    }
+
+    /// The end of the block whose first record has this timestamp. A rebuilt block keeps the lost
+    /// one's end, and so its time, because what executes may depend on both.
+    fn name_end(&mut self, timestamp_ms: u64, wanted_ms: u64) -> Result<u64, Stopped> {
+        let params = self.listed_params();
+        let earliest_ms = if self.fences_by_time() { self.earliest_end_ms() } else { 0 };
+        // Verifiers check the record's timestamp, so a block commits only with a time that had come.
+        // Nobody may have checked the question that a kept end answered.
+        let timely_ms = match self.is_active(3) {
+            true => timely_end_ms(params, timestamp_ms.max(self.now_ms)).max(earliest_ms),
+            false => u64::MAX,
+        };
+        let is_allowed = wanted_ms.is_multiple_of(params.block_interval_ms)
+            && wanted_ms > timestamp_ms
+            && wanted_ms <= timely_ms.min(latest_end_ms(params, self.now_ms));
+        let kept = &mut self.list.root.kept_ends_ms;
+        let index = kept.iter().position(|end_ms| *end_ms > timestamp_ms);
+        if let Some(index) = index.filter(|index| kept[*index] <= timely_ms) {
+            let end_ms = kept[index];
+            kept.drain(..=index);
+            return Ok(end_ms);
+        }
+        if !is_allowed {
+            return Err(Stopped::BadEnd);
+        }
+        kept.clear();
+        Ok(wanted_ms.max(earliest_ms))
+    }
+
+    /// Whether one transaction could have made these legs, which bounds an entry's size.
+    fn could_be_made(&self, legs: &[Leg]) -> bool {
+        let fits = |leg: &Leg| {
+            let details = leg.details.as_ref().map(|d| d.reference.len() + d.beneficiary.len());
+            leg.recipient.len() <= MAX_RECIPIENT_BYTES && details <= Some(MAX_DETAILS_BYTES)
+        };
+        let most = self.listed_params().limits.tx_legs as usize;
+        (1..=most).contains(&legs.len()) && legs.iter().all(fits)
+    }
+
+    fn append(
+        &mut self,
+        question: Question,
+        answer: Answer,
+        builder: Arc<str>,
+        tables: &dyn ReadTables,
+    ) {
+        let note = match (&question, &answer) {
+            _ if !self.is_active(4) => Note::None,
+            (Question::Legs { legs, .. }, Answer::Held) => Note::HeldFor(legs.tx),
+            (Question::Legs { legs, .. }, Answer::Denied(denial)) => {
+                self.note_denial(&legs.legs, *denial, tables).unwrap_or_default()
+            }
+            (Question::Close(order), _) => Note::Ran(order.clone()),
+            _ => Note::None,
+        };
+        let entry = HoldEntry::new(&question, answer);
+        let legs = match question {
+            Question::Legs { legs, .. } if entry.answer == Answer::Held => legs.legs,
+            _ => Vec::new(),
+        };
+        let legs = legs.into_iter().map(|leg| self.hold(leg)).collect();
+        self.list.push(entry, legs, builder, note);
+    }
+}
