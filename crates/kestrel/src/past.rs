@@ -89,7 +89,7 @@ pub fn serve(node: &Node) {
         async move { blocking(move || number_recovery(&data_dir, unix_s)).await.map_err(failed) }
     });
     if node.role == Role::Log {
-        kestrel_rpc::receipts_backup::serve(node);
+        kestrel_view::receipts_backup::serve(node);
     }
     crate::restore::provenance::serve(node);
 }

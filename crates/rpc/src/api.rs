@@ -15,7 +15,6 @@ mod light;
 mod logs;
 mod memo;
 mod overview;
-mod params;
 mod render;
 mod simulate;
 mod state;
@@ -40,22 +39,16 @@ use kestrel_admission::{
 use kestrel_net::{Group, Net};
 use kestrel_node::Node;
 use kestrel_protocol::Role;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-
-use self::{filters::Filters, memo::Memo};
-pub use self::{
-    filters::{POLL, lives_at},
-    kestrel::STATUS,
-    params::Args,
-    simulate::Flaw,
-    subscriptions::{STATUS_SUBSCRIPTION, SUBSCRIPTIONS},
-};
-use crate::{
-    backend::{Answers, Local},
+use kestrel_rpc_types::{
+    answers::{answer, answer_hex_calls, json},
+    backend::Answers,
     error::{Error, Result},
-    follow::syncing,
     limits,
+    methods::filter_id,
+    params::{self, Args},
+};
+use kestrel_view::{
+    follow::syncing,
     load::Load,
     parts::Parts,
     read::{
@@ -69,10 +62,13 @@ use crate::{
         reach::{Read, Source},
         statuses::Statuses,
     },
-    send::judge::Judge,
     sync::SyncState,
     watchers::Watchers,
 };
+use serde::{Serialize, de::DeserializeOwned};
+
+use self::{filters::Filters, memo::Memo};
+use crate::{judge::Judge, local::Local};
 
 /// Starts what answers from the chain.
 pub fn spawn(parts: &Parts, node: &Node) -> Local {
@@ -130,7 +126,7 @@ impl Reads {
 
     /// Its client may never see this poll's changes, so no later poll may seem to follow on from them.
     pub fn end_filter(&self, poll: &Params) {
-        filters::filter_id(poll).map(|id| self.api.filters.end(id)).ok();
+        filter_id(poll).map(|id| self.api.filters.end(id)).ok();
     }
 
     pub async fn keep_filters(&self) -> ! {
@@ -225,10 +221,6 @@ impl Api {
 
 fn watch_bytes(terms: usize) -> usize {
     limits::SUBSCRIPTION_BYTES + terms * limits::TERM_BYTES
-}
-
-pub fn json(value: &impl Serialize) -> Result<Json> {
-    serde_json::value::to_raw_value(value).map_err(|error| Error::Unavailable(error.to_string()))
 }
 
 /// The table of methods while it is being filled.
@@ -342,31 +334,4 @@ impl Methods {
     {
         self.add_unchecked(name, move |api, _| ready(Ok(method(&api))));
     }
-}
-
-pub fn answer(reply: Result<impl Serialize>) -> Answer<Encoded> {
-    Ok(json(&reply?)?.into())
-}
-
-/// Answers calls that have one parameter in hex. `method` gets all those that are well formed.
-pub fn answer_hex_calls<Param, Reply, Replying>(
-    calls: &[RawParams],
-    field: &'static str,
-    method: impl FnOnce(Vec<Param>) -> Replying,
-) -> Answers
-where
-    Param: DeserializeOwned + FromHex,
-    Reply: Serialize,
-    Replying: Future<Output = Vec<Result<Reply>>> + Send + 'static,
-{
-    let mut good = Vec::with_capacity(calls.len());
-    let parse = |params| Args::only_hex(params, field).map(|it| good.push(it)).err().map(Box::new);
-    let flaws: Vec<_> = calls.iter().map(parse).collect();
-    let replying = method(good);
-    Box::pin(async move {
-        let mut replies = replying.await.into_iter();
-        let reply =
-            |flaw: Option<Box<Error>>| flaw.map(|flaw| Err(*flaw)).or_else(|| replies.next());
-        flaws.into_iter().filter_map(reply).map(answer).collect()
-    })
 }

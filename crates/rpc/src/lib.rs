@@ -1,7 +1,7 @@
 //! Ethereum JSON-RPC for wallets.
 //!
-//! `node.rs` shows how the parts of an rpc node fit together. A front node runs only `front.rs`, and
-//! trusts rpc nodes for the rest: see `backend.rs`. It stores nothing but the chain's generation.
+//! `node.rs` shows how the parts of an rpc node fit together: [`kestrel_front`] faces the wallets,
+//! [`kestrel_view`] follows the chain, and this crate answers reads and judges sends from that view.
 //!
 //! # Invariants
 //!
@@ -16,7 +16,7 @@
 //! - The node follows the hold list and predicts nothing, so only a lost block undoes `refusing`.
 //! - Nothing from a peer is stored before it is checked against a committed header.
 //! - Every error from a send, but "in doubt", means that the log did not have the transaction.
-//! - Nothing that concerns only a fresh transaction waits for the archive: see `read/reach.rs`.
+//! - Nothing that concerns only a fresh transaction waits for the archive: see the view's `reach`.
 //! - No request executes anything on the driver's thread, and the driver waits for no client.
 //!
 //! # Crash recovery
@@ -27,31 +27,10 @@
 //! Harrowgate reported after it started, so `finalized` never goes back.
 
 mod api;
-mod backend;
-mod backlog;
-mod error;
-mod follow;
-mod front;
-mod health;
-mod history;
-mod hold;
-mod limits;
-mod load;
+mod judge;
+mod local;
 mod node;
 mod page;
-mod parts;
-mod read;
-mod send;
-mod status;
-mod sync;
-mod waking;
-mod watchers;
-mod workers;
+mod server;
 
-pub use front::run as run_front;
-pub use history::{
-    backfill::{FetchBlock, Page, backup as receipts_backup},
-    borrow::ListParts,
-    undone::report_undone_refusals,
-};
 pub use node::run;

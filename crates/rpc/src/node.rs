@@ -20,11 +20,8 @@ use kestrel_chain::{Chain, Mode};
 use kestrel_follower::{Follower, Options};
 use kestrel_history::HistoryError;
 use kestrel_node::{Node, resting};
-use tokio::sync::oneshot;
-
-use crate::{
-    api,
-    backend::server,
+use kestrel_view::{
+    backoff::SavedDebts,
     follow::{
         arrivals::Arrivals,
         doubts,
@@ -33,12 +30,13 @@ use crate::{
         publisher::{Publisher, QUEUED_TURNS},
         shedding, syncing,
     },
-    front,
     history::{self, backfill, committed, recorder, writer},
     parts::Parts,
     read::pending,
-    send::backoff::SavedDebts,
 };
+use tokio::sync::oneshot;
+
+use crate::{api, server};
 
 /// Runs an rpc node until it fails.
 pub async fn run(node: Node) -> anyhow::Result<()> {
@@ -83,7 +81,7 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
         // If the driver stops first, its own error is the one to report.
         if ready.await.is_ok() {
             let backend = Arc::new(api::spawn(&parts, &node));
-            let front = front::serve(&node, backend.clone())?;
+            let front = kestrel_front::serve(&node, backend.clone())?;
             server::serve(&node, backend.clone());
             tokio::select! {
                 () = front => {}

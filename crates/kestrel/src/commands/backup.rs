@@ -26,7 +26,7 @@ use kestrel_raft::{
     encode,
 };
 use kestrel_retention::epochs::{Past, Reaches, Timeline, check_not_before};
-use kestrel_rpc::receipts_backup;
+use kestrel_view::receipts_backup;
 use tempfile::TempPath;
 
 use super::cluster_arg::ClusterArg;

@@ -115,7 +115,7 @@ async fn until_alarm(
         node.net.spawn(kestrel_follower::delete_old_checkpoints(node.clone()));
     }
     if node.role == Role::Rpc {
-        node.net.spawn(kestrel_rpc::report_undone_refusals(node.clone()));
+        node.net.spawn(kestrel_view::report_undone_refusals(node.clone()));
     }
     if node.health.alarm().is_some() {
         node.net.spawn(kestrel_verifier::keep_mandate_suspended(node.clone()));
@@ -189,7 +189,7 @@ async fn run_role(node: Node) -> anyhow::Result<()> {
             Err(start_over()).context("cannot start over")
         }
         Role::Rpc => kestrel_rpc::run(node).await,
-        Role::Front => kestrel_rpc::run_front(node).await,
+        Role::Front => kestrel_front::run(node).await,
         Role::Operator => anyhow::bail!("no node has the role `operator`"),
     }
 }

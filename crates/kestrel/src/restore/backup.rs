@@ -109,7 +109,7 @@ impl Files {
         let id = id.with_context(|| format!("{both} are from different backups"))?;
         if self.receipts.try_exists()? {
             let name = self.receipts.display().to_string();
-            let of = kestrel_rpc::receipts_backup::check(&self.receipts).context(name.clone())?;
+            let of = kestrel_view::receipts_backup::check(&self.receipts).context(name.clone())?;
             ensure!(of == id.id, "{name} and {} are from different backups", log_file.display());
         }
 

@@ -9,21 +9,21 @@ use kestrel_admission::jsonrpc::{Answer, Encoded};
 use kestrel_chain::StateView;
 use kestrel_history::{HistoryError, Reach};
 use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
-
-use super::{Api, Args, Json, Methods, Params, capacity::ReplyCapacity, json, memo::Memo, render};
-use crate::{
+use kestrel_rpc_types::{
     error::{Error, Result},
     limits::{BRIEF_RECEIPT_BYTES, SHARED_BLOCK_BYTES, SHARED_BLOCKS},
-    read::{
-        block_reader::BlockReader,
-        blocks::{Blocks, number_of},
-        index::FoundTx,
-        live_block::LiveBlock,
-        open::weight,
-        reach::{self, Source},
-    },
     status::Status,
 };
+use kestrel_view::read::{
+    block_reader::BlockReader,
+    blocks::{Blocks, number_of},
+    index::FoundTx,
+    live_block::LiveBlock,
+    open::weight,
+    reach::{self, Source},
+};
+
+use super::{Api, Args, Json, Methods, Params, capacity::ReplyCapacity, json, memo::Memo, render};
 
 const TRANSACTIONS_ADVICE: &str =
     "ask for its hashes only, then call eth_getTransactionByHash for them in batches";

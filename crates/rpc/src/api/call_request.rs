@@ -3,9 +3,8 @@
 use alloy_rpc_types_eth::TransactionRequest;
 use kestrel_chain::{CallRequest, Overrides};
 use kestrel_protocol::{Params, genesis::BASE_FEE};
+use kestrel_rpc_types::error::{Error, Result};
 use serde_json::Value;
-
-use crate::error::{Error, Result};
 
 pub struct Unsigned {
     pub request: CallRequest,

@@ -8,15 +8,18 @@ use alloy_rpc_types_eth::AccessListResult;
 use futures::FutureExt;
 use kestrel_chain::{Accessed, CallRequest, Overrides};
 use kestrel_protocol::Leg;
-
-use super::call_request::{self, Unsigned};
-use super::{
-    Api, Args, Json, Methods, Params, deferred::Subjects, json, state::may_lack_a_transaction,
-};
-use crate::{
+use kestrel_rpc_types::{
     error::{Error, Rejection, Result},
     limits::{CHECK_LEGS_TIME, SMALL_RESULT_BYTES},
-    read::head_check::mark_stale,
+    staleness::mark_stale,
+};
+
+use super::{
+    Api, Args, Json, Methods, Params,
+    call_request::{self, Unsigned},
+    deferred::Subjects,
+    json,
+    state::may_lack_a_transaction,
 };
 
 /// About what a leg with the longest texts takes while it is checked, with its copies.

@@ -3,14 +3,14 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use kestrel_rpc_types::{
+    error::{Error, Result},
+    limits::SERVER,
+};
+use kestrel_view::read::{block_reader::BlockReader, reach};
 use serde::Serialize;
 
 use super::{Json, json};
-use crate::{
-    error::{Error, Result},
-    limits::SERVER,
-    read::{block_reader::BlockReader, reach},
-};
 
 /// More than a reply has around its list.
 const WRAPPING_BYTES: usize = 64 << 10;

@@ -15,13 +15,13 @@ use std::{
 use alloy_primitives::Address;
 use kestrel_chain::{CallRequest, Outlook, StateView};
 use kestrel_protocol::Position;
-
-use super::Api;
-use crate::{
+use kestrel_rpc_types::{
     error::{Error, Result},
     limits::CATCH_UP_TIME,
-    read::{barrier::BEHIND, forecaster::Outlooks, pending::PendingAccount},
 };
+use kestrel_view::read::{barrier::BEHIND, forecaster::Outlooks, pending::PendingAccount};
+
+use super::Api;
 
 /// A read waits for this many cuts, and this much longer for execution to get through the last.
 const CUTS: u32 = 2;

@@ -10,13 +10,13 @@ use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{U64, U128};
 use alloy_rpc_types_eth::FeeHistory;
 use kestrel_protocol::genesis::BASE_FEE;
-
-use super::{Api, Args, Json, Methods, Params};
-use crate::{
+use kestrel_rpc_types::{
     error::{Error, Result},
     limits::{FEE_HISTORY_BLOCKS, FEE_HISTORY_PERCENTILES},
-    read::blocks::{Blocks, number_of},
 };
+use kestrel_view::read::blocks::{Blocks, number_of};
+
+use super::{Api, Args, Json, Methods, Params};
 
 /// The suggestions cycle through this many values, which takes longer than a refusal does.
 const PRICE_STEPS: u64 = 1 << 16;

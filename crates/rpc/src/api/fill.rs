@@ -10,6 +10,8 @@ use alloy_eips::{BlockId, Encodable2718};
 use alloy_primitives::{Address, Bytes, Signature, U8, U128, U256};
 use kestrel_chain::CallRequest;
 use kestrel_protocol::genesis::BASE_FEE;
+use kestrel_rpc_types::error::{Error, Result};
+use kestrel_view::read::blocks::Blocks;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -17,10 +19,6 @@ use super::{
     Api, Args, Methods, Params,
     call_request::{self, Unsigned},
     fees::{suggested_price, suggested_tip},
-};
-use crate::{
-    error::{Error, Result},
-    read::blocks::Blocks,
 };
 
 pub fn register(methods: &mut Methods) {

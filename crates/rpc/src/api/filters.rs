@@ -1,7 +1,6 @@
 //! Filters that a client polls. They live at this node, and end when left idle.
 
 mod arrivals;
-mod id;
 mod saved;
 mod spare;
 
@@ -17,6 +16,18 @@ use kestrel_admission::{Caller, Client, Permit, jsonrpc::when_answered};
 use kestrel_net::Net;
 use kestrel_node::{Node, data_dir::DataIdentity};
 use kestrel_protocol::Role;
+use kestrel_rpc_types::{
+    error::{Error, Result},
+    filter_id as id,
+    limits::{FILTER_IDLE_TIME, LOG_RANGE_BLOCKS},
+    methods::{POLL, filter_id},
+    staleness::left_behind,
+};
+use kestrel_view::{
+    read::{blocks::Blocks, reach::Source},
+    sync::Freshness,
+    watchers::{Interest, Watch},
+};
 use parking_lot::Mutex;
 
 use self::{
@@ -25,15 +36,6 @@ use self::{
     spare::{Entry, Spare},
 };
 use super::{Api, Args, Json, Methods, Params, json, logs, watch_bytes};
-use crate::{
-    error::{Error, Result},
-    limits::{FILTER_IDLE_TIME, LOG_RANGE_BLOCKS},
-    read::{blocks::Blocks, head_check::left_behind, reach::Source},
-    sync::Freshness,
-    watchers::{Interest, Watch},
-};
-
-pub const POLL: &str = "eth_getFilterChanges";
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A poll begins no further old block after this. viem gives up on a call after 10 s.
@@ -60,16 +62,6 @@ pub fn register(methods: &mut Methods) {
         let filter = filter.ok_or_else(|| Error::param("filterId", "it is not a log filter"))?;
         logs::search_all(&api, filter.into()).await
     });
-}
-
-/// For a call that names a filter, what tells whether that lives at a node.
-pub fn lives_at(
-    method: &str,
-    params: &jsonrpsee::types::Params,
-) -> Option<impl Fn(&str) -> bool + use<>> {
-    [POLL, "eth_getFilterLogs", "eth_uninstallFilter"].contains(&method).then_some(())?;
-    let id = filter_id(params).ok()?;
-    Some(move |node: &str| id::is_of(node, id))
 }
 
 pub struct Filters {
@@ -294,10 +286,6 @@ impl Installed {
     fn discard(self) {
         self.filter.cursor.lock().delete_file();
     }
-}
-
-pub(super) fn filter_id(params: &jsonrpsee::types::Params) -> Result<U128> {
-    Args::new(params).required("filterId")
 }
 
 async fn new_log_filter(api: Arc<Api>, params: Params) -> Result<U128> {

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use alloy_primitives::U64;
+use kestrel_rpc_types::error::Result;
 use serde_json::{Value, json};
 
 use super::{Api, Methods, Params};
-use crate::error::Result;
 
 pub fn register(methods: &mut Methods) {
     methods.add_unchecked("kestrel_checkHead", check_head);

@@ -4,23 +4,21 @@ use std::{sync::Arc, time::Instant};
 
 use alloy_primitives::U64;
 use kestrel_protocol::{BlockHash, TxHash};
-use serde_json::{Value, json};
-
-use super::{Api, Args, Methods, Params};
-use crate::{
-    error::Result,
+use kestrel_rpc_types::{
+    error::Result, methods::STATUS, staleness::left_behind, status::StatusReply,
+};
+use kestrel_view::{
     load::Load,
     read::{
         blocks::Blocks,
-        head_check::left_behind,
         live_block::{BlockStage, LiveBlock},
         reach::Source,
     },
-    status::StatusReply,
     sync::SyncState,
 };
+use serde_json::{Value, json};
 
-pub const STATUS: &str = "kestrel_getTransactionStatus";
+use super::{Api, Args, Methods, Params};
 
 pub fn register(methods: &mut Methods) {
     methods.add_grouped(STATUS, "transactionHash", transaction_statuses);

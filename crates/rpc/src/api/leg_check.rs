@@ -5,9 +5,9 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use kestrel_net::Group;
 use kestrel_protocol::{Denial, Leg, ledger::CheckLegs};
+use kestrel_view::read::{head_check::HeadCheck, live_block::LiveBlock};
 
 use super::Api;
-use crate::read::{head_check::HeadCheck, live_block::LiveBlock};
 
 /// A client that has read the head's number is taken to mean the head for this long after the next commit.
 const JUST_THE_HEAD_MS: u64 = 10_000;

@@ -10,21 +10,24 @@ use std::{sync::Arc, time::Duration};
 use alloy_primitives::Address;
 use kestrel_chain::{CallOutput, CallRequest, PendingState, StateView};
 use kestrel_net::batcher::{Batcher, Full, Paced, Shape};
-use tokio::sync::{Semaphore, SemaphorePermit};
-
-use super::Api;
-use crate::{
+use kestrel_rpc_types::{
+    cpu::{quarter_of_cores, within},
     error::{Error, Result},
-    follow::progress::{Progress, within},
     limits::{CATCH_UP_TIME, QUEUED_LOOKUPS},
+    staleness::mark_stale,
+};
+use kestrel_view::{
+    follow::progress::Progress,
     read::{
         barrier::{BEHIND, CROWDED, LogBarrier},
         forecaster::{Forecaster, Outlooks},
-        head_check::{HeadCheck, mark_stale},
+        head_check::HeadCheck,
         pending::{Pending, PendingAccount},
     },
-    workers::quarter_of_cores,
 };
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::Api;
 
 /// The driver reads each batch's accounts between two turns.
 const ROUNDS: Shape = Shape { queue: QUEUED_LOOKUPS, batch: 512, slots: 2 };

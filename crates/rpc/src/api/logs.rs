@@ -5,20 +5,20 @@ use std::{ops::RangeInclusive, sync::Arc};
 use alloy_eips::BlockNumberOrTag;
 use alloy_rpc_types_eth::{Filter, FilterBlockOption, Log};
 use kestrel_history::Reach;
+use kestrel_rpc_types::{
+    error::{Error, Result},
+    limits::{FILTER_TERMS, LOG_RANGE_BLOCKS, LOG_RESULTS, LOG_SEARCH_TRANSACTIONS, SERVER},
+};
+use kestrel_view::read::{
+    block_reader::BlockReader,
+    blocks::{Blocks, number_of},
+    reach::{self, Source, is_out_of_reach},
+    view::View,
+};
 use serde_json::value::RawValue;
 
 use super::{
     Api, Args, Json, Methods, NO_ROOM_FOR_RESULT, Params, capacity::ReplyCapacity, json, render,
-};
-use crate::{
-    error::{Error, Result},
-    limits::{FILTER_TERMS, LOG_RANGE_BLOCKS, LOG_RESULTS, LOG_SEARCH_TRANSACTIONS, SERVER},
-    read::{
-        block_reader::BlockReader,
-        blocks::{Blocks, number_of},
-        reach::{self, Source, is_out_of_reach},
-        view::View,
-    },
 };
 
 const ADVICE: &str = "narrow the filter, or call eth_getTransactionReceipt for the block's hashes";

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use kestrel_rpc_types::error::Result;
+use kestrel_view::workers::off_thread;
 use tokio::sync::Mutex;
-
-use crate::{error::Result, workers::off_thread};
 
 /// It keeps the reply for one block. Its lock is held for long only by a thread that is making one.
 #[derive(Clone)]

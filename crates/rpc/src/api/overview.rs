@@ -1,14 +1,11 @@
 //! `kestrel_getOverview`: what the operator's page shows besides the pipeline.
 
 use kestrel_net::Net;
+use kestrel_view::{follow::syncing, read::blocks::Blocks};
 use serde_json::json;
 
 use super::Methods;
-use crate::{
-    follow::syncing,
-    page::{RollCall, Timeline},
-    read::blocks::Blocks,
-};
+use crate::page::{RollCall, Timeline};
 
 pub fn register(methods: &mut Methods, net: &Net) {
     let timeline = Timeline::spawn(&methods.api.blocks, methods.api.sync.progress.clone());

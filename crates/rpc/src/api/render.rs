@@ -11,13 +11,13 @@ use alloy_primitives::{Address, U256, logs_bloom};
 use alloy_rpc_types_eth::{Block, BlockTransactions, Header, Log, Transaction, TransactionReceipt};
 use kestrel_history::Summary;
 use kestrel_protocol::{BlockHeader, Reason, TxHash, result::Outcome};
-use serde::Serialize;
-
-use super::{Json, json};
-use crate::{
+use kestrel_rpc_types::{
     error::{Error, Result},
     status::{Cause, DeniedLeg},
 };
+use serde::Serialize;
+
+use super::{Json, json};
 
 /// Where an outcome lies: its block, and its index among that block's outcomes.
 pub type Place<'a> = (&'a BlockHeader, u32);
@@ -125,7 +125,7 @@ pub struct ReceiptReply {
 /// A refused transaction gets a failed receipt that used no gas, so that wallets stop waiting.
 pub fn receipt(outcome: &Outcome, place: Place) -> Result<ReceiptReply> {
     let all_logs = outcome.ending.executed().into_iter().flat_map(|executed| &executed.logs);
-    crate::read::reach::current().may_hold(logs_bytes(all_logs))?;
+    kestrel_view::read::reach::current().may_hold(logs_bytes(all_logs))?;
     let (header, index) = place;
     let envelope = decode(&outcome.raw)?;
     let (executed, cause) = (outcome.ending.executed(), Cause::of(&outcome.ending));

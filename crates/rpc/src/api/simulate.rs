@@ -10,37 +10,17 @@ use std::sync::Arc;
 use alloy_eips::BlockId;
 use kestrel_chain::Simulator;
 use kestrel_past::Moment;
+use kestrel_rpc_types::{
+    error::{Error, Flaw, Result},
+    staleness::mark_stale,
+};
+use kestrel_view::read::{blocks::Blocks, reach::Source};
 
 use self::{
     plan::Plan,
     run::{Simulated, Simulation},
 };
 use super::{Api, Args, Json, Methods, Params, state::finalized_number};
-use crate::{
-    error::{Error, Result},
-    read::{blocks::Blocks, head_check::mark_stale, reach::Source},
-};
-
-/// Why a whole simulation fails, with the code that the execution API gives it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Flaw {
-    NonceTooLow = -38010,
-    NonceTooHigh = -38011,
-    IntrinsicGas = -38013,
-    InsufficientFunds = -38014,
-    BlockGasLimit = -38015,
-    BlockNumber = -38020,
-    BlockTime = -38021,
-    InitcodeSize = -38025,
-    Limit = -38026,
-    InvalidCall = -32602,
-}
-
-impl Flaw {
-    fn because(self, message: impl ToString) -> Error {
-        Error::Simulation(self, message.to_string())
-    }
-}
 
 pub fn register(methods: &mut Methods) {
     methods.add("eth_simulateV1", simulate);

@@ -12,23 +12,23 @@ use alloy_serde::storage::JsonStorageKey;
 use kestrel_chain::{AccountView, Block, CallError, Outlook, StateView};
 use kestrel_past::Moment;
 use kestrel_protocol::Position;
+use kestrel_rpc_types::{
+    cpu::within,
+    error::{Error, Result},
+    limits::PROOF_SLOTS,
+    staleness::mark_stale,
+};
+use kestrel_view::read::{
+    barrier::knowing_end,
+    blocks::Blocks,
+    pending::{PendingAccount, PendingCopy},
+    reach::Source,
+};
 
 use super::{
     Api, Args, Json, Methods, Params,
     deferred::{Subjects, unrun},
     json,
-};
-use crate::{
-    error::{Error, Result},
-    follow::progress::within,
-    limits::PROOF_SLOTS,
-    read::{
-        barrier::knowing_end,
-        blocks::Blocks,
-        head_check::mark_stale,
-        pending::{PendingAccount, PendingCopy},
-        reach::Source,
-    },
 };
 
 /// How much longer a call whose result is in doubt waits for the hold list, while Harrowgate can be heard.

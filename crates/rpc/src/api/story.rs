@@ -9,22 +9,22 @@ use kestrel_history::Times;
 use kestrel_protocol::{
     Leg, LegKind, TxHash, gateway, ledger::GetSettledAt, result::Ending, tx::decode,
 };
+use kestrel_rpc_types::{
+    error::{Error, Result},
+    limits::HEAD_CHECK_TIME,
+    status::Status,
+};
+use kestrel_view::read::{
+    index::{FoundTx, TxIndex},
+    legs::{LegId, has_leg, legs_of},
+    live_block::BlockStage,
+    pending::stuck,
+    reach::Source,
+};
 use serde_json::{Value, json};
 
 use super::{Api, Args, Json, Methods, Params, json};
-use crate::{
-    error::{Error, Result},
-    limits::HEAD_CHECK_TIME,
-    page::Timestamps,
-    read::{
-        index::{FoundTx, TxIndex},
-        legs::{LegId, has_leg, legs_of},
-        live_block::BlockStage,
-        pending::stuck,
-        reach::Source,
-    },
-    status::Status,
-};
+use crate::page::Timestamps;
 
 pub fn register(methods: &mut Methods) {
     methods.add_unchecked("kestrel_getStory", story);

@@ -13,37 +13,25 @@ use std::{future::pending, ops::RangeInclusive, sync::Arc};
 
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
-use kestrel_admission::jsonrpc::{self, Answer, Push, Sink, SubscriptionNames};
+use kestrel_admission::jsonrpc::{self, Answer, Push, Sink};
 use kestrel_history::Summary;
-use serde::Deserialize;
-
-pub use self::statuses::OLD_STATUSES;
-use super::{Api, Args, Json, Params, json, logs, render};
-use crate::{
+use kestrel_rpc_types::{
     error::{Error, Result},
     limits::{LOG_RANGE_BLOCKS, OUTCOMES_REPLAY_BLOCKS},
+    methods::{ETH, STATUS_SUBSCRIPTION},
+    staleness::left_behind,
+};
+use kestrel_view::{
     read::{
         blocks::Blocks,
-        head_check::left_behind,
         reach::{Source, is_out_of_reach},
     },
     watchers::{Interest, Watch},
 };
+use serde::Deserialize;
 
-const ETH: SubscriptionNames = SubscriptionNames {
-    subscribe: "eth_subscribe",
-    notification: "eth_subscription",
-    unsubscribe: "eth_unsubscribe",
-    can_notify_error: false,
-};
-const KESTREL: SubscriptionNames = SubscriptionNames {
-    subscribe: "kestrel_subscribe",
-    notification: "kestrel_subscription",
-    unsubscribe: "kestrel_unsubscribe",
-    can_notify_error: true,
-};
-pub const SUBSCRIPTIONS: [SubscriptionNames; 2] = [ETH, KESTREL];
-pub const STATUS_SUBSCRIPTION: &str = "transactionStatus";
+pub use self::statuses::OLD_STATUSES;
+use super::{Api, Args, Json, Params, json, logs, render};
 
 /// A subscription to logs may have no message for days, so it names every so many blocks that it has
 /// finished. Another node can then go on from there.

@@ -9,26 +9,24 @@ use alloy_rpc_types_trace::geth::{
     GethDebugTracingCallOptions, GethDebugTracingOptions, GethTrace, TraceResult,
 };
 use kestrel_chain::{
-    CallError, CallRequest, Diverges, Overrides, Rerun, StateView, TraceError, Tracer,
-    blocked::is_blocked,
+    CallError, CallRequest, Diverges, Overrides, Rerun, StateView, Tracer, blocked::is_blocked,
 };
 use kestrel_past::{Moment, PastError};
 use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
+use kestrel_rpc_types::{
+    error::{Error, Result},
+    limits::{BLOCK_TRACE_TIME, CHECK_LEGS_TIME, TRACE_BYTES},
+    staleness::mark_stale,
+};
+use kestrel_view::read::{
+    blocks::Blocks,
+    index::{FoundTx, TxIndex},
+    reach::{self, Source},
+};
 
 use super::{
     Api, Args, Json, Methods, Params, call_request, capacity::ReplyCapacity, deferred::Subjects,
     json, state::finalized_number,
-};
-use crate::{
-    error::{Error, Result},
-    limits::{BLOCK_TRACE_TIME, CHECK_LEGS_TIME, TRACE_BYTES},
-    read::{
-        blocks::Blocks,
-        head_check::mark_stale,
-        index::FoundTx,
-        index::TxIndex,
-        reach::{self, Source},
-    },
 };
 
 const ADVICE: &str = "call debug_traceTransaction for its transactions in batches";
@@ -182,19 +180,4 @@ fn before(blocks: &Blocks, number: u64, index: u64) -> Result<Moment> {
         return Err(Error::param("txIndex", format!("the block has {count} transactions")));
     }
     Ok(Moment::Before(number, index as u32))
-}
-
-impl From<TraceError> for Error {
-    fn from(error: TraceError) -> Self {
-        match error {
-            TraceError::UnknownTracer => Self::param("tracer", error),
-            TraceError::BadConfig(problem) => Self::param("tracerConfig", problem),
-            TraceError::TooLarge => Self::Limit(format!(
-                "a trace may take {} MiB; use callTracer, or set limit, disableStack or disableStorage",
-                TRACE_BYTES >> 20
-            )),
-            TraceError::Call(error) => error.into(),
-            TraceError::Diverges(error) => PastError::from(error).into(),
-        }
-    }
 }

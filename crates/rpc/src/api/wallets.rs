@@ -5,16 +5,16 @@ use std::sync::Arc;
 use alloy_primitives::{Address, U64, U256};
 use kestrel_past::{Ending, Listing, Page, Paid, PastError, Sent, WalletIndex};
 use kestrel_protocol::{Reason, TxHash};
+use kestrel_rpc_types::{
+    error::{Error, Result},
+    limits::{LISTED_ENTRIES, MOST_LISTED_ENTRIES},
+    status::{Stage, TxResult},
+};
+use kestrel_view::read::{blocks::Blocks, past::Recorded};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
 use super::{Api, Args, Json, Methods, Params};
-use crate::{
-    error::{Error, Result},
-    limits::{LISTED_ENTRIES, MOST_LISTED_ENTRIES},
-    read::{blocks::Blocks, past::Recorded},
-    status::{Stage, TxResult},
-};
 
 pub fn register(methods: &mut Methods) {
     methods.add("kestrel_getTransactionsBySender", |api, params| {

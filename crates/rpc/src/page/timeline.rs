@@ -8,11 +8,7 @@ use std::{
 
 use kestrel_history::Times;
 use kestrel_protocol::{BlockHash, TxHash};
-use parking_lot::Mutex;
-use serde::Serialize;
-use serde_json::{Value, json};
-
-use crate::{
+use kestrel_view::{
     follow::progress::Progress,
     read::{
         blocks::Blocks,
@@ -20,6 +16,9 @@ use crate::{
         view::View,
     },
 };
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde_json::{Value, json};
 
 const FINALIZED_KEPT: usize = 150;
 const DISCARDED_KEPT: usize = 64;

@@ -8,7 +8,7 @@ use kestrel_protocol::{
     gateway,
     result::{Ending, Executed},
 };
-use kestrel_rpc::{FetchBlock, Page};
+use kestrel_view::{FetchBlock, Page};
 use serde_json::json;
 
 use crate::{

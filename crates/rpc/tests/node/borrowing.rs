@@ -8,7 +8,7 @@ use std::{
 use kestrel_chain::testing;
 use kestrel_net::{CallError, Caller};
 use kestrel_protocol::log::SignedTx;
-use kestrel_rpc::{FetchBlock, ListParts, Page};
+use kestrel_view::{FetchBlock, ListParts, Page};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 

@@ -133,7 +133,7 @@ impl World {
     pub fn run(&self, node: Node) -> Rpc {
         let url = self.cluster.topology.node(&node.name).unwrap().url.clone().unwrap();
         let running = match node.role {
-            Role::Front => tokio::spawn(kestrel_rpc::run_front(node.clone())),
+            Role::Front => tokio::spawn(kestrel_front::run(node.clone())),
             _ => tokio::spawn(kestrel_rpc::run(node.clone())),
         };
         Rpc { node, url, running, http: reqwest::Client::new() }

@@ -1,8 +1,7 @@
 //! What a filter of pending transactions has yet to deliver.
 
 use kestrel_protocol::TxHash;
-
-use crate::watchers::Watch;
+use kestrel_view::watchers::Watch;
 
 /// A filter ends if a poll with more hashes than this is given up.
 const KEPT: usize = 16_384;

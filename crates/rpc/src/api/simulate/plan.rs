@@ -7,16 +7,16 @@ use alloy_rpc_types_eth::{
 };
 use kestrel_chain::{CallRequest, Overrides};
 use kestrel_protocol::Params;
+use kestrel_rpc_types::{
+    error::{Error, Result},
+    limits::{SIMULATED_BLOCKS, SIMULATED_CALLS},
+};
 use serde_json::Value;
 
 use super::Flaw;
-use crate::{
-    api::{
-        call_request::{self, Unsigned},
-        deferred::Subjects,
-    },
-    error::{Error, Result},
-    limits::{SIMULATED_BLOCKS, SIMULATED_CALLS},
+use crate::api::{
+    call_request::{self, Unsigned},
+    deferred::Subjects,
 };
 
 pub struct Plan {

@@ -1,5 +1,7 @@
 //! Executes a simulation on a worker's thread, within its bounds, and renders its blocks.
 
+use std::time::Duration;
+
 use alloy_consensus::{Header, Receipt, ReceiptEnvelope, Sealed, TxEnvelope};
 use alloy_primitives::Bytes;
 use alloy_rlp::Encodable;
@@ -9,19 +11,19 @@ use alloy_rpc_types_eth::{
 };
 use kestrel_chain::{Attempt, CallError, CallRequest, Simulator, ValidationError};
 use kestrel_protocol::Leg;
-use std::time::Duration;
+use kestrel_rpc_types::{
+    answers::json,
+    error::{Error, Result},
+    limits::{CHECK_LEGS_TIME, SIMULATED_BLOCKS, SIMULATED_BYTES, SIMULATED_GAS_LIMITS},
+};
+use kestrel_view::workers::spread;
 use tokio::{runtime::Handle, time::Instant};
 
 use super::{
     Flaw,
     plan::{self, Plan, PlannedBlock, too_many_blocks},
 };
-use crate::{
-    api::{Json, call_request::Unsigned, json, leg_check::LegCheck, render},
-    error::{Error, Result},
-    limits::{CHECK_LEGS_TIME, SIMULATED_BLOCKS, SIMULATED_BYTES, SIMULATED_GAS_LIMITS},
-    workers::spread,
-};
+use crate::api::{Json, call_request::Unsigned, leg_check::LegCheck, render};
 
 pub struct Simulated {
     pub reply: Json,

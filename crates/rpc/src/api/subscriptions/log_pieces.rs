@@ -5,12 +5,10 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use alloy_rpc_types_eth::Filter;
 use kestrel_admission::jsonrpc::{PIECE_BYTES, Sink};
+use kestrel_rpc_types::error::Result;
+use kestrel_view::read::{block_reader::BlockReader, blocks::Blocks, reach::Source};
 
 use super::{Api, Json, json, render, summary};
-use crate::{
-    error::Result,
-    read::{block_reader::BlockReader, blocks::Blocks, reach::Source},
-};
 
 /// A transaction's index in its block, and how many of its matching logs have been sent.
 type Cursor = (u32, usize);

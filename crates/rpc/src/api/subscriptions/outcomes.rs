@@ -7,21 +7,18 @@ use futures::{StreamExt, TryStreamExt, stream};
 use kestrel_chain::Refusal;
 use kestrel_history::{Place, Times};
 use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
+use kestrel_rpc_types::{error::Result, status::Cause};
+use kestrel_view::read::{
+    block_reader::BlockReader,
+    index::TxIndex,
+    live_block::{LiveBlock, Standing},
+    reach::Source,
+};
 use serde::Serialize;
 
 use super::{
     Api, Json, Sink, finalized, json,
     patience::{SEARCHES, patiently},
-};
-use crate::{
-    error::Result,
-    read::{
-        block_reader::BlockReader,
-        index::TxIndex,
-        live_block::{LiveBlock, Standing},
-        reach::Source,
-    },
-    status::Cause,
 };
 
 /// The bit of a `gasUsed` word that marks a reverted transaction.

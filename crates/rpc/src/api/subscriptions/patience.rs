@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::error::Result;
+use kestrel_rpc_types::error::Result;
 
 /// It outlasts a brief outage of the archive.
 const PATIENCE: Duration = Duration::from_secs(30);

@@ -5,6 +5,19 @@ use std::{collections::VecDeque, sync::Arc, time::Instant};
 use alloy_primitives::{Address, map::B256Map};
 use kestrel_admission::Shape;
 use kestrel_protocol::TxHash;
+use kestrel_rpc_types::{
+    error::{Error, Result},
+    limits::{CALLS, SUBSCRIPTION_TERMS},
+    status::{Stage, Status},
+};
+use kestrel_view::{
+    follow::progress::Progress,
+    read::{
+        reach::{is_out_of_reach, without_archive},
+        statuses::Statuses,
+    },
+    watchers::{Change, Interest, Occasion, Watch},
+};
 use serde::Deserialize;
 use strum::VariantArray;
 use tokio::task::JoinSet;
@@ -13,17 +26,6 @@ use super::{
     Api, Sink, json,
     patience::{RETRY_AFTER, SEARCHES, patiently},
     too_slow,
-};
-use crate::{
-    error::{Error, Result},
-    follow::progress::Progress,
-    limits::{CALLS, SUBSCRIPTION_TERMS},
-    read::{
-        reach::{is_out_of_reach, without_archive},
-        statuses::Statuses,
-    },
-    status::{Stage, Status},
-    watchers::{Change, Interest, Occasion, Watch},
 };
 
 /// Current statuses that one subscription looks up at once.

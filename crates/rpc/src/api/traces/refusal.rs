@@ -12,13 +12,14 @@ use alloy_rpc_types_trace::geth::{
 };
 use kestrel_history::HistoryError;
 use kestrel_protocol::{Reason, result::Outcome, tx::decode};
-use serde::Serialize;
-
-use crate::{
-    api::{Json, json},
+use kestrel_rpc_types::{
+    answers::json,
     error::{Error, Result},
     status::Cause,
 };
+use serde::Serialize;
+
+use crate::api::Json;
 
 /// `run_at` runs the transaction after so many of its block's included ones. A blocked sender's
 /// never ran, and has no trace.
@@ -89,7 +90,7 @@ mod tests {
     use kestrel_protocol::result::{Ending, Grounds};
 
     use super::*;
-    use crate::read::reach::is_out_of_reach;
+    use kestrel_view::read::reach::is_out_of_reach;
 
     #[test]
     fn a_trace_that_needs_more_of_the_archive_asks_to_be_run_again() {

@@ -1,0 +1,214 @@
+//! What faces wallets: half of an rpc node, and all of a front node. It holds their connections, checks
+//! signatures and appends to the log. It follows nothing, and asks a [`Backend`] for whatever depends
+//! on the chain.
+
+use std::{sync::Arc, time::Instant};
+
+use alloy_primitives::U64;
+use axum::{
+    http::{HeaderValue, header},
+    middleware::from_fn,
+};
+use futures::FutureExt;
+use kestrel_admission::{
+    Budget, Caller, Responding, Site, Turnstile, batch_began,
+    jsonrpc::{Answer, Encoded, Methods, Params, Service},
+};
+use kestrel_node::{Node, data_dir::DataIdentity};
+use kestrel_rpc_types::{
+    answers::{answer, answer_hex_calls},
+    backend::{Answers, Backend},
+    error::Error,
+    limits,
+    methods::{POLL, STATUS, SUBSCRIPTIONS},
+    staleness::noting_staleness,
+};
+use serde_json::Map;
+use tower_http::cors::CorsLayer;
+
+use crate::{
+    hold::{BRIEF_PATH, Holds, RECEIPT, WALLET_URL, add_sync_send},
+    page,
+    remote::Remote,
+    send::{Admission, SEND},
+    waking::Waking,
+};
+
+const CHECK_HEAD: &str = "kestrel_checkHead";
+const RECOVERED: &str =
+    "cannot tell: this batch may have answers from before a recovery; ask again";
+const BLOCK_NUMBER: &str = "eth_blockNumber";
+/// It is not `busy`, which viem repeats so often that refusing a payment would cost more than making it.
+const CROWDED: &str =
+    "overloaded: too many payments are beginning at this node; ask another, or later";
+
+/// Runs a front node until it fails.
+pub async fn run(node: Node) -> anyhow::Result<()> {
+    let backend = Arc::new(Remote::new(&node));
+    let serving = async {
+        backend.until_current().await;
+        serve(&node, backend.clone())?.await;
+        Ok(())
+    };
+    tokio::try_join!(backend.run(), serving).map(drop)
+}
+
+/// Opens the public port. What it returns must be polled for as long as that is served.
+pub fn serve(
+    node: &Node,
+    backend: Arc<dyn Backend>,
+) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    let holds = Arc::new(Holds::new(backend.clone(), node.health.drain().clone()));
+    node.serve_public(site(methods(backend, &holds, node), node))?;
+    Ok(async move { holds.run().await })
+}
+
+fn site(methods: Methods, node: &Node) -> Site {
+    let service = Service { methods, limits: limits::SERVER, tokens: None, losable: SEND };
+    let site = service.site(&node.limits, &node.net);
+    // The node holds no keys and takes no cookies, so a page from any origin may call it.
+    site.map_router(|router| router.layer(from_fn(page::serve)).layer(CorsLayer::permissive()))
+        .around_calls(with_headers)
+}
+
+fn with_headers(responding: Responding) -> Responding {
+    Box::pin(async move {
+        let (mut response, is_stale) = noting_staleness(responding).await;
+        let headers = response.headers_mut();
+        for name in [header::ACCESS_CONTROL_ALLOW_ORIGIN, header::ACCESS_CONTROL_EXPOSE_HEADERS] {
+            headers.insert(name, HeaderValue::from_static("*"));
+        }
+        if is_stale {
+            headers.insert("kestrel-stale", HeaderValue::from_static("true"));
+        }
+        response
+    })
+}
+
+fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Methods {
+    let admission = Arc::new(Admission::spawn(backend.clone(), node));
+    let (mut table, sends) = (Methods::default(), admission.clone());
+    // A send passes a gate of its own, since `busy` would promise that the log has no copy.
+    table.add_grouped(SEND, move |calls| {
+        let sends = sends.clone();
+        answer_hex_calls(calls, "transaction", |raws| async move { sends.send_all(raws).await })
+    });
+    add_sync_send(&mut table, admission.clone(), holds.clone(), node);
+    table.budget(Budget::new(limits::CALLS));
+    add_constants(&mut table, node.genesis.params.chain_id);
+    add_beginnings(&mut table, &backend);
+    add_reads(&mut table, &backend, Waking::spawn(&node.net));
+    add_freshness(&mut table, &backend, &node.data);
+    let holds = holds.clone();
+    table.add(RECEIPT, move |call| {
+        let holds = holds.clone();
+        async move { holds.receipt(call).await }
+    });
+    table.patience = Some(WALLET_URL);
+    table.add(BLOCK_NUMBER, move |call| block_number(backend.clone(), admission.clone(), call));
+    table
+}
+
+fn add_constants(table: &mut Methods, chain_id: u64) {
+    for (name, constant) in [
+        ("eth_chainId", answer(Ok(U64::from(chain_id)))),
+        ("net_version", answer(Ok(chain_id.to_string()))),
+        ("net_listening", answer(Ok(true))),
+        ("web3_clientVersion", answer(Ok(concat!("kestrel/v", env!("CARGO_PKG_VERSION"))))),
+    ] {
+        table.add(name, move |_| std::future::ready(constant.clone()));
+    }
+}
+
+/// The calls with which stock wallets begin a payment. In an overload they give way to all others.
+fn add_beginnings(table: &mut Methods, backend: &Arc<dyn Backend>) {
+    let turnstile = Arc::new(Turnstile::new("new_payments", limits::BEGINNING_TIME));
+    for name in ["eth_fillTransaction", "eth_getTransactionCount", "eth_estimateGas"] {
+        let (backend, turnstile) = (backend.clone(), turnstile.clone());
+        table.add(name, move |call| {
+            let (backend, turnstile) = (backend.clone(), turnstile.clone());
+            begin(turnstile, move || backend.read(name, vec![call]))
+        });
+    }
+}
+
+async fn begin(turnstile: Arc<Turnstile>, read: impl FnOnce() -> Answers) -> Answer<Encoded> {
+    turnstile.pass().await.map_err(|_| Error::Unavailable(CROWDED.into()))?;
+    read().await.remove(0)
+}
+
+/// Any method that is not named here goes to the backend too, so a new one needs no new front.
+fn add_reads(table: &mut Methods, backend: &Arc<dyn Backend>, waking: Waking) {
+    let reader = backend.clone();
+    let read = move |name: &str, call| reader.read(name, vec![call]).map(|mut it| it.remove(0));
+    let (calling, polling) = (read.clone(), read.clone());
+    table.add("eth_call", move |call| calling("eth_call", call));
+    table.add(POLL, move |call| waking.clone().guard(polling(POLL, call)));
+    table.add_others(read.clone());
+    table.add("eth_getBlockByNumber", move |call| {
+        let is_brief = Caller::current().patient_path == Some(BRIEF_PATH)
+            && call.parse().is_ok_and(|it: (&str, bool)| it == ("latest", false));
+        read(if is_brief { "eth_getHeaderByNumber" } else { "eth_getBlockByNumber" }, call)
+    });
+    // web3.py would call a bad parameter, or a busy or damaged node's answer, a revert.
+    ["eth_call", "eth_estimateGas"].into_iter().for_each(|name| table.omit_own_data(name));
+    let (filters, statuses) = (backend.clone(), backend.clone());
+    table.if_withheld(POLL, move |poll| filters.note_withheld(poll));
+    // These answers are small, so a request's calls need not wait to see that its reply has room.
+    table.add_grouped(STATUS, move |calls| statuses.read(STATUS, calls.to_vec()));
+    for names in SUBSCRIPTIONS {
+        let backend = backend.clone();
+        table.add_subscription(names, move |params| backend.subscribe(names.subscribe, params));
+    }
+}
+
+/// The calls that say what the headers would. A client takes them to hold for its other calls.
+fn add_freshness(table: &mut Methods, backend: &Arc<dyn Backend>, data: &DataIdentity) {
+    for name in ["kestrel_getRecovery", CHECK_HEAD] {
+        let (backend, data) = (backend.clone(), data.clone());
+        table.add(name, move |call| {
+            let (reading, data) = (backend.read(name, vec![call]), data.clone());
+            async move {
+                let result = reading.await.remove(0)?;
+                if batch_began().is_some_and(|at| data.has_recovered_since(at.into_std())) {
+                    return Err(Error::Unavailable(RECOVERED.into()).into());
+                }
+                if name == CHECK_HEAD
+                    && Caller::current().take_mark()
+                    && let Ok(mut check) = serde_json::from_str::<Map<_, _>>(result.get())
+                {
+                    check.insert("stale".into(), true.into());
+                    return answer(Ok(check));
+                }
+                Ok(result)
+            }
+        });
+    }
+}
+
+async fn block_number(
+    backend: Arc<dyn Backend>,
+    admission: Arc<Admission>,
+    call: Params,
+) -> Answer<Encoded> {
+    let arrived = Instant::now();
+    match backend.read(BLOCK_NUMBER, vec![call]).await.remove(0) {
+        Err(error) => {
+            answer(Ok(U64::from(admission.senders_head.for_read(arrived).await.ok_or(error)?)))
+        }
+        number => number,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_some_of_a_crowd_begin_their_payments_at_once_at_the_plain_url_too() {
+        let turnstile = Arc::new(Turnstile::new("test", limits::BEGINNING_TIME));
+        let read = || std::future::ready(vec![answer(Ok(0))]).boxed();
+        let begun = (0..1_000).filter_map(|_| begin(turnstile.clone(), read).now_or_never());
+        assert_eq!((Caller::current().patient_path, begun.count()), (None, 32));
+    }
+}

@@ -1,0 +1,186 @@
+//! Calls that wait until a transaction is final: `eth_sendRawTransactionSync`, and a receipt that is
+//! asked for at [`WALLET_URL`], or whose transaction has lost its nonce to another.
+//!
+//! A stock wallet that hears `null` for its receipt downloads every block whole, to look for a
+//! replacement. A held call spares it that, and all its polls. Holding decides only when a call is
+//! answered, and never what with, so a hold may end early at any time.
+//!
+//! The backend says where a transaction lies in the log, and how far each new head reaches. So a
+//! block wakes only the calls that it may have ended, and waiting costs the backend nothing.
+
+mod recheck;
+mod sync_send;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+pub use self::sync_send::add_sync_send;
+use futures::FutureExt;
+use kestrel_admission::{
+    Budget,
+    jsonrpc::{Answer, Encoded, Params, Patience, has_room_to_wait, is_patient},
+    leave_turn,
+};
+use kestrel_node::drain::Drain;
+use kestrel_protocol::{Position, TxHash};
+use kestrel_rpc_types::{
+    backend::{Backend, Unfinished},
+    error::NO_RECEIPT_YET,
+    limits::{HELD_CALLS, LONGEST_HOLD, SHORTEST_HOLD},
+    params::Args,
+    staleness::counting_on,
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+pub const RECEIPT: &str = "eth_getTransactionReceipt";
+/// There the latest block is also given as its header alone, which is all that web3.py reads it for.
+pub const BRIEF_PATH: &str = "/wallet/brief";
+/// ethers puts `eth_chainId` in one batch with every other call.
+pub const WALLET_URL: Patience =
+    Patience { paths: &["/wallet", BRIEF_PATH], methods: &[RECEIPT, "eth_chainId"] };
+
+const WOKEN_AT_ONCE: usize = 256;
+/// How often a node that holds no call looks whether it may again.
+const CLOSED_TIME: Duration = Duration::from_millis(10);
+
+pub struct Holds {
+    backend: Arc<dyn Backend>,
+    room: Budget,
+    waiting: Mutex<Waiting>,
+    drain: Drain,
+}
+
+#[derive(Default)]
+struct Waiting {
+    /// The last head for which calls were woken.
+    head_number: u64,
+    /// Whether this node was stranded or draining a moment ago.
+    was_closed: bool,
+    /// At most one for each open transaction.
+    by_position: BTreeMap<Position, CancellationToken>,
+}
+
+impl Holds {
+    pub fn new(backend: Arc<dyn Backend>, drain: Drain) -> Self {
+        Self { backend, room: Budget::new(HELD_CALLS), waiting: Mutex::default(), drain }
+    }
+
+    /// Wakes the held calls as blocks are committed, and all of them when they should go elsewhere.
+    pub async fn run(&self) -> ! {
+        let mut number = 0;
+        loop {
+            let head = tokio::select! {
+                biased;
+                () = self.until_closed() => None,
+                head = self.backend.head_after(number) => Some(head),
+            };
+            let passed = {
+                let waiting = &mut *self.waiting.lock();
+                number = head.map_or(number, |(number, _)| number);
+                (waiting.head_number, waiting.was_closed) = (number, head.is_none());
+                let later = head.map(|(_, end)| waiting.by_position.split_off(&end));
+                std::mem::replace(&mut waiting.by_position, later.unwrap_or_default())
+            };
+            // A few at a time, so that no other call waits behind a whole block's receipts. A new task
+            // runs after those that have been woken.
+            for (index, call) in passed.into_values().enumerate() {
+                call.cancel();
+                if index % WOKEN_AT_ONCE == WOKEN_AT_ONCE - 1 {
+                    tokio::spawn(async {}).await.ok();
+                }
+            }
+            if head.is_none() {
+                sleep(CLOSED_TIME).await;
+            }
+        }
+    }
+
+    pub async fn receipt(&self, call: Params) -> Answer<Encoded> {
+        let arrived = Instant::now();
+        let hash = Args::only_hex(&call, "transactionHash").ok();
+        if is_patient() {
+            return self.receipt_once_final(call, hash, |age| arrived + hold_time(age)).await;
+        }
+        match self.backend.read(RECEIPT, vec![call.clone()]).await.remove(0) {
+            // Its refusal is near, and an error would end a stock client's wait.
+            Err(error) if error.message().starts_with(NO_RECEIPT_YET) && has_room_to_wait() => {
+                Box::pin(self.receipt_once_final(call, hash, |_| arrived + SHORTEST_HOLD)).await
+            }
+            answer => answer,
+        }
+    }
+
+    /// With a `hash`, it first waits until that is final, or its caller would do better to ask elsewhere,
+    /// or until the `deadline` for a transaction of its age.
+    async fn receipt_once_final(
+        &self,
+        call: Params,
+        hash: Option<TxHash>,
+        deadline: impl FnOnce(Duration) -> Instant,
+    ) -> Answer<Encoded> {
+        let read = || self.backend.read(RECEIPT, vec![call.clone()]).map(|mut it| it.remove(0));
+        if let Some(hash) = hash
+            && let Some(mut unfinished) = self.backend.find_unfinished(hash).await
+            && let Ok(_room) = self.room.try_take(1)
+        {
+            leave_turn();
+            metrics::counter!("kestrel_rpc_held_calls_total").increment(1);
+            let (deadline, mut checked) = (deadline(unfinished.age), self.backend.check_early());
+            while self.passes_by(unfinished, deadline).await {
+                match counting_on(checked.take(), read()).await {
+                    Ok(receipt) if receipt.get() != "null" => return Ok(receipt),
+                    // One that is queued or deferred stays open in blocks that have passed it.
+                    _ => {}
+                }
+                let Some(still) = self.backend.find_unfinished(hash).await else { break };
+                unfinished = still;
+            }
+        }
+        read().await
+    }
+
+    /// Whether a block that may have ended the transaction is committed in time.
+    async fn passes_by(&self, unfinished: Unfinished, deadline: Instant) -> bool {
+        // Watching for that costs more than the rest of a hold, so only `run` does it all the time.
+        let is_closed = || {
+            let was_closed = self.waiting.lock().was_closed;
+            was_closed && self.until_closed().now_or_never().is_some()
+        };
+        if is_closed() || deadline <= Instant::now() {
+            return false;
+        }
+        let passed = match &mut *self.waiting.lock() {
+            waiting if waiting.head_number > unfinished.head_number => return true,
+            waiting => waiting.by_position.entry(unfinished.position).or_default().clone(),
+        };
+        timeout_at(deadline, passed.cancelled()).await.is_ok() && !is_closed()
+    }
+
+    async fn until_closed(&self) {
+        tokio::select! {
+            () = self.backend.until_stranded() => {}
+            () = self.drain.answers_due() => {}
+        }
+    }
+}
+
+/// viem gives up on a call after 10 s and asks again, which costs less than a `null`. But its fourth
+/// timeout in a row is an error. So only a young transaction's calls are held for that long.
+fn hold_time(age: Duration) -> Duration {
+    LONGEST_HOLD.saturating_sub(age).max(SHORTEST_HOLD)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn viem_is_answered_before_its_last_try_however_long_the_chain_stalls() {
+        const PATIENCE: Duration = Duration::from_secs(10);
+        for first_asked_at in (0..100).map(Duration::from_secs) {
+            let tries = (0..3).map(|earlier| first_asked_at + earlier * PATIENCE);
+            assert!(tries.map(hold_time).any(|held| held + Duration::from_secs(1) < PATIENCE));
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! The half of an rpc node that faces wallets, which is all of a front node.
+//!
+//! A front node trusts rpc nodes for whatever depends on the chain: see `remote.rs`. It stores nothing
+//! but the chain's generation.
+
+mod front;
+mod hold;
+mod page;
+mod remote;
+mod send;
+mod waking;
+
+pub use front::{run, serve};

@@ -1,0 +1,171 @@
+//! A subscription that a front passes on.
+//!
+//! One that follows blocks has the same messages at every rpc node. So when its node goes or lags,
+//! another starts at the block that it had got to, and its client notices nothing. One to statuses ends
+//! instead, since a node that lags would take back what reads have shown.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use alloy_primitives::U64;
+use futures::FutureExt;
+use jsonrpsee::types::Params;
+use kestrel_admission::{
+    Caller,
+    jsonrpc::{self, Answer, Push, Sink},
+};
+use kestrel_rpc_types::{
+    methods::STATUS_SUBSCRIPTION,
+    wire::{Told, Topic, json_of},
+};
+use serde::Deserialize;
+
+use super::{
+    Shared,
+    reading::{is_unavailable, no_rpc_node},
+    session::{Lag, Question, Session},
+};
+
+/// It says what it has taken whenever it has no more, or after this many messages.
+const TAKEN_AT_ONCE: usize = 256;
+/// One that fails again this soon after it was resumed, at the same block, would fail anywhere, and ends.
+const SHORTEST_RUN: Duration = Duration::from_secs(1);
+/// No budget at the front counts the parameters, so longer ones are not kept for resuming.
+const KEPT_PARAMS_BYTES: usize = 4 << 10;
+const GONE: &str = "the rpc node behind this subscription has gone; subscribe again";
+const LAGS: &str = "the rpc node behind this subscription lags; subscribe again";
+
+struct Subscription {
+    shared: Arc<Shared>,
+    method: String,
+    params: Option<String>,
+    recovery: u64,
+    is_to_statuses: bool,
+    /// It has had every message of the blocks before this. `None` if it cannot be resumed.
+    first_block: Option<u64>,
+    last: Option<Place>,
+}
+
+/// Where a header, a block's outcomes or a log lies in the chain.
+#[derive(Clone, Copy, PartialEq, PartialOrd, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Place {
+    #[serde(alias = "blockNumber")]
+    number: U64,
+    log_index: Option<U64>,
+}
+
+pub(super) async fn start(
+    shared: Arc<Shared>,
+    method: String,
+    params: Option<String>,
+) -> Answer<Push> {
+    let recovery = shared.data.recovery();
+    let kind = Params::new(params.as_deref()).sequence().next::<String>();
+    let is_to_statuses = kind.is_ok_and(|it| it == STATUS_SUBSCRIPTION);
+    let mut new = Subscription {
+        shared,
+        method,
+        params,
+        recovery,
+        is_to_statuses,
+        first_block: None,
+        last: None,
+    };
+    let (question, first_block) = new.open(None).await?;
+    let is_kept = new.params.take_if(|it| it.len() > KEPT_PARAMS_BYTES).is_none();
+    new.first_block = first_block.filter(|_| is_kept);
+    Ok(jsonrpc::push(async |sink| Err(new.run(question, sink).await)))
+}
+
+impl Subscription {
+    async fn open(&self, resume_at: Option<u64>) -> Answer<(Question, Option<u64>)> {
+        let (method, params) = (self.method.clone(), self.params.clone());
+        let topic = &Arc::new(Topic::Subscribe { method, params, resume_at, takes_pieces: true });
+        let open = |session: Arc<Session>| async move {
+            let mut question = session.ask(topic.clone()).await;
+            let Told::Subscribed { first_block } = question.next().await? else { return None };
+            Some((first_block.map(|it| (question, it)).map_err(Into::into), session))
+        };
+        let opened = self
+            .shared
+            .ask_until_told(None, Caller::current().connection_id(), open, is_unavailable)
+            .await;
+        opened.ok_or_else(no_rpc_node)?
+    }
+
+    /// Returns why it has ended.
+    async fn run(mut self, mut question: Question, sink: Sink) -> String {
+        let mut last_failure = None::<(Instant, Option<u64>)>;
+        loop {
+            let least = if self.is_to_statuses { Lag::BehindFront } else { Lag::BehindOthers };
+            let (lagging, leaves_lag) = (
+                question.session.until_lagging(least),
+                self.is_to_statuses || self.first_block.is_some(),
+            );
+            let (reason, has_failed) = tokio::select! {
+                biased;
+                () = lagging, if leaves_lag => (LAGS.into(), false),
+                reason = self.pass_on(question, &sink) => (reason, true),
+            };
+            let block = self.last.map(|last| last.number.to()).max(self.first_block);
+            let has_run = !has_failed
+                || last_failure
+                    .replace((Instant::now(), block))
+                    .is_none_or(|(at, then)| then < block || at.elapsed() > SHORTEST_RUN);
+            if let Some(block) = block
+                && has_run
+                && let Ok((resumed, _)) = Box::pin(self.open(Some(block))).await
+                // A recovery may have undone blocks that it has given.
+                && self.shared.data.recovery() == self.recovery
+            {
+                question = resumed;
+            } else {
+                return reason;
+            }
+        }
+    }
+
+    async fn pass_on(&mut self, mut question: Question, sink: &Sink) -> String {
+        let (mut taken, mut pieces) = (0, Vec::new());
+        loop {
+            let mut next = question.next().now_or_never();
+            if taken > 0 && (next.is_none() || taken == TAKEN_AT_ONCE) {
+                question.note_taken(std::mem::take(&mut taken));
+            }
+            if next.is_none() {
+                next = Some(question.next().await);
+            }
+            match next.flatten() {
+                Some(Told::Piece { text }) => pieces.extend_from_slice(&text),
+                Some(Told::Pushed { mut message }) => {
+                    if !pieces.is_empty() {
+                        message =
+                            String::from_utf8(std::mem::take(&mut pieces)).unwrap_or_default();
+                    }
+                    if let Err(error) = self.send_if_new(message, sink).await {
+                        return error.message().into();
+                    }
+                }
+                Some(Told::Passed { number }) => {
+                    self.first_block = self.first_block.and(Some(number + 1))
+                }
+                Some(Told::Ended { reason }) => return reason,
+                _ => return GONE.into(),
+            }
+            taken += 1;
+        }
+    }
+
+    /// If it is dropped before it returns, the message is neither sent nor counted as sent.
+    async fn send_if_new(&mut self, message: String, sink: &Sink) -> Answer<()> {
+        let place = self.first_block.and_then(|_| serde_json::from_str(&message).ok());
+        if place.is_none() || self.last < place {
+            sink.send(json_of(message)?).await;
+            self.last = place.or(self.last);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,210 @@
+//! One send on its way, and the answer that it has earned so far.
+
+use std::borrow::Cow;
+
+use alloy_primitives::{B512, Bytes, U64, U256};
+use kestrel_chain::{Admitted, Tx, ValidationError, admit_all, identify_all};
+use kestrel_protocol::{
+    NodeTag, Params, Position, Reason, TxHash, encoding::packed, log::SignedTx,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    error::{Error, Rejection, Result},
+    status::{Cause, DeniedLeg, Status},
+};
+
+/// A transaction whose sender has been recovered.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Candidate {
+    /// As execution will see it, but for its place in the log.
+    pub record: Tx,
+    key: B512,
+    pub max_cost: U256,
+    pub gas_limit: u64,
+    /// Its sender's nonce at the tip, when it was first judged.
+    pub sealed_nonce: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Case {
+    #[serde(with = "packed")]
+    pub tx: Candidate,
+    pub verdict: Verdict,
+    /// The judge has looked for a copy before this position.
+    pub unread_from: Position,
+    /// Whether a rejection has been checked against the settled log, or an open copy's status against
+    /// Harrowgate's head.
+    pub is_confirmed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// It may have ended in a block that is not in memory.
+    Old,
+    /// It fails against this node's state, which may be out of date.
+    Suspect,
+    /// It passes at the tip, but its sender's later transactions may have taken its nonce or funds.
+    Doubtful,
+    /// It is to be appended.
+    Passes,
+    /// This send put the first copy in the log.
+    Accepted,
+    /// The log has a copy from another send.
+    Known(Fate),
+    Rejected(Rejection),
+    /// It is not appended, for this reason. That says nothing about other copies.
+    Shed(Cow<'static, str>),
+    InDoubt,
+}
+
+/// What has become of another copy, as far as a resend's answer depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    Open,
+    Refusing(#[serde(with = "WholeCause")] Cause),
+    Finalized,
+    Refused(#[serde(with = "WholeCause")] Cause),
+}
+
+/// A client's form leaves a field out, which only JSON allows.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Cause")]
+struct WholeCause {
+    reason: Reason,
+    next_nonce: U64,
+    leg: Option<DeniedLeg>,
+}
+
+impl From<Status> for Verdict {
+    fn from(of_copy: Status) -> Self {
+        Self::Known(match of_copy {
+            Status::Refusing(cause) => Fate::Refusing(cause),
+            Status::Finalized(_) => Fate::Finalized,
+            Status::Refused(_, cause) => Fate::Refused(cause),
+            _ => Fate::Open,
+        })
+    }
+}
+
+impl From<&ValidationError> for Rejection {
+    fn from(flaw: &ValidationError) -> Self {
+        Self { reason: flaw.code().into(), message: flaw.to_string() }
+    }
+}
+
+impl Verdict {
+    pub fn has_open_copy(&self) -> bool {
+        matches!(self, Self::Known(Fate::Open | Fate::Refusing(_)))
+    }
+
+    pub fn is_rejection(&self) -> bool {
+        matches!(self, Self::Rejected(_))
+    }
+
+    /// Whether its answer has to wait for the end of the log.
+    pub fn may_be_rejected(&self) -> bool {
+        matches!(self, Self::Old | Self::Suspect | Self::Rejected(_))
+    }
+}
+
+impl Candidate {
+    /// What to append to the log.
+    pub fn to_signed(&self) -> SignedTx {
+        let Tx { hash, sender, raw, .. } = self.record.clone();
+        SignedTx { hash, sender, key: self.key, raw, origin: NodeTag::default() }
+    }
+}
+
+impl Case {
+    /// Checks the rules that need no state, and recovers the senders. Bytes that no node can ever
+    /// have accepted get their rejection at once.
+    pub fn open_all(params: &Params, raws: Vec<Bytes>) -> Vec<Result<Self, Rejection>> {
+        let admitted = admit_all(params, raws.clone());
+        let needs_sender = |it: &Result<_, _>| it.as_ref().is_err_and(may_have_passed);
+        let flawed = raws.into_iter().zip(&admitted).filter(|(_, it)| needs_sender(it));
+        let mut identified = identify_all(flawed.map(|(raw, _)| raw).collect()).into_iter();
+        let open = |admitted: Result<Admitted, ValidationError>| {
+            admitted.map(|tx| Self::new(tx, Verdict::InDoubt)).or_else(|flaw| {
+                let rejection = Rejection::from(&flaw);
+                match may_have_passed(&flaw).then(|| identified.next()?).flatten() {
+                    Some(tx) => Ok(Self::new(tx, Verdict::Rejected(rejection))),
+                    None => Err(rejection),
+                }
+            })
+        };
+        admitted.into_iter().map(open).collect()
+    }
+
+    fn new(Admitted { tx, nonce, gas_limit, max_cost }: Admitted, verdict: Verdict) -> Self {
+        let SignedTx { hash, sender, key, raw, .. } = tx;
+        let record = Tx { hash, sender, nonce, position: Position(0), timestamp_ms: 0, raw };
+        let tx = Candidate { record, key, max_cost, gas_limit, sealed_nonce: 0 };
+        Self { tx, verdict, unread_from: Position(0), is_confirmed: false }
+    }
+
+    /// A repeat gets an error. Two equal payments with one nonce are the same bytes, and a second hash
+    /// would tell their wallet that both were made.
+    pub fn answer(self) -> Result<TxHash> {
+        let hash = self.tx.record.hash;
+        Err(match (self.verdict, self.is_confirmed) {
+            (Verdict::Accepted, _) => return Ok(hash),
+            (Verdict::Known(Fate::Refused(cause)), _) => Error::AlreadyRefused(cause),
+            (Verdict::Known(Fate::Refusing(cause)), true) => Error::AlreadyRefusing { hash, cause },
+            (Verdict::Known(Fate::Finalized), _) | (Verdict::Known(_), true) => Error::Repeat(hash),
+            (Verdict::Rejected(rejection), true) => rejection.into(),
+            (Verdict::Shed(why), _) => Error::Overloaded(hash, why),
+            _ => Error::InDoubt(hash),
+        })
+    }
+}
+
+/// Whether an earlier copy can have passed this rule, before an amendment or a release changed it.
+/// A new rule counts as one that can change, which costs only time.
+fn may_have_passed(flaw: &ValidationError) -> bool {
+    use ValidationError::*;
+    !matches!(
+        flaw,
+        Undecodable(_)
+            | Blob
+            | UnknownType(_)
+            | Unprotected { .. }
+            | WrongChain { .. }
+            | TipAboveMaxFee { .. }
+            | NoAuthorization
+            | MaxNonce
+            | BadSignature
+    )
+}
+
+/// The cases that a step concerns.
+pub fn among<'a>(
+    cases: &'a mut [&mut Case],
+    is_wanted: impl Fn(&Verdict) -> bool,
+) -> Vec<&'a mut Case> {
+    cases.iter_mut().map(|case| &mut **case).filter(|case| is_wanted(&case.verdict)).collect()
+}
+
+/// One question for a judge. None relies on which node answered the one before.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Step {
+    /// Passes the screened cases that need no wait. `is_crowded` if their caller has lately had sends shed.
+    Admit { is_crowded: bool },
+    /// Judges the cases that the first step left, against everything that any node has accepted.
+    AdmitAfresh,
+    /// Makes sure of each rejection, and of what has become of each open copy.
+    Confirm,
+}
+
+impl Step {
+    pub fn concerns(self, verdict: &Verdict) -> bool {
+        match self {
+            Self::Admit { .. } => true,
+            Self::AdmitAfresh => matches!(verdict, Verdict::Old | Verdict::Suspect),
+            Self::Confirm => verdict.is_rejection() || verdict.has_open_copy(),
+        }
+    }
+}
+
+/// The most sends in a group.
+pub const GROUP: usize = 64;

@@ -1,0 +1,263 @@
+//! The errors that clients see, with their JSON-RPC codes.
+
+use std::borrow::Cow;
+
+use alloy_primitives::Bytes;
+use alloy_sol_types::{Revert, SolError};
+use jsonrpsee::types::{ErrorObject, ErrorObjectOwned};
+use kestrel_chain::{BadOverride, CallError, PriceFloor, TraceError};
+use kestrel_history::HistoryError;
+use kestrel_past::PastError;
+use kestrel_protocol::{Denial, TxHash};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::{limits::TRACE_BYTES, status::Cause};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// The code with which a node says that it cannot tell.
+pub const UNAVAILABLE: i32 = -32002;
+/// The code for a fault of this node's own disk.
+pub const LOCAL_FAULT: i32 = -32603;
+/// How the message of [`Error::NonceLost`] starts.
+pub const NO_RECEIPT_YET: &str = "no receipt yet";
+const OVERLOADED: &str = "in doubt: overloaded; send the same bytes again later: ";
+
+/// Why admission does not accept a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Rejection {
+    pub reason: Cow<'static, str>,
+    /// Clients match on Ethereum's usual wording, so this starts with it where there is one.
+    pub message: String,
+}
+
+impl Rejection {
+    pub fn under(floor: PriceFloor) -> Self {
+        let message = format!(
+            "transaction underpriced: so many of this sender's transactions were refused that up \
+             to nonce {} it must pay more than {}",
+            floor.nonce, floor.price
+        );
+        Self { reason: "price_floor".into(), message }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("invalid {field}: {problem}")]
+    Param { field: &'static str, problem: String },
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error(
+        "this transaction was refused ({}) and can never run, even if the cause is fixed; sign a \
+         different one, for example with the same nonce and a gas price that is 1 wei higher. {}",
+        .0.reason,
+        .0.reason.message()
+    )]
+    AlreadyRefused(Cause),
+    /// Another send of the same bytes was accepted. A client that has reused a nonce by mistake must
+    /// not take that for a second payment, nor one that has retried for a failure.
+    #[error(
+        "already known: {0} is accepted, and runs only once; a library or a proxy may have sent it \
+         twice, so do not pay again, but wait for its receipt"
+    )]
+    Repeat(TxHash),
+    /// A lost block could still let it run, so this does not promise that it never will.
+    #[error(
+        "already known: {hash} is being refused ({}), and the same bytes are not a new attempt; \
+         sign it again with the same nonce and a gas price that is 1 wei higher. {}",
+        .cause.reason,
+        .cause.reason.message()
+    )]
+    AlreadyRefusing { hash: TxHash, cause: Cause },
+    #[error("in doubt: this node cannot tell whether {0} is accepted; send the same bytes again")]
+    InDoubt(TxHash),
+    /// EIP-7966's timeout.
+    #[error(
+        "{0} is accepted, but its receipt could not be given in time; do not pay again, but wait \
+         for that"
+    )]
+    NotFinal(TxHash),
+    /// A stock client that hears `null` for this receipt takes the other transaction's in its place.
+    /// With this code viem asks again by itself.
+    #[error(
+        "{NO_RECEIPT_YET}: another transaction has finally spent the nonce of {0}, which will never \
+         run and is about to be refused; ask again shortly"
+    )]
+    NonceLost(TxHash),
+    /// This call added nothing to the log. Nobody has looked for a copy from another call.
+    #[error("{OVERLOADED}{1}")]
+    Overloaded(TxHash, Cow<'static, str>),
+    #[error("busy: {0}; try again shortly")]
+    Busy(&'static str),
+    #[error("limit exceeded: {0}")]
+    Limit(String),
+    #[error("{0} not found")]
+    NotFound(String),
+    /// A block that does not exist yet. alloy asks again on exactly these words.
+    #[error("header not found")]
+    NoBlock,
+    #[error("{1}")]
+    Simulation(Flaw, String),
+    /// Clients know this wording and its code, and install the filter again.
+    #[error("filter not found")]
+    NoFilter,
+    /// With this code they do not, so a watcher reports it at every poll and leaves no gap.
+    #[error(
+        "filter not found, and a new one would skip the logs since its last poll; read those with \
+         eth_getLogs, or install a filter with a fromBlock"
+    )]
+    LostFilter,
+    #[error(
+        "filter not found, since a restore or a forced recovery may have undone blocks that it gave; \
+         see kestrel_getRecovery, and read the logs again"
+    )]
+    UndoneFilter,
+    /// This node cannot tell. Another node, or this one later, may.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error(transparent)]
+    Call(#[from] CallError),
+    #[error(
+        "a leg cannot settle ({}), so the transaction would be refused, not reverted: {}",
+        .0.reason,
+        .0.reason.message()
+    )]
+    LegDenied(Denial),
+    #[error(transparent)]
+    History(#[from] HistoryError),
+}
+
+impl Error {
+    pub fn param(field: &'static str, problem: impl ToString) -> Self {
+        // The problem can quote the input, which may be megabytes long.
+        Self::Param { field, problem: problem.to_string().chars().take(200).collect() }
+    }
+
+    /// ethers shows no reason for a failed call or estimate unless it finds revert data.
+    fn as_revert(&self, reason: &str) -> serde_json::Value {
+        json!({
+            "reason": reason,
+            "message": format!("execution reverted: {self}"),
+            "data": self.revert_data(),
+        })
+    }
+
+    pub fn revert_data(&self) -> Bytes {
+        Revert::from(self.to_string()).abi_encode().into()
+    }
+
+    pub fn code(&self) -> i32 {
+        match self {
+            Self::Call(CallError::Reverted(_)) => 3,
+            Self::NotFinal(_) => 4,
+            Self::Simulation(flaw, _) => *flaw as i32,
+            Self::Call(_) | Self::LegDenied(_) | Self::NoFilter => -32000,
+            Self::NotFound(_) | Self::NoBlock | Self::LostFilter | Self::UndoneFilter => -32001,
+            Self::History(error) if error.is_local() => LOCAL_FAULT,
+            Self::Unavailable(_) | Self::History(_) => UNAVAILABLE,
+            Self::Rejected(_) | Self::AlreadyRefused(_) => -32003,
+            Self::Busy(_) | Self::Limit(_) | Self::NonceLost(_) => -32005,
+            Self::InDoubt(_)
+            | Self::Overloaded(..)
+            | Self::Repeat(_)
+            | Self::AlreadyRefusing { .. } => -32010,
+            Self::Param { .. } => -32602,
+        }
+    }
+
+    fn data(&self) -> Option<serde_json::Value> {
+        Some(match self {
+            Self::Param { field, .. } => json!({ "field": field }),
+            Self::Rejected(Rejection { reason, .. }) => json!({ "reason": reason }),
+            Self::AlreadyRefused(Cause { reason, next_nonce, leg }) => {
+                let mut data = json!({ "reason": "refused", "refusalReason": reason, "nextNonce": next_nonce });
+                if let Some(leg) = leg {
+                    data["leg"] = json!(leg);
+                }
+                data
+            }
+            Self::InDoubt(hash) | Self::Repeat(hash) | Self::AlreadyRefusing { hash, .. } => {
+                json!(hash)
+            }
+            Self::NotFinal(hash) => json!(hash),
+            Self::Busy(_) => json!({ "reason": "busy" }),
+            Self::NonceLost(_) => json!({ "reason": "nonce_used" }),
+            Self::History(error) if error.is_damage() => json!({ "reason": "damaged" }),
+            Self::Call(CallError::Reverted(output)) => json!(output),
+            Self::LegDenied(Denial { reason, .. }) | Self::Call(CallError::Refused(reason)) => {
+                self.as_revert(reason.code())
+            }
+            Self::Call(CallError::Rejected(error)) => self.as_revert(error.code()),
+            Self::Call(CallError::UnknownSigner { .. }) => self.as_revert("unknown_signer"),
+            _ => return None,
+        })
+    }
+}
+
+impl From<BadOverride> for Error {
+    fn from(BadOverride { field, problem }: BadOverride) -> Self {
+        Self::param(field, problem)
+    }
+}
+
+impl From<Error> for ErrorObjectOwned {
+    fn from(error: Error) -> Self {
+        match error {
+            // An overloaded node gives little else, so this one skips the formatter and the JSON value.
+            Error::Overloaded(hash, ref why) => {
+                ErrorObject::owned(error.code(), [OVERLOADED, why].concat(), Some(hash))
+            }
+            _ => ErrorObject::owned(error.code(), error.to_string(), error.data()),
+        }
+    }
+}
+
+/// Why a whole simulation fails, with the code that the execution API gives it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    NonceTooLow = -38010,
+    NonceTooHigh = -38011,
+    IntrinsicGas = -38013,
+    InsufficientFunds = -38014,
+    BlockGasLimit = -38015,
+    BlockNumber = -38020,
+    BlockTime = -38021,
+    InitcodeSize = -38025,
+    Limit = -38026,
+    InvalidCall = -32602,
+}
+
+impl Flaw {
+    pub fn because(self, message: impl ToString) -> Error {
+        Error::Simulation(self, message.to_string())
+    }
+}
+
+impl From<PastError> for Error {
+    fn from(error: PastError) -> Self {
+        match error {
+            PastError::Cursor => Self::param("cursor", error),
+            _ => Self::Unavailable(format!(
+                "cannot tell from this node's record of the past: {error}"
+            )),
+        }
+    }
+}
+
+impl From<TraceError> for Error {
+    fn from(error: TraceError) -> Self {
+        match error {
+            TraceError::UnknownTracer => Self::param("tracer", error),
+            TraceError::BadConfig(problem) => Self::param("tracerConfig", problem),
+            TraceError::TooLarge => Self::Limit(format!(
+                "a trace may take {} MiB; use callTracer, or set limit, disableStack or disableStorage",
+                TRACE_BYTES >> 20
+            )),
+            TraceError::Call(error) => error.into(),
+            TraceError::Diverges(error) => PastError::from(error).into(),
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! Transactions' statuses. Another node may have accepted a transaction that this one has yet to
+//! read, so "never accepted" is said only after a [barrier](LogBarrier).
+
+use std::{sync::Arc, time::Instant};
+
+use futures::future::join_all;
+use kestrel_admission::Budget;
+use kestrel_chain::StateView;
+use kestrel_protocol::TxHash;
+use kestrel_rpc_types::{
+    error::Result,
+    limits::{CALLS, MISSING_NONCE_TIME},
+    status::Status,
+};
+use tokio::time::timeout;
+
+use crate::{
+    read::{
+        authenticator::Authenticator,
+        barrier::LogBarrier,
+        first::First,
+        index::{FoundTx, TxIndex},
+        open::OpenTx,
+        pending_reads::PendingReads,
+        reach::{Read, Source},
+    },
+    sync::SyncState,
+};
+
+/// The lookups with which subscriptions begin. With all of [`CALLS`] they fit in the queues.
+const FIRST_STATUSES: kestrel_admission::Shape = kestrel_admission::Shape {
+    name: "first_statuses",
+    capacity: 8_192,
+    client_share: 4_096,
+    ..CALLS
+};
+
+/// The hashes of a batch that one worker looks for in the history.
+const SEARCHED_TOGETHER: usize = 64;
+
+/// Where a status goes, and whose it is.
+type Query<'a> = (&'a mut Result<Option<Status>>, &'a TxHash);
+
+pub struct Statuses {
+    txs: Arc<TxIndex>,
+    sync: Arc<SyncState>,
+    barrier: Arc<LogBarrier>,
+    pending_reads: Arc<PendingReads>,
+    first_statuses: Budget,
+    pub authenticator: Authenticator,
+}
+
+impl Statuses {
+    pub fn new(
+        txs: Arc<TxIndex>,
+        sync: Arc<SyncState>,
+        barrier: Arc<LogBarrier>,
+        pending_reads: Arc<PendingReads>,
+    ) -> Self {
+        let authenticator = Authenticator::spawn(txs.clone());
+        Self {
+            authenticator,
+            txs,
+            sync,
+            barrier,
+            pending_reads,
+            first_statuses: Budget::new(FIRST_STATUSES),
+        }
+    }
+
+    /// `None` only if the log has never accepted the hash.
+    pub async fn status(&self, hash: TxHash) -> Result<Option<Status>> {
+        let look = move |txs: &TxIndex| look_up(txs, hash);
+        let found = match look(&self.txs) {
+            Ok(Some(found)) => Some(found),
+            // Boxed, so that the usual poll, which memory answers, allocates a small future.
+            _ => Box::pin(self.look_everywhere(look)).await?,
+        };
+        let Some((status, first)) = found else { return Ok(None) };
+        let status = match (status.reported(self.sync.harrowgate_reachable()), &first) {
+            (Status::Accepted, First::Open(open)) if self.may_be_queued(open) => {
+                Box::pin(self.accepted_status(open)).await
+            }
+            (status, _) => status,
+        };
+        Ok(Some(status))
+    }
+
+    /// The log comes first, since a transaction that is only just on its way should cost no search.
+    async fn look_everywhere<T: Send + 'static>(
+        &self,
+        look: impl Read<TxIndex, Option<T>> + Copy,
+    ) -> Result<Option<T>> {
+        if !self.sync.progress.log_reachable(Instant::now())
+            && let Ok(Some(found)) = self.txs.read(look).await
+        {
+            return Ok(Some(found));
+        }
+        let read = self.barrier.read_log().await;
+        self.txs.read(look).await?.map_or(read.map(|_| None), |found| Ok(Some(found)))
+    }
+
+    /// [`Self::status`] for each hash. Those that memory answers share one look at the head.
+    pub async fn statuses(&self, hashes: &[TxHash]) -> Vec<Result<Option<Status>>> {
+        let (head, reachable) = (self.txs.blocks.head_number(), self.sync.harrowgate_reachable());
+        let at_once = |open: &OpenTx| {
+            if !open.is_first(head) {
+                // Its signature is about to be checked.
+                open.prefetch();
+                return None;
+            }
+            let status = open.status(head).reported(reachable);
+            (status != Status::Accepted || !self.may_be_queued(open)).then_some(status)
+        };
+        let in_memory =
+            |hashes: &[TxHash]| self.txs.open.read_each(hashes.iter().copied(), at_once);
+        let mut statuses = Vec::from_iter(in_memory(hashes).into_iter().map(Ok));
+        let unanswered = statuses.iter_mut().zip(hashes).filter(|(it, _)| matches!(it, Ok(None)));
+        let (places, unanswered): (Vec<_>, Vec<TxHash>) = unanswered.unzip();
+        self.authenticator.check(unanswered.iter().copied()).await;
+        places.into_iter().zip(in_memory(&unanswered)).for_each(|(at, found)| *at = Ok(found));
+        let rest = statuses.iter_mut().zip(hashes).filter(|(found, _)| matches!(found, Ok(None)));
+        let mut rest = Vec::from_iter(rest);
+        if rest.len() > SEARCHED_TOGETHER {
+            rest = Box::pin(self.search_together(rest)).await;
+        }
+        let alone =
+            rest.into_iter().map(|(found, hash)| async move { *found = self.status(*hash).await });
+        join_all(alone.collect::<Vec<_>>()).await;
+        statuses
+    }
+
+    /// [`Self::statuses`] for a subscription, which has no call's turn and so waits for one.
+    pub async fn first_statuses(&self, hashes: &[TxHash]) -> Vec<Result<Option<Status>>> {
+        let _turn = self.first_statuses.take_patiently(hashes.len()).await;
+        self.statuses(hashes).await
+    }
+
+    /// Answers the queries about transactions that have ended or were never accepted, as far as this
+    /// node's disk can, and returns the others. A turn on a worker costs more than such a search.
+    async fn search_together<'a>(&self, queries: Vec<Query<'a>>) -> Vec<Query<'a>> {
+        let is_reachable = self.sync.progress.log_reachable(Instant::now());
+        if !is_reachable || self.barrier.read_log().await.is_err() {
+            return queries;
+        }
+        let search = async |some: &[Query<'a>]| {
+            let (txs, hashes) = (self.txs.clone(), Vec::from_iter(some.iter().map(|it| *it.1)));
+            let ended = move |hash| match look_up(&txs, hash) {
+                Ok(None) => Some(None),
+                Ok(Some((status, First::Stored(_)))) => Some(Some(status)),
+                Ok(Some((_, First::Open(_)))) | Err(_) => None,
+            };
+            let found =
+                self.txs.blocks.workers.run(|| Ok(Vec::from_iter(hashes.into_iter().map(ended))));
+            found.await.unwrap_or_else(|_| vec![None; some.len()])
+        };
+        let found = join_all(queries.chunks(SEARCHED_TOGETHER).map(&search)).await.concat();
+        let answer = |(query, found): (Query<'a>, Option<_>)| match found {
+            Some(status) => {
+                *query.0 = Ok(status);
+                None
+            }
+            None => Some(query),
+        };
+        queries.into_iter().zip(found).filter_map(answer).collect()
+    }
+
+    /// False for nearly every transaction, so that few polls cost the driver anything.
+    fn may_be_queued(&self, OpenTx { tx, was_queued, .. }: &OpenTx) -> bool {
+        *was_queued
+            || (tx.position >= self.sync.progress.executed()
+                && tx.nonce > self.txs.blocks.view().tip().block.account(tx.sender).nonce)
+    }
+
+    /// Names what an accepted transaction waits for, if this node can tell in time.
+    async fn accepted_status(&self, OpenTx { tx, .. }: &OpenTx) -> Status {
+        let reading = self.pending_reads.account(tx.sender, tx.position.next());
+        let pending = timeout(MISSING_NONCE_TIME, reading).await;
+        // Executing it may have changed its status meanwhile.
+        let head_number = self.txs.blocks.head_number();
+        match (self.txs.open.read(tx.hash, |open| open.status(head_number)), pending) {
+            (Some(Status::Accepted), Ok(Ok(pending))) if pending.account.nonce < tx.nonce => {
+                Status::Queued { next_nonce: pending.account.nonce }
+            }
+            (Some(Status::Accepted), Ok(Ok(pending)))
+                if pending.deferred_from.is_some_and(|first| first <= tx.nonce) =>
+            {
+                Status::Deferred
+            }
+            (status, _) => status.unwrap_or(Status::Accepted),
+        }
+    }
+
+    /// Finds a transaction for the `eth_` methods. It fails if the transaction may be in an old block
+    /// that this node cannot read, or in the log that it has yet to read.
+    pub async fn find_tx<T: Send + 'static>(
+        &self,
+        hash: TxHash,
+        render: fn(FoundTx) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let look = move |txs: &TxIndex| {
+            let gap = txs.blocks.gap_for(hash);
+            match txs.find_tx(hash)? {
+                Some(found) => render(found).map(Some),
+                None => gap().map(|()| None),
+            }
+        };
+        self.authenticator.check([hash].into_iter()).await;
+        match self.txs.read(look).await {
+            Ok(found) if found.is_some() => Ok(found),
+            unfound => {
+                let read = Box::pin(self.barrier.read_log()).await;
+                let unfound = unfound.and_then(|none| read.map(|_| none));
+                look(&self.txs).ok().flatten().map_or(unfound, |found| Ok(Some(found)))
+            }
+        }
+    }
+}
+
+fn look_up(txs: &TxIndex, hash: TxHash) -> Result<Option<(Status, First)>> {
+    let (head_number, gap) = (txs.blocks.head_number(), txs.blocks.gap_for(hash));
+    let Some(first) = txs.first(hash)? else { return gap().map(|()| None) };
+    Ok(Some((txs.status_of(&first, head_number)?, first)))
+}

@@ -1,0 +1,100 @@
+//! The threads for reads that take real work: calls, estimates, log searches and whole blocks.
+//! A flood of them queues here, and so leaves admission and the pushes their share of the machine.
+
+use std::{sync::LazyLock, time::Duration};
+
+use kestrel_admission::{Budget, Permit, Reserve, Shape};
+use kestrel_history::Reach;
+use kestrel_rpc_types::{
+    cpu::quarter_of_cores,
+    error::{Error, Result},
+    limits::READ_QUEUE_TIME,
+};
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::read::reach;
+
+/// Runs `work` where its parallel iterators get threads that reads share. The chain's own pool must
+/// never wait behind a read.
+pub fn spread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+        let pool = ThreadPoolBuilder::new().num_threads(quarter_of_cores());
+        pool.thread_name(|index| format!("render-{index}")).build().expect("threads can be started")
+    });
+    POOL.install(work)
+}
+
+/// A connection whose reads have lately taken less than this in all need not wait for a thread.
+const LIGHT_USE: Duration = Duration::from_millis(250);
+
+pub struct Workers(Budget);
+
+impl Workers {
+    pub(crate) fn new() -> Self {
+        // A thread inherits its priority, so a heavy read must not be the one to start these.
+        spread(|| ());
+        let threads = quarter_of_cores();
+        Self(Budget::new(Shape {
+            name: "workers",
+            // One client can keep a quarter of the cores busy, and never all the threads.
+            capacity: threads + 1,
+            client_share: threads,
+            reserve: Reserve { capacity: 4, per_connection: 1, longest_use: Some(LIGHT_USE) },
+            longest_wait: READ_QUEUE_TIME,
+        }))
+    }
+
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let turn =
+            self.0.take(1).await.or(Err(Error::Busy("too many reads are waiting at this node")))?;
+        take_turn(turn, work).await
+    }
+
+    /// Waits for as long as it takes. It is for subscriptions, whose number is bounded.
+    pub async fn run_patiently<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        take_turn(self.0.take_patiently(1).await, work).await
+    }
+}
+
+/// The turn moves to the thread, so a client that hangs up does not free it early.
+async fn take_turn<T: Send + 'static>(
+    turn: Permit,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let own = Handle::current();
+    let threads = if turn.is_light() { own.clone() } else { YIELDING.handle().clone() };
+    run_on(&threads, move || {
+        let _held = (turn, own.enter());
+        work()
+    })
+    .await
+}
+
+/// Threads for the connections that read much. They yield to the machine's other work.
+static YIELDING: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut threads = Builder::new_current_thread();
+    threads.on_thread_start(kestrel_net::threads::yielding());
+    threads.thread_name("heavy-read").build().expect("it needs nothing of the system")
+});
+
+/// Runs `work` at once on a thread of its own, where it may read the disk. The caller bounds how many do.
+pub async fn off_thread<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    run_on(&Handle::current(), work).await
+}
+
+async fn run_on<T: Send + 'static>(
+    threads: &Handle,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let done = threads.spawn_blocking(|| reach::with(Reach::Disk, work)).await;
+    done.map_err(|error| Error::Unavailable(format!("the read failed: {error}")))?
+}
