@@ -97,6 +97,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     rest.await.with_context(|| {
         format!("the move has not ended; run this again, or name {from} to cancel it")
     })?;
+    crate::devnet::settings::Settings::move_archive(client.cluster.folder(), &to)?;
     archive_url::write(&client.cluster, &to)?;
     println!("The archive is at {to}, and the configs in this deployment's folder say so.");
     let down = nodes.check(None).await.context("not every node has followed it")?;

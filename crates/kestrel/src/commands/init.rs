@@ -16,7 +16,7 @@ use crate::deploy::{
     Description, Folder, Placement, edited_secrets, hazards, node_files, participants, voters,
 };
 
-const EXAMPLE: &str = include_str!("../deploy/example.toml");
+const EXAMPLE: &str = include_str!("example.toml");
 const NO_TIME_SOURCE: &str = "The description has no [time] section, so after every machine has \
                               rebooted, the chain will wait for `kestrel replica confirm-time`.";
 

@@ -7,7 +7,7 @@ use kestrel_node::config::Keys;
 use kestrel_protocol::Genesis;
 
 use super::{Folder, chain::ChainSecrets};
-use crate::wallet;
+use kestrel_client::wallet;
 
 /// Fails, naming the field, unless `secrets` are those that genesis and the nodes' keys were made from.
 pub(super) fn check(

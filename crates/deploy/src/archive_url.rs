@@ -7,8 +7,6 @@ use kestrel_archive::{Location, Settings};
 use kestrel_net::files::{self, Access};
 use kestrel_node::{cluster::Cluster, config::Config};
 
-use crate::devnet;
-
 fn configs(cluster: &Cluster) -> impl Iterator<Item = PathBuf> {
     let nodes = cluster.nodes.iter().filter(|node| node.role.uses_archive());
     let paths = nodes.map(|node| cluster.folder().join("nodes").join(&node.name));
@@ -24,9 +22,8 @@ pub fn read(cluster: &Cluster) -> anyhow::Result<Settings> {
         .with_context(|| format!("no config in {} has an [archive]", folder.display()))
 }
 
-/// Replaces the URL wherever the folder has one.
+/// Replaces the URL in every node's config that has one.
 pub fn write(cluster: &Cluster, url: &Location) -> anyhow::Result<()> {
-    devnet::settings::Settings::move_archive(cluster.folder(), url)?;
     for path in configs(cluster) {
         let mut config: Config = files::read_toml(&path)?;
         if let Some(archive) = config.archive.as_mut().filter(|archive| archive.url != *url) {

@@ -23,7 +23,7 @@ use super::{
     report::{Check, Counts, Report},
     statements::{Settlements, Statement},
 };
-use crate::client::Client;
+use kestrel_client::Client;
 
 /// Commits that are fetched at once.
 const FETCH_AHEAD: usize = 8;

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::client::{Client, ClientError};
+use kestrel_client::{Client, ClientError};
 
 /// How long a store may take to give its next record.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
@@ -124,7 +124,7 @@ pub enum Unserved {
 #[derive(Clone)]
 pub struct Records {
     client: Client,
-    pass: crate::client::ReviewPass,
+    pass: kestrel_client::ReviewPass,
     pub net: Net,
 }
 

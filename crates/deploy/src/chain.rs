@@ -19,7 +19,7 @@ use super::{
     Banks, LimitSpec, Millis, MillisRange, Placement, banks::USUAL_CASH, contract::ContractSpec,
     participants::OwnKeys,
 };
-use crate::wallet;
+use kestrel_client::wallet;
 
 const DEV_ACCOUNT_COINS: u128 = 10_000;
 const DEV_WALLET_COINS: u128 = 1_000_000;

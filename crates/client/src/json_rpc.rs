@@ -103,7 +103,7 @@ impl JsonRpc {
 
     /// Takes any certificate, so its answers deserve only the trust of an ops port's, which has no
     /// TLS at all. It must never be given a token.
-    pub(crate) fn for_monitoring() -> anyhow::Result<Self> {
+    pub fn for_monitoring() -> anyhow::Result<Self> {
         Self::with(reqwest::Client::builder().danger_accept_invalid_certs(true))
     }
 

@@ -28,10 +28,8 @@ pub use record::{Record, last_epoch, note_epoch, note_members};
 use start::Start;
 use witnesses::Witnesses;
 
-use crate::{
-    client::Client,
-    past::{Inquiry, PATIENTLY},
-};
+use crate::past::{Inquiry, PATIENTLY};
+use kestrel_client::Client;
 
 const ASK_LIMIT: Duration = Duration::from_secs(2);
 const ASK_INTERVAL: Duration = Duration::from_millis(50);

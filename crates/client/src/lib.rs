@@ -1,7 +1,9 @@
 //! A small client for a cluster's public endpoints, for commands, the demo and tests.
 
+pub mod address;
 mod json_rpc;
 mod review_pass;
+pub mod wallet;
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,8 +21,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
 pub use self::json_rpc::{ClientError, JsonRpc, RpcError};
-pub(crate) use self::review_pass::ReviewPass;
-use crate::wallet;
+pub use self::review_pass::ReviewPass;
 
 /// Enough for a transfer, or for one call to the gateway.
 const GAS_LIMIT: u64 = 300_000;
@@ -186,7 +187,7 @@ pub fn new_command_id() -> String {
 }
 
 /// Whether nobody on a network can read or forge what is exchanged with `url`.
-pub(crate) fn is_protected(url: &reqwest::Url) -> bool {
+pub fn is_protected(url: &reqwest::Url) -> bool {
     let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
     let is_local =
         host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());

@@ -303,7 +303,7 @@ fn check_time_sources(TimeSources { sources, ca }: &TimeSources) -> anyhow::Resu
     );
     let mut servers = HashSet::new();
     for (source, number) in sources.iter().zip(1..) {
-        let url = source.parse().ok().filter(crate::client::is_protected);
+        let url = source.parse().ok().filter(kestrel_client::is_protected);
         let url = url.with_context(|| format!("sources: number {number} is not an https URL"))?;
         ensure!(
             url.username().is_empty() && url.password().is_none(),
@@ -320,7 +320,7 @@ fn check_checksums(description: &toml::Table) -> anyhow::Result<()> {
     for name in ["accounts", "contracts"] {
         let table = description.get("chain").and_then(|chain| chain.get(name)?.as_table());
         for text in table.into_iter().flat_map(toml::Table::keys) {
-            crate::address::parse(text).with_context(|| format!("[chain.{name}]"))?;
+            kestrel_client::address::parse(text).with_context(|| format!("[chain.{name}]"))?;
         }
     }
     Ok(())
