@@ -138,7 +138,7 @@ executes itself again, and a start with an alarm opens only the ops port.
 
 ## The model
 
-`crates/raft/src/rejoin/model` calls the replica's own functions for the quorum, the roll call, ballots, rejoining and the mark. Restarts and bad disks are unlimited, with f bad at a time. *Lean* searches make every start one on an empty disk,
+`crates/raft-rules/src/rejoin/model` calls the replica's own functions for the quorum, the roll call, ballots, rejoining and the mark. Restarts and bad disks are unlimited, with f bad at a time. *Lean* searches make every start one on an empty disk,
 since delayed appends refill it to any older log and a start that keeps its disk only weakens answers. Both are arguments, and the *full* searches make neither, and add marks. Counts are after removing symmetry.
 
 | Group | Ballots | Entries | Kind | States, none with a loss | In CI |

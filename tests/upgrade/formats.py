@@ -16,9 +16,11 @@ ROOT = Path(__file__).resolve().parents[2]
 RECORD = Path(__file__).with_suffix(".json")
 # What these files declare is hashed, or stored by position, unless it is inside `Extensible`.
 STORED = re.compile(
-    r"crates/(ledger-rules/src/.*|log/src/(command|machine|fence|segments)|raft/src/types"
+    r"crates/(ledger-rules/src/.*|log/src/(command|machine|fence|segments)|raft-rules/src/types"
     r"|protocol/src/(amendment|manifest|leg|batch|v1))\.rs"
 )
+# No node uses their types, but some have the names of types that nodes do use.
+BENCH = ("bench", "verdict", "workload")
 ATTRIBUTE = r"#\[[^\[\]]*\]\s*"
 ITEM = re.compile(
     rf"(?P<attributes>(?:{ATTRIBUTE})*)(?:pub(?:\(\w+\))? )?"
@@ -98,7 +100,8 @@ class Source:
         for wrapper, name in re.findall(r"(Extensible<)?\b([A-Z]\w*)", text):
             if homes := self.declared.get(name):
                 crate = user.split("/")[1]
-                file = max(homes, key=lambda f: (f == user, f"/{crate}/" in f, "/protocol/" in f))
+                near = [user, f"/{crate}/", f"crates/{crate.split('-')[0]}", "/protocol/"]
+                file = max(homes, key=lambda home: [part in home for part in near])
                 self.note(name, file, is_frozen and not wrapper)
 
     def note(self, name: str, file: str, is_frozen: bool) -> None:
@@ -118,7 +121,8 @@ class Source:
 
 def sources() -> dict[str, str]:
     paths = [path for path in ROOT.glob("crates/*/src/**/*.rs") if path.stem != "tests"]
-    return {str(path.relative_to(ROOT)): path.read_text() for path in paths}
+    files = {str(path.relative_to(ROOT)): path.read_text() for path in paths}
+    return {file: code for file, code in files.items() if file.split("/")[1] not in BENCH}
 
 
 def fault(old: Format, new: Format) -> str | None:

@@ -95,7 +95,7 @@ def add_command_and_row(tree: Tree, version: int) -> None:
 
 def add_fields(tree: Tree) -> None:
     field = "#[serde(default)] pub later: Option<u64>"
-    tree.add_last("crates/raft/src/elect/peers.rs", "struct Report", field)
+    tree.add_last("crates/raft-rules/src/elect/peers.rs", "struct Report", field)
     for file, message, made in [
         ("crates/protocol/src/jobs.rs", "struct Job", r"Some\(Self \{"),
         ("crates/node/src/pulse.rs", "struct Pong", r"Ok\(Pong \{"),

@@ -4,7 +4,6 @@
 //! file. The offset means nothing after the boot in which it was written, so it is not synced.
 //! A file that fails its checksum counts as one from another boot.
 
-mod rule;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -15,6 +14,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use kestrel_net::{CallError, Net, boot_id, checked, unix_ms};
 use kestrel_node::Health;
 use kestrel_protocol::{Role, call};
+use kestrel_raft_rules::clock as rule;
 use nix::time::{ClockId, clock_gettime};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;

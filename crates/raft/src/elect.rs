@@ -8,15 +8,10 @@
 //! nothing here can affect safety. Voters that the leader does not reach count toward that majority.
 //! A leader that drains [asks for the same treatment](resign).
 
-mod backlog;
 pub mod outgrown;
-mod peers;
-mod policy;
 pub mod resign;
-#[cfg(test)]
-mod simulation;
 pub mod standing;
-mod width;
+mod trial;
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -25,6 +20,7 @@ use itertools::Itertools;
 use kestrel_net::{Net, Peer, next_tick};
 use kestrel_node::{Health, Slowness};
 use kestrel_protocol::{Role, call};
+use kestrel_raft_rules::elect::{backlog, peers, policy, width};
 use openraft::{RaftMetrics, async_runtime::WatchReceiver, raft::TransferLeaderRequest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -45,8 +41,6 @@ use policy::Policy;
 use width::Inflow;
 
 const STEP: Duration = Duration::from_millis(10);
-/// The step while the group [is calm](Policy::is_calm). It is far shorter than any timeout.
-const CALM_STEP_MS: u64 = 50;
 /// A leader serves nobody until it has applied its whole log, so a replica with more than this left
 /// to apply does not stand. It needs no leader to get through them, so one always comes to stand.
 const MAX_BACKLOG_TO_STAND: u64 = 128;
@@ -130,7 +124,7 @@ impl Elections {
         let stirred = self.stirred.notified();
         if self.with(|policy, now_ms| policy.is_calm(now_ms)) && is_idle {
             // Steps fall on the times of the probes.
-            let end = next_tick(Duration::from_millis(CALM_STEP_MS)).deadline();
+            let end = next_tick(Duration::from_millis(policy::CALM_STEP_MS)).deadline();
             tokio::time::timeout_at(end, stirred).await.ok();
         } else {
             sleep_until(last + STEP).await;
@@ -170,7 +164,7 @@ impl Elections {
     }
 
     async fn try_out(self, fellow: Option<Peer>, load: u64) {
-        let rate = async { width::try_out(fellow?, load).await }.await;
+        let rate = async { trial::try_out(fellow?, load).await }.await;
         metrics::counter!("kestrel_raft_link_trials_total").increment(1);
         self.with(|policy, now_ms| policy.trials.ended(rate, now_ms));
     }
@@ -193,7 +187,7 @@ pub async fn release<M: Machine>(raft: &Raft<M>, vote: Vote) -> Result<(), Fatal
 
 /// Runs until Raft stops. It makes connections, so it runs on the group's thread.
 pub async fn run<M: Machine>(replica: Replica<M>, net: Net, health: Health) -> Result<(), Fatal> {
-    width::serve(&net);
+    trial::serve(&net);
     let turn = Notify::new();
     tokio::select! {
         never = resign::when_draining(&replica, health.drain().hold("another leader")) => never,

@@ -62,15 +62,15 @@ mod propose;
 mod queue;
 mod quorum;
 mod read_index;
-mod rejoin;
 mod replica;
 mod scrub;
 mod start;
 mod status;
 mod store;
-mod types;
 mod wire;
 mod witness;
+
+use kestrel_raft_rules::{rejoin, types};
 
 pub use apply::Applied;
 pub use bytes::Bytes;

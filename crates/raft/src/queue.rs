@@ -11,6 +11,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
+pub use crate::types::Priority;
 use crate::{Error, types::LogId};
 
 /// The largest encoded command. A commit carries no legs, but its manifest may list millions of denials.
@@ -30,14 +31,6 @@ const URGENT_SPACING: Duration = Duration::from_millis(1);
 /// and a lone caller, who waits for each answer, never makes a crowd.
 const CROWDED_BYTES: usize = 2 << 10;
 const CROWDED_SPREAD: u32 = 3;
-
-/// How soon a command must be in an entry, and be applied by the followers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Priority {
-    /// It waits for the queue's spacing, and followers hear of its commit with the next entry.
-    Routine,
-    Urgent,
-}
 
 /// A reply to each command, and the entry that held them.
 #[derive(Serialize, Deserialize)]

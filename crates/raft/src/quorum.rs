@@ -4,12 +4,12 @@
 //! replica have rejoined, and otherwise only when `roll_call` has found a quorum that covers the
 //! answer. So a majority that openraft counts has either rejoined throughout, or been checked here.
 
-pub mod incarnations;
 pub mod keeper;
 pub mod mark;
 mod own;
 pub mod roll_call;
-pub mod round;
+
+pub use kestrel_raft_rules::{incarnations, round};
 
 use std::collections::BTreeMap;
 

@@ -82,7 +82,7 @@ async fn confirms(net: &Net, members: &Membership, id: MemberId, boot: BootId, v
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::quorum::round::{Phase, Roll, tests::round};
+    use crate::quorum::round::{Phase, Roll, testing::round};
 
     /// Each member confirms (`y`), denies (`n`), or never replies (`-`).
     fn reach(answers: &str, replies: &str) -> Option<u64> {

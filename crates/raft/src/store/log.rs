@@ -3,10 +3,6 @@
 //! Raft's thread only queues writes, and reads the newest entries from memory. One thread writes
 //! the `files` in that order, and all the appends that queue up during a sync share the next.
 
-mod appender;
-mod files;
-mod format_2;
-mod records;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -22,6 +18,7 @@ use std::{
 };
 
 use kestrel_disk::Loan;
+use kestrel_raft_files::{self as files, format_2, records};
 use openraft::{
     EntryPayload, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},

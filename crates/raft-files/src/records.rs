@@ -14,7 +14,7 @@ use openraft::EntryPayload;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::types::Entry;
+use kestrel_raft_rules::types::Entry;
 
 const HEADER_BYTES: usize = 8;
 pub const TRAILER_BYTES: usize = 8;

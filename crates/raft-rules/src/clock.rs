@@ -310,3 +310,6 @@ impl GroupClock {
         Some([offsets[offsets.len().checked_sub(majority)?], offsets[majority - 1]])
     }
 }
+
+#[cfg(test)]
+mod tests;

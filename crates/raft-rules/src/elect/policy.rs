@@ -9,6 +9,8 @@ use super::{
 };
 use crate::types::{LeaderId, MemberId};
 
+/// The step while the group [is calm](Policy::is_calm). It is far shorter than any timeout.
+pub const CALM_STEP_MS: u64 = 50;
 /// A follower refuses pre-votes for this long after it last heard its leader, plus two round trips.
 const LOYALTY_MS: u64 = 250;
 /// A leader that has been silent for this long has missed a heartbeat.

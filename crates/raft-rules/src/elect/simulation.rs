@@ -181,7 +181,7 @@ impl World {
         is_synced.then(|| policy.saw(*vote, now_ms));
         policy.step(now_ms);
         let oversleeps =
-            policy.is_calm(now_ms) && policy.should_stand(now_ms + super::CALM_STEP_MS);
+            policy.is_calm(now_ms) && policy.should_stand(now_ms + super::policy::CALM_STEP_MS);
         assert!(!oversleeps, "a long step would delay an election");
         if policy.start_trial(0, now_ms).is_some() {
             policy.trials.ended(Some(machine.width), now_ms);

@@ -5,6 +5,10 @@
 //!
 //! A file gets its first entry only once the one before is synced, so only the last can be torn.
 
+mod appender;
+pub mod format_2;
+pub mod records;
+
 use std::{
     collections::VecDeque,
     fs::{self, File},
@@ -21,11 +25,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{
-    appender::Appender,
-    records::{self, damaged},
-};
-use crate::types::{Entry, LogId, Vote};
+use self::{appender::Appender, records::damaged};
+use kestrel_raft_rules::types::{Entry, LogId, Vote};
 
 pub const STATE: &str = "state";
 /// That file is written afresh at this size.
@@ -346,7 +347,7 @@ impl Files {
     }
 }
 
-/// See [`super::Log::cut_at_hole`].
+/// Cuts the last file at a hole that lies past `synced`, and says whether it did.
 pub fn cut_at_hole(folder: &Path, synced: Option<LogId>) -> io::Result<bool> {
     let Some(number) = list(folder)?.pop() else { return Ok(false) };
     let contents = Bytes::from(fs::read(path(folder, number))?);

@@ -103,8 +103,8 @@ impl Round {
     }
 }
 
-#[cfg(test)]
-pub mod tests {
+#[cfg(any(test, feature = "test-utils"))]
+pub mod testing {
     use super::*;
     use crate::rejoin::RecoveryState;
 
@@ -125,6 +125,11 @@ pub mod tests {
         }
         round
     }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{testing::round, *};
 
     fn roll(ids: impl IntoIterator<Item = MemberId>) -> Roll {
         ids.into_iter().map(|id| (id, BootId(id.into()))).collect()

@@ -11,11 +11,8 @@ use bytes::Bytes;
 use raft_log::{RaftLog, codeq};
 use serde::de::DeserializeOwned;
 
-use super::{
-    files::{self, Files, STATE, State},
-    records::damaged,
-};
-use crate::types::{Entry, LogId, Vote};
+use crate::{self as files, Files, STATE, State, records::damaged};
+use kestrel_raft_rules::types::{Entry, LogId, Vote};
 
 /// A field of a record: its length, then its postcard encoding.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,7 +20,7 @@ struct Field<T>(T);
 
 impl<T: serde::Serialize> codeq::Encode for Field<T> {
     fn encode<W: Write>(&self, mut writer: W) -> io::Result<usize> {
-        let bytes = crate::encode(&self.0);
+        let bytes = postcard::to_stdvec(&self.0).map_err(io::Error::other)?;
         writer.write_all(&u32::try_from(bytes.len()).map_err(io::Error::other)?.to_be_bytes())?;
         writer.write_all(&bytes)?;
         Ok(size_of::<u32>() + bytes.len())

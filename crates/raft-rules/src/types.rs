@@ -7,8 +7,7 @@ use openraft::{EntryPayload, type_config::alias};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    queue::Priority,
-    quorum::incarnations::Incarnations,
+    incarnations::Incarnations,
     rejoin::{BootId, Progress},
 };
 
@@ -36,6 +35,14 @@ pub fn member_id(name: &str) -> MemberId {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub name: String,
+}
+
+/// How soon a command must be in an entry, and be applied by the followers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Priority {
+    /// It waits for the queue's spacing, and followers hear of its commit with the next entry.
+    Routine,
+    Urgent,
 }
 
 /// One Raft entry: many commands behind one sync.
