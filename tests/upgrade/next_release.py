@@ -62,7 +62,7 @@ def raise_versions(tree: Tree) -> int:
 
 def add_rule(tree: Tree, version: int) -> None:
     """The first block of the version gives the account 0x5555…55 a nonce, which moves the root."""
-    forks = "crates/rules/src/fork.rs"
+    forks = "crates/protocol/src/fork.rs"
     tree.add_last(forks, "enum Fork", "Marker")
     tree.insert_after(forks, r"fn first_version.*?match self \{", f"Self::Marker => {version},")
     rule = """

@@ -12,7 +12,7 @@ use anyhow::Context;
 use futures::{Stream, StreamExt, stream};
 use kestrel_net::Net;
 use kestrel_protocol::{
-    Position, PublicKey, Role, Submission, ledger::CheckArchived, log::GetLogEnd,
+    Fork, Position, PublicKey, Role, Submission, ledger::CheckArchived, log::GetLogEnd,
     mandates::StandIns,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -232,7 +232,9 @@ impl Records {
         while last_old + 1 < first_new {
             let middle = last_old.midpoint(first_new);
             match self.commit_page(middle, 0).await? {
-                Some(commit) if commit.submission.manifest.version() == 1 => last_old = middle,
+                Some(commit) if !commit.submission.manifest.has(Fork::HoldList) => {
+                    last_old = middle
+                }
                 _ => first_new = middle,
             }
         }

@@ -182,7 +182,8 @@ impl Folder {
         let http = reqwest::Client::builder().no_proxy().build()?;
         for node in self.nodes()?.iter().filter(|node| node.role == Role::Ledger) {
             let status = survey::ask(&http, &node.name, &node.ops).await;
-            if status.and_then(|it| it.details.get("activeVersion")?.as_u64()) >= Some(5) {
+            let active = status.and_then(|it| it.details.get("activeVersion")?.as_u64());
+            if active >= Some(kestrel_protocol::Fork::LedgerSecretRotates.first_version().into()) {
                 let mut secrets = self.checked_secrets()?;
                 secrets.later_secrets.next = Some(random_key().into());
                 files::write_json(&self.path.join(SECRETS), &secrets, Access::Owner)?;

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kestrel_chain::{Block, Diverged, Step, Upgrade, derive};
 use kestrel_net::{Feed, Net, blocking};
-use kestrel_protocol::{Position, Proposal, ledger::FollowLedger, log::FollowLog};
+use kestrel_protocol::{Fork, Position, Proposal, ledger::FollowLedger, log::FollowLog};
 use tokio::time::{error::Elapsed, timeout};
 
 /// The most records of the old log that an upgrade holds at once.
@@ -66,7 +66,7 @@ impl Replay {
             }
         };
         let (commit, mut parent) = (timeout(limit, commit).await?, self.head.clone());
-        if commit.manifest.version() > 1 && parent.needs_upgrade() {
+        if commit.manifest.has(Fork::HoldList) && parent.needs_upgrade() {
             parent = upgrade_unless_silent(&self.net, parent, limit).await?;
         }
         let steps = self.steps.take_until(commit.manifest.end(), limit).await?;

@@ -9,7 +9,7 @@ use kestrel_node::{
     config::{Config, Keys},
 };
 use kestrel_protocol::{
-    Call, PublicKey, Role, SecretKey,
+    Call, Fork, PublicKey, Role, SecretKey,
     ledger::{GetConfirmers, GetHead, Recovery},
     mandates::{GetMandates, Mandate, Mandates, NewKey, Refusal, Signed, Statement},
 };
@@ -57,7 +57,7 @@ impl Signer {
             true => self.read(&GetMandates {}).await?,
             false => Mandates::default(),
         };
-        ensure!(head.active_version >= 4, Refusal::NotActivated);
+        ensure!(Fork::Mandates.is_active_in(head.active_version), Refusal::NotActivated);
         Ok(Roll { keys: self.read(&GetConfirmers).await?, mandates, recovery: head.recovery() })
     }
 

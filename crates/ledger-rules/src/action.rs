@@ -1,7 +1,7 @@
 //! What a party can ask for. Raft entries and history store these, so a new one goes last.
 
 use alloy_primitives::{Address, B256};
-use kestrel_protocol::{Amount, PublicKey, encoding::Extensible};
+use kestrel_protocol::{Amount, Fork, PublicKey, encoding::Extensible};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -97,7 +97,7 @@ impl Action {
     }
 
     /// The protocol version that has to be activated first, if any.
-    pub fn needs_version(&self) -> Option<u32> {
+    pub fn needed_fork(&self) -> Option<Fork> {
         match self {
             Self::AddBank(_)
             | Self::RetireBank(_)
@@ -119,7 +119,7 @@ impl Action {
             | Self::CreateReferencedDeposit(_)
             | Self::Return(_)
             | Self::CreateAllocation { drawer: Drawer { refills: true, .. }, .. }
-            | Self::RotateToken(Party::Approver, _) => Some(4),
+            | Self::RotateToken(Party::Approver, _) => Some(Fork::Administration),
             Self::CreateAllocation { .. }
             | Self::CreateDeposit { .. }
             | Self::Edit(..)

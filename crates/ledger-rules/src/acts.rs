@@ -5,7 +5,7 @@
 
 use alloy_primitives::B256;
 use kestrel_machine::{ReadTables, Tables, decode, encode};
-use kestrel_protocol::encoding::Extensible;
+use kestrel_protocol::{Fork, encoding::Extensible};
 use serde::{Deserialize, Serialize};
 
 use super::{Action, Ledger, Outcome, Party, Restriction, Write, tables::ROOT};
@@ -74,7 +74,7 @@ impl Ledger {
     }
 
     pub(super) fn record_act(&self, deed: Deed, tables: &mut dyn Tables) {
-        if !self.is_active(4) {
+        if !self.has(Fork::ActsAreRecorded) {
             return;
         }
         let last: u64 = tables.get(ROOT, LAST_ROW).map_or(0, |row| decode(&row));
@@ -87,7 +87,7 @@ impl Ledger {
     /// A restore is recorded while the ledger still has its backup's time. Its first command calls this.
     pub(super) fn date_the_restore(&self, tables: &mut dyn Tables) {
         let first = read_acts(self.numbering(Party::Operator).base(), tables).next();
-        if let Some(act) = first.filter(|_| self.is_active(5)) {
+        if let Some(act) = first.filter(|_| self.has(Fork::RestoreIsDated)) {
             let act = Act { time_ms: self.now_ms, ..act };
             tables.put(ROOT, &key(act.number), encode(&Extensible::from(act)));
         }

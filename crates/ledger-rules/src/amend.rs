@@ -4,7 +4,9 @@
 //! next block that opens then carries the amendment, and the blocks before it commit as they are.
 
 use kestrel_machine::Tables;
-use kestrel_protocol::{Amendment, Answer, Manifest, Params, Recoveries, parameter::NewValues};
+use kestrel_protocol::{
+    Amendment, Answer, Fork, Manifest, Params, Recoveries, parameter::NewValues,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -34,15 +36,21 @@ pub(super) struct Versions {
 impl Versions {
     pub fn opening(version: u32) -> Self {
         let head_recoveries = Recoveries::default();
-        Self { active: version, head: version.max(2), head_recoveries, first_v2_block: 0 }
+        Self {
+            active: version,
+            head: version.max(Fork::HoldList.first_version()),
+            head_recoveries,
+            first_v2_block: 0,
+        }
     }
 
-    pub fn raise_to(&mut self, version: u32) {
-        self.active = self.active.max(version);
+    /// Versions 2 and 3 began without the operator.
+    pub fn raise_to(&mut self, fork: Fork) {
+        self.active = self.active.max(fork.first_version());
     }
 
     pub fn move_head(&mut self, manifest: &Manifest) {
-        self.head = manifest.version().max(2);
+        self.head = manifest.version().max(Fork::HoldList.first_version());
         if let Some(amendment) = manifest.amendment() {
             self.head_recoveries = amendment.recoveries;
         }
@@ -50,17 +58,17 @@ impl Versions {
 }
 
 impl Ledger {
-    /// Whether this protocol version, or a later one, has begun.
-    pub fn is_active(&self, version: u32) -> bool {
-        self.versions.active >= version
+    /// Whether the version that brings `fork` has begun.
+    pub fn has(&self, fork: Fork) -> bool {
+        fork.is_active_in(self.versions.active)
     }
 
     pub(super) fn activate(&mut self, version: u32, tables: &mut dyn Tables) {
-        if !self.is_active(version) {
-            self.versions.raise_to(version);
+        if version > self.versions.active {
+            self.versions.active = version;
             self.record_act(Deed::Activated { version }, tables);
             // A recovery under an earlier version may have spread the changes over several blocks.
-            if self.is_active(5) && self.is_closed() && self.list.blocks() == 0 {
+            if self.has(Fork::ReviewHoldsAtOnce) && self.is_closed() && self.list.blocks() == 0 {
                 self.bring_changes_forward(tables);
             }
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use alloy_primitives::Address;
 use kestrel_machine::{ReadTables, Tables, decode, encode};
-use kestrel_protocol::{encoding::Extensible, gateway};
+use kestrel_protocol::{Fork, encoding::Extensible, gateway};
 use serde::{Deserialize, Serialize};
 
 use super::{CommandError, Done, Ledger, Outcome, schedule::WALLETS_PER_BLOCK, tables::ROOT};
@@ -51,7 +51,11 @@ pub fn read_blocked(from: Address, tables: &dyn ReadTables) -> impl Iterator<Ite
 impl Ledger {
     /// All that a review decides must hold from the first new block.
     pub(super) fn wallets_per_block(&self) -> usize {
-        if self.is_closed() && self.is_active(5) { MAX_BLOCKED as usize } else { WALLETS_PER_BLOCK }
+        if self.is_closed() && self.has(Fork::ReviewHoldsAtOnce) {
+            MAX_BLOCKED as usize
+        } else {
+            WALLETS_PER_BLOCK
+        }
     }
 
     /// For when the editions that wait have been given other blocks.

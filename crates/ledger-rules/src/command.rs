@@ -2,7 +2,7 @@
 
 use kestrel_machine::{Step, Tables};
 use kestrel_protocol::{
-    Position, Submission,
+    Fork, Position, Submission,
     activation::{Activate, KnownVersion},
     encoding::Extensible,
     holds::{ExtendHolds, Extended, Object, ReportOrder, StoredExtension},
@@ -181,7 +181,7 @@ impl Ledger {
                 Reply::Nothing
             }
             Command::BeginVersion3 => {
-                self.versions.raise_to(3);
+                self.versions.raise_to(Fork::LogRecoveries);
                 Reply::Nothing
             }
             Command::Activate(call) => {

@@ -9,8 +9,11 @@
 use std::collections::BTreeMap;
 
 use kestrel_machine::Tables;
-use kestrel_protocol::holds::{Loss, Object, ReportOrder};
 use kestrel_protocol::order::RunOrder;
+use kestrel_protocol::{
+    Fork,
+    holds::{Loss, Object, ReportOrder},
+};
 use serde::{Deserialize, Serialize};
 
 use super::{About, BankId, CommandError, Done, Kind, Ledger, Outcome, Party, hold_list::Listed};
@@ -60,13 +63,13 @@ impl Ledger {
             let before = self.holds_tip();
             let floor_ms = self.schedule.at(self.head.number + 1).params.floor_ms();
             self.lapse_holds_within(floor_ms, tables);
-            self.has_lapsed_early = self.is_active(3) && self.holds_tip() != before;
+            self.has_lapsed_early = self.has(Fork::OneEarlyLapse) && self.holds_tip() != before;
         }
     }
 
     /// Ends the holds from `index` on, and with them their blocks.
     pub(super) fn lose_blocks(&mut self, index: u64, tables: &mut dyn Tables) {
-        if !self.is_active(5) {
+        if !self.has(Fork::OrderIsKept) {
             self.cut_back(index, tables);
         } else if index < self.list.lost_from().unwrap_or(self.list.tip().len) {
             self.mark_lost(Loss { from: index, is_recovery: false }, tables);

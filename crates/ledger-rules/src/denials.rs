@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use alloy_primitives::B256;
 use indexmap::IndexMap;
 use kestrel_machine::{ReadTables, Tables};
-use kestrel_protocol::{Answer, Denial, Leg, LegKind, Reason};
+use kestrel_protocol::{Answer, Denial, Fork, Leg, LegKind, Reason};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -71,7 +71,7 @@ impl Ledger {
         let allocation = self.allocation(id, tables)?;
         let banks = [allocation.owner, allocation.recipient()?];
         let may_draw = allocation.drawer.address.is_none_or(|named| named == leg.sender);
-        Some(match self.is_active(5) && may_draw {
+        Some(match self.has(Fork::DrawersDenials) && may_draw {
             true => Note::DeniedToDrawer { id, banks },
             false => Note::DeniedOn { id, banks },
         })

@@ -2,7 +2,7 @@
 
 use alloy_primitives::{B256, keccak256};
 use kestrel_machine::{Tables, encode};
-use kestrel_protocol::Amount;
+use kestrel_protocol::{Amount, Fork};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -187,7 +187,7 @@ impl Ledger {
         let begins_to_wait = allocation.state() == State::Closing
             && self.book.open(id).is_some_and(|old| old.state() != State::Closing);
         // Under version 1 the holds set the deadline.
-        if begins_to_wait && self.is_active(2) {
+        if begins_to_wait && self.has(Fork::HoldList) {
             allocation.closes_by_ms = self.now_ms + self.hold_time().present_ms;
         }
         let owner = self.account_mut(allocation.owner);

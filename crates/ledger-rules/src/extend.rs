@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kestrel_machine::{ReadTables, Tables};
 use kestrel_protocol::{
-    Answer, Leg, Position, Question,
+    Answer, Fork, Leg, Position, Question,
     gateway::MAX_RECIPIENT_BYTES,
     holds::{ExtendHolds, Extended, HoldEntry, Stopped, latest_end_ms, timely_end_ms},
 };
@@ -144,7 +144,9 @@ impl Ledger {
                 let judged = judged.and_then(|()| self.check_leg_budget(&legs.legs));
                 Ok(judged.map_or_else(Answer::Denied, |()| Answer::Held))
             }
-            (Question::Close(_), Answer::Closed) if self.is_active(5) => Ok(Answer::Closed),
+            (Question::Close(_), Answer::Closed) if self.has(Fork::OrderIsKept) => {
+                Ok(Answer::Closed)
+            }
             _ => Err(Stopped::BadQuestion),
         }
     }
@@ -165,7 +167,7 @@ impl Ledger {
         let earliest_ms = if self.fences_by_time() { self.earliest_end_ms() } else { 0 };
         // Verifiers check the record's timestamp, so a block commits only with a time that had come.
         // Nobody may have checked the question that a kept end answered.
-        let timely_ms = match self.is_active(3) {
+        let timely_ms = match self.has(Fork::TimelyEnds) {
             true => timely_end_ms(params, timestamp_ms.max(self.now_ms)).max(earliest_ms),
             false => u64::MAX,
         };
@@ -204,7 +206,7 @@ impl Ledger {
         tables: &dyn ReadTables,
     ) {
         let note = match (&question, &answer) {
-            _ if !self.is_active(4) => Note::None,
+            _ if !self.has(Fork::DenialsAreTold) => Note::None,
             (Question::Legs { legs, .. }, Answer::Held) => Note::HeldFor(legs.tx),
             (Question::Legs { legs, .. }, Answer::Denied(denial)) => {
                 self.note_denial(&legs.legs, *denial, tables).unwrap_or_default()

@@ -7,7 +7,7 @@
 
 use alloy_primitives::B256;
 use kestrel_machine::{ReadTables, Tables, decode, encode};
-use kestrel_protocol::{Leg, StoredSubmission, Submission};
+use kestrel_protocol::{Fork, Leg, StoredSubmission, Submission};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -115,7 +115,7 @@ impl Ledger {
             (Piece { block_number, settled_at_ms, legs }, piece_key(block_number, unfiled.pieces));
         let row = self.history.put(Key(Subject::Legs, &key), &encode(&piece), self.now_ms, tables);
         for Held { leg, owner, payee, .. } in &piece.legs {
-            let parties = self.is_active(3).then_some((*owner, *payee));
+            let parties = self.has(Fork::SettlementParties).then_some((*owner, *payee));
             self.history.index(Key(Subject::Settlement, leg.id.as_slice()), row, parties, tables);
         }
         unfiled.pieces += 1;

@@ -2,7 +2,7 @@
 
 use kestrel_machine::ReadTables;
 use kestrel_protocol::{
-    HoldPoint, NodeTag,
+    Fork, HoldPoint, NodeTag,
     holds::HoldUpdate,
     ledger::{FollowLedger, Heartbeat, LedgerUpdate},
 };
@@ -33,7 +33,7 @@ impl Ledger {
             active_version: self.versions.active,
             may_have_mandates: !self.standings.by_name.is_empty(),
             terms: Some(self.schedule.terms(self.next_block())),
-            first_v2_block: self.is_active(2).then_some(self.versions.first_v2_block),
+            first_v2_block: self.has(Fork::HoldList).then_some(self.versions.first_v2_block),
         }
     }
 

@@ -6,7 +6,7 @@
 //! its allocation, and never moves. `journal/slow-proofs.md` compares the alternatives.
 
 use kestrel_machine::{ReadTables, Tables, decode, encode};
-use kestrel_protocol::{Manifest, encoding::Extensible};
+use kestrel_protocol::{Fork, Manifest, encoding::Extensible};
 use serde::{Deserialize, Serialize};
 
 use super::{CommandError, Done, Ledger, Outcome, tables::ROOT};
@@ -59,7 +59,8 @@ impl HoldTimer {
 
 impl Ledger {
     pub fn hold_time(&self) -> HoldTime {
-        let is_chosen = self.is_active(5) && self.hold_timer.chosen.usual_ms.is_some();
+        let is_chosen =
+            self.has(Fork::HoldTimeCoversProofs) && self.hold_timer.chosen.usual_ms.is_some();
         let least_ms = if is_chosen { self.hold_for_slower_blocks_ms() } else { 0 };
         self.hold_timer.times(self.params().hold_ms, least_ms)
     }
@@ -77,7 +78,7 @@ impl Ledger {
     }
 
     pub(super) fn double_hold_time(&mut self, tables: &mut dyn Tables) {
-        if self.is_active(4) {
+        if self.has(Fork::HoldTimeDoubles) {
             let HoldTime { present_ms, cap_ms, .. } = self.hold_time();
             self.set_doublings(self.hold_timer.doublings + u32::from(present_ms < cap_ms), tables);
         }

@@ -7,7 +7,7 @@ use std::{
 
 use alloy_primitives::B256;
 use kestrel_machine::{Machine, ReadTables, Table, Tables};
-use kestrel_protocol::{Amount, Params, Position, PublicKey, gateway::GENESIS_RUNNING_HASH};
+use kestrel_protocol::{Amount, Fork, Params, Position, PublicKey, gateway::GENESIS_RUNNING_HASH};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -260,7 +260,9 @@ impl Ledger {
     pub(super) fn advance(&mut self, now_ms: u64, tables: &mut dyn Tables) {
         self.seen.skipped.note(self.now_ms, now_ms);
         // No command comes during an election or an outage, so time stops at a deadline inside one.
-        if let Some(deadline_ms) = self.deadline_before(now_ms).filter(|_| self.is_active(5)) {
+        if let Some(deadline_ms) =
+            self.deadline_before(now_ms).filter(|_| self.has(Fork::TimeStopsAtDeadlines))
+        {
             self.now_ms = self.now_ms.max(deadline_ms);
             self.lapse_holds_within(0, tables);
         }
@@ -268,13 +270,16 @@ impl Ledger {
         self.leave_v1(tables);
         self.book.save(ROWS_SAVED_PER_COMMAND, tables);
         self.file_if_due(tables);
-        if self.is_active(3) {
+        if self.has(Fork::ReviewIsDated) {
             if self.restores.review_began_ms.is_none() {
                 self.date_the_restore(tables);
             }
             self.restores.review_began_ms.get_or_insert(self.now_ms);
         }
-        self.lapse_holds_within(if self.is_active(3) { LAPSE_AHEAD_MS } else { 0 }, tables);
+        self.lapse_holds_within(
+            if self.has(Fork::LapseAhead) { LAPSE_AHEAD_MS } else { 0 },
+            tables,
+        );
         if self.edit_wait.is_overdue(self.now_ms) {
             self.end_edit_wait(tables);
         }

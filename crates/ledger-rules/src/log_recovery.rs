@@ -9,7 +9,7 @@
 //! Protocol version 3 instead gives every later block an end that no earlier one can have had.
 
 use kestrel_machine::Tables;
-use kestrel_protocol::{holds::Loss, ledger::LogRecovery};
+use kestrel_protocol::{Fork, holds::Loss, ledger::LogRecovery};
 
 use super::{Ledger, hold_list::Listed};
 
@@ -39,12 +39,12 @@ impl Ledger {
 
     /// Whether a later end, and not an amendment, sets new blocks apart from abandoned ones.
     pub(super) fn fences_by_time(&self) -> bool {
-        self.versions.active == 3
+        self.has(Fork::LogRecoveries) && !self.has(Fork::AmendmentsNameRecoveries)
     }
 
     pub(super) fn note_log_recovery(&mut self, log: Option<LogRecovery>, tables: &mut dyn Tables) {
         let forced_s = log.map(|log| log.forced_s);
-        self.versions.raise_to(3);
+        self.versions.raise_to(Fork::LogRecoveries);
         if std::mem::replace(&mut self.fencing.log_forced_s, forced_s) != forced_s {
             self.abandon_blocks(log.map_or(0, |log| log.now_ms), tables);
         }
@@ -60,7 +60,7 @@ impl Ledger {
             self.fencing.earliest_end_ms = self.fencing.earliest_end_ms.max(next_ms);
         }
         let from = self.list.root.head.len;
-        if !self.is_active(5) || from == self.list.tip().len {
+        if !self.has(Fork::OrderIsKept) || from == self.list.tip().len {
             self.cut_back(from, tables);
         } else if !self.list.is_abandoned() {
             self.mark_lost(Loss { from, is_recovery: true }, tables);
@@ -71,7 +71,7 @@ impl Ledger {
 
     pub(super) fn bring_changes_forward(&mut self, tables: &mut dyn Tables) {
         self.schedule.bring_forward(self.next_block(), self.wallets_per_block());
-        if self.is_active(5) {
+        if self.has(Fork::ReviewHoldsAtOnce) {
             self.renumber_blockings(tables);
         }
     }

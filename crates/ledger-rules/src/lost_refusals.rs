@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use kestrel_machine::{ReadTables, Tables, decode, encode};
-use kestrel_protocol::{Amendment, TxHash, undone::KeepRefused};
+use kestrel_protocol::{Amendment, Fork, TxHash, undone::KeepRefused};
 
 use super::{Ledger, tables::ROOT};
 
@@ -28,7 +28,7 @@ impl Ledger {
     /// Outside a review, an rpc node has no say in what may run.
     pub fn is_news(&self, report: &KeepRefused) -> bool {
         self.is_closed()
-            && self.is_active(5)
+            && self.has(Fork::RefusalsAreKept)
             && report.after == self.recovery()
             && self.lost_refusals.len() < Amendment::MAX_REFUSED
             && !report.hashes.is_subset(&self.lost_refusals)

@@ -10,7 +10,7 @@ use std::{
 use alloy_primitives::B256;
 use kestrel_machine::{ReadTables, Tables, decode, encode};
 use kestrel_protocol::{
-    PublicKey,
+    Fork, PublicKey,
     encoding::Extensible,
     mandates::{
         Absence, Accepted, Cover, Covers, FEWEST_PARTICIPANTS, MAX_DEPUTIES, Mandate, Mandates,
@@ -121,7 +121,7 @@ impl Ledger {
         is_rationed: bool,
     ) -> Result<Novelty, Refusal> {
         let (participant, recovery, sequence) = signed.statement.place();
-        if !self.is_active(4) {
+        if !self.has(Fork::Mandates) {
             return Err(Refusal::NotActivated);
         }
         let key = self.confirmers.keys.get(participant).ok_or(Refusal::UnknownParticipant)?;

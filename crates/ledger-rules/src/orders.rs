@@ -5,7 +5,7 @@
 
 use alloy_primitives::B256;
 use kestrel_machine::Tables;
-use kestrel_protocol::parameter::Parameter;
+use kestrel_protocol::{Fork, parameter::Parameter};
 use serde::{Deserialize, Serialize};
 
 use super::{Action, CommandError, Ledger, Outcome, Party, Rotation, Waiting, Write};
@@ -54,7 +54,7 @@ impl Ledger {
     /// active. The earlier rules are frozen, so it is the API that turns such an act away.
     pub fn awaits_version_5(&self, action: &Action) -> bool {
         match action {
-            _ if self.is_active(5) => false,
+            _ if self.has(Fork::TwoOfficers) => false,
             _ if self.is_order(action) => true,
             Action::RotateToken(Party::Bank(_), _) => {
                 !self.has_approver() && !self.genesis_config.single_officer

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use alloy_primitives::B256;
 use kestrel_machine::Tables;
-use kestrel_protocol::{gateway::MAX_RECIPIENT_BYTES, judge::Bank};
+use kestrel_protocol::{Fork, gateway::MAX_RECIPIENT_BYTES, judge::Bank};
 use serde::{Deserialize, Serialize};
 
 use super::{Account, CommandError, Done, Kind, Ledger, Outcome, updates::Feed};
@@ -165,7 +165,7 @@ impl Ledger {
     }
 
     pub(super) fn add_bank(&mut self, new: &NewBank, tables: &mut dyn Tables) -> Outcome {
-        match self.is_active(5) {
+        match self.has(Fork::DistinctSpellings) {
             true => self.registry.check_new_spelling(&new.name)?,
             false => self.registry.check_new_name(&new.name)?,
         }

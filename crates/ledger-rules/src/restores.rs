@@ -7,7 +7,10 @@
 //! operator has reviewed them and reopened the ledger.
 
 use kestrel_machine::{ReadTables, Tables};
-use kestrel_protocol::ledger::{Heartbeat, Recovery};
+use kestrel_protocol::{
+    Fork,
+    ledger::{Heartbeat, Recovery},
+};
 use serde::{Deserialize, Serialize};
 
 use super::{About, Deed, Kind, Ledger, Party, read_acts, read_proposal, sources::Changes};
@@ -204,7 +207,9 @@ impl Ledger {
         let base = match generation > self.restores.generation {
             true => generation.saturating_mul(NUMBERS_PER_GENERATION),
             // Release 0.2.0 may have applied a recovery of running replicas, by its own rule.
-            false => self.base_after_recovery(unix_s, named.is_some() || self.is_active(3)),
+            false => {
+                self.base_after_recovery(unix_s, named.is_some() || self.has(Fork::LogRecoveries))
+            }
         };
         let jump = Jump { base, foreign_after: self.base_at(self.now_ms / 1000) };
         self.restores.generation = self.restores.generation.max(generation);
@@ -257,7 +262,7 @@ impl Ledger {
         // A hold may be for a bank that was frozen later. The blocks in flight are made afresh.
         self.abandon_blocks(0, tables);
         self.end_every_mandate(tables);
-        if self.is_active(3) {
+        if self.has(Fork::LogRecoveries) {
             // What was lost may include a recovery of the log, or the log may be about to have one.
             (self.fencing.log_forced_s, self.restores.review_began_ms) = (None, None);
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use alloy_primitives::{Address, B256, keccak256};
 use kestrel_machine::{ReadTables, Tables, decode, encode};
 use kestrel_protocol::{
-    BlockHash,
+    BlockHash, Fork,
     holds::{Extended, Stopped},
     ledger::Recovery,
 };
@@ -109,7 +109,7 @@ impl Ledger {
             Action::RotateOwnToken(_) => self.has_approver(),
             ref action => action.only_restricts(),
         };
-        self.is_closed() && !write.party.is_officer() && !(self.is_active(5) && is_safe)
+        self.is_closed() && !write.party.is_officer() && !(self.has(Fork::CarryOver) && is_safe)
     }
 
     /// What a builder is told, if the ledger is closed.
@@ -125,7 +125,7 @@ impl Ledger {
     pub fn awaits_carry_over(&self, tables: &dyn ReadTables) -> Option<Recovery> {
         let carried = || tables.get(ROOT, CARRIED_ROW).map(|row| decode::<Recovery>(&row));
         Some(self.recovery())
-            .filter(|it| self.is_closed() && self.is_active(5) && carried() != Some(*it))
+            .filter(|it| self.is_closed() && self.has(Fork::CarryOver) && carried() != Some(*it))
     }
 
     /// Whether a review must not end by default with no record of the lost history. A devnet is
@@ -150,7 +150,7 @@ impl Ledger {
     pub fn doubts_token(&self, party: Party, tables: &dyn ReadTables) -> bool {
         self.is_closed()
             && self.needs_lost_history()
-            && (!self.is_active(5) || self.awaits_carry_over(tables).is_some())
+            && (!self.has(Fork::CarryOver) || self.awaits_carry_over(tables).is_some())
             && !self.has_new_token(party, tables)
     }
 

@@ -13,7 +13,7 @@ use std::{
 use alloy_primitives::B256;
 use kestrel_machine::{ReadTables, Tables, decode, encode};
 use kestrel_protocol::{
-    Amount, PublicKey, Recoveries, activation::KnownVersion, encoding::Extensible,
+    Amount, Fork, PublicKey, Recoveries, activation::KnownVersion, encoding::Extensible,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -137,7 +137,7 @@ impl Ledger {
         }
         match read(SECOND_ROW, tables) {
             Some(row) => self.take_second_row(row, tables),
-            None if !self.is_active(2) => self.read_v1_rows(tables),
+            None if !self.has(Fork::HoldList) => self.read_v1_rows(tables),
             None => {}
         }
         if let Some(row) = read(THIRD_ROW, tables) {
@@ -165,17 +165,17 @@ impl Ledger {
 
     pub(super) fn write_rows(&mut self, tables: &mut dyn Tables) {
         tables.put(ROOT, FIRST_ROW, encode(&self.first_row()));
-        if !self.is_active(2) {
+        if !self.has(Fork::HoldList) {
             return self.write_v1_rows(tables);
         }
         self.book.save(usize::MAX, tables);
         self.list.checkpoint(tables);
         self.feeds.iter_mut().for_each(|feed| feed.save_unfinished(Feed::row, tables));
         tables.put(ROOT, SECOND_ROW, encode(&self.second_row()));
-        if self.is_active(3) {
+        if self.has(Fork::LogRecoveries) {
             tables.put(ROOT, THIRD_ROW, encode(&self.third_row()));
         }
-        if self.is_active(4) {
+        if self.has(Fork::Activation) {
             let Versions { active, head_recoveries, .. } = self.versions;
             let active = active.try_into().expect("only a known version is activated");
             let row = Extensible::from(VersionsRow { active, head_recoveries });
@@ -251,7 +251,7 @@ impl Ledger {
 
     /// Also loads the hold list, the book and the feeds, which have rows of their own.
     fn take_second_row(&mut self, row: SecondRow, tables: &dyn ReadTables) {
-        self.versions.raise_to(2);
+        self.versions.raise_to(Fork::HoldList);
         self.versions.first_v2_block = row.first_v2_block;
         self.restores.generation = row.generation;
         self.restores.kept = row.jumps.into_owned();
@@ -280,7 +280,7 @@ impl Ledger {
     }
 
     fn take_third_row(&mut self, row: ThirdRow) {
-        self.versions.raise_to(3);
+        self.versions.raise_to(Fork::LogRecoveries);
         self.versions.head = row.head_version;
         self.fencing.log_forced_s = row.log_forced_s;
         self.fencing.earliest_end_ms = row.earliest_end_ms;

@@ -2,7 +2,7 @@
 
 use alloy_primitives::B256;
 use kestrel_machine::{ReadTables, Tables, decode, encode};
-use kestrel_protocol::{BlockHash, encoding::Extensible};
+use kestrel_protocol::{BlockHash, Fork, encoding::Extensible};
 use serde::{Deserialize, Serialize};
 
 use super::{CommandError, Date, Done, Kind, Ledger, Outcome, Party, tables::ROOT};
@@ -58,7 +58,9 @@ impl Ledger {
 
     /// The operator's files may have every secret of genesis, so those lose rights once there are two officers.
     pub(super) fn distrusts_first_secrets(&self) -> bool {
-        self.is_active(5) && !self.genesis_config.single_officer && self.has_two_officers()
+        self.has(Fork::TwoOfficers)
+            && !self.genesis_config.single_officer
+            && self.has_two_officers()
     }
 
     /// Whether it only reads.
@@ -76,8 +78,9 @@ impl Ledger {
 
     /// The banks that can write now, and could not once version 5 is active.
     pub fn locked_out_by_version_5(&self) -> Vec<String> {
-        let locks =
-            !self.is_active(5) && !self.genesis_config.single_officer && self.has_two_officers();
+        let locks = !self.has(Fork::TwoOfficers)
+            && !self.genesis_config.single_officer
+            && self.has_two_officers();
         let banks = self.unclaimed().filter(|_| locks);
         banks.map(|(_, bank)| self.registry.name(*bank).to_owned()).collect()
     }
@@ -125,7 +128,7 @@ impl Ledger {
     ) -> Outcome {
         self.check_new_token(hash, tables)?;
         // Rotations from before version 3 must replay as they applied.
-        if self.is_active(3) {
+        if self.has(Fork::TokensRetire) {
             for (old, _) in self.tokens.iter().filter(|(_, holder)| **holder == party) {
                 retire(old, party, tables);
             }

@@ -2,7 +2,7 @@
 
 use alloy_primitives::B256;
 use kestrel_machine::{ReadTables, Tables, decode, encode};
-use kestrel_protocol::{Position, PublicKey};
+use kestrel_protocol::{Fork, Position, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -62,7 +62,7 @@ impl Ledger {
     }
 
     pub fn check_version(&self, action: &Action) -> Result<(), CommandError> {
-        let is_known = action.needs_version().is_none_or(|version| self.is_active(version));
+        let is_known = action.needed_fork().is_none_or(|fork| self.has(fork));
         is_known.then_some(()).ok_or(CommandError::NotActivated)
     }
 
@@ -95,7 +95,7 @@ impl Ledger {
         }
         let outcome = match write.party {
             Party::Bank(bank) => self.act_for_bank(bank, write, tables),
-            Party::Operator if self.is_active(5) && self.is_order(&write.action) => {
+            Party::Operator if self.has(Fork::TwoOfficers) && self.is_order(&write.action) => {
                 self.request_order(write, tables)
             }
             Party::Operator => self.act_for_operator(&write.action, write.token_hash, tables),
@@ -177,8 +177,8 @@ impl Ledger {
             // The operator could otherwise make itself the second officer.
             Action::RotateToken(Party::Approver, _) => Err(CommandError::Forbidden),
             &Action::RotateToken(Party::Bank(bank), hash)
-                if (self.is_active(4) && self.has_approver())
-                    || (self.is_active(5) && !self.genesis_config.single_officer) =>
+                if (self.has(Fork::Takeovers) && self.has_approver())
+                    || (self.has(Fork::TwoOfficers) && !self.genesis_config.single_officer) =>
             {
                 self.request_takeover(Party::Operator, bank, hash, secret, tables)
             }

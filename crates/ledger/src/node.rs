@@ -6,6 +6,7 @@ use anyhow::Context;
 use futures::future::join;
 use kestrel_net::threads;
 use kestrel_node::{Health, Node};
+use kestrel_protocol::Fork;
 use kestrel_raft::Replica;
 use kestrel_retention::{Retention, open_archive};
 use metrics::gauge;
@@ -107,7 +108,7 @@ async fn keep_time(replica: &Replica<Ledger>) -> ! {
         }
         let due = |ledger: &Ledger| {
             // Every node that can call this one knows version 3. Later ones wait for the operator.
-            if !ledger.is_active(3) {
+            if !ledger.has(Fork::LogRecoveries) {
                 return Some(Command::BeginVersion3);
             }
             (wait_ms(ledger) == 0).then_some(Command::Tick)

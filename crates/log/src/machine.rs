@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    NodeTag, Params, Position,
+    Fork, NodeTag, Params, Position,
     activation::KnownVersion,
     batch::{Batch, PackedTxs},
     encoding::Extensible,
@@ -282,6 +282,11 @@ impl Log {
         }
     }
 
+    /// Whether the version that brings `fork` has begun. Only versions from 4 on are activated.
+    pub fn has(&self, fork: Fork) -> bool {
+        self.activated().is_some_and(|version| fork.is_active_in(version))
+    }
+
     pub fn terms(&self) -> LogTerms {
         self.terms
     }
@@ -333,7 +338,7 @@ impl Log {
     /// that suit a high rate of ordinary ones give a flood of large ones no more.
     fn has_enough_like(&self, txs: &PackedTxs) -> bool {
         let excess = |(count, bytes): (u64, u64)| bytes.saturating_sub(count * ORDINARY_TX_BYTES);
-        let most_bytes = match self.activated() >= Some(5) {
+        let most_bytes = match self.has(Fork::LargeTxsGetHalf) {
             true => MOST_EXCESS_BYTES.min(self.terms.backlog_bytes / 2),
             false => MOST_EXCESS_BYTES,
         };

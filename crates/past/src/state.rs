@@ -16,7 +16,7 @@ use std::{path::Path, sync::Arc};
 use alloy_primitives::{Address, B256, U256};
 use kestrel_chain::{AccountView, Ancestors, Block, BlockEnv, Replaced, StateView};
 use kestrel_disk::{Batch, Slice, Table};
-use kestrel_protocol::{BlockHash, Params};
+use kestrel_protocol::{BlockHash, Fork, Params};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -204,7 +204,7 @@ impl PastState {
             check_hash(rows, base)?;
             let rules = rows.get(BLOCKS, &block_key(RULES, number))?;
             // Version 2 wiped slots of the gateway that nobody can name.
-            let rules = rules.filter(|rules: &Rules| rules.version > 1);
+            let rules = rules.filter(|rules: &Rules| Fork::HoldList.is_active_in(rules.version));
             let Rules { timestamp, version, params } = rules.ok_or(PastError::Lacking)?;
             let ancestors = Ancestors::new(number, Arc::default());
             let env =

@@ -12,14 +12,14 @@ use std::{
 use alloy_primitives::Address;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Params, TxHash};
+use crate::{Fork, Params, TxHash};
 
 /// The rules from one block on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Amendment {
     pub version: u32,
     pub params: Arc<Params>,
-    /// It is the default before [`Recoveries::FIRST_VERSION`].
+    /// It is the default before [`Fork::AmendmentsNameRecoveries`].
     pub recoveries: Recoveries,
     /// The wallets that it blocks (true) and unblocks. It has none before that version either.
     pub wallets: Arc<BTreeMap<Address, bool>>,
@@ -40,7 +40,10 @@ impl Amendment {
 
     /// Names these recoveries, if its version can.
     pub fn after(self, recoveries: Recoveries) -> Self {
-        if self.version < Recoveries::FIRST_VERSION { self } else { Self { recoveries, ..self } }
+        match Fork::AmendmentsNameRecoveries.is_active_in(self.version) {
+            true => Self { recoveries, ..self },
+            false => self,
+        }
     }
 }
 
@@ -55,8 +58,6 @@ pub struct Recoveries {
 }
 
 impl Recoveries {
-    /// The first protocol version whose amendments name recoveries.
-    pub const FIRST_VERSION: u32 = 4;
     /// Every restore drill runs as this generation, which no real chain reaches. Each role learns
     /// and stores the generation anyway, so none can forget that it belongs to a drill.
     pub const DRILL_GENERATION: u64 = 23_001;
@@ -82,11 +83,14 @@ struct Json {
 impl Serialize for Amendment {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let Self { version, params, recoveries, wallets, refused } = self;
-        match *version {
-            _ if to.is_human_readable() => Json::serialize(self, to),
-            ..Recoveries::FIRST_VERSION => (version, params).serialize(to),
-            Recoveries::FIRST_VERSION => (version, params, recoveries, wallets).serialize(to),
-            _ => (version, params, recoveries, wallets, refused).serialize(to),
+        if to.is_human_readable() {
+            Json::serialize(self, to)
+        } else if Fork::RefusalsAreKept.is_active_in(*version) {
+            (version, params, recoveries, wallets, refused).serialize(to)
+        } else if Fork::AmendmentsNameRecoveries.is_active_in(*version) {
+            (version, params, recoveries, wallets).serialize(to)
+        } else {
+            (version, params).serialize(to)
         }
     }
 }
@@ -114,16 +118,16 @@ impl<'de> de::Visitor<'de> for ByVersion {
         let missing = <A::Error as de::Error>::missing_field;
         let version = fields.next_element()?.ok_or_else(|| missing("version"))?;
         let params = fields.next_element()?.ok_or_else(|| missing("params"))?;
-        let (recoveries, wallets) = match version {
-            ..Recoveries::FIRST_VERSION => Default::default(),
-            _ => (
+        let (recoveries, wallets) = match Fork::AmendmentsNameRecoveries.is_active_in(version) {
+            false => Default::default(),
+            true => (
                 fields.next_element()?.ok_or_else(|| missing("recoveries"))?,
                 fields.next_element()?.ok_or_else(|| missing("wallets"))?,
             ),
         };
-        let refused = match version {
-            ..=Recoveries::FIRST_VERSION => Default::default(),
-            _ => fields.next_element()?.ok_or_else(|| missing("refused"))?,
+        let refused = match Fork::RefusalsAreKept.is_active_in(version) {
+            false => Default::default(),
+            true => fields.next_element()?.ok_or_else(|| missing("refused"))?,
         };
         Ok(Amendment { version, params, recoveries, wallets, refused })
     }

@@ -8,9 +8,6 @@ use alloy_primitives::B256;
 
 use crate::TxHash;
 
-/// The first protocol version whose manifests have the digest.
-pub const FIRST_VERSION: u32 = 4;
-
 /// These and the digest before them fill one block of BLAKE3.
 const GROUP: usize = 4;
 

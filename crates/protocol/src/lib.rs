@@ -21,6 +21,7 @@ mod block;
 mod call;
 mod changes;
 pub mod encoding;
+mod fork;
 pub mod gateway;
 pub mod genesis;
 pub mod hashes;
@@ -50,6 +51,7 @@ pub use attest::{Confirmation, Proof};
 pub use block::{BlockHash, BlockHeader, GatewayProof, Proposal, StoredSubmission, Submission};
 pub use call::{Call, NodeTag, Role};
 pub use changes::{AccountChange, Changes};
+pub use fork::Fork;
 pub use genesis::{Genesis, LegPolicy, Params};
 pub use holds::{Answer, Denial, HoldPoint, Question};
 pub use keys::{PublicKey, SecretKey, Signature};
@@ -62,4 +64,4 @@ pub use reason::Reason;
 ///
 /// A chain's own version is replicated state, so no state machine may read this while it applies a
 /// command. Calls between nodes and stored files have version numbers of their own.
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;

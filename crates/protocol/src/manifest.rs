@@ -7,7 +7,7 @@ use alloy_primitives::{B256, keccak256};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::order::RunOrder;
-use crate::{Amendment, Denial, HoldPoint, Position, v1};
+use crate::{Amendment, Denial, Fork, HoldPoint, Position, v1};
 
 /// A header's `extraData` is its manifest's [hash](Manifest::hash).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +73,11 @@ impl Manifest {
                 keccak256(bytes)
             }
         }
+    }
+
+    /// Whether the block ran with `fork`.
+    pub fn has(&self, fork: Fork) -> bool {
+        fork.is_active_in(self.version())
     }
 
     /// The protocol version under which the block ran.

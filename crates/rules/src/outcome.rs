@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use alloy_eips::eip4895::Withdrawal;
 use alloy_primitives::{Address, B256, Bloom, Log};
-use kestrel_protocol::hashes::{self, BlockDigest};
+use kestrel_protocol::hashes::BlockDigest;
 use kestrel_protocol::holds::HoldEntry;
 use kestrel_protocol::order::LateRun;
 use kestrel_protocol::result::{self, DeniedLegs, Grounds};
-use kestrel_protocol::{Answer, Manifest, ManifestV2, Position, Question, Reason, TxLegs, VERSION};
+use kestrel_protocol::{
+    Answer, Fork, Manifest, ManifestV2, Position, Question, Reason, TxLegs, VERSION,
+};
 
 use crate::meter::{Work, weights};
 use crate::tx::Summary;
@@ -112,7 +114,7 @@ pub struct Outcome {
 impl Outcome {
     /// The manifest of a block past version 1.
     pub fn manifest(&self, parent: &Manifest) -> ManifestV2 {
-        debug_assert!((2..=VERSION).contains(&self.env.version));
+        debug_assert!(self.env.has(Fork::HoldList) && self.env.version <= VERSION);
         let mut manifest = ManifestV2 {
             version: self.env.version,
             end: self.end.position,
@@ -142,7 +144,7 @@ impl Outcome {
     }
 
     fn hashes(&self, parent_hashes: B256) -> B256 {
-        if self.env.version < hashes::FIRST_VERSION {
+        if !self.env.has(Fork::HashesAreDigested) {
             return B256::ZERO;
         }
         let refused = self.body.refusals.iter().map(|refusal| refusal.tx.hash);

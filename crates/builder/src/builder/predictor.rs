@@ -1,7 +1,7 @@
 //! Answering execution's questions as Harrowgate should.
 
 use kestrel_chain::{Chain, Predictor};
-use kestrel_protocol::{Amendment, Answer, LegPolicy, Question};
+use kestrel_protocol::{Amendment, Answer, Fork, LegPolicy, Question};
 
 use super::book::Book;
 use super::ends::Ends;
@@ -20,7 +20,8 @@ pub struct Predictions<'a> {
 /// only names a recovery is not predicted, which costs a round trip.
 pub fn due_amendment(chain: &Chain) -> Option<Amendment> {
     let version = chain.ledger().protocol_version;
-    let is_due = chain.tip().manifest.version().max(2) < version && !chain.is_sealing();
+    let is_due = chain.tip().manifest.version().max(Fork::HoldList.first_version()) < version
+        && !chain.is_sealing();
     let recoveries = chain.ledger().recoveries();
     is_due.then(|| Amendment::new(version, chain.params().clone()).after(recoveries))
 }

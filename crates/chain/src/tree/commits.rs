@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::Proposal;
+use kestrel_protocol::{Fork, Proposal};
 use kestrel_state::free_later;
 
 use super::{Chain, Diverged, Event};
@@ -25,7 +25,7 @@ impl Chain {
 
     pub(super) fn commit_is_ready(&self) -> bool {
         self.commits.front().is_some_and(|commit| {
-            let needs_upgrade = commit.manifest.version() > 1 && self.head.needs_upgrade();
+            let needs_upgrade = commit.manifest.has(Fork::HoldList) && self.head.needs_upgrade();
             commit.manifest.end() <= self.log_end() && !needs_upgrade
         })
     }
@@ -34,7 +34,7 @@ impl Chain {
     /// little behind then finishes it, instead of starting again from the manifest.
     pub(super) fn is_executing_next_commit(&self) -> bool {
         let is_listed = |commit: &Proposal| {
-            commit.manifest.version() > 1 && self.list.has(commit.manifest.holds())
+            commit.manifest.has(Fork::HoldList) && self.list.has(commit.manifest.holds())
         };
         self.branch.is_empty() && !self.is_waiting && self.commits.front().is_some_and(is_listed)
     }

@@ -2,7 +2,7 @@
 
 use alloy_primitives::{B256, map::B256Set};
 use kestrel_machine::{Bytes, ReadTables, Tables, decode, encode};
-use kestrel_protocol::{Leg, LegKind, Position, Reason, TxLegs, v1 as stored};
+use kestrel_protocol::{Fork, Leg, LegKind, Position, Reason, TxLegs, v1 as stored};
 use serde::{Deserialize, Serialize};
 
 use super::{holds::LegHold, rows::delete_rows};
@@ -51,7 +51,7 @@ impl Dependents {
 
 impl Ledger {
     pub(crate) fn apply_v1(&mut self, now_ms: u64, entry: Entry, tables: &mut dyn Tables) {
-        if self.is_active(2) {
+        if self.has(Fork::HoldList) {
             // No replica of release 0.1.0 can lead a group that has left version 1.
             return;
         }

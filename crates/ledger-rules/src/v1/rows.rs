@@ -1,6 +1,7 @@
 //! The tables as release 0.1.0 wrote them, and leaving that form.
 
 use kestrel_machine::{ReadTables, Table, Tables, encode};
+use kestrel_protocol::Fork;
 
 use super::{Migration, holds::Holds};
 use crate::{
@@ -28,7 +29,7 @@ impl Ledger {
     /// Ends version 1, unless it has ended. That discards every hold and denial, which completes the
     /// edits that waited for them.
     pub(crate) fn leave_v1(&mut self, tables: &mut dyn Tables) {
-        if self.is_active(2) {
+        if self.has(Fork::HoldList) {
             return;
         }
         self.release_v1_holds(|_, _| true, tables);
@@ -38,7 +39,7 @@ impl Ledger {
         self.feeds.iter_mut().for_each(|feed| feed.unsave_unfinished(feed_row, tables));
         self.history.migration = Migration::starting(0);
         self.v1.holds = Holds::default();
-        self.versions.raise_to(2);
+        self.versions.raise_to(Fork::HoldList);
         self.versions.first_v2_block = self.head.number + 1;
         // Each replica has counted from wherever it was loaded.
         self.book.changes = Changes::default();

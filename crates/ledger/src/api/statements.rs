@@ -3,6 +3,7 @@
 use std::str::FromStr;
 
 use alloy_primitives::{Address, B256};
+use kestrel_protocol::Fork;
 use kestrel_raft::ReadTables;
 use serde::Serialize;
 use serde_json::json;
@@ -93,7 +94,7 @@ impl Api {
         fields.finish()?;
         // Before version 5, the next page may be asked of release 0.4.0, which takes only a date.
         let (numbering, names_close) =
-            self.replica.read(|ledger, _| (ledger.numbering(party), ledger.is_active(5)));
+            self.replica.read(|ledger, _| (ledger.numbering(party), ledger.has(Fork::DayCursors)));
         check_close(&numbering, cursor.and_then(|it| it.1))?;
         let answer = self.history(move |tables, _| {
             let mut days = read_days(party, cursor.map(|it| it.0), tables).peekable();

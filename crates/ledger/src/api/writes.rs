@@ -92,7 +92,7 @@ impl Api {
     /// Keeps out of the Raft log what the previous release could not read there.
     async fn check_version(&self, action: &Action) -> Result<(), Error> {
         let check = || self.replica.read(|ledger, _| ledger.check_version(action));
-        if action.needs_version().is_some() && check().is_err() {
+        if action.needed_fork().is_some() && check().is_err() {
             self.replica.barrier().await?;
             check()?;
         }

@@ -5,7 +5,7 @@
 //! A block that is in doubt counts as committed.
 
 use alloy_primitives::B256;
-use kestrel_protocol::{ManifestV2, Proposal, Recoveries, ledger::LogRecovery};
+use kestrel_protocol::{Fork, ManifestV2, Proposal, ledger::LogRecovery};
 
 use crate::rules::Ledger;
 
@@ -32,7 +32,9 @@ impl Link {
     pub fn of(Proposal { header, manifest }: &Proposal) -> Self {
         let age = match manifest.v2() {
             None => Age::EndMs(u64::MAX),
-            Some(old) if old.version < Recoveries::FIRST_VERSION => Age::EndMs(old.end_ms),
+            Some(old) if !Fork::AmendmentsNameRecoveries.is_active_in(old.version) => {
+                Age::EndMs(old.end_ms)
+            }
             Some(ManifestV2 { amendment: Some(it), .. }) => Age::After(it.recoveries.log_forced_s),
             Some(_) => Age::Inherited,
         };

@@ -11,7 +11,7 @@ use kestrel_ledger::rules::{
     Payee, SourceFeed, State, Write, Written,
 };
 use kestrel_protocol::{
-    Amount, Answer, Leg, Question,
+    Amount, Answer, Fork, Leg, Question,
     holds::{ExtendHolds, Stopped},
     ledger::{Rejection, Verdict},
 };
@@ -272,8 +272,11 @@ impl Run {
             if allocation.state() == State::Closing {
                 assert!(*now_ms < allocation.closes_by_ms, "it outlived closesBy");
                 let ledger = &self.world.ledger;
-                let hold_ms =
-                    if ledger.is_active(4) { ledger.hold_time().present_ms } else { HOLD_MS };
+                let hold_ms = if ledger.has(Fork::HoldTimeDoubles) {
+                    ledger.hold_time().present_ms
+                } else {
+                    HOLD_MS
+                };
                 let given_ms = *self.closing_by_ms.entry(id).or_insert(now_ms + hold_ms);
                 assert_eq!(allocation.closes_by_ms, given_ms, "closesBy moved");
             } else {

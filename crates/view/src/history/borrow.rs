@@ -15,7 +15,7 @@ use kestrel_follower::{commits, ledger_head};
 use kestrel_history::{History, Part};
 use kestrel_net::{CallError, Net, blocking};
 use kestrel_node::Node;
-use kestrel_protocol::{Manifest, Role, call, hashes};
+use kestrel_protocol::{Fork, Manifest, Role, call};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -86,7 +86,7 @@ pub async fn remove_copies(blocks: &Blocks, kept: Vec<Part>) {
 
 /// Some peer's checked parts, which cover the blocks from `first` on for as far as they go.
 async fn borrow_from(node: &Node, history: &Arc<History>, first: u64) -> Option<Vec<Part>> {
-    manifest_of(node, first).await.filter(|it| it.version() >= hashes::FIRST_VERSION)?;
+    manifest_of(node, first).await.filter(|it| it.has(Fork::HashesAreDigested))?;
     let (net, topology) = (&node.net, node.net.topology());
     let peers = topology.of_role(Role::Rpc).map(|it| &it.name);
     let peer = peers.filter(|it| **it != node.name && !net.shuns(it)).choose(&mut rand::rng())?;

@@ -8,7 +8,7 @@ use kestrel_follower::commits;
 use kestrel_history::{History, HistoryError, Reach, Summary};
 use kestrel_net::blocking;
 use kestrel_node::{Node, set_aside::SetAside};
-use kestrel_protocol::{BlockHash, hashes::FIRST_VERSION};
+use kestrel_protocol::{BlockHash, Fork};
 use tokio::time::{sleep, timeout};
 
 use super::setup;
@@ -78,8 +78,10 @@ pub(super) fn copy(
     });
     match read {
         Ok((outcomes, block)) if block.summary.header.hash() == hash => {
-            let summary =
-                Summary { is_digested: version >= FIRST_VERSION, ..block.summary.clone() };
+            let summary = Summary {
+                is_digested: Fork::HashesAreDigested.is_active_in(version),
+                ..block.summary.clone()
+            };
             new.put(&summary, outcomes.into_iter())
         }
         _ => Ok(()),

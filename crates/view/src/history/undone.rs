@@ -21,7 +21,7 @@ use kestrel_net::{
 };
 use kestrel_node::{Node, set_aside::SetAside};
 use kestrel_protocol::{
-    Amendment, BlockHash, Reason, Role, TxHash,
+    Amendment, BlockHash, Fork, Reason, Role, TxHash,
     ledger::{GetReview, Recovery},
     undone::{KeepRefused, ReportRefused, Search},
 };
@@ -73,7 +73,7 @@ async fn report(
     let ledger = node.net.group(Role::Ledger);
     let Some((after, _)) = ledger.call(&GetReview, CALL_LIMIT).await? else { return Ok(None) };
     let head = ledger_head(node).await;
-    if head.active_version < 5 {
+    if !Fork::RefusalsAreKept.is_active_in(head.active_version) {
         return Ok(None);
     }
     let mut folders = SetAside::history(&node.data_dir).copies()?;

@@ -5,7 +5,7 @@ use alloy_eips::eip4895::Withdrawal;
 use alloy_primitives::{keccak256, logs_bloom};
 use kestrel_history::{Summary, Times, rlp_length};
 use kestrel_protocol::{
-    Proposal, hashes,
+    Fork, Proposal,
     result::{BlockResult, Executed, Outcome, refusals_root},
 };
 use kestrel_state::ordered_root;
@@ -56,7 +56,7 @@ pub fn verify(result: &BlockResult, committed: &Proposal) -> Result<Summary, For
     let refusals = outcomes[included.len()..].iter().map(|outcome| {
         let (grounds, denied) = outcome.ending.refusal()?;
         let place = outcome.ending.included_before();
-        (place.is_some() == (committed.manifest.version() >= 3)).then_some(())?;
+        (place.is_some() == committed.manifest.has(Fork::RefusalPlaces)).then_some(())?;
         Some(((outcome.hash, outcome.sender, grounds, denied), place))
     });
     let root = refusals.collect::<Option<Vec<_>>>().map(refusals_root).ok_or(Forgery::Refusals)?;
@@ -72,7 +72,7 @@ pub fn verify(result: &BlockResult, committed: &Proposal) -> Result<Summary, For
         size_bytes: rlp_length(header, included.iter().map(|(tx, _)| &tx.raw[..]), *payout),
         times: Times::default(),
         payout: *payout,
-        is_digested: committed.manifest.version() >= hashes::FIRST_VERSION,
+        is_digested: committed.manifest.has(Fork::HashesAreDigested),
     })
 }
 

@@ -9,7 +9,10 @@ use std::{
 use kestrel_admission::jsonrpc::Json;
 use kestrel_chain::{Block, Refusal, Tx, prefetch_results};
 use kestrel_history::{Summary, Times, rlp_length};
-use kestrel_protocol::result::{Ending, Executed, Outcome, Payout};
+use kestrel_protocol::{
+    Fork,
+    result::{Ending, Executed, Outcome, Payout},
+};
 use kestrel_rpc_types::status::{BlockRef, Included, TxResult};
 use parking_lot::{Mutex, RwLock};
 
@@ -181,7 +184,7 @@ impl LiveBlock {
             size_bytes: self.layout().size_bytes,
             times: *self.times.lock(),
             payout: self.payout(),
-            is_digested: self.block.manifest.version() >= kestrel_protocol::hashes::FIRST_VERSION,
+            is_digested: self.block.manifest.has(Fork::HashesAreDigested),
         }
     }
 

@@ -15,7 +15,7 @@ impl World {
     /// does only its own work.
     pub(super) fn tick_ledger(&mut self) {
         let Store { machine, tables, clock, .. } = &mut self.ledger;
-        let tick = if machine.is_active(VERSION) {
+        let tick = if machine.heartbeat().active_version == VERSION {
             Command::Tick
         } else {
             Command::activate(KnownVersion::NEWEST)

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use kestrel_net::Net;
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{
-    Role,
+    Fork, Role,
     ledger::{GetHead, GetReview, ReclaimToken, Recovery, Reopen, SkipLostHistory},
     undone::{ReportRefused, Search},
 };
@@ -37,13 +37,13 @@ pub async fn reopen(
     anyhow::ensure!(started.elapsed() <= Duration::from_millis(age_ms) + FIRST_TICK, unreviewed);
     let version = ledger.call(&GetHead, CALL_LIMIT).await?.active_version;
     anyhow::ensure!(
-        keep_version || version >= 5,
+        keep_version || Fork::CarryOver.is_active_in(version),
         "Harrowgate is at protocol version {version}, and the recovery may have undone an \
          activation. Before version 5 the operator can spend with the banks' first tokens, and \
          tokens that the lost history replaced work again. Run `kestrel operator activate` first, \
          or accept that with --keep-version"
     );
-    if version >= 5 {
+    if Fork::RefusalsAreKept.is_active_in(version) {
         let topology = net.topology();
         let reports =
             topology.of_role(Role::Rpc).map(|it| report_refused(&net, &it.name, recovery));

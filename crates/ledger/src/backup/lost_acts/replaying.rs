@@ -12,6 +12,7 @@ use futures::TryStreamExt;
 use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_node::Node;
+use kestrel_protocol::Fork;
 use kestrel_raft::admin::{AdminError, Origin, Replay};
 use nix::sys::statvfs::statvfs;
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -75,7 +76,7 @@ impl Replayer {
         while let Some((piece, entries)) = fetched.try_next().await? {
             let Ok(entries) = entries else { continue };
             // Until version 3, a token that was replaced left no row.
-            if !copy.replay.machine.is_active(3) {
+            if !copy.replay.machine.has(Fork::TokensRetire) {
                 early_tokens.extend(copy.replay.machine.token_hashes().map(|it| (it.1, it.0)));
             }
             let apply = move || {
