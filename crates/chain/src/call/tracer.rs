@@ -11,13 +11,16 @@ use alloy_rpc_types_trace::geth::{GethDebugTracingOptions, GethTrace, PreStateFr
 use kestrel_rules::StateView;
 use revm::Inspector;
 use revm::bytecode::opcode::{KECCAK256, SELFDESTRUCT, SLOAD, SSTORE};
-use revm::context::{ContextTr, JournalTr, TxEnv, result::ResultAndState};
+use revm::context::{
+    ContextTr, JournalEntry, JournalTr, Transaction, TxEnv, result::ResultAndState,
+};
 use revm::inspector::JournalExt;
 use revm::interpreter::interpreter_types::{Jumps, LoopControl, MemoryTr};
 use revm::interpreter::{
     CallInputs, CallOutcome, CreateInputs, CreateOutcome, InstructionResult, Interpreter,
     InterpreterResult,
 };
+use revm::primitives::eip7702::{PER_AUTH_BASE_COST, PER_EMPTY_ACCOUNT_COST};
 use revm::state::EvmState;
 use revm_inspectors::tracing::{
     DebugInspector, DebugInspectorError, TracingInspectorConfig, TransactionContext,
@@ -192,6 +195,22 @@ fn show_cleared_code(trace: &mut GethTrace, after: &EvmState) {
     }
 }
 
+/// What EIP-7702 has refunded before the first frame: some gas for each authorization that took effect
+/// on an account which existed. geth counts that at once, and revm only after the last step.
+fn delegations_refund(context: &impl ContextTr<Journal: JournalExt>) -> i64 {
+    let (journal, sender) = (context.journal_ref(), context.tx().caller());
+    let mut delegated = HashSet::<Address>::default();
+    let is_refunded = |entry: &&JournalEntry| {
+        let JournalEntry::CodeChange { address, .. } = entry else { return false };
+        // The sender's nonce has risen by then, so it exists even if it never had before.
+        !delegated.insert(*address)
+            || *address == sender
+            || !journal.evm_state()[address].is_loaded_as_not_existing()
+    };
+    let refunded = journal.journal().iter().filter(is_refunded).count() as u64;
+    (refunded * (PER_EMPTY_ACCOUNT_COST - PER_AUTH_BASE_COST)) as i64
+}
+
 impl<Context: ContextTr<Journal: JournalExt>> Inspector<Context> for Tracer {
     fn initialize_interp(&mut self, interpreter: &mut Interpreter, context: &mut Context) {
         self.inspector.iter_mut().for_each(|it| it.initialize_interp(interpreter, context));
@@ -236,6 +255,9 @@ impl<Context: ContextTr<Journal: JournalExt>> Inspector<Context> for Tracer {
     }
 
     fn call(&mut self, context: &mut Context, call: &mut CallInputs) -> Option<CallOutcome> {
+        if self.outer_refunds.is_empty() {
+            self.refund = delegations_refund(context);
+        }
         self.outer_refunds.push(self.refund);
         self.charge(FRAME_BYTES + 2 * call.input.len())?.call(context, call)
     }

@@ -5,7 +5,7 @@ use kestrel_protocol::Reason;
 use serde_json::{Value, json};
 
 use crate::{
-    deferring::delegation,
+    deferring::{delegation, delegation_sent_to},
     overriding::{at, returning, withdraw, word},
     world::{PAYEE, World, alice, bob, hex, withdrawal},
 };
@@ -189,6 +189,26 @@ async fn each_step_has_the_whole_transactions_refund() {
     );
     refunds.dedup();
     assert_eq!(refunds, [[1, 0], [1, 4800], [2, 4800], [2, 0], [1, 0]]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_first_step_has_the_refund_for_each_authority_that_existed() {
+    let (world, rpc) = World::start().await;
+    let newcomer = kestrel_chain::testing::Wallet::new(99);
+    let gateway = kestrel_protocol::gateway::ADDRESS;
+    // The third has a wrong nonce, and by the last the newcomer exists.
+    let cases = [(bob(), 0, 12_500), (newcomer, 0, 0), (bob(), 7, 0), (newcomer, 1, 12_500)];
+    let txs = Vec::from_iter((0..).zip(cases).map(|(nonce, (authority, its_nonce, refund))| {
+        let tx = delegation_sent_to(gateway, alice(), nonce, authority, its_nonce, PAYEE);
+        world.stores().append(tx.clone());
+        (tx.hash, refund)
+    }));
+    world.finalize(&rpc).await;
+    for (index, (hash, refund)) in txs.into_iter().enumerate() {
+        let trace = rpc.call("debug_traceTransaction", json!([hash, {}])).await;
+        let first = trace["structLogs"].get(0).expect("the gateway's code runs");
+        assert_eq!(first["refund"].as_u64().unwrap_or(0), refund, "transaction {index}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
