@@ -1,5 +1,6 @@
 //! Reads the unsigned transaction of a call, an estimate or a simulation.
 
+use alloy_consensus::TxType;
 use alloy_rpc_types_eth::TransactionRequest;
 use kestrel_chain::{CallRequest, Overrides};
 use kestrel_protocol::{Params, genesis::BASE_FEE};
@@ -20,6 +21,11 @@ pub fn parse(params: &Params, request: Value) -> Result<Unsigned> {
     }
     if request.blob_versioned_hashes.as_ref().is_some_and(|hashes| !hashes.is_empty()) {
         return Err(Error::param("blobVersionedHashes", "Kestrel takes no blob transactions"));
+    }
+    // Another type may mean something by fields that are ignored here, such as a list of calls.
+    let is_taken = |kind: u8| TxType::try_from(kind).is_ok_and(|it| it != TxType::Eip4844);
+    if request.sidecar.is_some() || !request.transaction_type.is_none_or(is_taken) {
+        return Err(Error::param("type", "Kestrel takes types 0, 1, 2 and 4"));
     }
     let (max_fee, tip) = prices(&request, params.min_gas_price.into());
     let (nonce, has_gas_price) =

@@ -33,6 +33,26 @@ async fn a_bad_parameter_is_named() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_is_tried_as_a_type_that_the_chain_does_not_take() {
+    let (_world, rpc) = World::start().await;
+    for (kind, is_taken) in [(0, true), (2, true), (3, false), (5, false), (0x76, false)] {
+        let call = json!({ "type": hex(kind), "from": alice().address, "to": PAYEE });
+        for (method, params) in [
+            ("eth_estimateGas", json!([call])),
+            ("eth_call", json!([call])),
+            ("eth_createAccessList", json!([call])),
+            ("eth_fillTransaction", json!([call])),
+            ("debug_traceCall", json!([call, "latest"])),
+            ("eth_simulateV1", json!([{ "blockStateCalls": [{ "calls": [call] }] }])),
+        ] {
+            let flaw = rpc.try_call(method, params).await.err().map(|it| it["message"].clone());
+            let expected = json!("invalid type: Kestrel takes types 0, 1, 2 and 4");
+            assert_eq!(flaw, (!is_taken).then_some(expected), "{method} of type {kind}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_invalid_transaction_is_rejected_by_name_and_never_reaches_the_log() {
     let (world, rpc) = World::start().await;
     let good = || unsigned(0, PAYEE.into(), 1, Vec::new());
