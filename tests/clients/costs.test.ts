@@ -47,13 +47,9 @@ test("every client gets its receipt after a stall that outlasts its held call", 
   await payThroughStall(["viem", "ethers", "web3.py"], hasHeardNull);
 });
 
-test("at the brief URL, web3.py pays and the latest block has no hashes", async () => {
+test("the URL that release 0.5.0 gave web3.py is still one for wallets", async () => {
   const url = `${net.url}/wallet/brief`;
   assert.ok(await payers["web3.py"](url, devKey(wallets++)));
-  const block = async (tag: string) =>
-    (await post(url, request("eth_getBlockByNumber", tag, false))).result;
-  const header = await block("latest");
-  const { transactions, uncles, withdrawals, ...rest } = await block(header.number);
-  assert.ok(transactions && uncles && withdrawals);
-  assert.deepEqual(header, rest);
+  const { result } = await post(url, request("eth_getBlockByNumber", "latest", false));
+  assert.deepEqual([result.transactions, result.transactionsOmitted], [[], true]);
 });

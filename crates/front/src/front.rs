@@ -27,7 +27,7 @@ use serde_json::Map;
 use tower_http::cors::CorsLayer;
 
 use crate::{
-    hold::{BRIEF_PATH, Holds, RECEIPT, WALLET_URL, add_sync_send},
+    hold::{Holds, RECEIPT, add_sync_send, add_wallet_url},
     page,
     remote::Remote,
     send::{Admission, SEND},
@@ -104,7 +104,6 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
         let holds = holds.clone();
         async move { holds.receipt(call).await }
     });
-    table.patience = Some(WALLET_URL);
     table.add(BLOCK_NUMBER, move |call| block_number(backend.clone(), admission.clone(), call));
     table
 }
@@ -145,11 +144,7 @@ fn add_reads(table: &mut Methods, backend: &Arc<dyn Backend>, waking: Waking) {
     table.add("eth_call", move |call| calling("eth_call", call));
     table.add(POLL, move |call| waking.clone().guard(polling(POLL, call)));
     table.add_others(read.clone());
-    table.add("eth_getBlockByNumber", move |call| {
-        let is_brief = Caller::current().patient_path == Some(BRIEF_PATH)
-            && call.parse().is_ok_and(|it: (&str, bool)| it == ("latest", false));
-        read(if is_brief { "eth_getHeaderByNumber" } else { "eth_getBlockByNumber" }, call)
-    });
+    add_wallet_url(table, read);
     // web3.py would call a bad parameter, or a busy or damaged node's answer, a revert.
     ["eth_call", "eth_estimateGas"].into_iter().for_each(|name| table.omit_own_data(name));
     let (filters, statuses) = (backend.clone(), backend.clone());

@@ -1,5 +1,5 @@
 //! Calls that wait until a transaction is final: `eth_sendRawTransactionSync`, and a receipt that is
-//! asked for at [`WALLET_URL`], or whose transaction has lost its nonce to another.
+//! asked for at [the URL for wallets](wallet_url), or whose transaction has lost its nonce to another.
 //!
 //! A stock wallet that hears `null` for its receipt downloads every block whole, to look for a
 //! replacement. A held call spares it that, and all its polls. Holding decides only when a call is
@@ -10,14 +10,15 @@
 
 mod recheck;
 mod sync_send;
+mod wallet_url;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-pub use self::sync_send::add_sync_send;
+pub use self::{sync_send::add_sync_send, wallet_url::add_wallet_url};
 use futures::FutureExt;
 use kestrel_admission::{
     Budget,
-    jsonrpc::{Answer, Encoded, Params, Patience, has_room_to_wait, is_patient},
+    jsonrpc::{Answer, Encoded, Params, has_room_to_wait, is_patient},
     leave_turn,
 };
 use kestrel_node::drain::Drain;
@@ -34,11 +35,6 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 pub const RECEIPT: &str = "eth_getTransactionReceipt";
-/// There the latest block is also given as its header alone, which is all that web3.py reads it for.
-pub const BRIEF_PATH: &str = "/wallet/brief";
-/// ethers puts `eth_chainId` in one batch with every other call.
-pub const WALLET_URL: Patience =
-    Patience { paths: &["/wallet", BRIEF_PATH], methods: &[RECEIPT, "eth_chainId"] };
 
 const WOKEN_AT_ONCE: usize = 256;
 /// How often a node that holds no call looks whether it may again.

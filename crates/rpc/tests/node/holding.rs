@@ -23,7 +23,7 @@ const SYNC: &str = "eth_sendRawTransactionSync";
 /// A call that is not held has been answered by then. These tests' clock leaves out a busy machine.
 const PROMPT: Duration = Duration::from_secs(3);
 
-async fn at_wallet_url(rpc: &Rpc, body: Value) -> Value {
+pub async fn at_wallet_url(rpc: &Rpc, body: Value) -> Value {
     let request = reqwest::Client::new().post(format!("{}/wallet", rpc.url)).json(&body);
     request.send().await.unwrap().json().await.unwrap()
 }

@@ -45,5 +45,6 @@ mod stranded;
 mod traces;
 mod undoing;
 mod waiting;
+mod wallet_url;
 mod withdrawals;
 mod world;

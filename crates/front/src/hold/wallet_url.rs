@@ -1,0 +1,62 @@
+//! What the URL for wallets answers otherwise than the node's own, apart from its held receipts.
+//!
+//! A wallet reads a block only for its fees, and to look for a replacement of its transaction, which
+//! it never needs. viem throws if such a block is over 10 MiB. So blocks list no transactions here.
+//!
+//! A poll of a filter carries no cursor, so one whose reply is lost skips events. Without
+//! `eth_newFilter`, viem and ethers ask `eth_getLogs` for each range of blocks.
+
+use futures::FutureExt;
+use jsonrpsee::types::{ErrorCode, ErrorObject};
+use kestrel_admission::{
+    Caller,
+    jsonrpc::{Answer, Encoded, Methods, Params, Patience},
+};
+use serde_json::value::RawValue;
+
+use super::RECEIPT;
+
+/// The manual of release 0.5.0 gave web3.py the second path. ethers puts `eth_chainId` in one batch with
+/// every other call.
+const WALLET_URL: Patience =
+    Patience { paths: &["/wallet", "/wallet/brief"], methods: &[RECEIPT, "eth_chainId"] };
+
+const NEW_FILTER: &str = "eth_newFilter";
+/// ethers falls back only on the words before the colon.
+const NO_FILTERS: &str = "the method eth_newFilter does not exist/is not available at /wallet: a \
+     lost reply would skip events; use eth_getLogs, or the node's own URL";
+
+pub fn add_wallet_url<Reading>(
+    table: &mut Methods,
+    read: impl Fn(&str, Params) -> Reading + Clone + Send + Sync + 'static,
+) where
+    Reading: Future<Output = Answer<Encoded>> + Send + 'static,
+{
+    table.patience = Some(WALLET_URL);
+    for (block, header) in [
+        ("eth_getBlockByNumber", "eth_getHeaderByNumber"),
+        ("eth_getBlockByHash", "eth_getHeaderByHash"),
+    ] {
+        let read = read.clone();
+        table.add(block, move |call| match is_wallet_url() {
+            true => read(header, call).map(|it| it.map(listing_nothing)).left_future(),
+            false => read(block, call).right_future(),
+        });
+    }
+    table.add(NEW_FILTER, move |call| {
+        let reading = (!is_wallet_url()).then(|| read(NEW_FILTER, call));
+        let code = ErrorCode::MethodNotFound.code();
+        async move { reading.ok_or(ErrorObject::borrowed(code, NO_FILTERS, None))?.await }
+    });
+}
+
+fn is_wallet_url() -> bool {
+    Caller::current().patient_path.is_some()
+}
+
+/// A header as a block, which says what it leaves out. `null` stays as it is.
+fn listing_nothing(header: Encoded) -> Encoded {
+    let Some(fields) = header.get().strip_suffix('}') else { return header };
+    let block = format!(r#"{fields},"uncles":[],"transactions":[],"transactionsOmitted":true}}"#);
+    RawValue::from_string(block).expect("a header is an object with fields").into()
+}
