@@ -70,6 +70,7 @@ pub fn genesis_of_version(
     let balance = U256::from(BALANCE);
     let mut genesis = Genesis {
         single_officer: false,
+        own_secrets: false,
         currency: None,
         decimals: None,
         version,

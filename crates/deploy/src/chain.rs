@@ -2,10 +2,9 @@
 
 use std::{collections::BTreeMap, time::SystemTime};
 
-use alloy_primitives::{Address, B256, U256, hex, utils::parse_ether};
+use alloy_primitives::{Address, B256, U256, utils::parse_ether};
 use anyhow::{Context, bail, ensure};
 use kestrel_chain::blocked;
-use kestrel_ledger::rules::token_hash;
 use kestrel_net::tls::Authority;
 use kestrel_node::config::LaterSecrets;
 use kestrel_protocol::{
@@ -16,8 +15,11 @@ use kestrel_protocol::{
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::{
-    Banks, LimitSpec, Millis, MillisRange, Placement, banks::USUAL_CASH, contract::ContractSpec,
+    Banks, LimitSpec, Millis, MillisRange, Placement,
+    banks::USUAL_CASH,
+    contract::ContractSpec,
     participants::OwnKeys,
+    tokens::{OpeningTokens, TokenHashes},
 };
 use kestrel_client::wallet;
 
@@ -112,34 +114,6 @@ pub struct ChainSecrets {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub own_keys: BTreeMap<String, OwnKeys>,
     pub tokens: OpeningTokens,
-}
-
-/// Each party's bearer token at genesis.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct OpeningTokens {
-    pub operator: String,
-    pub builder: String,
-    /// Empty on a devnet, and on a chain from before release 0.4.0.
-    #[serde(default, skip_serializing_if = "String::is_empty")]
-    pub approver: String,
-    /// By the bank's name.
-    pub banks: BTreeMap<String, String>,
-}
-
-impl OpeningTokens {
-    /// All that a ledger replica is told of them.
-    pub fn hashes(&self) -> BTreeMap<String, B256> {
-        let banks = self.banks.iter().map(|(name, token)| (name.as_str(), token));
-        let others = [
-            ("operator", &self.operator),
-            ("builder", &self.builder),
-            ("approver", &self.approver),
-        ];
-        let tokens = banks.chain(others);
-        let issued = tokens.filter(|(_, token)| !token.is_empty());
-        issued.map(|(name, token)| (name.to_owned(), token_hash(token))).collect()
-    }
 }
 
 impl ChainSpec {
@@ -298,15 +272,12 @@ pub fn random_key() -> B256 {
 impl ChainSecrets {
     pub const VERSION: u32 = 1;
 
-    pub fn generate(chain: ChainSpec, nodes: &[Placement]) -> anyhow::Result<Self> {
-        let token = || hex::encode(random_key());
-        let banks = chain
-            .banks
-            .opening(&chain.bank_cash)?
-            .into_keys()
-            .map(|name| (name, token()))
-            .collect();
-        let approver = if chain.single_officer { String::new() } else { token() };
+    pub fn generate(
+        chain: ChainSpec,
+        hashes: &TokenHashes,
+        nodes: &[Placement],
+    ) -> anyhow::Result<Self> {
+        let tokens = OpeningTokens::generate(&chain, hashes)?;
         let mut secrets = Self {
             version: Self::VERSION,
             chain,
@@ -319,7 +290,7 @@ impl ChainSecrets {
             prover_key: random_key().into(),
             participants: BTreeMap::new(),
             own_keys: BTreeMap::new(),
-            tokens: OpeningTokens { operator: token(), builder: token(), approver, banks },
+            tokens,
         };
         secrets.admit_participants(nodes);
         Ok(secrets)
@@ -372,6 +343,7 @@ impl ChainSecrets {
             confirmers: self.participants_keys(),
             banks: chain.banks.opening(&chain.bank_cash)?,
             single_officer: chain.single_officer,
+            own_secrets: !self.tokens.own.is_empty() && self.participants.is_empty(),
             currency: chain.currency,
             decimals: chain.decimals,
             accounts: self.accounts()?,

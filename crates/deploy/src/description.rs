@@ -13,7 +13,7 @@ use kestrel_net::{NodeInfo, Topology, files, topology::TimeSources};
 use kestrel_protocol::Role;
 use serde::Deserialize;
 
-use super::{ChainSpec, Folder, Placement, Site, host_address};
+use super::{ChainSpec, Folder, Placement, Site, TokenHashes, host_address};
 
 const RPC_PORT: u16 = 8545;
 const LEDGER_PORT: u16 = 8645;
@@ -30,6 +30,8 @@ pub struct Description {
     reference_participants: Option<Vec<String>>,
     #[serde(default, rename = "participant")]
     own_keys: BTreeMap<String, super::participants::OwnKeys>,
+    #[serde(default)]
+    pub token_hashes: TokenHashes,
     archive: Option<kestrel_archive::Settings>,
     pub time: Option<TimeSources>,
     #[serde(rename = "host")]
@@ -132,6 +134,7 @@ impl Description {
         if is_new {
             self.chain.check_new().context("[chain]")?;
             self.check_participants(&[])?;
+            self.check_own_tokens().context("[token_hashes]")?;
         }
         ensure!(
             matches!(self.provers_per_block, None | Some(1 | 2)),
@@ -165,6 +168,19 @@ impl Description {
             ensure!(present, "{role}s: no host has one, and the chain needs at least one");
         }
         self.check_sites(is_new)
+    }
+
+    /// Genesis says of all the first secrets at once that they are their holders' own.
+    fn check_own_tokens(&self) -> anyhow::Result<()> {
+        self.token_hashes.check(&self.chain)?;
+        for name in self.hosts.iter().flat_map(|host| &host.verifiers) {
+            ensure!(
+                self.token_hashes.is_empty() || self.own_keys.contains_key(name),
+                "whoever has this folder could confirm blocks for {name}; have it run `kestrel \
+                 participant make-keys {name}`, and add the lines that it prints"
+            );
+        }
+        Ok(())
     }
 
     fn check_own_keys(&self, is_new: bool) -> anyhow::Result<()> {

@@ -77,6 +77,7 @@ fn differs_from_genesis(secrets: &ChainSecrets, genesis: &Genesis) -> Option<Str
         ("chain.limits", chain.with_limits(params).is_ok_and(|named| named == *params)),
         ("chain.banks", chain.banks.count() == genesis.banks.len()),
         ("chain.single_officer", chain.single_officer == genesis.single_officer),
+        ("tokens.own", secrets.tokens.own.is_empty() != genesis.own_secrets),
         ("chain.currency", chain.currency == genesis.currency),
         ("chain.decimals", chain.decimals == genesis.decimals),
     ];

@@ -3,7 +3,7 @@
 //! ```text
 //! secrets.json, operator.keys.json, cluster.json    the operator's
 //! bootstrap.json                                    the operator's: whether the chain has started
-//! approver.token                                    the second officer's
+//! approver.token                                    the second officer's, if `init` made it
 //! genesis.json, wallets.bin, topology.json          every host's
 //! authority.pem                                     clients', for https endpoints
 //! nodes/NAME/{config.toml, keys.json, data/}        that node's host's
@@ -38,6 +38,7 @@ use super::{
     chain::{ChainSecrets, ChainSpec},
     edited_secrets, node_files,
     participants::OwnKeys,
+    tokens::TokenHashes,
 };
 
 pub(super) const SECRETS: &str = "secrets.json";
@@ -160,6 +161,14 @@ impl Folder {
         Self::holds_chain(&self.path)
     }
 
+    /// Whether it has the tokens that the banks open with, or will once it has a chain.
+    pub fn holds_banks_tokens(&self, hashes: &TokenHashes) -> anyhow::Result<bool> {
+        Ok(match self.has_chain() {
+            true => self.read_chain()?.0.tokens.own.is_empty(),
+            false => hashes.is_empty(),
+        })
+    }
+
     pub fn has_operator_keys(&self) -> bool {
         self.path.join(OPERATOR_KEYS).exists()
     }
@@ -198,14 +207,20 @@ impl Folder {
     }
 
     /// Makes the chain if the folder has none, and gives it exactly these nodes.
-    pub fn lay_out(&self, chain: &ChainSpec, nodes: &[Placement]) -> anyhow::Result<Cluster> {
+    pub fn lay_out(
+        &self,
+        chain: &ChainSpec,
+        hashes: &TokenHashes,
+        nodes: &[Placement],
+    ) -> anyhow::Result<Cluster> {
         if !self.has_chain() {
-            self.create_chain(chain, nodes)?;
+            self.create_chain(chain, hashes, nodes)?;
         }
         let (mut secrets, genesis) = self.read_chain()?;
         chain.check_unchanged(&secrets.chain).with_context(|| self.path.display().to_string())?;
         edited_secrets::check(self, &secrets, &genesis)
             .with_context(|| self.path.join(SECRETS).display().to_string())?;
+        secrets.tokens.check_unchanged(hashes)?;
         secrets.admit_participants(nodes);
         files::write_json(&self.path.join(SECRETS), &secrets, Access::Owner)?;
 
@@ -291,7 +306,12 @@ impl Folder {
         Ok((secrets, files::read_genesis(&path.join(GENESIS))?))
     }
 
-    fn create_chain(&self, chain: &ChainSpec, nodes: &[Placement]) -> anyhow::Result<()> {
+    fn create_chain(
+        &self,
+        chain: &ChainSpec,
+        hashes: &TokenHashes,
+        nodes: &[Placement],
+    ) -> anyhow::Result<()> {
         let file = |name| self.path.join(name);
         let folder = self.path.display();
         for name in [SECRETS, OPERATOR_KEYS, TOPOLOGY, "nodes"] {
@@ -301,13 +321,13 @@ impl Folder {
                  put {GENESIS} back, or use another folder"
             );
         }
-        let secrets = ChainSecrets::generate(chain.clone(), nodes)?;
+        let secrets = ChainSecrets::generate(chain.clone(), hashes, nodes)?;
         let (genesis, wallets) = secrets.genesis()?;
         if !wallets.is_empty() {
             let bytes: Vec<[u8; 20]> = wallets.into_iter().map(Into::into).collect();
             files::write(&file(BulkWallets::FILE), bytes.as_flattened(), Access::Everyone)?;
         }
-        if !chain.single_officer {
+        if !secrets.tokens.approver.is_empty() {
             let token = format!("{}\n", secrets.tokens.approver);
             files::write(&file(Self::APPROVER_TOKEN), token.as_bytes(), Access::Owner)?;
         }

@@ -10,6 +10,9 @@ use super::{ChainSpec, Placement, host_address};
 
 const KNOWN_KEYS: &str = "[chain] funds development keys, which everybody knows, and hosts that \
                           listen beyond loopback would let anybody spend their coin";
+const OTHERS_TOKENS: &str = "whoever has this folder could spend any bank's cash, and be both \
+                             officers; for a new chain, have each bank and the approver run `kestrel \
+                             make-token FILE`, and list what it prints under [token_hashes]";
 
 /// Refuses the hazards that `nodes` would bring in, unless they are `allowed`, and returns the rest as
 /// warnings. `before` is empty for a new chain. A chain that has a hazard must stay manageable.
@@ -17,6 +20,7 @@ pub fn check(
     chain: &ChainSpec,
     before: &[NodeInfo],
     nodes: &[Placement],
+    holds_banks_tokens: bool,
     allowed: bool,
 ) -> anyhow::Result<Vec<String>> {
     let is_open =
@@ -32,6 +36,10 @@ pub fn check(
         if before.is_empty() { &mut refused } else { &mut warnings }.push(KNOWN_KEYS.into());
     }
     refused.extend(keyless.filter(|_| !is_local));
+    // A chain that is beyond loopback already may have replaced them, which `kestrel status` knows.
+    if holds_banks_tokens && !is_local && before.iter().all(is_on_loopback) {
+        refused.push(OTHERS_TOKENS.into());
+    }
     if !chain.funds_anybody() {
         if before.is_empty() && !is_local { &mut refused } else { &mut warnings }.push(
             "no account is funded, so nobody can ever pay for gas, not even to claim a deposit; a \

@@ -31,6 +31,7 @@ pub mod participants;
 pub mod past;
 pub mod restore;
 mod timing;
+mod tokens;
 pub mod voters;
 
 pub use banks::Banks;
@@ -39,3 +40,4 @@ pub use description::Description;
 pub use folder::{Folder, Placement, Site};
 pub use limits::LimitSpec;
 pub use timing::{Millis, MillisRange};
+pub use tokens::TokenHashes;

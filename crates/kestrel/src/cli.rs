@@ -7,7 +7,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, parser::ValueSour
 use crate::commands::{
     archive, audit, backup, bench, bootstrap, certificates, devnet,
     harrowgate::{bank, operator},
-    init, node, ok_to_stop, participant, replica, status,
+    init, make_token, node, ok_to_stop, participant, replica, status,
 };
 
 /// Kestrel: an EVM chain whose blocks are final only when the Harrowgate ledger commits them.
@@ -37,6 +37,7 @@ enum Command {
     Participant(participant::Args),
     Audit(audit::Args),
     Bench(bench::Args),
+    MakeToken(make_token::Args),
     Init(init::Args),
     Certificates(certificates::Args),
     Node(node::Args),
@@ -81,6 +82,7 @@ impl Cli {
             Command::Archive(args) => block_on(archive::run(args)).map(succeeded),
             Command::Backup(args) => block_on(backup::backup(args)).map(succeeded),
             Command::Restore(args) => backup::restore(args).map(succeeded),
+            Command::MakeToken(args) => make_token::run(args).map(succeeded),
             Command::Init(args) => block_on(init::run(args)).map(succeeded),
             Command::Certificates(args) => block_on(certificates::run(args)).map(succeeded),
             Command::Node(args) => node::run(args),

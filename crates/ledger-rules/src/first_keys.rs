@@ -1,7 +1,7 @@
 //! Participants' keys that the operator may have, since `init` may have made them.
 //!
-//! A key is known to be its participant's own if the participant has handed over to it, or if two
-//! officers have registered it. Any other loses the right to choose who confirms.
+//! A key is known to be its participant's own if genesis says so, if the participant has handed over to
+//! it, or if two officers have registered it. Any other loses the right to choose who confirms.
 
 use std::collections::BTreeSet;
 
@@ -29,7 +29,8 @@ impl VouchedFor {
 impl Ledger {
     fn has_first_key(&self, participant: &str) -> bool {
         let handover = self.standing(participant).and_then(|it| it.handovers.back());
-        handover.map(|it| &it.signed.statement.key) != self.confirmers.keys.get(participant)
+        !self.genesis_config.own_secrets
+            && handover.map(|it| &it.signed.statement.key) != self.confirmers.keys.get(participant)
             && !self.standings.vouched_for.participants.contains(participant)
     }
 

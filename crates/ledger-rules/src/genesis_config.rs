@@ -47,6 +47,7 @@ pub struct GenesisConfig {
     /// The protocol version of block 0.
     pub(super) version: u32,
     pub(super) single_officer: bool,
+    pub(super) own_secrets: bool,
     pub(super) currency: Option<Currency>,
     pub(super) decimals: Option<Decimals>,
 }
@@ -82,6 +83,7 @@ impl GenesisConfig {
             tokens: BTreeMap::new(),
             version: genesis.version,
             single_officer: genesis.single_officer,
+            own_secrets: genesis.own_secrets,
             currency: genesis.currency,
             decimals: genesis.decimals,
         };

@@ -170,9 +170,7 @@ pub enum CommandError {
     RecipientFrozen,
     #[error("all the cash on Harrowgate would be more than 2^126 base units")]
     TooMuchCash,
-    #[error(
-        "only the second officer can approve, with the token that `init` wrote to approver.token"
-    )]
+    #[error("only the second officer can approve, with its own token")]
     #[strum(serialize = "forbidden")]
     NotApprover,
     #[error(

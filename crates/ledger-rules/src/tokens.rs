@@ -48,7 +48,7 @@ struct RotationsRow {
 impl Ledger {
     /// Whether `init` made this token, and so wrote it to the deployment's files.
     fn is_first_token(&self, hash: &B256) -> bool {
-        self.genesis_config.tokens.contains_key(hash)
+        !self.genesis_config.own_secrets && self.genesis_config.tokens.contains_key(hash)
     }
 
     /// Until the approver has a token of its own, whoever ran `init` can be both officers.

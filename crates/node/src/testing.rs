@@ -124,6 +124,7 @@ pub fn empty_genesis() -> (Genesis, Secrets) {
     let key = SecretKey::from(B256::repeat_byte(1));
     let genesis = Genesis {
         single_officer: false,
+        own_secrets: false,
         currency: None,
         decimals: None,
         version: kestrel_protocol::VERSION,

@@ -43,6 +43,10 @@ pub struct Genesis {
     /// step, and is off elsewhere because one token could make money: `journal/a-second-officer.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub single_officer: bool,
+    /// Whether each bank, the approver and each participant made its own secret, so that whoever
+    /// made this file never had any of them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub own_secrets: bool,
     /// What statements call a coin. Without one here, the operator can name it later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub currency: Option<Currency>,

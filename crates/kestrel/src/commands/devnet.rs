@@ -72,7 +72,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let verb = if folder.has_chain() { "Resuming the" } else { "Making a new" };
     println!("{verb} chain in {}", folder.path.display());
     settings.save(&folder)?;
-    let mut cluster = folder.lay_out(&settings.chain, &nodes)?;
+    let mut cluster = folder.lay_out(&settings.chain, &Default::default(), &nodes)?;
     crate::allocator::give_back_freed_state();
 
     let (mut terminate, mut interrupt) =

@@ -29,7 +29,7 @@ const NO_TIME_SOURCE: &str = "The description has no [time] section, so after ev
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
-  kestrel init --example > hosts.toml     # then put in your hosts, an account and the participants' keys
+  kestrel init --example > hosts.toml     # then put in your hosts, an account, and the parties' hashes and keys
   kestrel init hosts.toml --dir deployment")]
 pub struct Args {
     /// A TOML description of the hosts and what runs on each
@@ -61,7 +61,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let folder = Folder::lock(&args.dir)?;
     let before = folder.nodes()?;
     let nodes = description.place(&folder).with_context(|| path.display().to_string())?;
-    let warnings = hazards::check(&description.chain, &before, &nodes, args.allow_unsafe)
+    let (chain, hashes) = (&description.chain, &description.token_hashes);
+    let holds_tokens = folder.holds_banks_tokens(hashes)?;
+    let warnings = hazards::check(chain, &before, &nodes, holds_tokens, args.allow_unsafe)
         .with_context(|| path.display().to_string())?;
     if !args.change_archive {
         node_files::check_archives(&folder, &nodes)?;
@@ -71,7 +73,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let replaces_operator = !before.is_empty() && !folder.has_operator_keys();
     let published = folder.cluster_file();
     let published = published.exists().then(|| Cluster::read(&published)).transpose()?;
-    let cluster = for_publishing(folder.lay_out(&description.chain, &nodes)?, published);
+    let cluster = for_publishing(folder.lay_out(chain, hashes, &nodes)?, published);
     folder.publish(&cluster)?;
     folder.set_time_sources(description.time.clone())?;
     let (operator_token, builder_token, banks) = Default::default();

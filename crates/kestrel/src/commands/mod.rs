@@ -10,6 +10,7 @@ mod cluster_arg;
 pub mod devnet;
 pub mod harrowgate;
 pub mod init;
+pub mod make_token;
 pub mod node;
 pub mod ok_to_stop;
 pub mod participant;

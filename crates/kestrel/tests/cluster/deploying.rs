@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use crate::{
     bootstrapping::stalled_saying,
     harness::{coins, eventually, kestrel, pay},
-    hosts::{Hosts, REPLICAS, WORKERS, init, own_keys},
+    hosts::{Hosts, REPLICAS, WORKERS, init, own_keys, own_tokens},
 };
 
 #[tokio::test]
@@ -29,6 +29,10 @@ async fn the_example_is_safe_and_survives_any_host() {
         refused.failed_naming(&[&format!("could confirm blocks for {name}"), "make-keys"]);
         example += &own_keys(name).await;
     }
+    fs::write(home.path().join("hosts.toml"), &example).unwrap();
+    let refused = kestrel(home.path(), &["init", "hosts.toml"]).await;
+    refused.failed_naming(&["could spend any bank's cash", "make-token"]);
+    let example = own_tokens() + &example;
     let as_saved_on_windows = format!("\u{feff}{}", example.replace('\n', "\r\n"));
     let cluster = init(home.path(), &as_saved_on_windows).await;
 

@@ -7,6 +7,7 @@ use std::{
 };
 
 use kestrel::client::Client;
+use kestrel_ledger::rules::token_hash;
 use kestrel_node::{cluster::Cluster, parent_pipe::ParentPipe, ports::Ports};
 use kestrel_protocol::Role;
 use tempfile::TempDir;
@@ -138,4 +139,10 @@ impl Hosts {
 pub async fn own_keys(participant: &str) -> String {
     let home = TempDir::new().unwrap();
     kestrel(home.path(), &["participant", "make-keys", participant]).await.succeeded()
+}
+
+/// The lines that give the approver and the usual 40 banks tokens of their own: each its name.
+pub fn own_tokens() -> String {
+    let parties = (1..=40).map(|bank| format!("bank-{bank:02}")).chain(["approver".into()]);
+    parties.map(|name| format!("token_hashes.{name} = '{}'\n", token_hash(&name))).collect()
 }

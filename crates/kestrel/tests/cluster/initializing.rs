@@ -1,6 +1,7 @@
 //! Running `kestrel init` again destroys no key and drops no voter.
 
 mod advising;
+mod own_secrets;
 mod refusing;
 
 use std::{fs, time::Duration};

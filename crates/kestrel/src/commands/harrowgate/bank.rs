@@ -217,6 +217,7 @@ fn expiry(text: &str) -> Result<Expiry, String> {
 
 pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {
     let mut session = Session::open(options, |cluster| {
+        ensure!(!cluster.banks.is_empty(), "cluster.json has no bank's token; give --token-file");
         let name =
             bank.as_ref().context("say which bank you are with --as, such as --as bank-01")?;
         let listed = cluster.banks.iter().find(|listed| listed.name == *name);

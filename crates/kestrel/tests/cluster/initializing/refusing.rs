@@ -28,7 +28,7 @@ fn hosts(sites: &[&str]) -> String {
 }
 
 async fn sound_chain() -> String {
-    FUNDED.to_owned() + &hosts::own_keys("alder").await
+    FUNDED.to_owned() + &hosts::own_tokens() + &hosts::own_keys("alder").await
 }
 
 async fn init(home: &Path, description: &str, flags: &[&str]) -> Ran {
@@ -136,7 +136,8 @@ async fn a_value_is_read_as_it_was_meant_or_refused_by_name() {
 #[tokio::test]
 async fn a_contract_goes_into_genesis_only_if_it_is_well_formed_and_then_cannot_change() {
     const AT: &str = "0x00000000000000000000000000000000000c0de1";
-    let (home, own) = (TempDir::new().unwrap(), hosts::own_keys("alder").await);
+    let (home, own) =
+        (TempDir::new().unwrap(), hosts::own_tokens() + &hosts::own_keys("alder").await);
     let with = |at: &str, fields: &str| {
         let contract = format!("chain.accounts.{AT} = '2'\nchain.contracts.{at} = {{ {fields} }}");
         format!("{FUNDED}{contract}\n{own}{}", hosts(&["a", "b", "c"]))
