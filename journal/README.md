@@ -191,6 +191,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [payout-ids-need-an-underscore](payout-ids-need-an-underscore.md) | A new payout ID needs an underscore, and nothing guesses what spreadsheets do. | |
 | [a-gate-steered-by-delay](a-gate-steered-by-delay.md) | Shed a send for the cost of its hash, when the time to append or to execute would be too long. Light callers pass a full gate. | |
 | [rejections-in-one-commit](rejections-in-one-commit.md) | The fence pauses only while appends are being voided, and the leader earns its rounds. | |
+| [the-client-keeps-the-bytes](the-client-keeps-the-bytes.md) | Ship transports for viem, ethers and web3.py, since only a client can tell a retry from a second payment or the next poll. | |
 | [holding-calls-for-receipts](holding-calls-for-receipts.md) | Hold a receipt's call at a URL for wallets, and not by default, until the transaction is 25 s old. | |
 | [a-result-before-the-block](a-result-before-the-block.md) | Report the pending block's results as events, and take one back only when execution fails to repeat it. | |
 | [cost-of-a-stock-payment](cost-of-a-stock-payment.md) | Share an estimate's barriers and a block's reply, pass the router by, and keep recovering senders only when asked. | |

@@ -1,6 +1,8 @@
 # Lost replies that no node can mend
 
-**Found by** two models that tested stock clients behind proxies. All three bugs are still open.
+**Found by** two models that tested stock clients behind proxies.
+
+**Overturned by** [the client packages](the-client-keeps-the-bytes.md), which mend all three in the client.
 
 | What happens | What we considered | Why it stays |
 | --- | --- | --- |

@@ -11,6 +11,10 @@ need_node() {
     hash -r
   fi
   [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --no-audit --no-fund
+  # The examples and the guides import the client package as it is built.
+  local client=clients/typescript
+  [[ -e $client/dist/index.js && -z $(find $client/src -newer $client/dist/index.js) ]] ||
+    npm run --silent --workspace $client prepare
 }
 
 need_python() {

@@ -1,16 +1,13 @@
 // What a viem wallet needs for Kestrel: the chain, the gateway, sending once, and waiting for an outcome.
 
-import { setTimeout as sleep } from "node:timers/promises";
+import { paymentId } from "kestrel-client";
+import { kestrelTransport } from "kestrel-client/viem";
 import {
   type Address,
-  BaseError,
   type Hex,
-  RpcRequestError,
-  TransactionRejectedRpcError,
   createWalletClient,
   defineChain,
   encodeAbiParameters,
-  http,
   keccak256,
   parseAbi,
   parseAbiParameters,
@@ -40,12 +37,12 @@ export const gatewayAbi = parseAbi([
 const DEV_KEY = "0xac0974bec39a17e36ba4a6b4d238ff944bacb478cbed5efcae784d7bf4f2ff80";
 
 export function connect(
-  url = process.env.ETH_RPC_URL,
+  url = process.env.ETH_RPC_URL ?? kestrel.rpcUrls.default.http[0],
   key = (process.env.PRIVATE_KEY ?? DEV_KEY) as Hex,
 ) {
   // No nonce manager: a refused transaction takes no nonce, so a local count would leave a gap.
   const account = privateKeyToAccount(key);
-  return createWalletClient({ account, chain: kestrel, transport: http(url) }).extend(
+  return createWalletClient({ account, chain: kestrel, transport: kestrelTransport(url) }).extend(
     publicActions,
   );
 }
@@ -56,43 +53,24 @@ export function withdrawalId(sender: Address, reference: Hex) {
   return keccak256(encodeAbiParameters(types, [BigInt(kestrel.id), sender, reference]));
 }
 
-/** Signs once, and sends those bytes until the answer is clear. */
+/** Signs once, and sends those bytes until they are accepted or rejected. */
 export async function send(
   wallet: ReturnType<typeof connect>,
   call: { to: Address; data?: Hex; value?: bigint },
 ) {
-  const request = await wallet.prepareTransactionRequest(call);
-  const serializedTransaction = await wallet.signTransaction(request);
-  while (true) {
-    try {
-      return await wallet.sendRawTransaction({ serializedTransaction });
-    } catch (cause) {
-      const answer =
-        cause instanceof BaseError && cause.walk((it) => it instanceof RpcRequestError);
-      if (answer instanceof RpcRequestError) {
-        const { reason } = (answer.data ?? {}) as { reason?: string };
-        // Transports and proxies repeat requests unseen, so even the first try can be a resend.
-        if (answer.details.startsWith("already known") || reason === "refused") {
-          return keccak256(serializedTransaction);
-        }
-        if (answer.code === TransactionRejectedRpcError.code) {
-          throw new Error(`rejected; keep nonce ${request.nonce} for another try`, { cause });
-        }
-      }
-      await sleep(wallet.pollingInterval);
-    }
-  }
+  // Without an ID of its own, an equal payment with the same nonce would be taken for this one.
+  const request = await wallet.prepareTransactionRequest({ ...call, accessList: paymentId() });
+  const signed = await wallet.signTransaction(request);
+  return wallet.transport.connection.deliver(signed).catch((cause) => {
+    throw new Error(`keep nonce ${request.nonce} for another try`, { cause });
+  });
 }
 
 /** Returns the block in which a transaction became final. Throws if it was refused or reverted. */
 export async function untilFinal(wallet: ReturnType<typeof connect>, hash: Hex) {
   // An accepted transaction always ends, so never give up and sign it again: both could settle.
-  let receipt;
-  // A node that is down, cannot tell, or has no receipt yet has said nothing about the transaction.
-  while (!(receipt = await wallet.getTransactionReceipt({ hash }).catch(() => undefined))) {
-    await sleep(wallet.pollingInterval);
-  }
-  if ("refusalReason" in receipt) throw new Error(`refused: ${String(receipt.refusalReason)}`);
-  if (receipt.status === "reverted") throw new Error("reverted");
-  return receipt.blockNumber;
+  const outcome = await wallet.transport.connection.outcome(hash);
+  if (outcome.status === "refused") throw new Error(`refused: ${outcome.reason}`);
+  if (outcome.status === "reverted") throw new Error("reverted");
+  return outcome.blockNumber;
 }

@@ -48,8 +48,9 @@ function viem(url: string, key: Hex, timeout?: number) {
 }
 
 const WEB3 = `
-from kestrel import connect
-w3 = connect()
+from kestrel import URL, connect
+from web3 import HTTPProvider
+w3 = connect(HTTPProvider(URL))
 sent = w3.eth.send_transaction({"to": "${PAYEE}", "value": 1})
 print(w3.eth.wait_for_transaction_receipt(sent)["status"])`;
 

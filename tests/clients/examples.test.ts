@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { connect, untilFinal } from "../../examples/typescript/kestrel.ts";
-import { startDevnet } from "../devnet.ts";
+import { toHex } from "viem";
+import { connect } from "../../examples/typescript/kestrel.ts";
+import { devKey, startDevnet } from "../devnet.ts";
+import { failAll, forward, serve } from "./proxy.ts";
 
 const net = await startDevnet();
 const { address } = connect(net.url).account;
@@ -34,20 +36,61 @@ for (const [program, path] of [
   });
 }
 
-test("viem's wait outlasts a node that cannot tell, and one that is down", async (t) => {
-  const wallet = connect(net.url);
-  const hash = await wallet.sendTransaction({ to: address, value: 1n });
-  const block = await untilFinal(wallet, hash);
-  const { fetch } = globalThis;
-  let calls = 0;
-  t.mock.method(globalThis, "fetch", async (...call: Parameters<typeof fetch>) => {
-    const asksForReceipt = JSON.stringify(call).includes("eth_getTransactionReceipt");
-    if (!asksForReceipt || ++calls > 8) return fetch(...call);
-    if (calls > 3) throw new TypeError("fetch failed");
-    return Response.json({ jsonrpc: "2.0", id: 1, error: { code: -32002, message: "behind" } });
+/** Each pays 100 with the examples' own functions, at a fixed price, and prints `paid`. */
+const PAYERS: Record<string, (to: string) => string[]> = {
+  viem: (to) => [
+    "tsx",
+    "--input-type=module",
+    "--eval",
+    `import { connect, send, untilFinal } from "./examples/typescript/kestrel.ts";
+     const wallet = connect();
+     const call = { to: "${to}", value: 100n, gasPrice: 2_000_000_000n };
+     await untilFinal(wallet, await send(wallet, call));
+     console.log("paid");`,
+  ],
+  "web3.py": (to) => [
+    "PYTHONPATH=examples/python",
+    "python",
+    "-c",
+    `from kestrel import connect, send, until_final
+call = {"to": "${to}", "value": 100, "gas": 21000, "gasPrice": 2 * 10**9, "chainId": 7447}
+until_final(connect(), send(connect(), call))
+print("paid")`,
+  ],
+};
+
+for (const [index, [library, payer]] of Object.entries(PAYERS).entries()) {
+  const pay = (url: string, to: string) =>
+    net.run("env", `ETH_RPC_URL=${url}`, `PRIVATE_KEY=${devKey(index)}`, ...payer(to));
+
+  test(`${library}: of two equal payments with one nonce, only one is reported`, async (t) => {
+    // No send gets through until both are signed.
+    const [sends, bothSigned] = [new Set(), [] as (() => void)[]];
+    const url = await serve(t, async (asked) => {
+      if (asked.method === "eth_sendRawTransaction" && sends.size < 2) {
+        const released = new Promise<void>((resolve) => bothSigned.push(resolve));
+        if (sends.add(asked).size === 2) bothSigned.forEach((release) => release());
+        await released;
+      }
+      return forward(net.url, asked);
+    });
+    const to = toHex(0x10000 + index, { size: 20 });
+    const ends = await Promise.allSettled([pay(url, to), pay(url, to)]);
+    assert.deepEqual(ends.map(({ status }) => status).sort(), ["fulfilled", "rejected"]);
+    assert.equal(await connect(net.url).getBalance({ address: to }), 100n);
   });
-  assert.equal(await untilFinal(connect(net.url), hash), block);
-});
+
+  test(`${library}: the wait outlasts a node that cannot tell, and one that is down`, async (t) => {
+    let calls = 0;
+    const url = await serve(t, (asked) => {
+      if (asked.method !== "eth_getTransactionReceipt" || ++calls > 6) {
+        return forward(net.url, asked);
+      }
+      return calls > 3 ? "reset" : failAll(asked, -32002, "behind");
+    });
+    assert.equal(await pay(url, address), "paid");
+  });
+}
 
 test("the audit finds nothing wrong afterwards", async () => {
   assert.match(await net.kestrel("audit"), /Legs: 4\..*No findings/s);

@@ -19,7 +19,7 @@ const read = async (method: string, address: string) =>
   BigInt((await post(net.url, request(method, address, "pending"))).result);
 
 const guide = readFileSync("docs/wallet-guide.md", "utf8");
-for (const [, name, code] of guide.matchAll(/^```ts file=(\S+)\n(.*?)^```/gms)) {
+for (const [, name, code] of guide.matchAll(/^```\w+ file=(\S+)\n(.*?)^```/gms)) {
   writeFileSync(join(net.dir, name), code);
 }
 symlinkSync(resolve("node_modules"), join(net.dir, "node_modules"));
@@ -55,10 +55,11 @@ for (const [fault, { losses, repeats }] of Object.entries(PROXIES)) {
     return output;
   };
 
-  for (const name of ["pay.mts", "pay-ethers.mts"]) {
+  for (const name of ["pay.mts", "pay-ethers.mts", "pay.py"]) {
+    const program = name.endsWith(".py") ? "python" : "tsx";
     test(`the guide's ${name} pays once behind a proxy that ${fault}`, async () => {
       const payee = slice(keccak256(toHex(name + fault)), 12);
-      assert.equal(await run("tsx", join(net.dir, name), payee, "1"), "success");
+      assert.equal(await run(program, join(net.dir, name), payee, "1"), "success");
       assert.equal(await read("eth_getBalance", payee), parseEther("1"));
     });
   }

@@ -1,24 +1,22 @@
-"""web3.py with its defaults. web3.test.ts starts a devnet and runs this."""
+"""web3.py with its defaults, or with our provider. web3.test.ts starts a devnet and runs this."""
 
 import asyncio
 import json
 import os
 import unittest
 from pathlib import Path
-from unittest.mock import patch
 
 from eth_typing import BlockNumber, HexStr
-from kestrel import Refused, connect, gateway, until_final
-from web3 import AsyncWeb3, Web3, WebSocketProvider
+from kestrel import URL, Refused, connect, gateway, until_final
+from web3 import AsyncWeb3, HTTPProvider, Web3, WebSocketProvider
 from web3.exceptions import ContractLogicError, Web3Exception
-from web3.types import RPCEndpoint, Wei
+from web3.types import Wei
 
 PAYEE = Web3.to_checksum_address("0x000000000000000000000000000000000000dead")
 OTHER = Web3.to_checksum_address("0x000000000000000000000000000000000000beef")
-RECEIPT = RPCEndpoint("eth_getTransactionReceipt")
 ABI = json.loads(Path("contracts/compiled/DevToken.abi.json").read_text())
 
-w3 = connect()
+w3 = connect(HTTPProvider(URL) if os.environ["PROVIDER"] == "stock" else None)
 token = w3.eth.contract(Web3.to_checksum_address(os.environ["TOKEN"]), abi=ABI)
 
 
@@ -72,8 +70,10 @@ class Defaults(unittest.TestCase):
         call = gateway(w3).functions.withdraw(bytes(32), b"\7" * 32, "bank-02")
         with self.assertRaisesRegex(Web3Exception, "allocation_missing"):
             call.transact({"value": Wei(1)})
+        sent = call.transact({"value": Wei(1), "gas": 200_000})
+        self.assertEqual(w3.eth.wait_for_transaction_receipt(sent)["status"], 0)
         with self.assertRaisesRegex(Refused, "allocation_missing"):
-            until_final(w3, call.transact({"value": Wei(1), "gas": 200_000}))
+            until_final(w3, sent)
         self.assertEqual(until_final(w3, w3.eth.send_transaction({"to": PAYEE}))["status"], 1)
 
     def test_a_fee_cap_and_a_later_tip_are_accepted_together(self) -> None:
@@ -87,16 +87,6 @@ class Defaults(unittest.TestCase):
                 {"to": OTHER, "maxFeePerGas": cap, "maxPriorityFeePerGas": tip}
             )
         self.assertEqual(until_final(w3, sent)["status"], 1)
-
-    def test_the_examples_wait_outlasts_a_node_that_cannot_tell_or_is_down(self) -> None:
-        sent = w3.eth.send_transaction({"to": OTHER})
-        cannot_tell = {"jsonrpc": "2.0", "id": 1, "error": {"code": -32002, "message": "behind"}}
-        waiter = connect()
-        final = w3.provider.make_request
-        until_final(w3, sent)
-        answers = [cannot_tell, OSError(), final(RECEIPT, [sent.to_0x_hex()])]
-        with patch.object(waiter.provider, "make_request", side_effect=answers):
-            self.assertEqual(until_final(waiter, sent)["status"], 1)
 
 
 if __name__ == "__main__":

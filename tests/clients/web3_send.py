@@ -3,8 +3,9 @@
 import json
 import sys
 
-from kestrel import connect
+from kestrel import URL, connect
+from web3 import HTTPProvider
 
-w3 = connect()
+w3 = connect(HTTPProvider(URL))
 hashes = [w3.eth.send_transaction(json.loads(argument)) for argument in sys.argv[1:]]
 print(hashes[-1].to_0x_hex())

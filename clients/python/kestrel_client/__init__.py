@@ -1,0 +1,34 @@
+"""A node cannot tell a retry from a second payment, or from the next poll of a filter.
+
+Its client can, so this package keeps the bytes and the cursors. It mirrors the TypeScript package
+file for file, and one table of cases tests both.
+"""
+
+from kestrel_client.connection import Connection
+from kestrel_client.errors import (
+    AlreadyAccepted,
+    InDoubt,
+    KestrelError,
+    NoAnswer,
+    NodeError,
+    NotAccepted,
+    OlderHistory,
+)
+from kestrel_client.outcomes import Outcome
+from kestrel_client.provider import KestrelProvider
+from kestrel_client.sends import PAYMENT_ID_GAS, payment_id
+
+__all__ = [
+    "PAYMENT_ID_GAS",
+    "AlreadyAccepted",
+    "Connection",
+    "InDoubt",
+    "KestrelError",
+    "KestrelProvider",
+    "NoAnswer",
+    "NodeError",
+    "NotAccepted",
+    "OlderHistory",
+    "Outcome",
+    "payment_id",
+]

@@ -1,0 +1,109 @@
+"""Any call of JSON-RPC, and the two steps of a payment."""
+
+import math
+import secrets
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+from typing import Any
+
+from kestrel_client.endpoints import Call, Endpoints
+from kestrel_client.errors import Code, NodeError
+from kestrel_client.filters import Filter
+from kestrel_client.outcomes import Outcome, outcome
+from kestrel_client.sends import Sends
+
+MOST_FILTERS = 10_000
+# A receipt is final. The others say for themselves that the node cannot tell, with `unknown` and
+# with `stale`. So only a stale `None` could mislead.
+TRUE_EVEN_IF_STALE = (
+    "eth_getTransactionReceipt",
+    "kestrel_getTransactionStatus",
+    "kestrel_getWithdrawalStatus",
+    "kestrel_getBlockStatus",
+    "kestrel_checkHead",
+)
+
+
+def as_hex(value: bytes | str) -> str:
+    return value if isinstance(value, str) else f"0x{bytes(value).hex()}"
+
+
+class Connection:
+    """Calls a chain's rpc nodes, and repeats each call whose reply is lost, stale or in doubt.
+
+    Share one between all the threads of a program, so that it can tell their payments apart.
+
+    :param urls: With several of one chain, a call that fails moves on to the next.
+    :param patience_s: No new attempt at a call starts after this long.
+    :param timeout_s: How long an attempt may stay silent. The default outlasts a held receipt.
+    :param headers: Sent with every request.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        patience_s: float = 120,
+        timeout_s: float = 35,
+        headers: Mapping[str, str] | None = None,
+    ) -> None:
+        urls = [urls] if isinstance(urls, str) else urls
+        self._endpoints = Endpoints(urls, patience_s, timeout_s, headers or {})
+        self._sends = Sends(self._endpoints)
+        self._filters: dict[str, Filter] = {}
+
+    def deliver(self, signed: bytes | str) -> str:
+        """Sends a transaction until it is accepted, by this call or before, and gives its hash.
+
+        So it is safe to repeat, after a crash too, if no other payment has these bytes: see
+        `payment_id`. Raises `NodeError` if it is rejected, and `InDoubt` with no clear answer.
+        """
+        return self._sends.deliver(as_hex(signed))
+
+    def outcome(self, tx_hash: bytes | str, *, timeout_s: float = math.inf) -> Outcome:
+        """Waits until a transaction is final. Giving up settles nothing, so by default it never does.
+
+        Raises `NotAccepted` if the chain does not have it, and `TimeoutError` after `timeout_s`.
+        """
+        return outcome(self._endpoints, as_hex(tx_hash), time.monotonic() + timeout_s)
+
+    def request(self, method: str, params: Any = ()) -> Any:
+        """Makes any call of JSON-RPC. `params` and the result are plain JSON."""
+        call = Call(method, params)
+        first, second, *_ = (
+            (*params, None, None) if isinstance(params, list | tuple) else [None] * 2
+        )
+        own = self._filters.get(first) if isinstance(first, str) else None
+        match method:
+            case "eth_sendRawTransaction":
+                return self._sends.send(call, first)
+            case "eth_sendRawTransactionSync":
+                return self._sends.send_and_wait(call, first, second)
+            case "eth_newFilter":
+                return self._install(dict(first or {}))
+            case "eth_newBlockFilter":
+                return self._install(None)
+            case "eth_getFilterChanges" if own:
+                return own.changes()
+            case "eth_getFilterChanges":
+                # A filter of pending transactions has no cursor to keep, so it lives at the node.
+                call = replace(call, is_once=True, may_be_stale=lambda _: True)
+            case "eth_getFilterLogs" if own and own.criteria is not None:
+                call = Call("eth_getLogs", [own.criteria])
+            case "eth_uninstallFilter" if own:
+                return self._filters.pop(str(first), None) is not None
+            case "eth_uninstallFilter":
+                call = replace(call, is_once=True)
+            case _ if method in TRUE_EVEN_IF_STALE:
+                call = replace(call, may_be_stale=bool)
+        return self._endpoints.ask(call).result
+
+    def _install(self, criteria: dict[str, Any] | None) -> str:
+        installed = Filter(self._endpoints, criteria)
+        if len(self._filters) >= MOST_FILTERS:
+            message = f"limit exceeded: a connection has {MOST_FILTERS} filters; uninstall some"
+            raise NodeError(Code.BUSY_OR_LIMIT, message)
+        filter_id = f"0x{secrets.token_hex(16)}"
+        self._filters[filter_id] = installed
+        return filter_id

@@ -1,0 +1,161 @@
+"""Repeats one call until some node gives a clear answer."""
+
+import random
+import threading
+import time
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+from urllib.parse import urlsplit
+
+import requests
+
+from kestrel_client.errors import Code, NoAnswer, NodeError, OlderHistory
+
+FIRST_PAUSE_S = 0.1
+LONGEST_PAUSE_S = 2.0
+# After these, no call of the request has run.
+TURNED_AWAY = (408, 429)
+
+
+@dataclass(frozen=True)
+class Call:
+    method: str
+    params: Any = ()
+    # How much longer than usual the node may take.
+    held_s: float = 0
+    # The caller gives up at this time of `time.monotonic`.
+    until: float = float("inf")
+    # The node's answer moves its own cursor, so a second attempt would hide a gap.
+    is_once: bool = False
+    # Whether the result is of use even if it is true only of an earlier block.
+    may_be_stale: Callable[[Any], bool] = lambda _: False
+
+
+@dataclass(frozen=True)
+class Answer:
+    result: Any
+    error: NodeError | None
+    # The chain's recovery number, as this answer's node had it.
+    recovery: int = 0
+    # Whether an earlier attempt at this call may have run.
+    may_have_run: bool = False
+
+
+@dataclass(frozen=True)
+class Failure:
+    """Why an attempt gave no answer."""
+
+    why: str
+    may_have_run: bool = True
+    can_pass: bool = True
+    raises: type[NoAnswer | OlderHistory] = NoAnswer
+
+
+class Endpoints:
+    def __init__(
+        self, urls: Sequence[str], patience_s: float, timeout_s: float, headers: Mapping[str, str]
+    ) -> None:
+        if not urls:
+            raise ValueError("give at least one URL")
+        for url in map(urlsplit, urls):
+            if url.scheme not in ("http", "https") or not url.hostname:
+                raise ValueError("a URL must start with http or https")
+            if url.username:
+                raise ValueError("give credentials in `headers`, and not in the URL")
+        if not (patience_s >= 0 and timeout_s > 0):
+            raise ValueError("patience_s must be 0 or more, and timeout_s more than 0")
+        self.urls, self.patience_s, self.timeout_s = tuple(urls), patience_s, timeout_s
+        self.headers = dict(headers)
+        # Calls stay at one URL until it fails.
+        self.current = 0
+        # The highest seen. A node with a lower one may give what was undone.
+        self.recovery = 0
+        self.lock, self.own = threading.Lock(), threading.local()
+
+    def exchange(self, call: Call) -> Answer:
+        """Gives a result or a definite error. Raises `NoAnswer` once its patience is spent."""
+        deadline = min(call.until, time.monotonic() + (0 if call.is_once else self.patience_s))
+        may_have_run, attempts, pause_s = False, 0, FIRST_PAUSE_S
+        while True:
+            index = self.current
+            reply = self.attempt(self.urls[index], call)
+            if isinstance(reply, Answer):
+                return replace(reply, may_have_run=may_have_run)
+            may_have_run, attempts = may_have_run or reply.may_have_run, attempts + 1
+            self.current = (index + 1) % len(self.urls)
+            left_s = deadline - time.monotonic()
+            if left_s <= 0 or (not reply.can_pass and attempts >= len(self.urls)):
+                # The rest of a URL may hold a key.
+                last = f"{urlsplit(self.urls[index]).netloc}: {reply.why}"
+                raise reply.raises(
+                    f"no clear answer to {call.method} after attempt {attempts}, at {last}"
+                )
+            # The jitter keeps wallets that failed together from returning together.
+            time.sleep(min(random.uniform(pause_s / 2, pause_s), left_s))
+            pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+
+    def ask(self, call: Call) -> Answer:
+        """The same, but it raises a definite error too."""
+        answer = self.exchange(call)
+        if answer.error:
+            raise answer.error
+        return answer
+
+    def attempt(self, url: str, call: Call) -> Answer | Failure:
+        # A session is not safe to share between threads.
+        if not hasattr(self.own, "session"):
+            self.own.session = requests.Session()
+        body = {"jsonrpc": "2.0", "id": 1, "method": call.method, "params": call.params}
+        timeout_s = min(self.timeout_s + call.held_s, max(call.until - time.monotonic(), 0.001))
+        try:
+            response = self.own.session.post(
+                url, json=body, headers=self.headers, timeout=timeout_s
+            )
+        except requests.Timeout:
+            return Failure("no reply in time")
+        except requests.RequestException as error:
+            return Failure(type(error).__name__)
+        if (status := response.status_code) in TURNED_AWAY:
+            return Failure(f"HTTP {status}", may_have_run=False)
+        if not response.ok:
+            return Failure(f"HTTP {status}", can_pass=status >= 500)
+        try:
+            reply = parse(response.json())
+            recovery = int(response.headers.get("Kestrel-Recovery", self.recovery))
+        except ValueError:
+            return Failure("the reply is not JSON-RPC")
+        if reply.error and (unclear := failure_of(reply.error)):
+            return unclear
+
+        with self.lock:
+            if recovery < self.recovery:
+                advice = "if the chain was restored, check your payments and make a new connection"
+                fall = f"its recovery number is {recovery}, and {self.recovery} was seen"
+                return Failure(f"{fall}; {advice}", raises=OlderHistory)
+            self.recovery = recovery
+        if "Kestrel-Stale" in response.headers and not call.may_be_stale(reply.result):
+            return Failure("its reply is stale: it is behind, or cannot reach Harrowgate")
+        return replace(reply, recovery=recovery)
+
+
+def parse(reply: Any) -> Answer:
+    match reply:
+        case {"error": {"code": int(code), "message": str(message)} as error}:
+            return Answer(None, NodeError(code, message, error.get("data")))
+        case {"result": result} if not reply.get("error"):
+            return Answer(result, None)
+    raise ValueError("neither a result nor an error")
+
+
+def failure_of(error: NodeError) -> Failure | None:
+    """The API tells the kinds of two codes apart only by these words, which it documents."""
+    words = error.message
+    match error.code:
+        case Code.CANNOT_TELL | Code.DISK_FAULT:
+            return Failure(words)
+        case Code.BUSY_OR_LIMIT if words.endswith("again shortly"):
+            return Failure(words, may_have_run=not words.startswith("busy"))
+        case Code.DOUBT_OR_REPEAT if not words.startswith("already known"):
+            return Failure(words, may_have_run=not words.startswith("in doubt: overloaded"))
+    return None

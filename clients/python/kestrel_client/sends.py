@@ -1,0 +1,117 @@
+"""Sends signed bytes, and reports each accepted transaction to at most one caller."""
+
+import re
+import secrets
+import threading
+import time
+from collections import OrderedDict
+from contextlib import suppress
+from dataclasses import replace
+from typing import Any
+
+from web3 import Web3
+from web3.constants import ADDRESS_ZERO
+
+from kestrel_client.endpoints import Answer, Call, Endpoints
+from kestrel_client.errors import AlreadyAccepted, Code, InDoubt, KestrelError, NodeError
+from kestrel_client.outcomes import POLL_S, receipt_call
+
+# How many reported hashes a connection remembers.
+REMEMBERED = 65_536
+# The node's default and its limit for the wait of a synchronous send.
+USUAL_SYNC_MS, LONGEST_SYNC_MS = 8_000, 55_000
+# What `payment_id` adds to a transaction's gas. An estimate includes it.
+PAYMENT_ID_GAS = 4_300
+ACCEPTED = (Code.DOUBT_OR_REPEAT, Code.NOT_FINAL_YET)
+
+
+def payment_id() -> Any:
+    """An access list that makes a payment's bytes differ from those of every equal payment."""
+    return [{"address": ADDRESS_ZERO, "storageKeys": [f"0x{secrets.token_hex(32)}"]}]
+
+
+def hash_of(signed: Any) -> str:
+    if not isinstance(signed, str) or not re.fullmatch("0x([0-9a-fA-F]{2})+", signed):
+        message = "invalid transaction: it must be 0x and an even number of hex digits"
+        raise NodeError(Code.BAD_PARAMETER, message)
+    return "0x" + bytes(Web3.keccak(bytes.fromhex(signed[2:]))).hex()
+
+
+def is_of_a_copy(error: NodeError) -> bool:
+    """Whether the error says that an earlier copy of the same bytes was accepted."""
+    return error.code == Code.DOUBT_OR_REPEAT or (error.code, error.reason) == (
+        Code.REJECTED,
+        "refused",
+    )
+
+
+class Sends:
+    def __init__(self, endpoints: Endpoints) -> None:
+        self.endpoints, self.lock = endpoints, threading.Lock()
+        # Oldest first.
+        self.reported: OrderedDict[str, None] = OrderedDict()
+
+    def deliver(self, signed: str) -> str:
+        """The caller vouches that these bytes are one payment, so who sent them does not matter."""
+        tx_hash, answer = self.exchange(Call("eth_sendRawTransaction", [signed]), signed)
+        if answer.error and not is_of_a_copy(answer.error):
+            raise answer.error
+        self.is_first_report(tx_hash)
+        return tx_hash
+
+    def send(self, call: Call, signed: Any) -> str:
+        """`eth_sendRawTransaction`"""
+        return self.send_as_new(call, signed)[0]
+
+    def send_and_wait(self, call: Call, signed: Any, timeout: Any) -> Any:
+        """`eth_sendRawTransactionSync`. A resend gets no receipt, so it waits for that itself."""
+        held_ms = USUAL_SYNC_MS
+        # The node names a timeout that is no number.
+        with suppress(ValueError, TypeError):
+            held_ms = min(int(str(timeout), 0) or USUAL_SYNC_MS, LONGEST_SYNC_MS)
+        tx_hash, answer = self.send_as_new(replace(call, held_s=held_ms / 1000), signed)
+        if not answer.error:
+            return answer.result
+        if answer.error.code == Code.NOT_FINAL_YET:
+            raise answer.error
+        until = time.monotonic() + held_ms / 1000
+        # Whatever ends the wait, the caller must hear that the transaction is accepted.
+        with suppress(KestrelError):
+            while time.monotonic() < until:
+                if receipt := self.endpoints.ask(receipt_call(tx_hash, until)).result:
+                    return receipt
+                time.sleep(POLL_S)
+        message = f"{tx_hash} is accepted, but not final yet; do not pay again, but wait for it"
+        raise NodeError(Code.NOT_FINAL_YET, message, tx_hash)
+
+    def send_as_new(self, call: Call, signed: Any) -> tuple[str, Answer]:
+        """Returns only if this call is what had the bytes accepted, as far as any client can tell."""
+        tx_hash, answer = self.exchange(call, signed)
+        if (error := answer.error) and is_of_a_copy(error):
+            is_own = answer.may_have_run
+        else:
+            is_own = not error or error.code == Code.NOT_FINAL_YET
+        if is_own and self.is_first_report(tx_hash):
+            return tx_hash, answer
+        raise error if error and error.code not in ACCEPTED else AlreadyAccepted(tx_hash)
+
+    def exchange(self, call: Call, signed: Any) -> tuple[str, Answer]:
+        tx_hash = hash_of(signed)
+        try:
+            answer = self.endpoints.exchange(replace(call, may_be_stale=lambda _: True))
+        except KestrelError as cause:
+            raise InDoubt(tx_hash, signed, str(cause)) from cause
+        error = answer.error
+        # Any other error is about this attempt alone.
+        if error and answer.may_have_run and error.code not in (Code.REJECTED, *ACCEPTED):
+            raise InDoubt(tx_hash, signed, error.message) from error
+        return tx_hash, answer
+
+    def is_first_report(self, tx_hash: str) -> bool:
+        with self.lock:
+            if tx_hash in self.reported:
+                return False
+            self.reported[tx_hash] = None
+            if len(self.reported) > REMEMBERED:
+                self.reported.popitem(last=False)
+            return True

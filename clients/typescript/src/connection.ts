@@ -1,0 +1,105 @@
+import { type Call, Endpoints, type Options } from "./endpoints.ts";
+import { Code, type Hex, NodeError } from "./errors.ts";
+import { type Criteria, Filter } from "./filters.ts";
+import { type Outcome, isReceipt, outcome } from "./outcomes.ts";
+import { Sends, randomHex } from "./sends.ts";
+
+const MOST_FILTERS = 10_000;
+
+interface Stoppable {
+  signal?: AbortSignal;
+}
+
+/**
+ * An EIP-1193 provider for a chain's rpc nodes. It repeats each call whose reply is lost, stale or
+ * in doubt. Share one between all the clients of a program, so that it can tell their payments apart.
+ */
+export class Connection {
+  readonly #endpoints: Endpoints;
+  readonly #sends: Sends;
+  readonly #filters = new Map<unknown, Filter>();
+
+  /** With several URLs of one chain, a call that fails moves on to the next. */
+  constructor(urls: string | readonly string[], options: Options = {}) {
+    this.#endpoints = new Endpoints(urls, options);
+    this.#sends = new Sends(this.#endpoints);
+  }
+
+  get urls() {
+    return this.#endpoints.urls;
+  }
+
+  /**
+   * Sends a transaction until it is accepted, by this call or before, and gives its hash. So it is
+   * safe to repeat, after a crash too, if no other payment has these bytes: see `paymentId`.
+   *
+   * @throws {NodeError} if it is rejected.
+   * @throws {InDoubt} if there was no clear answer.
+   */
+  deliver(signed: string, { signal }: Stoppable = {}): Promise<Hex> {
+    return this.#sends.deliver(signed as Hex, signal);
+  }
+
+  /**
+   * Waits until a transaction is final. Giving up would settle nothing, so only `signal` limits the wait.
+   *
+   * @throws {NotAccepted} if the chain does not have it.
+   */
+  outcome(hash: string, { signal }: Stoppable = {}): Promise<Outcome> {
+    return outcome(this.#endpoints, hash as Hex, signal);
+  }
+
+  /** Makes any call of JSON-RPC. */
+  async request(
+    { method, params }: { method: string; params?: unknown },
+    { signal }: Stoppable = {},
+  ): Promise<unknown> {
+    const call: Call = { method, params, signal };
+    const [first, second] = Array.isArray(params) ? params : [];
+    const filter = this.#filters.get(first);
+    const ask = async (changes: Partial<Call> = {}) =>
+      (await this.#endpoints.ask({ ...call, ...changes })).result;
+    switch (method) {
+      case "eth_sendRawTransaction":
+        return this.#sends.send(call, first);
+      case "eth_sendRawTransactionSync":
+        return this.#sends.sendAndWait(call, first, second);
+      case "eth_newFilter":
+        return this.#install(first ?? {}, signal);
+      case "eth_newBlockFilter":
+        return this.#install(undefined, signal);
+      case "eth_getFilterChanges":
+        // A filter of pending transactions has no cursor to keep, so it lives at the node.
+        return filter ? filter.changes(signal) : ask({ isOnce: true, mayBeStale: () => true });
+      case "eth_getFilterLogs":
+        return ask(filter?.criteria && { method: "eth_getLogs", params: [filter.criteria] });
+      case "eth_uninstallFilter":
+        return this.#filters.delete(first) || ask({ isOnce: true });
+      case "eth_getTransactionReceipt":
+        return ask({ mayBeStale: isReceipt });
+      // These say for themselves that the node cannot tell, with `unknown` and with `stale`.
+      case "kestrel_getTransactionStatus":
+      case "kestrel_getWithdrawalStatus":
+      case "kestrel_getBlockStatus":
+      case "kestrel_checkHead":
+        return ask({ mayBeStale: Boolean });
+      default:
+        return ask();
+    }
+  }
+
+  async #install(criteria: Criteria | undefined, signal?: AbortSignal) {
+    const filter = await Filter.install(this.#endpoints, criteria, signal);
+    if (this.#filters.size >= MOST_FILTERS) {
+      const message = `limit exceeded: a connection has ${MOST_FILTERS} filters; uninstall some`;
+      throw new NodeError({ code: Code.busyOrLimit, message });
+    }
+    const id = randomHex(16);
+    this.#filters.set(id, filter);
+    return id;
+  }
+}
+
+/** Each adapter takes a connection, or else makes one with the defaults. */
+export const connectionTo = (target: Connection | string) =>
+  typeof target === "string" ? new Connection(target) : target;

@@ -1,0 +1,189 @@
+// Repeats one call until some node gives a clear answer.
+
+import { Code, NoAnswer, NodeError, OlderHistory } from "./errors.ts";
+
+export interface Options {
+  /** No new attempt at a call starts after this long. The default is 120,000. */
+  patienceMs?: number;
+  /** How long one attempt may take. The default, 35,000, outlasts a held call for a receipt. */
+  timeoutMs?: number;
+  /** Sent with every request. */
+  headers?: Record<string, string>;
+}
+
+export interface Call {
+  method: string;
+  params?: unknown;
+  signal?: AbortSignal;
+  /** How much longer than usual the node may take. */
+  heldMs?: number;
+  /** The node's answer moves its own cursor, so a second attempt would hide a gap. */
+  isOnce?: boolean;
+  /** Whether the result is of use even if it is true only of an earlier block. */
+  mayBeStale?: (result: unknown) => boolean;
+}
+
+export interface Answer {
+  result?: unknown;
+  error?: NodeError;
+  /** The chain's recovery number, as this answer's node had it. */
+  recovery: number;
+  /** Whether an earlier attempt at this call may have run. */
+  mayHaveRun: boolean;
+}
+
+/** Why an attempt gave no answer. */
+class Failure {
+  constructor(
+    readonly why: string,
+    readonly mayHaveRun = true,
+    readonly canPass = true,
+  ) {}
+}
+
+class OfAnOlderHistory extends Failure {}
+
+const FIRST_PAUSE_MS = 100;
+const LONGEST_PAUSE_MS = 2_000;
+/** After these, no call of the request has run. */
+const TURNED_AWAY = [408, 429];
+
+export class Endpoints {
+  readonly urls: readonly string[];
+  readonly #options: Required<Options>;
+  /** Calls stay at one URL until it fails. */
+  #current = 0;
+  /** The highest seen. A node with a lower one may give what was undone. */
+  #recovery = 0;
+
+  constructor(urls: string | readonly string[], options: Options) {
+    const { patienceMs = 120_000, timeoutMs = 35_000, headers = {} } = options;
+    this.urls = [urls].flat();
+    this.#options = { patienceMs, timeoutMs, headers: Object.fromEntries(new Headers(headers)) };
+    if (this.urls.length === 0) throw new TypeError("give at least one URL");
+    for (const { protocol, username } of this.urls.map((url) => new URL(url))) {
+      if (!/^https?:$/.test(protocol)) throw new TypeError("a URL must start with http or https");
+      if (username) throw new TypeError("give credentials in `headers`, and not in the URL");
+    }
+    if (!(patienceMs >= 0)) throw new RangeError("patienceMs must be 0 or more");
+    if (!Number.isInteger(timeoutMs) || timeoutMs < 1) {
+      throw new RangeError("timeoutMs must be a positive integer");
+    }
+  }
+
+  /** Gives a result or a definite error. Throws `NoAnswer` once its patience is spent. */
+  async exchange(call: Call): Promise<Answer> {
+    const { method, params = [], signal } = call;
+    const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
+    const deadline = performance.now() + (call.isOnce ? 0 : this.#options.patienceMs);
+    let mayHaveRun = false;
+    for (let attempts = 1; ; attempts++) {
+      const index = this.#current;
+      const reply = await this.#attempt(this.urls[index], body, call);
+      if (!(reply instanceof Failure)) return { ...reply, mayHaveRun };
+      signal?.throwIfAborted();
+      mayHaveRun ||= reply.mayHaveRun;
+      this.#current = (index + 1) % this.urls.length;
+      const leftMs = deadline - performance.now();
+      if (leftMs <= 0 || (!reply.canPass && attempts >= this.urls.length)) {
+        // The rest of a URL may hold a key.
+        const last = `${new URL(this.urls[index]).host}: ${reply.why}`;
+        const Kind = reply instanceof OfAnOlderHistory ? OlderHistory : NoAnswer;
+        throw new Kind(`no clear answer to ${method} after attempt ${attempts}, at ${last}`);
+      }
+      // The jitter keeps wallets that failed together from returning together.
+      const pauseMs = Math.min(FIRST_PAUSE_MS * 2 ** (attempts - 1), LONGEST_PAUSE_MS);
+      await sleep(Math.min((pauseMs * (1 + Math.random())) / 2, leftMs), signal);
+    }
+  }
+
+  /** The same, but it throws a definite error too. */
+  async ask<T>(call: Call): Promise<{ result: T; recovery: number }> {
+    const { result, error, recovery } = await this.exchange(call);
+    if (error) throw error;
+    return { result: result as T, recovery };
+  }
+
+  async #attempt(url: string, body: string, call: Call) {
+    const timeout = AbortSignal.timeout(this.#options.timeoutMs + (call.heldMs ?? 0));
+    let response, text;
+    try {
+      response = await fetch(url, {
+        method: "POST",
+        headers: { ...this.#options.headers, "content-type": "application/json" },
+        body,
+        signal: anyOf(timeout, call.signal),
+      });
+      text = await response.text();
+    } catch (error) {
+      return new Failure(
+        timeout.aborted ? "no reply in time" : `${(error as Error).cause ?? error}`,
+      );
+    }
+    const { ok, status, headers } = response;
+    if (TURNED_AWAY.includes(status)) return new Failure(`HTTP ${status}`, false);
+    if (!ok) return new Failure(`HTTP ${status}`, true, status >= 500);
+    const reply = parse(text);
+    if (!reply) return new Failure("the reply is not JSON-RPC");
+    const unclear = reply.error && failureOf(reply.error);
+    if (unclear) return unclear;
+
+    const recovery = Number(headers.get("kestrel-recovery") ?? this.#recovery);
+    if (!(recovery >= this.#recovery)) {
+      const advice = "if the chain was restored, check your payments and make a new connection";
+      const fall = `its recovery number is ${recovery}, and ${this.#recovery} was seen`;
+      return new OfAnOlderHistory(`${fall}; ${advice}`);
+    }
+    this.#recovery = recovery;
+    if (headers.has("kestrel-stale") && !call.mayBeStale?.(reply.result)) {
+      return new Failure("its reply is stale: it is behind, or cannot reach Harrowgate");
+    }
+    return { ...reply, recovery };
+  }
+}
+
+function parse(text: string): Pick<Answer, "result" | "error"> | undefined {
+  try {
+    const { result, error } = JSON.parse(text);
+    if (!error) return result === undefined ? undefined : { result };
+    if (typeof error.code !== "number" || typeof error.message !== "string") return undefined;
+    return { error: new NodeError(error) };
+  } catch {
+    return undefined;
+  }
+}
+
+/** The API tells the kinds of two codes apart only by these words, which it documents. */
+function failureOf({ code, message }: NodeError) {
+  switch (code) {
+    case Code.cannotTell:
+    case Code.diskFault:
+      return new Failure(message);
+    case Code.busyOrLimit:
+      return message.endsWith("again shortly") && new Failure(message, !message.startsWith("busy"));
+    case Code.doubtOrRepeat:
+      if (message.startsWith("already known")) return false;
+      return new Failure(message, !message.startsWith("in doubt: overloaded"));
+  }
+}
+
+/** Rejects as soon as `signal` is aborted. */
+export function sleep(ms: number, shared?: AbortSignal) {
+  // Node.js warns of a leak when one signal has over ten listeners.
+  const signal = anyOf(shared);
+  return new Promise<void>((resolve, reject) => {
+    signal.throwIfAborted();
+    const abort = () => {
+      clearTimeout(timer);
+      reject(signal.reason);
+    };
+    const timer = setTimeout(() => {
+      signal.removeEventListener("abort", abort);
+      resolve();
+    }, ms);
+    signal.addEventListener("abort", abort);
+  });
+}
+
+export const anyOf = (...signals: (AbortSignal | undefined)[]) =>
+  AbortSignal.any(signals.filter((signal) => signal !== undefined));

@@ -1,0 +1,165 @@
+import {
+  type JsonRpcApiProviderOptions,
+  type JsonRpcError,
+  type JsonRpcPayload,
+  JsonRpcProvider,
+  type JsonRpcResult,
+  type LogParams,
+  type Networkish,
+  type Subscriber,
+  type Subscription,
+  Transaction,
+  type TransactionReceipt,
+  type TransactionReceiptParams,
+  type TransactionResponse,
+  type TransactionResponseParams,
+  makeError,
+} from "ethers";
+import { type Connection, connectionTo } from "./connection.ts";
+import { anyOf, sleep } from "./endpoints.ts";
+import { NoAnswer, NodeError } from "./errors.ts";
+import { Poller, type Polls } from "./poller.ts";
+
+/**
+ * An ethers provider, in place of `JsonRpcProvider`.
+ *
+ * ethers polls outside any promise that its caller holds, so one failed poll ends a Node.js
+ * process. This provider polls for itself, reports such a failure as its `error` event, and goes on.
+ */
+export class KestrelProvider extends JsonRpcProvider {
+  readonly connection: Connection;
+  readonly #destroyed = new AbortController();
+
+  constructor(
+    target: Connection | string,
+    network?: Networkish,
+    options?: Pick<JsonRpcApiProviderOptions, "pollingInterval">,
+  ) {
+    const connection = connectionTo(target);
+    // ethers' cache would give two payments one nonce. In a batch, or behind a check of the
+    // chain's ID, every call would wait for a held receipt.
+    const fixed = { cacheTimeout: -1, batchMaxCount: 1, staticNetwork: true };
+    super(connection.urls[0], network, { ...options, ...fixed });
+    this.connection = connection;
+  }
+
+  override async _send(payloads: JsonRpcPayload | JsonRpcPayload[]) {
+    const replies: (JsonRpcResult | JsonRpcError)[] = [];
+    for (const { id, method, params } of [payloads].flat()) {
+      try {
+        replies.push({ id, result: await this.#ask(method, params) });
+      } catch (error) {
+        // ethers would call any other failure of `eth_call` a revert.
+        if (!(error instanceof NodeError)) throw error;
+        replies.push({ id, error: error.toJSON() });
+      }
+    }
+    return replies as JsonRpcResult[];
+  }
+
+  /**
+   * ethers reads the head beside a send, and throws if that fails, even if the payment is made. It
+   * needs the head only to look for a replacement, and Kestrel replaces nothing.
+   */
+  override async broadcastTransaction(signed: string): Promise<TransactionResponse> {
+    const [transaction, network] = [Transaction.from(signed), await this.getNetwork()];
+    await this.send("eth_sendRawTransaction", [signed]);
+    const response = transaction as unknown as TransactionResponseParams;
+    return this._wrapTransactionResponse(response, network);
+  }
+
+  override async waitForTransaction(hash: string, confirms?: number | null, ms?: number | null) {
+    if (confirms === 0) return this.getTransactionReceipt(hash);
+    const timeUp = ms == null ? undefined : AbortSignal.timeout(ms);
+    const signal = anyOf(this.#destroyed.signal, timeUp);
+    try {
+      for (; ; await sleep(this.pollingInterval, signal)) {
+        const receipt = await this.#receipt(hash, signal).catch((error) => {
+          if (!(error instanceof NoAnswer)) throw error;
+        });
+        if (receipt && (await receipt.confirmations()) >= (confirms ?? 1)) return receipt;
+      }
+    } catch (error) {
+      if (!timeUp?.aborted) throw error;
+      throw makeError("timeout", "TIMEOUT", { operation: "waitForTransaction", reason: "timeout" });
+    }
+  }
+
+  override _getSubscriber(subscription: Subscription): Subscriber {
+    const polls = this.#pollsFor(subscription);
+    if (!polls) return super._getSubscriber(subscription);
+    return new Poller(polls, this.pollingInterval, (error) => void this.emit("error", error));
+  }
+
+  override destroy() {
+    this.#destroyed.abort(makeError("provider destroyed; cancelled request", "CANCELLED"));
+    super.destroy();
+  }
+
+  #pollsFor(subscription: Subscription): Polls | undefined {
+    switch (subscription.type) {
+      case "transaction":
+        return {
+          poll: async (signal) => {
+            const receipt = await this.#receipt(subscription.hash, signal);
+            if (receipt) await this.emit(subscription.hash, receipt);
+          },
+        };
+      case "event":
+        return this.#watch<LogParams>("eth_newFilter", [subscription.filter], async (log) =>
+          this.emit(subscription.filter, this._wrapLog(log, await this.getNetwork())),
+        );
+      case "pending":
+        return this.#watch("eth_newPendingTransactionFilter", [], (hash) =>
+          this.emit("pending", hash),
+        );
+      case "safe":
+      case "finalized": {
+        let last: number | undefined;
+        return {
+          poll: async (signal) => {
+            const head = Number(await this.#ask("eth_blockNumber", [], signal));
+            if (head > (last ?? head)) await this.emit(subscription.type, head);
+            last = head;
+          },
+          forget: () => (last = undefined),
+        };
+      }
+    }
+  }
+
+  #watch<T>(method: string, params: unknown[], emit: (change: T) => Promise<unknown>): Polls {
+    let id: unknown;
+    return {
+      poll: async (signal) => {
+        id ??= await this.#ask(method, params, signal);
+        // Nothing may fail between a poll and its events.
+        await this.getNetwork();
+        for (const change of await this.#ask<T[]>("eth_getFilterChanges", [id], signal)) {
+          await emit(change);
+        }
+      },
+      forget: () => {
+        // A node removes an idle filter by itself.
+        if (id) this.#ask("eth_uninstallFilter", [id]).catch(() => {});
+        id = undefined;
+      },
+    };
+  }
+
+  async #receipt(hash: string, signal: AbortSignal): Promise<TransactionReceipt | null> {
+    const found = await this.#ask("eth_getTransactionReceipt", [hash], signal);
+    if (!found) return null;
+    const network = await this.getNetwork();
+    const receipt = this._wrapTransactionReceipt(found as TransactionReceiptParams, network);
+    // ethers' `wait` calls this where nobody can catch its failure. Every receipt has at least one.
+    const confirmations = receipt.confirmations.bind(receipt);
+    return Object.defineProperty(receipt, "confirmations", {
+      value: () => confirmations().catch(() => 1),
+    });
+  }
+
+  #ask<T>(method: string, params: unknown, signal = this.#destroyed.signal) {
+    return this.connection.request({ method, params }, { signal }) as Promise<T>;
+  }
+}

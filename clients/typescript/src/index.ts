@@ -1,0 +1,17 @@
+// A node cannot tell a retry from a second payment, or from the next poll of a filter. Its client
+// can, so this package keeps the bytes and the cursors. Nothing here needs viem, ethers or Node.js.
+
+export { Connection } from "./connection.ts";
+export type { Options } from "./endpoints.ts";
+export {
+  AlreadyAccepted,
+  type Hex,
+  InDoubt,
+  KestrelError,
+  NoAnswer,
+  NodeError,
+  NotAccepted,
+  OlderHistory,
+} from "./errors.ts";
+export type { Outcome } from "./outcomes.ts";
+export { PAYMENT_ID_GAS, paymentId } from "./sends.ts";

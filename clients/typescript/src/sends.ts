@@ -1,0 +1,110 @@
+// Sends signed bytes, and reports each accepted transaction to at most one caller.
+
+import { keccak_256 } from "@noble/hashes/sha3";
+import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils";
+import { type Answer, type Call, type Endpoints, anyOf, sleep } from "./endpoints.ts";
+import { AlreadyAccepted, Code, type Hex, InDoubt, NoAnswer, NodeError } from "./errors.ts";
+import { POLL_MS, receiptOf } from "./outcomes.ts";
+
+/** How many reported hashes a connection remembers. */
+const REMEMBERED = 65_536;
+/** The node's default and its limit for the wait of a synchronous send. */
+const SYNC_MS = { usual: 8_000, longest: 55_000 };
+
+/** What `paymentId` adds to a transaction's gas. An estimate includes it. */
+export const PAYMENT_ID_GAS = 4_300n;
+
+/** An access list that makes a payment's bytes differ from those of every equal payment. */
+export function paymentId(): { address: Hex; storageKeys: Hex[] }[] {
+  return [{ address: `0x${"0".repeat(40)}`, storageKeys: [randomHex(32)] }];
+}
+
+export const randomHex = (bytes: number): Hex => `0x${bytesToHex(randomBytes(bytes))}`;
+
+function hashOf(signed: unknown): Hex {
+  if (typeof signed !== "string" || !/^0x[\da-f]+$/i.test(signed) || signed.length % 2) {
+    const message = "invalid transaction: it must be 0x and an even number of hex digits";
+    throw new NodeError({ code: Code.badParameter, message });
+  }
+  return `0x${bytesToHex(keccak_256(hexToBytes(signed.slice(2))))}`;
+}
+
+/** Whether the answer says that an earlier copy of the same bytes was accepted. */
+const isOfACopy = ({ error }: Answer) =>
+  error?.code === Code.doubtOrRepeat ||
+  (error?.code === Code.rejected && error.reason === "refused");
+
+export class Sends {
+  /** Oldest first. */
+  readonly #reported = new Set<Hex>();
+
+  constructor(private readonly endpoints: Endpoints) {}
+
+  /** The caller vouches that these bytes are one payment, so it does not matter who sent them. */
+  async deliver(signed: Hex, signal?: AbortSignal) {
+    const call = { method: "eth_sendRawTransaction", params: [signed], signal };
+    const [hash, answer] = await this.#exchange(call, signed);
+    if (answer.error && !isOfACopy(answer)) throw answer.error;
+    this.#isFirstReport(hash);
+    return hash;
+  }
+
+  /** `eth_sendRawTransaction` */
+  async send(call: Call, signed: Hex) {
+    return (await this.#sendAsNew(call, signed))[0];
+  }
+
+  /** `eth_sendRawTransactionSync`. A resend gets no receipt, so it waits for that itself. */
+  async sendAndWait(call: Call, signed: Hex, timeout?: unknown) {
+    const heldMs = Math.min(Math.ceil(Number(timeout)) || SYNC_MS.usual, SYNC_MS.longest);
+    const [hash, answer] = await this.#sendAsNew({ ...call, heldMs }, signed);
+    if (!answer.error) return answer.result;
+    if (answer.error.code === Code.notFinalYet) throw answer.error;
+    const timeUp = AbortSignal.timeout(heldMs);
+    const signal = anyOf(timeUp, call.signal);
+    try {
+      for (; !timeUp.aborted; await sleep(POLL_MS, signal)) {
+        const { result } = await receiptOf(this.endpoints, hash, signal);
+        if (result) return result;
+      }
+    } catch {
+      // Whatever ended the wait, the caller must hear that the transaction is accepted.
+    }
+    const message = `${hash} is accepted, but not final yet; do not pay again, but wait for it`;
+    throw new NodeError({ code: Code.notFinalYet, message, data: hash });
+  }
+
+  /** Returns only if this call is what had the bytes accepted, as far as any client can tell. */
+  async #sendAsNew(call: Call, signed: Hex) {
+    const [hash, answer] = await this.#exchange(call, signed);
+    const { error, mayHaveRun } = answer;
+    const isOwn = isOfACopy(answer) ? mayHaveRun : !error || error.code === Code.notFinalYet;
+    if (isOwn && this.#isFirstReport(hash)) return [hash, answer] as const;
+    throw error && error.code !== Code.doubtOrRepeat && error.code !== Code.notFinalYet
+      ? error
+      : new AlreadyAccepted(hash);
+  }
+
+  async #exchange(call: Call, signed: Hex) {
+    const hash = hashOf(signed);
+    call.signal?.throwIfAborted();
+    try {
+      const answer = await this.endpoints.exchange({ ...call, mayBeStale: () => true });
+      const { error, mayHaveRun } = answer;
+      const verdicts: number[] = [Code.rejected, Code.doubtOrRepeat, Code.notFinalYet];
+      // Any other error is about this attempt alone.
+      if (error && mayHaveRun && !verdicts.includes(error.code)) throw new NoAnswer(error.message);
+      return [hash, answer] as const;
+    } catch (cause) {
+      throw new InDoubt(hash, signed, cause instanceof Error ? cause : new Error(`${cause}`));
+    }
+  }
+
+  #isFirstReport(hash: Hex) {
+    if (this.#reported.has(hash)) return false;
+    this.#reported.add(hash);
+    if (this.#reported.size > REMEMBERED)
+      this.#reported.delete(this.#reported.keys().next().value!);
+    return true;
+  }
+}

@@ -1,0 +1,33 @@
+import {
+  BaseError,
+  type EIP1193RequestFn,
+  RpcRequestError,
+  type Transport,
+  createTransport,
+} from "viem";
+import { type Connection, connectionTo } from "./connection.ts";
+import { KestrelError, NodeError } from "./errors.ts";
+
+/**
+ * A viem transport, in place of `http`. The client has the connection as `transport.connection`.
+ * viem wraps this package's errors in its own, so find one with `error.walk`.
+ */
+export function kestrelTransport(
+  target: Connection | string,
+): Transport<"kestrel", { connection: Connection }> {
+  const connection = connectionTo(target);
+  const request: Connection["request"] = async (body, options) => {
+    try {
+      return await connection.request(body, options);
+    } catch (error) {
+      if (error instanceof NodeError) {
+        throw new RpcRequestError({ body, error, url: new URL(connection.urls[0]).origin });
+      }
+      throw error instanceof KestrelError ? new BaseError(error.message, { cause: error }) : error;
+    }
+  };
+  const names = { key: "kestrel", name: "Kestrel JSON-RPC", type: "kestrel" } as const;
+  // A retry by viem would look like a second payment, or like the next poll.
+  const config = { ...names, request: request as EIP1193RequestFn, retryCount: 0 };
+  return () => createTransport(config, { connection });
+}

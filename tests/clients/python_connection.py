@@ -1,0 +1,39 @@
+"""Lets connection.test.ts drive the Python package. Each line is a call, and runs in a thread."""
+
+import json
+import sys
+import threading
+from typing import Any
+
+from kestrel_client import Connection
+
+connections: dict[int, Connection] = {}
+printing = threading.Lock()
+
+
+def run(number: int, verb: str, args: list[Any]) -> Any:
+    match verb, args:
+        case "new", [urls, patience_ms, timeout_ms, headers]:
+            connections[number] = Connection(
+                urls, patience_s=patience_ms / 1000, timeout_s=timeout_ms / 1000, headers=headers
+            )
+            return None
+        case "outcome", [tx_hash]:
+            end = connections[number].outcome(tx_hash)
+            reason = {"reason": end.reason} if end.reason else {}
+            return {"status": end.status, "blockNumber": end.block_number, **reason}
+    return getattr(connections[number], verb)(*args)
+
+
+def answer(line: str) -> None:
+    call_id, *call = json.loads(line)
+    try:
+        reply = {"result": run(*call)}
+    except Exception as error:  # noqa: BLE001 (The test judges it.)
+        reply = {"error": vars(error) | {"name": type(error).__name__, "message": str(error)}}
+    with printing:
+        print(json.dumps({"id": call_id, **reply}), flush=True)
+
+
+for each in sys.stdin:
+    threading.Thread(target=answer, args=[each], daemon=True).start()
