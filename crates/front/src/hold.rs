@@ -25,7 +25,7 @@ use kestrel_node::drain::Drain;
 use kestrel_protocol::{Position, TxHash};
 use kestrel_rpc_types::{
     backend::{Backend, Unfinished},
-    error::NO_RECEIPT_YET,
+    error::is_nonce_lost,
     limits::{HELD_CALLS, LONGEST_HOLD, SHORTEST_HOLD},
     params::Args,
     staleness::counting_on,
@@ -100,7 +100,7 @@ impl Holds {
         }
         match self.backend.read(RECEIPT, vec![call.clone()]).await.remove(0) {
             // Its refusal is near, and an error would end a stock client's wait.
-            Err(error) if error.message().starts_with(NO_RECEIPT_YET) && has_room_to_wait() => {
+            Err(error) if is_nonce_lost(&error) && has_room_to_wait() => {
                 Box::pin(self.receipt_once_final(call, hash, |_| arrived + SHORTEST_HOLD)).await
             }
             answer => answer,

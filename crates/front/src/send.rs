@@ -2,7 +2,7 @@
 //!
 //! Sends that arrive together go in groups. A [`Gate`] lets in as many as the chain has room for, and
 //! the rest are shed for the cost of their hashes. A `batch` takes its groups through every step, and
-//! keeps each sender's in `order`. Each send is a `case`, whose verdict the steps refine. The
+//! keeps them in `order`. Each send is a `case`, whose verdict the steps refine. The
 //! `checker` recovers senders, the `judge` answers whatever depends on the chain's state, and
 //! `append` and `search` call the log.
 //!
@@ -32,7 +32,7 @@ use kestrel_protocol::{Role, TxHash};
 use kestrel_rpc_types::{
     backend::Backend,
     case::GROUP,
-    error::{Error, Result},
+    error::{Error, Result, Shed},
     limits::{CHECK_QUEUE_TIME, SEND_TIME, SEND_UNIT_BYTES, SENDS},
 };
 use tokio::time::timeout_at;
@@ -139,7 +139,7 @@ impl Admission {
         let mut answers = batch.decide(in_turn.buffered(QUEUED_GROUPS).boxed()).await;
         if let shed @ [_, ..] = &raws[answers.len()..] {
             self.backend.note_shed(visit.note_shed());
-            let why = self.backend.room().err().unwrap_or(CROWDED.into());
+            let why = Shed::NoRoom(self.backend.room().err().unwrap_or(CROWDED.into()));
             answers.extend(
                 keccak_each(shed).into_iter().map(|it| Err(Error::Overloaded(it, why.clone()))),
             );
@@ -159,14 +159,14 @@ fn units_of(raws: &[Bytes]) -> usize {
 fn count_failures(answers: &[Result<TxHash>]) {
     let reasons =
         answers.iter().filter_map(|answer| answer.as_ref().err()).map(|error| match error {
-            Error::Rejected(rejection) => &*rejection.reason,
+            Error::Rejected(rejection) => rejection.reason.into(),
             Error::AlreadyRefused(_) => "refused",
             Error::Repeat(_) | Error::AlreadyRefusing { .. } => "already_known",
             Error::Overloaded(..) => "overloaded",
             _ => "in_doubt",
         });
     for run in reasons.collect::<Vec<_>>().chunk_by(|a, b| a == b) {
-        metrics::counter!("kestrel_rpc_sends_failed_total", "reason" => run[0].to_owned())
+        metrics::counter!("kestrel_rpc_sends_failed_total", "reason" => run[0])
             .increment(run.len() as u64);
     }
 }

@@ -1,16 +1,15 @@
 //! One send on its way, and the answer that it has earned so far.
 
-use std::borrow::Cow;
-
 use alloy_primitives::{B512, Bytes, U64, U256};
-use kestrel_chain::{Admitted, Tx, ValidationError, admit_all, identify_all};
+use kestrel_chain::{Admitted, Tx, admit_all, identify_all};
 use kestrel_protocol::{
     NodeTag, Params, Position, Reason, TxHash, encoding::packed, log::SignedTx,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    error::{Error, Rejection, Result},
+    error::{Error, Result, Shed},
+    rejection::{Basis, Rejection},
     status::{Cause, DeniedLeg, Status},
 };
 
@@ -54,7 +53,7 @@ pub enum Verdict {
     Known(Fate),
     Rejected(Rejection),
     /// It is not appended, for this reason. That says nothing about other copies.
-    Shed(Cow<'static, str>),
+    Shed(Shed),
     InDoubt,
 }
 
@@ -87,24 +86,17 @@ impl From<Status> for Verdict {
     }
 }
 
-impl From<&ValidationError> for Rejection {
-    fn from(flaw: &ValidationError) -> Self {
-        Self { reason: flaw.code().into(), message: flaw.to_string() }
-    }
-}
-
 impl Verdict {
+    pub fn is_unjudged(&self) -> bool {
+        matches!(self, Self::Old | Self::Suspect)
+    }
+
     pub fn has_open_copy(&self) -> bool {
         matches!(self, Self::Known(Fate::Open | Fate::Refusing(_)))
     }
 
     pub fn is_rejection(&self) -> bool {
         matches!(self, Self::Rejected(_))
-    }
-
-    /// Whether its answer has to wait for the end of the log.
-    pub fn may_be_rejected(&self) -> bool {
-        matches!(self, Self::Old | Self::Suspect | Self::Rejected(_))
     }
 }
 
@@ -120,14 +112,15 @@ impl Case {
     /// Checks the rules that need no state, and recovers the senders. Bytes that no node can ever
     /// have accepted get their rejection at once.
     pub fn open_all(params: &Params, raws: Vec<Bytes>) -> Vec<Result<Self, Rejection>> {
-        let admitted = admit_all(params, raws.clone());
+        let admitted = admit_all(params, raws.clone()).into_iter();
+        let admitted = Vec::from_iter(admitted.map(|it| it.map_err(Rejection::from)));
+        let may_have_passed = |it: &Rejection| it.reason.basis() != Basis::Bytes;
         let needs_sender = |it: &Result<_, _>| it.as_ref().is_err_and(may_have_passed);
         let flawed = raws.into_iter().zip(&admitted).filter(|(_, it)| needs_sender(it));
         let mut identified = identify_all(flawed.map(|(raw, _)| raw).collect()).into_iter();
-        let open = |admitted: Result<Admitted, ValidationError>| {
-            admitted.map(|tx| Self::new(tx, Verdict::InDoubt)).or_else(|flaw| {
-                let rejection = Rejection::from(&flaw);
-                match may_have_passed(&flaw).then(|| identified.next()?).flatten() {
+        let open = |admitted: Result<Admitted, Rejection>| {
+            admitted.map(|tx| Self::new(tx, Verdict::InDoubt)).or_else(|rejection| {
+                match may_have_passed(&rejection).then(|| identified.next()?).flatten() {
                     Some(tx) => Ok(Self::new(tx, Verdict::Rejected(rejection))),
                     None => Err(rejection),
                 }
@@ -141,6 +134,11 @@ impl Case {
         let record = Tx { hash, sender, nonce, position: Position(0), timestamp_ms: 0, raw };
         let tx = Candidate { record, key, max_cost, gas_limit, sealed_nonce: 0 };
         Self { tx, verdict, unread_from: Position(0), is_confirmed: false }
+    }
+
+    /// Whether it has failed a check that is not the last word.
+    pub fn may_be_rejected(&self) -> bool {
+        self.verdict.is_unjudged() || (self.verdict.is_rejection() && !self.is_confirmed)
     }
 
     /// A repeat gets an error. Two equal payments with one nonce are the same bytes, and a second hash
@@ -159,24 +157,6 @@ impl Case {
     }
 }
 
-/// Whether an earlier copy can have passed this rule, before an amendment or a release changed it.
-/// A new rule counts as one that can change, which costs only time.
-fn may_have_passed(flaw: &ValidationError) -> bool {
-    use ValidationError::*;
-    !matches!(
-        flaw,
-        Undecodable(_)
-            | Blob
-            | UnknownType(_)
-            | Unprotected { .. }
-            | WrongChain { .. }
-            | TipAboveMaxFee { .. }
-            | NoAuthorization
-            | MaxNonce
-            | BadSignature
-    )
-}
-
 /// The cases that a step concerns.
 pub fn among<'a>(
     cases: &'a mut [&mut Case],
@@ -190,18 +170,21 @@ pub fn among<'a>(
 pub enum Step {
     /// Passes the screened cases that need no wait. `is_crowded` if their caller has lately had sends shed.
     Admit { is_crowded: bool },
-    /// Judges the cases that the first step left, against everything that any node has accepted.
+    /// The slow path. It decides the cases that the first step left, against everything that any node
+    /// has accepted, and makes sure of each rejection and of what has become of each open copy.
     AdmitAfresh,
-    /// Makes sure of each rejection, and of what has become of each open copy.
+    /// The same. A node of release 0.5.0 makes sure only in this step, so a front asks it about whatever
+    /// is left unconfirmed. Release 0.7.0 can drop it.
     Confirm,
 }
 
 impl Step {
-    pub fn concerns(self, verdict: &Verdict) -> bool {
+    pub fn concerns(self, Case { verdict, is_confirmed, .. }: &Case) -> bool {
+        let is_unconfirmed = !is_confirmed && (verdict.is_rejection() || verdict.has_open_copy());
         match self {
             Self::Admit { .. } => true,
-            Self::AdmitAfresh => matches!(verdict, Verdict::Old | Verdict::Suspect),
-            Self::Confirm => verdict.is_rejection() || verdict.has_open_copy(),
+            Self::AdmitAfresh => verdict.is_unjudged() || is_unconfirmed,
+            Self::Confirm => is_unconfirmed,
         }
     }
 }

@@ -5,14 +5,14 @@ use std::borrow::Cow;
 use alloy_primitives::Bytes;
 use alloy_sol_types::{Revert, SolError};
 use jsonrpsee::types::{ErrorObject, ErrorObjectOwned};
-use kestrel_chain::{BadOverride, CallError, PriceFloor, TraceError};
+use kestrel_chain::{BadOverride, CallError, TraceError};
 use kestrel_history::HistoryError;
 use kestrel_past::PastError;
-use kestrel_protocol::{Denial, TxHash};
+use kestrel_protocol::{Denial, Reason, TxHash};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::{limits::TRACE_BYTES, status::Cause};
+use crate::{limits::TRACE_BYTES, rejection::Rejection, status::Cause};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -20,27 +20,43 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub const UNAVAILABLE: i32 = -32002;
 /// The code for a fault of this node's own disk.
 pub const LOCAL_FAULT: i32 = -32603;
-/// How the message of [`Error::NonceLost`] starts.
-pub const NO_RECEIPT_YET: &str = "no receipt yet";
 const OVERLOADED: &str = "in doubt: overloaded; send the same bytes again later: ";
 
-/// Why admission does not accept a transaction.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{message}")]
-pub struct Rejection {
-    pub reason: Cow<'static, str>,
-    /// Clients match on Ethereum's usual wording, so this starts with it where there is one.
-    pub message: String,
+/// Why a send is shed. Between nodes it travels as its words.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", from = "String")]
+pub enum Shed {
+    /// Its caller is being shed, and its sender's earlier nonces are missing.
+    Early,
+    /// Its caller is being shed, and it would need the slow path.
+    Unjudged,
+    /// An earlier send of its batch was shed.
+    Behind,
+    NoRoom(Cow<'static, str>),
 }
 
-impl Rejection {
-    pub fn under(floor: PriceFloor) -> Self {
-        let message = format!(
-            "transaction underpriced: so many of this sender's transactions were refused that up \
-             to nonce {} it must pay more than {}",
-            floor.nonce, floor.price
-        );
-        Self { reason: "price_floor".into(), message }
+impl Shed {
+    fn words(&self) -> &str {
+        match self {
+            Self::Early => "this sender's earlier nonces must come first",
+            Self::Unjudged => "it may have to be rejected, which takes long",
+            Self::Behind => "an earlier send of its batch must come first",
+            Self::NoRoom(words) => words,
+        }
+    }
+}
+
+impl From<Shed> for String {
+    fn from(shed: Shed) -> Self {
+        shed.words().into()
+    }
+}
+
+impl From<String> for Shed {
+    fn from(words: String) -> Self {
+        let named =
+            [Self::Early, Self::Unjudged, Self::Behind].into_iter().find(|it| it.words() == words);
+        named.unwrap_or(Self::NoRoom(words.into()))
     }
 }
 
@@ -83,13 +99,13 @@ pub enum Error {
     /// A stock client that hears `null` for this receipt takes the other transaction's in its place.
     /// With this code viem asks again by itself.
     #[error(
-        "{NO_RECEIPT_YET}: another transaction has finally spent the nonce of {0}, which will never \
+        "no receipt yet: another transaction has finally spent the nonce of {0}, which will never \
          run and is about to be refused; ask again shortly"
     )]
     NonceLost(TxHash),
     /// This call added nothing to the log. Nobody has looked for a copy from another call.
-    #[error("{OVERLOADED}{1}")]
-    Overloaded(TxHash, Cow<'static, str>),
+    #[error("{OVERLOADED}{}", .1.words())]
+    Overloaded(TxHash, Shed),
     #[error("busy: {0}; try again shortly")]
     Busy(&'static str),
     #[error("limit exceeded: {0}")]
@@ -184,7 +200,7 @@ impl Error {
             }
             Self::NotFinal(hash) => json!(hash),
             Self::Busy(_) => json!({ "reason": "busy" }),
-            Self::NonceLost(_) => json!({ "reason": "nonce_used" }),
+            Self::NonceLost(_) => json!({ "reason": Reason::NonceUsed }),
             Self::History(error) if error.is_damage() => json!({ "reason": "damaged" }),
             Self::Call(CallError::Reverted(output)) => json!(output),
             Self::LegDenied(Denial { reason, .. }) | Self::Call(CallError::Refused(reason)) => {
@@ -195,6 +211,16 @@ impl Error {
             _ => return None,
         })
     }
+}
+
+/// Whether an answer, which may be another node's, is [`Error::NonceLost`].
+pub fn is_nonce_lost(error: &ErrorObject) -> bool {
+    #[derive(Deserialize)]
+    struct Data {
+        reason: Reason,
+    }
+    let data = error.data().and_then(|data| serde_json::from_str(data.get()).ok());
+    matches!(data, Some(Data { reason: Reason::NonceUsed }))
 }
 
 impl From<BadOverride> for Error {
@@ -208,7 +234,7 @@ impl From<Error> for ErrorObjectOwned {
         match error {
             // An overloaded node gives little else, so this one skips the formatter and the JSON value.
             Error::Overloaded(hash, ref why) => {
-                ErrorObject::owned(error.code(), [OVERLOADED, why].concat(), Some(hash))
+                ErrorObject::owned(error.code(), [OVERLOADED, why.words()].concat(), Some(hash))
             }
             _ => ErrorObject::owned(error.code(), error.to_string(), error.data()),
         }

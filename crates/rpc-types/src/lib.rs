@@ -12,6 +12,7 @@ pub mod mark;
 pub mod methods;
 pub mod params;
 pub mod peers;
+pub mod rejection;
 pub mod search;
 pub mod staleness;
 pub mod status;

@@ -3,6 +3,7 @@
 //! Each question takes a batch of cases, which are plain data, and refines their verdicts. A judge
 //! appends nothing to the log.
 
+mod afresh;
 mod check;
 mod unfunded;
 
@@ -14,7 +15,7 @@ use std::{
 use alloy_primitives::Address;
 use futures::future::join_all;
 use kestrel_admission::Recent;
-use kestrel_chain::Tx;
+use kestrel_chain::{StateView, Tx};
 use kestrel_history::Reach;
 use kestrel_net::{
     Group,
@@ -23,13 +24,13 @@ use kestrel_net::{
 use kestrel_protocol::{Params, Position};
 use kestrel_rpc_types::{
     case::{Candidate, Case, GROUP, Step, Verdict, among},
-    error::{Error, Result},
-    limits::{CATCH_UP_TIME, SEND_TIME},
+    error::{Result, Shed},
+    rejection::Rejection,
     search::LogSearch,
     status::Status,
 };
 use kestrel_view::{
-    backoff::LetIn,
+    backoff::{Applicant, LetIn},
     parts::Parts,
     read::{
         barrier::LogBarrier,
@@ -37,6 +38,7 @@ use kestrel_view::{
         head_check::HeadCheck,
         index::TxIndex,
         open::weight,
+        pending::PendingAccount,
         pending_reads::PendingReads,
         reach::{self, Source, is_out_of_reach},
     },
@@ -44,7 +46,8 @@ use kestrel_view::{
 use parking_lot::Mutex;
 
 use self::{
-    check::{Checks, NONCE_TOO_LOW, is_by_amendable_rule},
+    afresh::Afresh,
+    check::{Standing, backing_off, has_no_coin, is_next_transfer},
     unfunded::Unfunded,
 };
 
@@ -54,9 +57,6 @@ const PENDING_TIMEOUT: Duration = Duration::from_millis(5);
 /// Looks at the history for sends whose nonce is spent. One worker's turn for each would cost more
 /// than the looks, and keep whole batches waiting. Those that do not fit here do take such turns.
 const SEARCHES: Shape = Shape { queue: 1_024, batch: 1_024, slots: 1 };
-/// A node that keeps up has read the settled log within this, and needs no search of it.
-const SHORTEST_READING: Duration = Duration::from_millis(300);
-const EARLY: &str = "this sender's earlier nonces must come first";
 
 pub struct Judge {
     parts: Parts,
@@ -114,7 +114,12 @@ impl Judge {
             case.verdict = match if may_be_known { status_of_copy(txs, record) } else { Ok(None) } {
                 Ok(Some(status)) => status.into(),
                 _ if case.verdict.is_rejection() => continue,
-                Ok(None) => case.tx.at_tip(&self.parts, tip, account),
+                Ok(None) => {
+                    let pending = &PendingAccount { account, ..Default::default() };
+                    let (head, open) = (&view.head().block, txs.open.sender(record.sender));
+                    let has_rival = |open: &_| txs.open.latest_nonce(open) == Some(record.nonce);
+                    Standing { head, tip, pending, open }.screen(&case.tx, has_rival)
+                }
                 Err(_) => Verdict::Old,
             };
         }
@@ -125,11 +130,8 @@ impl Judge {
     pub async fn take(&self, step: Step, cases: &mut [&mut Case], deadline: Instant) -> Vec<LetIn> {
         match step {
             Step::Admit { is_crowded } => self.admit(cases, is_crowded).await,
-            Step::AdmitAfresh => Box::pin(self.admit_afresh(cases)).await,
-            Step::Confirm => {
-                Box::pin(self.confirm_rejections(cases, deadline)).await;
-                Box::pin(self.confirm_known(cases)).await;
-                Vec::new()
+            Step::AdmitAfresh | Step::Confirm => {
+                Box::pin(Afresh::new(self).decide(cases, deadline)).await
             }
         }
     }
@@ -140,7 +142,7 @@ impl Judge {
             self.hold_back_early(cases);
         }
         let count = |case: &mut Case| {
-            case.tx.let_in(&self.parts, false).inspect_err(|_| case.verdict = Verdict::Suspect).ok()
+            self.let_in(&case.tx, false).inspect_err(|_| case.verdict = Verdict::Suspect).ok()
         };
         let passing = among(cases, |it| *it == Verdict::Passes).into_iter();
         passing.filter_map(count).filter(LetIn::is_counted).collect()
@@ -157,7 +159,7 @@ impl Judge {
         let mut accounts = accounts.into_iter().flatten();
         for Case { tx, verdict, .. } in unclear {
             let passes = accounts.next().map_or(*verdict == Verdict::Doubtful, |account| {
-                tx.against(&self.parts, &account).is_ok() && !tx.has_no_coin(&account)
+                self.against(tx, &account).is_ok() && !has_no_coin(tx, &account)
             });
             *verdict = if passes { Verdict::Passes } else { Verdict::Suspect };
         }
@@ -170,53 +172,37 @@ impl Judge {
         for case in among(cases, |it| matches!(it, Verdict::Passes | Verdict::Suspect)) {
             let Tx { sender, nonce, .. } = case.tx.record;
             let follows = in_order.get(&sender).is_some_and(|last| last + 1 == nonce);
-            if follows || !case.tx.leaves_a_gap(&self.parts) {
+            if follows || !self.leaves_a_gap(&case.tx) {
                 in_order.insert(sender, nonce);
             } else {
-                case.verdict = Verdict::Shed(EARLY.into());
+                case.verdict = Verdict::Shed(Shed::Early);
             }
         }
     }
 
-    async fn admit_afresh(&self, cases: &mut [&mut Case]) -> Vec<LetIn> {
-        let is_left = |it: &Verdict| Step::AdmitAfresh.concerns(it);
-        // A node that cannot read the log still knows the outcomes in its history.
-        self.find_copies(&mut among(cases, |it| *it == Verdict::Old)).await;
-        if among(cases, is_left).is_empty() {
-            return Vec::new();
-        }
-        let Ok(end) = self.barrier.read_log().await else { return Vec::new() };
-        self.find_copies(&mut among(cases, is_left)).await;
-        let judged = among(cases, is_left).into_iter().map(|case| self.admit_at(case, end));
-        let counted = join_all(Vec::from_iter(judged)).await;
-        counted.into_iter().flatten().filter(LetIn::is_counted).collect()
+    /// Whether its sender has too few open transactions to fill every earlier nonce.
+    fn leaves_a_gap(&self, tx: &Candidate) -> bool {
+        let (Tx { sender, nonce, .. }, Parts { txs, blocks, .. }) = (&tx.record, &self.parts);
+        // An entry is closed only after the head has passed it, so the head is read second.
+        let open = || txs.open.sender(*sender).map_or(0, |it| u64::from(it.open));
+        *nonce > tx.sealed_nonce
+            && *nonce > open() + blocks.view().head().block.account(*sender).nonce
     }
 
-    async fn admit_at(&self, case: &mut Case, end: Position) -> Option<LetIn> {
-        let counted;
-        (case.verdict, counted) = match self.check_at(&case.tx, end).await {
-            Ok(counted) => (Verdict::Passes, Some(counted)),
-            Err(Error::Rejected(rejection)) => (Verdict::Rejected(rejection), None),
-            Err(_) => (Verdict::InDoubt, None),
-        };
-        case.unread_from = end;
-        counted
+    fn against(&self, tx: &Candidate, pending: &PendingAccount) -> Result<(), Rejection> {
+        let (open, view) = (self.parts.txs.open.sender(tx.record.sender), self.parts.blocks.view());
+        Standing { head: &view.head().block, tip: &view.tip().block, pending, open }.judge(tx)
     }
 
-    async fn check_at(&self, tx: &Candidate, end: Position) -> Result<LetIn> {
-        let read_account = || self.pending_reads.account(tx.record.sender, end);
-        let mut account = read_account().await?;
-        // A commit that this node lacks may have made that nonce final, or freed funds or quota.
-        if tx.against(&self.parts, &account).is_err_and(|it| it.reason != NONCE_TOO_LOW) {
-            self.head_check.before_read().await?;
-            account = read_account().await?;
-        }
-        tx.against(&self.parts, &account)?;
-        let counted = tx.let_in(&self.parts, true)?;
-        match tx.has_no_coin(&account) && !self.unfunded.take(weight(&tx.record), Instant::now()) {
-            true => Err(Error::InDoubt(tx.record.hash)),
-            false => Ok(counted),
-        }
+    /// Counts it against its sender's allowance. `is_fresh` if it has just passed [`Self::against`]
+    /// with everything accepted so far.
+    fn let_in(&self, tx: &Candidate, is_fresh: bool) -> Result<LetIn, Rejection> {
+        let (sender, units) = (tx.record.sender, weight(&tx.record));
+        let must_pay = is_fresh && is_next_transfer(tx);
+        let applicant = Applicant { sender, units, sealed_nonce: tx.sealed_nonce, must_pay };
+        let open = || self.parts.txs.open.sender(sender).map_or(0, |sender| sender.open);
+        let quota = self.params().limits.sender_open;
+        self.parts.backoff.let_in(&applicant, quota, open).ok_or_else(backing_off)
     }
 
     /// Looks for copies in all that this node has read. If a block that it cannot read may have ended
@@ -243,61 +229,6 @@ impl Judge {
             Ok(found) if !is_out_of_reach(&found) => found,
             _ => self.parts.txs.work(move |txs: &TxIndex| status_of_copy(txs, &tx)).await,
         }
-    }
-
-    /// Confirms each rejection if the log has no copy and will take none. A copy may be the very
-    /// thing that took its nonce, and may have passed limits that have changed since.
-    async fn confirm_rejections(&self, cases: &mut [&mut Case], deadline: Instant) {
-        let mut denied = among(cases, Verdict::is_rejection);
-        if denied.is_empty() {
-            return;
-        }
-        let (end, ()) = tokio::join!(self.barrier.settled_end(), self.doubt_old_rules(&mut denied));
-        let Ok(end) = end else {
-            return self.find_copies(&mut denied).await;
-        };
-        let progress = &self.parts.sync.progress;
-        let time_left = deadline.saturating_duration_since(Instant::now());
-        let patience = time_left.saturating_sub(SEND_TIME - CATCH_UP_TIME).max(SHORTEST_READING);
-        progress.read_to(end, patience).await;
-        let unread = progress.read()..end;
-        let searches = denied.iter().map(|case| self.log.has(&case.tx, unread.clone()));
-        let found = join_all(Vec::from_iter(searches)).await;
-        self.find_copies(&mut denied).await;
-        for (case, found) in denied.into_iter().zip(found) {
-            case.is_confirmed = case.verdict.is_rejection() && found == Some(false);
-        }
-    }
-
-    /// The operator may have lifted a rule in a block that whoever applied it had yet to see. So a
-    /// rejection stands only if this node has Harrowgate's head, and finds a rule broken.
-    async fn doubt_old_rules(&self, cases: &mut [&mut Case]) {
-        let denied = among(cases, is_by_amendable_rule);
-        if denied.is_empty() {
-            return;
-        }
-        // One check can fail in an election.
-        let is_current = self.head_check.wait().await || self.head_check.wait().await;
-        for case in denied {
-            let broken = is_current.then(|| case.tx.broken_rule(&self.parts)).flatten();
-            case.verdict = broken.map_or(Verdict::InDoubt, Verdict::Rejected);
-        }
-    }
-
-    /// Confirms the status of each open copy, once no block that this node lacks can have ended it.
-    async fn confirm_known(&self, cases: &mut [&mut Case]) {
-        let mut open = among(cases, Verdict::has_open_copy);
-        if open.is_empty() {
-            return;
-        }
-        let Ok(is_current) = self.head_check.before_read().await else { return };
-        let is_unread =
-            |it: &&mut Case| self.parts.txs.open.read(it.tx.record.hash, |_| ()).is_none();
-        if !is_current && open.iter().any(is_unread) && self.barrier.read_log().await.is_err() {
-            return;
-        }
-        self.find_copies(&mut open).await;
-        open.into_iter().for_each(|case| case.is_confirmed = true);
     }
 }
 

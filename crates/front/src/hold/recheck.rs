@@ -19,6 +19,7 @@ use kestrel_rpc_types::{
     backend::Backend,
     error::{Error, Result},
     limits::QUEUED_LOOKUPS,
+    rejection::RejectionReason::{NoncePending, NonceTooLow},
 };
 use tokio::time::{Duration, timeout};
 
@@ -62,7 +63,7 @@ impl Recheck {
                 timeout(SEARCH_TIME, self.searches.submit((raw, among))).await == Ok(Ok(true))
             }
             // No recovery accepts a transaction, but one may have lost the other that took its nonce.
-            Err(Error::Rejected(it)) => !matches!(&*it.reason, "nonce_too_low" | "nonce_pending"),
+            Err(Error::Rejected(it)) => !matches!(it.reason, NonceTooLow | NoncePending),
             Err(error) => matches!(error, Error::Overloaded(..)),
         }
     }

@@ -28,6 +28,7 @@ use kestrel_protocol::{
 use kestrel_rpc_types::{
     backend::{Backend, Counted},
     case::{Case, Fate, Verdict, among},
+    error::Shed,
     limits::QUOTA_UNIT_BYTES,
     search::LogSearch,
 };
@@ -56,8 +57,26 @@ struct Request {
     unread_from: Position,
     deadline: Instant,
     _counted: Option<Counted>,
-    /// It is dropped before the send is answered.
+    /// It is dropped before the send is answered. The sends of one batch share it.
     unanswered: Weak<()>,
+}
+
+/// What the log has turned away during one turn of the appender.
+#[derive(Default)]
+struct TurnedAway(AddressSet);
+
+impl TurnedAway {
+    /// Which of the requests must stay out: these senders', and all behind one in its batch.
+    fn covers(&self, requests: &[Request]) -> Vec<bool> {
+        let mut stopped = None::<&Weak<()>>;
+        let covers = requests.iter().map(|Request { tx, unanswered, .. }| {
+            let is_shed =
+                self.0.contains(&tx.sender) || stopped.is_some_and(|it| it.ptr_eq(unanswered));
+            stopped = is_shed.then_some(unanswered);
+            is_shed
+        });
+        covers.collect()
+    }
 }
 
 /// What the log said, and from where it looked for repeats.
@@ -145,10 +164,10 @@ impl Appender {
 }
 
 impl Link {
-    /// Once the log has turned a sender away, its sends in the later calls are shed too. Once one is
-    /// in doubt, no later call is made, since its sends would overtake that one.
+    /// Once a send is shed, so are the later ones of its sender and of its batch. Once one is in doubt,
+    /// no later call is made, since its sends would overtake that one.
     async fn append_all(&self, mut requests: &[Request]) -> Vec<Reply> {
-        let (mut replies, mut shed) = (Vec::with_capacity(requests.len()), AddressSet::default());
+        let (mut replies, mut shed) = (Vec::with_capacity(requests.len()), TurnedAway::default());
         let is_doubt = |((verdict, _), request): (&Reply, &Request)| {
             *verdict == Verdict::InDoubt && request.unanswered.strong_count() > 0
         };
@@ -161,6 +180,10 @@ impl Link {
             let (call, rest) = requests.split_at(fitting.count().max(1));
             replies.extend(self.append(call, &mut shed).await);
             requests = rest;
+            if let Some((last, (Verdict::Shed(_), _))) = call.last().zip(replies.last()) {
+                let behind = rest.iter().take_while(|it| it.unanswered.ptr_eq(&last.unanswered));
+                shed.0.extend(behind.map(|it| it.tx.sender));
+            }
             if replies[replies.len() - call.len()..].iter().zip(call).any(is_doubt) {
                 replies.extend(take(&mut requests).iter().map(|_| (Verdict::InDoubt, Position(0))));
             }
@@ -168,15 +191,14 @@ impl Link {
         replies
     }
 
-    async fn append(&self, requests: &[Request], shed: &mut AddressSet) -> Vec<Reply> {
-        let started = Instant::now();
-        let Attempt { sent, answer, may_find_itself } = self.call_until_taken(requests, shed).await;
+    async fn append(&self, requests: &[Request], shed: &mut TurnedAway) -> Vec<Reply> {
+        let (started, is_shed) = (Instant::now(), shed.covers(requests));
+        let Attempt { sent, answer, may_find_itself } =
+            self.call_until_taken(requests, &is_shed).await;
         metrics::histogram!("kestrel_rpc_append_seconds").record(started.elapsed());
-        let turned_away = || Verdict::Shed(LOG_IS_FULL.into());
-        let unsent = |it: &Request| {
-            if shed.contains(&it.tx.sender) { turned_away() } else { Verdict::InDoubt }
-        };
-        let mut replies = Vec::from_iter(requests.iter().map(|it| (unsent(it), Position(0))));
+        let turned_away = || Verdict::Shed(Shed::NoRoom(LOG_IS_FULL.into()));
+        let unsent = |is_shed: &bool| if *is_shed { turned_away() } else { Verdict::InDoubt };
+        let mut replies = Vec::from_iter(is_shed.iter().map(|it| (unsent(it), Position(0))));
         let large =
             || sent.iter().map(|at| &requests[*at].tx).filter(|it| it.raw.len() > QUOTA_UNIT_BYTES);
         match answer {
@@ -192,14 +214,14 @@ impl Link {
                     };
                 }
             }
-            // The log has less room for large sends, and they must not take the others with them.
+            // The log has less room for large sends, and they must not take other batches with them.
             Some(Appended::Busy) if (1..sent.len()).contains(&large().count()) => {
-                shed.extend(large().map(|tx| tx.sender));
+                shed.0.extend(large().map(|tx| tx.sender));
                 return Box::pin(self.append(requests, shed)).await;
             }
             Some(Appended::Busy) => {
                 sent.iter().for_each(|at| replies[*at].0 = turned_away());
-                shed.extend(sent.iter().map(|at| requests[*at].tx.sender));
+                shed.0.extend(sent.iter().map(|at| requests[*at].tx.sender));
             }
             None => {}
         }
@@ -207,7 +229,7 @@ impl Link {
     }
 
     /// Tries again while a barrier voids the call.
-    async fn call_until_taken(&self, requests: &[Request], shed: &AddressSet) -> Attempt {
+    async fn call_until_taken(&self, requests: &[Request], is_shed: &[bool]) -> Attempt {
         let (mut id, mut count, started) = (0, 0, Instant::now());
         let (mut may_have_landed, mut may_find_itself) = (false, false);
         loop {
@@ -216,7 +238,7 @@ impl Link {
             let (sent, waiting): (Vec<_>, Vec<_>) = requests
                 .iter()
                 .enumerate()
-                .filter(|(_, it)| it.unanswered.strong_count() > 0 && !shed.contains(&it.tx.sender))
+                .filter(|(at, it)| it.unanswered.strong_count() > 0 && !is_shed[*at])
                 .unzip();
             let Some(deadline) = waiting.iter().map(|it| it.deadline).max() else {
                 return Attempt::default();

@@ -1,10 +1,11 @@
 //! Takes the groups of one request through every step, once they have passed the gate.
 //!
-//! Groups are checked and judged side by side. They leave for the log in waves: a group alone, or
-//! all that have gathered while the first of them had to [wait](super::order) for an earlier wave.
+//! Groups are checked and screened side by side. They are then decided in [order](super::order), a
+//! wave at a time: a group alone, or all that have gathered while the wave before was decided.
 
 use std::{
     mem::take,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -19,15 +20,15 @@ use kestrel_admission::{Permit, Ticket};
 use kestrel_protocol::TxHash;
 use kestrel_rpc_types::{
     backend::Counted,
-    case::{Case, Step, Verdict},
-    error::Result,
+    case::{Case, GROUP, Step, Verdict, among},
+    error::{Result, Shed},
 };
 use tokio::time::timeout_at;
 
 use super::{
     Admission, all_in_doubt,
     checker::Check,
-    order::{Gaps, Order, is_unfinished, not_behind_suspects, reopen_unfunded, stop_at_doubt},
+    order::{Next, Order, holds_back},
 };
 
 /// How long the repeats of a caller that is being shed may wait to be told so.
@@ -36,7 +37,6 @@ const CROWDED_TIME: Duration = Duration::from_millis(200);
 /// is in doubt with all that follow it, as it is once the batch has only this long left.
 const FUNDING_ROUNDS: usize = 64;
 const LAST_ROUND_TIME: Duration = Duration::from_secs(3);
-pub const UNJUDGED: &str = "it may have to be rejected, which takes long";
 
 pub struct Batch<'a> {
     pub admission: &'a Admission,
@@ -48,15 +48,17 @@ pub struct Batch<'a> {
 
 pub struct Group<'a> {
     raws: &'a [Bytes],
+    /// `None` if its signatures could not be checked.
     checks: Option<Vec<Check>>,
     counted: Option<Counted>,
     ticket: Option<Ticket>,
 }
 
-#[derive(Default)]
 struct Wave<'a> {
     groups: Vec<Group<'a>>,
-    has_turn: bool,
+    counted: Option<Counted>,
+    /// How often it has stopped to judge afresh.
+    rounds: usize,
 }
 
 impl<'a> Batch<'a> {
@@ -65,98 +67,113 @@ impl<'a> Batch<'a> {
         let checks = self.in_time(self.admission.checker.check(raws, turn)).await.flatten();
         let mut group = Group { raws, checks, counted: None, ticket: Some(ticket) };
         let step = Step::Admit { is_crowded: self.is_crowded };
-        group.counted = self.judge(step, &mut group, self.deadline).await;
+        group.counted = self.ask(step, &mut Vec::from_iter(group.cases()), self.deadline).await;
         // A batch is answered whole. If one slow answer held it up, all would be sent again.
-        for case in group.cases().filter(|it| self.is_crowded && it.verdict.may_be_rejected()) {
-            case.verdict = Verdict::Shed(UNJUDGED.into());
+        for case in group.cases().filter(|it| self.is_crowded && it.may_be_rejected()) {
+            case.verdict = Verdict::Shed(Shed::Unjudged);
         }
         group
     }
 
     /// Gives one answer for each send, in order.
     pub async fn decide(&self, admitted: BoxStream<'_, Group<'a>>) -> Vec<Result<TxHash>> {
-        let (mut admitted, mut order) = (admitted.fuse(), Order::default());
-        let (mut next, mut answers, mut is_slow) = (Wave::default(), Vec::new(), false);
-        let (mut appending, mut rejudging, mut confirming) =
-            (FuturesOrdered::new(), FuturesOrdered::new(), FuturesOrdered::new());
+        let (mut admitted, mut order) = (admitted.fuse(), Order::new(self.is_crowded));
+        let (mut gathered, mut answers) = (Vec::new(), Vec::new());
+        let (mut stepping, mut finishing) = (FuturesOrdered::new(), FuturesOrdered::new());
+        let (mut is_slow, mut has_unchecked) = (false, false);
         loop {
+            let mut current = None;
             tokio::select! {
                 biased;
-                Some(more) = confirming.next() => answers.extend(more),
-                Some(wave) = rejudging.next() => {
-                    let mut wave: Wave = wave;
-                    wave.end_turn(&mut order);
-                    confirming.extend(wave.groups.into_iter().map(|group| self.confirm(group)));
+                Some(more) = finishing.next() => answers.extend(more),
+                Some(wave) = stepping.next() => current = Some(wave),
+                Some(mut group) = admitted.next() => {
+                    // What follows a group that is in doubt as a whole is in doubt with it.
+                    has_unchecked |= group.checks.is_none();
+                    group.checks.take_if(|_| has_unchecked);
+                    gathered.push(group);
                 }
-                Some(wave) = appending.next() => {
-                    let mut wave: Wave = wave;
-                    if !wave.cases().any(|case| is_unfinished(case)) {
-                        wave.end_turn(&mut order);
-                    }
-                    is_slow |= wave.needs(Step::AdmitAfresh);
-                    rejudging.push_back(self.append_afresh(wave));
-                }
-                Some(group) = admitted.next() => next.groups.push(group),
                 else => return answers,
             }
-            if !next.groups.is_empty() && !next.cases().any(|case| order.must_wait(case)) {
-                next.has_turn = order.begin(&mut Vec::from_iter(next.cases()));
-                appending.push_back(self.append(take(&mut next)));
-            } else if is_slow {
+            while stepping.is_empty()
+                && let Some(mut wave) = current.take().or_else(|| Wave::of(take(&mut gathered)))
+            {
+                let next = order.next(&mut wave.cases());
+                is_slow |= matches!(next, Next::Judge(_));
+                match next {
+                    Next::Done => {
+                        finishing.extend(wave.groups.into_iter().map(|it| self.finish(it)))
+                    }
+                    next => stepping.push_back(self.step(next, wave)),
+                }
+            }
+            if is_slow {
                 // A client can make that step slow, so what waits for it must not close the gate.
-                next.groups.iter_mut().for_each(|group| group.ticket = None);
+                gathered.iter_mut().for_each(|group: &mut Group| group.ticket = None);
             }
         }
+    }
+
+    /// Whatever the step was to decide and has not is in doubt, so each step brings the end nearer.
+    async fn step(&self, next: Next, mut wave: Wave<'a>) -> Wave<'a> {
+        match next {
+            Next::Append(range) => self.append(&mut wave, range).await,
+            Next::Judge(range) => Box::pin(self.judge(&mut wave, range)).await,
+            Next::Done => {}
+        }
+        wave
     }
 
     /// Nearly all sends end here.
-    async fn append(&self, mut wave: Wave<'a>) -> Wave<'a> {
-        let tickets = wave.groups.iter_mut().filter_map(|group| group.ticket.take()).collect();
-        let counted = together(wave.groups.iter_mut().map(|group| group.counted.take()));
-        let mut cases = Vec::from_iter(wave.cases());
-        let (count, mut clear) = (cases.len(), not_behind_suspects(&mut cases));
-        let still_counted = counted.clone().filter(|_| clear.len() < count);
-        self.in_time(self.admission.appender.append(&mut clear, counted, tickets, self.deadline))
-            .await;
-        wave.groups[0].counted = still_counted;
-        wave
+    async fn append(&self, wave: &mut Wave<'a>, range: Range<usize>) {
+        let (tickets, counted) = (wave.take_tickets(), wave.counted.clone());
+        let cases = &mut wave.cases()[range];
+        self.in_time(self.admission.appender.append(cases, counted, tickets, self.deadline)).await;
+        doubt(among(cases, |it| *it == Verdict::Passes));
     }
 
-    /// Judges what the first step left, and appends what passes then, with all that waited for it.
-    /// That may fund later sends, which then take another round.
-    async fn append_afresh(&self, mut wave: Wave<'a>) -> Wave<'a> {
-        for _ in 0..FUNDING_ROUNDS {
-            // Past the deadline, a send that still passes may be on its way to the log.
-            if !wave.needs(Step::AdmitAfresh) || Instant::now() >= self.deadline {
-                break;
-            }
-            let judge = |group| self.judge(Step::AdmitAfresh, group, self.deadline);
-            let counted = join_all(Vec::from_iter(wave.groups.iter_mut().map(judge))).await;
-            let counted = together(counted.into_iter().chain([wave.groups[0].counted.take()]));
-            let mut cases = Vec::from_iter(wave.cases());
-            Gaps::default().shed_behind(&mut cases);
-            let has_reopened = reopen_unfunded(&mut cases);
-            stop_at_doubt(&mut cases, false);
-            wave.groups[0].counted = counted;
-            wave = self.append(wave).await;
-            if !has_reopened || Instant::now() + LAST_ROUND_TIME >= self.deadline {
-                break;
-            }
+    /// The first round takes all of the wave's undecided sends, since most are then decided for good.
+    /// Those that are left lack funds, and judging one before its turn would be wasted.
+    async fn judge(&self, wave: &mut Wave<'a>, range: Range<usize>) {
+        drop(wave.take_tickets());
+        let is_first = wave.rounds == 0;
+        let has_time = wave.rounds < FUNDING_ROUNDS
+            && Instant::now() + if is_first { Duration::ZERO } else { LAST_ROUND_TIME }
+                < self.deadline;
+        let mut cases = wave.cases();
+        cases.truncate(if is_first { cases.len() } else { range.end });
+        cases.retain(|case| holds_back(case));
+        let judging = cases.chunks_mut(GROUP).filter(|_| has_time);
+        let counted =
+            join_all(Vec::from_iter(judging.map(|it| self.judge_afresh(it, self.deadline)))).await;
+        cases.retain(|case| holds_back(case));
+        doubt(cases);
+        wave.counted = together(counted.into_iter().chain([wave.counted.take()]));
+        wave.rounds += 1;
+    }
+
+    /// Decides the sends that held back nothing: those with a spent nonce, and copies.
+    async fn finish(&self, mut group: Group<'a>) -> Vec<Result<TxHash>> {
+        group.ticket = None;
+        let mut left =
+            Vec::from_iter(group.cases().filter(|case| Step::AdmitAfresh.concerns(case)));
+        if !left.is_empty() {
+            let most = if self.is_crowded { Instant::now() + CROWDED_TIME } else { self.deadline };
+            Box::pin(self.judge_afresh(&mut left, most.min(self.deadline))).await;
         }
-        wave
-    }
-
-    async fn confirm(&self, mut group: Group<'a>) -> Vec<Result<TxHash>> {
-        let deadline = if self.is_crowded { Instant::now() + CROWDED_TIME } else { self.deadline };
-        self.judge(Step::Confirm, &mut group, deadline.min(self.deadline)).await;
         let Some(checks) = group.checks else { return all_in_doubt(group.raws) };
         checks.into_iter().map(|case| case?.answer()).collect()
     }
 
+    async fn judge_afresh(&self, cases: &mut [&mut Case], deadline: Instant) -> Option<Counted> {
+        let counted = self.ask(Step::AdmitAfresh, cases, deadline).await;
+        together([counted, self.ask(Step::Confirm, cases, deadline).await].into_iter())
+    }
+
     /// Each step leaves alone the cases that do not need it.
-    async fn judge(&self, step: Step, group: &mut Group<'a>, deadline: Instant) -> Option<Counted> {
-        let cases = Vec::from_iter(group.cases().filter(|case| step.concerns(&case.verdict)));
-        let cases = Some(cases).filter(|it| !it.is_empty())?;
+    async fn ask(&self, step: Step, cases: &mut [&mut Case], deadline: Instant) -> Option<Counted> {
+        let cases = cases.iter_mut().map(|case| &mut **case).filter(|case| step.concerns(case));
+        let cases = Some(Vec::from_iter(cases)).filter(|it| !it.is_empty())?;
         self.admission.backend.judge(step, cases, deadline).await
     }
 
@@ -171,20 +188,23 @@ impl Group<'_> {
     }
 }
 
-impl Wave<'_> {
-    fn cases(&mut self) -> impl Iterator<Item = &mut Case> {
-        self.groups.iter_mut().flat_map(Group::cases)
+impl<'a> Wave<'a> {
+    fn of(mut groups: Vec<Group<'a>>) -> Option<Self> {
+        let counted = together(groups.iter_mut().map(|group| group.counted.take()));
+        (!groups.is_empty()).then_some(Self { groups, counted, rounds: 0 })
     }
 
-    fn end_turn(&mut self, order: &mut Order) {
-        if take(&mut self.has_turn) {
-            order.end(&Vec::from_iter(self.cases()));
-        }
+    fn cases(&mut self) -> Vec<&mut Case> {
+        self.groups.iter_mut().flat_map(Group::cases).collect()
     }
 
-    fn needs(&mut self, step: Step) -> bool {
-        self.cases().any(|case| step.concerns(&case.verdict))
+    fn take_tickets(&mut self) -> Vec<Ticket> {
+        self.groups.iter_mut().filter_map(|group| group.ticket.take()).collect()
     }
+}
+
+fn doubt(cases: Vec<&mut Case>) {
+    cases.into_iter().for_each(|case| case.verdict = Verdict::InDoubt);
 }
 
 fn together(counted: impl Iterator<Item = Option<Counted>>) -> Option<Counted> {

@@ -18,8 +18,8 @@ use kestrel_rpc_types::{
     backend::Backend,
     case::{Case, GROUP},
     cpu::quarter_of_cores,
-    error::Rejection,
     limits::CHECK_QUEUE_TIME,
+    rejection::Rejection,
 };
 use parking_lot::Mutex;
 

@@ -1,116 +1,116 @@
-//! Keeps a batch in order, and from being shed with a gap.
+//! Judges a batch in order: [`Order::next`] says what may happen to its sends next.
 //!
-//! Appends overtake one another, and the log may turn one away and take the next. So a batch's sends
-//! leave for it only once the earlier ones have been answered, and are shed if their sender's were.
+//! Any send may count on those before it, for its coins, its nonce or what a contract holds. A client
+//! that sends one by one can stop when one is left out, and a client that sends a batch cannot. So no
+//! send passes an undecided one, and those behind one that is shed or in doubt are so too.
 //!
-//! A send that has to be judged afresh holds back all that follow it, since they may depend on it.
-//! If a send gets no verdict, or is in doubt, those that follow it are in doubt with it.
+//! Two kinds of send cannot run in their place whatever the node does, and so hold back nothing: one
+//! whose nonce is spent, and one that is shed because its sender's earlier nonces are missing.
 
-use alloy_primitives::map::AddressMap;
-use kestrel_rpc_types::case::{Case, Verdict};
+use std::ops::Range;
 
-/// For each sender, the lowest unspent nonce that has been left out of the log, and why.
-#[derive(Default)]
-pub struct Gaps(AddressMap<(u64, Verdict)>);
+use alloy_primitives::map::{AddressMap, AddressSet};
+use kestrel_rpc_types::{
+    case::{Case, Verdict},
+    error::Shed,
+    rejection::RejectionReason,
+};
 
-impl Gaps {
-    /// Sheds the cases that follow a shed one. None of them may be on its way to the log.
-    pub fn shed_behind(&mut self, cases: &mut [&mut Case]) {
-        for case in cases {
-            match self.before(case).filter(|_| may_be_appended(case)) {
-                Some(shed) => case.verdict = shed.clone(),
-                None => self.note_if_shed(case),
-            }
-        }
-    }
-
-    fn note_if_shed(&mut self, case: &Case) {
-        let record = &case.tx.record;
-        if matches!(case.verdict, Verdict::Shed(_))
-            && record.nonce >= case.tx.sealed_nonce
-            && self.before(case).is_none()
-        {
-            self.0.insert(record.sender, (record.nonce, case.verdict.clone()));
-        }
-    }
-
-    fn before(&self, Case { tx, .. }: &Case) -> Option<&Verdict> {
-        let (nonce, verdict) = self.0.get(&tx.record.sender)?;
-        (*nonce < tx.record.nonce).then_some(verdict)
-    }
-}
-
-/// The cases before the first that may yet pass when it is judged afresh.
-pub fn not_behind_suspects<'a>(cases: &'a mut [&mut Case]) -> Vec<&'a mut Case> {
-    cases.iter_mut().map(|case| &mut **case).take_while(|case| !may_pass_later(case)).collect()
-}
-
-fn may_pass_later(Case { tx, verdict, .. }: &Case) -> bool {
-    *verdict == Verdict::Suspect && tx.record.nonce >= tx.sealed_nonce
-}
-
-/// Whether a resend may be what puts it in the log.
-fn is_in_doubt(Case { tx, verdict, .. }: &Case) -> bool {
-    *verdict == Verdict::InDoubt && tx.record.nonce >= tx.sealed_nonce
-}
-
-/// Keeps out of the log whatever follows a send in doubt, or everything if `has_stopped`.
-pub fn stop_at_doubt(cases: &mut [&mut Case], mut has_stopped: bool) {
-    for case in cases {
-        has_stopped |= is_in_doubt(case);
-        if has_stopped && is_unfinished(case) {
-            case.verdict = Verdict::InDoubt;
-        }
-    }
-}
-
-/// Takes back each rejection for funds that follows an unfinished send, which may bring them.
-/// True if there was any.
-pub fn reopen_unfunded(cases: &mut [&mut Case]) -> bool {
-    let mut has_reopened = false;
-    for case in cases.iter_mut().skip_while(|case| !is_unfinished(case)) {
-        if matches!(&case.verdict, Verdict::Rejected(it) if it.reason == "insufficient_funds") {
-            (case.verdict, has_reopened) = (Verdict::Suspect, true);
-        }
-    }
-    has_reopened
-}
-
-/// Lets one wave of a batch go to the log at a time.
-#[derive(Default)]
+/// What the sends so far mean for the later ones.
+#[derive(Clone, Default)]
 pub struct Order {
-    is_taken: bool,
-    /// Whether a wave has left a send undecided that the later ones must not overtake.
-    has_stopped: bool,
-    gaps: Gaps,
+    /// The answer for all that follow the first send that was left out.
+    stopped: Option<Verdict>,
+    /// Whether sends may be shed as early. Only then are the next two kept.
+    is_crowded: bool,
+    /// Each sender's lowest nonce that was shed as early.
+    early: AddressMap<u64>,
+    taken: AddressSet,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Next {
+    /// Append the cases in this range that pass.
+    Append(Range<usize>),
+    /// Judge afresh the undecided cases in this range. All that passed before them are in the log.
+    Judge(Range<usize>),
+    /// No case is left that could reach the log. The next cases of the batch may follow.
+    Done,
 }
 
 impl Order {
-    pub fn must_wait(&self, case: &Case) -> bool {
-        self.is_taken && may_be_appended(case)
+    pub fn new(is_crowded: bool) -> Self {
+        Self { is_crowded, ..Self::default() }
     }
 
-    /// True if later cases must wait for [`Self::end`].
-    pub fn begin(&mut self, cases: &mut [&mut Case]) -> bool {
-        self.gaps.shed_behind(cases);
-        stop_at_doubt(cases, self.has_stopped);
-        let has_turn = cases.iter().any(|case| is_unfinished(case));
-        self.is_taken |= has_turn;
-        has_turn
+    /// Call it with the same cases after each step, until it is done with them.
+    pub fn next(&mut self, cases: &mut [&mut Case]) -> Next {
+        let (mut ahead, mut step) = (self.clone(), Next::Done);
+        for (index, case) in cases.iter_mut().enumerate() {
+            // Only funds can come from an earlier send, and they show once that is in the log.
+            let is_appending = matches!(step, Next::Append(_));
+            if lacks_funds(case) && (is_appending || ahead.stopped.is_some()) {
+                (case.verdict, case.is_confirmed) = (Verdict::Suspect, false);
+            }
+            ahead.follow(case);
+            let (passes, end) = (case.verdict == Verdict::Passes, index + 1);
+            match &mut step {
+                Next::Done if passes => step = Next::Append(index..end),
+                Next::Done if holds_back(case) => step = Next::Judge(index..end),
+                Next::Append(range) if range.end == index && !holds_back(case) => range.end = end,
+                Next::Judge(range) if range.end == index && !passes => range.end = end,
+                _ => {}
+            }
+        }
+        if step == Next::Done {
+            *self = ahead;
+        }
+        step
     }
 
-    pub fn end(&mut self, cases: &[&mut Case]) {
-        self.is_taken = false;
-        self.has_stopped |= cases.iter().any(|case| is_unfinished(case));
-        cases.iter().for_each(|case| self.gaps.note_if_shed(case));
+    /// Stops `case` if an earlier send was left out, and notes what it means for the later ones.
+    fn follow(&mut self, case: &mut Case) {
+        let (sender, nonce) = (case.tx.record.sender, case.tx.record.nonce);
+        let is_open = case.verdict == Verdict::Passes || holds_back(case);
+        if let Some(answer) = &self.stopped {
+            if is_open {
+                case.verdict = answer.clone();
+            }
+            return;
+        }
+        if is_open && self.early.get(&sender).is_some_and(|early| *early <= nonce) {
+            case.verdict = Verdict::Shed(Shed::Early);
+        }
+        match &case.verdict {
+            Verdict::Shed(Shed::Early) => {
+                let lowest = self.early.entry(sender).or_insert(nonce);
+                *lowest = nonce.min(*lowest);
+            }
+            _ if has_spent_nonce(case) => {}
+            Verdict::Shed(_) => self.stopped = Some(Verdict::Shed(Shed::Behind)),
+            Verdict::InDoubt => self.stopped = Some(Verdict::InDoubt),
+            Verdict::Passes | Verdict::Accepted if self.is_crowded => _ = self.taken.insert(sender),
+            _ => {}
+        }
+        // The batch itself may have brought the missing nonces, and then that send could have run.
+        if self.early.contains_key(&sender) && self.taken.contains(&sender) {
+            self.stopped.get_or_insert(Verdict::Shed(Shed::Behind));
+        }
     }
 }
 
-/// Whether it has yet to take its place in the log, or to be denied one.
-pub fn is_unfinished(case: &Case) -> bool {
-    case.verdict == Verdict::Passes || may_pass_later(case) || is_in_doubt(case)
+/// Whether it may yet pass when it is judged afresh.
+pub fn holds_back(case: &Case) -> bool {
+    case.may_be_rejected() && !has_spent_nonce(case)
 }
 
-fn may_be_appended(case: &Case) -> bool {
-    matches!(case.verdict, Verdict::Passes | Verdict::Suspect)
+fn has_spent_nonce(Case { tx, .. }: &Case) -> bool {
+    tx.record.nonce < tx.sealed_nonce
 }
+
+fn lacks_funds(case: &Case) -> bool {
+    matches!(&case.verdict, Verdict::Rejected(it) if it.reason == RejectionReason::InsufficientFunds)
+}
+
+#[cfg(test)]
+mod tests;

@@ -8,11 +8,9 @@ use std::time::Duration;
 
 use kestrel_admission::{Budget, Reserve, Shape};
 use kestrel_rpc_types::{
-    error::{Error, Result},
+    error::{Error, Result, Shed},
     limits::{FREE_REJECTIONS, REJECTIONS_PER_S, SEND_TIME, SEND_UNIT_BYTES},
 };
-
-use super::batch::UNJUDGED;
 
 pub struct RejectionPace(Budget);
 
@@ -30,7 +28,7 @@ impl RejectionPace {
     /// Returns when a request may have its answers. Each comes with its send's length.
     pub async fn wait_after<T>(&self, answers: &[Result<T>], bytes: impl Iterator<Item = usize>) {
         let rejected = bytes.zip(answers).filter(|(_, it)| match it {
-            Err(Error::Overloaded(_, why)) => why == UNJUDGED,
+            Err(Error::Overloaded(_, why)) => *why == Shed::Unjudged,
             answer => matches!(answer, Err(Error::Rejected(_))),
         });
         let units = rejected.map(|(bytes, _)| bytes.div_ceil(SEND_UNIT_BYTES).max(1));
@@ -48,10 +46,10 @@ mod tests {
     use tokio::time::Instant;
 
     use super::*;
-    use kestrel_rpc_types::error::Rejection;
+    use kestrel_rpc_types::rejection::RejectionReason;
 
     fn answers(accepted: usize, rejected: usize) -> Vec<Result<()>> {
-        let rejection = || Err(Rejection { reason: "".into(), message: String::new() }.into());
+        let rejection = || Err(RejectionReason::Blob.because("").into());
         let accepted = std::iter::repeat_with(|| Ok(())).take(accepted);
         accepted.chain(std::iter::repeat_with(rejection).take(rejected)).collect()
     }

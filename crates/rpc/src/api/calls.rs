@@ -9,8 +9,9 @@ use futures::FutureExt;
 use kestrel_chain::{Accessed, CallRequest, Overrides};
 use kestrel_protocol::Leg;
 use kestrel_rpc_types::{
-    error::{Error, Rejection, Result},
+    error::{Error, Result},
     limits::{CHECK_LEGS_TIME, SMALL_RESULT_BYTES},
+    rejection::Rejection,
     staleness::mark_stale,
 };
 

@@ -5,8 +5,9 @@ use kestrel_protocol::log::SignedTx;
 use serde_json::{Value, json};
 
 use crate::{
+    cut_off::commit_unheard,
     overload::send_batch,
-    world::{PAYEE, World, alice, bob, hex, is_in_doubt, request, until},
+    world::{PAYEE, World, alice, bob, hex, is_in_doubt, is_shed, request, until},
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -119,5 +120,88 @@ async fn nothing_that_follows_a_send_in_doubt_is_taken_or_rejected_for_funds() {
         let answers = send_batch(&rpc, &Vec::from_iter(&batch)).await;
         assert_eq!(answers.iter().find(|answer| !is_in_doubt(answer)), None);
         assert!(!batch.iter().any(|tx| world.stores().has(tx.hash)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_passes_a_send_that_breaks_a_rule_which_may_have_been_lifted() {
+    let new = testing::Wallet::new(99);
+    let funding = testing::unsigned(0, new.address.into(), testing::BALANCE / 2, vec![0; 1_000]);
+    let batch = [alice().sign(funding), new.pay(0, PAYEE, 1), bob().pay(0, PAYEE, 1)];
+    for is_at_a_front in [false, true] {
+        let (world, rpc) = World::start().await;
+        world.stores().amend(|params| params.limits.tx_bytes = 500);
+        for _ in 0..3 {
+            world.finalize(&rpc).await;
+        }
+        let front = world.front("front-1", 1).await;
+        let node = if is_at_a_front { &front } else { &rpc };
+        assert_eq!(node.resend(&batch[0]).await.unwrap_err()["data"]["reason"], "oversized");
+        commit_unheard(&world);
+        world.stores().amend(|params| *params = testing::params());
+        (0..3).for_each(|_| commit_unheard(&world));
+        let answers = send_batch(node, &batch.each_ref()).await;
+        assert!(answers.iter().all(is_in_doubt), "{answers:?}");
+        assert!(!batch.iter().any(|tx| world.stores().has(tx.hash)));
+
+        world.stores().ledger_is_down_for = None;
+        until(async || {
+            send_batch(node, &batch.each_ref()).await;
+            batch.iter().all(|tx| world.stores().has(tx.hash))
+        })
+        .await;
+        let block = world.finalize(&rpc).await;
+        assert!(block.txs.iter().map(|tx| tx.hash).eq(batch.iter().map(|tx| tx.hash)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_passes_a_rejection_until_the_log_has_ruled_out_a_copy() {
+    let (world, rpc) = World::start().await;
+    let batch = [testing::Wallet::new(99).pay(0, PAYEE, 1), bob().pay(0, PAYEE, 1)];
+    world.stores().is_unsettled = true;
+    let answers = send_batch(&rpc, &batch.each_ref()).await;
+    assert!(answers.iter().all(is_in_doubt), "{answers:?}");
+    assert!(!world.stores().has(batch[1].hash));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_wallets_that_a_batch_funds_are_shed_with_their_funding_when_the_log_is_full() {
+    let new = Vec::from_iter((100..500).map(testing::Wallet::new));
+    let fund = |(nonce, to): (_, &testing::Wallet)| {
+        alice().pay(nonce, to.address, testing::BALANCE / 1_000)
+    };
+    let payments = new.iter().map(|wallet| wallet.pay(0, PAYEE, 1));
+    let payroll = Vec::from_iter((0..).zip(&new).map(fund).chain(payments));
+    for is_at_a_front in [false, true] {
+        let (world, rpc) = World::start().await;
+        let front = world.front("front-1", 1).await;
+        let node = if is_at_a_front { &front } else { &rpc };
+        world.stores().backlog_is_full = true;
+        for (answer, tx) in send_batch(node, &Vec::from_iter(&payroll)).await.iter().zip(&payroll) {
+            assert!(is_shed(answer, tx), "{answer:?}");
+        }
+        world.stores().backlog_is_full = false;
+        until(async || {
+            let answers = send_batch(node, &Vec::from_iter(&payroll)).await;
+            assert!(
+                answers.iter().all(|it| it.is_ok() || it.as_ref().unwrap_err()["code"] == -32010)
+            );
+            payroll.iter().all(|tx| world.stores().has(tx.hash))
+        })
+        .await;
+        assert_eq!(world.finalize(&rpc).await.txs.len(), payroll.len());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_follows_a_large_send_is_shed_with_it_although_the_log_has_room_for_small_ones() {
+    let (world, rpc) = World::start().await;
+    let new = testing::Wallet::new(99);
+    let funding = testing::unsigned(0, new.address.into(), testing::BALANCE / 2, vec![0; 1_000]);
+    let batch = [alice().sign(funding), bob().pay(0, PAYEE, 1), new.pay(0, PAYEE, 1)];
+    world.stores().backlog_is_full_for = Some(batch[0].hash);
+    for (answer, tx) in send_batch(&rpc, &batch.each_ref()).await.iter().zip(&batch) {
+        assert!(is_shed(answer, tx) && !world.stores().has(tx.hash), "{answer:?}");
     }
 }

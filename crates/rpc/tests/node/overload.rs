@@ -63,10 +63,13 @@ async fn a_batch_from_a_client_that_was_shed_waits_for_no_rejection_and_is_taken
     world.stores().feed_stops_at = Some(end);
     let (third, fourth) = (alice().pay(2, PAYEE, 1), alice().pay(3, PAYEE, 1));
     assert_eq!(send_batch(&rpc, &[&third, &early]).await[0], Ok(json!(third.hash)));
-    let answers = send_batch(&rpc, &[&early, &unfunded, &fourth]).await;
-    assert!(is_shed(&answers[0], &early) && is_shed(&answers[1], &unfunded), "{answers:?}");
-    assert_eq!(answers[2], Ok(json!(fourth.hash)));
-    assert!(!world.stores().has(early.hash));
+    let other = bob().pay(0, PAYEE, 1);
+    let answers = send_batch(&rpc, &[&early, &fourth, &unfunded]).await;
+    assert!(is_shed(&answers[0], &early) && is_shed(&answers[2], &unfunded), "{answers:?}");
+    assert_eq!(answers[1], Ok(json!(fourth.hash)));
+    let answers = send_batch(&rpc, &[&unfunded, &other]).await;
+    assert!(is_shed(&answers[0], &unfunded) && is_shed(&answers[1], &other), "{answers:?}");
+    assert!(!world.stores().has(early.hash) && !world.stores().has(other.hash));
 
     world.stores().feed_stops_at = None;
     let rpc = rpc.used_by(2);
@@ -218,6 +221,6 @@ async fn a_payment_is_not_shed_for_sharing_an_append_with_a_large_transaction() 
     let (world, rpc) = World::start().await;
     let large = alice().sign(testing::unsigned(0, PAYEE.into(), 1, vec![0; 1_000]));
     world.stores().backlog_is_full_for = Some(large.hash);
-    let answers = send_batch(&rpc, &[&large, &bob().pay(0, PAYEE, 1)]).await;
-    assert!(is_shed(&answers[0], &large) && answers[1].is_ok(), "{answers:?}");
+    let answers = send_batch(&rpc, &[&bob().pay(0, PAYEE, 1), &large]).await;
+    assert!(answers[0].is_ok() && is_shed(&answers[1], &large), "{answers:?}");
 }
