@@ -697,6 +697,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 
 ### The operator's tools and the manual
 
+- [Renewed keys were ignored, and two values misread, in silence](files-that-were-misread-in-silence.md)
 - [`init` removed voters if the chain was bootstrapped from a copy of the folder](init-removed-voters.md)
 - [`init` gave a removed node's name to a new node](init-reuses-removed-name.md)
 - [`init` put back an archive's old URL and window](init-reverts-archive.md)

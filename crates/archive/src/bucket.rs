@@ -1,20 +1,21 @@
 //! An archive in the part of an S3 bucket that its URL names.
 
-use std::{collections::HashMap, error::Error as StdError, iter::successors};
+use std::{collections::HashMap, error::Error as StdError, iter::successors, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use object_store::{
     GetOptions, MultipartUpload, ObjectStore, ObjectStoreExt, RetryError,
-    aws::{AmazonS3, AmazonS3Builder},
+    aws::AmazonS3,
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
 use parking_lot::Mutex;
 
 use crate::{
-    Error, Stamp,
+    Error, S3Access, Stamp,
     error::{if_present, unavailable},
+    key_file::KeyFile,
     puts::Puts,
     store::{Extent, IfPresent, Page, Store},
     votes,
@@ -25,6 +26,7 @@ const PART_DEPTH: usize = 2;
 pub(crate) struct Bucket {
     s3: AmazonS3,
     puts: Puts,
+    key_file: Option<Arc<KeyFile>>,
     /// The URL's path as release 0.2.0 read it, which escaped it a second time.
     escaped: Path,
     /// What the path means, if that differs.
@@ -34,13 +36,22 @@ pub(crate) struct Bucket {
 }
 
 impl Bucket {
-    pub fn new(builder: AmazonS3Builder, path: &str) -> Result<Self, Error> {
+    pub fn new(access: S3Access, bucket: &str, path: &str) -> Result<Self, Error> {
+        let (key_file, builder) = (access.key_file.clone(), access.builder(bucket));
         let unusable = |error: object_store::Error| Error::Setup(error.to_string());
         let s3 = builder.clone().build().map_err(unusable)?;
         let puts = Puts::new(s3.clone(), builder).map_err(unusable)?;
         let escaped = Path::from(path);
         let plain = Path::from_url_path(path).ok().filter(|plain| *plain != escaped);
-        Ok(Self { s3, puts, escaped, plain, roots: Mutex::default() })
+        Ok(Self { s3, puts, key_file, escaped, plain, roots: Mutex::default() })
+    }
+
+    /// A bucket says only that it refuses the keys, so this adds why they were not renewed.
+    fn failure(&self, error: impl ToString) -> Error {
+        match self.key_file.as_ref().and_then(|file| file.problem()) {
+            Some(problem) => unavailable(format!("{problem}: {}", error.to_string())),
+            None => unavailable(error),
+        }
     }
 
     /// The whole key in the bucket. What release 0.2.0 has stored under its path stays in use.
@@ -64,7 +75,8 @@ impl Bucket {
             page_token: token,
             ..Default::default()
         };
-        let page = self.s3.list_paginated(Some(prefix), options).await.map_err(unavailable)?;
+        let page =
+            self.s3.list_paginated(Some(prefix), options).await.map_err(|it| self.failure(it))?;
         let objects = page.result.objects.into_iter().map(|object| {
             let written_us = object.last_modified.timestamp_micros();
             (object.location, Some(Stamp { written_us, bytes: object.size }))
@@ -121,17 +133,17 @@ impl Store for Bucket {
                 return Err(Error::Missing(name.to_string()));
             }
             Some((status @ (400 | 403 | 404 | 500), _)) => status,
-            _ => return Err(unavailable(error)),
+            _ => return Err(self.failure(error)),
         };
         match (self.is_listed(&key).await?, status) {
             (false, 403 | 404) => Err(Error::Missing(name.to_string())),
-            (false, _) => Err(unavailable(error)),
+            (false, _) => Err(self.failure(error)),
             // The store may have come back between the read and the listing.
             (true, _) => self.read(&key, &extent).await.map_err(|error| match reply(&error) {
                 Some((again, body)) if again == status => {
                     Error::Unreadable(name.to_string(), describe(status, body))
                 }
-                _ => unavailable(error),
+                _ => self.failure(error),
             }),
         }
     }
@@ -146,7 +158,7 @@ impl Store for Bucket {
             }
             head => head,
         };
-        Ok(head.map_err(unavailable)?.size)
+        Ok(head.map_err(|it| self.failure(it))?.size)
     }
 
     async fn put(&self, name: &Path, bytes: Bytes, if_taken: IfPresent) -> Result<(), Error> {
@@ -159,11 +171,14 @@ impl Store for Bucket {
             IfPresent::Lose => votes::agree(self, name, bytes).await?,
             IfPresent::Replace | IfPresent::Keep => bytes,
         };
-        self.puts.put(&self.locate(name).await?, bytes, only_if_absent).await.map_err(unavailable)
+        self.puts
+            .put(&self.locate(name).await?, bytes, only_if_absent)
+            .await
+            .map_err(|it| self.failure(it))
     }
 
     async fn begin_upload(&self, name: &Path) -> Result<Box<dyn MultipartUpload>, Error> {
-        self.puts.begin_upload(&self.locate(name).await?).await.map_err(unavailable)
+        self.puts.begin_upload(&self.locate(name).await?).await.map_err(|it| self.failure(it))
     }
 
     async fn list(&self, folder: &Path, after: &str, token: Option<String>) -> Result<Page, Error> {

@@ -125,7 +125,7 @@ impl Archive {
         Ok(match location {
             Location::Folder(path) => Self::over(Folder::new(path.clone()), prefix),
             Location::S3 { bucket, path } => {
-                Self::over(Bucket::new(access(bucket)?.builder(bucket), path)?, prefix)
+                Self::over(Bucket::new(access(bucket)?, bucket, path)?, prefix)
             }
         })
     }

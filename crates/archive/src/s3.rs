@@ -19,6 +19,7 @@ const RETRY_FOR: Duration = Duration::from_secs(10);
 pub struct S3Access {
     endpoint: String,
     keys: AwsCredentialProvider,
+    pub(crate) key_file: Option<Arc<KeyFile>>,
     region: Option<String>,
 }
 
@@ -56,23 +57,33 @@ impl S3Access {
                 "AWS_ENDPOINT_URL{ending} must start with https:// or http://"
             )));
         }
-        let keys: AwsCredentialProvider = match optional("AWS_SHARED_CREDENTIALS_FILE") {
-            Some(path) if optional("AWS_ACCESS_KEY_ID").is_none() => {
+        let key_file = match optional("AWS_SHARED_CREDENTIALS_FILE") {
+            Some(path) if optional("AWS_ACCESS_KEY_ID").is_some() => {
+                tracing::warn!(
+                    "the keys in {path} are ignored, since AWS_ACCESS_KEY_ID{ending} is set"
+                );
+                None
+            }
+            Some(path) => {
                 let file = KeyFile::open(path, optional("AWS_PROFILE").unwrap_or("default".into()));
-                Arc::new(file.map_err(|error| {
+                Some(Arc::new(file.map_err(|error| {
                     Error::Setup(format!(
                         "with no AWS_ACCESS_KEY_ID{ending}, the keys come from {error}"
                     ))
-                })?)
+                })?))
             }
-            _ => Arc::new(StaticCredentialProvider::new(AwsCredential {
+            None => None,
+        };
+        let keys: AwsCredentialProvider = match &key_file {
+            Some(file) => file.clone(),
+            None => Arc::new(StaticCredentialProvider::new(AwsCredential {
                 key_id: required("AWS_ACCESS_KEY_ID")?,
                 secret_key: required("AWS_SECRET_ACCESS_KEY")?,
                 token: optional("AWS_SESSION_TOKEN"),
             })),
         };
         let region = optional("AWS_REGION").or_else(|| optional("AWS_DEFAULT_REGION"));
-        Ok(Self { endpoint, keys, region })
+        Ok(Self { endpoint, keys, key_file, region })
     }
 
     #[allow(deprecated, reason = "it is the provider that the nodes use among themselves")]

@@ -159,6 +159,19 @@ impl ChainSpec {
         }
     }
 
+    /// Much of the world writes five thousand as `5.000`, and genesis cannot be corrected.
+    fn check_grouping(&self, text: &str) -> anyhow::Result<()> {
+        let (whole, fraction) = text.split_once('.').unwrap_or_default();
+        let could_be_thousands =
+            (1..=3).contains(&whole.len()) && !whole.starts_with('0') && fraction.len() == 3;
+        ensure!(
+            !could_be_thousands || self.decimals == Decimals::try_from(3).ok(),
+            "{text:?} could have a thousands separator or a decimal point: write \
+             \"{whole}{fraction}\" for the first, or \"{text}0\" for the second"
+        );
+        Ok(())
+    }
+
     /// What `kestrel init` also asks of a chain that it has yet to make.
     pub fn check_new(&self) -> anyhow::Result<()> {
         ensure!(
@@ -169,6 +182,15 @@ impl ChainSpec {
         ensure!(!self.single_officer, "single_officer: only a devnet can do without an approver");
         if let Some(Err(problem)) = self.currency.map(Currency::listed) {
             bail!("currency: {problem}");
+        }
+        self.check_grouping(&self.bank_cash).context("bank_cash")?;
+        if let Banks::Named(banks) = &self.banks {
+            for (name, cash) in banks {
+                self.check_grouping(cash).with_context(|| format!("banks.{name:?}"))?;
+            }
+        }
+        for (address, amount) in &self.accounts {
+            self.check_grouping(amount).with_context(|| format!("accounts.{address}"))?;
         }
         let mut spellings = BTreeMap::new();
         for name in self.banks.opening(&self.bank_cash)?.keys() {
@@ -371,5 +393,30 @@ impl ChainSecrets {
             *account = GenesisAccount { balance: account.balance, ..contract.account(*address)? };
         }
         Ok(accounts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check_new(description: &str) -> Result<(), String> {
+        let chain: ChainSpec = toml::from_str(description).unwrap();
+        chain.check().and_then(|()| chain.check_new()).map_err(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn a_new_chain_takes_no_amount_whose_point_may_group_thousands() {
+        let account = format!("accounts.{}", Address::repeat_byte(0x11));
+        for key in ["bank_cash", "banks.alder", &account] {
+            for (decimals, amount) in [("decimals = 2", "5.000"), ("", "5.000"), ("", "250.125")] {
+                let error = check_new(&format!("{decimals}\n{key} = {amount:?}")).unwrap_err();
+                assert!(error.contains("thousands separator"), "{error}");
+            }
+            for amount in ["5000", "5.00", "5.0000", "0.125", "2500.125"] {
+                assert_eq!(check_new(&format!("{key} = {amount:?}")), Ok(()));
+            }
+            assert_eq!(check_new(&format!("decimals = 3\n{key} = \"5.125\"")), Ok(()));
+        }
     }
 }

@@ -211,6 +211,19 @@ async fn keys_that_are_renewed_in_their_file_are_used_with_no_restart() {
     }
     std::fs::write(&file, "").unwrap();
     assert_eq!(archive.probe().await, Ok(()));
+
+    // Once the old keys expire, the bucket's failure says why they were not renewed.
+    server.set_faults(|_, _| Some(Fault::Demand("x-amz-security-token", "third", "ExpiredToken")));
+    let names_the_file = async || {
+        archive.probe().await.unwrap_err().to_string().contains(file.path().to_str().unwrap())
+    };
+    assert!(names_the_file().await);
+    std::fs::remove_file(&file).unwrap();
+    assert!(names_the_file().await);
+    write("expired");
+    assert!(!names_the_file().await);
+    write("third");
+    assert_eq!(archive.probe().await, Ok(()));
 }
 
 /// The command stalls between its vote and its put, at a server that ignores the put's condition.
