@@ -6,12 +6,16 @@ from contextlib import suppress
 from typing import Any
 
 import requests
+from payment import PayoutError
 
 Call = tuple[str, list[Any]]
 
 # How often in a row a call is made. A round-robin balancer gives each attempt to its next node.
 ATTEMPTS = 8
 BATCH = 500
+# A node that has missed a recovery has a lower number for a while. If this many replies in a row
+# have one, for this long, a restore has lowered it for good, and waiting would never end.
+FALLEN_REPLIES, FALLEN_FOR_S = 2 * ATTEMPTS, 60
 # The node cannot tell, is busy, or cannot read its disk.
 ASK_ANOTHER = {-32002, -32005, -32603}
 
@@ -28,6 +32,8 @@ class Node:
         self.session = requests.Session()
         # The highest `kestrel_getRecovery` seen. A node with a lower one has an undone history.
         self.recovery = 0
+        # How many replies in a row have had a lower one, and when the first came.
+        self.lower_replies, self.lower_since = 0, 0.0
 
     def post(self, calls: Sequence[Call]) -> list[Any]:
         batch: Any = [
@@ -44,12 +50,26 @@ class Node:
             raise NoAnswer(body)
         *replies, check = body
         head = result(check)
-        if int(head["recovery"], 16) < self.recovery:
-            raise NoAnswer("the node has not heard of the chain's last recovery")
-        self.recovery = int(head["recovery"], 16)
+        self.note_recovery(int(head["recovery"], 16))
         if self.must_be_fresh and (head["stale"] or "Kestrel-Stale" in response.headers):
             raise NoAnswer("the node's reply is stale: it is behind, or cannot reach Harrowgate")
         return replies
+
+    def note_recovery(self, number: int) -> None:
+        if number >= self.recovery:
+            self.recovery, self.lower_replies = number, 0
+            return
+        if not self.lower_replies:
+            self.lower_since = time.monotonic()
+        self.lower_replies += 1
+        has_lasted = time.monotonic() - self.lower_since >= FALLEN_FOR_S
+        if has_lasted and self.lower_replies >= FALLEN_REPLIES:
+            raise PayoutError(
+                f"the chain's recovery number has fallen from {self.recovery} to {number}: either "
+                "the chain was restored, which may undo paid payments, or every node at this URL "
+                "has missed a recovery"
+            )
+        raise NoAnswer("the node has not heard of the chain's last recovery")
 
     def replies(self, calls: Sequence[Call]) -> list[Any]:
         """Each reply has a `result` or an `error`. A call that was answered is not made again."""

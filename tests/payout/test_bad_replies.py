@@ -17,8 +17,8 @@ from books import RECIPIENT
 from devnet import Devnet
 from drive import allocate, wait_until_ended
 from example import Example
-from node import Node
-from payment import Payment
+from node import NoAnswer, Node
+from payment import Payment, PayoutError
 from payout import init
 from store import Store
 from worker import Worker
@@ -208,6 +208,24 @@ class BadReplies(unittest.TestCase):
         self.assertEqual(self.pay(GOOD), PAID)
         self.balancer.report(recovery="0x0")
         self.assert_not_reconciled("has not heard of the chain's last recovery")
+
+    def test_a_recovery_number_that_stays_lower_stops_the_workers(self) -> None:
+        self.store.set_recovery(5)
+        worker = Worker(self.store, Node(self.balancer.url, 10), self.example.account)
+        worker.node.recovery = 5
+        with patch("node.FALLEN_FOR_S", 0):
+            # One node that has the number shows that the others are only behind.
+            for _ in range(3):
+                self.balancer.report(recovery="0x4")
+                self.assertRaises(NoAnswer, worker.node.numbers, ("eth_chainId", []))
+                self.balancer.report(recovery="0x5")
+                worker.step()
+            self.balancer.report(recovery="0x4")
+            with (
+                patch("worker.log.warning", side_effect=[None] * 5),
+                self.assertRaisesRegex(PayoutError, "fallen from 5 to 4"),
+            ):
+                worker.run()
 
     def test_a_worker_outlasts_a_lock_on_the_file(self) -> None:
         self.store.add(GOOD)
