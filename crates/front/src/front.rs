@@ -30,6 +30,7 @@ use crate::{
     hold::{Holds, RECEIPT, add_sync_send, add_wallet_url},
     page,
     remote::Remote,
+    repeating::should_repeat,
     send::{Admission, SEND},
     waking::Waking,
 };
@@ -99,6 +100,7 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
     add_beginnings(&mut table, &backend);
     add_reads(&mut table, &backend, Waking::spawn(&node.net));
     add_freshness(&mut table, &backend, &node.data);
+    table.should_repeat = Some(should_repeat);
     let holds = holds.clone();
     table.add(RECEIPT, move |call| {
         let holds = holds.clone();

@@ -14,7 +14,6 @@ mod wallet_url;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-pub use self::{sync_send::add_sync_send, wallet_url::add_wallet_url};
 use futures::FutureExt;
 use kestrel_admission::{
     Budget,
@@ -33,6 +32,8 @@ use kestrel_rpc_types::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
+
+pub use self::{sync_send::add_sync_send, wallet_url::add_wallet_url};
 
 pub const RECEIPT: &str = "eth_getTransactionReceipt";
 

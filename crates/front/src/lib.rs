@@ -7,6 +7,7 @@ mod front;
 mod hold;
 mod page;
 mod remote;
+mod repeating;
 mod send;
 mod waking;
 

@@ -20,6 +20,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub const UNAVAILABLE: i32 = -32002;
 /// The code for a fault of this node's own disk.
 pub const LOCAL_FAULT: i32 = -32603;
+/// The `data.reason` of [`Error::Behind`].
+const BEHIND: &str = "behind";
 const OVERLOADED: &str = "in doubt: overloaded; send the same bytes again later: ";
 
 /// Why a send is shed. Between nodes it travels as its words.
@@ -131,6 +133,9 @@ pub enum Error {
          see kestrel_getRecovery, and read the logs again"
     )]
     UndoneFilter,
+    /// This node may lack a block that another has shown, or hold one that is undone.
+    #[error("cannot tell: {0}")]
+    Behind(&'static str),
     /// This node cannot tell. Another node, or this one later, may.
     #[error("{0}")]
     Unavailable(String),
@@ -173,7 +178,7 @@ impl Error {
             Self::Call(_) | Self::LegDenied(_) | Self::NoFilter => -32000,
             Self::NotFound(_) | Self::NoBlock | Self::LostFilter | Self::UndoneFilter => -32001,
             Self::History(error) if error.is_local() => LOCAL_FAULT,
-            Self::Unavailable(_) | Self::History(_) => UNAVAILABLE,
+            Self::Behind(_) | Self::Unavailable(_) | Self::History(_) => UNAVAILABLE,
             Self::Rejected(_) | Self::AlreadyRefused(_) => -32003,
             Self::Busy(_) | Self::Limit(_) | Self::NonceLost(_) => -32005,
             Self::InDoubt(_)
@@ -200,6 +205,7 @@ impl Error {
             }
             Self::NotFinal(hash) => json!(hash),
             Self::Busy(_) => json!({ "reason": "busy" }),
+            Self::Behind(_) => json!({ "reason": BEHIND }),
             Self::NonceLost(_) => json!({ "reason": Reason::NonceUsed }),
             Self::History(error) if error.is_damage() => json!({ "reason": "damaged" }),
             Self::Call(CallError::Reverted(output)) => json!(output),
@@ -215,12 +221,20 @@ impl Error {
 
 /// Whether an answer, which may be another node's, is [`Error::NonceLost`].
 pub fn is_nonce_lost(error: &ErrorObject) -> bool {
+    reason_of(error) == Some(Reason::NonceUsed)
+}
+
+/// The same for [`Error::Behind`].
+pub fn is_behind(error: &ErrorObject) -> bool {
+    reason_of(error) == Some(BEHIND)
+}
+
+fn reason_of<'a, T: Deserialize<'a>>(error: &'a ErrorObject) -> Option<T> {
     #[derive(Deserialize)]
-    struct Data {
-        reason: Reason,
+    struct Data<T> {
+        reason: T,
     }
-    let data = error.data().and_then(|data| serde_json::from_str(data.get()).ok());
-    matches!(data, Some(Data { reason: Reason::NonceUsed }))
+    serde_json::from_str::<Data<T>>(error.data()?.get()).ok().map(|data| data.reason)
 }
 
 impl From<BadOverride> for Error {

@@ -135,8 +135,11 @@ pub const LONGEST_SYNC_SEND: Duration = Duration::from_secs(55);
 pub const HOLD_LIST_TIME: Duration = Duration::from_secs(1);
 /// How long a status waits to learn which nonce a transaction lacks, before it goes without.
 pub const MISSING_NONCE_TIME: Duration = Duration::from_millis(500);
-/// How long a read waits for the check of Harrowgate's head, before it is answered as stale.
+/// How long a read waits for the check of Harrowgate's head, before it turns to the other rpc nodes.
 pub const HEAD_CHECK_TIME: Duration = Duration::from_secs(1);
+/// How much longer it waits for either, before it fails. That outlasts an election, and a batch with
+/// such a read and a send is still answered within [`SEND_TIME`].
+pub const SHOWN_HEAD_TIME: Duration = Duration::from_secs(4);
 /// Reads that wait for the log's end, or for the pending block.
 pub const QUEUED_LOOKUPS: usize = 65_536;
 /// How long a read waits for the log's leader.

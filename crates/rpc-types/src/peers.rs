@@ -12,7 +12,7 @@ use rand::seq::IteratorRandom;
 
 const PEERS_ASKED: usize = 3;
 /// It covers a link of a second each way.
-const ANSWER_LIMIT: Duration = Duration::from_millis(2_500);
+pub const ANSWER_LIMIT: Duration = Duration::from_millis(2_500);
 
 /// The answers of a few other nodes of a role, as they come.
 pub fn ask_peers<C: Call + Clone>(net: &Net, role: Role, call: C) -> BoxStream<'_, C::Reply> {

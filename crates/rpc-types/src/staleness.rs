@@ -40,5 +40,5 @@ pub fn early_check() -> Option<EarlyCheck> {
 }
 
 pub fn left_behind() -> Error {
-    Error::Unavailable("cannot tell: this node is behind the chain or cut off; ask another".into())
+    Error::Behind("this node is behind the chain or cut off; ask another")
 }

@@ -44,6 +44,7 @@ use kestrel_rpc_types::{
     backend::Answers,
     error::{Error, Result},
     limits,
+    methods::ETH,
     methods::filter_id,
     params::{self, Args},
 };
@@ -67,7 +68,7 @@ use kestrel_view::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-use self::{filters::Filters, memo::Memo};
+use self::{filters::Filters, freshness::Need, memo::Memo};
 use crate::{judge::Judge, local::Local};
 
 /// Starts what answers from the chain.
@@ -117,11 +118,17 @@ impl Reads {
     pub fn subscribe(
         &self,
         method: &str,
-        params: &Params,
+        params: Params,
         resume_at: Option<u64>,
         note_passed: subscriptions::NotePassed,
-    ) -> Answer<(jsonrpc::Push, Option<u64>)> {
-        subscriptions::start(self.api.clone(), method, params, resume_at, note_passed)
+    ) -> impl Future<Output = Answer<(jsonrpc::Push, Option<u64>)>> + use<> {
+        subscriptions::start(
+            self.api.clone(),
+            method == ETH.subscribe,
+            params,
+            resume_at,
+            note_passed,
+        )
     }
 
     /// Its client may never see this poll's changes, so no later poll may seem to follow on from them.
@@ -167,8 +174,7 @@ impl Api {
         let pending_reads = Arc::new(PendingReads::spawn(pending.clone(), barrier.clone()));
         let statuses =
             Statuses::new(txs.clone(), sync.clone(), barrier.clone(), pending_reads.clone());
-        let head_check =
-            Arc::new(HeadCheck::spawn(blocks.clone(), sync.clone(), net.group(Role::Ledger)));
+        let head_check = Arc::new(HeadCheck::spawn(blocks.clone(), sync.clone(), net));
         let forecaster = Forecaster::spawn(pending.clone(), sync.progress.clone());
         let rounds = light::Rounds::spawn(light::Sources {
             forecaster: forecaster.clone(),
@@ -252,10 +258,11 @@ impl Methods {
         methods.table
     }
 
-    /// Adds a method that reads the chain. It starts after the check of Harrowgate's head.
+    /// Adds a method that reads the chain. It starts once this node has the head that it needs.
     fn add<Reply, Replying>(
         &mut self,
         name: &'static str,
+        need: fn(&Params) -> Need,
         method: impl Fn(Arc<Api>, Params) -> Replying + Clone + Send + Sync + 'static,
     ) where
         Reply: Serialize + 'static,
@@ -264,7 +271,7 @@ impl Methods {
         self.add_unchecked(name, move |api, params| {
             let method = method.clone();
             async move {
-                api.head_check.before_read().await?;
+                api.await_head(|| need(&params)).await?;
                 method(api, params).await
             }
         });

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use kestrel_admission::jsonrpc::{Answer, Params, Push};
 use kestrel_protocol::{Position, TxHash};
 use kestrel_rpc_types::{
@@ -21,7 +21,6 @@ use kestrel_view::{
     follow::progress::Progress,
     parts::Parts,
     read::{barrier::LogBarrier, head_check::HeadCheck, open::OpenTx},
-    sync::Freshness,
 };
 use tokio::{
     runtime::Handle,
@@ -48,8 +47,7 @@ impl Backend for Local {
     }
 
     fn subscribe(&self, method: &str, params: Params) -> BoxFuture<'static, Answer<Push>> {
-        ready(self.reads.subscribe(method, &params, None, Box::new(drop)).map(|(push, _)| push))
-            .boxed()
+        self.reads.subscribe(method, params, None, Box::new(drop)).map_ok(|(push, _)| push).boxed()
     }
 
     fn name_trusted_head(&self) -> BoxFuture<'_, Option<u64>> {
@@ -103,7 +101,7 @@ impl Backend for Local {
     }
 
     fn can_judge(&self) -> bool {
-        self.parts.sync.freshness() != Freshness::MissedRecovery
+        !self.parts.sync.may_be_undone()
     }
 
     fn params(&self) -> Arc<kestrel_protocol::Params> {

@@ -17,6 +17,7 @@ pub mod past;
 pub mod pending;
 pub mod pending_reads;
 pub mod reach;
+pub mod shown;
 mod slots;
 pub mod statuses;
 pub mod view;

@@ -1,17 +1,20 @@
 //! How this node stands against the rest of the cluster.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicU64},
     time::{Duration, Instant},
 };
 
 use kestrel_node::{Health, data_dir::DataIdentity, heard::HEARING_LASTS};
-use kestrel_protocol::ledger::Heartbeat;
+use kestrel_protocol::ledger::{Heartbeat, Recovery};
 use kestrel_rpc_types::mark::Marks;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{follow::progress::Progress, read::blocks::Blocks};
+use crate::{
+    follow::progress::Progress,
+    read::{blocks::Blocks, shown::ShownHead},
+};
 
 /// If nobody has named a head for this long, Harrowgate is away for all. It outlasts a round of calls.
 const PEERS_SILENCE: Duration = Duration::from_secs(3);
@@ -75,6 +78,8 @@ pub struct SyncState {
     pub peers_head: Mutex<PeersHead>,
     /// When a peer last named a head.
     pub peers_told_at: Mutex<Option<Instant>>,
+    /// While this node does not hear Harrowgate, the highest block that another has lately said it has shown.
+    pub peers_shown: AtomicU64,
     /// Whether it has been behind for so long that its subscribers must go elsewhere.
     is_stranded: watch::Sender<bool>,
     /// See [`Health::is_isolated`].
@@ -96,6 +101,7 @@ impl SyncState {
             readiness: OnceLock::new(),
             peers_head: Mutex::default(),
             peers_told_at: Mutex::default(),
+            peers_shown: AtomicU64::default(),
             is_stranded: watch::Sender::new(false),
             is_isolated: watch::Sender::new(false),
             logs_head: HighestHead::default(),
@@ -119,7 +125,7 @@ impl SyncState {
     }
 
     pub fn is_stranded(&self) -> bool {
-        *self.is_stranded.borrow() || self.freshness() == Freshness::MissedRecovery
+        *self.is_stranded.borrow()
     }
 
     pub fn set_stranded(&self, is_stranded: bool) {
@@ -141,9 +147,30 @@ impl SyncState {
         self.peers_told_at.lock().is_some_and(|at| at.elapsed() <= PEERS_SILENCE)
     }
 
-    /// A node hears of a recovery before its feed has shown that its own blocks have outlasted that.
-    fn may_be_undone(&self) -> bool {
+    /// Whether Harrowgate seems to be away for all, so that no node knows an open transaction's fate.
+    pub fn is_harrowgate_away(&self) -> bool {
+        !self.hears_harrowgate()
+            && !self.peers_hear_harrowgate()
+            && !self.may_be_undone()
+            && self.progress.log_reachable(Instant::now())
+    }
+
+    /// Whether this node may hold for final what is not. It hears of a recovery, itself or from its
+    /// peers, before its feed has shown that its own blocks have outlasted that.
+    pub fn may_be_undone(&self) -> bool {
         self.data.ledger_forced_s() > self.progress.heartbeat().forced_s
+            || *self.peers_head.lock() == PeersHead::Recovered
+            || self.is_alarmed()
+    }
+
+    pub fn is_alarmed(&self) -> bool {
+        self.readiness.get().is_some_and(|health| health.alarm().is_some())
+    }
+
+    pub fn shown_head(&self) -> ShownHead {
+        let forced_s = self.data.ledger_forced_s();
+        let number = self.blocks.head_number().max(self.named_head.get(forced_s));
+        ShownHead { recovery: Recovery { generation: self.generation, forced_s }, number }
     }
 
     fn is_behind_peers(&self) -> bool {

@@ -55,6 +55,8 @@ pub struct Reply {
     /// See [`Text::shared`].
     pub shared: Vec<(usize, Arc<SharedJson>)>,
     pub subscriptions: Vec<Accepted>,
+    /// See [`Methods::should_repeat`](super::Methods).
+    pub should_repeat: bool,
 }
 
 /// One request while its calls run.
@@ -118,9 +120,10 @@ impl Server {
         if has_write && self.net.drops_reply(losable) {
             std::future::pending().await
         }
+        let should_repeat = self.service.methods.should_repeat(&calls, &answers);
         let reply = self.reply(write_all(&calls, answers, is_batch), running.made.into_inner());
         effects.into_iter().for_each(|effect| effect());
-        reply
+        Reply { should_repeat, ..reply }
     }
 
     fn reply(&self, mut text: Text, mut made: Made) -> Reply {
@@ -131,6 +134,7 @@ impl Server {
             text: Some(text.into_pieces(made.permits)),
             shared,
             subscriptions: made.subscriptions,
+            should_repeat: false,
         }
     }
 }

@@ -57,9 +57,12 @@ impl Server {
         let most = self.most_bytes(refusal.is_some());
         let (status, text) = match (Box::pin(self.read(incoming, most)).await, refusal) {
             (Ok(body), refusal) => {
-                let Reply { text, shared, .. } = self.answer(&body.bytes, refusal, None).await;
+                let Reply { text, shared, should_repeat, .. } =
+                    self.answer(&body.bytes, refusal, None).await;
                 let text = text.unwrap_or_else(|| vec![Bytes::from_static(b"null")]);
-                if may_zip && !shared.is_empty() {
+                if should_repeat {
+                    return (StatusCode::TOO_MANY_REQUESTS, json(text)).into_response();
+                } else if may_zip && !shared.is_empty() {
                     let zipped = json(Box::pin(gzip(text, &shared)).await);
                     return ([(CONTENT_ENCODING, "gzip")], zipped).into_response();
                 }

@@ -13,6 +13,9 @@ use super::wire::{Call, LIMIT_EXCEEDED};
 use super::{Encoded, Patience, Sink};
 use crate::Budget;
 
+/// EIP-1474's code for a resource that is unavailable.
+const UNAVAILABLE: i32 = -32002;
+
 pub type Json = Box<RawValue>;
 pub type Answer<T = Json> = Result<T, ErrorObjectOwned>;
 pub type Params = jsonrpsee::types::Params<'static>;
@@ -29,6 +32,8 @@ type GroupHandler = Box<
         + Sync,
 >;
 type OtherHandler = Box<dyn Fn(&str, Params) -> BoxFuture<'static, Answer<Encoded>> + Send + Sync>;
+/// It gets each call's method and answer.
+type ShouldRepeat = fn(&[(&str, &Answer<Encoded>)]) -> bool;
 type Amends = Box<dyn Fn(&Params) -> Option<ErrorObjectOwned> + Send + Sync>;
 
 #[derive(Clone, Copy)]
@@ -55,6 +60,8 @@ pub struct Methods {
     pub(super) budgets: Vec<Budget>,
     budget: Option<usize>,
     pub patience: Option<Patience>,
+    /// Asked about each request in which a call has failed. If so, its reply has HTTP status 429.
+    pub should_repeat: Option<ShouldRepeat>,
 }
 
 pub(super) struct Method {
@@ -176,13 +183,19 @@ impl Methods {
     pub(super) fn reword(&self, call: &Call, answer: Answer<Encoded>) -> Answer<Encoded> {
         let omits = |name: &str| self.by_name.get(name).is_some_and(|it| it.omits_own_data);
         answer.map_err(|error| match error.code() {
-            code @ (LIMIT_EXCEEDED | INVALID_PARAMS_CODE | INTERNAL_ERROR_CODE)
+            code @ (LIMIT_EXCEEDED | INVALID_PARAMS_CODE | INTERNAL_ERROR_CODE | UNAVAILABLE)
                 if call.method.as_deref().is_some_and(omits) =>
             {
                 ErrorObjectOwned::owned(code, error.message(), None::<()>)
             }
             _ => error,
         })
+    }
+
+    pub(super) fn should_repeat(&self, calls: &[Call], answers: &[Answer<Encoded>]) -> bool {
+        let methods = calls.iter().map(|call| call.method.as_deref().unwrap_or_default());
+        let ask = self.should_repeat.filter(|_| answers.iter().any(Result::is_err));
+        ask.is_some_and(|ask| ask(&Vec::from_iter(methods.zip(answers))))
     }
 
     fn method(&self, kind: Kind) -> Method {

@@ -155,5 +155,5 @@ pub(super) fn is_unavailable<T>(answer: &Answer<T>) -> bool {
 }
 
 pub(super) fn no_rpc_node() -> Error {
-    Error::Unavailable("cannot tell: this node is cut off from every rpc node; ask another".into())
+    Error::Behind("this node is cut off from every rpc node; ask another")
 }

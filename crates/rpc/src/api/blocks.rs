@@ -12,18 +12,18 @@ use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
 use kestrel_rpc_types::{
     error::{Error, Result},
     limits::{BRIEF_RECEIPT_BYTES, SHARED_BLOCK_BYTES, SHARED_BLOCKS},
-    status::Status,
 };
 use kestrel_view::read::{
     block_reader::BlockReader,
     blocks::{Blocks, number_of},
     index::FoundTx,
     live_block::LiveBlock,
-    open::weight,
     reach::{self, Source},
 };
 
-use super::{Api, Args, Json, Methods, Params, capacity::ReplyCapacity, json, memo::Memo, render};
+use super::{
+    Api, Args, Json, Methods, Need, Params, capacity::ReplyCapacity, json, memo::Memo, render,
+};
 
 const TRANSACTIONS_ADVICE: &str =
     "ask for its hashes only, then call eth_getTransactionByHash for them in batches";
@@ -31,19 +31,32 @@ const RECEIPTS_ADVICE: &str = "get its hashes from eth_getBlockByNumber, then ca
      eth_getTransactionReceipt for them in batches";
 
 pub fn register(methods: &mut Methods) {
-    methods.add("eth_blockNumber", async |api, _| Ok(U64::from(api.blocks.head_number())));
+    methods.add(
+        "eth_blockNumber",
+        |_| Need::Newest,
+        async |api, _| Ok(U64::from(api.blocks.head_number())),
+    );
     methods.add_encoded("eth_getBlockByNumber", |api, params| block(api, params, by_number));
     methods.add_encoded("eth_getBlockByHash", |api, params| block(api, params, by_hash));
+    methods.add("eth_getBlockTransactionCountByNumber", Need::block_at::<0>, |api, params| {
+        count(api, params, by_number)
+    });
+    methods.add("eth_getBlockTransactionCountByHash", Need::block_at::<0>, |api, params| {
+        count(api, params, by_hash)
+    });
+    methods.add("eth_getTransactionByBlockNumberAndIndex", Need::block_at::<0>, |api, params| {
+        at(api, params, by_number)
+    });
+    methods.add("eth_getTransactionByBlockHashAndIndex", Need::block_at::<0>, |api, params| {
+        at(api, params, by_hash)
+    });
     methods
-        .add("eth_getBlockTransactionCountByNumber", |api, params| count(api, params, by_number));
-    methods.add("eth_getBlockTransactionCountByHash", |api, params| count(api, params, by_hash));
-    methods
-        .add("eth_getTransactionByBlockNumberAndIndex", |api, params| at(api, params, by_number));
-    methods.add("eth_getTransactionByBlockHashAndIndex", |api, params| at(api, params, by_hash));
-    methods.add("eth_getHeaderByNumber", |api, params| header(api, params, by_number));
-    methods.add("eth_getHeaderByHash", |api, params| header(api, params, by_hash));
-    methods.add("eth_getBlockReceipts", block_receipts);
-    methods.add("eth_getTransactionByHash", transaction);
+        .add("eth_getHeaderByNumber", need_of_header, |api, params| header(api, params, by_number));
+    methods.add("eth_getHeaderByHash", Need::block_at::<0>, |api, params| {
+        header(api, params, by_hash)
+    });
+    methods.add("eth_getBlockReceipts", Need::block_at::<0>, block_receipts);
+    methods.add("eth_getTransactionByHash", |_| Need::NewestKnown, transaction);
     methods.add_unchecked("eth_getTransactionReceipt", receipt);
 }
 
@@ -67,7 +80,7 @@ fn placed(block: &BlockReader, index: u32, outcome: &Outcome) -> Result<Transact
 }
 
 async fn block(api: Arc<Api>, params: Params, naming: Naming) -> Answer<Encoded> {
-    api.head_check.before_read().await?;
+    api.await_head(|| Need::block_at::<0>(&params)).await?;
     let mut args = Args::new(&params);
     let id = naming(&mut args)?;
     let is_full = args.optional("hydratedTransactions")?.unwrap_or(false);
@@ -140,6 +153,14 @@ fn read_block(blocks: &Blocks, id: BlockId, is_full: bool) -> Result<Option<Json
     if block.is_final { json(&rendered) } else { render::unmined(&rendered) }.map(Some)
 }
 
+/// At `/wallet`, ethers and web3.py read the latest for the fees of each payment.
+fn need_of_header(params: &Params) -> Need {
+    match Need::block_at::<0>(params) {
+        Need::Block(id) if id.is_latest() => Need::NewestKnown,
+        need => need,
+    }
+}
+
 async fn header(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<Json>> {
     let id = naming(&mut Args::new(&params))?;
     let read = move |blocks: &Blocks| {
@@ -198,18 +219,34 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Option<Transaction
     api.statuses.find_tx(hash, render).await
 }
 
-const MAY_HAVE_LOST_NONCE: &str =
-    "cannot tell: a block that this node lacks may have given its nonce to another transaction";
-
 /// `null` also says that no other transaction has finally spent its nonce, since viem would return
 /// that one's receipt as this one's.
 async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<Json>> {
-    enum Found {
-        Receipt(Json),
-        Open { sender: Address, nonce: u64, weight: u32, is_refusing: bool },
-    }
     let is_current = api.head_check.before_read().await?;
     let hash: TxHash = Args::new(&params).required("transactionHash")?;
+    let mut found = find_receipt(&api, hash).await?;
+    if let (false, Some(Receipt::Open { sender, .. })) = (is_current, &found) {
+        // Whatever blocks this node lacks, only a transaction in the log can have taken the nonce.
+        let (api, sender) = (&api, *sender);
+        let has_no_rival = |_| async move {
+            api.barrier.read_log().await.is_ok()
+                && api.txs.open.sender(sender).is_none_or(|it| !it.may_have_rivals)
+        };
+        Box::pin(api.head_check.reach_shown(has_no_rival)).await?;
+        found = Box::pin(find_receipt(api, hash)).await?;
+    }
+    Ok(match found {
+        Some(Receipt::Final(receipt)) => Some(receipt),
+        Some(Receipt::Open { .. }) | None => None,
+    })
+}
+
+enum Receipt {
+    Final(Json),
+    Open { sender: Address, nonce: u64 },
+}
+
+async fn find_receipt(api: &Api, hash: TxHash) -> Result<Option<Receipt>> {
     // This comes first, so that a transaction that is open below has not spent its own nonce here.
     let head = api.blocks.view().head().block.clone();
     let render = |found: FoundTx| match found {
@@ -219,30 +256,15 @@ async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<Json>> {
                 // This has the read run again on a worker.
                 return Err(HistoryError::OutOfReach.into());
             }
-            json(&render::receipt(&outcome, (block.header(), index))?).map(Found::Receipt)
+            json(&render::receipt(&outcome, (block.header(), index))?).map(Receipt::Final)
         }
-        FoundTx::Open(open) => Ok(Found::Open {
-            sender: open.tx.sender,
-            nonce: open.tx.nonce,
-            weight: weight(&open.tx),
-            is_refusing: matches!(open.status(0), Status::Refusing(_)),
-        }),
+        FoundTx::Open(open) => Ok(Receipt::Open { sender: open.tx.sender, nonce: open.tx.nonce }),
     };
     match api.statuses.find_tx(hash, render).await? {
-        Some(Found::Receipt(receipt)) => Ok(Some(receipt)),
-        Some(Found::Open { sender, nonce, .. }) if nonce < head.account(sender).nonce => {
+        Some(Receipt::Open { sender, nonce }) if nonce < head.account(sender).nonce => {
             Err(Error::NonceLost(hash))
         }
-        // Stock clients ignore the stale mark, and may read the block that this node lacks at another.
-        Some(Found::Open { sender, weight, is_refusing, .. }) if !is_current => {
-            let progress = &api.sync.progress;
-            let has_others = api.txs.open.sender(sender).is_some_and(|it| it.open > weight);
-            match (is_refusing && has_others) || progress.heartbeat().end > progress.read() {
-                true => Err(Error::Unavailable(MAY_HAVE_LOST_NONCE.into())),
-                false => Ok(None),
-            }
-        }
-        _ => Ok(None),
+        found => Ok(found),
     }
 }
 

@@ -16,7 +16,7 @@ use kestrel_rpc_types::{
 };
 
 use super::{
-    Api, Args, Json, Methods, Params,
+    Api, Args, Json, Methods, Need, Params,
     call_request::{self, Unsigned},
     deferred::Subjects,
     json,
@@ -27,9 +27,9 @@ use super::{
 const LEG_BYTES: usize = 1 << 10;
 
 pub fn register(methods: &mut Methods) {
-    methods.add("eth_call", call);
+    methods.add("eth_call", Need::block_at::<1>, call);
     methods.add_unchecked("eth_estimateGas", estimate_gas);
-    methods.add("eth_createAccessList", access_list);
+    methods.add("eth_createAccessList", |_| Need::NewestKnown, access_list);
 }
 
 async fn call(api: Arc<Api>, params: Params) -> Result<Json> {

@@ -16,7 +16,7 @@ use kestrel_rpc_types::{
 };
 use kestrel_view::read::blocks::{Blocks, number_of};
 
-use super::{Api, Args, Json, Methods, Params};
+use super::{Api, Args, Json, Methods, Need, Params};
 
 /// The suggestions cycle through this many values, which takes longer than a refusal does.
 const PRICE_STEPS: u64 = 1 << 16;
@@ -26,7 +26,7 @@ pub fn register(methods: &mut Methods) {
     methods.add_plain("eth_maxPriorityFeePerGas", |api| U128::from(suggested_tip(&api.blocks)));
     methods.add_plain("eth_baseFee", |_| U64::from(BASE_FEE));
     methods.add_plain("eth_blobBaseFee", |_| U64::ONE);
-    methods.add("eth_feeHistory", fee_history);
+    methods.add("eth_feeHistory", |_| Need::Any, fee_history);
 }
 
 fn minimum(blocks: &Blocks) -> u128 {

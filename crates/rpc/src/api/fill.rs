@@ -72,8 +72,9 @@ async fn fill(api: Arc<Api>, params: Params) -> Result<Filled> {
 }
 
 async fn gas_and_nonce(api: &Api, request: &CallRequest, nonce: Option<u64>) -> Result<(u64, u64)> {
-    let is_complete = nonce.and(request.gas).is_some();
-    let id = if is_complete { BlockId::latest() } else { BlockId::pending() };
+    if let Some(named) = request.gas.zip(nonce) {
+        return Ok(named);
+    }
     let nonce = async {
         match nonce {
             Some(nonce) => Ok(nonce),
@@ -86,7 +87,7 @@ async fn gas_and_nonce(api: &Api, request: &CallRequest, nonce: Option<u64>) -> 
             None => api.estimate(request.clone(), BlockId::pending()).await,
         }
     };
-    api.after_check(id, Box::pin(async { tokio::try_join!(gas, nonce) })).await
+    api.after_check(BlockId::pending(), Box::pin(async { tokio::try_join!(gas, nonce) })).await
 }
 
 /// The transaction's type, and the request with its prices filled in.

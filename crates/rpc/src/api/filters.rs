@@ -21,11 +21,9 @@ use kestrel_rpc_types::{
     filter_id as id,
     limits::{FILTER_IDLE_TIME, LOG_RANGE_BLOCKS},
     methods::{POLL, filter_id},
-    staleness::left_behind,
 };
 use kestrel_view::{
     read::{blocks::Blocks, reach::Source},
-    sync::Freshness,
     watchers::{Interest, Watch},
 };
 use parking_lot::Mutex;
@@ -35,7 +33,7 @@ use self::{
     saved::{Cursor, Folder, Place, Terms},
     spare::{Entry, Spare},
 };
-use super::{Api, Args, Json, Methods, Params, json, logs, watch_bytes};
+use super::{Api, Args, Json, Methods, Need, Params, json, logs, watch_bytes};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A poll begins no further old block after this. viem gives up on a call after 10 s.
@@ -44,24 +42,37 @@ const POLL_TIME: Duration = Duration::from_secs(2);
 const REPLACEABLE: usize = 65_536;
 
 pub fn register(methods: &mut Methods) {
-    methods.add("eth_newFilter", new_log_filter);
-    methods.add("eth_newBlockFilter", |api, _| async move { api.install(None, None) });
-    methods.add("eth_newPendingTransactionFilter", |api, _| async move {
-        api.filters.expire();
-        let watch = api.watchers.watch(Interest::arrivals())?;
-        api.install(None, Some(watch))
-    });
+    methods.add("eth_newFilter", |_| Need::Any, new_log_filter);
+    methods.add(
+        "eth_newBlockFilter",
+        |_| Need::Any,
+        |api, _| async move { api.install(None, None) },
+    );
+    methods.add(
+        "eth_newPendingTransactionFilter",
+        |_| Need::Any,
+        |api, _| async move {
+            api.filters.expire();
+            let watch = api.watchers.watch(Interest::arrivals())?;
+            api.install(None, Some(watch))
+        },
+    );
     methods.add_unchecked("eth_uninstallFilter", |api, params| async move {
         let id = filter_id(&params)?;
         let recovery = api.sync.data.recovery();
         Ok(api.filters.end(id).then(|| api.filters.note_replaceable(id, recovery)).is_some())
     });
     methods.add_unchecked(POLL, poll);
-    methods.add("eth_getFilterLogs", |api, params| async move {
-        let filter = api.filters.get(&params)?.terms.logs.clone();
-        let filter = filter.ok_or_else(|| Error::param("filterId", "it is not a log filter"))?;
-        logs::search_all(&api, filter.into()).await
-    });
+    methods.add(
+        "eth_getFilterLogs",
+        |_| Need::Newest,
+        |api, params| async move {
+            let filter = api.filters.get(&params)?.terms.logs.clone();
+            let filter =
+                filter.ok_or_else(|| Error::param("filterId", "it is not a log filter"))?;
+            logs::search_all(&api, filter.into()).await
+        },
+    );
 }
 
 pub struct Filters {
@@ -302,9 +313,6 @@ async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
     // A check that begins after a recovery, and passes, shows that it undid none of this node's blocks.
     let heard_of = api.sync.data.recovery();
     let outlasted = api.head_check.before_read().await?.then_some(heard_of);
-    if api.sync.freshness() == Freshness::MissedRecovery {
-        return Err(left_behind());
-    }
     let (polled, from) = (filter.clone(), filter.cursor.lock().place());
     let found = api.blocks.work(move |blocks: &Blocks| polled.changes(blocks, from.next)).await?;
     let Some((changes, next)) = found else {

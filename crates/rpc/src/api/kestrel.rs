@@ -18,11 +18,11 @@ use kestrel_view::{
 };
 use serde_json::{Value, json};
 
-use super::{Api, Args, Methods, Params};
+use super::{Api, Args, Methods, Need, Params};
 
 pub fn register(methods: &mut Methods) {
     methods.add_grouped(STATUS, "transactionHash", transaction_statuses);
-    methods.add("kestrel_getBlockStatus", block_status);
+    methods.add("kestrel_getBlockStatus", |_| Need::Any, block_status);
     methods.add_plain("kestrel_getPipeline", pipeline);
     methods.add_plain("kestrel_getGeneration", |api| U64::from(api.sync.generation));
     methods.add_plain("kestrel_getRecovery", |api| U64::from(api.sync.data.recovery()));
@@ -32,7 +32,8 @@ async fn transaction_statuses(
     api: Arc<Api>,
     hashes: Vec<TxHash>,
 ) -> Vec<Result<Option<StatusReply>>> {
-    if api.head_check.before_read().await.is_err() {
+    // Without Harrowgate an open status is `unknown`, which is true even at a node that lacks a block.
+    if api.head_check.before_read().await.is_err() && !api.sync.is_harrowgate_away() {
         return hashes.iter().map(|_| Err(left_behind())).collect();
     }
     let statuses = api.statuses.statuses(&hashes).await.into_iter();

@@ -18,13 +18,26 @@ use kestrel_view::read::{
 use serde_json::value::RawValue;
 
 use super::{
-    Api, Args, Json, Methods, NO_ROOM_FOR_RESULT, Params, capacity::ReplyCapacity, json, render,
+    Api, Args, Json, Methods, NO_ROOM_FOR_RESULT, Need, Params, capacity::ReplyCapacity, json,
+    render,
 };
 
 const ADVICE: &str = "narrow the filter, or call eth_getTransactionReceipt for the block's hashes";
 
 pub fn register(methods: &mut Methods) {
-    methods.add("eth_getLogs", get_logs);
+    methods.add("eth_getLogs", need, get_logs);
+}
+
+fn need(params: &Params) -> Need {
+    match Args::new(params).required("filter").map(|it: Filter| it.block_option) {
+        Ok(FilterBlockOption::AtBlockHash(hash)) => Need::Block(hash.into()),
+        Ok(FilterBlockOption::Range {
+            from_block: Some(BlockNumberOrTag::Number(_) | BlockNumberOrTag::Earliest),
+            to_block: Some(last),
+        }) => Need::Block(last.into()),
+        Ok(FilterBlockOption::Range { .. }) => Need::Newest,
+        Err(_) => Need::Any,
+    }
 }
 
 async fn get_logs(api: Arc<Api>, params: Params) -> Result<Json> {

@@ -20,10 +20,10 @@ use self::{
     plan::Plan,
     run::{Simulated, Simulation},
 };
-use super::{Api, Args, Json, Methods, Params, state::finalized_number};
+use super::{Api, Args, Json, Methods, Need, Params, state::finalized_number};
 
 pub fn register(methods: &mut Methods) {
-    methods.add("eth_simulateV1", simulate);
+    methods.add("eth_simulateV1", Need::block_at::<1>, simulate);
 }
 
 async fn simulate(api: Arc<Api>, params: Params) -> Result<Json> {

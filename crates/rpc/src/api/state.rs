@@ -26,7 +26,7 @@ use kestrel_view::read::{
 };
 
 use super::{
-    Api, Args, Json, Methods, Params,
+    Api, Args, Json, Methods, Need, Params,
     deferred::{Subjects, unrun},
     json,
 };
@@ -36,11 +36,11 @@ const JUDGING_TIME: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(20);
 
 pub fn register(methods: &mut Methods) {
-    methods.add("eth_getBalance", balance);
+    methods.add("eth_getBalance", Need::block_at::<1>, balance);
     methods.add_unchecked("eth_getTransactionCount", nonce);
-    methods.add("eth_getCode", code);
-    methods.add("eth_getStorageAt", storage);
-    methods.add("eth_getProof", proof);
+    methods.add("eth_getCode", Need::block_at::<1>, code);
+    methods.add("eth_getStorageAt", Need::block_at::<2>, storage);
+    methods.add("eth_getProof", Need::block_at::<2>, proof);
 }
 
 /// The number of the finalized block whose state is about to be read.
@@ -74,7 +74,7 @@ async fn finalized_account(blocks: &Arc<Blocks>, id: BlockId, at: Address) -> Re
 }
 
 impl Api {
-    /// Runs `reads` of a block after the check of the head. The pending block needs the log's end too,
+    /// Runs the `reads` for a nonce or an estimate after the check of the head. The pending block needs the log's end too,
     /// and the two are asked for together, since each takes a round trip.
     pub(super) async fn after_check<T>(
         &self,
@@ -82,10 +82,11 @@ impl Api {
         reads: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         if !id.is_pending() {
-            self.head_check.before_read().await?;
+            self.await_head(|| Need::Block(id)).await?;
             return reads.await;
         }
-        let (_, end) = tokio::try_join!(self.head_check.before_read(), self.barrier.log_end())?;
+        let ((), end) =
+            tokio::try_join!(self.await_head(|| Need::NewestKnown), self.barrier.log_end())?;
         knowing_end(end, reads).await
     }
 

@@ -3,13 +3,22 @@
 //! A subscription to blocks is a cursor over the history, so it has no queue and leaves no gap.
 //! One that cannot go on ends with a notification that carries `error`, or for Ethereum's clients,
 //! which know no such thing, by closing its socket.
+//!
+//! It starts as a read does, after the check of the head. A late block is still true, so it then goes
+//! on until the node has been behind for some time, but never while a block may be undone.
 
 mod log_pieces;
 mod outcomes;
 mod patience;
 mod statuses;
 
-use std::{future::pending, ops::RangeInclusive, sync::Arc};
+use std::{
+    future::{pending, poll_fn},
+    ops::RangeInclusive,
+    pin::pin,
+    sync::Arc,
+    task::Poll,
+};
 
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
@@ -18,20 +27,22 @@ use kestrel_history::Summary;
 use kestrel_rpc_types::{
     error::{Error, Result},
     limits::{LOG_RANGE_BLOCKS, OUTCOMES_REPLAY_BLOCKS},
-    methods::{ETH, STATUS_SUBSCRIPTION},
+    methods::STATUS_SUBSCRIPTION,
     staleness::left_behind,
 };
 use kestrel_view::{
+    follow::driver::TICK,
     read::{
         blocks::Blocks,
         reach::{Source, is_out_of_reach},
     },
+    sync::SyncState,
     watchers::{Interest, Watch},
 };
 use serde::Deserialize;
 
 pub use self::statuses::OLD_STATUSES;
-use super::{Api, Args, Json, Params, json, logs, render};
+use super::{Api, Args, Json, Need, Params, json, logs, render};
 
 /// A subscription to logs may have no message for days, so it names every so many blocks that it has
 /// finished. Another node can then go on from there.
@@ -115,18 +126,19 @@ fn check_replay(field: &'static str, blocks: u64, most: u64) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn start(
+pub(super) async fn start(
     api: Arc<Api>,
-    method: &str,
-    params: &Params,
+    is_eth: bool,
+    params: Params,
     resume_at: Option<u64>,
     note_passed: NotePassed,
 ) -> Answer<(Push, Option<u64>)> {
+    api.await_head(|| Need::Any).await?;
     if api.sync.is_stranded() {
         return Err(left_behind().into());
     }
-    let open = if method == ETH.subscribe { open_eth } else { open_kestrel };
-    let subscription = open(&api, &mut Args::new(params), resume_at)?;
+    let open = if is_eth { open_eth } else { open_kestrel };
+    let subscription = open(&api, &mut Args::new(&params), resume_at)?;
     let first_block = match &subscription {
         Subscription::Heads { from } | Subscription::Outcomes { from, .. } => Some(*from),
         Subscription::Logs { numbers, .. } => Some(*numbers.start()),
@@ -142,11 +154,26 @@ pub(super) fn start(
         let ended = tokio::select! {
             biased;
             () = api.sync.until_stranded() => Err(left_behind()),
-            ended = push(&api, subscription, &sink, note_passed) => ended,
+            ended = while_final(&api.sync, push(&api, subscription, &sink, note_passed)) => ended,
         };
         ended.map_err(|why| why.to_string())
     });
     Ok((pushing, first_block))
+}
+
+/// Runs `pushing`, but not while a recovery may have undone this node's blocks.
+async fn while_final<T>(sync: &SyncState, pushing: impl Future<Output = T>) -> T {
+    let mut pushing = pin!(pushing);
+    loop {
+        // Whatever wakes `pushing` has this polled first.
+        let in_doubt =
+            poll_fn(|_| if sync.may_be_undone() { Poll::Ready(()) } else { Poll::Pending });
+        tokio::select! {
+            biased;
+            () = in_doubt => tokio::time::sleep(TICK).await,
+            ended = &mut pushing => return ended,
+        }
+    }
 }
 
 fn too_slow() -> Error {

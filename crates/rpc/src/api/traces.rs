@@ -25,19 +25,19 @@ use kestrel_view::read::{
 };
 
 use super::{
-    Api, Args, Json, Methods, Params, call_request, capacity::ReplyCapacity, deferred::Subjects,
-    json, state::finalized_number,
+    Api, Args, Json, Methods, Need, Params, call_request, capacity::ReplyCapacity,
+    deferred::Subjects, json, state::finalized_number,
 };
 
 const ADVICE: &str = "call debug_traceTransaction for its transactions in batches";
 
 pub fn register(methods: &mut Methods) {
-    methods.add("debug_traceTransaction", transaction);
-    methods.add("debug_traceCall", call);
-    methods.add("debug_traceBlockByNumber", |api, params| {
+    methods.add("debug_traceTransaction", |_| Need::Any, transaction);
+    methods.add("debug_traceCall", Need::block_at::<1>, call);
+    methods.add("debug_traceBlockByNumber", Need::block_at::<0>, |api, params| {
         block(api, params, |args| args.required::<BlockNumberOrTag>("block").map(BlockId::from))
     });
-    methods.add("debug_traceBlockByHash", |api, params| {
+    methods.add("debug_traceBlockByHash", Need::block_at::<0>, |api, params| {
         block(api, params, |args| args.required::<BlockHash>("blockHash").map(BlockId::from))
     });
 }

@@ -14,15 +14,23 @@ use kestrel_view::read::{blocks::Blocks, past::Recorded};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
-use super::{Api, Args, Json, Methods, Params};
+use super::{Api, Args, Json, Methods, Need, Params};
 
 pub fn register(methods: &mut Methods) {
-    methods.add("kestrel_getTransactionsBySender", |api, params| {
-        list::<_, Transaction>(api, params, ["sender", "transactions"], WalletIndex::sent)
-    });
-    methods.add("kestrel_getTransfers", |api, params| {
-        list::<_, Transfer>(api, params, ["address", "transfers"], WalletIndex::transfers)
-    });
+    methods.add(
+        "kestrel_getTransactionsBySender",
+        |_| Need::Any,
+        |api, params| {
+            list::<_, Transaction>(api, params, ["sender", "transactions"], WalletIndex::sent)
+        },
+    );
+    methods.add(
+        "kestrel_getTransfers",
+        |_| Need::Any,
+        |api, params| {
+            list::<_, Transfer>(api, params, ["address", "transfers"], WalletIndex::transfers)
+        },
+    );
 }
 
 #[derive(Serialize)]

@@ -224,13 +224,13 @@ impl Question {
         };
         let opened = self.server.backend.reads.subscribe(
             method,
-            &params_of(&params).into_owned(),
+            params_of(&params).into_owned(),
             resume_at,
             Box::new(note_passed),
         );
         // They can be megabytes, which no budget counts from here on.
         drop(params);
-        let (push, first_block) = match opened {
+        let (push, first_block) = match opened.await {
             Ok(opened) => opened,
             Err(error) => return Told::Subscribed { first_block: Err(error.into()) },
         };

@@ -45,14 +45,16 @@ async fn a_node_that_cannot_reach_harrowgates_head_is_stale_until_it_does() {
     let (world, rpc) = World::start().await;
     let is = |stale: bool| move |check: &serde_json::Value| check["stale"] == stale;
     rpc.wait_for("kestrel_checkHead", json!([]), is(false)).await;
+    let block = world.stores().propose();
     world.stores().unfed_commits = 1;
     assert_eq!(rpc.call("kestrel_checkHead", json!([])).await["stale"], true);
     assert_eq!(rpc.call("eth_blockNumber", json!([])).await, hex(0));
     rpc.send(&alice().pay(0, PAYEE, 1)).await;
 
     world.stores().unfed_commits = 0;
-    world.finalize(&rpc).await;
-    rpc.wait_for("kestrel_checkHead", json!([]), is(false)).await;
+    world.stores().commit(&block);
+    let is_current = |check: &serde_json::Value| is(false)(check) && check["number"] == hex(1);
+    rpc.wait_for("kestrel_checkHead", json!([]), is_current).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,6 +1,6 @@
 //! A front answers as an rpc node does, and for as long as it reaches any.
 
-mod failing;
+pub mod failing;
 mod pushing;
 mod trailing;
 

@@ -21,7 +21,7 @@ use crate::{
 const RECEIPT: &str = "eth_getTransactionReceipt";
 const SYNC: &str = "eth_sendRawTransactionSync";
 /// A call that is not held has been answered by then. These tests' clock leaves out a busy machine.
-const PROMPT: Duration = Duration::from_secs(3);
+pub const PROMPT: Duration = Duration::from_secs(3);
 
 pub async fn at_wallet_url(rpc: &Rpc, body: Value) -> Value {
     let request = reqwest::Client::new().post(format!("{}/wallet", rpc.url)).json(&body);
@@ -265,53 +265,6 @@ async fn a_receipt_is_never_null_once_another_transaction_has_finally_spent_its_
     for reply in replies.await {
         assert_eq!(reply["result"]["refusalReason"], "nonce_used", "{reply}");
     }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_node_that_may_lack_the_block_that_spent_a_nonce_gives_no_stale_null() {
-    for is_cut_from_the_log in [false, true] {
-        let (world, rpc) = World::start().await;
-        let (refused, bystander) = (withdrawal(alice(), 0), bob().pay(1, PAYEE, 1));
-        world.stores().deny(refused.hash, Reason::AllocationInsufficient);
-        rpc.send(&bystander).await;
-        rpc.send(&refused).await;
-        rpc.wait_for_status(&refused, "refusing").await;
-        let instead = alice().pay(0, PAYEE, 1);
-        if is_cut_from_the_log {
-            let mut stores = world.stores();
-            stores.feed_stops_at = Some(stores.end());
-            stores.append(instead);
-            let block = stores.propose();
-            stores.commit(&block);
-        } else {
-            rpc.send(&instead).await;
-            rpc.wait_for_status(&instead, "accepted").await;
-            world.stores().ledger_is_down = true;
-            assert_eq!(rpc.call(RECEIPT, json!([bystander.hash])).await, Value::Null);
-        }
-        let answer = rpc.try_call(RECEIPT, json!([refused.hash])).await;
-        assert_eq!(answer.map_err(|it| it["code"].clone()), Err(json!(-32002)));
-    }
-}
-
-/// A known bug: such a node cannot tell its own cut from an outage, through which wallets must wait.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the receipt is a stale null")]
-async fn a_node_that_has_heard_neither_a_denial_nor_its_commit_gives_no_stale_null() {
-    let (world, rpc) = World::start().await;
-    let refused = withdrawal(alice(), 0);
-    rpc.send(&refused).await;
-    rpc.wait_for_status(&refused, "accepted").await;
-    {
-        let mut stores = world.stores();
-        stores.ledger_is_down = true;
-        stores.deny(refused.hash, Reason::AllocationInsufficient);
-        stores.append(alice().pay(0, PAYEE, 1));
-        let block = stores.propose();
-        stores.commit(&block);
-    }
-    let answer = rpc.try_call(RECEIPT, json!([refused.hash])).await;
-    assert_ne!(answer, Ok(Value::Null), "the receipt is a stale null");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

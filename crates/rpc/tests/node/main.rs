@@ -19,6 +19,7 @@ mod estimating;
 mod filling;
 mod filtering;
 mod fronts;
+mod guessing;
 mod holding;
 mod large_blocks;
 mod listing;

@@ -83,7 +83,7 @@ pub struct Stores {
     pub ledger_is_down_for: Option<NodeTag>,
     /// The log tells rpc nodes of the head, while Harrowgate is up.
     pub log_tells_head: bool,
-    /// How far a read of the head is past the feed.
+    /// How far a read of the head is past the feed. It then names the newest proposed block.
     pub unfed_commits: u64,
     /// A read of the head names another block than the feed does.
     pub disowns_head: bool,
@@ -358,7 +358,7 @@ impl Stores {
         HoldUpdate { epoch: self.epoch, after, entries: entries.collect() }
     }
 
-    fn heartbeat(&self) -> Heartbeat {
+    pub fn heartbeat(&self) -> Heartbeat {
         let head = self.commits.last().unwrap_or(&self.genesis);
         Heartbeat {
             time_ms: self.clock_ms(),
@@ -504,7 +504,8 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
 pub fn serve_ledger(net: &Net, stores: &Arc<Mutex<Stores>>) {
     answer(net, stores, |stores, (caller, GetHead)| {
         let fed = stores.heartbeat();
-        let hash = if stores.disowns_head { !fed.hash } else { fed.hash };
+        let hash = if stores.unfed_commits > 0 { stores.tip().hash() } else { fed.hash };
+        let hash = if stores.disowns_head { !hash } else { hash };
         let head = Heartbeat { number: fed.number + stores.unfed_commits, hash, ..fed };
         stores.reach_ledger(caller).map(|()| head)
     });

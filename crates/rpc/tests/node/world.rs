@@ -1,6 +1,11 @@
 //! Starts the scripted stores and real rpc nodes, and talks to those as a wallet would.
 
-use std::{collections::HashSet, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use alloy_primitives::{Address, B256};
 use jsonrpsee::{
@@ -11,8 +16,12 @@ use jsonrpsee::{
     ws_client::{WsClient, WsClientBuilder},
 };
 use kestrel_chain::{Block, testing, testing::Wallet};
+use kestrel_net::Net;
 use kestrel_node::{Node, Secrets, testing::TestCluster};
-use kestrel_protocol::{Genesis, Params, Role, genesis::BulkWallets, log::SignedTx};
+use kestrel_protocol::{
+    Genesis, Params, Role, genesis::BulkWallets, ledger::Recovery, log::SignedTx,
+};
+use kestrel_view::read::shown::{GetShownHead, ShownHead};
 use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Value, json};
 use tokio::task::JoinHandle;
@@ -42,6 +51,8 @@ pub struct World {
     folder: tempfile::TempDir,
     pub log: Node,
     _ledger: Node,
+    /// For each rpc node that has never been opened, one that says that it has shown nothing.
+    stand_ins: Mutex<HashMap<String, Net>>,
 }
 
 impl World {
@@ -87,7 +98,23 @@ impl World {
             .await;
         stores::serve_ledger(&ledger.net, &stores);
 
-        Self { stores, cluster, folder, log, _ledger: ledger }
+        let stand_ins = cluster.topology.of_role(Role::Rpc).map(|node| {
+            let net = cluster.client(&node.name, Role::Rpc);
+            let head = ShownHead { recovery: Recovery { generation: 0, forced_s: 0 }, number: 0 };
+            net.handle(move |_, GetShownHead| std::future::ready(Ok(head)));
+            net.listen(
+                kestrel_net::listen::bind(node.address.parse().unwrap(), "listen").unwrap(),
+                None,
+            );
+            (node.name.clone(), net)
+        });
+        let stand_ins = Mutex::new(stand_ins.collect());
+        Self { stores, cluster, folder, log, _ledger: ledger, stand_ins }
+    }
+
+    /// From now on, the rpc node of this name is down until it is launched.
+    pub fn take_down(&self, name: &str) {
+        self.stand_ins.lock().remove(name).inspect(Net::close);
     }
 
     pub fn stores(&self) -> MutexGuard<'_, Stores> {
@@ -112,6 +139,7 @@ impl World {
 
     /// A node that runs no role until the test gives it one.
     pub async fn open(&self, name: &str) -> Node {
+        self.take_down(name);
         self.cluster.open(name, Secrets::default(), None).await
     }
 
@@ -120,6 +148,7 @@ impl World {
     }
 
     pub async fn launch_with_injector(&self, name: &str) -> Rpc {
+        self.take_down(name);
         self.run(self.cluster.open(name, Secrets::default(), Some(Default::default())).await)
     }
 

@@ -4,7 +4,7 @@
 //! soon knows of a higher head, or of a recovery. One that lies can only make a node which has lost
 //! Harrowgate say that it cannot tell.
 
-use std::time::Instant;
+use std::{sync::atomic::Ordering::Relaxed, time::Instant};
 
 use futures::{StreamExt, future::join_all};
 use kestrel_net::Net;
@@ -14,11 +14,11 @@ use kestrel_rpc_types::peers::ask_peers;
 
 use crate::{
     follow::driver::TICK,
-    read::blocks::Blocks,
+    read::{blocks::Blocks, shown},
     sync::{PeersHead, SyncState},
 };
 
-/// Keeps [`SyncState::peers_head`] current.
+/// Keeps [`SyncState::peers_head`] and [`SyncState::peers_shown`] current.
 pub async fn watch(blocks: &Blocks, sync: &SyncState, net: &Net) -> ! {
     // Each role has its own rounds, so those that are out of reach delay no other.
     let keep_asking = |role| async move {
@@ -43,7 +43,7 @@ pub async fn watch(blocks: &Blocks, sync: &SyncState, net: &Net) -> ! {
     let forget = async {
         loop {
             // What it has learnt stands. But it may lack just the last block before an outage,
-            // which must not fail it for all of that.
+            // which must not fail it for all of that if no other node has shown that block.
             let next = PeersHead::At(blocks.head_number() + 1);
             let is_near = *sync.peers_head.lock() <= next;
             if sync.hears_harrowgate() || (is_near && !sync.peers_hear_harrowgate()) {
@@ -52,8 +52,19 @@ pub async fn watch(blocks: &Blocks, sync: &SyncState, net: &Net) -> ! {
             kestrel_net::next_tick(TICK).await;
         }
     };
+    // A node that lacks such a block fails its reads, so a balancer should choose the other.
+    let compare = async {
+        loop {
+            let highest = match sync.hears_harrowgate() {
+                true => 0,
+                false => shown::ask_all(sync, net).await.highest,
+            };
+            sync.peers_shown.store(highest, Relaxed);
+            kestrel_net::next_tick(TICK).await;
+        }
+    };
     let asking = join_all([Role::Rpc, Role::Builder, Role::Log].map(keep_asking));
-    tokio::join!(forget, asking).0
+    tokio::join!(forget, compare, asking).0
 }
 
 fn from_wire(head: u64) -> PeersHead {

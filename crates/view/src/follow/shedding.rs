@@ -21,7 +21,7 @@ use crate::{
 
 /// Asks whether a node follows both groups, and finds no overload.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct KeepsUp;
+pub(crate) struct KeepsUp;
 call!(KeepsUp => bool, "/rpc/KeepsUp", &[Role::Rpc]);
 
 /// Asks whether a node follows both groups, and is not strained.

@@ -40,7 +40,7 @@ pub async fn watch(blocks: &Blocks, sync: &SyncState, load: &Load, health: &Heal
 /// The highest block that this node knows to be committed, whether or not it has it. `None` if it
 /// has missed a recovery.
 fn highest_committed(sync: &SyncState) -> Option<u64> {
-    let heard = sync.progress.heartbeat().number;
+    let heard = sync.progress.heartbeat().number.max(sync.peers_shown.load(Ordering::Relaxed));
     match *sync.peers_head.lock() {
         PeersHead::Unknown => Some(heard),
         PeersHead::At(number) => Some(number.max(heard)),

@@ -4,8 +4,8 @@
 //! Harrowgate's head that began later. A read therefore waits for such a check, and for this node
 //! to reach the head that it found. All the reads that arrive between two starts share a check.
 //!
-//! Without one a reply is marked stale, which stock clients ignore. So only a node that may well
-//! have the newest head gives such a reply, as every node does while Harrowgate is away.
+//! Without one a reply is marked stale, which stock clients ignore. So a read that they would take
+//! for the latest then waits for what [the other rpc nodes have shown](super::shown).
 
 use std::{
     sync::{
@@ -16,20 +16,28 @@ use std::{
 };
 
 use kestrel_history::HistoryError;
-use kestrel_net::Group;
-use kestrel_protocol::ledger::GetHead;
+use kestrel_net::{Group, Net};
+use kestrel_protocol::{Role, ledger::GetHead};
 use kestrel_rpc_types::{
-    error::Result,
-    limits::HEAD_CHECK_TIME,
+    error::{Error, Result},
+    limits::{HEAD_CHECK_TIME, SHOWN_HEAD_TIME},
     staleness::{EarlyCheck, early_check, left_behind, mark_stale},
 };
 use tokio::{
     sync::{Notify, watch},
     task::{AbortHandle, JoinSet},
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
-use crate::{history::committed, read::blocks::Blocks, sync::SyncState};
+use crate::{
+    follow::driver::TICK,
+    history::committed,
+    read::{
+        blocks::Blocks,
+        shown::{PeerRounds, Unheard},
+    },
+    sync::SyncState,
+};
 
 /// The least time between the starts of two checks on average, which bounds what a node costs Harrowgate.
 const SPACING: Duration = Duration::from_millis(5);
@@ -45,7 +53,13 @@ const RETRY_SPACING: Duration = Duration::from_millis(100);
 /// since a node that was paused fails one and passes the next.
 const FAILURES_TO_STOP_WAITING: u64 = 2;
 
+const UNSURE: Error = Error::Behind(
+    "Harrowgate is out of reach, and another rpc node may have shown a newer block; ask again",
+);
+
 pub struct HeadCheck {
+    blocks: Arc<Blocks>,
+    peers: PeerRounds,
     sync: Arc<SyncState>,
     rounds: Arc<Rounds>,
     task: AbortHandle,
@@ -83,11 +97,11 @@ impl Ended {
 }
 
 impl HeadCheck {
-    pub fn spawn(blocks: Arc<Blocks>, sync: Arc<SyncState>, ledger: Group) -> Self {
-        let rounds = Arc::<Rounds>::default();
-        let task = tokio::spawn(run(rounds.clone(), blocks, sync.clone(), ledger.for_reads()))
-            .abort_handle();
-        Self { sync, rounds, task }
+    pub fn spawn(blocks: Arc<Blocks>, sync: Arc<SyncState>, net: &Net) -> Self {
+        let (rounds, ledger) = (Arc::<Rounds>::default(), net.group(Role::Ledger).for_reads());
+        let task =
+            tokio::spawn(run(rounds.clone(), blocks.clone(), sync.clone(), ledger)).abort_handle();
+        Self { blocks, peers: PeerRounds::spawn(sync.clone(), net), sync, rounds, task }
     }
 
     /// As [`Self::wait`], but fails if this node's head is likely to be an old one.
@@ -98,7 +112,46 @@ impl HeadCheck {
             .ok_or_else(left_behind)
     }
 
-    /// Waits until this node has every block that any node had shown when this was called. If it
+    /// For a read whose check has failed. Waits until this node has every block that any node had
+    /// shown when this was called, or all that the nodes which reply have shown if the read
+    /// `may_do_without` the rest.
+    ///
+    /// An error ends a stock client's wait. So it gives one at once only if another node would do better.
+    pub async fn reach_shown<Deciding: Future<Output = bool>>(
+        &self,
+        may_do_without: impl Fn(Unheard) -> Deciding,
+    ) -> Result<()> {
+        let (EarlyCheck(needed), mut ended) = (self.ask(), self.rounds.ended.subscribe());
+        let by_harrowgate = async { drop(ended.wait_for(|it| it.last_passed >= needed).await) };
+        let by_peers = async {
+            loop {
+                let round = self.peers.next().await?;
+                if round.has_missed_recovery {
+                    return Err(left_behind());
+                }
+                let mut views = self.blocks.views.subscribe();
+                drop(views.wait_for(|view| view.head_number() >= round.highest).await);
+                if round.unheard == Unheard::Nobody || may_do_without(round.unheard).await {
+                    return Ok(());
+                }
+                sleep(RETRY_SPACING).await;
+            }
+        };
+        let is_behind = async {
+            while !self.sync.freshness().is_behind() {
+                sleep(TICK).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = by_harrowgate => Ok(()),
+            () = is_behind => Err(left_behind()),
+            reached = by_peers => reached,
+            () = sleep(SHOWN_HEAD_TIME) => Err(UNSURE),
+        }
+    }
+
+    /// Waits until this node has every block that Harrowgate had committed when this was called. If it
     /// cannot be sure of that in time, it marks the reply stale and returns false.
     pub async fn wait(&self) -> bool {
         if early_check().is_some_and(|it| self.still_stands(it)) {
@@ -182,16 +235,16 @@ async fn check(blocks: Arc<Blocks>, sync: Arc<SyncState>, ledger: Group) -> Opti
     let head = ledger.call(&GetHead, HEAD_CHECK_TIME).await.ok()?;
     // Another generation's numbers say nothing about this one's blocks.
     (head.generation == sync.generation).then_some(())?;
-    sync.data.note_forced(kestrel_protocol::Role::Ledger, head.forced_s);
+    sync.data.note_forced(Role::Ledger, head.forced_s);
     let mut views = blocks.views.subscribe();
     let view = views.wait_for(|view| view.head_number() >= head.number).await.ok()?.clone();
     let own = view.finalized(head.number).map(|live| live.id().hash);
     if head.number < shown.number || own.is_some_and(|hash| hash != head.hash) {
         let undone = HistoryError::Undone(shown.number.max(head.number));
         sync.readiness.get()?.raise(committed::alarm(&undone));
-        return None;
     }
-    Some(())
+    // An alarm stops the node only once it is on the disk.
+    (!sync.is_alarmed()).then_some(())
 }
 
 #[cfg(test)]

@@ -76,6 +76,8 @@ pub struct Sender {
     pub latest: Position,
     /// No open transaction has a higher nonce.
     pub top_nonce: u64,
+    /// Whether two of its open transactions may have the same nonce.
+    pub may_have_rivals: bool,
     /// No open transaction can cost 2 to this power.
     cost_bits: u16,
 }
@@ -273,6 +275,8 @@ impl OpenTxs {
             open: sender.open + weight(tx),
             latest: sender.latest.max(tx.position),
             top_nonce: sender.top_nonce.max(tx.nonce),
+            may_have_rivals: sender.may_have_rivals
+                || (sender.open > 0 && tx.nonce <= sender.top_nonce),
             cost_bits: sender.cost_bits.max(cost_bits),
         };
         if let extra @ 1.. = weight(tx) - 1 {
