@@ -27,7 +27,7 @@ use serde_json::Map;
 use tower_http::cors::CorsLayer;
 
 use crate::{
-    hold::{Holds, RECEIPT, add_sync_send, add_wallet_url},
+    hold::{Holds, RECEIPT, TRANSACTION, add_sync_send, add_wallet_url},
     page,
     remote::Remote,
     repeating::should_repeat,
@@ -101,10 +101,14 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
     add_reads(&mut table, &backend, Waking::spawn(&node.net));
     add_freshness(&mut table, &backend, &node.data);
     table.should_repeat = Some(should_repeat);
-    let holds = holds.clone();
+    let (receipts, transactions) = (holds.clone(), holds.clone());
     table.add(RECEIPT, move |call| {
-        let holds = holds.clone();
+        let holds = receipts.clone();
         async move { holds.receipt(call).await }
+    });
+    table.add(TRANSACTION, move |call| {
+        let holds = transactions.clone();
+        async move { holds.transaction(call).await }
     });
     table.add(BLOCK_NUMBER, move |call| block_number(backend.clone(), admission.clone(), call));
     table

@@ -1,5 +1,6 @@
 //! Calls that wait until a transaction is final: `eth_sendRawTransactionSync`, and a receipt that is
 //! asked for at [the URL for wallets](wallet_url), or whose transaction has lost its nonce to another.
+//! At the plain URL, a call for the transaction itself waits [beside large blocks](large_blocks).
 //!
 //! A stock wallet that hears `null` for its receipt downloads every block whole, to look for a
 //! replacement. A held call spares it that, and all its polls. Holding decides only when a call is
@@ -8,6 +9,7 @@
 //! The backend says where a transaction lies in the log, and how far each new head reaches. So a
 //! block wakes only the calls that it may have ended, and waiting costs the backend nothing.
 
+mod large_blocks;
 mod recheck;
 mod sync_send;
 mod wallet_url;
@@ -36,6 +38,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::{sync_send::add_sync_send, wallet_url::add_wallet_url};
 
 pub const RECEIPT: &str = "eth_getTransactionReceipt";
+pub const TRANSACTION: &str = "eth_getTransactionByHash";
 
 const WOKEN_AT_ONCE: usize = 256;
 /// How often a node that holds no call looks whether it may again.

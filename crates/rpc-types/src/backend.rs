@@ -38,6 +38,9 @@ pub struct Unfinished {
     pub age: Duration,
     /// The head when it was looked up.
     pub head_number: u64,
+    /// Whether a wallet that waits for it may come upon a block that is too large to read whole.
+    #[serde(default)]
+    pub is_beside_large_block: bool,
 }
 
 pub trait Backend: Send + Sync {

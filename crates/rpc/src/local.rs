@@ -27,7 +27,10 @@ use tokio::{
     time::{timeout, timeout_at},
 };
 
-use crate::{api::Reads, judge::Judge};
+use crate::{
+    api::{Reads, is_beside_large_block},
+    judge::Judge,
+};
 
 pub struct Local {
     pub judge: Judge,
@@ -80,15 +83,18 @@ impl Backend for Local {
             }
             txs.vet_hashes(&[hash]);
             let (head_number, now_ms) = (blocks.head_number(), sync.progress.unix_ms());
-            txs.open.read(hash, |open: &OpenTx| {
-                let age = Duration::from_millis(now_ms.saturating_sub(open.tx.timestamp_ms));
-                let position = open.tx.position;
-                open.may_be_unfinished(head_number).then_some(Unfinished {
-                    position,
-                    age,
-                    head_number,
-                })
-            })?
+            let open = |it: &OpenTx| it.may_be_unfinished(head_number).then(|| it.tx.clone());
+            let tx = txs.open.read(hash, open)??;
+            Some(Unfinished {
+                position: tx.position,
+                age: Duration::from_millis(now_ms.saturating_sub(tx.timestamp_ms)),
+                head_number,
+                is_beside_large_block: is_beside_large_block(
+                    &blocks.view(),
+                    &txs.open,
+                    tx.position,
+                ),
+            })
         })
     }
 

@@ -1,6 +1,6 @@
 //! Which requests may be kept waiting for an answer that is about to change.
 //!
-//! A program may count on a prompt answer, so a client opts in by the path of its URL. A batch is
+//! A program may count on a prompt answer, so the path of its URL decides which methods may wait. A batch is
 //! answered only whole, so it waits only if none of its calls has anything else to do.
 
 use super::wire::Call;
@@ -28,6 +28,8 @@ pub struct Patience {
     pub paths: &'static [&'static str],
     /// A request is patient if it calls no others.
     pub methods: &'static [&'static str],
+    /// The same at any other path.
+    pub methods_elsewhere: &'static [&'static str],
 }
 
 /// Whether the running call's request may be kept waiting.
@@ -46,11 +48,11 @@ impl Patience {
     }
 
     pub(super) fn covers(&self, calls: &[Call]) -> bool {
+        let methods =
+            Caller::current().patient_path.map_or(self.methods_elsewhere, |_| self.methods);
         let is_listed =
-            |call: &Call| call.method.as_deref().is_some_and(|it| self.methods.contains(&it));
-        calls.len() <= MOST_CALLS
-            && calls.iter().all(is_listed)
-            && Caller::current().patient_path.is_some()
+            |call: &Call| call.method.as_deref().is_some_and(|it| methods.contains(&it));
+        calls.len() <= MOST_CALLS && calls.iter().all(is_listed)
     }
 }
 

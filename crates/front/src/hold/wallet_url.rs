@@ -4,7 +4,7 @@
 //! it never needs. viem throws if such a block is over 10 MiB. So blocks list no transactions here.
 //!
 //! A poll of a filter carries no cursor, so one whose reply is lost skips events. Without
-//! `eth_newFilter`, viem and ethers ask `eth_getLogs` for each range of blocks.
+//! `eth_newFilter`, viem asks `eth_getLogs` for each range of blocks.
 
 use futures::FutureExt;
 use jsonrpsee::types::{ErrorCode, ErrorObject};
@@ -14,17 +14,21 @@ use kestrel_admission::{
 };
 use serde_json::value::RawValue;
 
-use super::RECEIPT;
+use super::{RECEIPT, TRANSACTION};
 
 /// The manual of release 0.5.0 gave web3.py the second path. ethers puts `eth_chainId` in one batch with
 /// every other call.
-const WALLET_URL: Patience =
-    Patience { paths: &["/wallet", "/wallet/brief"], methods: &[RECEIPT, "eth_chainId"] };
+const WALLET_URL: Patience = Patience {
+    paths: &["/wallet", "/wallet/brief"],
+    methods: &[RECEIPT, "eth_chainId"],
+    methods_elsewhere: &[TRANSACTION, "eth_chainId"],
+};
 
 const NEW_FILTER: &str = "eth_newFilter";
-/// ethers falls back only on the words before the colon.
-const NO_FILTERS: &str = "the method eth_newFilter does not exist/is not available at /wallet: a \
-     lost reply would skip events; use eth_getLogs, or the node's own URL";
+/// On geth's words, "the method does not exist", ethers would fall back to `eth_getLogs` too. But it then
+/// reports an event twice if two blocks come between its polls, so it is left to fail.
+const NO_FILTERS: &str = "/wallet keeps no filter of logs, since a lost reply would skip events; \
+     use eth_getLogs, Kestrel's client package, or the node's own URL";
 
 pub fn add_wallet_url<Reading>(
     table: &mut Methods,

@@ -8,17 +8,21 @@ use alloy_rpc_types_eth::{BlockTransactions, Index, Transaction};
 use kestrel_admission::jsonrpc::{Answer, Encoded};
 use kestrel_chain::StateView;
 use kestrel_history::{HistoryError, Reach};
-use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
+use kestrel_protocol::{BlockHash, Position, TxHash, result::Outcome};
 use kestrel_rpc_types::{
     error::{Error, Result},
-    limits::{BRIEF_RECEIPT_BYTES, SHARED_BLOCK_BYTES, SHARED_BLOCKS},
+    limits::{
+        BRIEF_RECEIPT_BYTES, QUOTA_UNIT_BYTES, RECENT_BLOCKS_MIN, SHARED_BLOCK_BYTES, SHARED_BLOCKS,
+    },
 };
 use kestrel_view::read::{
     block_reader::BlockReader,
     blocks::{Blocks, number_of},
     index::FoundTx,
     live_block::LiveBlock,
+    open::OpenTxs,
     reach::{self, Source},
+    view::View,
 };
 
 use super::{
@@ -121,7 +125,7 @@ impl Replies {
             None
         } else if !is_full && age == 0 {
             Some(self.head_with_hashes.get(number, make).await)
-        } else if is_full && age < SHARED_BLOCKS && most_bytes(live) <= SHARED_BLOCK_BYTES {
+        } else if is_full && age < SHARED_BLOCKS && !is_large(live) {
             let memo = self.full[number as usize % SHARED_BLOCKS].clone();
             Some(match memo.if_made(number).await {
                 Some(reply) => Ok(reply),
@@ -133,10 +137,27 @@ impl Replies {
     }
 }
 
+/// Whether its reply may be too large to share. Its size is worked out only if its count leaves that open.
+fn is_large(live: &LiveBlock) -> bool {
+    let is_over = |raw_bytes| most_bytes(live.block.txs.len(), raw_bytes) > SHARED_BLOCK_BYTES;
+    is_over(0) || is_over(live.summary().size_bytes as usize)
+}
+
 /// Of a full block's reply. Each byte of a transaction is two digits, and more in an access list.
-fn most_bytes(live: &LiveBlock) -> usize {
+fn most_bytes(txs: usize, raw_bytes: usize) -> usize {
     const FIELDS_BYTES: usize = 640;
-    live.block.txs.len() * FIELDS_BYTES + 3 * live.summary().size_bytes as usize
+    txs * FIELDS_BYTES + 3 * raw_bytes
+}
+
+/// Whether a large block may be the head before the open transaction at `position` is final. A client
+/// may also still take one of the last few for the head.
+pub fn is_beside_large_block(view: &View, open: &OpenTxs, position: Position) -> bool {
+    let first = (view.head_number() + 1).saturating_sub(RECENT_BLOCKS_MIN as u64);
+    let recent = (first..=view.head_number()).filter_map(|number| view.finalized(number));
+    let unsealed = position.0.saturating_sub(view.tip().block.manifest.end().0) as usize;
+    let units = unsealed + if unsealed > 0 { open.extra_weight() as usize } else { 0 };
+    let coming = most_bytes(unsealed, units * QUOTA_UNIT_BYTES);
+    coming > SHARED_BLOCK_BYTES || recent.chain(&view.in_flight).any(|live| is_large(live))
 }
 
 fn read_block(blocks: &Blocks, id: BlockId, is_full: bool) -> Result<Option<Json>> {

@@ -1,11 +1,17 @@
 //! A block that no one reply can hold is still within reach.
 
+use std::pin::pin;
+
 use alloy_primitives::{TxKind, hex};
+use futures::future::join_all;
 use kestrel_chain::testing::{self, Wallet};
 use kestrel_protocol::log::SignedTx;
 use serde_json::{Value, json};
 
-use crate::world::{PAYEE, World, alice, bob, request};
+use crate::{
+    holding::assert_waits,
+    world::{PAYEE, World, alice, bob, hex, request},
+};
 
 /// Makes about 40,000 empty logs, which are 15 MB of JSON.
 pub fn many_logs(wallet: Wallet, nonce: u64) -> SignedTx {
@@ -107,4 +113,53 @@ async fn a_filter_whose_changes_were_withheld_ends_rather_than_skips_them() {
         }
     }
     assert_eq!(withheld, 3);
+}
+
+/// viem and ethers read whole blocks once they have seen their transaction open.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_open_transaction_is_given_only_once_final_while_a_large_block_is_near() {
+    const FIND: &str = "eth_getTransactionByHash";
+    #[derive(PartialEq, PartialOrd)]
+    enum Stage {
+        Open,
+        Proposed,
+        Final,
+    }
+    for stage in [Stage::Open, Stage::Proposed, Stage::Final] {
+        let (world, rpc) = World::start().await;
+        let front = world.front("front-1", 1).await;
+        let early = bob().pay(0, PAYEE, 1);
+        rpc.send(&early).await;
+        let prompt = async |tx: &SignedTx, beside: &[Value]| {
+            let calls = [&[request(0, FIND, json!([tx.hash]))], beside].concat();
+            let asking =
+                tokio::time::timeout(crate::holding::PROMPT, rpc.post(json!(calls).to_string()));
+            assert_eq!(asking.await.expect("it was held")[0]["result"]["hash"], json!(tx.hash));
+        };
+        prompt(&early, &[]).await;
+
+        for nonce in 0..50 {
+            let mut tx = testing::unsigned(nonce, PAYEE.into(), 0, vec![0; 120_000]);
+            tx.gas_limit = 1_300_000;
+            world.stores().append(alice().sign(tx));
+        }
+        let mut large = (stage > Stage::Open).then(|| world.stores().propose());
+        if let Some(block) = large.take_if(|_| stage == Stage::Final) {
+            world.stores().commit(&block);
+            let whole = json!([hex(block.header.number), true]);
+            let is_whole = |it: &Value| it.to_string().len() > 10 << 20;
+            rpc.wait_for("eth_getBlockByNumber", whole, is_whole).await;
+        }
+        let tx = bob().pay(1, PAYEE, 1);
+        rpc.send(&tx).await;
+        let mut held = pin!(join_all([&rpc, &front].map(|node| node.call(FIND, json!([tx.hash])))));
+        assert_waits(&mut held).await;
+        prompt(&tx, &[request(1, "eth_blockNumber", json!([]))]).await;
+
+        large.inspect(|block| world.stores().commit(block));
+        let number = world.finalize(&rpc).await.header.number;
+        for found in held.await {
+            assert_eq!(found["blockNumber"], hex(number));
+        }
+    }
 }

@@ -38,6 +38,8 @@ async fn only_the_nodes_own_url_makes_filters_of_logs() {
     for node in [&rpc, &front] {
         let declined = at_wallet_url(node, request(0, "eth_newFilter", json!([{}]))).await;
         assert_eq!(declined["error"]["code"], -32601);
+        let message = declined["error"]["message"].as_str().unwrap();
+        assert!(!message.contains("does not exist"), "ethers would report events twice");
         assert!(node.call("eth_newFilter", json!([{}])).await.is_string());
     }
 }
