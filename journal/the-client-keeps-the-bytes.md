@@ -36,6 +36,6 @@ These runs are of release 0.5.0's nodes, with viem 2.58.14 and ethers 6.17.0, on
 - **Histories cannot be ordered by generation.** We first compared the generation and then the recovery number, since a restore with no witness can lower that number. But going back from a restore lowers the generation.
   So only the recovery number counts, and one that stays lower is an error of its own, which ends even the wait that has no limit.
 
-**Cost.** A filter's poll is two calls where it was one. While Harrowgate is away a payment cannot be prepared, since its nonce and estimate are stale; stock clients go on with those. The logic exists in two languages, so one table of cases drives both.
+**Cost.** A filter's poll is two calls where it was one. While Harrowgate is away a payment cannot be prepared, since its nonce and estimate are stale; stock clients go on with those, and so does a connection with `acceptStale`. The logic exists in two languages, so one table of cases drives both.
 
 **Tests.** `tests/clients/connection.test.ts` has that table. `lost-replies.test.ts` and `bad-polls.test.ts` run the real libraries, with the packages and without. `examples.test.ts` has the equal payments, and fails for both examples if the ID is left out.

@@ -5,7 +5,7 @@ import { spawn } from "node:child_process";
 import { EventEmitter, once } from "node:events";
 import { createInterface } from "node:readline";
 import { type TestContext, after, describe, test } from "node:test";
-import { Connection } from "kestrel-client";
+import { Connection, type Options } from "kestrel-client";
 import { keccak256, toHex } from "viem";
 import { PATIENCE_MS, eventually } from "../devnet.ts";
 import { type Asked, type Reply, failure, http, result, serve } from "./proxy.ts";
@@ -15,7 +15,7 @@ interface Subject {
   deliver(signed: string): Promise<unknown>;
   outcome(hash: string): Promise<unknown>;
 }
-type Settings = { patienceMs: number; timeoutMs: number; headers: Record<string, string> };
+type Settings = Required<Options>;
 
 const python = spawn("python", ["tests/clients/python_connection.py"], {
   stdio: ["pipe", "pipe", "inherit"],
@@ -40,7 +40,7 @@ const PACKAGES: Record<string, (urls: string[], settings: Settings) => Promise<S
       },
     };
   },
-  async Python(urls, { patienceMs, timeoutMs, headers }) {
+  async Python(urls, { patienceMs, timeoutMs, acceptStale, headers }) {
     const number = ids++;
     const call = async (verb: string, ...args: unknown[]) => {
       const id = ids++;
@@ -49,7 +49,7 @@ const PACKAGES: Record<string, (urls: string[], settings: Settings) => Promise<S
       if (error) throw Object.assign(new Error(), error);
       return result;
     };
-    await call("new", urls, patienceMs, timeoutMs, headers);
+    await call("new", urls, patienceMs, timeoutMs, acceptStale, headers);
     return {
       request: (method, ...params) => call("request", method, params),
       deliver: (signed) => call("deliver", signed),
@@ -58,7 +58,7 @@ const PACKAGES: Record<string, (urls: string[], settings: Settings) => Promise<S
   },
 };
 
-const USUAL = { patienceMs: PATIENCE_MS, timeoutMs: PATIENCE_MS, headers: {} };
+const USUAL = { patienceMs: PATIENCE_MS, timeoutMs: PATIENCE_MS, acceptStale: false, headers: {} };
 const [SEND, SYNC] = ["eth_sendRawTransaction", "eth_sendRawTransactionSync"];
 const SIGNED = "0x02abcd";
 const HASH = keccak256(SIGNED);
@@ -140,7 +140,7 @@ for (const [language, connect] of Object.entries(PACKAGES)) {
       let hung = 0;
       const first = await serve(t, () => (hung++, "hang"));
       const second = await serve(t, ({ headers }) => result(headers.authorization));
-      const headers = { authorization: "Bearer x" };
+      const headers = { authorization: "Bearer x\r\n" };
       const node = await connect([first, second], { ...USUAL, timeoutMs: 2_000, headers });
       assert.equal(await node.request("eth_chainId"), "Bearer x");
       const before = hung;
@@ -168,6 +168,19 @@ for (const [language, connect] of Object.entries(PACKAGES)) {
       assert.equal(await node.request("eth_call"), "0x9");
       assert.deepEqual(await node.request("eth_getTransactionReceipt", HASH), RECEIPT);
       assert.equal((await node.request("kestrel_getTransactionStatus", HASH)).status, "unknown");
+    });
+
+    test("a connection that accepts stale replies gives them", async (t) => {
+      const node = await scripted(t, [result("0x0", STALE)], { acceptStale: true });
+      assert.equal(await node.request("eth_getBalance"), "0x0");
+    });
+
+    test("an error that comes with HTTP 429 is repeated, and named at the bound", async (t) => {
+      const behind = () => new Response(failure(-32002, "behind").body, { status: 429 });
+      const node = await scripted(t, [behind(), result("0x5")]);
+      assert.equal(await node.request("eth_blockNumber"), "0x5");
+      const hasty = await scripted(t, [behind()], { patienceMs: 0 });
+      await assert.rejects(hasty.request("eth_blockNumber"), { message: /HTTP 429 behind$/ });
     });
 
     test("a node with a lower recovery number is not believed", async (t) => {

@@ -13,9 +13,13 @@ printing = threading.Lock()
 
 def run(number: int, verb: str, args: list[Any]) -> Any:
     match verb, args:
-        case "new", [urls, patience_ms, timeout_ms, headers]:
+        case "new", [urls, patience_ms, timeout_ms, accept_stale, headers]:
             connections[number] = Connection(
-                urls, patience_s=patience_ms / 1000, timeout_s=timeout_ms / 1000, headers=headers
+                urls,
+                patience_s=patience_ms / 1000,
+                timeout_s=timeout_ms / 1000,
+                accept_stale=accept_stale,
+                headers=headers,
             )
             return None
         case "outcome", [tx_hash]:

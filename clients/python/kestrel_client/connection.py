@@ -37,6 +37,7 @@ class Connection:
     :param urls: With several of one chain, a call that fails moves on to the next.
     :param patience_s: No new attempt at a call starts after this long.
     :param timeout_s: How long an attempt may stay silent. The default outlasts a held receipt.
+    :param accept_stale: Take replies marked stale, so that calls go on while Harrowgate is away.
     :param headers: Sent with every request.
     """
 
@@ -46,10 +47,11 @@ class Connection:
         *,
         patience_s: float = 120,
         timeout_s: float = 35,
+        accept_stale: bool = False,
         headers: Mapping[str, str] | None = None,
     ) -> None:
         urls = [urls] if isinstance(urls, str) else urls
-        self._endpoints = Endpoints(urls, patience_s, timeout_s, headers or {})
+        self._endpoints = Endpoints(urls, patience_s, timeout_s, accept_stale, headers or {})
         self._sends = Sends(self._endpoints)
         self._filters: dict[str, Filter] = {}
 

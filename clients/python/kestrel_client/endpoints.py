@@ -4,6 +4,7 @@ import random
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any
 from urllib.parse import urlsplit
@@ -54,7 +55,12 @@ class Failure:
 
 class Endpoints:
     def __init__(
-        self, urls: Sequence[str], patience_s: float, timeout_s: float, headers: Mapping[str, str]
+        self,
+        urls: Sequence[str],
+        patience_s: float,
+        timeout_s: float,
+        accept_stale: bool,
+        headers: Mapping[str, str],
     ) -> None:
         if not urls:
             raise ValueError("give at least one URL")
@@ -65,8 +71,10 @@ class Endpoints:
                 raise ValueError("give credentials in `headers`, and not in the URL")
         if not (patience_s >= 0 and timeout_s > 0):
             raise ValueError("patience_s must be 0 or more, and timeout_s more than 0")
+        # Like HTTP itself, this drops the line break that ends a token which was read from a file.
+        self.headers = {name: value.strip() for name, value in headers.items()}
         self.urls, self.patience_s, self.timeout_s = tuple(urls), patience_s, timeout_s
-        self.headers = dict(headers)
+        self.accept_stale = accept_stale
         # Calls stay at one URL until it fails.
         self.current = 0
         # The highest seen. A node with a lower one may give what was undone.
@@ -116,36 +124,37 @@ class Endpoints:
             return Failure("no reply in time")
         except requests.RequestException as error:
             return Failure(type(error).__name__)
-        if (status := response.status_code) in TURNED_AWAY:
-            return Failure(f"HTTP {status}", may_have_run=False)
+        reply, status = parse(response), response.status_code
         if not response.ok:
-            return Failure(f"HTTP {status}", can_pass=status >= 500)
-        try:
-            reply = parse(response.json())
-            recovery = int(response.headers.get("Kestrel-Recovery", self.recovery))
-        except ValueError:
+            is_turned_away = status in TURNED_AWAY
+            why = f"HTTP {status} {(reply and reply.error) or ''}".strip()
+            return Failure(why, not is_turned_away, can_pass=is_turned_away or status >= 500)
+        if not reply:
             return Failure("the reply is not JSON-RPC")
         if reply.error and (unclear := failure_of(reply.error)):
             return unclear
 
         with self.lock:
+            recovery = int(response.headers.get("Kestrel-Recovery", self.recovery))
             if recovery < self.recovery:
                 advice = "if the chain was restored, check your payments and make a new connection"
                 fall = f"its recovery number is {recovery}, and {self.recovery} was seen"
                 return Failure(f"{fall}; {advice}", raises=OlderHistory)
             self.recovery = recovery
-        if "Kestrel-Stale" in response.headers and not call.may_be_stale(reply.result):
+        is_stale = "Kestrel-Stale" in response.headers and not self.accept_stale
+        if is_stale and not call.may_be_stale(reply.result):
             return Failure("its reply is stale: it is behind, or cannot reach Harrowgate")
         return replace(reply, recovery=recovery)
 
 
-def parse(reply: Any) -> Answer:
-    match reply:
-        case {"error": {"code": int(code), "message": str(message)} as error}:
-            return Answer(None, NodeError(code, message, error.get("data")))
-        case {"result": result} if not reply.get("error"):
-            return Answer(result, None)
-    raise ValueError("neither a result nor an error")
+def parse(response: requests.Response) -> Answer | None:
+    with suppress(ValueError):
+        match reply := response.json():
+            case {"error": {"code": int(code), "message": str(message)} as error}:
+                return Answer(None, NodeError(code, message, error.get("data")))
+            case {"result": result} if not reply.get("error"):
+                return Answer(result, None)
+    return None
 
 
 def failure_of(error: NodeError) -> Failure | None:

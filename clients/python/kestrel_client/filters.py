@@ -89,7 +89,9 @@ class Filter:
                     "this filter has ended, since a restore or a forced recovery has undone blocks "
                     "that it had seen; read the logs again",
                 )
-        self.head = head
+        # A stale reply may name a lower one.
+        if head.number >= self.head.number:
+            self.head = head
 
     def advance(self, end: int) -> list[Any]:
         if self.criteria is None:

@@ -7,6 +7,8 @@ export interface Options {
   patienceMs?: number;
   /** How long one attempt may take. The default, 35,000, outlasts a held call for a receipt. */
   timeoutMs?: number;
+  /** Whether to take replies that are marked stale, so that calls go on while Harrowgate is away. */
+  acceptStale?: boolean;
   /** Sent with every request. */
   headers?: Record<string, string>;
 }
@@ -57,9 +59,10 @@ export class Endpoints {
   #recovery = 0;
 
   constructor(urls: string | readonly string[], options: Options) {
-    const { patienceMs = 120_000, timeoutMs = 35_000, headers = {} } = options;
+    const { patienceMs = 120_000, timeoutMs = 35_000, acceptStale = false } = options;
+    const headers = Object.fromEntries(new Headers(options.headers));
     this.urls = [urls].flat();
-    this.#options = { patienceMs, timeoutMs, headers: Object.fromEntries(new Headers(headers)) };
+    this.#options = { patienceMs, timeoutMs, acceptStale, headers };
     if (this.urls.length === 0) throw new TypeError("give at least one URL");
     for (const { protocol, username } of this.urls.map((url) => new URL(url))) {
       if (!/^https?:$/.test(protocol)) throw new TypeError("a URL must start with http or https");
@@ -121,9 +124,12 @@ export class Endpoints {
       );
     }
     const { ok, status, headers } = response;
-    if (TURNED_AWAY.includes(status)) return new Failure(`HTTP ${status}`, false);
-    if (!ok) return new Failure(`HTTP ${status}`, true, status >= 500);
     const reply = parse(text);
+    if (!ok) {
+      const isTurnedAway = TURNED_AWAY.includes(status);
+      const why = `HTTP ${status} ${reply?.error?.message ?? ""}`.trim();
+      return new Failure(why, !isTurnedAway, isTurnedAway || status >= 500);
+    }
     if (!reply) return new Failure("the reply is not JSON-RPC");
     const unclear = reply.error && failureOf(reply.error);
     if (unclear) return unclear;
@@ -135,7 +141,8 @@ export class Endpoints {
       return new OfAnOlderHistory(`${fall}; ${advice}`);
     }
     this.#recovery = recovery;
-    if (headers.has("kestrel-stale") && !call.mayBeStale?.(reply.result)) {
+    const isStale = headers.has("kestrel-stale") && !this.#options.acceptStale;
+    if (isStale && !call.mayBeStale?.(reply.result)) {
       return new Failure("its reply is stale: it is behind, or cannot reach Harrowgate");
     }
     return { ...reply, recovery };

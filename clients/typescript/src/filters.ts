@@ -102,7 +102,8 @@ export class Filter {
         throw new NodeError({ code: Code.notFound, message });
       }
     }
-    this.head = head;
+    // A stale reply may name a lower one.
+    if (head.number >= this.head.number) this.head = head;
   }
 
   async #advance(end: number, signal?: AbortSignal): Promise<unknown[]> {
