@@ -1,9 +1,11 @@
 //! Turning a wallet's bytes into a record for the log.
 
-use alloy_consensus::{SignableTransaction, Transaction, TxEnvelope};
-use alloy_primitives::{Address, B512, Bytes, U256};
-use kestrel_crypto::{Messages, keccak_each, recover_keys};
-use kestrel_protocol::{NodeTag, Params, VERSION, log::SignedTx, tx::decode};
+use alloy_consensus::{Transaction, TxEnvelope};
+use alloy_primitives::{Bytes, U256};
+use kestrel_crypto::keccak_each;
+use kestrel_protocol::{
+    NodeTag, Params, VERSION, authentic::keys_and_senders, log::SignedTx, tx::decode,
+};
 use kestrel_rules::validate::{ValidationError, check, max_cost};
 
 /// A transaction that passed the stateless checks.
@@ -60,44 +62,4 @@ fn recover_all(
         Ok(Admitted { tx, nonce, gas_limit, max_cost })
     };
     raws.into_iter().zip(terms).zip(found).map(admit).collect()
-}
-
-/// Who signed each transaction, if it decodes and anybody did. Together they cost much less.
-pub fn signers<'a>(raws: impl IntoIterator<Item = &'a Bytes>) -> Vec<Option<Address>> {
-    let found = keys_and_senders(raws, |raw| decode(raw).ok()).into_iter();
-    found.map(|found| Some(found?.1)).collect()
-}
-
-/// alloy's `into_typed_transaction` would encode and hash the whole transaction first, for nothing.
-pub(crate) fn encode_for_signing(tx: &TxEnvelope, out: &mut Vec<u8>) {
-    match tx {
-        TxEnvelope::Legacy(signed) => signed.tx().encode_for_signing(out),
-        TxEnvelope::Eip2930(signed) => signed.tx().encode_for_signing(out),
-        TxEnvelope::Eip1559(signed) => signed.tx().encode_for_signing(out),
-        TxEnvelope::Eip4844(signed) => signed.tx().encode_for_signing(out),
-        TxEnvelope::Eip7702(signed) => signed.tx().encode_for_signing(out),
-    }
-}
-
-fn keys_and_senders<'a>(
-    raws: impl IntoIterator<Item = &'a Bytes>,
-    mut read: impl FnMut(&Bytes) -> Option<TxEnvelope>,
-) -> Vec<Option<(B512, Address)>> {
-    let mut signatures = Vec::new();
-    let messages = Messages::new(raws, |raw, message| {
-        signatures.push(read(raw).map(|tx| {
-            encode_for_signing(&tx, message);
-            *tx.signature()
-        }));
-    });
-    let signed = signatures.iter().zip(messages.hashes());
-    let signed =
-        Vec::from_iter(signed.filter_map(|(signature, digest)| Some(((*signature)?, digest))));
-    drop(messages);
-    let keys = recover_keys(&signed);
-    let senders = keccak_each(keys.iter().map(|key| key.unwrap_or_default()));
-    let mut found = keys.into_iter().zip(senders);
-    let mut next =
-        || found.next().and_then(|(key, sender)| Some((key?, Address::from_word(sender))));
-    signatures.iter().map(|signature| signature.and_then(|_| next())).collect()
 }

@@ -27,8 +27,8 @@ pub mod testing;
 mod tree;
 mod v1;
 
-pub use admit::{Admitted, admit, admit_all, identify_all, signers, validate};
-pub use authentic::{are_all_authentic, is_each_signed};
+pub use admit::{Admitted, admit, admit_all, identify_all, validate};
+pub use authentic::is_each_signed;
 pub use block::Block;
 pub use call::{
     Accessed, Attempt, BadOverride, CallError, CallOutput, CallRequest, Diverges, Footprint,
@@ -41,6 +41,7 @@ pub use executors::{ExecutorKind, PendingState};
 pub use forecast::{Forecast, ForecastCursor, ForecastInput, Outlook};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
 pub use kestrel_executor::{STEPS_AHEAD, Tuning, set_up_long_thread};
+pub use kestrel_protocol::authentic::{are_all_authentic, signers};
 pub use kestrel_rules::legs::{asked_for as leg_asked_for, from_logs as legs_from_logs};
 pub use kestrel_rules::meter;
 pub use kestrel_rules::validate::{ValidationError, max_cost};

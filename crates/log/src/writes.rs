@@ -16,7 +16,9 @@ use kestrel_raft::Replica;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Log, allowance::Allowances, passing_on, settle::Settler, tail::Tail};
+use crate::{
+    Command, Log, allowance::Allowances, passing_on, screening::Screen, settle::Settler, tail::Tail,
+};
 
 #[derive(Clone, Serialize, Deserialize)]
 enum What {
@@ -47,6 +49,7 @@ struct Writer {
     log: Replica<Log>,
     tail: Arc<Tail>,
     settler: Arc<Settler>,
+    screen: Arc<Screen>,
     allowances: Arc<Mutex<Allowances>>,
 }
 
@@ -56,6 +59,7 @@ pub(crate) fn serve(net: &Net, log: &Replica<Log>, tail: &Arc<Tail>) {
         log: log.clone(),
         tail: tail.clone(),
         settler: Arc::new(Settler::new(log.clone(), tail.clone())),
+        screen: Arc::new(Screen::new(net.clone())),
         allowances: Arc::default(),
     };
     let (appender, settler, publisher) = (writer.clone(), writer.clone(), writer.clone());
@@ -111,12 +115,27 @@ impl Writer {
         let is_void = self.log.status().borrow().leading && call.heard < self.tail.fence().barrier;
         let answer = match is_void {
             true => None,
-            false => self.log.propose(Command::append(origin, call)?).await?,
+            false => self.check_and_append(origin, call).await?,
         };
         if answer.is_none() {
             self.settler.allow_for(round_trip + started.elapsed());
             metrics::counter!("kestrel_log_void_appends_total").increment(1);
         }
         Ok(answer)
+    }
+
+    async fn check_and_append(
+        &self,
+        origin: &str,
+        call: Append,
+    ) -> Result<Option<Appended>, CallError> {
+        // Callers try the followers too, which give their usual error for this and check nothing.
+        if !self.log.status().borrow().leading {
+            self.log.propose(Command::TICK).await?;
+        }
+        let (command, turn) = self.screen.pass(origin, call).await?;
+        // A proposal takes its place in the queue when it is first polled.
+        let (answer, ()) = futures::join!(self.log.propose(command), async { drop(turn) });
+        Ok(answer?)
     }
 }

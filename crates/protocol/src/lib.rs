@@ -16,6 +16,7 @@ pub mod activation;
 mod amendment;
 pub mod apps;
 mod attest;
+pub mod authentic;
 pub mod batch;
 mod block;
 mod call;

@@ -8,15 +8,19 @@ use kestrel::{
     wallet::{DEV_KEYS, address_of},
 };
 use kestrel_chain::testing::Wallet;
-use kestrel_net::{Net, files};
+use kestrel_log::Command;
+use kestrel_net::{CallError, Net, files};
 use kestrel_protocol::{
     Answer, Leg, LegKind, Position, Question, Role, TxLegs,
     batch::PackedTxs,
+    call,
     genesis::COIN,
     holds::ExtendHolds,
     ledger::FollowLedger,
-    log::{Append, SignedTx},
+    log::{Append, FenceMark, GetLogEnd, SearchLog, SignedTx},
 };
+use kestrel_raft::{Bytes, FolderState, encode};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::harness::{Devnet, coins, eventually, outcome, pay};
@@ -26,19 +30,68 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Puts records in the log without an rpc node's checks.
 pub async fn append(rpc: &Net, txs: &[SignedTx]) {
-    append_packed(rpc, PackedTxs::pack(txs)).await;
+    try_append(rpc, PackedTxs::pack(txs)).await.unwrap();
 }
 
-async fn append_packed(rpc: &Net, txs: PackedTxs) {
+/// Returns the mark of the log's fence that it was taken under, or why the leader turned it away.
+async fn try_append(rpc: &Net, txs: PackedTxs) -> Result<FenceMark, String> {
     let call = Append::new(txs, Position(0));
     let log = rpc.group(Role::Log);
     let heard = std::cell::Cell::new(call.heard);
-    let append = async || {
-        let reply = log.call(&Append { heard: heard.get(), ..call.clone() }, TIMEOUT).await.ok()?;
-        heard.set(reply.mark);
-        reply.answer
-    };
-    eventually("an append", append).await;
+    let append =
+        async || match log.call(&Append { heard: heard.get(), ..call.clone() }, TIMEOUT).await {
+            Ok(reply) => {
+                heard.set(reply.mark);
+                reply.answer.map(|_| Ok(reply.mark))
+            }
+            Err(CallError::Invalid(why)) => Some(Err(why)),
+            Err(_) => None,
+        };
+    eventually("an append", append).await
+}
+
+/// Two calls between the log's replicas, as far as these tests need them.
+#[derive(Clone, Serialize, Deserialize)]
+struct Identify;
+call!(Identify => FolderState, "/raft/Identify", &[Role::Log]);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Forward {
+    batch: (Vec<Bytes>, Priority),
+}
+call!(Forward => Unread, "/raft/Forward", &[Role::Log]);
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Priority {
+    Routine,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Unread {}
+
+/// Puts each node's records in the log without its leader's check, as a leader of release 0.5.0 did.
+pub async fn append_unchecked(net: &Devnet, appends: &[(&str, PackedTxs)]) {
+    let (rpc, replica) = (net.acting_as("rpc-1"), net.acting_as("log-1"));
+    let group = async || replica.peer("log-1").call(&Identify, TIMEOUT).await.ok()?.identity();
+    replica.set_group(&eventually("the log's identity", group).await.to_string());
+    // Bytes that do not decode are no forgery, and get a refusal that concerns nobody.
+    let harmless =
+        PackedTxs::pack(&[SignedTx { raw: [0].into(), ..Wallet::new(99).pay(0, PAYEE, 0) }]);
+    eventually("an unchecked append", async || {
+        let heard = try_append(&rpc, harmless.clone()).await.unwrap();
+        let command = |(origin, txs): &(&str, PackedTxs)| {
+            let call = Append { heard, ..Append::new(txs.clone(), Position(0)) };
+            encode(&Command::append(origin, call).unwrap())
+        };
+        let batch = (appends.iter().map(command).collect(), Priority::Routine);
+        let leader = replica.peer(&net.leader(Role::Log).await);
+        leader.call(&Forward { batch }, TIMEOUT).await.ok()?;
+        let log = rpc.group(Role::Log);
+        let among = Position(0)..log.call(&GetLogEnd, TIMEOUT).await.ok()?;
+        let search = SearchLog { among, wanted: appends[0].1.fingerprints().collect() };
+        log.call(&search, TIMEOUT).await.ok()?.pop()
+    })
+    .await;
 }
 
 async fn bars(net: &Devnet) -> String {
@@ -49,6 +102,28 @@ async fn bars(net: &Devnet) -> String {
 }
 
 #[tokio::test]
+async fn the_logs_leader_appends_no_forgery_and_names_its_author() {
+    let net = Devnet::start(&[]).await;
+    let honest = Vec::from_iter((0..300).map(|nonce| Wallet::new(0).pay(nonce, PAYEE, 1)));
+    let mut among_many = honest.clone();
+    among_many[200].key = Wallet::new(1).pay(0, PAYEE, 1).key;
+    let malformed = PackedTxs { count: 299, ..PackedTxs::pack(&honest) };
+    let liar = net.acting_as("rpc-2");
+    for txs in [PackedTxs::pack(&among_many), PackedTxs::pack(&among_many[200..201]), malformed] {
+        assert!(try_append(&liar, txs).await.is_err(), "a forgery was appended");
+    }
+    let log = liar.group(Role::Log);
+    let among = Position(0)..log.call(&GetLogEnd, TIMEOUT).await.unwrap();
+    let wanted = PackedTxs::pack(&among_many).fingerprints().collect();
+    assert_eq!(log.call(&SearchLog { among, wanted }, TIMEOUT).await, Ok(Vec::new()));
+    let said = net.run(&["status"]).await.stdout;
+    assert!(said.contains("rpc-2 tried to append a transaction with a false hash"), "{said}");
+
+    append(&liar, &honest).await;
+    assert_eq!(outcome(&net.client, honest[299].hash).await.status, "finalized");
+}
+
+#[tokio::test]
 async fn forged_senders_and_malformed_batches_are_void_and_the_true_copies_still_run() {
     let net = Devnet::start(&[]).await;
     let (client, [thief, victim, other]) = (&net.client, [0, 1, 2].map(Wallet::new));
@@ -56,9 +131,9 @@ async fn forged_senders_and_malformed_batches_are_void_and_the_true_copies_still
     let withdrawal = thief.withdraw(0, B256::ZERO, allocation, "bank-02", 5 * COIN);
     let payment = other.pay(0, PAYEE, COIN);
     let forged = SignedTx { key: victim.pay(0, PAYEE, 1).key, ..withdrawal.clone() };
-    append(&net.acting_as("rpc-2"), &[forged]).await;
     let whole = PackedTxs::pack(&[payment.clone(), thief.pay(0, PAYEE, 2 * COIN)]);
-    append_packed(&net.acting_as("rpc-1"), PackedTxs { count: 300, ..whole }).await;
+    let malformed = PackedTxs { count: 300, ..whole };
+    append_unchecked(&net, &[("rpc-2", PackedTxs::pack(&[forged])), ("rpc-1", malformed)]).await;
 
     for tx in [&withdrawal, &payment] {
         let sent: B256 = client.rpc("eth_sendRawTransaction", json!([tx.raw])).await.unwrap();

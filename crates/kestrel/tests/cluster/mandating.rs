@@ -10,6 +10,7 @@ use kestrel_net::files;
 use kestrel_node::config::{Config, Keys, Secrets};
 use kestrel_protocol::{
     Confirmation, Position, Role, Submission,
+    batch::PackedTxs,
     genesis::COIN,
     ledger::{FollowLedger, GetHead},
     log::{FollowLog, SignedTx},
@@ -21,7 +22,7 @@ use crate::{
     auditing::broken_by,
     banking::run,
     following::ONE_OF_EACH,
-    forging::append,
+    forging::append_unchecked,
     harness::{Devnet, Ran, eventually, kestrel, pay},
     restoring::restore,
 };
@@ -162,7 +163,7 @@ async fn a_participant_that_returns_cold_finds_a_forged_signature_and_suspends_i
     }
     let [thief, victim] = [0, 1].map(|index| Wallet::new(index).pay(0, PAYEE, COIN));
     let forged = SignedTx { key: victim.key, ..thief };
-    append(&net.acting_as("rpc-1"), std::slice::from_ref(&forged)).await;
+    append_unchecked(&net, &[("rpc-1", PackedTxs::pack(std::slice::from_ref(&forged)))]).await;
     let number = tokio::time::timeout(2 * TIMEOUT, collude_over(&net, &forged)).await.unwrap();
     let head = net.acting_as("builder-1").group(Role::Ledger).call(&GetHead, TIMEOUT).await;
     assert!(head.unwrap().number > number);
