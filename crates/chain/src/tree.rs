@@ -140,6 +140,9 @@ impl Chain {
     }
 
     /// Has it report [`Event::Ran`] and [`Event::Undone`], which only a node with clients needs.
+    ///
+    /// Such a node must show nothing that can no longer commit. So it undoes blocks as soon as the
+    /// list marks them as lost, where a verifier goes on through them to report their order.
     pub fn report_results(&mut self) {
         self.results.turn_on();
     }
@@ -195,6 +198,11 @@ impl Chain {
                 sealed.take_while(|(block, commit)| block.hash() == commit.header.hash());
             let kept = committed.last().map_or(0, |(block, _)| block.holds().len);
             self.undo_entries_from(first_removed.max(kept));
+        }
+        if let Some(from) = self.list.lost_from().filter(|_| self.results.is_on())
+            && from.max(self.head.holds().len) < self.next_index()
+        {
+            self.undo_entries_from(from);
         }
         self.check_predictions();
         self.is_waiting &= self.list.end() == before;

@@ -28,6 +28,9 @@ pub struct Mark {
     /// The pending block's parent's number, its end, and how many transactions it has ended. Queued
     /// and deferred transactions run without moving its end.
     executed: (u64, Position, usize),
+    /// Whether the list ends in a loss of blocks, whose results the node has taken back.
+    #[serde(default)]
+    has_lost_blocks: bool,
 }
 
 /// A mark that a node's answers show.
@@ -54,6 +57,7 @@ impl Mark {
             head: chain.head().header.number,
             tip,
             executed: (tip + u64::from(chain.is_sealing()), pending.end(), ended),
+            has_lost_blocks: chain.has_lost_blocks(),
         }
     }
 }
@@ -63,6 +67,7 @@ impl Shown {
         let Self { mark, finished } = self;
         let has_passed = mark.inputs.log_end >= other.inputs.log_end
             && mark.inputs.holds.0 >= other.inputs.holds.0
+            && (!other.has_lost_blocks || mark.inputs.holds >= other.inputs.holds)
             && mark.tip >= other.tip
             && mark.executed >= other.executed;
         // After a lost block, execution may stay short of where it once was.
@@ -178,6 +183,14 @@ mod tests {
     fn a_node_that_has_not_heard_of_a_cut_has_not_reached_one_that_has() {
         let floor = floor_of(&[&after(&[(mark(100, (1, 4), 50), true)])]);
         assert!(!floor.is_reached_by(&after(&[(mark(200, (0, 9), 200), true)]).at_least()));
+    }
+
+    #[test]
+    fn nor_has_one_that_has_not_heard_of_a_loss_which_awaits_its_cut() {
+        let taken_back = Mark { has_lost_blocks: true, ..mark(100, (0, 10), 50) };
+        let floor = floor_of(&[&after(&[(taken_back, true)])]);
+        assert!(!floor.is_reached_by(&after(&[(mark(200, (0, 9), 200), true)]).at_least()));
+        assert!(floor.is_reached_by(&after(&[(mark(200, (1, 9), 200), false)]).at_least()));
     }
 
     #[test]

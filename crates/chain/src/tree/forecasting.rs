@@ -40,7 +40,8 @@ impl Chain {
 
     fn forecast_start(&self) -> Start {
         let tip = self.tip().clone();
-        let listed = (tip.holds().len..).map_while(|index| Some(self.list.get(index)?.0.clone()));
+        let listed = (tip.holds().len..).take_while(|index| !self.list.has_lost(*index));
+        let listed = listed.map_while(|index| Some(self.list.get(index)?.0.clone()));
         let (origin, executor) = (self.forecast_origin(), self.options.executor);
         Start { origin, executor, listed: listed.collect(), tip }
     }

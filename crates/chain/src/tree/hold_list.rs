@@ -30,6 +30,11 @@ impl HoldList {
         self.entries.back()?.0.answer.lost_from()
     }
 
+    /// Whether the entry at `index` is marked as lost.
+    pub fn has_lost(&self, index: u64) -> bool {
+        self.lost_from().is_some_and(|from| from <= index)
+    }
+
     /// The entry at `index`, and the point after it.
     pub fn get(&self, index: u64) -> Option<&(HoldEntry, HoldPoint)> {
         self.entries.get(index.checked_sub(self.start.len)? as usize)

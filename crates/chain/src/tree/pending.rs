@@ -142,8 +142,10 @@ impl Chain {
 
     fn run(&mut self, predictor: &mut dyn Predictor) -> Result<(), Diverged> {
         let (list, mut unanswered) = (&self.list, None);
+        let skips_lost = self.results.is_on();
         let mut answers = |index, question: &Question| {
-            let given = answer(list, predictor, index, question);
+            let is_lost = skips_lost && list.has_lost(index);
+            let given = if is_lost { None } else { answer(list, predictor, index, question) };
             match &given {
                 Some(given) => predictor.on_answer(index, question, given),
                 None => unanswered = Some(question.clone()),

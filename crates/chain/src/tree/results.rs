@@ -17,6 +17,10 @@ impl Results {
         self.is_wanted = true;
     }
 
+    pub fn is_on(&self) -> bool {
+        self.is_wanted
+    }
+
     /// Reports those of the pending block's transactions that are new.
     pub fn raise(&mut self, pending: &PendingBlock, events: &mut Vec<Event>) {
         if self.is_wanted && self.reported.len() < pending.txs().len() {
