@@ -33,6 +33,7 @@ NEEDS_NEW_COPY = {
     "nonce_used",
     "deferred_too_long",
     "too_heavy_to_rebuild",
+    "place_lost",
     "refused_before",
     "price_floor",
     "underpriced",

@@ -127,6 +127,7 @@ def sources() -> dict[str, str]:
 
 def fault(old: Format, new: Format) -> str | None:
     kept, added = new["members"][: (n := len(old["members"]))], new["members"][n:]
+    added = [member for member in added if not member.startswith("#[serde(skip)]")]
     if kept != old["members"]:
         return f"must still start with {old['members']}"
     if added and old["grows"] == "nothing":

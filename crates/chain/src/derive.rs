@@ -97,11 +97,11 @@ fn derive_v2(
     let steps = with_voids(parent.end(), steps, &manifest.voids)?;
     let steps = Vec::from_iter(steps.iter().map(Cow::as_ref));
     let denials = HashMap::<_, _>::from_iter(manifest.denials.iter().copied());
-    let kept_orders = HashMap::<_, _>::from_iter(manifest.kept_orders.iter().cloned());
+    let kept_orders = manifest.kept();
     let (end_ms, amendment) = (manifest.end_ms, &manifest.amendment);
     let mut pending = PendingBlock::on(kind, parent);
     let answers = &mut |index, question: &Question| match question {
-        _ if let Some(order) = kept_orders.get(&index) => Some(Answer::Keep(order.clone())),
+        _ if let Some(kept) = kept_orders.get(&index) => Some(kept.clone().into()),
         Question::Close(_) | Question::Rebuild => Some(Answer::Closed),
         Question::Open { .. } => Some(Answer::End { end_ms, amendment: amendment.clone() }),
         Question::Legs { .. } => {

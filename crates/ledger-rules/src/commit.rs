@@ -7,7 +7,7 @@ use std::hint::black_box;
 
 use kestrel_machine::{ReadTables, Tables};
 use kestrel_protocol::{
-    Amount, Answer, BlockHeader, Leg, LegKind, Reason, Submission, TxHash,
+    Amount, Answer, BlockHeader, Leg, LegKind, ManifestV2, Reason, Submission, TxHash,
     ledger::{Rejection, Verdict},
 };
 use serde::{Deserialize, Serialize};
@@ -126,8 +126,10 @@ impl Ledger {
         let listed = self.list.range(indexes.clone());
         let answers = || listed.clone().map(|listed| &listed.entry.answer);
         let end = Answer::End { end_ms: manifest.end_ms, amendment: manifest.amendment.clone() };
-        let kept_orders = (indexes.clone().zip(listed.clone()))
-            .filter_map(|(index, listed)| Some((index, listed.kept_order()?.clone())));
+        let mut kept = ManifestV2::default();
+        for (index, listed) in indexes.clone().zip(listed.clone()) {
+            listed.kept_order().into_iter().for_each(|order| kept.keep(index, order));
+        }
         let mut asked = listed.clone().filter(|listed| listed.kept_order().is_none());
         let denials = indexes.zip(answers()).filter_map(|(index, answer)| match answer {
             Answer::Denied(denial) => Some((index, *denial)),
@@ -135,7 +137,7 @@ impl Ledger {
         });
         let is_listed = asked.next().is_some_and(|first| first.entry.answer == end)
             && asked.all(|listed| listed.end_ms().is_none())
-            && kept_orders.eq(manifest.kept_orders.iter().cloned())
+            && (&kept.kept_orders, &kept.forfeits) == (&manifest.kept_orders, &manifest.forfeits)
             && denials.eq(manifest.denials.iter().copied())
             && listed.flat_map(|listed| &listed.legs).map(|held| &held.leg).eq(legs);
         is_listed.then_some(()).ok_or(Rejection::NotHeld)

@@ -28,6 +28,17 @@ pub struct Bar {
     pub since_ms: u64,
 }
 
+/// Why blocks in flight were lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum LossCause {
+    Freeze,
+    Lapse,
+    Objection,
+    /// Either group was restored, or forced to go on.
+    Recovery,
+}
+
 impl Ledger {
     /// The barred builders, by name.
     pub fn bars(&self) -> &BTreeMap<String, Bar> {
@@ -42,7 +53,7 @@ impl Ledger {
     /// Ends the holds that need a bank which has just been frozen.
     pub(super) fn break_holds_of(&mut self, bank: BankId, tables: &mut dyn Tables) {
         if let Some(index) = self.list.first_holding(|leg| self.held_source(leg).involves(bank)) {
-            self.lose_blocks(index, tables);
+            self.lose_blocks(index, LossCause::Freeze, tables);
         }
     }
 
@@ -51,7 +62,7 @@ impl Ledger {
     /// cost another rebuild.
     pub(super) fn lapse_holds_within(&mut self, ahead_ms: u64, tables: &mut dyn Tables) {
         if self.book.has_lapsed(self.now_ms + ahead_ms) {
-            self.lose_blocks(self.list.root.head.len, tables);
+            self.lose_blocks(self.list.root.head.len, LossCause::Lapse, tables);
             self.double_hold_time(tables);
         }
     }
@@ -68,16 +79,30 @@ impl Ledger {
     }
 
     /// Ends the holds from `index` on, and with them their blocks.
-    pub(super) fn lose_blocks(&mut self, index: u64, tables: &mut dyn Tables) {
+    pub(super) fn lose_blocks(&mut self, index: u64, cause: LossCause, tables: &mut dyn Tables) {
         if !self.has(Fork::OrderIsKept) {
             self.cut_back(index, tables);
         } else if index < self.list.lost_from().unwrap_or(self.list.tip().len) {
-            self.mark_lost(Loss { from: index, is_recovery: false }, tables);
+            self.mark_lost(index, cause, tables);
         }
     }
 
-    pub(super) fn mark_lost(&mut self, loss: Loss, tables: &mut dyn Tables) {
+    pub(super) fn mark_lost(&mut self, from: u64, cause: LossCause, tables: &mut dyn Tables) {
+        self.tell_loss(from, cause, tables);
+        let loss = Loss { from, is_recovery: cause == LossCause::Recovery };
         self.list.lose(loss).iter().for_each(|held| self.release(&held.leg, tables));
+    }
+
+    /// Tells the operator that the blocks are lost which have the list's entries from `index` on.
+    fn tell_loss(&mut self, index: u64, cause: LossCause, tables: &mut dyn Tables) {
+        if self.has(Fork::LossesAreTold) {
+            let [first_block, last_block] = [index + 1, u64::MAX].map(|end| {
+                let opened = self.list.range(0..end).filter_map(Listed::end_ms).count();
+                self.head.number + opened.max(1) as u64
+            });
+            let about = About::Loss { first_block, last_block, cause };
+            self.tell(Party::Operator, Kind::BlocksLost, 0, about, tables);
+        }
     }
 
     /// If blocks have been lost meanwhile, the verifier says the same again with their order.
@@ -113,6 +138,9 @@ impl Ledger {
         let index = stopped_at.entry.len - 1;
         let from = self.list.lost_from().map_or(index, |from| from.min(index));
         let was_abandoned = self.list.is_abandoned();
+        if self.list.lost_from().is_none_or(|lost_from| index < lost_from) {
+            self.tell_loss(index, LossCause::Objection, tables);
+        }
         let removed = self.cut_back(from, tables);
         let (checked, unchecked) = removed.split_at((index - from) as usize);
         self.remember_lost(checked, open_block, unchecked, tables);

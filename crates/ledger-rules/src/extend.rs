@@ -44,6 +44,10 @@ impl Ledger {
         if self.log_forced_s().is_none() {
             return Extended { stopped: Some(Stopped::AwaitingLog), ..reply };
         }
+        // So all that is decided in a review holds from the first new block.
+        if self.is_closed() && self.has(Fork::ReviewOpensNoBlock) {
+            return Extended { stopped: Some(Stopped::ClosedForReview), ..reply };
+        }
         let Some(listed) = self.already_listed(&call) else {
             return Extended { stopped: Some(Stopped::Stale), ..reply };
         };
@@ -53,12 +57,12 @@ impl Ledger {
         let extended =
             call.predictions.into_iter().skip(skipped).try_for_each(|(question, predicted)| {
                 let mut answer = self.answer(&question, &predicted, screened, tables)?;
-                if let Some(order) = self.order_to_keep(&question, &answer, tables) {
+                if let Some(kept) = self.order_to_keep(&question, &answer, tables) {
                     // The question will be asked again.
                     if let Answer::End { end_ms, .. } = answer {
                         self.list.root.kept_ends_ms.push_front(end_ms);
                     }
-                    answer = Answer::Keep(order);
+                    answer = kept.into();
                 }
                 let is_predicted = answer.agrees_with(&predicted);
                 self.append(question, answer.clone(), builder.clone(), tables);

@@ -15,7 +15,7 @@ use kestrel_machine::{Bytes, ReadTables, Tables, decode, encode};
 use kestrel_protocol::{
     Amount, Answer, HoldPoint, Leg, Question, TxHash,
     holds::{HoldEntry, Loss},
-    order::RunOrder,
+    order::{Kept, RunOrder},
 };
 use serde::{Deserialize, Serialize};
 
@@ -92,8 +92,10 @@ impl Listed {
         }
     }
 
-    pub fn order(&self) -> Option<&Arc<RunOrder>> {
-        self.own_order().or(self.kept_order())
+    /// The order that it reports or keeps.
+    pub fn order(&self) -> Option<Kept> {
+        let own = self.own_order().map(|order| Kept { order: order.clone(), forfeit: None });
+        own.or_else(|| self.kept_order())
     }
 
     /// The order of the block that it closes.
@@ -102,8 +104,8 @@ impl Listed {
     }
 
     /// The order of the blocks that were lost in its place.
-    pub fn kept_order(&self) -> Option<&Arc<RunOrder>> {
-        if let Answer::Keep(order) = &self.entry.answer { Some(order) } else { None }
+    pub fn kept_order(&self) -> Option<Kept> {
+        self.entry.answer.kept()
     }
 }
 
@@ -148,7 +150,7 @@ impl Counts {
             self.blocks += times * isize::from(listed.end_ms().is_some());
             let size = listed.own_order().map_or(1, |order| order.size_in_legs() as isize);
             self.without_legs += times * size * isize::from(listed.legs.is_empty());
-            self.size_of_orders += times * listed.order().map_or(0, |order| order.size() as isize);
+            self.size_of_orders += times * listed.order().map_or(0, |it| it.order.size() as isize);
         }
         self
     }

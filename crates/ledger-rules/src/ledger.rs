@@ -21,7 +21,7 @@ use super::{
     hold_list::HoldList,
     hold_time::HoldTimer,
     log_recovery::Fencing,
-    lost_blocks::LostBlocks,
+    lost_blocks::Remembered,
     lost_refusals::LostRefusals,
     mandates::Standings,
     read_memo,
@@ -111,7 +111,7 @@ pub struct Ledger {
     pub(super) list: HoldList,
     pub(super) edit_wait: EditWait,
     pub(super) hold_timer: HoldTimer,
-    pub(super) lost_blocks: Option<LostBlocks>,
+    pub(super) lost_blocks: Option<Remembered>,
     pub(super) lost_refusals: LostRefusals,
     /// Whether a builder's word has emptied the hold list since the last commit.
     pub(super) has_lapsed_early: bool,

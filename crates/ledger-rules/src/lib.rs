@@ -83,7 +83,7 @@ pub use book::{Listed, SHARDS};
 pub use command::{Command, Entry, Reply, Sealed, Suspension};
 pub use command_id::dated_command_id;
 pub use commit::Admitted;
-pub use cut_back::Bar;
+pub use cut_back::{Bar, LossCause};
 pub use days::{Boundary, Date, Day, DayToClose, NewCurrency, read_day, read_days};
 pub use denials::Denials;
 pub use deposits::{Memo, ReferencedDeposit, Return, Returned, read_memo, read_return};

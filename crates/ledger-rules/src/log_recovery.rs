@@ -9,9 +9,9 @@
 //! Protocol version 3 instead gives every later block an end that no earlier one can have had.
 
 use kestrel_machine::Tables;
-use kestrel_protocol::{Fork, holds::Loss, ledger::LogRecovery};
+use kestrel_protocol::{Fork, ledger::LogRecovery};
 
-use super::{Ledger, hold_list::Listed};
+use super::{Ledger, LossCause, hold_list::Listed};
 
 /// What keeps abandoned blocks from committing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +63,7 @@ impl Ledger {
         if !self.has(Fork::OrderIsKept) || from == self.list.tip().len {
             self.cut_back(from, tables);
         } else if !self.list.is_abandoned() {
-            self.mark_lost(Loss { from, is_recovery: true }, tables);
+            self.mark_lost(from, LossCause::Recovery, tables);
         }
         self.list.root.kept_ends_ms.clear();
         self.bring_changes_forward(tables);

@@ -2,32 +2,49 @@
 //!
 //! While the list grows back as it was, so do the blocks, and their proofs stay good. Where it would
 //! first differ, Harrowgate lists the lost [order](kestrel_protocol::order) instead.
+//! One manifest may have to hold all of that, so what does not fit is forfeit.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use alloy_primitives::B256;
 use kestrel_machine::{ReadTables, Tables, decode, encode};
 use kestrel_protocol::{
-    Answer, Question,
+    Answer, Fork, Question,
+    encoding::Extensible,
     holds::{HoldEntry, latest_end_ms},
-    order::{MAX_SIZE_IN_BLOCK, MAX_SIZE_KEPT, RunOrder},
+    order::{Forfeit, Kept, MAX_SIZE_IN_BLOCK, MAX_SIZE_KEPT, RunOrder},
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Ledger, hold_list::Listed, tables::ROOT};
 
 const ROW: &[u8] = b"lost-blocks";
+/// It exists only beside that row, whose format is frozen.
+const FORFEIT_ROW: &[u8] = b"lost-places";
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct LostBlocks {
-    /// The list's hash after each lost entry that held nothing and after the last, by its index.
+#[derive(Serialize, Deserialize)]
+struct LostBlocks {
     hashes: BTreeMap<u64, B256>,
     order: Arc<RunOrder>,
 }
 
-impl LostBlocks {
+#[derive(Serialize, Deserialize)]
+struct ForfeitRow {
+    forfeit: Forfeit,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Remembered {
+    /// The list's hash after each lost entry that held nothing and after the last, by its index.
+    hashes: BTreeMap<u64, B256>,
+    kept: Kept,
+}
+
+impl Remembered {
     pub fn read(tables: &dyn ReadTables) -> Option<Self> {
-        tables.get(ROOT, ROW).map(|row| decode(&row))
+        let LostBlocks { hashes, order } = decode(&tables.get(ROOT, ROW)?);
+        let row = tables.get(ROOT, FORFEIT_ROW).map(|row| decode::<Extensible<ForfeitRow>>(&row));
+        Some(Self { hashes, kept: Kept { order, forfeit: row.map(|row| row.forfeit) } })
     }
 }
 
@@ -47,25 +64,27 @@ impl Ledger {
         tables: &mut dyn Tables,
     ) {
         let listed = self.list.range(0..u64::MAX).filter_map(Listed::kept_order);
-        let room = MAX_SIZE_KEPT.saturating_sub(listed.map(|order| order.size()).sum());
+        let room = MAX_SIZE_KEPT.saturating_sub(listed.map(|it| it.order.size()).sum());
         let earlier = self.lost_blocks.as_ref();
         let is_lost = !checked.is_empty() && *open_block != RunOrder::default();
-        let open_block = is_lost.then(|| Arc::new(open_block.clone()));
+        let open_block = is_lost.then(|| Kept { order: open_block.clone().into(), forfeit: None });
         let parts = (checked.iter().filter_map(Listed::order))
-            .chain(&open_block)
-            .chain(unchecked.iter().filter_map(Listed::kept_order));
-        let parts = parts.chain(earlier.map(|lost| &lost.order));
-        let parts = Vec::from_iter(parts.map(|order| &**order));
-        let mut joined = (1..=parts.len()).rev().map(|count| RunOrder::join(&parts[..count]));
-        let Some(mut order) = joined.find(|order| order.size() <= room) else { return };
+            .chain(open_block)
+            .chain(unchecked.iter().filter_map(Listed::kept_order))
+            .chain(earlier.map(|lost| lost.kept.clone()));
+        let (mut kept, count) = Kept::join(&Vec::from_iter(parts), room);
+        kept.forfeit.take_if(|_| !self.has(Fork::UnkeptPlacesAreForfeit));
+        if count == 0 && kept.forfeit.is_none() {
+            return;
+        }
         // One verifier's word must not bind the log's whole future.
-        order.last_ms = order.last_ms.min(latest_end_ms(self.listed_params(), self.now_ms));
+        kept.end_by(latest_end_ms(self.listed_params(), self.now_ms));
         let removed = (self.list.tip().len..).zip(checked.iter().chain(unchecked));
         let asked = removed.filter(|(_, listed)| listed.entry.answer.lost_from().is_none());
         let unheld = asked.clone().filter(|(_, listed)| listed.entry.answer != Answer::Held);
         let mut hashes = earlier.map(|lost| lost.hashes.clone()).unwrap_or_default();
         hashes.extend(unheld.chain(asked.last()).map(|(index, listed)| (index, listed.hash)));
-        self.store_lost_blocks(Some(LostBlocks { hashes, order: order.into() }), tables);
+        self.store_lost_blocks(Some(Remembered { hashes, kept }), tables);
     }
 
     /// The lost order, if `answer` would be the first to differ from the lost blocks'.
@@ -74,23 +93,33 @@ impl Ledger {
         question: &Question,
         answer: &Answer,
         tables: &mut dyn Tables,
-    ) -> Option<Arc<RunOrder>> {
-        let LostBlocks { hashes, order, .. } = self.lost_blocks.as_ref()?;
+    ) -> Option<Kept> {
+        let Remembered { hashes, kept } = self.lost_blocks.as_ref()?;
         let tip = self.list.tip();
         let is_same = match hashes.get(&tip.len) {
             Some(hash) => tip.then(&HoldEntry::new(question, answer.clone())).hash == *hash,
             None => *answer == Answer::Held,
         };
-        let order = (!is_same).then(|| order.clone());
+        let kept = (!is_same).then(|| kept.clone());
         if !is_same || hashes.range(tip.len + 1..).next().is_none() {
             self.store_lost_blocks(None, tables);
         }
-        order
+        kept
     }
 
-    pub(super) fn store_lost_blocks(&mut self, lost: Option<LostBlocks>, tables: &mut dyn Tables) {
-        match &lost {
-            Some(lost) => tables.put(ROOT, ROW, encode(lost)),
+    fn store_lost_blocks(&mut self, lost: Option<Remembered>, tables: &mut dyn Tables) {
+        let forfeit_of = |lost: &Option<Remembered>| lost.as_ref()?.kept.forfeit;
+        match forfeit_of(&lost) {
+            Some(forfeit) => {
+                tables.put(ROOT, FORFEIT_ROW, encode(&Extensible::from(ForfeitRow { forfeit })));
+            }
+            None if forfeit_of(&self.lost_blocks).is_some() => tables.delete(ROOT, FORFEIT_ROW),
+            None => {}
+        }
+        match lost.clone() {
+            Some(Remembered { hashes, kept }) => {
+                tables.put(ROOT, ROW, encode(&LostBlocks { hashes, order: kept.order }));
+            }
             None if self.lost_blocks.is_some() => tables.delete(ROOT, ROW),
             None => {}
         }

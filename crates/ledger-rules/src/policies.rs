@@ -24,7 +24,7 @@ impl Ledger {
         }
         self.release_v1_holds(|_, leg| leg.source() == id, tables);
         if let Some(index) = self.list.first_holding(|leg| leg.source() == id) {
-            self.lose_blocks(index, tables);
+            self.lose_blocks(index, crate::LossCause::Lapse, tables);
         }
     }
 }

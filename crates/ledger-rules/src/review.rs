@@ -112,9 +112,9 @@ impl Ledger {
         self.is_closed() && !write.party.is_officer() && !(self.has(Fork::CarryOver) && is_safe)
     }
 
-    /// What a builder is told, if the ledger is closed.
+    /// What a builder is told, if the ledger is closed and its frozen rules would still open a block.
     pub fn reply_while_closed(&self) -> Option<Extended> {
-        self.is_closed().then(|| Extended {
+        (self.is_closed() && !self.has(Fork::ReviewOpensNoBlock)).then(|| Extended {
             answers: Vec::new(),
             stopped: Some(Stopped::ClosedForReview),
             sources_version: self.book.changes.version(),

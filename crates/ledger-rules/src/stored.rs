@@ -27,7 +27,7 @@ use super::{
     hold_list::{HoldList, ListRoot},
     hold_time::HoldTimer,
     ledger::{Cash, Confirmers},
-    lost_blocks::LostBlocks,
+    lost_blocks::Remembered,
     lost_refusals,
     readers::Reader,
     restores::Jump,
@@ -158,7 +158,7 @@ impl Ledger {
         }
         self.read_standings(tables);
         self.hold_timer = HoldTimer::read(tables);
-        self.lost_blocks = LostBlocks::read(tables);
+        self.lost_blocks = Remembered::read(tables);
         self.lost_refusals = lost_refusals::read(tables);
         self.schedule.read(tables);
     }

@@ -10,7 +10,7 @@ use kestrel_protocol::{Amount, Leg, PaymentDetails, TxHash};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BankId, Date, Denials, Memo, Movement, Party, Payee, Returned, State,
+    BankId, Date, Denials, LossCause, Memo, Movement, Party, Payee, Returned, State,
     history::{History, Key, Subject},
     tables::ROOT,
 };
@@ -65,6 +65,7 @@ pub enum Kind {
     ReturnClaimed,
     ReturnCancelled,
     ActRequested,
+    BlocksLost,
 }
 
 /// The ID of the leg that an update reports as settled, and its block's number. The first two
@@ -175,6 +176,12 @@ pub enum About {
     Order {
         id: B256,
         by: Party,
+    },
+    /// Blocks in flight that can no longer commit. The last was the open one.
+    Loss {
+        first_block: u64,
+        last_block: u64,
+        cause: LossCause,
     },
 }
 

@@ -185,7 +185,7 @@ impl Server {
         extended.await.unwrap_or_else(|_| Err(Error::InDoubt.into()))
     }
 
-    /// No block opens during a review, so that all which is decided there holds from the first one.
+    /// No block opens during a review. Before protocol version 6 the machine does not see to that.
     /// Each review raises the list's epoch, so a call that passes here is stale in any later review.
     async fn closed_for_review(&self, call: &ExtendHolds) -> Result<Option<Extended>, CallError> {
         let look = || self.replica.read(|it, _| (it.holds_tip().0, it.reply_while_closed()));

@@ -113,6 +113,14 @@ pub enum Fork {
     LargeTxsGetHalf,
     /// A new certificate authority gives the ledger's replicas a new secret.
     LedgerSecretRotates,
+
+    /// A transaction whose place in a lost block Harrowgate has no room to keep is refused. Before, it
+    /// could run in another order.
+    UnkeptPlacesAreForfeit,
+    /// The operator's updates have each loss of blocks in flight.
+    LossesAreTold,
+    /// Harrowgate's rules open no block during a review. Before, the replica that took the call saw to that.
+    ReviewOpensNoBlock,
 }
 
 impl Fork {
@@ -164,6 +172,9 @@ impl Fork {
             | Self::DayCursors
             | Self::LargeTxsGetHalf
             | Self::LedgerSecretRotates => 5,
+            Self::UnkeptPlacesAreForfeit => 6,
+            Self::LossesAreTold => 6,
+            Self::ReviewOpensNoBlock => 6,
         }
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
-use crate::order::RunOrder;
+use crate::order::{Forfeit, Kept, RunOrder};
 use crate::{Amendment, Params, Position, Reason, Role, TxLegs, call, encoding};
 
 /// The largest total [size](Question::size) of the questions in one [`ExtendHolds`].
@@ -40,7 +40,7 @@ pub enum Question {
     Legs { legs: TxLegs, timestamp_ms: u64 },
     /// The block has ended, and ran its transactions in this order.
     Close(Arc<RunOrder>),
-    /// Nobody asks this. It stands in the entry of an [`Answer::Keep`] or an [`Answer::Lost`].
+    /// Nobody asks this. It stands in the entry of a [kept](Answer::kept) order or an [`Answer::Lost`].
     Rebuild,
 }
 
@@ -85,6 +85,8 @@ pub enum Answer {
     /// This answers no question, so every execution stops here until a [`ReportOrder`] has had the
     /// lost entries removed.
     Lost(Loss),
+    /// In place of a [`Keep`](Self::Keep) whose whole order would be too large.
+    KeepPart(Arc<RunOrder>, Forfeit),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +101,14 @@ impl Answer {
     /// Whether execution goes on in the same way after both. Why legs were denied changes no state.
     pub fn agrees_with(&self, other: &Self) -> bool {
         matches!((self, other), (Self::Denied(_), Self::Denied(_))) || self == other
+    }
+
+    pub fn kept(&self) -> Option<Kept> {
+        match self {
+            Self::Keep(order) => Some(Kept { order: order.clone(), forfeit: None }),
+            Self::KeepPart(order, it) => Some(Kept { order: order.clone(), forfeit: Some(*it) }),
+            _ => None,
+        }
     }
 
     pub fn lost_from(&self) -> Option<u64> {
@@ -124,13 +134,13 @@ pub struct HoldEntry {
 
 impl HoldEntry {
     pub fn new(question: &Question, answer: Answer) -> Self {
-        let question = if let Answer::Keep(_) = answer { &Question::Rebuild } else { question };
+        let question = if answer.kept().is_some() { &Question::Rebuild } else { question };
         Self { question: question.digest(), answer }
     }
 
     /// Whether execution can go on with this entry, where it asks `question`.
     pub fn answers(&self, question: &Question) -> bool {
-        matches!(self.answer, Answer::Keep(_)) || self.question == question.digest()
+        self.answer.kept().is_some() || self.question == question.digest()
     }
 }
 
@@ -224,7 +234,7 @@ pub enum Stopped {
     ListFull,
     /// A verifier found a false entry of this builder's, and the operator has not lifted the bar.
     Barred,
-    /// The next question has legs, and the operator has not reopened the ledger since a restore.
+    /// The operator has not reopened the ledger since a restore.
     ClosedForReview,
     /// A group is being recovered, and the log has yet to [report](crate::ledger::NoteLogRecovery).
     AwaitingLog,

@@ -1,12 +1,13 @@
 //! What a node needs, besides the log and the parent, to derive a committed block.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_primitives::{B256, keccak256};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::order::RunOrder;
+use crate::order::{Forfeit, Kept, RunOrder};
 use crate::{Amendment, Denial, Fork, HoldPoint, Position, v1};
 
 /// A header's `extraData` is its manifest's [hash](Manifest::hash).
@@ -53,9 +54,28 @@ pub struct ManifestV2 {
     /// none, the manifest is encoded and hashed as earlier versions did.
     #[serde(skip)]
     pub kept_orders: KeptOrders,
+    /// What came with those of them that were kept only in part. It too is left out while empty.
+    #[serde(skip)]
+    pub forfeits: Forfeits,
 }
 
 pub type KeptOrders = Vec<(u64, Arc<RunOrder>)>;
+pub type Forfeits = Vec<(u64, Forfeit)>;
+
+impl ManifestV2 {
+    /// Notes what the hold list's entry at `index` kept.
+    pub fn keep(&mut self, index: u64, Kept { order, forfeit }: Kept) {
+        self.kept_orders.push((index, order));
+        self.forfeits.extend(forfeit.map(|forfeit| (index, forfeit)));
+    }
+
+    /// All that [`ManifestV2::keep`] has noted.
+    pub fn kept(&self) -> BTreeMap<u64, Kept> {
+        let forfeits = BTreeMap::from_iter(self.forfeits.iter().copied());
+        let kept = |(index, order)| (index, Kept { order, forfeit: forfeits.get(&index).copied() });
+        self.kept_orders.iter().cloned().map(kept).collect()
+    }
+}
 
 impl Manifest {
     pub fn hash(&self) -> B256 {
@@ -69,6 +89,9 @@ impl Manifest {
                 }
                 if !manifest.kept_orders.is_empty() {
                     bytes = postcard::to_extend(&manifest.kept_orders, bytes).expect("so can they");
+                }
+                if !manifest.forfeits.is_empty() {
+                    bytes = postcard::to_extend(&manifest.forfeits, bytes).expect("so can they");
                 }
                 keccak256(bytes)
             }
@@ -116,6 +139,7 @@ enum Tagged<'a> {
     V2(Cow<'a, ManifestV2>),
     WithHashes(Cow<'a, ManifestV2>, B256),
     WithKeptOrders(Cow<'a, ManifestV2>, B256, KeptOrders),
+    WithForfeits(Cow<'a, ManifestV2>, B256, KeptOrders, Forfeits),
 }
 
 /// In JSON a manifest is a plain object, whose fields tell its version.
@@ -132,6 +156,14 @@ enum Untagged<'a> {
         #[serde(default, rename = "keptOrders", skip_serializing_if = "Vec::is_empty")]
         kept_orders: KeptOrders,
     },
+    WithForfeits {
+        #[serde(flatten)]
+        rest: Cow<'a, ManifestV2>,
+        hashes: B256,
+        #[serde(rename = "keptOrders")]
+        kept_orders: KeptOrders,
+        forfeits: Forfeits,
+    },
 }
 
 impl Serialize for Manifest {
@@ -139,6 +171,18 @@ impl Serialize for Manifest {
         use Cow::Borrowed;
         match (self, to.is_human_readable()) {
             (Self::V1(it), true) => Untagged::V1(Borrowed(it)).serialize(to),
+            (Self::V2(it), is_json) if !it.forfeits.is_empty() => {
+                let (rest, hashes) = (Borrowed(it), it.hashes);
+                let (kept_orders, forfeits) = (it.kept_orders.clone(), it.forfeits.clone());
+                match is_json {
+                    true => {
+                        Untagged::WithForfeits { rest, hashes, kept_orders, forfeits }.serialize(to)
+                    }
+                    false => {
+                        Tagged::WithForfeits(rest, hashes, kept_orders, forfeits).serialize(to)
+                    }
+                }
+            }
             (Self::V2(it), true) => {
                 let kept_orders = it.kept_orders.clone();
                 Untagged::V2 { rest: Borrowed(it), hashes: it.hashes, kept_orders }.serialize(to)
@@ -162,6 +206,9 @@ impl<'de> Deserialize<'de> for Manifest {
                 Untagged::V2 { rest, hashes, kept_orders } => {
                     Tagged::WithKeptOrders(rest, hashes, kept_orders)
                 }
+                Untagged::WithForfeits { rest, hashes, kept_orders, forfeits } => {
+                    Tagged::WithForfeits(rest, hashes, kept_orders, forfeits)
+                }
             },
             false => Tagged::deserialize(from)?,
         };
@@ -173,6 +220,9 @@ impl<'de> Deserialize<'de> for Manifest {
             }
             Tagged::WithKeptOrders(rest, hashes, kept_orders) => {
                 Self::V2(ManifestV2 { hashes, kept_orders, ..rest.into_owned() })
+            }
+            Tagged::WithForfeits(rest, hashes, kept_orders, forfeits) => {
+                Self::V2(ManifestV2 { hashes, kept_orders, forfeits, ..rest.into_owned() })
             }
         })
     }
@@ -192,7 +242,10 @@ mod tests {
             vec![(3, RunOrder { unrun: vec![Position(7)], ..Default::default() }.into())];
         let rebuilt = Manifest::V2(ManifestV2 { kept_orders, ..new.v2().unwrap().clone() });
         assert_ne!(new.hash(), rebuilt.hash());
-        for manifest in [&old, &new, &rebuilt] {
+        let forfeits = vec![(3, Forfeit { start: Position(8), end: Position(9), last_ms: 1 })];
+        let in_part = Manifest::V2(ManifestV2 { forfeits, ..rebuilt.v2().unwrap().clone() });
+        assert_ne!(rebuilt.hash(), in_part.hash());
+        for manifest in [&old, &new, &rebuilt, &in_part] {
             let bytes = postcard::to_stdvec(manifest).unwrap();
             assert_eq!(&postcard::from_bytes::<Manifest>(&bytes).unwrap(), manifest);
             let mut json = serde_json::to_value(manifest).unwrap();

@@ -3,14 +3,17 @@
 //! When a transaction runs depends on its work and on others', and Harrowgate's answers can change
 //! both. So each block ends by putting its order on the hold list, where verifiers check it. When
 //! blocks are lost, a verifier adds the order of the one that was open. Harrowgate lists them all
-//! before the first answer that differs, and execution follows that.
+//! before the first answer that differs, and execution follows that. What it has no room for is a
+//! [`Forfeit`].
 
-use std::{borrow::Cow, collections::BTreeSet};
+mod prefix;
+
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
 use alloy_primitives::map::HashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::{Answer, Position};
 
 /// A block is full once its order has this [size](RunOrder::size).
 pub const MAX_SIZE_IN_BLOCK: usize = 1 << 19;
@@ -43,6 +46,66 @@ pub struct LateRun {
     pub after: Position,
 }
 
+/// The part of the log whose order in lost blocks Harrowgate had no room for. Execution refuses each
+/// transaction in it that has no kept place, since any other place might be a reordering.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Forfeit {
+    pub start: Position,
+    pub end: Position,
+    /// As in a [`RunOrder`].
+    #[serde(with = "alloy_serde::quantity")]
+    pub last_ms: u64,
+}
+
+impl Forfeit {
+    pub fn covers(&self, position: Position, timestamp_ms: u64) -> bool {
+        (self.start..self.end).contains(&position) && timestamp_ms <= self.last_ms
+    }
+
+    /// The least that covers them all.
+    pub fn join(parts: impl IntoIterator<Item = Self>) -> Option<Self> {
+        parts.into_iter().filter(|part| part.start < part.end).reduce(|a, b| Self {
+            start: a.start.min(b.start),
+            end: a.end.max(b.end),
+            last_ms: a.last_ms.max(b.last_ms),
+        })
+    }
+}
+
+/// All that the hold list says of lost blocks to those that are built in their place.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Kept {
+    pub order: Arc<RunOrder>,
+    pub forfeit: Option<Forfeit>,
+}
+
+impl Kept {
+    /// Keeps as many of the leading `parts` as fit in `room`, and says how many. The rest is forfeit.
+    pub fn join(parts: &[Self], room: usize) -> (Self, usize) {
+        let orders = Vec::from_iter(parts.iter().map(|part| &*part.order));
+        let (kept, dropped) = orders.split_at(RunOrder::most_that_fit(&orders, room));
+        let dropped = dropped.iter().filter_map(|order| order.forfeit());
+        let forfeit = Forfeit::join(dropped.chain(parts.iter().filter_map(|part| part.forfeit)));
+        (Self { order: RunOrder::join(kept).into(), forfeit }, kept.len())
+    }
+
+    /// Has it bind no record that is later than `last_ms`.
+    pub fn end_by(&mut self, last_ms: u64) {
+        Arc::make_mut(&mut self.order).last_ms = self.order.last_ms.min(last_ms);
+        self.forfeit.iter_mut().for_each(|it| it.last_ms = it.last_ms.min(last_ms));
+    }
+}
+
+impl From<Kept> for Answer {
+    fn from(Kept { order, forfeit }: Kept) -> Self {
+        match forfeit {
+            None => Self::Keep(order),
+            Some(forfeit) => Self::KeepPart(order, forfeit),
+        }
+    }
+}
+
 impl RunOrder {
     pub fn size(&self) -> usize {
         self.unrun.len() + self.late.len() + self.newer_records.len().saturating_sub(1)
@@ -51,6 +114,13 @@ impl RunOrder {
     /// About how many legs would take as much room.
     pub fn size_in_legs(&self) -> usize {
         1 + self.size() / 64
+    }
+
+    /// What covers every transaction to which it gives a place.
+    fn forfeit(&self) -> Option<Forfeit> {
+        let late = self.late.iter().map(|run| (run.tx, Position(run.tx.0.saturating_add(1))));
+        let ranges = late.chain([(self.start, self.end)]);
+        Forfeit::join(ranges.map(|(start, end)| Forfeit { start, end, last_ms: self.last_ms }))
     }
 
     /// Joins the orders of blocks, each of which followed those before it or was built again under
@@ -83,15 +153,22 @@ impl RunOrder {
         }
     }
 
+    /// The first of these records, which are in order, that has taken the position of one of its own.
+    fn first_reused(&self, newer_records: &[(Position, u64)]) -> Option<(Position, u64)> {
+        newer_records.iter().copied().find(|it| it.0 < self.end && it.1 > self.last_ms)
+    }
+
     fn without_lost(&self, newer_records: &[(Position, u64)]) -> Cow<'_, Self> {
-        let is_reused = |it: &&(Position, u64)| it.0 < self.end && it.1 > self.last_ms;
-        let Some(&(end, _)) = newer_records.iter().find(is_reused) else {
+        let Some((end, _)) = self.first_reused(newer_records) else {
             return Cow::Borrowed(self);
         };
         let mut order = Self { end, ..self.clone() };
         order.unrun.retain(|position| *position < end);
         order.late.retain(|run| run.tx < end);
-        order.late.iter_mut().for_each(|run| run.after = run.after.min(Position(end.0 - 1)));
+        order
+            .late
+            .iter_mut()
+            .for_each(|run| run.after = run.after.min(Position(end.0.saturating_sub(1))));
         Cow::Owned(order)
     }
 }

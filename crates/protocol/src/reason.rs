@@ -61,6 +61,7 @@ pub enum Reason {
 
     TooHeavyToRebuild,
     RefusedBefore,
+    PlaceLost,
 }
 
 impl Reason {
@@ -108,6 +109,9 @@ impl Reason {
             }
             Self::TooHeavyToRebuild => {
                 "Its block was lost, and the new one had no time left to run it in its place; sign again."
+            }
+            Self::PlaceLost => {
+                "Its block was lost, and Harrowgate had no room to keep its place in the order; sign again."
             }
             Self::RefusedBefore => {
                 "It was refused in a block that a restore or a recovery has undone, and stays refused."

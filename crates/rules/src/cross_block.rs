@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, Keccak256, keccak256};
-use kestrel_protocol::order::RunOrder;
+use kestrel_protocol::order::{Forfeit, RunOrder};
 use kestrel_protocol::{Position, TxHash};
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +46,7 @@ pub(crate) enum Edit {
     Outage { end_ms: u64, excused_ms: Option<u64> },
     KeptOrder(Option<Arc<RunOrder>>),
     DeferredLate(Address, Option<u64>),
+    Forfeit(Option<Forfeit>),
 }
 
 /// It is serialized as the edits that build it.
@@ -64,6 +65,8 @@ pub struct CrossBlockState {
     pub(crate) v1_limits: v1::SenderLimits,
     /// What is left to follow of the order of lost blocks.
     pub(crate) kept_order: Option<Arc<RunOrder>>,
+    /// What was not kept of it, while any transaction there has no outcome.
+    pub(crate) forfeit: Option<Forfeit>,
 }
 
 impl CrossBlockState {
@@ -166,6 +169,7 @@ impl CrossBlockState {
             Edit::Outage { end_ms, excused_ms } => {
                 Edit::Outage { end_ms, excused_ms: self.outages.set(end_ms, excused_ms) }
             }
+            Edit::Forfeit(new) => Edit::Forfeit(std::mem::replace(&mut self.forfeit, new)),
             Edit::KeptOrder(new) => Edit::KeptOrder(std::mem::replace(&mut self.kept_order, new)),
         }
     }
@@ -191,6 +195,9 @@ impl CrossBlockState {
         if !self.deferred_late.is_empty() {
             let late = ("late", &self.deferred_late);
             hasher.update(postcard::to_stdvec(&late).expect("they can be encoded"));
+        }
+        if let Some(forfeit) = &self.forfeit {
+            hasher.update(postcard::to_stdvec(&("forfeit", forfeit)).expect("it can be encoded"));
         }
         hasher.finalize()
     }
@@ -238,6 +245,7 @@ impl From<CrossBlockState> for Edits {
             .map(|(&end_ms, &excused_ms)| Edit::Outage { end_ms, excused_ms: Some(excused_ms) });
         let edits = queued.chain(limits).chain(blocked).chain(floors).chain(tombstones);
         let order = state.kept_order.clone().map(|order| Edit::KeptOrder(Some(order)));
+        let order = order.into_iter().chain(state.forfeit.map(|it| Edit::Forfeit(Some(it))));
         let late = state.deferred_late.iter().map(|(&at, &ms)| Edit::DeferredLate(at, Some(ms)));
         let turns = turns.chain(late);
         Self(edits.chain(turns).chain(budgets).chain(served).chain(outages).chain(order).collect())
@@ -268,6 +276,7 @@ impl TryFrom<Edits> for CrossBlockState {
                 | Edit::Served(_)
                 | Edit::Outage { .. }
                 | Edit::KeptOrder(_)
+                | Edit::Forfeit(_)
                 | Edit::DeferredLate(..) => true,
             };
             is_sound.then(|| state.apply(edit)).ok_or("the cross-block state is damaged")?;

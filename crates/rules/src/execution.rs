@@ -179,9 +179,10 @@ impl<E: Executor> Execution<E> {
             unanswered: None,
             step_marks: Chunked::default(),
             asked: Vec::new(),
-            kept_orders: vec![
-                parent.cross_block.kept_order.clone().map(KeptOrder::new).unwrap_or_default(),
-            ],
+            kept_orders: vec![KeptOrder::new(
+                parent.cross_block.kept_order.clone().unwrap_or_default(),
+                parent.cross_block.forfeit,
+            )],
             env,
         }
     }
@@ -329,6 +330,7 @@ impl<E: Executor> Execution<E> {
         assert!(matches!(self.progress.phase, Phase::NotBegun | Phase::PastEnd));
         self.close(&mut |_, _| Some(Answer::Closed));
         self.cross_block.kept_order = self.rest_of_kept_order().map(Arc::new);
+        self.cross_block.forfeit = self.rest_of_forfeit();
         let owed = self.start.unpaid_fees + self.env.base_fee() * self.body.gas_used();
         let withdrawal = (owed >= GWEI_TO_WEI).then(|| Withdrawal {
             index: self.env.number(),

@@ -133,10 +133,8 @@ impl Outcome {
                     (manifest.end_ms, manifest.amendment) = (*end_ms, amendment.clone());
                 }
                 Answer::Denied(denial) => manifest.denials.push((manifest.holds.len, *denial)),
-                Answer::Keep(order) => {
-                    manifest.kept_orders.push((manifest.holds.len, order.clone()))
-                }
-                Answer::Held | Answer::Closed | Answer::Lost(_) => {}
+                _ if let Some(kept) = answer.kept() => manifest.keep(manifest.holds.len, kept),
+                _ => {}
             }
             manifest.holds = manifest.holds.then(&HoldEntry::new(question, answer.clone()));
         }

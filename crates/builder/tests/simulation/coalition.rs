@@ -18,9 +18,9 @@ use kestrel_chain::Block;
 use kestrel_chain::testing;
 use kestrel_ledger::rules::{Command, Ledger, Reply};
 use kestrel_log::Log;
-use kestrel_protocol::holds::{Object, ReportOrder};
+use kestrel_protocol::holds::{ExtendHolds, Object, ReportOrder, Stopped};
 use kestrel_protocol::ledger::LogRecovery;
-use kestrel_protocol::{Params, Position};
+use kestrel_protocol::{Answer, Params, Position, Question};
 use kestrel_raft::{Machine, MemoryTables};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -164,6 +164,17 @@ impl Coalition {
         self.restore();
     }
 
+    fn try_to_open_during_review(&mut self) {
+        let Store { machine, tables, .. } = &mut self.ledger;
+        let (epoch, after) = machine.holds_tip();
+        let question = Question::Open { position: machine.record().end, timestamp_ms: self.now_ms };
+        let end_ms = (self.now_ms + 1).next_multiple_of(self.params.block_interval_ms);
+        let predictions = vec![(question, Answer::End { end_ms, amendment: None })];
+        let call = ExtendHolds { epoch, after, predictions, is_caught_up: false };
+        let stopped = machine.answer_extension(self.now_ms, "builder", call, tables).stopped;
+        assert_eq!(stopped, Some(Stopped::ClosedForReview), "P2: a block opened during a review");
+    }
+
     /// A restore or a forced recovery, either of which loses all that came after the backup.
     fn restore(&mut self) {
         let later = self.ledger.machine.recovery();
@@ -178,6 +189,7 @@ impl Coalition {
         let call = ReportOrder { stopped_at, order: Default::default() }.into();
         let participant = self.ledger.machine.confirmers().keys().next().unwrap().clone();
         self.execute(Command::ReportOrder { participant, call });
+        self.try_to_open_during_review();
         self.execute(Command::ReopenAfter(self.ledger.machine.recovery()));
 
         self.oracle = Oracle::new(self.backup.oracle.keys.clone());

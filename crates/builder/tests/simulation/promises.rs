@@ -170,6 +170,10 @@ impl Promises {
     }
 
     pub fn on_observed(&mut self, now_ms: u64, chain: &Chain, events: &[Event]) {
+        let heard =
+            self.list.loss_at(chain.holds().1).map(|from| from.max(chain.head().holds().len));
+        let shows_lost = heard.is_some_and(|from| chain.next_index() > from);
+        assert!(!shows_lost, "P4: a node shows results that it knows to be lost");
         self.observer.hear(now_ms, chain, events, &self.list.losses);
     }
 

@@ -117,6 +117,8 @@ pub struct World {
     pub promises: Promises,
     pub weather: Weather,
     pub is_chaotic: bool,
+    /// A leader of release 0.5.0 appends forged records, so every node must still cope with them.
+    pub has_checking_leader: bool,
     /// If set, a follower gets at most this many records at once, and only while it asks for more.
     pub log_batch: Option<usize>,
     pub stand_in: StandIn,
@@ -158,6 +160,7 @@ impl World {
             promises: Promises::new(block, &ledger),
             weather: Weather::default(),
             is_chaotic: false,
+            has_checking_leader: false,
             log_batch: None,
             stand_in: StandIn::new(&genesis.params, testing::prover_key()),
             trace: Keccak256::new(),

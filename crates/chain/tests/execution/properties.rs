@@ -98,7 +98,7 @@ fn run_on_guesses(chain: &Harness, pending: &mut PendingBlock, rng: &mut impl Rn
             Answer::End { end_ms, amendment } => Answer::End { end_ms: end_ms + 4000, amendment },
             Answer::Held => Answer::Denied(Denial { leg: 0, reason: Reason::BankFrozen }),
             Answer::Denied(_) => Answer::Held,
-            Answer::Closed | Answer::Keep(_) | Answer::Lost(_) => right,
+            Answer::Closed | Answer::Keep(_) | Answer::KeepPart(..) | Answer::Lost(_) => right,
         })
     });
     first_wrong

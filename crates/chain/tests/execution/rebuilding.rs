@@ -7,7 +7,7 @@ use kestrel_chain::testing::{Wallet, hold_all, unsigned};
 use kestrel_chain::{Block, PendingBlock, Stop};
 use kestrel_protocol::holds::latest_end_ms;
 use kestrel_protocol::log::SignedTx;
-use kestrel_protocol::order::{LateRun, RunOrder};
+use kestrel_protocol::order::{Kept, LateRun, RunOrder};
 use kestrel_protocol::{Answer, Denial, Params, Position, Question, Reason, TxHash};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -96,13 +96,17 @@ impl Rebuilder {
     }
 
     fn cut_back(&mut self, index: usize) {
+        self.cut_back_within(index, usize::MAX);
+    }
+
+    /// Keeps as much of the lost order as has the size `room`.
+    fn cut_back_within(&mut self, index: usize, room: usize) {
         let lost = self.list.split_off(index);
-        let orders = lost.iter().filter_map(|entry| match entry {
-            (Question::Close(order), _) | (_, Answer::Keep(order)) => Some(&**order),
-            _ => None,
-        });
-        let order = RunOrder::join(&Vec::from_iter(orders));
-        self.list.push((Question::Rebuild, Answer::Keep(order.into())));
+        let parts = Vec::from_iter(lost.into_iter().filter_map(|entry| match entry {
+            (Question::Close(order), _) => Some(Kept { order, forfeit: None }),
+            (_, answer) => answer.kept(),
+        }));
+        self.list.push((Question::Rebuild, Kept::join(&parts, room).0.into()));
     }
 
     fn commit(&mut self, blocks: &[Arc<Block>]) {
@@ -146,16 +150,25 @@ fn random_chain(seed: u64, rng: &mut StdRng) -> Rebuilder {
 
 #[test]
 fn every_lost_order_is_kept_through_repeated_losses() {
-    assert_orders_are_kept(false);
+    assert_eq!(assert_orders_are_kept(false, |_| usize::MAX), 0);
 }
 
 #[test]
 fn so_is_that_of_a_block_which_is_lost_at_any_of_its_questions() {
-    assert_orders_are_kept(true);
+    assert_eq!(assert_orders_are_kept(true, |_| usize::MAX), 0);
 }
 
-fn assert_orders_are_kept(leaves_one_open: bool) {
-    let (mut kept, mut late) = (0, 0);
+#[test]
+fn what_has_no_room_in_a_kept_order_is_refused_and_not_reordered() {
+    for leaves_one_open in [false, true] {
+        let refused = assert_orders_are_kept(leaves_one_open, |rng| rng.random_range(0..160));
+        assert!(refused > 100, "only {refused} places were lost");
+    }
+}
+
+/// Returns how many transactions lost their places.
+fn assert_orders_are_kept(leaves_one_open: bool, room: fn(&mut StdRng) -> usize) -> usize {
+    let (mut kept, mut late, mut forfeit) = (0, 0, 0);
     for seed in 0..40 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut it = random_chain(seed, rng);
@@ -173,7 +186,8 @@ fn assert_orders_are_kept(leaves_one_open: bool) {
                 order.extend(it.leave_open(parent, rng.random_range(1..8), is_held));
             }
             lost.push(order);
-            it.cut_back(rng.random_range(it.chain.head.holds().len as usize..=last));
+            let index = rng.random_range(it.chain.head.holds().len as usize..=last);
+            it.cut_back_within(index, room(rng));
         }
         let blocks = it.build(usize::MAX, |hash| hash[0] > 100);
         it.commit(&blocks);
@@ -186,8 +200,11 @@ fn assert_orders_are_kept(leaves_one_open: bool) {
         }
         let orders = blocks.iter().flat_map(|block| &block.manifest.v2().unwrap().kept_orders);
         late += orders.map(|(_, order)| order.late.len()).sum::<usize>();
+        let refusals = blocks.iter().flat_map(|block| &block.refusals);
+        forfeit += refusals.filter(|it| it.reason == Reason::PlaceLost).count();
     }
     assert!(kept > 3_000 && late > 200, "only {kept} places and {late} late runs were tried");
+    forfeit
 }
 
 #[test]

@@ -41,6 +41,8 @@ pub struct UpdateView<'a> {
     wallet: Option<Address>,
     transaction: Option<B256>,
     block_number: Option<Quantity>,
+    last_block_number: Option<Quantity>,
+    cause: Option<&'static str>,
     details: Option<Cow<'a, PaymentDetails>>,
     requested: Option<Quantity>,
     by: Option<&'a str>,
@@ -179,6 +181,12 @@ fn with_subject<'a>(
         About::Day { date, block } => {
             UpdateView { day: Some(date.to_string()), block_number: Some(block.into()), ..view }
         }
+        About::Loss { first_block, last_block, cause } => UpdateView {
+            block_number: Some(first_block.into()),
+            last_block_number: Some(last_block.into()),
+            cause: Some(cause.into()),
+            ..view
+        },
         About::Block(number) => UpdateView { block_number: Some(number.into()), ..view },
     }
 }

@@ -97,8 +97,8 @@ impl Builder {
                 }
                 Answer::Denied(denial) => manifest.denials.push((point.len - 1, *denial)),
                 Answer::Held => legs.extend_from_slice(held(question, answer)),
-                Answer::Keep(order) => manifest.kept_orders.push((point.len - 1, order.clone())),
-                Answer::Closed | Answer::Lost(_) => {}
+                _ if let Some(kept) = answer.kept() => manifest.keep(point.len - 1, kept),
+                _ => {}
             }
             (manifest.holds, manifest.end) = (*point, Position(question.position().0 + 1));
         }

@@ -6,9 +6,9 @@ use alloy_primitives::B256;
 use kestrel_ledger::rules::{Action, Command};
 use kestrel_protocol::{
     Answer, Position, Question,
-    holds::{Object, Stopped, latest_end_ms},
+    holds::{Stopped, latest_end_ms},
     ledger::{LogRecovery, Rejection, Verdict},
-    order::{MAX_SIZE_IN_BLOCK, MAX_SIZE_KEPT, RunOrder},
+    order::{Forfeit, Kept, LateRun, MAX_SIZE_IN_BLOCK, MAX_SIZE_KEPT, RunOrder},
 };
 use kestrel_raft::Machine;
 
@@ -20,6 +20,13 @@ use crate::{
 pub fn under_version_5() -> World {
     let mut world = under_version_4();
     world.execute(Command::activate(5.try_into().unwrap()));
+    world.settle(&[]);
+    world
+}
+
+pub fn under_version_6() -> World {
+    let mut world = under_version_5();
+    world.execute(Command::activate(6.try_into().unwrap()));
     world.settle(&[]);
     world
 }
@@ -98,38 +105,49 @@ fn assert_kept(world: &mut World, position: u64) {
     assert!(is_kept, "the order at {position} is not kept");
 }
 
-/// A known bug: no verifier gets past a forged record, so none vouches for the order after it.
-#[test]
-#[should_panic(expected = "the order at 7 is not kept")]
-fn blocks_that_are_lost_for_a_forged_record_keep_their_order() {
-    let mut world = under_version_5();
-    let id = world.live_from("cedar", 100);
-    world.open();
-    let call = Object { entry: world.ledger.holds_tip().1, blames_builder: false };
-    world.now_ms += 2_000;
-    list_block(&mut world, id, 7..8);
-    let participant = world.ledger.confirmers().keys().next().unwrap().clone();
-    world.execute(Command::Object { participant, call });
-    world.execute(Command::NoteLogRecovery(Some(LogRecovery { forced_s: 9, now_ms: 0 })));
+fn lose_all(world: &mut World, forced_s: u64) {
+    world.execute(Command::NoteLogRecovery(Some(LogRecovery { forced_s, now_ms: 0 })));
     world.catch_up();
-    assert_kept(&mut world, 7);
 }
 
-/// A known bug: one manifest could not hold more.
-#[test]
-#[should_panic(expected = "the order at 7 is not kept")]
-fn a_second_loss_keeps_its_order_beside_the_largest_first() {
-    let mut world = under_version_5();
+/// Loses as much order as can be kept, and then a block in which the transaction at 7 ran late.
+fn overflow(mut world: World) -> (World, Kept) {
     let id = world.live_from("cedar", 100);
     let size = MAX_SIZE_IN_BLOCK as u64;
     for block in 1..=MAX_SIZE_KEPT as u64 / size {
         list_block(&mut world, id, block * size..(block + 1) * size);
     }
-    world.execute(Command::NoteLogRecovery(Some(LogRecovery { forced_s: 9, now_ms: 0 })));
-    world.catch_up();
+    lose_all(&mut world, 9);
     assert_kept(&mut world, size);
-    list_block(&mut world, id, 7..8);
-    world.execute(Command::NoteLogRecovery(Some(LogRecovery { forced_s: 10, now_ms: 0 })));
-    world.catch_up();
-    assert_kept(&mut world, 7);
+    world.open();
+    let (start, end, late) =
+        (Position(20), Position(30), LateRun { tx: Position(7), after: Position(25) });
+    let order = RunOrder { start, end, last_ms: 5, late: vec![late], ..RunOrder::default() };
+    world.extend(vec![(Question::Close(order.into()), Answer::Closed)]);
+    lose_all(&mut world, 10);
+    world.reload();
+    let kept = try_to_open(&mut world).0[0].kept().expect("an order is kept");
+    assert_eq!((kept.order.size(), &kept.order.late), (MAX_SIZE_KEPT, &vec![]));
+    (world, kept)
+}
+
+#[test]
+fn an_order_that_cannot_be_kept_is_forfeit_and_stays_so_through_another_loss() {
+    let forfeit = Some(Forfeit { start: Position(7), end: Position(30), last_ms: 5 });
+    let (mut world, kept) = overflow(under_version_6());
+    assert_eq!(kept.forfeit, forfeit);
+    lose_all(&mut world, 11);
+    assert_eq!(try_to_open(&mut world).0[0].kept().unwrap().forfeit, forfeit);
+
+    world.open();
+    let (mut manifest, legs) = world.builder.first_manifest();
+    manifest.forfeits.clear();
+    let hiding = crate::blocks::submission(world.builder.parent, manifest, &legs);
+    assert_eq!(world.submit(hiding), Verdict::Rejected(Rejection::NotHeld));
+    world.commit();
+}
+
+#[test]
+fn version_5_forfeits_nothing() {
+    assert_eq!(overflow(under_version_5()).1.forfeit, None);
 }

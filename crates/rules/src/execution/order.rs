@@ -2,26 +2,27 @@
 //!
 //! A transaction that ran in a lost block has a place, where it runs again or is refused. Until then
 //! it is queued or deferred, and no turn runs it. One that did not run follows the usual rules.
+//! One whose place Harrowgate had no room to keep is refused.
 
 use std::sync::Arc;
 
 use alloy_primitives::map::HashSet;
-use kestrel_protocol::order::{LateRun, MAX_SIZE_IN_BLOCK, RunOrder};
+use kestrel_protocol::order::{Forfeit, LateRun, MAX_SIZE_IN_BLOCK, RunOrder};
 use kestrel_protocol::{Answer, Position, Question};
 
 use super::{Answers, Execution, Phase, Stop};
 use crate::{Executor, Fork, Tx};
 
 /// An order that is being followed.
-#[derive(Default)]
 pub(super) struct KeptOrder {
     order: Arc<RunOrder>,
     late: HashSet<Position>,
+    forfeit: Option<Forfeit>,
 }
 
 impl KeptOrder {
-    pub fn new(order: Arc<RunOrder>) -> Self {
-        Self { late: order.late.iter().map(|run| run.tx).collect(), order }
+    pub fn new(order: Arc<RunOrder>, forfeit: Option<Forfeit>) -> Self {
+        Self { late: order.late.iter().map(|run| run.tx).collect(), order, forfeit }
     }
 
     fn reaches(&self, position: Position, timestamp_ms: u64) -> bool {
@@ -56,6 +57,12 @@ impl<E: Executor> Execution<E> {
 
     pub(super) fn waits_for_its_place(&self, tx: &Tx) -> bool {
         self.kept().reaches(tx.position, tx.timestamp_ms) && self.kept().late.contains(&tx.position)
+    }
+
+    /// Whether `tx`, which is not being run in a kept place, may have had one that was not kept.
+    pub(super) fn has_lost_its_place(&self, tx: &Tx) -> bool {
+        self.kept().forfeit.is_some_and(|it| it.covers(tx.position, tx.timestamp_ms))
+            && !self.waits_for_its_place(tx)
     }
 
     /// Whether `tx` waits for its place, or an earlier one with its nonce does.
@@ -101,13 +108,23 @@ impl<E: Executor> Execution<E> {
     /// Keeps the place of the present step's own transaction, for which this block has no room.
     pub(super) fn keep_place_for_child(&mut self, tx: &Tx) {
         let late = vec![LateRun { tx: tx.position, after: self.last_arrived() }];
-        self.follow(&RunOrder { late, ..RunOrder::default() });
+        self.follow(&RunOrder { late, ..RunOrder::default() }, None);
     }
 
-    fn follow(&mut self, newer: &RunOrder) {
+    fn follow(&mut self, newer: &RunOrder, forfeit: Option<Forfeit>) {
         let order = RunOrder::join(&[&self.rest_of_kept_order().unwrap_or_default(), newer]);
-        self.kept_orders.push(KeptOrder::new(order.into()));
+        let forfeit = Forfeit::join(self.rest_of_forfeit().into_iter().chain(forfeit));
+        self.kept_orders.push(KeptOrder::new(order.into(), forfeit));
         self.progress.late_runs_passed = 0;
+    }
+
+    /// It is over once no transaction that it covers is queued, or can still arrive.
+    pub(super) fn rest_of_forfeit(&self) -> Option<Forfeit> {
+        self.kept().forfeit.filter(|it| {
+            let queued = self.cross_block.queue.first_from(it.start);
+            (self.end() < it.end && self.progress.now_ms <= it.last_ms)
+                || queued.is_some_and(|tx| it.covers(tx.position, tx.timestamp_ms))
+        })
     }
 
     pub(super) fn rest_of_kept_order(&self) -> Option<RunOrder> {
@@ -131,14 +148,11 @@ impl<E: Executor> Execution<E> {
     /// Asks the hold list. If that has a lost order here, this takes it and gives no answer, since
     /// the order may change what is to be asked.
     pub(super) fn answer(&mut self, question: &Question, answers: &mut Answers) -> Option<Answer> {
-        match answers(self.next_entry(), question)? {
-            Answer::Keep(order) => {
-                self.add_entry(Question::Rebuild, Answer::Keep(order.clone()), Vec::new());
-                self.follow(&order);
-                None
-            }
-            answer => Some(answer),
-        }
+        let answer = answers(self.next_entry(), question)?;
+        let Some(kept) = answer.kept() else { return Some(answer) };
+        self.add_entry(Question::Rebuild, answer, Vec::new());
+        self.follow(&kept.order, kept.forfeit);
+        None
     }
 
     /// Notes that `tx`, which had no place, has run after waiting.

@@ -186,6 +186,8 @@ impl<E: Executor> Execution<E> {
             Some(Decision::Refuse(Reason::RefusedBefore))
         } else if self.env.blocked.has(&tx.sender) {
             Some(self.refusal_unrun(tx, Reason::WalletBlocked))
+        } else if funding != Funding::KeptPlace && self.has_lost_its_place(tx) {
+            Some(self.refusal_unrun(tx, Reason::PlaceLost))
         } else if tx.nonce > next_nonce && self.is_behind_refusal(tx, next_nonce) {
             Some(Decision::Refuse(Reason::EarlierTransactionRefused))
         } else if tx.nonce > next_nonce && funding == Funding::KeptPlace && !self.is_full() {

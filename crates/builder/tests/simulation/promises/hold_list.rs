@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use kestrel_ledger::rules::{BankId, Ledger, State};
+use kestrel_ledger::rules::{About, BankId, Ledger, LossCause, Party, State};
 use kestrel_protocol::holds::{
     ExtendHolds, Extended, HoldEntry, Loss, Object, latest_end_ms, timely_end_ms,
 };
@@ -75,6 +75,12 @@ pub struct HoldList {
     epoch: u64,
     /// Every point that the list has had.
     points: BTreeSet<B256>,
+    /// Those of them that marked a loss, each with the first entry that was lost.
+    marks: BTreeMap<B256, u64>,
+    /// The losses that the operator has yet to hear of: their first and last blocks, and causes.
+    untold: Vec<About>,
+    /// How many of the operator's updates have been read.
+    updates_read: u64,
     /// The ends of the blocks that were lost since the last objection, by their first record.
     lost_ends_ms: BTreeMap<Position, u64>,
     /// The deadline of the edit that waits on each allocation, on Harrowgate's clock.
@@ -87,6 +93,11 @@ pub struct HoldList {
 impl HoldList {
     pub fn has_had(&self, point: HoldPoint) -> bool {
         self.points.contains(&point.hash)
+    }
+
+    /// The first lost entry, if the list once ended at `point` with the mark of a loss.
+    pub fn loss_at(&self, point: HoldPoint) -> Option<u64> {
+        self.marks.get(&point.hash).copied()
     }
 
     fn end(&self) -> HoldPoint {
@@ -166,7 +177,7 @@ impl HoldList {
                 }
                 Answer::Closed => assert!(matches!(question, Question::Close(_))),
                 Answer::Lost(_) => panic!("P6: a builder's call lost blocks"),
-                Answer::Keep(_) => {
+                Answer::Keep(_) | Answer::KeepPart(..) => {
                     assert!(
                         std::mem::take(&mut self.has_lost_order),
                         "P7: an order of no lost block"
@@ -291,10 +302,34 @@ impl HoldList {
         }
         assert_eq!((epoch, tip), (self.epoch, self.end()), "P6: the list was cut without cause");
         self.check_holds(ledger);
+        self.check_losses_are_told(ledger);
+    }
+
+    fn expect_update(&mut self, index: usize, cause: LossCause) {
+        let [first_block, last_block] = [index + 1, self.entries.len()]
+            .map(|len| self.block_at(len).max(self.block_at(self.head) + 1));
+        self.untold.push(About::Loss { first_block, last_block, cause });
+    }
+
+    fn check_losses_are_told(&mut self, ledger: &Store<Ledger>) {
+        let updates = ledger.machine.updates(Party::Operator, self.updates_read);
+        let updates = updates.read(usize::MAX, &ledger.tables);
+        self.updates_read += updates.len() as u64;
+        let told = updates.into_iter().map(|it| it.about);
+        let told = Vec::from_iter(told.filter(|it| matches!(it, About::Loss { .. })));
+        assert_eq!(told, std::mem::take(&mut self.untold), "P6: a loss was not told as it was");
     }
 
     fn lose(&mut self, from: usize, cause: Cause) {
         let is_recovery = matches!(cause, Cause::Recovery);
+        self.expect_update(
+            from,
+            match cause {
+                Cause::Freeze(_) => LossCause::Freeze,
+                Cause::Recovery => LossCause::Recovery,
+                _ => LossCause::Lapse,
+            },
+        );
         if let Cause::Freeze(_) = cause {
             self.counts.add(Count::FreezesThatCut, 1);
         } else if !is_recovery {
@@ -304,6 +339,7 @@ impl HoldList {
         let (question, answer) =
             (Question::Rebuild, Answer::Lost(Loss { from: from as u64, is_recovery }));
         let after = self.end().then(&HoldEntry::new(&question, answer.clone()));
+        self.marks.insert(after.hash, from as u64);
         self.entries.push(Entry {
             question,
             answer,
@@ -323,6 +359,9 @@ impl HoldList {
             assert!(is_barred || self.has_forgery, "P4: a liar was not barred");
             assert!(is_barred || !call.blames_builder, "P4: a liar was not barred");
             self.counts.add(Count::Objections, 1);
+        }
+        if lost_from.is_none_or(|from| index < from) {
+            self.expect_update(index, LossCause::Objection);
         }
         self.losses.extend((lost_from.is_some() || self.has_forgery).then_some(self.epoch));
         let removed = self.entries.split_off(lost_from.map_or(index, |from| from.min(index)));

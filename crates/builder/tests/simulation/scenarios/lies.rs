@@ -175,6 +175,19 @@ fn an_rpc_node_that_never_stops_forging_costs_little_time() {
 }
 
 #[test]
+fn no_block_is_lost_for_a_forger_while_the_logs_leader_checks() {
+    let mut world = running(14);
+    world.has_checking_leader = true;
+    for _ in 0..100 {
+        world.play_forger();
+        world.run_with_load(200);
+    }
+    world.drain();
+    assert_eq!([Voids, Objections, Discarded].map(|count| world.promises.count(count)), [0; 3]);
+    assert_waits_at_most(&world, FLOOR_MS + SLACK_MS);
+}
+
+#[test]
 fn a_forged_withdrawal_holds_nothing_bars_nobody_and_leaves_the_true_one_its_nonce() {
     let mut world = with_builders(1, 14);
     let (id, victim) = (lasting_allocation(&mut world, 100), Wallet::new(0));

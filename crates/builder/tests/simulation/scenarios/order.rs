@@ -2,8 +2,8 @@
 
 use alloy_primitives::{TxKind, hex};
 use kestrel_chain::testing::{BALANCE, unsigned};
-use kestrel_protocol::order::LateRun;
-use kestrel_protocol::{Answer, Question};
+use kestrel_protocol::order::{LateRun, MAX_SIZE_KEPT};
+use kestrel_protocol::{Answer, Position, Question};
 
 use super::*;
 use crate::lies::LIAR;
@@ -87,6 +87,77 @@ fn a_call_keeps_its_place_through_a_recovery_that_loses_no_record() {
     for after_ms in [700, 3_000] {
         let call = heavy_if(Wallet::new(2), Wallet::new(1), true);
         assert_keeps_its_place_through(call, after_ms, World::report_log_recovery);
+    }
+}
+
+fn verifiers(world: &World) -> Vec<String> {
+    let names = world.nodes.iter().map(|node| node.name.clone());
+    names.filter(|name| name.starts_with("verifier")).collect()
+}
+
+/// The first loss leaves no room, since a verifier pads its order with positions that nothing has.
+#[test]
+fn transactions_whose_order_cannot_be_kept_are_refused() {
+    let mut world = World::new(1, Shape { interval_ms: 2_000, ..shape(3, 14) });
+    let [first, second] =
+        [1, 0].map(|bank| allocation(&mut world, BANKS[bank], 100, Expiry::Never));
+    world.post(100, Wallet::new(4).withdraw(0, B256::ZERO, first, BANKS[1], 1));
+    world.run_idle(300);
+    let verifiers = verifiers(&world);
+    verifiers.iter().for_each(|name| world.node(name).until.paused_ms = u64::MAX);
+    world.set_frozen(world.bank(BANKS[1]), true);
+    world.post(0, Wallet::new(7).withdraw(0, B256::ZERO, first, BANKS[1], 1));
+    world.run_until("execution meets the loss", |world| {
+        world.promises.truth().lost_order().is_some()
+    });
+    let mut report = world.promises.truth().lost_order().unwrap();
+    report.order.unrun.extend((1 << 40..).map(Position).take(MAX_SIZE_KEPT - report.order.size()));
+    let participant = world.ledger.machine.confirmers().keys().next().unwrap().clone();
+    world.report_order(participant, report);
+    verifiers.iter().for_each(|name| world.node(name).until.paused_ms = 0);
+
+    // With the withdrawal denied the call is heavy, so the usual rules would put the payment first.
+    let call = heavy_if(Wallet::new(2), Wallet::new(0), false);
+    let [payment, early, later] = [(3, 0), (5, 1), (6, 0)]
+        .map(|(wallet, nonce)| Wallet::new(wallet).pay(nonce, Wallet::new(3).address, 0));
+    world.run_idle(200);
+    world.post(0, Wallet::new(0).withdraw(0, B256::ZERO, second, BANKS[0], 1));
+    for (delay_ms, tx) in [(40, &call), (80, &payment), (120, &early)] {
+        world.post(delay_ms, tx.clone());
+    }
+    world.run_idle(300);
+    world.set_frozen(world.bank(BANKS[0]), true);
+    world.post(3_000, later.clone());
+    world.run_idle(4_000);
+    world.drain();
+    let outcomes = [call, payment, early, later].map(|tx| outcome(&world, &tx));
+    let lost = Err(Reason::PlaceLost);
+    assert_eq!(outcomes, [lost, lost, lost, Ok(())]);
+}
+
+#[test]
+fn a_node_takes_back_lost_results_while_every_verifier_is_away() {
+    for after_ms in [500, 3_000] {
+        let mut world = idle(14);
+        let doomed = allocation(&mut world, BANKS[1], 100, Expiry::Never);
+        let [before, after] = [1, 2].map(|it| Wallet::new(it).pay(0, Wallet::new(3).address, 1));
+        let verifiers = verifiers(&world);
+        verifiers.iter().for_each(|name| kill(&mut world, name));
+        world.post(100, before.clone());
+        world.post(200, Wallet::new(0).withdraw(0, B256::ZERO, doomed, BANKS[1], 1));
+        world.post(300, after.clone());
+        let shown_after = |world: &mut World, ms| {
+            world.run_idle(ms);
+            let chain = world.node("observer").chain().unwrap();
+            let sealed = chain.branch().iter().flat_map(|sealed| &sealed.block.txs);
+            Vec::from_iter(sealed.chain(chain.pending().txs().iter()).map(|tx| tx.hash))
+        };
+        assert_eq!(shown_after(&mut world, after_ms).len(), 3);
+        world.set_frozen(world.bank(BANKS[1]), true);
+        assert_eq!([100, 5_000].map(|ms| shown_after(&mut world, ms)), [[before.hash]; 2]);
+        verifiers.iter().for_each(|name| restart(&mut world, name));
+        world.drain();
+        assert_eq!(outcome(&world, &after), Ok(()));
     }
 }
 

@@ -55,7 +55,7 @@ impl World {
         self.promises.list.follow(Cause::Objection(call), &self.ledger);
     }
 
-    pub(super) fn report_order(&mut self, participant: String, call: ReportOrder) {
+    pub fn report_order(&mut self, participant: String, call: ReportOrder) {
         self.tick_ledger();
         let (Store { machine, tables, clock, .. }, stopped_at) =
             (&mut self.ledger, call.stopped_at);

@@ -237,6 +237,11 @@ impl World {
         if is_hash_false {
             txs.bytes = txs.bytes.slice(1..);
         }
+        let is_forged = kestrel_log::has_forgery(&txs);
+        assert_eq!(is_forged, from == FORGER, "P4: the log's leader misjudged a signature");
+        if is_forged && self.has_checking_leader {
+            return;
+        }
         let mut call = Append::new(txs, settled);
         // The log has written no such mark.
         call.heard.count += u64::from(is_void);

@@ -24,7 +24,7 @@ impl World {
         node.ledger_cursor = FollowLedger::after(&head.proposal());
         node.sources = SourceStream::default();
         (node.life, node.competes) = (node.life + 1, false);
-        let chain = Chain::new(head);
+        let mut chain = Chain::new(head);
         node.process = Some(if self.peers.builders.contains(&node.name) {
             let settings = Settings { name: node.name.clone(), provers_per_block: 2 };
             let settled = Box::new((HashSet::new(), 0));
@@ -41,6 +41,7 @@ impl World {
             Process::Prover(Prover::new(&node.name, self.now_ms).into(), None)
         } else {
             self.promises.observer.restart();
+            chain.report_results();
             Process::Observer(chain.into())
         });
     }
