@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use self::accounts::{Accounts, Waiter};
-use crate::{Caller, Client, SHEDDING_LASTS, turns};
+use crate::{Caller, Client, Request, SHEDDING_LASTS};
 
 /// The longest wait in a line whose work keeps [succeeding](Permit::note_success).
 const MOVING_LINE_WAIT: Duration = Duration::from_secs(60);
@@ -81,20 +81,20 @@ impl Budget {
         Self(Arc::new(Mutex::new(Accounts::new(shape))))
     }
 
-    /// Waits for the turn of the current caller. [`Shape::longest_wait`] starts again whenever
+    /// Waits for the turn of its caller. [`Shape::longest_wait`] starts again whenever
     /// another call of its request gets a turn or a result, so that a batch does not starve itself.
-    pub async fn take(&self, units: usize) -> Result<Permit, Busy> {
-        let permit = match self.take_if_free(units) {
+    pub async fn take(&self, request: &Request, units: usize) -> Result<Permit, Busy> {
+        let permit = match self.take_if_free(request, units) {
             Some(permit) => permit,
-            None => Box::pin(self.wait_in_line(units)).await?,
+            None => Box::pin(self.wait_in_line(request, units)).await?,
         };
-        turns::note_progress();
+        request.note_progress();
         Ok(permit)
     }
 
-    async fn wait_in_line(&self, units: usize) -> Result<Permit, Busy> {
-        let (start, mut taking) = (Instant::now(), pin!(self.take_patiently(units)));
-        let (client, mut since) = (Caller::current().client, start);
+    async fn wait_in_line(&self, request: &Request, units: usize) -> Result<Permit, Busy> {
+        let (start, mut taking) = (Instant::now(), pin!(self.take_patiently(request, units)));
+        let (client, mut since) = (request.client, start);
         let longest_wait = {
             let accounts = self.0.lock();
             let is_crowded =
@@ -107,7 +107,7 @@ impl Budget {
             }
             let latest = start + MOVING_LINE_WAIT.saturating_sub(longest_wait);
             let succeeded_at = self.0.lock().succeeded_at.map(|at| at.min(latest));
-            match succeeded_at.max(turns::last_progress()) {
+            match succeeded_at.max(request.last_progress()) {
                 Some(moved_at) if moved_at > since => since = moved_at,
                 _ => {
                     self.0.lock().note_refused(client);
@@ -120,15 +120,18 @@ impl Budget {
     /// Waits until that moment, whatever [`Shape::longest_wait`] says.
     pub async fn take_until(
         &self,
+        caller: &Caller,
         units: usize,
         until: std::time::Instant,
     ) -> Result<Permit, Busy> {
-        timeout_at(until.into(), self.take_patiently(units)).await.map_err(|_| self.refuse())
+        timeout_at(until.into(), self.take_patiently(caller, units))
+            .await
+            .map_err(|_| self.refuse())
     }
 
     /// Waits for as long as it takes. The caller bounds how many do.
-    pub async fn take_patiently(&self, units: usize) -> Permit {
-        let (caller, (admit, admitted)) = (Caller::current(), oneshot::channel());
+    pub async fn take_patiently(&self, caller: &Caller, units: usize) -> Permit {
+        let (caller, (admit, admitted)) = (caller.clone(), oneshot::channel());
         let place = {
             let mut accounts = self.0.lock();
             if let Some(is_reserved) = accounts.try_take(&caller, units) {
@@ -144,40 +147,36 @@ impl Budget {
     }
 
     /// Takes `units` without waiting.
-    pub fn try_take(&self, units: usize) -> Result<Permit, Busy> {
-        self.try_take_for(Caller::current(), units)
+    pub fn try_take(&self, caller: &Caller, units: usize) -> Result<Permit, Busy> {
+        self.take_if_free(caller, units).ok_or_else(|| self.refuse())
     }
 
     /// As [`Self::try_take`], for a caller that will otherwise wait, and so is not turned away.
-    pub fn take_if_free(&self, units: usize) -> Option<Permit> {
-        self.at_once(Caller::current(), units)
+    pub fn take_if_free(&self, caller: &Caller, units: usize) -> Option<Permit> {
+        let is_reserved = self.0.lock().try_take(caller, units)?;
+        Some(self.permit(caller.clone(), units, is_reserved))
     }
 
     /// Takes `units` if the caller's connection has a claim on the reserve, or nothing is held.
-    pub fn claim(&self, units: usize) -> Option<Permit> {
-        let caller = Caller::current();
-        let is_reserved = self.0.lock().try_take_within(0, &caller, units)?;
-        Some(self.permit(caller, units, is_reserved))
+    pub fn claim(&self, caller: &Caller, units: usize) -> Option<Permit> {
+        let is_reserved = self.0.lock().try_take_within(0, caller, units)?;
+        Some(self.permit(caller.clone(), units, is_reserved))
     }
 
     /// As [`Self::try_take`], for something that `client` has left here, and that no connection holds.
     pub fn try_take_as(&self, client: Client, units: usize) -> Result<Permit, Busy> {
-        self.try_take_for(Caller { client, ..Caller::default() }, units)
-    }
-
-    pub(crate) fn try_take_for(&self, caller: Caller, units: usize) -> Result<Permit, Busy> {
-        self.at_once(caller, units).ok_or_else(|| self.refuse())
-    }
-
-    fn at_once(&self, caller: Caller, units: usize) -> Option<Permit> {
-        let is_reserved = self.0.lock().try_take(&caller, units)?;
-        Some(self.permit(caller, units, is_reserved))
+        self.try_take(&Caller { client, ..Caller::default() }, units)
     }
 
     /// For bytes that wait to be read: makes room by closing connections that hoard them. If there
     /// is none even so, only what `is_due` regardless is taken, and that within an overdraft.
-    pub(crate) fn take_from_hoarders(&self, units: usize, is_due: bool) -> Result<Permit, Busy> {
-        let (caller, mut accounts) = (Caller::current(), self.0.lock());
+    pub(crate) fn take_from_hoarders(
+        &self,
+        caller: &Caller,
+        units: usize,
+        is_due: bool,
+    ) -> Result<Permit, Busy> {
+        let (caller, mut accounts) = (caller.clone(), self.0.lock());
         let capacity = accounts.capacity_for(&caller, units);
         if let Some(is_reserved) = accounts.try_take_within(capacity, &caller, units) {
             return Ok(self.permit(caller, units, is_reserved));

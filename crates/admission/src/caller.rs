@@ -32,32 +32,15 @@ pub struct Caller {
     pub patient_path: Option<&'static str>,
 }
 
-tokio::task_local! {
-    static CALLER: Caller;
-}
-
 impl Caller {
-    /// The caller of the running method or subscription.
-    pub fn current() -> Self {
-        CALLER.try_with(Self::clone).unwrap_or_default()
-    }
-
     /// No two connections of a process have the same.
     pub fn connection_id(&self) -> u64 {
         self.connection.id
     }
 
-    /// Leaves a mark on the connection, for a later call to find.
-    pub fn mark(&self) {
-        self.connection.is_marked.store(true, SeqCst);
-    }
-
+    /// Whether a reply on its WebSocket has been [stale](crate::Request::mark_stale) since the last call.
     pub fn take_mark(&self) -> bool {
         self.connection.is_marked.swap(false, SeqCst)
-    }
-
-    pub(crate) fn scope<F: Future>(self, work: F) -> impl Future<Output = F::Output> + use<F> {
-        CALLER.scope(self, work)
     }
 }
 

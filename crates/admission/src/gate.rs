@@ -96,9 +96,9 @@ impl Gate {
         Self { state: Arc::new(state.into()), line: Default::default() }
     }
 
-    /// Notes that the current caller asks for so many units.
-    pub fn arrive(&self, units: usize) -> Visit<'_> {
-        let (caller, mut state, now) = (Caller::current(), self.state.lock(), Instant::now());
+    /// Notes that `caller` asks for so many units.
+    pub fn arrive(&self, caller: &Caller, units: usize) -> Visit<'_> {
+        let (caller, mut state, now) = (caller.clone(), self.state.lock(), Instant::now());
         state.offered.add(units, now);
         state.lane.note(&caller, |it| _ = it.offered.add(units, now));
         let until = if is_recent(state.shed_at, now) { now } else { now + state.shape.patience };

@@ -24,9 +24,8 @@ use kestrel_net::Net;
 
 pub(crate) use self::pages::count_pages;
 pub use self::{
-    dispatch::{Effect, gathering_effects, when_answered},
     methods::{Answer, Json, Methods, Params, Push, SubscriptionNames, push},
-    patience::{Patience, has_room_to_wait, is_patient},
+    patience::Patience,
     relayed::RelayedConnection,
     shared::Encoded,
     sink::{PIECE_BYTES, Sink, Unsent},

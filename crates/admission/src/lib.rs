@@ -1,7 +1,7 @@
 //! The one layer that stands between a public port and its methods.
 //!
 //! A connection is let in by the [listener](serve), which keeps their number below the descriptor
-//! limit. Each request gets a [`Caller`]: a client, and one of its connections. Whatever the request
+//! limit. Each [`Request`] names its [`Caller`]: a client, and one of its connections. Whatever the request
 //! then needs of the node, be it memory for its body and its reply or a turn on a thread, it takes
 //! from a [`Budget`] before it uses it, and budgets share themselves out between callers. Work whose cost
 //! lies further on, as a send's does, passes a [`Gate`] instead.
@@ -13,6 +13,7 @@ mod gate;
 pub mod jsonrpc;
 mod listener;
 mod recent;
+mod request;
 mod settings;
 mod site;
 mod turns;
@@ -23,7 +24,7 @@ pub use caller::{Caller, Client};
 pub use gate::{Fill, Gate, GateShape, SHEDDING_LASTS, Ticket, Visit, Window};
 pub use listener::serve;
 pub use recent::Recent;
+pub use request::{Effect, Effects, ReadPoint, Request};
 pub use settings::Settings;
 pub use site::{Responding, Site};
-pub use turns::{as_batch, batch_began, leave_turn};
 pub use turnstile::Turnstile;

@@ -1,7 +1,6 @@
 //! How the calls of one request share its turn in a budget, and its thread.
 
 use std::{
-    cell::Cell,
     collections::VecDeque,
     future::poll_fn,
     pin::pin,
@@ -12,65 +11,41 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
-use crate::{Budget, Permit};
+use crate::{Budget, Permit, Request};
 
 /// The calls of one request that run at once, for each budget.
 const RUNNING_CALLS: usize = 1_024;
 /// A request lets other tasks have the thread once its calls have computed for this long.
 const SLICE: Duration = Duration::from_millis(2);
 
-tokio::task_local! {
-    /// The running call's share in its request's turn, which ends when no call has one.
-    static TURN: Cell<Option<Arc<Option<Permit>>>>;
-    static PROGRESSED_AT: Cell<Option<Instant>>;
-    static BATCH_BEGAN: Option<Instant>;
-}
+/// One call's share in its request's turn, which ends when no call has one.
+pub(crate) struct Turn(Mutex<Option<Arc<Option<Permit>>>>);
 
-/// Runs calls of the batch that `began` then, or of none.
-pub fn as_batch<F: Future>(began: Option<Instant>, calls: F) -> impl Future<Output = F::Output> {
-    BATCH_BEGAN.scope(began, calls)
-}
+impl Turn {
+    fn new(share: Arc<Option<Permit>>) -> Arc<Self> {
+        Arc::new(Self(Some(share).into()))
+    }
 
-/// When the running call's batch began, if it is in one.
-pub fn batch_began() -> Option<Instant> {
-    BATCH_BEGAN.try_with(|at| *at).ok().flatten()
-}
-
-/// The running call no longer counts against its method's budget. It is for a call that is about
-/// to wait for long, and has taken a unit of another budget for that.
-pub fn leave_turn() {
-    let _ = TURN.try_with(Cell::take);
-}
-
-/// Runs a request's calls, within which [`note_progress`] and [`last_progress`] have a meaning.
-pub(crate) fn as_one_request<F: Future>(calls: F) -> impl Future<Output = F::Output> {
-    PROGRESSED_AT.scope(Cell::new(None), calls)
-}
-
-pub(crate) fn note_progress() {
-    let _ = PROGRESSED_AT.try_with(|at| at.set(Some(Instant::now())));
-}
-
-/// When a call of the running request last got a turn or a result.
-pub(crate) fn last_progress() -> Option<Instant> {
-    PROGRESSED_AT.try_with(Cell::get).ok().flatten()
+    pub fn leave(&self) {
+        self.0.lock().take();
+    }
 }
 
 /// As [`run_all`] for a request's only call, which has nobody to share with. False if it found no room.
 pub(crate) async fn run_alone<F: Future<Output = ()>>(
     budget: Option<&Budget>,
-    call: impl FnOnce() -> F,
+    request: &Request,
+    call: impl FnOnce(Request) -> F,
 ) -> bool {
     let turn = match budget {
-        Some(budget) => match budget.take(1).await {
-            Ok(permit) => Some(Arc::new(Some(permit))),
+        Some(budget) => match budget.take(request, 1).await {
+            Ok(permit) => Some(Turn::new(Arc::new(Some(permit)))),
             Err(_) => return false,
         },
         None => None,
     };
-    TURN.scope(Cell::new(turn), call()).await;
+    call(turn.as_ref().map_or_else(|| request.clone(), |turn| request.in_turn(turn))).await;
     true
 }
 
@@ -78,13 +53,14 @@ pub(crate) async fn run_alone<F: Future<Output = ()>>(
 /// `calls` calls in all. Returns those that found no room in `budget`.
 pub(crate) async fn run_all<Job, F: Future<Output = ()>>(
     budget: Option<&Budget>,
+    request: &Request,
     (mut jobs, calls): (VecDeque<Job>, usize),
-    run: impl Fn(Job) -> F,
+    run: impl Fn(Request, Job) -> F,
 ) -> VecDeque<Job> {
     let thread = Thread::default();
     while !jobs.is_empty() {
         let mut first = Some(Arc::new(match budget {
-            Some(budget) => match budget.take(calls.min(RUNNING_CALLS)).await {
+            Some(budget) => match budget.take(request, calls.min(RUNNING_CALLS)).await {
                 Ok(permit) => Some(permit),
                 Err(_) => break,
             },
@@ -97,7 +73,8 @@ pub(crate) async fn run_all<Job, F: Future<Output = ()>>(
                 && let Some(turn) = first.take().or_else(|| turn.upgrade())
                 && let Some(job) = jobs.pop_front()
             {
-                running.push(TURN.scope(Cell::new(Some(turn)), thread.share(&run, job)));
+                let (turn, run) = (Turn::new(turn), &run);
+                running.push(thread.share(turn, move |turn| run(request.in_turn(turn), job)));
             }
             if running.is_empty() {
                 break;
@@ -130,8 +107,12 @@ impl Thread {
         waiting.into_iter().for_each(Waker::wake);
     }
 
-    async fn share<Job, F: Future<Output = ()>>(&self, run: &impl Fn(Job) -> F, job: Job) {
-        let mut call = pin!(run(job));
+    async fn share<F: Future<Output = ()>>(
+        &self,
+        turn: Arc<Turn>,
+        run: impl FnOnce(&Arc<Turn>) -> F,
+    ) {
+        let mut call = pin!(run(&turn));
         poll_fn(|context| {
             if self.is_spent() {
                 self.0.lock().1.push(context.waker().clone());

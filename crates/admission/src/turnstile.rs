@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, task::spawn_blocking};
 
-use crate::{Budget, Busy, Permit, Reserve, Shape};
+use crate::{Budget, Busy, Permit, Request, Reserve, Shape};
 
 const PLACES_PER_THREAD: usize = 32;
 /// The places come free in this many groups, so that each call need not send a task round.
@@ -30,8 +30,8 @@ impl Turnstile {
         Self { places: Budget::new(shape), group: capacity / GROUPS, used: Mutex::default() }
     }
 
-    pub async fn pass(&self) -> Result<(), Busy> {
-        let place = self.places.take(1).await?;
+    pub async fn pass(&self, request: &Request) -> Result<(), Busy> {
+        let place = self.places.take(request, 1).await?;
         let mut used = self.used.lock();
         used.push(place);
         if used.len() == self.group {
@@ -52,10 +52,11 @@ mod tests {
     #[tokio::test]
     async fn only_so_many_pass_until_the_thread_has_got_through_its_queue() {
         let turnstile = Turnstile::new("test", Duration::from_secs(60));
-        let at_once = std::iter::from_fn(|| turnstile.pass().now_or_never()).take(1_000);
+        let at_once =
+            std::iter::from_fn(|| turnstile.pass(&Request::default()).now_or_never()).take(1_000);
         assert_eq!(at_once.count(), PLACES_PER_THREAD);
         for _ in 0..10 * PLACES_PER_THREAD {
-            assert_eq!(turnstile.pass().await, Ok(()));
+            assert_eq!(turnstile.pass(&Request::default()).await, Ok(()));
         }
     }
 }

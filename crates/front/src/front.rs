@@ -11,7 +11,7 @@ use axum::{
 };
 use futures::FutureExt;
 use kestrel_admission::{
-    Budget, Caller, Responding, Site, Turnstile, batch_began,
+    Budget, Request, Responding, Site, Turnstile,
     jsonrpc::{Answer, Encoded, Methods, Params, Service},
 };
 use kestrel_node::{Node, data_dir::DataIdentity};
@@ -21,7 +21,6 @@ use kestrel_rpc_types::{
     error::Error,
     limits,
     methods::{POLL, STATUS, SUBSCRIPTIONS},
-    staleness::noting_staleness,
 };
 use serde_json::Map;
 use tower_http::cors::CorsLayer;
@@ -74,13 +73,10 @@ fn site(methods: Methods, node: &Node) -> Site {
 
 fn with_headers(responding: Responding) -> Responding {
     Box::pin(async move {
-        let (mut response, is_stale) = noting_staleness(responding).await;
+        let mut response = responding.await;
         let headers = response.headers_mut();
         for name in [header::ACCESS_CONTROL_ALLOW_ORIGIN, header::ACCESS_CONTROL_EXPOSE_HEADERS] {
             headers.insert(name, HeaderValue::from_static("*"));
-        }
-        if is_stale {
-            headers.insert("kestrel-stale", HeaderValue::from_static("true"));
         }
         response
     })
@@ -90,9 +86,11 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
     let admission = Arc::new(Admission::spawn(backend.clone(), node));
     let (mut table, sends) = (Methods::default(), admission.clone());
     // A send passes a gate of its own, since `busy` would promise that the log has no copy.
-    table.add_grouped(SEND, move |calls| {
+    table.add_grouped(SEND, move |request, calls| {
         let sends = sends.clone();
-        answer_hex_calls(calls, "transaction", |raws| async move { sends.send_all(raws).await })
+        answer_hex_calls(calls, "transaction", |raws| async move {
+            sends.send_all(&request, raws).await
+        })
     });
     add_sync_send(&mut table, admission.clone(), holds.clone(), node);
     table.budget(Budget::new(limits::CALLS));
@@ -102,15 +100,17 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
     add_freshness(&mut table, &backend, &node.data);
     table.should_repeat = Some(should_repeat);
     let (receipts, transactions) = (holds.clone(), holds.clone());
-    table.add(RECEIPT, move |call| {
+    table.add(RECEIPT, move |request, call| {
         let holds = receipts.clone();
-        async move { holds.receipt(call).await }
+        async move { holds.receipt(&request, call).await }
     });
-    table.add(TRANSACTION, move |call| {
+    table.add(TRANSACTION, move |request, call| {
         let holds = transactions.clone();
-        async move { holds.transaction(call).await }
+        async move { holds.transaction(&request, call).await }
     });
-    table.add(BLOCK_NUMBER, move |call| block_number(backend.clone(), admission.clone(), call));
+    table.add(BLOCK_NUMBER, move |request, call| {
+        block_number(backend.clone(), admission.clone(), request, call)
+    });
     table
 }
 
@@ -121,7 +121,7 @@ fn add_constants(table: &mut Methods, chain_id: u64) {
         ("net_listening", answer(Ok(true))),
         ("web3_clientVersion", answer(Ok(concat!("kestrel/v", env!("CARGO_PKG_VERSION"))))),
     ] {
-        table.add(name, move |_| std::future::ready(constant.clone()));
+        table.add(name, move |_, _| std::future::ready(constant.clone()));
     }
 }
 
@@ -130,25 +130,34 @@ fn add_beginnings(table: &mut Methods, backend: &Arc<dyn Backend>) {
     let turnstile = Arc::new(Turnstile::new("new_payments", limits::BEGINNING_TIME));
     for name in ["eth_fillTransaction", "eth_getTransactionCount", "eth_estimateGas"] {
         let (backend, turnstile) = (backend.clone(), turnstile.clone());
-        table.add(name, move |call| {
+        table.add(name, move |request, call| {
             let (backend, turnstile) = (backend.clone(), turnstile.clone());
-            begin(turnstile, move || backend.read(name, vec![call]))
+            begin(turnstile, request, move |request| backend.read(request, name, vec![call]))
         });
     }
 }
 
-async fn begin(turnstile: Arc<Turnstile>, read: impl FnOnce() -> Answers) -> Answer<Encoded> {
-    turnstile.pass().await.map_err(|_| Error::Unavailable(CROWDED.into()))?;
-    read().await.remove(0)
+async fn begin(
+    turnstile: Arc<Turnstile>,
+    request: Request,
+    read: impl FnOnce(&Request) -> Answers,
+) -> Answer<Encoded> {
+    turnstile.pass(&request).await.map_err(|_| Error::Unavailable(CROWDED.into()))?;
+    read(&request).await.remove(0)
 }
 
 /// Any method that is not named here goes to the backend too, so a new one needs no new front.
 fn add_reads(table: &mut Methods, backend: &Arc<dyn Backend>, waking: Waking) {
     let reader = backend.clone();
-    let read = move |name: &str, call| reader.read(name, vec![call]).map(|mut it| it.remove(0));
+    let read = move |request: Request, name: &str, call| {
+        reader.read(&request, name, vec![call]).map(|mut it| it.remove(0))
+    };
     let (calling, polling) = (read.clone(), read.clone());
-    table.add("eth_call", move |call| calling("eth_call", call));
-    table.add(POLL, move |call| waking.clone().guard(polling(POLL, call)));
+    table.add("eth_call", move |request, call| calling(request, "eth_call", call));
+    table.add(POLL, move |request, call| {
+        let polling = polling.clone();
+        waking.guard(request, move |request| polling(request, POLL, call))
+    });
     table.add_others(read.clone());
     add_wallet_url(table, read);
     // web3.py would call a bad parameter, or a busy or damaged node's answer, a revert.
@@ -156,10 +165,13 @@ fn add_reads(table: &mut Methods, backend: &Arc<dyn Backend>, waking: Waking) {
     let (filters, statuses) = (backend.clone(), backend.clone());
     table.if_withheld(POLL, move |poll| filters.note_withheld(poll));
     // These answers are small, so a request's calls need not wait to see that its reply has room.
-    table.add_grouped(STATUS, move |calls| statuses.read(STATUS, calls.to_vec()));
+    table
+        .add_grouped(STATUS, move |request, calls| statuses.read(&request, STATUS, calls.to_vec()));
     for names in SUBSCRIPTIONS {
         let backend = backend.clone();
-        table.add_subscription(names, move |params| backend.subscribe(names.subscribe, params));
+        table.add_subscription(names, move |request, params| {
+            backend.subscribe(&request, names.subscribe, params)
+        });
     }
 }
 
@@ -167,15 +179,15 @@ fn add_reads(table: &mut Methods, backend: &Arc<dyn Backend>, waking: Waking) {
 fn add_freshness(table: &mut Methods, backend: &Arc<dyn Backend>, data: &DataIdentity) {
     for name in ["kestrel_getRecovery", CHECK_HEAD] {
         let (backend, data) = (backend.clone(), data.clone());
-        table.add(name, move |call| {
-            let (reading, data) = (backend.read(name, vec![call]), data.clone());
+        table.add(name, move |request, call| {
+            let (reading, data) = (backend.read(&request, name, vec![call]), data.clone());
             async move {
                 let result = reading.await.remove(0)?;
-                if batch_began().is_some_and(|at| data.has_recovered_since(at.into_std())) {
+                if request.batch_began().is_some_and(|at| data.has_recovered_since(at.into_std())) {
                     return Err(Error::Unavailable(RECOVERED.into()).into());
                 }
                 if name == CHECK_HEAD
-                    && Caller::current().take_mark()
+                    && request.take_mark()
                     && let Ok(mut check) = serde_json::from_str::<Map<_, _>>(result.get())
                 {
                     check.insert("stale".into(), true.into());
@@ -190,13 +202,14 @@ fn add_freshness(table: &mut Methods, backend: &Arc<dyn Backend>, data: &DataIde
 async fn block_number(
     backend: Arc<dyn Backend>,
     admission: Arc<Admission>,
+    request: Request,
     call: Params,
 ) -> Answer<Encoded> {
     let arrived = Instant::now();
-    match backend.read(BLOCK_NUMBER, vec![call]).await.remove(0) {
-        Err(error) => {
-            answer(Ok(U64::from(admission.senders_head.for_read(arrived).await.ok_or(error)?)))
-        }
+    match backend.read(&request, BLOCK_NUMBER, vec![call]).await.remove(0) {
+        Err(error) => answer(Ok(U64::from(
+            admission.senders_head.for_read(&request, arrived).await.ok_or(error)?,
+        ))),
         number => number,
     }
 }
@@ -208,8 +221,10 @@ mod tests {
     #[tokio::test]
     async fn only_some_of_a_crowd_begin_their_payments_at_once_at_the_plain_url_too() {
         let turnstile = Arc::new(Turnstile::new("test", limits::BEGINNING_TIME));
-        let read = || std::future::ready(vec![answer(Ok(0))]).boxed();
-        let begun = (0..1_000).filter_map(|_| begin(turnstile.clone(), read).now_or_never());
-        assert_eq!((Caller::current().patient_path, begun.count()), (None, 32));
+        let request = Request::default();
+        let read = |_: &Request| std::future::ready(vec![answer(Ok(0))]).boxed();
+        let begun = (0..1_000)
+            .filter_map(|_| begin(turnstile.clone(), request.clone(), read).now_or_never());
+        assert_eq!((request.patient_path, begun.count()), (None, 32));
     }
 }

@@ -14,13 +14,12 @@ mod recheck;
 mod sync_send;
 mod wallet_url;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use kestrel_admission::{
-    Budget,
-    jsonrpc::{Answer, Encoded, Params, has_room_to_wait, is_patient},
-    leave_turn,
+    Budget, Request,
+    jsonrpc::{Answer, Encoded, Params},
 };
 use kestrel_node::drain::Drain;
 use kestrel_protocol::{Position, TxHash};
@@ -29,7 +28,6 @@ use kestrel_rpc_types::{
     error::is_nonce_lost,
     limits::{HELD_CALLS, LONGEST_HOLD, SHORTEST_HOLD},
     params::Args,
-    staleness::counting_on,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -96,16 +94,19 @@ impl Holds {
         }
     }
 
-    pub async fn receipt(&self, call: Params) -> Answer<Encoded> {
+    pub async fn receipt(&self, request: &Request, call: Params) -> Answer<Encoded> {
         let arrived = Instant::now();
         let hash = Args::only_hex(&call, "transactionHash").ok();
-        if is_patient() {
-            return self.receipt_once_final(call, hash, |age| arrived + hold_time(age)).await;
+        if request.is_patient() {
+            return self
+                .receipt_once_final(request, call, hash, |age| arrived + hold_time(age))
+                .await;
         }
-        match self.backend.read(RECEIPT, vec![call.clone()]).await.remove(0) {
+        match self.backend.read(request, RECEIPT, vec![call.clone()]).await.remove(0) {
             // Its refusal is near, and an error would end a stock client's wait.
-            Err(error) if is_nonce_lost(&error) && has_room_to_wait() => {
-                Box::pin(self.receipt_once_final(call, hash, |_| arrived + SHORTEST_HOLD)).await
+            Err(error) if is_nonce_lost(&error) && request.has_room_to_wait() => {
+                Box::pin(self.receipt_once_final(request, call, hash, |_| arrived + SHORTEST_HOLD))
+                    .await
             }
             answer => answer,
         }
@@ -115,29 +116,34 @@ impl Holds {
     /// or until the `deadline` for a transaction of its age.
     async fn receipt_once_final(
         &self,
+        request: &Request,
         call: Params,
         hash: Option<TxHash>,
         deadline: impl FnOnce(Duration) -> Instant,
     ) -> Answer<Encoded> {
-        let read = || self.backend.read(RECEIPT, vec![call.clone()]).map(|mut it| it.remove(0));
+        let read = |point| {
+            self.backend
+                .read(&request.reading_from(point), RECEIPT, vec![call.clone()])
+                .map(|mut it| it.remove(0))
+        };
         if let Some(hash) = hash
-            && let Some(mut unfinished) = self.backend.find_unfinished(hash).await
-            && let Ok(_room) = self.room.try_take(1)
+            && let Some(mut unfinished) = self.backend.find_unfinished(request, hash).await
+            && let Ok(_room) = self.room.try_take(request, 1)
         {
-            leave_turn();
+            request.leave_turn();
             metrics::counter!("kestrel_rpc_held_calls_total").increment(1);
             let (deadline, mut checked) = (deadline(unfinished.age), self.backend.check_early());
             while self.passes_by(unfinished, deadline).await {
-                match counting_on(checked.take(), read()).await {
+                match read(take(&mut checked)).await {
                     Ok(receipt) if receipt.get() != "null" => return Ok(receipt),
                     // One that is queued or deferred stays open in blocks that have passed it.
                     _ => {}
                 }
-                let Some(still) = self.backend.find_unfinished(hash).await else { break };
+                let Some(still) = self.backend.find_unfinished(request, hash).await else { break };
                 unfinished = still;
             }
         }
-        read().await
+        read(request.point).await
     }
 
     /// Whether a block that may have ended the transaction is committed in time.

@@ -23,7 +23,7 @@ use futures::{
     future::{BoxFuture, join_all},
 };
 use kestrel_admission::{
-    Caller,
+    Request,
     jsonrpc::{Answer, Params, Push},
 };
 use kestrel_net::Net;
@@ -35,7 +35,6 @@ use kestrel_rpc_types::{
     case::{Case, Step, Verdict},
     mark::Floor,
     methods::{POLL, lives_at},
-    staleness::{mark_stale, noting_staleness},
     wire::{Fitness, Told, Topic},
 };
 use parking_lot::{Mutex, RwLock};
@@ -123,9 +122,9 @@ impl Remote {
     /// Returns once it has heard of every block that it can have shown before it started.
     pub async fn until_current(&self) {
         loop {
-            let (head, is_stale) =
-                noting_staleness(self.read("eth_blockNumber", vec![Params::new(None)])).await;
-            if head[0].is_ok() && !is_stale {
+            let request = Request::default();
+            let head = self.read(&request, "eth_blockNumber", vec![Params::new(None)]).await;
+            if head[0].is_ok() && !request.is_stale() {
                 return self.0.has_checked_head.store(true, SeqCst);
             }
             sleep(CHECK_AGAIN_AFTER).await;
@@ -151,9 +150,9 @@ impl Shared {
         None
     }
 
-    async fn ask(&self, key: u64, topic: Topic) -> Option<(Told, Question)> {
+    async fn ask(&self, request: &Request, key: u64, topic: Topic) -> Option<(Told, Question)> {
         let topic = &Arc::new(topic);
-        self.with_failover(None, key, |session| ask_at(session, topic.clone())).await
+        self.with_failover(None, key, |session| ask_at(session, request, topic.clone())).await
     }
 
     /// The node of the filter that a call names.
@@ -168,6 +167,7 @@ impl Shared {
     /// node cannot tell is therefore put to the others.
     async fn judge(
         &self,
+        request: &Request,
         step: Step,
         mut cases: Vec<&mut Case>,
         within: Duration,
@@ -181,7 +181,7 @@ impl Shared {
             copies.clone()
         };
         let mut answer =
-            self.ask(key_of(cases[0]), Topic::Judge { step, cases: first, within }).await;
+            self.ask(request, key_of(cases[0]), Topic::Judge { step, cases: first, within }).await;
         while let Some((Told::Judged { rulings }, question)) = answer {
             cases.iter_mut().zip(rulings).for_each(|(case, ruling)| ruling.apply(case));
             let asked = question.session.clone();
@@ -196,14 +196,18 @@ impl Shared {
             // The cases that have passed need the rest of the time for their append.
             let within = within.saturating_sub(began.elapsed()) / 2;
             let topic = Topic::Judge { step, cases: copies.clone(), within };
-            answer = timeout(within, ask_at(another, topic.into())).await.ok().flatten();
+            answer = timeout(within, ask_at(another, request, topic.into())).await.ok().flatten();
         }
         counting
     }
 }
 
-async fn ask_at(session: Arc<Session>, topic: Arc<Topic>) -> Option<(Told, Question)> {
-    let mut question = session.ask(topic).await;
+async fn ask_at(
+    session: Arc<Session>,
+    request: &Request,
+    topic: Arc<Topic>,
+) -> Option<(Told, Question)> {
+    let mut question = session.ask(request, topic).await;
     Some((question.next().await?, question))
 }
 
@@ -217,7 +221,12 @@ fn text_of(params: &jsonrpsee::types::Params) -> Option<String> {
 }
 
 impl Backend for Remote {
-    fn read(&self, method: &str, calls: Vec<jsonrpsee::types::Params>) -> Answers {
+    fn read(
+        &self,
+        request: &Request,
+        method: &str,
+        calls: Vec<jsonrpsee::types::Params>,
+    ) -> Answers {
         let shared = self.0.clone();
         // Balancers ask this of the front itself.
         if method == "eth_syncing" && !shared.health.is_in_service() {
@@ -228,25 +237,37 @@ impl Backend for Remote {
             (calls.first().and_then(|call| shared.owner(method, call)), calls.len());
         let calls = calls.iter().map(text_of).collect();
         let topic = Topic::Read { method: method.into(), calls, takes_long_group: true };
-        Box::pin(async move { shared.read(topic, count, owner).await })
+        let request = request.clone();
+        Box::pin(async move { shared.read(&request, topic, count, owner).await })
     }
 
     fn note_withheld(&self, poll: &Params) {
         // If its session has ended, the node has ended the filter by itself.
         if let Some(owner) = self.0.owner(POLL, poll) {
-            owner.ask_at_once(Topic::Withheld { poll: text_of(poll) }.into());
+            owner.ask_at_once(&Request::default(), Topic::Withheld { poll: text_of(poll) }.into());
         }
     }
 
-    fn subscribe(&self, method: &str, params: Params) -> BoxFuture<'static, Answer<Push>> {
-        subscription::start(self.0.clone(), method.into(), text_of(&params)).boxed()
+    fn subscribe(
+        &self,
+        request: &Request,
+        method: &str,
+        params: Params,
+    ) -> BoxFuture<'static, Answer<Push>> {
+        subscription::start(
+            self.0.clone(),
+            request.for_subscription(),
+            method.into(),
+            text_of(&params),
+        )
+        .boxed()
     }
 
-    fn name_trusted_head(&self) -> BoxFuture<'_, Option<u64>> {
+    fn name_trusted_head<'a>(&'a self, request: &'a Request) -> BoxFuture<'a, Option<u64>> {
         Box::pin(async {
-            mark_stale();
+            request.mark_stale();
             let number =
-                match self.0.ask(Caller::current().connection_id(), Topic::TrustedHead).await {
+                match self.0.ask(request, request.connection_id(), Topic::TrustedHead).await {
                     Some((Told::TrustedHead { number }, _)) => number,
                     _ => Some(self.0.shown_head.load(SeqCst)).filter(|shown| *shown > 0)?,
                 };
@@ -266,10 +287,14 @@ impl Backend for Remote {
         })
     }
 
-    fn find_unfinished(&self, hash: TxHash) -> BoxFuture<'_, Option<Unfinished>> {
+    fn find_unfinished<'a>(
+        &'a self,
+        request: &'a Request,
+        hash: TxHash,
+    ) -> BoxFuture<'a, Option<Unfinished>> {
         let topic = Topic::Unfinished { hash, number: self.0.head.borrow().0 };
         Box::pin(async {
-            match self.0.ask(Caller::current().connection_id(), topic).await? {
+            match self.0.ask(request, request.connection_id(), topic).await? {
                 (Told::Unfinished { found }, _) => found,
                 _ => None,
             }
@@ -302,6 +327,7 @@ impl Backend for Remote {
 
     fn judge<'a>(
         &'a self,
+        request: &'a Request,
         step: Step,
         cases: Vec<&'a mut Case>,
         deadline: Instant,
@@ -314,8 +340,9 @@ impl Backend for Remote {
         }
         let round_trip = nodes.chosen().map(RpcNode::round_trip).max().unwrap_or_default();
         let within = deadline.saturating_duration_since(now + round_trip + RETURN_TIME);
-        let judging =
-            Vec::from_iter(by_node.into_values().map(|cases| self.0.judge(step, cases, within)));
+        let judging = Vec::from_iter(
+            by_node.into_values().map(|cases| self.0.judge(request, step, cases, within)),
+        );
         Box::pin(async move {
             let counted = timeout_at(deadline.into(), join_all(judging)).await.ok()?;
             counted.iter().any(|it| !it.is_empty()).then(|| Arc::new(counted) as Counted)

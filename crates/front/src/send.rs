@@ -25,7 +25,7 @@ use std::{
 
 use alloy_primitives::Bytes;
 use futures::{StreamExt, stream};
-use kestrel_admission::Gate;
+use kestrel_admission::{Gate, Request};
 use kestrel_crypto::keccak_each;
 use kestrel_node::{Health, Node, data_dir::DataIdentity};
 use kestrel_protocol::{Role, TxHash};
@@ -77,12 +77,12 @@ impl Admission {
     }
 
     /// Gives one answer for each transaction, in order, within [`SEND_TIME`].
-    pub async fn send_all(&self, raws: Vec<Bytes>) -> Vec<Result<TxHash>> {
+    pub async fn send_all(&self, request: &Request, raws: Vec<Bytes>) -> Vec<Result<TxHash>> {
         let arrived = Instant::now();
-        self.senders_head.note_send();
+        self.senders_head.note_send(request);
         let answers = if self.can_soon_judge(arrived).await
             && let began = Instant::now()
-            && let answers = self.send_in_groups(&raws, arrived).await
+            && let answers = self.send_in_groups(request, &raws, arrived).await
             && self.can_vouch_for(began)
         {
             answers
@@ -90,7 +90,7 @@ impl Admission {
             all_in_doubt(&raws)
         };
         count_failures(&answers);
-        let pacing = self.pace.wait_after(&answers, raws.iter().map(|raw| raw.len()));
+        let pacing = self.pace.wait_after(request, &answers, raws.iter().map(|raw| raw.len()));
         timeout_at((arrived + SEND_TIME).into(), pacing).await.ok();
         answers
     }
@@ -114,15 +114,20 @@ impl Admission {
     }
 
     /// The first send that finds no room is shed with all that follow it, so a batch leaves no gap.
-    async fn send_in_groups(&self, raws: &[Bytes], arrived: Instant) -> Vec<Result<TxHash>> {
+    async fn send_in_groups(
+        &self,
+        request: &Request,
+        raws: &[Bytes],
+        arrived: Instant,
+    ) -> Vec<Result<TxHash>> {
         let units = Vec::from_iter(raws.chunks(GROUP).map(units_of));
-        let visit = &self.gate.arrive(units.iter().sum());
+        let visit = &self.gate.arrive(request, units.iter().sum());
         // A batch that is far smaller than the flood's is likely to be another user's at its address,
         // and holds up few. So it still gets every answer.
         let is_alike = |shed: usize| raws.len() > (shed / FAR_SMALLER).clamp(1, GROUP);
         let is_crowded =
             visit.is_connection_crowded() || visit.clients_shed_units().is_some_and(is_alike);
-        let batch = &Batch { admission: self, is_crowded, deadline: arrived + SEND_TIME };
+        let batch = &Batch { admission: self, request, is_crowded, deadline: arrived + SEND_TIME };
         let tickets = stream::unfold(&units[..], |rest| async move {
             self.backend.room().ok().filter(|_| !rest.is_empty())?;
             let tickets = visit.enter(rest, || self.backend.room().unwrap_or(0)).await;
@@ -133,7 +138,8 @@ impl Admission {
         // The groups ask for their turns one at a time, which keeps them in order.
         let in_turn = stream::unfold(groups, |mut groups| async move {
             let (raws, ticket) = groups.next().await?;
-            let turn = self.checker.wait_for_turn(units_of(raws), arrived + CHECK_QUEUE_TIME);
+            let turn =
+                self.checker.wait_for_turn(request, units_of(raws), arrived + CHECK_QUEUE_TIME);
             Some((batch.admit(raws, ticket, turn.await?), groups))
         });
         let mut answers = batch.decide(in_turn.buffered(QUEUED_GROUPS).boxed()).await;

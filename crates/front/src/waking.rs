@@ -8,7 +8,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_admission::jsonrpc::{Answer, Encoded, gathering_effects, when_answered};
+use kestrel_admission::{
+    Request,
+    jsonrpc::{Answer, Encoded},
+};
 use kestrel_net::{Net, next_tick};
 use kestrel_rpc_types::answers::answer;
 use parking_lot::Mutex;
@@ -41,14 +44,22 @@ impl Waking {
     }
 
     /// Answers a filter's poll, unless it may have waited through a standstill.
-    pub async fn guard(self, poll: impl Future<Output = Answer<Encoded>>) -> Answer<Encoded> {
-        let arrived = Instant::now();
-        let (changes, effects) = gathering_effects(poll).await;
-        if changes.is_ok() && self.woke_at().is_some_and(|at| arrived < at + READING_TIME) {
-            return answer(Ok([(); 0]));
+    pub fn guard<Polling: Future<Output = Answer<Encoded>>, Poll: FnOnce(Request) -> Polling>(
+        &self,
+        request: Request,
+        poll: Poll,
+    ) -> impl Future<Output = Answer<Encoded>> + use<Polling, Poll> {
+        let (this, arrived) = (self.clone(), Instant::now());
+        let (guarded, effects) = request.gathering_effects();
+        let polling = poll(guarded);
+        async move {
+            let changes = polling.await;
+            if changes.is_ok() && this.woke_at().is_some_and(|at| arrived < at + READING_TIME) {
+                return answer(Ok([(); 0]));
+            }
+            effects.take().into_iter().for_each(|effect| request.when_answered(effect));
+            changes
         }
-        effects.into_iter().for_each(when_answered);
-        changes
     }
 
     /// When the last standstill ended, which may be now.

@@ -8,7 +8,7 @@ use std::{cell::RefCell, collections::BTreeMap, iter::Peekable, sync::Arc, time:
 
 use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
-use kestrel_admission::{Budget, Permit};
+use kestrel_admission::{Budget, Permit, Request};
 use kestrel_archive::{Archive, Error};
 use kestrel_net::blocking;
 use kestrel_protocol::Position;
@@ -55,7 +55,7 @@ impl Reader {
     /// Until its last run, `read` finds no record in a row that is yet to be fetched.
     pub async fn read<T: Send + 'static>(
         &self,
-        turns: Option<&Turns>,
+        turns: Option<(&Turns, &Request)>,
         read: impl Fn(&dyn ReadTables) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let replica = self.replica.clone();
@@ -105,7 +105,7 @@ impl Reader {
 
 /// Runs `read` until it lacks no row, and fetches those that it lacks in between.
 async fn in_rounds<T, Place, Row, Fetching>(
-    turns: Option<&Turns>,
+    turns: Option<(&Turns, &Request)>,
     read: impl Fn(&BTreeMap<Position, Row>) -> (T, BTreeMap<Position, Place>) + Send + 'static,
     fetch: impl Fn(Position, Place) -> Fetching,
 ) -> Result<T, Error>
@@ -119,7 +119,7 @@ where
     let mut _waiting = None;
     loop {
         let turn = match turns {
-            Some(turns) => Some(turns.disk.take_patiently(1).await),
+            Some((turns, request)) => Some(turns.disk.take_patiently(request, 1).await),
             None => None,
         };
         let (answer, lacking);
@@ -133,11 +133,11 @@ where
         }
         drop(answer);
         let (_, fetched, archive_turn) = &mut state;
-        if let (Some(turns), None) = (turns, &archive_turn) {
+        if let (Some((turns, request)), None) = (turns, &archive_turn) {
             let crowded = |_| Error::Unavailable("too many reads wait for it".into());
-            _waiting = Some(turns.waiting.try_take(1).map_err(crowded)?);
-            kestrel_admission::leave_turn();
-            *archive_turn = Some(turns.archive.take(1).await.map_err(crowded)?);
+            _waiting = Some(turns.waiting.try_take(request, 1).map_err(crowded)?);
+            request.leave_turn();
+            *archive_turn = Some(turns.archive.take(request, 1).await.map_err(crowded)?);
         }
         let fetching = async {
             let rows = stream::iter(lacking).map(|(position, place)| fetch(position, place));
@@ -238,7 +238,10 @@ mod tests {
             assert!(Arc::strong_count(&row) <= 2 * ROUNDS as usize);
             std::future::ready(Ok((position, row.clone())))
         };
-        for rows in join_all((0..20).map(|_| in_rounds(Some(&turns), read, &fetch))).await {
+        let request = Request::default();
+        for rows in
+            join_all((0..20).map(|_| in_rounds(Some((&turns, &request)), read, &fetch))).await
+        {
             assert_eq!(rows.unwrap(), ROUNDS as usize);
         }
     }

@@ -14,14 +14,14 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use kestrel_admission::jsonrpc::{Answer, Encoded, Params, Push};
+use kestrel_admission::{
+    ReadPoint, Request,
+    jsonrpc::{Answer, Encoded, Params, Push},
+};
 use kestrel_protocol::{Position, TxHash};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    case::{Case, Step},
-    staleness::EarlyCheck,
-};
+use crate::case::{Case, Step};
 
 /// One answer for each call, in their order.
 pub type Answers = BoxFuture<'static, Vec<Answer<Encoded>>>;
@@ -44,29 +44,43 @@ pub struct Unfinished {
 }
 
 pub trait Backend: Send + Sync {
-    /// Runs calls of one method for the current caller, and marks its reply if they are stale.
-    fn read(&self, method: &str, calls: Vec<jsonrpsee::types::Params>) -> Answers;
+    /// Runs calls of one method, and marks the reply if they are stale.
+    fn read(
+        &self,
+        request: &Request,
+        method: &str,
+        calls: Vec<jsonrpsee::types::Params>,
+    ) -> Answers;
 
     /// Tells it that a client will never see the answer to this poll of a filter.
     fn note_withheld(&self, poll: &Params);
 
-    fn subscribe(&self, method: &str, params: Params) -> BoxFuture<'static, Answer<Push>>;
+    fn subscribe(
+        &self,
+        request: &Request,
+        method: &str,
+        params: Params,
+    ) -> BoxFuture<'static, Answer<Push>>;
 
     /// The head's number, for when `eth_blockNumber` fails beside a send. `None` if a recovery may have
     /// undone it.
-    fn name_trusted_head(&self) -> BoxFuture<'_, Option<u64>>;
+    fn name_trusted_head<'a>(&'a self, request: &'a Request) -> BoxFuture<'a, Option<u64>>;
 
     /// The head's number and its end in the log, once that is not `number`. It can go back.
     fn head_after(&self, number: u64) -> BoxFuture<'_, (u64, Position)>;
 
     /// Looks at a head no older than the last from [`Self::head_after`]. It is only a hint for how
     /// long to wait, so what cannot be told soon is `None`.
-    fn find_unfinished(&self, hash: TxHash) -> BoxFuture<'_, Option<Unfinished>>;
+    fn find_unfinished<'a>(
+        &'a self,
+        request: &'a Request,
+        hash: TxHash,
+    ) -> BoxFuture<'a, Option<Unfinished>>;
 
-    /// Starts a check of the head for a call that is about to be held. A front has none, since another
-    /// node may answer in the end.
-    fn check_early(&self) -> Option<EarlyCheck> {
-        None
+    /// Starts a check of the head for a call that is about to be held, so that it need not wait for one
+    /// afterwards. A front starts none, since another node may answer in the end.
+    fn check_early(&self) -> ReadPoint {
+        ReadPoint::default()
     }
 
     /// Returns while it has been behind for so long that clients should go elsewhere.
@@ -93,6 +107,7 @@ pub trait Backend: Send + Sync {
     /// Refines the cases' verdicts, as far as it gets by `deadline`.
     fn judge<'a>(
         &'a self,
+        request: &'a Request,
         step: Step,
         cases: Vec<&'a mut Case>,
         deadline: Instant,

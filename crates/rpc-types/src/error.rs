@@ -237,6 +237,10 @@ fn reason_of<'a, T: Deserialize<'a>>(error: &'a ErrorObject) -> Option<T> {
     serde_json::from_str::<Data<T>>(error.data()?.get()).ok().map(|data| data.reason)
 }
 
+pub fn left_behind() -> Error {
+    Error::Behind("this node is behind the chain or cut off; ask another")
+}
+
 impl From<BadOverride> for Error {
     fn from(BadOverride { field, problem }: BadOverride) -> Self {
         Self::param(field, problem)

@@ -14,6 +14,5 @@ pub mod params;
 pub mod peers;
 pub mod rejection;
 pub mod search;
-pub mod staleness;
 pub mod status;
 pub mod wire;

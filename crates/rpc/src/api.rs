@@ -26,6 +26,7 @@ mod wallets;
 use std::{
     collections::HashMap,
     future::{Future, ready},
+    ops::Deref,
     sync::Arc,
 };
 
@@ -33,7 +34,7 @@ use alloy_primitives::{Address, hex::FromHex};
 use futures::{FutureExt, future::join_all};
 use jsonrpsee::types::Params as RawParams;
 use kestrel_admission::{
-    Budget, Permit,
+    Budget, Permit, Request,
     jsonrpc::{self, Answer, Encoded, Json, Params},
 };
 use kestrel_net::{Group, Net};
@@ -44,8 +45,7 @@ use kestrel_rpc_types::{
     backend::Answers,
     error::{Error, Result},
     limits,
-    methods::ETH,
-    methods::filter_id,
+    methods::{ETH, filter_id},
     params::{self, Args},
 };
 use kestrel_view::{
@@ -74,9 +74,9 @@ use crate::{judge::Judge, local::Local};
 
 /// Starts what answers from the chain.
 pub fn spawn(parts: &Parts, node: &Node) -> Local {
-    let api = Arc::new(Api::spawn(parts, node));
-    api.load_filters();
-    let Api { barrier, pending_reads, head_check, .. } = &*api;
+    let shared = Arc::new(Shared::spawn(parts, node));
+    shared.load_filters();
+    let Shared { barrier, pending_reads, head_check, .. } = &*shared;
     let log = node.net.group(Role::Log);
     let judge = Judge::spawn(
         parts.clone(),
@@ -85,7 +85,7 @@ pub fn spawn(parts: &Parts, node: &Node) -> Local {
         head_check.clone(),
         log,
     );
-    let reads = Reads { table: Methods::all(api.clone(), &node.net), api: api.clone() };
+    let reads = Reads { table: Methods::all(shared.clone(), &node.net), shared: shared.clone() };
     Local {
         judge,
         reads,
@@ -98,18 +98,18 @@ pub fn spawn(parts: &Parts, node: &Node) -> Local {
 const NO_ROOM_FOR_RESULT: Error = Error::Busy("too many large results are waiting at this node");
 const NO_ROOM_FOR_PARAMS: Error = Error::Busy("too many large calls are waiting at this node");
 
-type ReadMethod = Box<dyn Fn(Vec<RawParams>) -> Answers + Send + Sync>;
+type ReadMethod = Box<dyn Fn(Arc<Api>, Vec<RawParams>) -> Answers + Send + Sync>;
 
 /// Every read, filter and subscription.
 pub struct Reads {
     table: HashMap<&'static str, ReadMethod>,
-    api: Arc<Api>,
+    shared: Arc<Shared>,
 }
 
 impl Reads {
-    pub fn answer(&self, method: &str, calls: Vec<RawParams>) -> Answers {
+    pub fn answer(&self, request: &Request, method: &str, calls: Vec<RawParams>) -> Answers {
         match self.table.get(method) {
-            Some(answer) => answer(calls),
+            Some(answer) => answer(self.shared.serving(request.clone()), calls),
             None => ready(vec![Err(jsonrpc::no_such_method(method)); calls.len()]).boxed(),
         }
     }
@@ -118,13 +118,14 @@ impl Reads {
     /// whatever the parameters say.
     pub fn subscribe(
         &self,
+        request: &Request,
         method: &str,
         params: Params,
         resume_at: Option<u64>,
         note_passed: subscriptions::NotePassed,
     ) -> impl Future<Output = Answer<(jsonrpc::Push, Option<u64>)>> + use<> {
         subscriptions::start(
-            self.api.clone(),
+            self.shared.serving(request.clone()),
             method == ETH.subscribe,
             params,
             resume_at,
@@ -134,15 +135,30 @@ impl Reads {
 
     /// Its client may never see this poll's changes, so no later poll may seem to follow on from them.
     pub fn end_filter(&self, poll: &Params) {
-        filter_id(poll).map(|id| self.api.filters.end(id)).ok();
+        filter_id(poll).map(|id| self.shared.filters.end(id)).ok();
     }
 
     pub async fn keep_filters(&self) -> ! {
-        self.api.filters.keep_spare().await
+        self.shared.filters.keep_spare().await
     }
 }
 
+/// The chain, as one request reads it.
 struct Api {
+    shared: Arc<Shared>,
+    request: Request,
+}
+
+impl Deref for Api {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.shared
+    }
+}
+
+/// What every request shares.
+struct Shared {
     blocks: Arc<Blocks>,
     txs: Arc<TxIndex>,
     pending: Arc<Pending>,
@@ -167,7 +183,7 @@ struct Api {
     brief_head_outcomes: Memo<Json>,
 }
 
-impl Api {
+impl Shared {
     fn spawn(parts: &Parts, node: &Node) -> Self {
         let (net, settings) = (&node.net, &node.limits);
         let Parts { blocks, txs, pending, sync, load, watchers, .. } = parts.clone();
@@ -209,20 +225,26 @@ impl Api {
         }
     }
 
+    fn serving(self: &Arc<Self>, request: Request) -> Arc<Api> {
+        Arc::new(Api { shared: self.clone(), request })
+    }
+}
+
+impl Api {
     /// Room for a subscription or a filter that lists this many addresses, topics or hashes.
     fn room_to_watch(&self, terms: usize) -> Result<Permit> {
         let crowded = Error::Busy("this client has all the subscriptions and filters that fit");
-        self.subscriptions.try_take(watch_bytes(terms)).or(Err(crowded))
+        self.subscriptions.try_take(&self.request, watch_bytes(terms)).or(Err(crowded))
     }
 
     /// Room for a result of up to this size, which must be taken before the result is made.
     async fn room_for_result(&self, bytes: usize) -> Result<Permit> {
-        self.results.take(bytes).await.or(Err(NO_ROOM_FOR_RESULT))
+        self.results.take(&self.request, bytes).await.or(Err(NO_ROOM_FOR_RESULT))
     }
 
     /// Does a read that takes real work, and serializes its result, on a worker's thread.
     async fn work<T: Serialize>(&self, read: impl Read<Blocks, T>) -> Result<Json> {
-        self.blocks.work(move |blocks: &Blocks| json(&read(blocks)?)).await
+        self.blocks.work(&self.request, move |blocks: &Blocks| json(&read(blocks)?)).await
     }
 }
 
@@ -233,12 +255,12 @@ fn watch_bytes(terms: usize) -> usize {
 /// The table of methods while it is being filled.
 struct Methods {
     table: HashMap<&'static str, ReadMethod>,
-    api: Arc<Api>,
+    shared: Arc<Shared>,
 }
 
 impl Methods {
-    fn all(api: Arc<Api>, net: &Net) -> HashMap<&'static str, ReadMethod> {
-        let mut methods = Self { table: Default::default(), api };
+    fn all(shared: Arc<Shared>, net: &Net) -> HashMap<&'static str, ReadMethod> {
+        let mut methods = Self { table: Default::default(), shared };
         methods.add_plain("eth_syncing", |api| syncing::report(&api.blocks, &api.sync));
         methods.add_plain("eth_coinbase", |api| api.blocks.params().operator);
         methods.add_plain("eth_accounts", |_| Vec::<Address>::new());
@@ -295,8 +317,8 @@ impl Methods {
         name: &'static str,
         method: impl Fn(Arc<Api>, Params) -> Replying + Send + Sync + 'static,
     ) {
-        let (api, method) = (self.api.clone(), Arc::new(method));
-        let answer_all = move |calls: Vec<RawParams>| {
+        let method = Arc::new(method);
+        let answer_all = move |api: Arc<Api>, calls: Vec<RawParams>| {
             let ask = |params: RawParams| {
                 let (api, params) = (api.clone(), params.into_owned());
                 let values = params::count_values(params.as_str().unwrap_or_default());
@@ -306,7 +328,11 @@ impl Methods {
                 }
                 let method = method.clone();
                 let counted = async move {
-                    let _room = api.parsed_values.take(values).await.or(Err(NO_ROOM_FOR_PARAMS))?;
+                    let _room = api
+                        .parsed_values
+                        .take(&api.request, values)
+                        .await
+                        .or(Err(NO_ROOM_FOR_PARAMS))?;
                     method(api, params).await
                 };
                 counted.boxed().right_future()
@@ -328,9 +354,8 @@ impl Methods {
         Reply: Serialize,
         Replying: Future<Output = Vec<Result<Reply>>> + Send + 'static,
     {
-        let api = self.api.clone();
-        let answer_all = move |calls: Vec<RawParams>| {
-            answer_hex_calls(&calls, field, |good| method(api.clone(), good))
+        let answer_all = move |api: Arc<Api>, calls: Vec<RawParams>| {
+            answer_hex_calls(&calls, field, |good| method(api, good))
         };
         self.table.insert(name, Box::new(answer_all));
     }

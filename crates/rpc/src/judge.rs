@@ -14,7 +14,7 @@ use std::{
 
 use alloy_primitives::Address;
 use futures::future::join_all;
-use kestrel_admission::Recent;
+use kestrel_admission::{Recent, Request};
 use kestrel_chain::{StateView, Tx};
 use kestrel_history::Reach;
 use kestrel_net::{
@@ -127,11 +127,17 @@ impl Judge {
     }
 
     /// What it returns counts the cases that pass against their senders' allowances.
-    pub async fn take(&self, step: Step, cases: &mut [&mut Case], deadline: Instant) -> Vec<LetIn> {
+    pub async fn take(
+        &self,
+        request: &Request,
+        step: Step,
+        cases: &mut [&mut Case],
+        deadline: Instant,
+    ) -> Vec<LetIn> {
         match step {
             Step::Admit { is_crowded } => self.admit(cases, is_crowded).await,
             Step::AdmitAfresh | Step::Confirm => {
-                Box::pin(Afresh::new(self).decide(cases, deadline)).await
+                Box::pin(Afresh::new(self, request).decide(cases, deadline)).await
             }
         }
     }
@@ -207,8 +213,8 @@ impl Judge {
 
     /// Looks for copies in all that this node has read. If a block that it cannot read may have ended
     /// one, the send is in doubt.
-    async fn find_copies(&self, cases: &mut [&mut Case]) {
-        let searches = cases.iter().map(|case| self.find_copy(&case.tx.record));
+    async fn find_copies(&self, request: &Request, cases: &mut [&mut Case]) {
+        let searches = cases.iter().map(|case| self.find_copy(request, &case.tx.record));
         let found = join_all(Vec::from_iter(searches)).await;
         for (case, found) in cases.iter_mut().zip(found) {
             if let Some(found) = found.transpose() {
@@ -217,17 +223,19 @@ impl Judge {
         }
     }
 
-    async fn find_copy(&self, tx: &Tx) -> Result<Option<Status>> {
+    async fn find_copy(&self, request: &Request, tx: &Tx) -> Result<Option<Status>> {
         match status_of_copy(&self.parts.txs, tx) {
-            found if is_out_of_reach(&found) => Box::pin(self.search_history(tx.clone())).await,
+            found if is_out_of_reach(&found) => {
+                Box::pin(self.search_history(request, tx.clone())).await
+            }
             found => found,
         }
     }
 
-    async fn search_history(&self, tx: Tx) -> Result<Option<Status>> {
+    async fn search_history(&self, request: &Request, tx: Tx) -> Result<Option<Status>> {
         match self.searches.submit(tx.clone()).await {
             Ok(found) if !is_out_of_reach(&found) => found,
-            _ => self.parts.txs.work(move |txs: &TxIndex| status_of_copy(txs, &tx)).await,
+            _ => self.parts.txs.work(request, move |txs: &TxIndex| status_of_copy(txs, &tx)).await,
         }
     }
 }

@@ -8,13 +8,15 @@ use std::{
 };
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use kestrel_admission::jsonrpc::{Answer, Params, Push};
+use kestrel_admission::{
+    ReadPoint, Request,
+    jsonrpc::{Answer, Params, Push},
+};
 use kestrel_protocol::{Position, TxHash};
 use kestrel_rpc_types::{
     backend::{Answers, Backend, Counted, Unfinished},
     case::{Case, Step},
     limits::{CATCH_UP_TIME, FIND_TIME},
-    staleness::EarlyCheck,
 };
 use kestrel_view::{
     backoff::LetIn,
@@ -41,19 +43,32 @@ pub struct Local {
 }
 
 impl Backend for Local {
-    fn read(&self, method: &str, calls: Vec<jsonrpsee::types::Params>) -> Answers {
-        self.reads.answer(method, calls)
+    fn read(
+        &self,
+        request: &Request,
+        method: &str,
+        calls: Vec<jsonrpsee::types::Params>,
+    ) -> Answers {
+        self.reads.answer(request, method, calls)
     }
 
     fn note_withheld(&self, poll: &Params) {
         self.reads.end_filter(poll);
     }
 
-    fn subscribe(&self, method: &str, params: Params) -> BoxFuture<'static, Answer<Push>> {
-        self.reads.subscribe(method, params, None, Box::new(drop)).map_ok(|(push, _)| push).boxed()
+    fn subscribe(
+        &self,
+        request: &Request,
+        method: &str,
+        params: Params,
+    ) -> BoxFuture<'static, Answer<Push>> {
+        self.reads
+            .subscribe(request, method, params, None, Box::new(drop))
+            .map_ok(|(push, _)| push)
+            .boxed()
     }
 
-    fn name_trusted_head(&self) -> BoxFuture<'_, Option<u64>> {
+    fn name_trusted_head<'a>(&'a self, _: &'a Request) -> BoxFuture<'a, Option<u64>> {
         ready(self.parts.sync.name_trusted_head()).boxed()
     }
 
@@ -66,7 +81,11 @@ impl Backend for Local {
         })
     }
 
-    fn find_unfinished(&self, hash: TxHash) -> BoxFuture<'_, Option<Unfinished>> {
+    fn find_unfinished<'a>(
+        &'a self,
+        request: &'a Request,
+        hash: TxHash,
+    ) -> BoxFuture<'a, Option<Unfinished>> {
         let Parts { blocks, txs, sync, .. } = &self.parts;
         Box::pin(async move {
             // A wallet asks as soon as its send is answered, which can be before this node has read it.
@@ -75,7 +94,7 @@ impl Backend for Local {
                 // If this node took the send, it need not ask the log where that ends.
                 sync.progress.read_to(sync.progress.log_end(), FIND_TIME).await;
                 if is_unread() {
-                    self.barrier.read_log().await.ok();
+                    self.barrier.read_log(request).await.ok();
                 }
             };
             if is_unread() {
@@ -98,8 +117,8 @@ impl Backend for Local {
         })
     }
 
-    fn check_early(&self) -> Option<EarlyCheck> {
-        Some(self.head_check.ask())
+    fn check_early(&self) -> ReadPoint {
+        ReadPoint { head_check: Some(self.head_check.ask()), ..ReadPoint::default() }
     }
 
     fn until_stranded(&self) -> BoxFuture<'_, ()> {
@@ -120,12 +139,13 @@ impl Backend for Local {
 
     fn judge<'a>(
         &'a self,
+        request: &'a Request,
         step: Step,
         mut cases: Vec<&'a mut Case>,
         deadline: Instant,
     ) -> BoxFuture<'a, Option<Counted>> {
         Box::pin(async move {
-            let judging = self.judge.take(step, &mut cases, deadline);
+            let judging = self.judge.take(request, step, &mut cases, deadline);
             let sends = timeout_at(deadline.into(), judging).await.ok()?;
             (!sends.is_empty()).then(|| {
                 let (progress, runtime) = (self.parts.sync.progress.clone(), Handle::current());

@@ -12,7 +12,7 @@ use std::{
 
 use futures::{FutureExt, Stream, StreamExt};
 use kestrel_admission::{
-    Budget, Recent, as_batch,
+    Budget, Recent, Request,
     jsonrpc::{RelayedConnection, reply_budget},
 };
 use kestrel_net::{CallError, Caller, Replies};
@@ -119,24 +119,26 @@ impl Server {
             for Asked { id, ask } in items {
                 match ask {
                     Ask::Open { client, connection: number, topic, batch_age } => {
-                        let Some((exchange, ended)) = exchanges.open(id) else { continue };
                         let known = connections.get(&number).filter(|it| !it.is_closed());
                         let connection =
                             known.unwrap_or_else(|| RelayedConnection::new(&self.replies));
                         connections.insert(number, connection.clone());
+                        let caller = connection.caller(client);
+                        let Some((exchange, ended)) = exchanges.open(id, caller.clone()) else {
+                            continue;
+                        };
+                        let began = batch_age.and_then(|age| Instant::now().checked_sub(age));
                         let topic = Arc::into_inner(topic).expect("it has only been decoded");
                         let is_read = matches!(topic, Topic::Read { .. } | Topic::Subscribe { .. });
                         let question = answering::Question {
                             server: self.clone(),
                             front: front.clone(),
-                            connection: connection.clone(),
+                            connection,
                             floor: floor.clone().filter(|_| topic.may_be_provisional()),
+                            request: Request::new(caller, began.map(Into::into)),
                             exchange,
                         };
-                        let began = batch_age.and_then(|age| Instant::now().checked_sub(age));
-                        let answering =
-                            as_batch(began.map(Into::into), question.answer(topic, ended));
-                        start(connection.scope(client, answering), is_read);
+                        start(question.answer(topic, ended), is_read);
                     }
                     Ask::Took { count } => exchanges.note_taken(id, count),
                     Ask::End { has_reached_client } => exchanges.end(id, has_reached_client),

@@ -153,8 +153,7 @@ struct Index {
 }
 
 impl Watchers {
-    pub fn watch(self: &Arc<Self>, interest: Interest) -> Result<Watch> {
-        let caller = Caller::current();
+    pub fn watch(self: &Arc<Self>, caller: &Caller, interest: Interest) -> Result<Watch> {
         self.watch_for((caller.client, caller.connection_id()), interest)
     }
 
@@ -352,9 +351,13 @@ mod tests {
     #[test]
     fn each_subscriber_gets_what_it_asked_for_once() {
         let watchers = Arc::new(Watchers::default());
-        let mut all = watchers.watch(interest(&[], &[], Stage::Accepted)).unwrap();
-        let mut some = watchers.watch(interest(&[1, 1, 3], &[10], Stage::Accepted)).unwrap();
-        let mut other_stage = watchers.watch(interest(&[1], &[], Stage::Refusing)).unwrap();
+        let mut all =
+            watchers.watch(&Caller::default(), interest(&[], &[], Stage::Accepted)).unwrap();
+        let mut some = watchers
+            .watch(&Caller::default(), interest(&[1, 1, 3], &[10], Stage::Accepted))
+            .unwrap();
+        let mut other_stage =
+            watchers.watch(&Caller::default(), interest(&[1], &[], Stage::Refusing)).unwrap();
         let changes = [accepted(1, 10), accepted(2, 20), accepted(3, 30), accepted(4, 10)];
         watchers.publish(Stage::Accepted, changes.into_iter());
 
@@ -443,8 +446,10 @@ mod tests {
     #[test]
     fn a_subscriber_that_stops_reading_is_cut_off_and_others_are_not() {
         let watchers = Arc::new(Watchers::default());
-        let mut stuck = watchers.watch(interest(&[], &[], Stage::Accepted)).unwrap();
-        let mut reading = watchers.watch(interest(&[], &[], Stage::Accepted)).unwrap();
+        let mut stuck =
+            watchers.watch(&Caller::default(), interest(&[], &[], Stage::Accepted)).unwrap();
+        let mut reading =
+            watchers.watch(&Caller::default(), interest(&[], &[], Stage::Accepted)).unwrap();
         for _ in 0..12 {
             let changes = std::iter::repeat_n(accepted(1, 1), SUBSCRIBER_BACKLOG / 10);
             watchers.publish(Stage::Accepted, changes);
@@ -456,7 +461,7 @@ mod tests {
     #[test]
     fn a_subscriber_that_is_cut_off_keeps_no_changes() {
         let watchers = Arc::new(Watchers::default());
-        let watch = watchers.watch(Interest::arrivals()).unwrap();
+        let watch = watchers.watch(&Caller::default(), Interest::arrivals()).unwrap();
         let changes: Arc<[Change]> = vec![accepted(1, 1); 1_000].into();
         (0..SUBSCRIBER_BACKLOG / 1_000 + 2).for_each(|_| watch.watcher.offer(changes.clone()));
         assert_eq!(Arc::strong_count(&changes), 1);

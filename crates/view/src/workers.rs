@@ -3,7 +3,7 @@
 
 use std::{sync::LazyLock, time::Duration};
 
-use kestrel_admission::{Budget, Permit, Reserve, Shape};
+use kestrel_admission::{Budget, Permit, Request, Reserve, Shape};
 use kestrel_history::Reach;
 use kestrel_rpc_types::{
     cpu::quarter_of_cores,
@@ -47,19 +47,24 @@ impl Workers {
 
     pub async fn run<T: Send + 'static>(
         &self,
+        request: &Request,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let turn =
-            self.0.take(1).await.or(Err(Error::Busy("too many reads are waiting at this node")))?;
+        let turn = self
+            .0
+            .take(request, 1)
+            .await
+            .or(Err(Error::Busy("too many reads are waiting at this node")))?;
         take_turn(turn, work).await
     }
 
     /// Waits for as long as it takes. It is for subscriptions, whose number is bounded.
     pub async fn run_patiently<T: Send + 'static>(
         &self,
+        request: &Request,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        take_turn(self.0.take_patiently(1).await, work).await
+        take_turn(self.0.take_patiently(request, 1).await, work).await
     }
 }
 

@@ -23,8 +23,8 @@ fn caller(client: u8) -> Caller {
 }
 
 fn ask(budget: &Budget, caller: &Caller, units: usize) -> Asking {
-    let budget = budget.clone();
-    caller.clone().scope(async move { budget.take(units).await }).boxed()
+    let (budget, request) = (budget.clone(), caller.clone().into());
+    async move { budget.take(&request, units).await }.boxed()
 }
 
 fn at_once(budget: &Budget, caller: &Caller, units: usize) -> Option<Permit> {
@@ -152,7 +152,7 @@ async fn a_request_that_waits_too_long_is_busy_and_leaves_nothing_behind() {
 async fn room_for_a_reply_is_taken_only_from_a_connection_that_has_stopped_reading() {
     let (budget, slow, stalled) = (Budget::new(SHAPE), caller(1), caller(1));
     let _held = [&slow, &stalled].map(|caller| at_once(&budget, caller, 50));
-    let reply = async || caller(1).scope(async { budget.take_from_hoarders(40, false) }).await;
+    let reply = async || budget.take_from_hoarders(&caller(1), 40, false);
     assert!(reply().await.is_err());
     advance(STALLED).await;
     slow.connection.wrote(1 << 20);
@@ -168,12 +168,11 @@ async fn large_unfinished_batches_leave_room_for_a_small_one_or_give_way_to_it()
         let caller = caller(client);
         let mut unfinished = caller.connection.begin_batch();
         let take = || {
-            let permit = budget.take_from_hoarders(bytes, false).ok()?;
+            let permit = budget.take_from_hoarders(&caller, bytes, false).ok()?;
             unfinished.add(bytes);
             Some(permit)
         };
-        let permits: Vec<_> =
-            caller.clone().scope(async { std::iter::from_fn(take).take(answers).collect() }).await;
+        let permits: Vec<_> = std::iter::from_fn(take).take(answers).collect();
         (permits, caller.connection.closing.clone(), unfinished)
     };
     let large = [batch(1, 99, 10).await, batch(2, 99, 10).await];

@@ -89,8 +89,8 @@ impl Node {
     }
 
     /// Returns whether all of it got in.
-    async fn request(&self, units: usize) -> bool {
-        let visit = self.gate.arrive(units);
+    async fn request(&self, caller: &Caller, units: usize) -> bool {
+        let visit = self.gate.arrive(caller, units);
         let mut groups = Vec::from_iter((0..units).step_by(64).map(|at| 64.min(units - at)));
         while !groups.is_empty() {
             let tickets = visit.enter(&groups, || self.room_ahead()).await;
@@ -111,7 +111,7 @@ impl Node {
         let requests = beats.then(|caller| async move { (sleep(STEP).await, caller).1 });
         let shed = requests.map(async |caller: &Caller| {
             let units = per_s(self.seconds()) / STEPS_PER_S;
-            (!caller.clone().scope(self.request(units)).await).then(|| self.seconds())
+            (!self.request(caller, units).await).then(|| self.seconds())
         });
         shed.buffer_unordered(1_000).filter_map(std::future::ready).collect().await
     }
@@ -178,7 +178,7 @@ async fn nothing_is_shed_for_a_sudden_load_an_election_a_distance_or_a_fault_at_
 async fn a_request_of_up_to_sixteen_groups_gets_in_whole_or_not_at_all() {
     let (gate, mut held) = (Gate::new(SHAPE), Vec::new());
     for _ in 0..100 {
-        held.push(gate.arrive(1_000).enter(&[100; 10], || usize::MAX).await);
+        held.push(gate.arrive(&Caller::default(), 1_000).enter(&[100; 10], || usize::MAX).await);
     }
     let mut counts = Vec::from_iter(held.iter().map(Vec::len));
     counts.sort_unstable();
@@ -197,11 +197,12 @@ async fn a_flood_takes_no_more_than_the_capacity_and_leaves_some_for_a_modest_ca
     let (gate, mut held) = (Gate::new(SHAPE), Vec::new());
     let [flood, modest] =
         [0, 1].map(|it| Caller { client: Client::Token([it; 32]), ..Caller::default() });
-    let enter = async |units| gate.arrive(units).enter(&[units], || usize::MAX).await;
+    let enter =
+        async |caller, units| gate.arrive(caller, units).enter(&[units], || usize::MAX).await;
     for _ in 0..100 {
-        let burst = join_all((0..500).map(|_| flood.clone().scope(enter(64)))).await;
+        let burst = join_all((0..500).map(|_| enter(&flood, 64))).await;
         held.extend(burst.into_iter().flatten());
     }
     assert!(64 * held.len() <= SHAPE.capacity, "{} are inside", 64 * held.len());
-    assert_eq!(modest.scope(enter(1)).await.len(), 1);
+    assert_eq!(enter(&modest, 1).await.len(), 1);
 }

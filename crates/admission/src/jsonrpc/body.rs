@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Budget, Permit, connections::PROGRESS_BYTES};
+use crate::{Budget, Caller, Permit, connections::PROGRESS_BYTES};
 
 /// While others wait for its memory, a body has to bring a [`CONTENDED_STEPS`]th of its size in
 /// each of these.
@@ -26,6 +26,7 @@ pub enum Unread {
 /// A request that is arriving. Its memory is budgeted before any of it is read.
 pub struct Body {
     pub bytes: Vec<u8>,
+    caller: Caller,
     /// How long it may grow with the permits that it has.
     budgeted: usize,
     permits: Vec<Permit>,
@@ -36,10 +37,18 @@ pub struct Body {
 }
 
 impl Body {
-    pub fn new(stall: Duration) -> Self {
+    pub fn new(caller: &Caller, stall: Duration) -> Self {
         let start = (Instant::now(), 0);
         let (bytes, permits) = Default::default();
-        Self { bytes, budgeted: 0, permits, stall, moved: start, hurried: start }
+        Self {
+            bytes,
+            caller: caller.clone(),
+            budgeted: 0,
+            permits,
+            stall,
+            moved: start,
+            hurried: start,
+        }
     }
 
     /// Waits until the body may be `length` long. One that comes in pieces doubles its permits.
@@ -54,7 +63,9 @@ impl Body {
         }
         if length > self.budgeted {
             let (target, asked_at) = (length.max(2 * self.budgeted).min(most), Instant::now());
-            self.permits.push(budget.take(target - self.budgeted).await.or(Err(Unread::Busy))?);
+            let request = self.caller.clone().into();
+            self.permits
+                .push(budget.take(&request, target - self.budgeted).await.or(Err(Unread::Busy))?);
             self.budgeted = target;
             self.bytes.reserve_exact(target - self.bytes.len());
             // The wait was not the client's doing.

@@ -1,7 +1,6 @@
 //! From the bytes of a request to the bytes of its reply.
 
 use std::{
-    cell::RefCell,
     collections::{BTreeMap, VecDeque},
     future::poll_fn,
     pin::pin,
@@ -10,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, future::join_all};
+use futures::future::join_all;
 use jsonrpsee::types::{ErrorCode, ErrorObject, ErrorObjectOwned, error::OVERSIZED_RESPONSE_CODE};
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
@@ -19,34 +18,21 @@ use tokio::time::Instant;
 use super::{
     Encoded, Server,
     methods::{Kind, Method},
-    patience,
     shared::SharedJson,
     socket::{Accepted, Socket},
-    wire::{self, Call, Request, Text},
+    wire::{self, Call, Text},
 };
-use crate::{Caller, Permit, connections::Unfinished, turns};
+use crate::{
+    Caller, Permit, Request,
+    connections::Unfinished,
+    request::{Shared, Waiting},
+    turns,
+};
 
 type Answer = super::Answer<Encoded>;
 
 /// A reply this small is never withheld, so a write always gets its own answer.
 const SMALL_REPLY_BYTES: usize = 1_024;
-
-pub type Effect = Box<dyn FnOnce() + Send>;
-
-tokio::task_local! {
-    static WHEN_ANSWERED: RefCell<Vec<Effect>>;
-}
-
-/// Has `effect` run once every call of the present request has its answer. If the client hangs up
-/// before that, it is dropped.
-pub fn when_answered(effect: impl FnOnce() + Send + 'static) {
-    WHEN_ANSWERED.with(|effects| effects.borrow_mut().push(Box::new(effect)));
-}
-
-/// Runs calls, and returns what they want done [once they are answered](when_answered).
-pub fn gathering_effects<F: Future>(calls: F) -> impl Future<Output = (F::Output, Vec<Effect>)> {
-    WHEN_ANSWERED.scope(RefCell::default(), calls.map(|it| (it, WHEN_ANSWERED.with(RefCell::take))))
-}
 
 #[derive(Default)]
 pub struct Reply {
@@ -57,11 +43,13 @@ pub struct Reply {
     pub subscriptions: Vec<Accepted>,
     /// See [`Methods::should_repeat`](super::Methods).
     pub should_repeat: bool,
+    pub is_stale: bool,
 }
 
 /// One request while its calls run.
 struct Running<'a> {
     server: &'a Server,
+    request: &'a Request,
     socket: Option<&'a Socket>,
     is_batch: bool,
     made: Mutex<Made>,
@@ -89,59 +77,68 @@ impl Server {
     /// With a `refusal`, no call is run and each gets that.
     pub(super) async fn answer(
         &self,
+        caller: &Caller,
         body: &[u8],
         refusal: Option<ErrorObjectOwned>,
         socket: Option<&Socket>,
     ) -> Reply {
-        let Request { is_batch, calls } =
-            match Request::parse(body, self.service.limits.batch_calls) {
+        let wire::Request { is_batch, calls } =
+            match wire::Request::parse(body, self.service.limits.batch_calls) {
                 Ok(request) => request,
-                Err(error) => return self.reply(wire::refusal(error), Made::default()),
+                Err(error) => return self.reply(caller, wire::refusal(error), Made::default()),
             };
         if calls.is_empty() {
             return Reply::default();
         }
-        let batch = is_batch.then(|| Caller::current().connection.begin_batch());
+        let waiting = match (socket, self.service.methods.patience) {
+            (Some(socket), _) if !socket.has_room_to_wait() => Waiting::Never,
+            (_, Some(patience)) if patience.covers(caller, &calls) => Waiting::Always,
+            _ => Waiting::IfCalledFor,
+        };
+        let shared = Shared {
+            caller: caller.clone(),
+            batch_began: (calls.len() > 1).then(Instant::now),
+            waiting,
+            is_on_socket: socket.is_some(),
+            ..Shared::default()
+        };
+        let (request, effects) = Request::from(shared).gathering_effects();
+        let batch = is_batch.then(|| caller.connection.begin_batch());
         let made = Mutex::new(Made { batch, ..Made::default() });
-        let running = Running { server: self, socket, is_batch, made };
+        let running = Running { server: self, request: &request, socket, is_batch, made };
         let losable = self.service.losable;
         let has_write = calls.iter().any(|call| call.method.as_deref() == Some(losable));
-        let (answers, effects) = match refusal {
-            Some(refusal) => (vec![Err(refusal); calls.len()], Vec::new()),
-            None => {
-                let waiting = match (socket, self.service.methods.patience) {
-                    (Some(socket), _) if !socket.has_room_to_wait() => patience::Waiting::Never,
-                    (_, Some(patience)) if patience.covers(&calls) => patience::Waiting::Always,
-                    _ => patience::Waiting::IfCalledFor,
-                };
-                gathering_effects(patience::scope(waiting, running.run(&calls))).await
-            }
+        let answers = match refusal {
+            Some(refusal) => vec![Err(refusal); calls.len()],
+            None => running.run(&calls).await,
         };
         if has_write && self.net.drops_reply(losable) {
             std::future::pending().await
         }
         let should_repeat = self.service.methods.should_repeat(&calls, &answers);
-        let reply = self.reply(write_all(&calls, answers, is_batch), running.made.into_inner());
-        effects.into_iter().for_each(|effect| effect());
-        Reply { should_repeat, ..reply }
+        let reply =
+            self.reply(caller, write_all(&calls, answers, is_batch), running.made.into_inner());
+        effects.take().into_iter().for_each(|effect| effect());
+        Reply { should_repeat, is_stale: request.is_stale(), ..reply }
     }
 
-    fn reply(&self, mut text: Text, mut made: Made) -> Reply {
+    fn reply(&self, caller: &Caller, mut text: Text, mut made: Made) -> Reply {
         let uncounted = text.bytes().saturating_sub(made.counted_bytes);
-        made.permits.extend(self.replies.take_from_hoarders(uncounted, true));
+        made.permits.extend(self.replies.take_from_hoarders(caller, uncounted, true));
         let shared = std::mem::take(&mut text.shared);
         Reply {
             text: Some(text.into_pieces(made.permits)),
             shared,
             subscriptions: made.subscriptions,
             should_repeat: false,
+            is_stale: false,
         }
     }
 }
 
 impl Running<'_> {
     async fn run(&self, calls: &[Call<'_>]) -> Vec<Answer> {
-        let _working = Caller::current().connection.work();
+        let _working = self.request.connection.work();
         let table = &self.server.service.methods;
         self.made.lock().answers.reserve_exact(calls.len());
         if let [call] = calls
@@ -152,7 +149,7 @@ impl Running<'_> {
                 _ => Job::One(method, 0),
             };
             let budget = method.budget.map(|index| &table.budgets[index]);
-            if !turns::as_one_request(turns::run_alone(budget, || self.run_job(job, calls))).await {
+            if !turns::run_alone(budget, self.request, |it| self.run_job(it, job, calls)).await {
                 self.made.lock().answers.push((0, Err(wire::busy())));
             }
         } else {
@@ -203,10 +200,11 @@ impl Running<'_> {
         let mut running = Vec::new();
         for (budget, jobs) in lanes {
             let budget = budget.map(|index| &table.budgets[index]);
-            running.push(turns::run_all(budget, jobs, |job| self.run_job(job, calls)));
+            running.push(turns::run_all(budget, self.request, jobs, |it, job| {
+                self.run_job(it, job, calls)
+            }));
         }
-        let batch = turns::as_batch(Some(Instant::now()), join_all(running));
-        let not_run = turns::as_one_request(batch).await;
+        let not_run = join_all(running).await;
         let answers = &mut self.made.lock().answers;
         for job in not_run.iter().flatten() {
             let indices = match job {
@@ -217,11 +215,11 @@ impl Running<'_> {
         }
     }
 
-    async fn run_job(&self, job: Job<'_>, calls: &[Call<'_>]) {
+    async fn run_job(&self, request: Request, job: Job<'_>, calls: &[Call<'_>]) {
         match job {
             Job::One(method, index) => {
                 let call = &calls[index];
-                let mut running = pin!(self.run_one(method, call));
+                let mut running = pin!(self.run_one(request, method, call));
                 let answer = poll_fn(|context| {
                     let withheld = self.made.lock().withheld(call);
                     withheld
@@ -229,26 +227,26 @@ impl Running<'_> {
                 });
                 let answer = answer.await;
                 if answer.is_ok() {
-                    turns::note_progress();
+                    self.request.note_progress();
                 }
                 self.made.lock().answers.push((index, answer));
             }
             Job::Group(method, indices) => {
-                let answers = self.run_group(method, calls, indices).await;
+                let answers = self.run_group(request, method, calls, indices).await;
                 self.made.lock().answers.extend(answers);
             }
         }
     }
 
-    async fn run_one(&self, method: &Method, call: &Call<'_>) -> Answer {
+    async fn run_one(&self, request: Request, method: &Method, call: &Call<'_>) -> Answer {
         let params = call.params().into_owned();
         let answer = match (&method.kind, self.socket) {
-            (Kind::Single(call), _) => call(params).await,
+            (Kind::Single(call), _) => call(request, params).await,
             (Kind::Other(other), _) => {
-                other(call.method.as_deref().unwrap_or_default(), params).await
+                other(request, call.method.as_deref().unwrap_or_default(), params).await
             }
             (Kind::Subscribe(names, open), Some(socket)) => {
-                let opened = open(params).await;
+                let opened = open(request, params).await;
                 opened.and_then(|push| socket.accept(*names, push)).map(|accepted| {
                     let id = accepted.id();
                     self.made.lock().subscriptions.push(accepted);
@@ -269,6 +267,7 @@ impl Running<'_> {
 
     async fn run_group(
         &self,
+        request: Request,
         method: &Method,
         calls: &[Call<'_>],
         indices: Vec<usize>,
@@ -276,7 +275,7 @@ impl Running<'_> {
         let Kind::Grouped(call) = &method.kind else { unreachable!("only these are grouped") };
         let is_guest = |index: usize| calls[indices[index]].method.as_deref() == method.guest;
         let answers =
-            call(&Vec::from_iter(indices.iter().map(|at| calls[*at].params())), &is_guest);
+            call(request, &Vec::from_iter(indices.iter().map(|at| calls[*at].params())), &is_guest);
         let answers = answers.await;
         assert_eq!(answers.len(), indices.len(), "a grouped method answers each call");
         let count = |(at, answer): (usize, _)| (at, self.count(method, &calls[at], answer));
@@ -291,7 +290,7 @@ impl Running<'_> {
         }
         let (mut made, limit) = (self.made.lock(), self.server.service.limits.response_bytes);
         let error = if made.counted_bytes + bytes <= limit {
-            if let Ok(permit) = self.server.replies.take_from_hoarders(bytes, false) {
+            if let Ok(permit) = self.server.replies.take_from_hoarders(self.request, bytes, false) {
                 made.permits.push(permit);
                 made.counted_bytes += bytes;
                 made.batch.iter_mut().for_each(|batch| batch.add(bytes));

@@ -16,6 +16,7 @@ use super::{
     Server,
     body::{Body, Unread},
 };
+use crate::Caller;
 
 const LONGEST_HEADER_BYTES: usize = 14;
 
@@ -47,7 +48,12 @@ impl<R: AsyncBufRead + Unpin> Reader<R> {
     }
 
     /// Reads a control frame, or a whole message of at most `most` bytes.
-    pub async fn next(&mut self, server: &Server, most: usize) -> Result<Incoming, Unread> {
+    pub async fn next(
+        &mut self,
+        server: &Server,
+        caller: &Caller,
+        most: usize,
+    ) -> Result<Incoming, Unread> {
         loop {
             let header =
                 within(&mut self.partial, read_header(&mut self.stream, &self.codec)).await?;
@@ -68,7 +74,7 @@ impl<R: AsyncBufRead + Unpin> Reader<R> {
             if (header.opcode() == OpCode::Continue) != self.partial.is_some() {
                 return Err(Unread::Broken);
             }
-            let mut body = self.partial.take().unwrap_or_else(|| Body::new(server.stall));
+            let mut body = self.partial.take().unwrap_or_else(|| Body::new(caller, server.stall));
             let start = body.bytes.len();
             body.grow(start.saturating_add(length), most, &server.requests).await?;
             self.read_payload(&mut body, start + length).await?;

@@ -10,7 +10,7 @@ use axum::{
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use http::{
-    HeaderMap, HeaderValue, Method, StatusCode,
+    HeaderMap, HeaderName, HeaderValue, Method, StatusCode,
     header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE},
 };
 use jsonrpsee::types::{ErrorObjectOwned, error::reject_too_big_request};
@@ -24,6 +24,8 @@ use super::{
     socket, wire,
 };
 use crate::Caller;
+
+const STALE: HeaderName = HeaderName::from_static("kestrel-stale");
 
 pub async fn serve(server: Arc<Server>, mut caller: Caller, request: Request) -> Response {
     let tokens = server.service.tokens.as_ref();
@@ -42,12 +44,13 @@ pub async fn serve(server: Arc<Server>, mut caller: Caller, request: Request) ->
     }
     let refusal = server.identify(&mut caller, token).await;
     let may_zip = accepts_gzip(request.headers());
-    caller.scope(server.post(request.into_body(), refusal, may_zip)).await
+    server.post(&caller, request.into_body(), refusal, may_zip).await
 }
 
 impl Server {
     async fn post(
         &self,
+        caller: &Caller,
         incoming: axum::body::Body,
         refusal: Option<ErrorObjectOwned>,
         may_zip: bool,
@@ -55,18 +58,24 @@ impl Server {
         let limit = self.service.limits.request_bytes;
         let announced = incoming.size_hint().lower() as usize;
         let most = self.most_bytes(refusal.is_some());
-        let (status, text) = match (Box::pin(self.read(incoming, most)).await, refusal) {
+        let (status, text) = match (Box::pin(self.read(caller, incoming, most)).await, refusal) {
             (Ok(body), refusal) => {
-                let Reply { text, shared, should_repeat, .. } =
-                    self.answer(&body.bytes, refusal, None).await;
+                let Reply { text, shared, should_repeat, is_stale, .. } =
+                    self.answer(caller, &body.bytes, refusal, None).await;
                 let text = text.unwrap_or_else(|| vec![Bytes::from_static(b"null")]);
-                if should_repeat {
-                    return (StatusCode::TOO_MANY_REQUESTS, json(text)).into_response();
-                } else if may_zip && !shared.is_empty() {
-                    let zipped = json(Box::pin(gzip(text, &shared)).await);
-                    return ([(CONTENT_ENCODING, "gzip")], zipped).into_response();
-                }
-                (StatusCode::OK, text)
+                let is_zipped = may_zip && !should_repeat && !shared.is_empty();
+                let mut response =
+                    json(if is_zipped { Box::pin(gzip(text, &shared)).await } else { text });
+                let headers = response.headers_mut();
+                headers.extend(
+                    is_zipped.then(|| (CONTENT_ENCODING, HeaderValue::from_static("gzip"))),
+                );
+                headers.extend(is_stale.then(|| (STALE, HeaderValue::from_static("true"))));
+                return (
+                    if should_repeat { StatusCode::TOO_MANY_REQUESTS } else { StatusCode::OK },
+                    response,
+                )
+                    .into_response();
             }
             (Err(Unread::TooLarge), Some(refusal)) if announced <= limit => {
                 let status = match refusal.code() {
@@ -98,8 +107,13 @@ impl Server {
         if is_refused { limit.min(ALLOWANCE_BYTES) } else { limit }
     }
 
-    async fn read(&self, incoming: axum::body::Body, most: usize) -> Result<Body, Unread> {
-        let mut body = Body::new(self.stall);
+    async fn read(
+        &self,
+        caller: &Caller,
+        incoming: axum::body::Body,
+        most: usize,
+    ) -> Result<Body, Unread> {
+        let mut body = Body::new(caller, self.stall);
         body.grow(incoming.size_hint().lower() as usize, most, &self.requests).await?;
         let mut chunks = incoming.into_data_stream();
         loop {

@@ -9,9 +9,11 @@ use jsonrpsee::types::{
 };
 use serde_json::value::RawValue;
 
-use super::wire::{Call, LIMIT_EXCEEDED};
-use super::{Encoded, Patience, Sink};
-use crate::Budget;
+use super::{
+    Encoded, Patience, Sink,
+    wire::{Call, LIMIT_EXCEEDED},
+};
+use crate::{Budget, Request};
 
 /// EIP-1474's code for a resource that is unavailable.
 const UNAVAILABLE: i32 = -32002;
@@ -25,13 +27,18 @@ pub type Push = Box<dyn FnOnce(Sink) -> BoxFuture<'static, Result<(), String>> +
 
 /// Whether the call at this index of a group is of its [guest](Methods::add_grouped_with).
 type IsGuest<'a> = &'a dyn Fn(usize) -> bool;
-type Handler<T> = Box<dyn Fn(Params) -> BoxFuture<'static, T> + Send + Sync>;
+type Handler<T> = Box<dyn Fn(Request, Params) -> BoxFuture<'static, T> + Send + Sync>;
 type GroupHandler = Box<
-    dyn Fn(&[jsonrpsee::types::Params], IsGuest) -> BoxFuture<'static, Vec<Answer<Encoded>>>
+    dyn Fn(
+            Request,
+            &[jsonrpsee::types::Params],
+            IsGuest,
+        ) -> BoxFuture<'static, Vec<Answer<Encoded>>>
         + Send
         + Sync,
 >;
-type OtherHandler = Box<dyn Fn(&str, Params) -> BoxFuture<'static, Answer<Encoded>> + Send + Sync>;
+type OtherHandler =
+    Box<dyn Fn(Request, &str, Params) -> BoxFuture<'static, Answer<Encoded>> + Send + Sync>;
 /// It gets each call's method and answer.
 type ShouldRepeat = fn(&[(&str, &Answer<Encoded>)]) -> bool;
 type Amends = Box<dyn Fn(&Params) -> Option<ErrorObjectOwned> + Send + Sync>;
@@ -93,11 +100,13 @@ impl Methods {
     pub fn add<R: Into<Encoded> + 'static, F: Future<Output = Answer<R>> + Send + 'static>(
         &mut self,
         name: &'static str,
-        method: impl Fn(Params) -> F + Send + Sync + 'static,
+        method: impl Fn(Request, Params) -> F + Send + Sync + 'static,
     ) {
         self.insert(
             name,
-            Kind::Single(Box::new(move |params| method(params).map_ok(R::into).boxed())),
+            Kind::Single(Box::new(move |request, params| {
+                method(request, params).map_ok(R::into).boxed()
+            })),
         );
     }
 
@@ -108,9 +117,9 @@ impl Methods {
     >(
         &mut self,
         name: &'static str,
-        method: impl Fn(&[jsonrpsee::types::Params]) -> F + Send + Sync + 'static,
+        method: impl Fn(Request, &[jsonrpsee::types::Params]) -> F + Send + Sync + 'static,
     ) {
-        self.add_grouped_with(name, None, move |calls, _| method(calls));
+        self.add_grouped_with(name, None, move |request, calls, _| method(request, calls));
     }
 
     /// The same. In a request that has both, it also gets the calls of `guest`, a grouped method of the
@@ -122,11 +131,12 @@ impl Methods {
         &mut self,
         name: &'static str,
         guest: Option<&'static str>,
-        method: impl Fn(&[jsonrpsee::types::Params], IsGuest) -> F + Send + Sync + 'static,
+        method: impl Fn(Request, &[jsonrpsee::types::Params], IsGuest) -> F + Send + Sync + 'static,
     ) {
         let encoded = |all: Vec<Answer<R>>| all.into_iter().map(|it| it.map(R::into)).collect();
-        let handler: GroupHandler =
-            Box::new(move |calls, is_guest| method(calls, is_guest).map(encoded).boxed());
+        let handler: GroupHandler = Box::new(move |request, calls, is_guest| {
+            method(request, calls, is_guest).map(encoded).boxed()
+        });
         self.insert(name, Kind::Grouped(handler));
         self.by_name.get_mut(name).expect("it was added").guest = guest;
     }
@@ -134,20 +144,22 @@ impl Methods {
     /// Gives `answer` every call of a method that has not been added, with that method's name.
     pub fn add_others<F: Future<Output = Answer<Encoded>> + Send + 'static>(
         &mut self,
-        answer: impl Fn(&str, Params) -> F + Send + Sync + 'static,
+        answer: impl Fn(Request, &str, Params) -> F + Send + Sync + 'static,
     ) {
-        let kind = Kind::Other(Box::new(move |name, params| answer(name, params).boxed()));
+        let kind = Kind::Other(Box::new(move |request, name, params| {
+            answer(request, name, params).boxed()
+        }));
         self.others = Some(self.method(kind));
     }
 
     pub fn add_subscription<F>(
         &mut self,
         names: SubscriptionNames,
-        open: impl Fn(Params) -> F + Send + Sync + 'static,
+        open: impl Fn(Request, Params) -> F + Send + Sync + 'static,
     ) where
         F: Future<Output = Result<Push, ErrorObjectOwned>> + Send + 'static,
     {
-        let open = Box::new(move |params| open(params).boxed());
+        let open = Box::new(move |request, params| open(request, params).boxed());
         self.insert(names.subscribe, Kind::Subscribe(names, open));
         self.insert(names.unsubscribe, Kind::Unsubscribe);
     }

@@ -31,6 +31,6 @@ async fn count(
     };
     let (head, body) = response.into_parts();
     let page = to_bytes(body, length as usize).await.unwrap_or_default();
-    let permit = caller.scope(async { pages.take_from_hoarders(page.len(), true) }).await;
+    let permit = pages.take_from_hoarders(&caller, page.len(), true);
     Response::from_parts(head, Body::from(wire::counted(page, Vec::from_iter(permit))))
 }

@@ -30,18 +30,16 @@ impl RelayedConnection {
         self.connection.closing.cancelled().await;
     }
 
-    /// Runs `work` for `client`.
-    pub fn scope<F: Future>(
-        &self,
-        client: Client,
-        work: F,
-    ) -> impl Future<Output = F::Output> + use<F> {
-        Caller { client, connection: self.connection.clone(), patient_path: None }.scope(work)
+    pub fn caller(&self, client: Client) -> Caller {
+        Caller { client, connection: self.connection.clone(), patient_path: None }
     }
 
-    /// Counts a large reply of the running call.
-    pub fn count_reply(&self, bytes: usize) -> Answer<Permit> {
-        self.outlet.replies.take_from_hoarders(bytes, false).map_err(|_| wire::too_many_replies())
+    /// Counts a large reply.
+    pub fn count_reply(&self, caller: &Caller, bytes: usize) -> Answer<Permit> {
+        self.outlet
+            .replies
+            .take_from_hoarders(caller, bytes, false)
+            .map_err(|_| wire::too_many_replies())
     }
 
     pub fn note_taken(&self, bytes: usize) {
@@ -49,9 +47,13 @@ impl RelayedConnection {
     }
 
     /// `deliver` must keep each [`Unsent`] until the other node has taken its message.
-    pub fn sink(&self, deliver: impl Fn(Json, Unsent) + Send + Sync + 'static) -> Sink {
+    pub fn sink(
+        &self,
+        caller: Caller,
+        deliver: impl Fn(Json, Unsent) + Send + Sync + 'static,
+    ) -> Sink {
         let connection = self.connection.clone();
-        self.outlet.sink(move |message, unsent| {
+        self.outlet.sink(caller, move |message, unsent| {
             // There is room for more only while earlier messages are being taken.
             connection.wrote(message.get().len());
             deliver(message, unsent);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::sync::{Mutex, MutexGuard, OwnedSemaphorePermit, Semaphore};
 
 use super::Json;
-use crate::{Budget, Permit};
+use crate::{Budget, Caller, Permit};
 
 /// What a subscription may render in one [turn](Sink::turn).
 pub const PIECE_BYTES: usize = 128 << 10;
@@ -30,6 +30,7 @@ pub struct Unsent {
 /// One subscription's way to its client.
 pub struct Sink {
     outlet: Arc<Outlet>,
+    caller: Caller,
     deliver: Box<dyn Fn(Json, Unsent) + Send + Sync>,
 }
 
@@ -39,8 +40,12 @@ impl Outlet {
         Arc::new(Self { replies, notification_bytes, rendering: Mutex::default() })
     }
 
-    pub fn sink(self: &Arc<Self>, deliver: impl Fn(Json, Unsent) + Send + Sync + 'static) -> Sink {
-        Sink { outlet: self.clone(), deliver: Box::new(deliver) }
+    pub fn sink(
+        self: &Arc<Self>,
+        caller: Caller,
+        deliver: impl Fn(Json, Unsent) + Send + Sync + 'static,
+    ) -> Sink {
+        Sink { outlet: self.clone(), caller, deliver: Box::new(deliver) }
     }
 }
 
@@ -49,7 +54,7 @@ impl Sink {
     /// the subscription.
     pub async fn send(&self, message: Json) {
         let bytes = WRAPPING_BYTES + message.get().len();
-        let counted = self.outlet.replies.take_from_hoarders(bytes, true).ok();
+        let counted = self.outlet.replies.take_from_hoarders(&self.caller, bytes, true).ok();
         let room = self.outlet.notification_bytes.clone();
         let place = room.acquire_many_owned(bytes.min(NOTIFICATION_BYTES) as u32).await.ok();
         (self.deliver)(message, Unsent { counted, place });
@@ -59,9 +64,9 @@ impl Sink {
     /// [`PIECE_BYTES`] are budgeted first, so that messages never pile up before they are counted.
     pub async fn turn(&self) -> (MutexGuard<'_, ()>, Permit) {
         let (turn, replies) = (self.outlet.rendering.lock().await, &self.outlet.replies);
-        let room = match replies.take_from_hoarders(PIECE_BYTES, false) {
+        let room = match replies.take_from_hoarders(&self.caller, PIECE_BYTES, false) {
             Ok(room) => room,
-            Err(_) => replies.take_patiently(PIECE_BYTES).await,
+            Err(_) => replies.take_patiently(&self.caller, PIECE_BYTES).await,
         };
         (turn, room)
     }

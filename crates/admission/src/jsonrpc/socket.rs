@@ -128,7 +128,7 @@ impl Socket {
                 // A token can become valid, or cease to be, while its socket is open.
                 refusal = self.server.identify(&mut caller, token).await;
                 let most = self.server.most_bytes(refusal.is_some());
-                caller.clone().scope(reader.next(&self.server, most)).await
+                reader.next(&self.server, &caller, most).await
             };
             if self.caller.connection.dismissed.is_cancelled() {
                 self.dismissed_at.get_or_init(Instant::now);
@@ -147,9 +147,8 @@ impl Socket {
             match incoming {
                 Ok(Incoming::Message(body)) => {
                     let counted = (!self.is_dismissed_for(BUSY_TIME)).then(|| may_be_held.clone());
-                    Self::spawn(
-                        caller,
-                        self.clone().answer(body, refusal, place).map(|()| drop(counted)),
+                    self.spawn(
+                        self.clone().answer(caller, body, refusal, place).map(|()| drop(counted)),
                     )
                 }
                 Ok(Incoming::Ping(payload)) => {
@@ -200,18 +199,19 @@ impl Socket {
 
     async fn answer(
         self: Arc<Self>,
+        caller: Caller,
         body: Body,
         refusal: Option<ErrorObjectOwned>,
         place: Option<OwnedSemaphorePermit>,
     ) {
-        let reply = self.server.answer(&body.bytes, refusal, Some(&self)).await;
+        let reply = self.server.answer(&caller, &body.bytes, refusal, Some(&self)).await;
         if let Some(text) = reply.text {
             self.queue(Frame(OpCode::Text, text, place));
         }
         reply
             .subscriptions
             .into_iter()
-            .for_each(|accepted| Self::spawn(Caller::current(), self.clone().push(accepted)));
+            .for_each(|accepted| self.spawn(self.clone().push(caller.clone(), accepted)));
     }
 
     /// Returns after a close frame, or when the client has stopped reading.
@@ -283,12 +283,12 @@ impl Socket {
         self.subscriptions.lock().remove(id).map(|ended| ended.cancel()).is_some()
     }
 
-    async fn push(self: Arc<Self>, Accepted { id, names, push, ended }: Accepted) {
+    async fn push(self: Arc<Self>, caller: Caller, Accepted { id, names, push, ended }: Accepted) {
         let _working = self.caller.connection.work();
         let method = names.notification;
         let start =
             format!(r#"{{"jsonrpc":"2.0","method":"{method}","params":{{"subscription":"{id}","#);
-        let sink = |key| self.clone().sink(format!(r#"{start}"{key}":"#));
+        let sink = |key| self.clone().sink(caller.clone(), format!(r#"{start}"{key}":"#));
         match ended.run_until_cancelled(push(sink("result"))).await {
             Some(Err(reason)) if names.can_notify_error => {
                 sink("error").send(to_raw_value(&reason).expect("it is a string")).await;
@@ -300,8 +300,8 @@ impl Socket {
     }
 
     /// `start` is a notification's text up to its message.
-    fn sink(self: Arc<Self>, start: String) -> Sink {
-        self.outlet.clone().sink(move |message, Unsent { counted, place }| {
+    fn sink(self: Arc<Self>, caller: Caller, start: String) -> Sink {
+        self.outlet.clone().sink(caller, move |message, Unsent { counted, place }| {
             let text = [&start, message.get(), "}}"].concat().into_bytes();
             self.queue(Frame(
                 OpCode::Text,
@@ -311,10 +311,10 @@ impl Socket {
         })
     }
 
-    /// Runs `work` as `caller`, until its socket closes.
-    fn spawn(caller: Caller, work: impl Future<Output = ()> + Send + 'static) {
-        let closing = caller.connection.closing.clone();
-        tokio::spawn(closing.run_until_cancelled_owned(caller.scope(work)));
+    /// Runs `work` until the socket closes.
+    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        let closing = self.caller.connection.closing.clone();
+        tokio::spawn(closing.run_until_cancelled_owned(work));
     }
 
     fn close(&self, code: u16, reason: &str) {

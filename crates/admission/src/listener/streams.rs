@@ -59,7 +59,7 @@ impl Streams {
             }
             _ => Poll::Pending,
         };
-        let room = (!body.is_end_stream()).then(|| self.0.try_take_for(caller.clone(), 1));
+        let room = (!body.is_end_stream()).then(|| self.0.try_take(&caller.clone(), 1));
         Ok(Body::new(Arriving { first, rest: body, announced, _room: room.transpose()? }))
     }
 }

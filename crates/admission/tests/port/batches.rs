@@ -34,7 +34,7 @@ fn results(replies: &Value) -> Vec<&Value> {
 async fn a_batch_of_long_calls_lets_other_tasks_have_the_thread_and_keeps_its_order() {
     let (others_ran, started) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
     let mut methods = Methods::default();
-    methods.add("long", move |_| {
+    methods.add("long", move |_, _| {
         std::thread::sleep(Duration::from_millis(10));
         let seen = to_raw_value(&[started.fetch_add(1, SeqCst), others_ran.load(SeqCst)]);
         let others_ran = others_ran.clone();
@@ -51,7 +51,7 @@ async fn a_batch_of_long_calls_lets_other_tasks_have_the_thread_and_keeps_its_or
 async fn a_batch_stops_making_replies_that_it_cannot_send() {
     let (made, mut methods) = (Arc::new(AtomicUsize::new(0)), Methods::default());
     let count = made.clone();
-    methods.add("large", move |_| {
+    methods.add("large", move |_, _| {
         count.fetch_add(1, SeqCst);
         std::future::ready(Ok(text(LIMITS.response_bytes * 2 / 3)))
     });
@@ -75,12 +75,12 @@ async fn a_batch_whose_calls_take_several_turns_is_not_busy() {
 async fn assert_not_busy_if_each_call_takes(turns: usize) {
     let (threads, mut methods) = (Budget::new(ONE_AT_A_TIME), Methods::default());
     let [taken, ended] = [(); 2].map(|()| Arc::new(AtomicUsize::new(0)));
-    methods.add("slow", move |_| {
+    methods.add("slow", move |request, _| {
         let (threads, taken, ended) = (threads.clone(), taken.clone(), ended.clone());
         async move {
             let mut left = turns;
             while left > 0
-                && let Ok(_turn) = threads.take(1).await
+                && let Ok(_turn) = threads.take(&request, 1).await
             {
                 left -= 1;
                 // The clock is the test's own from the first call to the last.
@@ -104,9 +104,9 @@ async fn assert_not_busy_if_each_call_takes(turns: usize) {
 async fn a_batch_gives_back_the_turn_of_its_writes_while_a_read_goes_on() {
     let (mut methods, (started, mut reads)) = (Methods::default(), mpsc::unbounded_channel());
     methods.budget(Budget::new(ONE_AT_A_TIME));
-    methods.add("write", async |_| Ok(text(1)));
+    methods.add("write", async |_, _| Ok(text(1)));
     methods.budget(Budget::new(ONE_AT_A_TIME));
-    methods.add("read", move |_| {
+    methods.add("read", move |_, _| {
         started.send(()).unwrap();
         std::future::pending::<kestrel_admission::jsonrpc::Answer>()
     });
@@ -121,9 +121,9 @@ async fn a_batch_gives_back_the_turn_of_its_writes_while_a_read_goes_on() {
 async fn a_call_that_leaves_its_turn_to_wait_keeps_no_other_out() {
     let (mut methods, (started, mut waits)) = (Methods::default(), mpsc::unbounded_channel());
     methods.budget(Budget::new(ONE_AT_A_TIME));
-    methods.add("write", async |_| Ok(text(1)));
-    methods.add("resend", move |_| {
-        kestrel_admission::leave_turn();
+    methods.add("write", async |_, _| Ok(text(1)));
+    methods.add("resend", move |request, _| {
+        request.leave_turn();
         started.send(()).unwrap();
         std::future::pending::<kestrel_admission::jsonrpc::Answer>()
     });
@@ -138,7 +138,7 @@ async fn a_batch_that_is_slow_to_make_is_not_taken_for_an_unread_reply() {
     let (gate, (started, mut has_started)) =
         (Arc::new(Semaphore::new(0)), mpsc::unbounded_channel());
     let (mut methods, opened) = (crate::methods(), gate.clone());
-    methods.add("slow", move |_| {
+    methods.add("slow", move |_, _| {
         let (gate, _) = (opened.clone(), started.send(()));
         async move { Ok(gate.acquire().await.map(|_| text(0)).unwrap()) }
     });

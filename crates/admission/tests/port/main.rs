@@ -65,8 +65,8 @@ fn text(bytes: usize) -> Json {
 /// `text` answers with so many bytes. `subscribe` pushes so many messages of so many, and then fails.
 fn methods() -> Methods {
     let mut methods = Methods::default();
-    methods.add("text", async |params| Ok(text(params.one()?)));
-    methods.add("client", async |_| match kestrel_admission::Caller::current().client {
+    methods.add("text", async |_, params| Ok(text(params.one()?)));
+    methods.add("client", async |request, _| match request.client {
         Client::Address(address) => Ok(to_raw_value(&address).unwrap()),
         _ => Ok(text(0)),
     });
@@ -76,7 +76,7 @@ fn methods() -> Methods {
         unsubscribe: "unsubscribe",
         can_notify_error: false,
     };
-    methods.add_subscription(names, async |params| {
+    methods.add_subscription(names, async |_, params| {
         let (count, bytes, fails): (u64, usize, bool) = params.parse()?;
         Ok(push(async move |sink| {
             for _ in 0..count {

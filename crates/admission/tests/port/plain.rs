@@ -60,7 +60,7 @@ async fn nothing_is_read_after_a_request_whose_length_is_in_doubt_or_that_asks_t
 #[tokio::test]
 async fn a_call_ends_when_its_client_hangs_up() {
     let ((running, mut calls), mut methods) = (mpsc::unbounded_channel(), Methods::default());
-    methods.add("text", move |_| {
+    methods.add("text", move |_, _| {
         let (sender, never) = tokio::sync::oneshot::channel::<Json>();
         running.send(sender).unwrap();
         async { Ok(never.await.unwrap()) }

@@ -50,7 +50,7 @@ async fn streams_whose_bodies_never_come_are_bounded_and_spare_others_on_their_c
 async fn a_balancers_calls_that_wait_for_their_answers_do_not_count_as_arriving() {
     let (begun, ended) = (Arc::new(Semaphore::new(0)), Arc::new(Semaphore::new(0)));
     let (mut methods, signals) = (methods(), (begun.clone(), ended.clone()));
-    methods.add("wait", move |_| {
+    methods.add("wait", move |_, _| {
         let (begun, ended) = signals.clone();
         async move {
             begun.add_permits(1);

@@ -12,8 +12,8 @@
 use alloy_primitives::U64;
 use futures::FutureExt;
 use kestrel_admission::{
-    jsonrpc::{Answer, Encoded, Params, is_patient},
-    leave_turn,
+    Request,
+    jsonrpc::{Answer, Encoded, Params},
 };
 use kestrel_protocol::TxHash;
 use kestrel_rpc_types::limits::LONGEST_HOLD;
@@ -30,22 +30,24 @@ struct Found {
 }
 
 impl Holds {
-    pub async fn transaction(&self, call: Params) -> Answer<Encoded> {
+    pub async fn transaction(&self, request: &Request, call: Params) -> Answer<Encoded> {
         let deadline = Instant::now() + LONGEST_HOLD;
-        let read = || self.backend.read(TRANSACTION, vec![call.clone()]).map(|mut it| it.remove(0));
+        let read = || {
+            self.backend.read(request, TRANSACTION, vec![call.clone()]).map(|mut it| it.remove(0))
+        };
         let first = read().await?;
-        if is_patient()
+        if request.is_patient()
             && let Ok(Found { hash, block_number: None }) = serde_json::from_str(first.get())
-            && let Some(mut unfinished) = self.backend.find_unfinished(hash).await
+            && let Some(mut unfinished) = self.backend.find_unfinished(request, hash).await
             && unfinished.is_beside_large_block
-            && let Ok(_room) = self.room.try_take(1)
+            && let Ok(_room) = self.room.try_take(request, 1)
         {
             // A transaction can be 128 KiB, and nothing counts it here.
             drop(first);
-            leave_turn();
+            request.leave_turn();
             metrics::counter!("kestrel_rpc_held_calls_total").increment(1);
             while self.passes_by(unfinished, deadline).await
-                && let Some(still) = self.backend.find_unfinished(hash).await
+                && let Some(still) = self.backend.find_unfinished(request, hash).await
             {
                 unfinished = still;
             }

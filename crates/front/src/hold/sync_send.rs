@@ -16,7 +16,10 @@ use std::{
 use alloy_primitives::{Bytes, U64, keccak256};
 use futures::future::join_all;
 use jsonrpsee::types::Params;
-use kestrel_admission::jsonrpc::{Answer, Encoded, Methods, has_room_to_wait};
+use kestrel_admission::{
+    Request,
+    jsonrpc::{Answer, Encoded, Methods},
+};
 use kestrel_node::Node;
 use kestrel_protocol::{Position, TxHash};
 use kestrel_rpc_types::{
@@ -40,12 +43,12 @@ pub fn add_sync_send(
 ) {
     let recheck = Arc::new(Recheck::spawn(holds.backend.clone(), node));
     let parts = (admission, holds, recheck);
-    table.add_grouped_with(SYNC_SEND, Some(SEND), move |calls, is_plain| {
+    table.add_grouped_with(SYNC_SEND, Some(SEND), move |request, calls, is_plain| {
         let calls = calls.iter().enumerate().map(|(index, call)| match is_plain(index) {
             true => Ok((Args::only_hex(call, "transaction")?, None)),
             false => parse(call).map(|(raw, deadline)| (raw, Some(deadline))),
         });
-        answer_all(parts.clone(), calls.collect())
+        answer_all(parts.clone(), request, calls.collect())
     });
     table.answer_if_withheld(SYNC_SEND, |call| {
         parse(call).ok().map(|(raw, _)| Error::NotFinal(keccak256(raw)).into())
@@ -74,12 +77,14 @@ struct Held {
 /// A call with no deadline is a plain send.
 async fn answer_all(
     (admission, holds, recheck): (Arc<Admission>, Arc<Holds>, Arc<Recheck>),
+    request: Request,
     calls: Vec<Result<(Bytes, Option<Instant>)>>,
 ) -> Vec<Answer<Encoded>> {
+    let request = &request;
     let raws = calls.iter().flatten().map(|(raw, _)| raw.clone()).collect();
     let open_from = holds.backend.committed_end();
     // Boxed, so that its memory is free while the calls wait.
-    let mut sent = Box::pin(admission.send_all(raws)).await.into_iter();
+    let mut sent = Box::pin(admission.send_all(request, raws)).await.into_iter();
     let (holds, reply_bytes, sent_at) = (&holds, &AtomicUsize::new(0), Instant::now());
     let among = open_from..holds.backend.appended_end();
     let answers = calls.into_iter().map(|call| {
@@ -94,7 +99,7 @@ async fn answer_all(
             let fits = |it: &Encoded| {
                 reply_bytes.fetch_add(it.get().len(), Relaxed) <= SERVER.response_bytes
             };
-            let receipt = final_receipt(holds, hash, deadline).await.filter(fits);
+            let receipt = final_receipt(holds, request, hash, deadline).await.filter(fits);
             let receipt = receipt.map(|it| (it, Instant::now()));
             Ok(Held { raw, hash, answer: Err(Error::NotFinal(hash)), receipt })
         }
@@ -122,8 +127,16 @@ async fn rechecked(
     Ok(if stands { answer } else { Err(Error::InDoubt(hash)) }?)
 }
 
-async fn final_receipt(holds: &Holds, hash: TxHash, deadline: Instant) -> Option<Encoded> {
+async fn final_receipt(
+    holds: &Holds,
+    request: &Request,
+    hash: TxHash,
+    deadline: Instant,
+) -> Option<Encoded> {
     let call = Params::new(Some(&format!(r#"["{hash}"]"#))).into_owned();
-    let held = holds.receipt_once_final(call, has_room_to_wait().then_some(hash), |_| deadline);
+    let held =
+        holds.receipt_once_final(request, call, request.has_room_to_wait().then_some(hash), |_| {
+            deadline
+        });
     timeout_at(deadline, held).await.ok()?.ok().filter(|receipt| receipt.get() != "null")
 }

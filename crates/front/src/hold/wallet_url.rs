@@ -9,7 +9,7 @@
 use futures::FutureExt;
 use jsonrpsee::types::{ErrorCode, ErrorObject};
 use kestrel_admission::{
-    Caller,
+    Request,
     jsonrpc::{Answer, Encoded, Methods, Params, Patience},
 };
 use serde_json::value::RawValue;
@@ -32,7 +32,7 @@ const NO_FILTERS: &str = "/wallet keeps no filter of logs, since a lost reply wo
 
 pub fn add_wallet_url<Reading>(
     table: &mut Methods,
-    read: impl Fn(&str, Params) -> Reading + Clone + Send + Sync + 'static,
+    read: impl Fn(Request, &str, Params) -> Reading + Clone + Send + Sync + 'static,
 ) where
     Reading: Future<Output = Answer<Encoded>> + Send + 'static,
 {
@@ -42,20 +42,20 @@ pub fn add_wallet_url<Reading>(
         ("eth_getBlockByHash", "eth_getHeaderByHash"),
     ] {
         let read = read.clone();
-        table.add(block, move |call| match is_wallet_url() {
-            true => read(header, call).map(|it| it.map(listing_nothing)).left_future(),
-            false => read(block, call).right_future(),
+        table.add(block, move |request, call| match is_wallet_url(&request) {
+            true => read(request, header, call).map(|it| it.map(listing_nothing)).left_future(),
+            false => read(request, block, call).right_future(),
         });
     }
-    table.add(NEW_FILTER, move |call| {
-        let reading = (!is_wallet_url()).then(|| read(NEW_FILTER, call));
+    table.add(NEW_FILTER, move |request, call| {
+        let reading = (!is_wallet_url(&request)).then(|| read(request, NEW_FILTER, call));
         let code = ErrorCode::MethodNotFound.code();
         async move { reading.ok_or(ErrorObject::borrowed(code, NO_FILTERS, None))?.await }
     });
 }
 
-fn is_wallet_url() -> bool {
-    Caller::current().patient_path.is_some()
+fn is_wallet_url(request: &Request) -> bool {
+    request.patient_path.is_some()
 }
 
 /// A header as a block, which says what it leaves out. `null` stays as it is.

@@ -8,12 +8,11 @@ use std::{
 
 use futures::FutureExt;
 use kestrel_admission::{
-    Caller,
-    jsonrpc::{Answer, Encoded, Json, when_answered},
+    Request,
+    jsonrpc::{Answer, Encoded, Json},
 };
 use kestrel_rpc_types::{
-    error::{Error, LOCAL_FAULT, UNAVAILABLE},
-    staleness::{left_behind, mark_stale},
+    error::{Error, LOCAL_FAULT, UNAVAILABLE, left_behind},
     wire::{Failure, Told, Topic, json_of},
 };
 use parking_lot::Mutex;
@@ -58,15 +57,16 @@ impl Shared {
     /// `owner` is the node at which the calls' filter lives.
     pub(super) async fn read(
         &self,
+        request: &Request,
         topic: Topic,
         calls: usize,
         owner: Option<Arc<Session>>,
     ) -> Read {
         let is_for_the_page =
             matches!(&topic, Topic::Read { method, .. } if PAGE_METHODS.contains(&&**method));
-        let key = if is_for_the_page { 0 } else { Caller::current().connection_id() };
+        let key = if is_for_the_page { 0 } else { request.connection_id() };
         let topic = &Arc::new(topic);
-        let read_at = |session| self.read_at(session, topic.clone());
+        let read_at = |session| self.read_at(request, session, topic.clone());
         let cannot_tell = |answers: &Read| answers.iter().any(is_unavailable);
         let answers = self.ask_until_told(owner, key, read_at, cannot_tell).await;
         answers.unwrap_or_else(|| vec![Err(no_rpc_node().into()); calls])
@@ -95,11 +95,12 @@ impl Shared {
 
     async fn read_at(
         &self,
+        request: &Request,
         session: Arc<Session>,
         topic: Arc<Topic>,
     ) -> Option<(Read, Arc<Session>)> {
         let shown = self.shown_head.load(SeqCst);
-        let mut question = session.ask(topic).await;
+        let mut question = session.ask(request, topic).await;
         let (answers, stale_head): (Read, _) = match question.next().await? {
             Told::Read { answers, stale_head } => {
                 (answers.into_iter().map(|it| Ok(json_of(it?)?.into())).collect(), stale_head)
@@ -124,13 +125,13 @@ impl Shared {
             _ => return None,
         };
         if let Some(head) = stale_head {
-            mark_stale();
+            request.mark_stale();
             if head < shown {
                 return Some((vec![Err(left_behind().into()); answers.len()], session));
             }
         }
         if question.is_open() {
-            when_answered(|| question.end_as_delivered());
+            request.when_answered(|| question.end_as_delivered());
         }
         Some((answers, session))
     }

@@ -13,7 +13,7 @@ use futures::{
     StreamExt,
     channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded},
 };
-use kestrel_admission::{Budget, Caller, Permit, Reserve, Shape, batch_began};
+use kestrel_admission::{Budget, Permit, Request, Reserve, Shape};
 use kestrel_net::{CallError, Peer, Replies};
 use kestrel_protocol::Position;
 use kestrel_rpc_types::{
@@ -122,12 +122,11 @@ impl Session {
         Ok((session, peer.for_bulk().duplex(messages, OPENING_TIME).await?))
     }
 
-    /// Asks in the name of the current caller.
-    pub async fn ask(self: &Arc<Self>, topic: Arc<Topic>) -> Question {
+    pub async fn ask(self: &Arc<Self>, request: &Request, topic: Arc<Topic>) -> Question {
         if matches!(*topic, Topic::Read { .. } | Topic::Subscribe { .. }) {
-            return match self.unheard_bytes.take_if_free(topic.bytes()) {
-                Some(room) => self.put(topic, None, Some(room)),
-                None => Box::pin(self.ask_in_turn(topic)).await,
+            return match self.unheard_bytes.take_if_free(request, topic.bytes()) {
+                Some(room) => self.put(request, topic, None, Some(room)),
+                None => Box::pin(self.ask_in_turn(request, topic)).await,
             };
         }
         let place = match topic.bytes() {
@@ -138,10 +137,10 @@ impl Session {
                 turn.await.ok()
             }
         };
-        self.put(topic, place, None)
+        self.put(request, topic, place, None)
     }
 
-    async fn ask_in_turn(self: &Arc<Self>, topic: Arc<Topic>) -> Question {
+    async fn ask_in_turn(self: &Arc<Self>, request: &Request, topic: Arc<Topic>) -> Question {
         tokio::select! {
             biased;
             () = self.given_up.notified() => {
@@ -149,24 +148,25 @@ impl Session {
                 let (session, (_, inbox)) = (self.clone(), unbounded());
                 Question { session, id: 0, inbox, has_reached_client: false }
             }
-            room = self.unheard_bytes.take_patiently(topic.bytes()) => {
-                self.put(topic, None, Some(room))
+            room = self.unheard_bytes.take_patiently(request, topic.bytes()) => {
+                self.put(request, topic, None, Some(room))
             }
         }
     }
 
-    pub fn ask_at_once(self: &Arc<Self>, topic: Arc<Topic>) -> Question {
-        self.put(topic, None, None)
+    pub fn ask_at_once(self: &Arc<Self>, request: &Request, topic: Arc<Topic>) -> Question {
+        self.put(request, topic, None, None)
     }
 
     /// The session keeps `room`, so a client that hangs up does not free it early.
     fn put(
         self: &Arc<Self>,
+        request: &Request,
         topic: Arc<Topic>,
         place: Option<OwnedSemaphorePermit>,
         room: Option<Permit>,
     ) -> Question {
-        let (caller, (sender, inbox)) = (Caller::current(), unbounded());
+        let (sender, inbox) = unbounded();
         let can_move = !matches!(*topic, Topic::Condition { .. } | Topic::HeadAfter { .. });
         let id = {
             let state = &mut *self.state.lock();
@@ -178,8 +178,8 @@ impl Session {
             state.last_id
         };
         let (connection, batch_age) =
-            (caller.connection_id(), batch_began().map(|at| at.elapsed()));
-        let ask = Ask::Open { client: caller.client, connection, topic, batch_age };
+            (request.connection_id(), request.batch_began().map(|at| at.elapsed()));
+        let ask = Ask::Open { client: request.client, connection, topic, batch_age };
         self.outbox.send((Asked { id, ask }, place)).ok();
         Question { session: self.clone(), id, inbox, has_reached_client: false }
     }

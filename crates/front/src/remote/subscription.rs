@@ -13,7 +13,7 @@ use alloy_primitives::U64;
 use futures::FutureExt;
 use jsonrpsee::types::Params;
 use kestrel_admission::{
-    Caller,
+    Request,
     jsonrpc::{self, Answer, Push, Sink},
 };
 use kestrel_rpc_types::{
@@ -39,6 +39,7 @@ const LAGS: &str = "the rpc node behind this subscription lags; subscribe again"
 
 struct Subscription {
     shared: Arc<Shared>,
+    request: Request,
     method: String,
     params: Option<String>,
     recovery: u64,
@@ -59,6 +60,7 @@ struct Place {
 
 pub(super) async fn start(
     shared: Arc<Shared>,
+    request: Request,
     method: String,
     params: Option<String>,
 ) -> Answer<Push> {
@@ -67,6 +69,7 @@ pub(super) async fn start(
     let is_to_statuses = kind.is_ok_and(|it| it == STATUS_SUBSCRIPTION);
     let mut new = Subscription {
         shared,
+        request,
         method,
         params,
         recovery,
@@ -85,13 +88,13 @@ impl Subscription {
         let (method, params) = (self.method.clone(), self.params.clone());
         let topic = &Arc::new(Topic::Subscribe { method, params, resume_at, takes_pieces: true });
         let open = |session: Arc<Session>| async move {
-            let mut question = session.ask(topic.clone()).await;
+            let mut question = session.ask(&self.request, topic.clone()).await;
             let Told::Subscribed { first_block } = question.next().await? else { return None };
             Some((first_block.map(|it| (question, it)).map_err(Into::into), session))
         };
         let opened = self
             .shared
-            .ask_until_told(None, Caller::current().connection_id(), open, is_unavailable)
+            .ask_until_told(None, self.request.connection_id(), open, is_unavailable)
             .await;
         opened.ok_or_else(no_rpc_node)?
     }

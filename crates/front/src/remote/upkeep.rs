@@ -7,6 +7,7 @@ use std::{
 };
 
 use futures::StreamExt;
+use kestrel_admission::Request;
 use kestrel_net::Replies;
 use kestrel_node::{Ping, Slowness};
 use kestrel_protocol::{Position, Role};
@@ -148,8 +149,9 @@ impl Shared {
             let shed_at_distance = self.shed.lock().filter(|(at, _)| *at >= since).map(|it| it.1);
             let is_sending =
                 shed_at_distance.is_some() || self.judged_at.lock().is_some_and(|at| at >= since);
-            let mut question =
-                session.ask(Topic::Condition { is_sending, shed_at_distance }.into()).await;
+            let mut question = session
+                .ask(&Request::default(), Topic::Condition { is_sending, shed_at_distance }.into())
+                .await;
             let Told::Condition(mut condition) =
                 timeout(LONGEST_SILENCE, question.next()).await.ok()??
             else {
@@ -169,8 +171,11 @@ impl Shared {
     async fn watch_head(&self, session: &Arc<Session>) {
         let mut last = 0;
         self.note_head(&session.name, Some((last, Position(0))));
-        while let Some(Told::Head { number, end }) =
-            session.ask(Topic::HeadAfter { number: last }.into()).await.next().await
+        while let Some(Told::Head { number, end }) = session
+            .ask(&Request::default(), Topic::HeadAfter { number: last }.into())
+            .await
+            .next()
+            .await
         {
             self.note_head(&session.name, Some((number, end)));
             last = number;

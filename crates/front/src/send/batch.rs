@@ -16,7 +16,7 @@ use futures::{
     future::join_all,
     stream::{BoxStream, FuturesOrdered},
 };
-use kestrel_admission::{Permit, Ticket};
+use kestrel_admission::{Permit, Request, Ticket};
 use kestrel_protocol::TxHash;
 use kestrel_rpc_types::{
     backend::Counted,
@@ -40,6 +40,7 @@ const LAST_ROUND_TIME: Duration = Duration::from_secs(3);
 
 pub struct Batch<'a> {
     pub admission: &'a Admission,
+    pub request: &'a Request,
     /// Whether its caller has lately had sends shed.
     pub is_crowded: bool,
     /// Whatever is undecided by then is in doubt.
@@ -174,7 +175,7 @@ impl<'a> Batch<'a> {
     async fn ask(&self, step: Step, cases: &mut [&mut Case], deadline: Instant) -> Option<Counted> {
         let cases = cases.iter_mut().map(|case| &mut **case).filter(|case| step.concerns(case));
         let cases = Some(Vec::from_iter(cases)).filter(|it| !it.is_empty())?;
-        self.admission.backend.judge(step, cases, deadline).await
+        self.admission.backend.judge(self.request, step, cases, deadline).await
     }
 
     async fn in_time<T>(&self, step: impl Future<Output = T>) -> Option<T> {

@@ -12,7 +12,7 @@ use std::{
 };
 
 use alloy_primitives::Bytes;
-use kestrel_admission::{Budget, Permit, Reserve};
+use kestrel_admission::{Budget, Caller, Permit, Reserve};
 use kestrel_net::batcher::{Batcher, Pace, Paced, Shape};
 use kestrel_rpc_types::{
     backend::Backend,
@@ -68,8 +68,13 @@ impl Checker {
         Self { backend, turns, groups, groups_in_check: 0.into(), lone, lone_pace }
     }
 
-    pub async fn wait_for_turn(&self, units: usize, until: Instant) -> Option<Permit> {
-        self.turns.take_until(units, until).await.ok()
+    pub async fn wait_for_turn(
+        &self,
+        caller: &Caller,
+        units: usize,
+        until: Instant,
+    ) -> Option<Permit> {
+        self.turns.take_until(caller, units, until).await.ok()
     }
 
     pub async fn check(&self, raws: &[Bytes], turn: Permit) -> Option<Vec<Check>> {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kestrel_admission::{Budget, Reserve, Shape};
+use kestrel_admission::{Budget, Caller, Reserve, Shape};
 use kestrel_rpc_types::{
     error::{Error, Result, Shed},
     limits::{FREE_REJECTIONS, REJECTIONS_PER_S, SEND_TIME, SEND_UNIT_BYTES},
@@ -26,7 +26,12 @@ impl RejectionPace {
     }
 
     /// Returns when a request may have its answers. Each comes with its send's length.
-    pub async fn wait_after<T>(&self, answers: &[Result<T>], bytes: impl Iterator<Item = usize>) {
+    pub async fn wait_after<T>(
+        &self,
+        caller: &Caller,
+        answers: &[Result<T>],
+        bytes: impl Iterator<Item = usize>,
+    ) {
         let rejected = bytes.zip(answers).filter(|(_, it)| match it {
             Err(Error::Overloaded(_, why)) => *why == Shed::Unjudged,
             answer => matches!(answer, Err(Error::Rejected(_))),
@@ -34,7 +39,7 @@ impl RejectionPace {
         let units = rejected.map(|(bytes, _)| bytes.div_ceil(SEND_UNIT_BYTES).max(1));
         let count = units.sum::<usize>().saturating_sub(FREE_REJECTIONS) as u32;
         if count > 0 {
-            let _turn = self.0.take_patiently(1).await;
+            let _turn = self.0.take_patiently(caller, 1).await;
             tokio::time::sleep(Duration::from_secs(1) * count / REJECTIONS_PER_S).await;
         }
     }
@@ -58,7 +63,8 @@ mod tests {
     async fn rejections_share_one_rate_and_a_few_mistakes_never_wait() {
         let (pace, start) = (RejectionPace::new(), Instant::now());
         let timed = async |answers: Vec<Result<()>>| {
-            pace.wait_after(&answers, std::iter::repeat(2 * SEND_UNIT_BYTES)).await;
+            pace.wait_after(&Caller::default(), &answers, std::iter::repeat(2 * SEND_UNIT_BYTES))
+                .await;
             start.elapsed().as_millis() / 100
         };
         let flood = || answers(0, FREE_REJECTIONS / 2 + REJECTIONS_PER_S as usize / 4);

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_admission::{Caller, Client, Recent};
+use kestrel_admission::{Client, Recent, Request};
 use kestrel_rpc_types::backend::Backend;
 use parking_lot::Mutex;
 use tokio::time::sleep_until;
@@ -29,19 +29,19 @@ impl SendersHead {
         Self { backend, senders: Mutex::default() }
     }
 
-    pub(super) fn note_send(&self) {
-        self.senders.lock().insert(Caller::current().client, Instant::now());
+    pub(super) fn note_send(&self, request: &Request) {
+        self.senders.lock().insert(request.client, Instant::now());
     }
 
     /// The head's number for a read that would otherwise fail, if it came beside a send.
-    pub async fn for_read(&self, arrived: Instant) -> Option<u64> {
-        let client = Caller::current().client;
+    pub async fn for_read(&self, request: &Request, arrived: Instant) -> Option<u64> {
+        let client = request.client;
         let has_sent =
             || self.senders.lock().get(&client).is_some_and(|at| at + TOGETHER > arrived);
         if !has_sent() {
             sleep_until((arrived + TOGETHER).into()).await;
         }
         (self.backend.can_judge() && has_sent()).then_some(())?;
-        self.backend.name_trusted_head().await
+        self.backend.name_trusted_head(request).await
     }
 }

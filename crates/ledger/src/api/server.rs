@@ -1,6 +1,7 @@
 //! Puts the methods behind HTTP and WebSocket, and finds out who is calling.
 
 use std::{
+    ops::Deref,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -9,7 +10,7 @@ use alloy_primitives::{B256, map::B256Map};
 use futures::{FutureExt, future::BoxFuture};
 use jsonrpsee::types::{ErrorObjectOwned, Params};
 use kestrel_admission::{
-    Budget, Caller, Client,
+    Budget, Caller, Client, Request,
     jsonrpc::{Methods, Service, Tokens},
 };
 use kestrel_net::Net;
@@ -53,8 +54,14 @@ pub struct Holder {
     pub may_write: bool,
 }
 
-/// What every method shares.
+/// The API, as one call sees it.
 pub struct Api {
+    shared: Arc<Shared>,
+    pub request: Request,
+}
+
+/// What every call shares.
+pub struct Shared {
     pub net: Net,
     pub replica: Replica<Ledger>,
     pub genesis_config: Arc<GenesisConfig>,
@@ -81,7 +88,7 @@ pub fn router(
     reader: Arc<Reader>,
     keys: Arc<ServiceKeys>,
 ) -> kestrel_admission::Site {
-    let api = Arc::new(Api {
+    let shared = Arc::new(Shared {
         net: net.clone(),
         replica: replica.clone(),
         genesis_config: genesis_config.clone(),
@@ -105,6 +112,7 @@ pub fn router(
             waiting: Budget::new(ARCHIVE_WAITERS),
         },
     });
+    let api = Arc::new(Api { shared, request: Request::default() });
     let service =
         Service { methods: methods(&api), limits: TRANSPORT, tokens: Some(api), losable: COMMIT };
     service.site(settings, net)
@@ -150,7 +158,9 @@ fn methods(api: &Arc<Api>) -> Methods {
     });
     methods.if_withheld(ACTIVATE, |_| ());
     let api = api.clone();
-    methods.add_subscription(UPDATES, move |params| subscription::open(api.clone(), params));
+    methods.add_subscription(UPDATES, move |request, params| {
+        subscription::open(api.serving(request.for_subscription()), params)
+    });
     methods
 }
 
@@ -166,10 +176,10 @@ fn register<F: Future<Output = Answer> + Send + 'static>(
         false => Histogram::noop(),
     };
     let api = api.clone();
-    methods.add(name, move |params| {
-        let (api, timer, start) = (api.clone(), timer.clone(), Instant::now());
+    methods.add(name, move |request, params| {
+        let (api, timer, start) = (api.serving(request), timer.clone(), Instant::now());
         async move {
-            let answer = method(api.clone(), Credential::current()?, params).await;
+            let answer = method(api.clone(), Credential::of(&api.request)?, params).await;
             timer.record(start.elapsed());
             Ok(answer.inspect(|result| api.spent.count(result.get().len()))?)
         }
@@ -177,8 +187,8 @@ fn register<F: Future<Output = Answer> + Send + 'static>(
 }
 
 impl Credential {
-    pub fn current() -> Result<Self, Error> {
-        match Caller::current().client {
+    pub fn of(caller: &Caller) -> Result<Self, Error> {
+        match caller.client {
             Client::Token(hash) => Ok(Self(hash.into())),
             _ => Err(CommandError::Unauthenticated.into()),
         }
@@ -221,7 +231,19 @@ impl Seen {
     }
 }
 
+impl Deref for Api {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.shared
+    }
+}
+
 impl Api {
+    fn serving(&self, request: Request) -> Arc<Self> {
+        Arc::new(Self { shared: self.shared.clone(), request })
+    }
+
     /// The token's holder as this replica has it, which may be out of date.
     fn holder(&self, Credential(hash): Credential) -> Result<Holder, Error> {
         self.replica.read(|ledger, _| {
@@ -329,6 +351,6 @@ impl Api {
         let read = move |tables: &dyn ReadTables| {
             read(tables, &replica.read(|ledger, _| ledger.registry().clone()))
         };
-        Ok(self.reader.read(Some(&self.turns), read).await?)
+        Ok(self.reader.read(Some((&self.turns, &self.request)), read).await?)
     }
 }

@@ -41,7 +41,7 @@ struct Subscription {
 }
 
 pub async fn open(api: Arc<Api>, params: Params<'static>) -> Result<Push, ErrorObjectOwned> {
-    let credential = Credential::current()?;
+    let credential = Credential::of(&api.request)?;
     let caller = api.admit(credential, |party| Read::GetUpdates.allows(party)).await?;
     // All of a party's tokens count as one client.
     let client = Client::Token(keccak256(api.registry().name(caller)).0);
@@ -100,7 +100,7 @@ impl Subscription {
                 if updates.is_empty() {
                     // The socket's other subscriptions do not wait for the archive.
                     drop(turn);
-                    _fetched = Some(api.old_updates.take_patiently(1).await);
+                    _fetched = Some(api.old_updates.take_patiently(&api.request, 1).await);
                     let read = api.history(move |it, _| recent.read(UPDATES_PER_NOTIFICATION, it));
                     updates = read.await?;
                     turn = sink.turn().await;
@@ -128,7 +128,10 @@ impl Subscription {
         if recent.is_in_memory() {
             return recent.read(UPDATES_PER_NOTIFICATION, &self.api.replica.view());
         }
-        let (turn, reader) = (self.api.turns.disk.take_patiently(1).await, self.api.reader.clone());
+        let (turn, reader) = (
+            self.api.turns.disk.take_patiently(&self.api.request, 1).await,
+            self.api.reader.clone(),
+        );
         let reading = blocking(move || {
             let _turn = turn;
             reader.read_here(|tables| recent.read(UPDATES_PER_NOTIFICATION, tables))

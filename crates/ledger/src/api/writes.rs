@@ -152,7 +152,7 @@ impl Api {
     pub async fn commit(&self, credential: Credential, params: Params<'static>) -> Answer {
         self.admit(credential, |party| party == Party::Builder).await?;
         // A full block is too much to parse on a socket's thread.
-        let turn = self.turns.disk.take_patiently(1).await;
+        let turn = self.turns.disk.take_patiently(&self.request, 1).await;
         let parsing = blocking(move || {
             let _turn = turn;
             submission(Fields::new(&params)?)

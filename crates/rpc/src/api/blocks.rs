@@ -88,7 +88,7 @@ async fn block(api: Arc<Api>, params: Params, naming: Naming) -> Answer<Encoded>
     let mut args = Args::new(&params);
     let id = naming(&mut args)?;
     let is_full = args.optional("hydratedTransactions")?.unwrap_or(false);
-    if let Some(reply) = api.block_replies.get(&api.blocks, id, is_full).await {
+    if let Some(reply) = api.block_replies.get(&api, id, is_full).await {
         return Ok(reply?);
     }
     Ok(api.work(move |blocks: &Blocks| read_block(blocks, id, is_full)).await?.into())
@@ -105,12 +105,8 @@ pub struct Replies {
 
 impl Replies {
     /// `None` for any other block.
-    async fn get(
-        &self,
-        blocks: &Arc<Blocks>,
-        id: BlockId,
-        is_full: bool,
-    ) -> Option<Result<Encoded>> {
+    async fn get(&self, api: &Api, id: BlockId, is_full: bool) -> Option<Result<Encoded>> {
+        let blocks = &api.blocks;
         let view = blocks.view();
         let live = match id {
             BlockId::Number(BlockNumberOrTag::Pending) => None,
@@ -129,7 +125,9 @@ impl Replies {
             let memo = self.full[number as usize % SHARED_BLOCKS].clone();
             Some(match memo.if_made(number).await {
                 Some(reply) => Ok(reply),
-                None => blocks.workers.run(move || memo.get_blocking(number, make)).await,
+                None => {
+                    blocks.workers.run(&api.request, move || memo.get_blocking(number, make)).await
+                }
             })
         } else {
             None
@@ -189,7 +187,7 @@ async fn header(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<
         let header = render::header(&block.summary);
         if block.is_final { json(&header) } else { render::unmined(&header) }.map(Some)
     };
-    api.blocks.read(read).await
+    api.blocks.read(&api.request, read).await
 }
 
 async fn count(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<U64>> {
@@ -197,7 +195,7 @@ async fn count(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<U
     let count = move |blocks: &Blocks| {
         Ok(blocks.block(&blocks.view(), id)?.map(|block| U64::from(block.summary.included)))
     };
-    api.blocks.read(count).await
+    api.blocks.read(&api.request, count).await
 }
 
 async fn at(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<Transaction>> {
@@ -209,7 +207,7 @@ async fn at(api: Arc<Api>, params: Params, naming: Naming) -> Result<Option<Tran
         let block = block.filter(|block| index < block.summary.included as usize);
         block.map(|block| placed(&block, index as u32, &block.outcome(index as u32)?)).transpose()
     };
-    api.blocks.read(read).await
+    api.blocks.read(&api.request, read).await
 }
 
 async fn block_receipts(api: Arc<Api>, params: Params) -> Result<Json> {
@@ -237,20 +235,20 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Option<Transaction
             outcome => placed(&block, index, &outcome),
         },
     };
-    api.statuses.find_tx(hash, render).await
+    api.statuses.find_tx(&api.request, hash, render).await
 }
 
 /// `null` also says that no other transaction has finally spent its nonce, since viem would return
 /// that one's receipt as this one's.
 async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<Json>> {
-    let is_current = api.head_check.before_read().await?;
+    let is_current = api.head_check.before_read(&api.request).await?;
     let hash: TxHash = Args::new(&params).required("transactionHash")?;
     let mut found = find_receipt(&api, hash).await?;
     if let (false, Some(Receipt::Open { sender, .. })) = (is_current, &found) {
         // Whatever blocks this node lacks, only a transaction in the log can have taken the nonce.
         let (api, sender) = (&api, *sender);
         let has_no_rival = |_| async move {
-            api.barrier.read_log().await.is_ok()
+            api.barrier.read_log(&api.request).await.is_ok()
                 && api.txs.open.sender(sender).is_none_or(|it| !it.may_have_rivals)
         };
         Box::pin(api.head_check.reach_shown(has_no_rival)).await?;
@@ -281,7 +279,7 @@ async fn find_receipt(api: &Api, hash: TxHash) -> Result<Option<Receipt>> {
         }
         FoundTx::Open(open) => Ok(Receipt::Open { sender: open.tx.sender, nonce: open.tx.nonce }),
     };
-    match api.statuses.find_tx(hash, render).await? {
+    match api.statuses.find_tx(&api.request, hash, render).await? {
         Some(Receipt::Open { sender, nonce }) if nonce < head.account(sender).nonce => {
             Err(Error::NonceLost(hash))
         }

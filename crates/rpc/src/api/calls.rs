@@ -12,7 +12,6 @@ use kestrel_rpc_types::{
     error::{Error, Result},
     limits::{CHECK_LEGS_TIME, SMALL_RESULT_BYTES},
     rejection::Rejection,
-    staleness::mark_stale,
 };
 
 use super::{
@@ -51,7 +50,7 @@ async fn estimate_gas(api: Arc<Api>, params: Params) -> Result<U64> {
     {
         return api.check_legs(id, estimate.legs, 0).await.map(|()| U64::from(estimate.gas));
     }
-    api.after_check(id, Box::pin(api.estimate(request, id))).await.map(U64::from)
+    Box::pin(api.after_check(id).await?.estimate(request, id)).await.map(U64::from)
 }
 
 async fn access_list(api: Arc<Api>, params: Params) -> Result<Json> {
@@ -93,7 +92,7 @@ impl Api {
 
     /// Fails if the chain would refuse this sender's next transaction without running it.
     async fn check_sender(&self, from: Address, tip: u128) -> Result<()> {
-        let end = self.barrier.log_end().await?;
+        let end = self.barrier.log_end(&self.request).await?;
         self.catch_up(end).await?;
         let sender = self.pending_reads.account(from, end).await?;
         let nonce = sender.account.nonce;
@@ -112,11 +111,11 @@ impl Api {
     ) -> Result<()> {
         let bytes = kept_bytes + legs.len() * LEG_BYTES;
         let is_large = !legs.is_empty() && bytes > SMALL_RESULT_BYTES;
-        let room = is_large.then(|| self.results.try_take(bytes));
+        let room = is_large.then(|| self.results.try_take(&self.request, bytes));
         let _room = room.transpose().or(Err(super::NO_ROOM_FOR_RESULT))?;
         match self.leg_check(id).ask(legs, CHECK_LEGS_TIME).await {
             Some(checked) => checked.map_err(Error::LegDenied)?,
-            None => mark_stale(),
+            None => self.request.mark_stale(),
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ use kestrel_rpc_types::{
 };
 use kestrel_view::read::{barrier::BEHIND, forecaster::Outlooks, pending::PendingAccount};
 
-use super::Api;
+use super::{Api, Shared};
 
 /// A read waits for this many cuts, and this much longer for execution to get through the last.
 const CUTS: u32 = 2;
@@ -159,7 +159,7 @@ impl Api {
 
     /// The transactions before `end` that `subjects` depend on by name.
     async fn awaited(&self, subjects: &Subjects, end: Position) -> Result<Vec<Awaited>> {
-        let (Self { blocks, txs, sync, .. }, mut awaited) = (self, Vec::new());
+        let (Shared { blocks, txs, sync, .. }, mut awaited) = (&**self, Vec::new());
         for &address in subjects.senders.iter().chain(&subjects.code) {
             let sealed_nonce = || blocks.view().tip().block.account(address).nonce;
             let changes = txs.open.code_changes.of(address, sealed_nonce).into_iter();

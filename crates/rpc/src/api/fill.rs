@@ -75,6 +75,7 @@ async fn gas_and_nonce(api: &Api, request: &CallRequest, nonce: Option<u64>) -> 
     if let Some(named) = request.gas.zip(nonce) {
         return Ok(named);
     }
+    let api = api.after_check(BlockId::pending()).await?;
     let nonce = async {
         match nonce {
             Some(nonce) => Ok(nonce),
@@ -87,7 +88,7 @@ async fn gas_and_nonce(api: &Api, request: &CallRequest, nonce: Option<u64>) -> 
             None => api.estimate(request.clone(), BlockId::pending()).await,
         }
     };
-    api.after_check(BlockId::pending(), Box::pin(async { tokio::try_join!(gas, nonce) })).await
+    Box::pin(async { tokio::try_join!(gas, nonce) }).await
 }
 
 /// The transaction's type, and the request with its prices filled in.

@@ -12,7 +12,7 @@ use std::{
 
 use alloy_primitives::{U128, keccak256, map::HashMap};
 use alloy_rpc_types_eth::Filter;
-use kestrel_admission::{Caller, Client, Permit, jsonrpc::when_answered};
+use kestrel_admission::{Client, Permit};
 use kestrel_net::Net;
 use kestrel_node::{Node, data_dir::DataIdentity};
 use kestrel_protocol::Role;
@@ -33,7 +33,7 @@ use self::{
     saved::{Cursor, Folder, Place, Terms},
     spare::{Entry, Spare},
 };
-use super::{Api, Args, Json, Methods, Need, Params, json, logs, watch_bytes};
+use super::{Api, Args, Json, Methods, Need, Params, Shared, json, logs, watch_bytes};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A poll begins no further old block after this. viem gives up on a call after 10 s.
@@ -53,7 +53,7 @@ pub fn register(methods: &mut Methods) {
         |_| Need::Any,
         |api, _| async move {
             api.filters.expire();
-            let watch = api.watchers.watch(Interest::arrivals())?;
+            let watch = api.watchers.watch(&api.request, Interest::arrivals())?;
             api.install(None, Some(watch))
         },
     );
@@ -116,7 +116,7 @@ impl Api {
         let starts_at_head = logs.is_some() && start(head + 1)? != place.next;
         let terms = Terms {
             id: id::new(self.filters.net.name(), recovery, starts_at_head),
-            client: Caller::current().client,
+            client: self.request.client,
             logs,
             unsure_before: 0,
         };
@@ -130,7 +130,9 @@ impl Api {
         self.filters.insert(terms, arrivals, cursor, room);
         Ok(id)
     }
+}
 
+impl Shared {
     /// Installs the filters that an earlier run saved, which fitted the node then.
     pub(super) fn load_filters(&self) {
         let filters = &self.filters;
@@ -312,9 +314,12 @@ async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
     let Ok(turn) = filter.turn.clone().try_lock_owned() else { return json(&[(); 0]) };
     // A check that begins after a recovery, and passes, shows that it undid none of this node's blocks.
     let heard_of = api.sync.data.recovery();
-    let outlasted = api.head_check.before_read().await?.then_some(heard_of);
+    let outlasted = api.head_check.before_read(&api.request).await?.then_some(heard_of);
     let (polled, from) = (filter.clone(), filter.cursor.lock().place());
-    let found = api.blocks.work(move |blocks: &Blocks| polled.changes(blocks, from.next)).await?;
+    let found = api
+        .blocks
+        .work(&api.request, move |blocks: &Blocks| polled.changes(blocks, from.next))
+        .await?;
     let Some((changes, next)) = found else {
         api.filters.end(filter.terms.id);
         return Err(api.filters.missing(filter.terms.id));
@@ -323,7 +328,7 @@ async fn poll(api: Arc<Api>, params: Params) -> Result<Json> {
     has_changes.then(|| filter.cursor.lock().put_in_doubt());
     let (has_given, recovery) = (from.has_given || has_changes, outlasted.unwrap_or(from.recovery));
     let poll = Poll { filter, place: from, _turn: turn };
-    when_answered(move || poll.end_at(Place { next, has_given, recovery }));
+    api.request.when_answered(move || poll.end_at(Place { next, has_given, recovery }));
     Ok(changes)
 }
 

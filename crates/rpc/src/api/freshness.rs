@@ -49,7 +49,7 @@ impl Need {
 impl Api {
     /// Waits until this node's head will do for a read that has just arrived.
     pub(super) async fn await_head(&self, need: impl FnOnce() -> Need) -> Result<()> {
-        match self.head_check.before_read().await? {
+        match self.head_check.before_read(&self.request).await? {
             true => Ok(()),
             false => Box::pin(self.await_head_without_harrowgate(need())).await,
         }
@@ -65,7 +65,7 @@ impl Api {
             // A node that reaches neither its peers nor the log is the one that is cut off.
             Need::NewestKnown => {
                 let may_do_without = |it| async move {
-                    it == Unheard::OldNodes || self.barrier.log_end().await.is_ok()
+                    it == Unheard::OldNodes || self.barrier.log_end(&self.request).await.is_ok()
                 };
                 self.head_check.reach_shown(may_do_without).await
             }
@@ -84,7 +84,7 @@ impl Api {
 
 /// What the headers say, for a WebSocket or a library that hides them.
 async fn check_head(api: Arc<Api>, _: Params) -> Result<Value> {
-    let is_current = api.head_check.wait().await;
+    let is_current = api.head_check.wait(&api.request).await;
     Ok(json!({
         "stale": !is_current,
         "number": U64::from(api.blocks.head_number()),

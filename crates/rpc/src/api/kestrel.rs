@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Instant};
 use alloy_primitives::U64;
 use kestrel_protocol::{BlockHash, TxHash};
 use kestrel_rpc_types::{
-    error::Result, methods::STATUS, staleness::left_behind, status::StatusReply,
+    error::{Result, left_behind},
+    methods::STATUS,
+    status::StatusReply,
 };
 use kestrel_view::{
     load::Load,
@@ -18,7 +20,7 @@ use kestrel_view::{
 };
 use serde_json::{Value, json};
 
-use super::{Api, Args, Methods, Need, Params};
+use super::{Api, Args, Methods, Need, Params, Shared};
 
 pub fn register(methods: &mut Methods) {
     methods.add_grouped(STATUS, "transactionHash", transaction_statuses);
@@ -33,10 +35,10 @@ async fn transaction_statuses(
     hashes: Vec<TxHash>,
 ) -> Vec<Result<Option<StatusReply>>> {
     // Without Harrowgate an open status is `unknown`, which is true even at a node that lacks a block.
-    if api.head_check.before_read().await.is_err() && !api.sync.is_harrowgate_away() {
+    if api.head_check.before_read(&api.request).await.is_err() && !api.sync.is_harrowgate_away() {
         return hashes.iter().map(|_| Err(left_behind())).collect();
     }
-    let statuses = api.statuses.statuses(&hashes).await.into_iter();
+    let statuses = api.statuses.statuses(&api.request, &hashes).await.into_iter();
     statuses.map(|status| Ok(status?.map(|status| status.reply(None)))).collect()
 }
 
@@ -47,11 +49,11 @@ async fn block_status(api: Arc<Api>, params: Params) -> Result<Option<Value>> {
         let status = known_block_status(blocks, &sync, &load, hash)?;
         Ok(status.map(|status| json!({ "status": status })))
     };
-    let mut status = api.blocks.read(known.clone()).await?;
+    let mut status = api.blocks.read(&api.request, known.clone()).await?;
     if status.is_none() {
         // The client may have heard of the block from a node that is a moment ahead.
-        api.barrier.catch_up().await?;
-        status = api.blocks.read(known).await?;
+        api.barrier.catch_up(&api.request).await?;
+        status = api.blocks.read(&api.request, known).await?;
     }
     Ok(status)
 }
@@ -78,7 +80,7 @@ fn known_block_status(
 }
 
 fn pipeline(api: &Api) -> Value {
-    let Api { blocks, txs, load, .. } = api;
+    let Shared { blocks, txs, load, .. } = &**api;
     let view = blocks.view();
     let (reading, blocks_discarded, proofs_ordered) = {
         let health = load.pipeline.lock();

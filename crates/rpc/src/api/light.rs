@@ -8,13 +8,13 @@
 use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::Address;
+use kestrel_admission::Request;
 use kestrel_chain::{CallOutput, CallRequest, PendingState, StateView};
 use kestrel_net::batcher::{Batcher, Full, Paced, Shape};
 use kestrel_rpc_types::{
     cpu::{quarter_of_cores, within},
     error::{Error, Result},
     limits::{CATCH_UP_TIME, QUEUED_LOOKUPS},
-    staleness::mark_stale,
 };
 use kestrel_view::{
     follow::progress::Progress,
@@ -112,11 +112,13 @@ impl Rounds {
 
 impl Sources {
     async fn read(&self, senders: Vec<Address>) -> Result<Option<(Vec<PendingAccount>, States)>> {
+        // A round serves many callers, and leaves it to the general way to mark their replies.
+        let round = &Request::default();
         let executed = async {
-            let end = self.barrier.log_end().await?;
+            let end = self.barrier.log_end(round).await?;
             self.progress.reach_while_moving(end, CATCH_UP_TIME).await.then_some(end).ok_or(BEHIND)
         };
-        let (is_current, end) = tokio::join!(self.head_check.before_read(), executed);
+        let (is_current, end) = tokio::join!(self.head_check.before_read(round), executed);
         if !is_current? {
             return Ok(None);
         }
@@ -165,7 +167,7 @@ impl Api {
         let Some(_thread) = self.rounds.thread().await else { return Ok(None) };
         let estimate = match is_partial {
             false => estimate_on(&states.pending, request),
-            true => states.estimate_on_forecast(request).inspect(|_| mark_stale()),
+            true => states.estimate_on_forecast(request).inspect(|_| self.request.mark_stale()),
         };
         Ok(estimate.map(|estimate| (account.nonce, estimate)))
     }

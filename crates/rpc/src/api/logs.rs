@@ -87,11 +87,12 @@ pub async fn search_all(api: &Api, filter: Arc<Filter>) -> Result<Json> {
             progress.check_limits()?;
             Ok((json(&logs)?, progress))
         };
-        let (list, progress) = api.blocks.work(step).await?;
+        let (list, progress) = api.blocks.work(&api.request, step).await?;
         if progress.next > progress.last {
             break list;
         }
-        let room = api.results.try_take(list.get().len()).or(Err(NO_ROOM_FOR_RESULT))?;
+        let room =
+            api.results.try_take(&api.request, list.get().len()).or(Err(NO_ROOM_FOR_RESULT))?;
         lists.push((list, room));
         so_far = Some(progress);
     };
@@ -103,7 +104,7 @@ pub async fn search_all(api: &Api, filter: Arc<Filter>) -> Result<Json> {
         let items = |list| serde_json::from_str::<Vec<&RawValue>>(list).expect("it is a list");
         json(&Vec::from_iter(lists.map(|list| list.get()).flat_map(items)))
     };
-    api.blocks.workers.run(join).await
+    api.blocks.workers.run(&api.request, join).await
 }
 
 /// How far a search has got.

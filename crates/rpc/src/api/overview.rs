@@ -8,7 +8,7 @@ use super::Methods;
 use crate::page::{RollCall, Timeline};
 
 pub fn register(methods: &mut Methods, net: &Net) {
-    let timeline = Timeline::spawn(&methods.api.blocks, methods.api.sync.progress.clone());
+    let timeline = Timeline::spawn(&methods.shared.blocks, methods.shared.sync.progress.clone());
     let roll_call = RollCall::new(net.clone());
     let name = net.name().to_owned();
     methods.add_unchecked("kestrel_getOverview", move |api, _| {

@@ -10,10 +10,7 @@ use std::sync::Arc;
 use alloy_eips::BlockId;
 use kestrel_chain::Simulator;
 use kestrel_past::Moment;
-use kestrel_rpc_types::{
-    error::{Error, Flaw, Result},
-    staleness::mark_stale,
-};
+use kestrel_rpc_types::error::{Error, Flaw, Result};
 use kestrel_view::read::{blocks::Blocks, reach::Source};
 
 use self::{
@@ -38,7 +35,7 @@ async fn simulate(api: Arc<Api>, params: Params) -> Result<Json> {
         };
         api.try_on_states(id, subjects, may_lack_a_transaction, simulate).await?.first
     } else {
-        let number = finalized_number(&api.blocks, id).await?;
+        let number = finalized_number(&api, id).await?;
         let leg_check = api.leg_check_after(number);
         let simulate = move |blocks: &Blocks| {
             let run = |simulator: Simulator| Simulation::new(simulator, &plan, &leg_check).run();
@@ -51,10 +48,10 @@ async fn simulate(api: Arc<Api>, params: Params) -> Result<Json> {
                 run(Simulator::after_past(state, hash, plan.validates))
             })
         };
-        api.blocks.work(simulate).await?
+        api.blocks.work(&api.request, simulate).await?
     };
     if simulated.has_unchecked_legs {
-        mark_stale();
+        api.request.mark_stale();
     }
     Ok(simulated.reply)
 }

@@ -16,10 +16,8 @@ use kestrel_rpc_types::{
     cpu::within,
     error::{Error, Result},
     limits::PROOF_SLOTS,
-    staleness::mark_stale,
 };
 use kestrel_view::read::{
-    barrier::knowing_end,
     blocks::Blocks,
     pending::{PendingAccount, PendingCopy},
     reach::Source,
@@ -44,19 +42,19 @@ pub fn register(methods: &mut Methods) {
 }
 
 /// The number of the finalized block whose state is about to be read.
-pub async fn finalized_number(blocks: &Arc<Blocks>, id: BlockId) -> Result<u64> {
+pub async fn finalized_number(api: &Api, id: BlockId) -> Result<u64> {
     let find = move |blocks: &Blocks| blocks.finalized_number(&blocks.view(), id);
-    let number = blocks.read(find).await?.ok_or(Error::NoBlock)?;
-    blocks.await_state(number).await;
+    let number = api.blocks.read(&api.request, find).await?.ok_or(Error::NoBlock)?;
+    api.blocks.await_state(number).await;
     Ok(number)
 }
 
 /// A proof needs the trie, which only memory has. `pending` gives the tip.
-async fn block_with_trie(blocks: &Arc<Blocks>, id: BlockId) -> Result<Arc<Block>> {
+async fn block_with_trie(api: &Api, id: BlockId) -> Result<Arc<Block>> {
     if id.is_pending() {
-        return Ok(blocks.view().tip().block.clone());
+        return Ok(api.blocks.view().tip().block.clone());
     }
-    let (number, view) = (finalized_number(blocks, id).await?, blocks.view());
+    let (number, view) = (finalized_number(api, id).await?, api.blocks.view());
     let live = view.finalized(number).ok_or_else(|| {
         let oldest = view.oldest_number();
         Error::Unavailable(format!(
@@ -68,26 +66,28 @@ async fn block_with_trie(blocks: &Arc<Blocks>, id: BlockId) -> Result<Arc<Block>
 }
 
 /// It takes a worker only if the block has left memory.
-async fn finalized_account(blocks: &Arc<Blocks>, id: BlockId, at: Address) -> Result<AccountView> {
-    let moment = Moment::After(finalized_number(blocks, id).await?);
-    blocks.read(move |blocks: &Blocks| blocks.read_at(moment, |state| Ok(state.account(at)))).await
+async fn finalized_account(api: &Api, id: BlockId, at: Address) -> Result<AccountView> {
+    let moment = Moment::After(finalized_number(api, id).await?);
+    api.blocks
+        .read(&api.request, move |blocks: &Blocks| {
+            blocks.read_at(moment, |state| Ok(state.account(at)))
+        })
+        .await
 }
 
 impl Api {
-    /// Runs the `reads` for a nonce or an estimate after the check of the head. The pending block needs the log's end too,
-    /// and the two are asked for together, since each takes a round trip.
-    pub(super) async fn after_check<T>(
-        &self,
-        id: BlockId,
-        reads: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        if !id.is_pending() {
+    /// Checks the head for a nonce or an estimate, and gives the point to read from. The pending block
+    /// needs the log's end too, and the two are asked for together, since each takes a round trip.
+    pub(super) async fn after_check(&self, id: BlockId) -> Result<Arc<Self>> {
+        let mut point = self.request.point;
+        if id.is_pending() {
+            let asking = self.barrier.log_end(&self.request);
+            point.log_end =
+                Some(tokio::try_join!(self.await_head(|| Need::NewestKnown), asking)?.1);
+        } else {
             self.await_head(|| Need::Block(id)).await?;
-            return reads.await;
         }
-        let ((), end) =
-            tokio::try_join!(self.await_head(|| Need::NewestKnown), self.barrier.log_end())?;
-        knowing_end(end, reads).await
+        Ok(self.shared.serving(self.request.reading_from(point)))
     }
 
     /// Runs `read` on a worker's thread against a block's state, or the pending block's for
@@ -112,11 +112,11 @@ impl Api {
         read: impl Fn(&dyn StateView) -> Result<T> + Send + Sync + 'static,
     ) -> Result<Tried<T>> {
         if !id.is_pending() {
-            let moment = Moment::After(finalized_number(&self.blocks, id).await?);
+            let moment = Moment::After(finalized_number(self, id).await?);
             let read = move |blocks: &Blocks| blocks.read_at(moment, &read).map(Tried::once);
-            return self.blocks.work(read).await;
+            return self.blocks.work(&self.request, read).await;
         }
-        let (read, end) = (Arc::new(read), self.barrier.log_end().await?);
+        let (read, end) = (Arc::new(read), self.barrier.log_end(&self.request).await?);
         let attempt = async || {
             let (tried, is_partial) = self.try_on_pending(&subjects, end, read.clone()).await?;
             // Stock clients ignore the stale mark, and would take a failure for the transaction's own.
@@ -131,7 +131,7 @@ impl Api {
         let (Tried { first, second }, is_partial) =
             answer.ok_or_else(|| unrun("some sender", "waits for Harrowgate"))?;
         if is_partial {
-            mark_stale();
+            self.request.mark_stale();
         }
         Ok(Tried { first: first?, second: second.transpose()? })
     }
@@ -147,7 +147,7 @@ impl Api {
         let on_judged = || {
             let (pending, read) = (self.pending.clone(), read.clone());
             let (asked_at, now_ms) = (Instant::now(), self.sync.progress.unix_ms());
-            self.blocks.workers.run(move || {
+            self.blocks.workers.run(&self.request, move || {
                 let PendingCopy { state, is_partial } = pending.snapshot(asked_at, now_ms, end)?;
                 let needs_forecast = is_partial && is_for_a_transaction;
                 Ok(((!needs_forecast).then(|| Tried::once(read(&*state))), is_partial))
@@ -157,7 +157,7 @@ impl Api {
             return Ok((tried, is_partial));
         }
         let outlooks = self.forecast(subjects, end).await?;
-        let on_both = self.blocks.workers.run(move || {
+        let on_both = self.blocks.workers.run(&self.request, move || {
             let [first, second] = outlooks.each_ref().map(|outlook| read(&outlook.state));
             Ok((Tried { first, second: Some(second) }, true))
         });
@@ -181,7 +181,7 @@ impl Api {
         address: Address,
         subjects: &Subjects,
     ) -> Result<(PendingAccount, Position)> {
-        let end = self.barrier.log_end().await?;
+        let end = self.barrier.log_end(&self.request).await?;
         let read = || async {
             let account = self.pending_reads.account(address, end).await?;
             Ok((account, account.is_partial))
@@ -245,24 +245,25 @@ fn address_and_block(params: &Params) -> Result<(Address, BlockId)> {
 async fn balance(api: Arc<Api>, params: Params) -> Result<U256> {
     let (address, id) = address_and_block(&params)?;
     if !id.is_pending() {
-        return Ok(finalized_account(&api.blocks, id, address).await?.balance);
+        return Ok(finalized_account(&api, id, address).await?.balance);
     }
     let (pending, _) = api.pending_account(address, &Subjects::state(address)).await?;
     if pending.is_partial {
-        mark_stale();
+        api.request.mark_stale();
     }
     Ok(pending.account.balance)
 }
 
 async fn nonce(api: Arc<Api>, params: Params) -> Result<U64> {
     let (address, id) = address_and_block(&params)?;
+    let api = api.after_check(id).await?;
     let read = async {
         match id.is_pending() {
             true => api.pending_nonce(address).await,
-            false => Ok(finalized_account(&api.blocks, id, address).await?.nonce),
+            false => Ok(finalized_account(&api, id, address).await?.nonce),
         }
     };
-    api.after_check(id, Box::pin(read)).await.map(U64::from)
+    Box::pin(read).await.map(U64::from)
 }
 
 async fn code(api: Arc<Api>, params: Params) -> Result<Json> {
@@ -288,7 +289,7 @@ async fn proof(api: Arc<Api>, params: Params) -> Result<Json> {
     if keys.len() > PROOF_SLOTS {
         return Err(Error::Limit(format!("storageKeys may list {PROOF_SLOTS} slots")));
     }
-    let block = block_with_trie(&api.blocks, args.optional("block")?.unwrap_or_default()).await?;
+    let block = block_with_trie(&api, args.optional("block")?.unwrap_or_default()).await?;
     api.work(move |_: &Blocks| {
         let account = block.state.account(&address).unwrap_or_default();
         let storage = block.state.storage_of(&address);

@@ -46,7 +46,7 @@ struct Story {
 }
 
 async fn story(api: Arc<Api>, params: Params) -> Result<Json> {
-    let is_current = api.head_check.before_read().await?;
+    let is_current = api.head_check.before_read(&api.request).await?;
     let id: B256 = Args::new(&params).required("id")?;
     let mut found = api.story_of_transaction(id).await;
     for kind in [LegKind::Withdrawal, LegKind::Deposit] {
@@ -77,7 +77,7 @@ async fn story(api: Arc<Api>, params: Params) -> Result<Json> {
 }
 
 async fn withdrawal_status(api: Arc<Api>, params: Params) -> Result<Option<Value>> {
-    let is_current = api.head_check.before_read().await?;
+    let is_current = api.head_check.before_read(&api.request).await?;
     let id = (LegKind::Withdrawal, Args::new(&params).required("id")?);
     let story = api.known_of_leg(id, is_current).await?;
     Ok(story.map(|story| {
@@ -92,14 +92,19 @@ async fn withdrawal_status(api: Arc<Api>, params: Params) -> Result<Option<Value
 
 impl Api {
     async fn story_of_transaction(&self, hash: TxHash) -> Result<Option<Story>> {
-        let Some(status) = self.statuses.status(hash).await? else { return Ok(None) };
-        self.txs.work(move |txs: &TxIndex| Story::read(txs, hash, status)).await.map(Some)
+        let Some(status) = self.statuses.status(&self.request, hash).await? else {
+            return Ok(None);
+        };
+        self.txs
+            .work(&self.request, move |txs: &TxIndex| Story::read(txs, hash, status))
+            .await
+            .map(Some)
     }
 
     /// The transaction that has settled each of these IDs. A transaction has few legs.
     async fn settlers_of(&self, legs: &[Leg]) -> Result<Vec<Option<TxHash>>> {
         let ids = Vec::from_iter(legs.iter().map(|leg| (leg.kind, leg.id)));
-        self.txs.work(move |txs: &TxIndex| txs.final_settlers_of(&ids)).await
+        self.txs.work(&self.request, move |txs: &TxIndex| txs.final_settlers_of(&ids)).await
     }
 
     /// Unless this node's head `is_current`, only a settlement is certain. A contract may have
@@ -117,24 +122,27 @@ impl Api {
     async fn story_of_leg(&self, id: LegId) -> Result<Option<Story>> {
         // This needs neither the log nor the archive, and whatever it misses is looked for below.
         let txs = self.txs.clone();
-        if let Ok(Some(hash)) = self.blocks.workers.run(move || txs.settler_of(id)).await {
+        if let Ok(Some(hash)) =
+            self.blocks.workers.run(&self.request, move || txs.settler_of(id)).await
+        {
             return self.story_of_transaction(hash).await;
         }
         // A node that is behind says so before it takes a worker to wait for its driver.
         let executed = async {
-            let end = self.barrier.read_log().await?;
+            let end = self.barrier.read_log(&self.request).await?;
             self.barrier.reach(end).await.map(|()| end).map_err(|_| stuck())
         };
         let end = match executed.await {
             Ok(end) => end,
             Err(unread) => {
-                let settler = self.txs.work(move |txs: &TxIndex| txs.settler_of(id)).await?;
+                let settler =
+                    self.txs.work(&self.request, move |txs: &TxIndex| txs.settler_of(id)).await?;
                 return self.story_of_transaction(settler.ok_or(unread)?).await;
             }
         };
         // On a worker, so that few of these searches reach the driver at once.
         let (runtime, pending) = (tokio::runtime::Handle::current(), self.pending.clone());
-        let search = self.txs.work(move |txs: &TxIndex| {
+        let search = self.txs.work(&self.request, move |txs: &TxIndex| {
             let pending = runtime.block_on(pending.maker_of(id, end))?;
             Ok((txs.transaction_of_leg(id, pending.as_ref().map(|(hash, _)| *hash))?, pending))
         });

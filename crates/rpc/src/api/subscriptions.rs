@@ -25,10 +25,9 @@ use alloy_rpc_types_eth::Filter;
 use kestrel_admission::jsonrpc::{self, Answer, Push, Sink};
 use kestrel_history::Summary;
 use kestrel_rpc_types::{
-    error::{Error, Result},
+    error::{Error, Result, left_behind},
     limits::{LOG_RANGE_BLOCKS, OUTCOMES_REPLAY_BLOCKS},
     methods::STATUS_SUBSCRIPTION,
-    staleness::left_behind,
 };
 use kestrel_view::{
     follow::driver::TICK,
@@ -42,7 +41,7 @@ use kestrel_view::{
 use serde::Deserialize;
 
 pub use self::statuses::OLD_STATUSES;
-use super::{Api, Args, Json, Need, Params, json, logs, render};
+use super::{Api, Args, Json, Need, Params, Shared, json, logs, render};
 
 /// A subscription to logs may have no message for days, so it names every so many blocks that it has
 /// finished. Another node can then go on from there.
@@ -57,11 +56,8 @@ enum Subscription {
     Statuses(Watch),
 }
 
-fn open_eth(
-    Api { blocks, watchers, .. }: &Api,
-    args: &mut Args,
-    resume_at: Option<u64>,
-) -> Result<Subscription> {
+fn open_eth(api: &Api, args: &mut Args, resume_at: Option<u64>) -> Result<Subscription> {
+    let Shared { blocks, watchers, .. } = &**api;
     let next = blocks.head_number() + 1;
     let from = resume_at.unwrap_or(next);
     check_replay("subscription", next.saturating_sub(from), LOG_RANGE_BLOCKS)?;
@@ -75,17 +71,14 @@ fn open_eth(
         }
         "newPendingTransactions" => match args.optional("fullTransactions")? {
             Some(true) => Err(Error::param("fullTransactions", "only hashes can be pushed")),
-            _ => watchers.watch(Interest::arrivals()).map(Subscription::Arrivals),
+            _ => watchers.watch(&api.request, Interest::arrivals()).map(Subscription::Arrivals),
         },
         _ => Err(Error::param("kind", "use newHeads, logs or newPendingTransactions")),
     }
 }
 
-fn open_kestrel(
-    Api { blocks, watchers, .. }: &Api,
-    args: &mut Args,
-    resume_at: Option<u64>,
-) -> Result<Subscription> {
+fn open_kestrel(api: &Api, args: &mut Args, resume_at: Option<u64>) -> Result<Subscription> {
+    let Shared { blocks, watchers, .. } = &**api;
     #[derive(Default, Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Start {
@@ -96,7 +89,7 @@ fn open_kestrel(
     match args.required::<String>("kind")?.as_str() {
         STATUS_SUBSCRIPTION => {
             let interest = args.optional::<statuses::Request>("filter")?.unwrap_or_default();
-            watchers.watch(interest.try_into()?).map(Subscription::Statuses)
+            watchers.watch(&api.request, interest.try_into()?).map(Subscription::Statuses)
         }
         "outcomes" => {
             let start: Start = args.optional("options")?.unwrap_or_default();
@@ -149,6 +142,7 @@ pub(super) async fn start(
         Subscription::Statuses(watch) => watch.interest().terms(),
         _ => 0,
     })?;
+    let api = api.shared.serving(api.request.for_subscription());
     let pushing = jsonrpc::push(async move |sink| {
         let _room = room;
         let ended = tokio::select! {
@@ -192,7 +186,7 @@ async fn push(
         Subscription::Heads { from } => {
             for number in from..u64::MAX {
                 finalized(blocks, number).await;
-                sink.send(json(&render::header(&summary(blocks, number).await?))?).await;
+                sink.send(json(&render::header(&summary(api, number).await?))?).await;
             }
             Ok(())
         }
@@ -224,10 +218,12 @@ async fn push(
     }
 }
 
-async fn summary(blocks: &Arc<Blocks>, number: u64) -> Result<Summary> {
+async fn summary(api: &Api, number: u64) -> Result<Summary> {
     let read = move |blocks: &Blocks| Ok(blocks.finalized(&blocks.view(), number)?.summary);
-    match read(blocks) {
-        tried if is_out_of_reach(&tried) => Box::pin(blocks.work_patiently(read)).await,
+    match read(&api.blocks) {
+        tried if is_out_of_reach(&tried) => {
+            Box::pin(api.blocks.work_patiently(&api.request, read)).await
+        }
         summary => summary,
     }
 }

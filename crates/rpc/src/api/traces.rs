@@ -16,7 +16,6 @@ use kestrel_protocol::{BlockHash, TxHash, result::Outcome};
 use kestrel_rpc_types::{
     error::{Error, Result},
     limits::{BLOCK_TRACE_TIME, CHECK_LEGS_TIME, TRACE_BYTES},
-    staleness::mark_stale,
 };
 use kestrel_view::read::{
     blocks::Blocks,
@@ -77,7 +76,7 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Json> {
             _ => gap.and(Err(Error::NotFound(format!("finalized or refused transaction {hash}")))),
         }
     };
-    let (block, index) = api.txs.read(find).await?;
+    let (block, index) = api.txs.read(&api.request, find).await?;
     api.blocks.await_state(block.number - 1).await;
     let trace = move |blocks: &Blocks| {
         // An outcome can be large, so none waits for a worker.
@@ -93,7 +92,7 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Json> {
             None => refusal::trace(&options.0, &outcome, run_at),
         }
     };
-    api.blocks.work(trace).await
+    api.blocks.work(&api.request, trace).await
 }
 
 async fn block(
@@ -102,7 +101,7 @@ async fn block(
     naming: fn(&mut Args) -> Result<BlockId>,
 ) -> Result<Json> {
     let mut args = Args::new(&params);
-    let number = finalized_number(&api.blocks, finalized(naming(&mut args)?)?).await?;
+    let number = finalized_number(&api, finalized(naming(&mut args)?)?).await?;
     let options = Options::new(args.optional("options")?.unwrap_or_default())?;
     api.blocks.await_state(number.saturating_sub(1)).await;
     api.work(move |blocks: &Blocks| {
@@ -149,16 +148,16 @@ async fn call(api: Arc<Api>, params: Params) -> Result<Json> {
     let (trace, result) = match tx_index {
         None => api.read_state(id, subjects, run).await?,
         Some(index) => {
-            let number = finalized_number(&api.blocks, finalized(id)?).await?;
+            let number = finalized_number(&api, finalized(id)?).await?;
             id = number.into();
             let run = move |blocks: &Blocks| blocks.read_at(before(blocks, number, index)?, &run);
-            api.blocks.work(run).await?
+            api.blocks.work(&api.request, run).await?
         }
     };
     let refused = match result {
         Ok(called) => {
             let checked = api.leg_check(id).ask(called.legs, CHECK_LEGS_TIME).await;
-            checked.is_none().then(mark_stale);
+            checked.is_none().then(|| api.request.mark_stale());
             checked.and_then(Result::err).map(Error::LegDenied)
         }
         Err(error @ CallError::Refused(_)) => Some(error.into()),
@@ -171,7 +170,7 @@ async fn call(api: Arc<Api>, params: Params) -> Result<Json> {
             None => json(&trace),
         }
     };
-    api.blocks.workers.run(render).await
+    api.blocks.workers.run(&api.request, render).await
 }
 
 fn before(blocks: &Blocks, number: u64, index: u64) -> Result<Moment> {

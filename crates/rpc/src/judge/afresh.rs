@@ -5,6 +5,7 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use kestrel_admission::Request;
 use kestrel_chain::validate;
 use kestrel_protocol::Position;
 use kestrel_rpc_types::{
@@ -48,19 +49,20 @@ impl Head {
 /// One judging of some cases. It asks the log and Harrowgate only for what their verdicts rest on.
 pub struct Afresh<'a> {
     judge: &'a Judge,
+    request: &'a Request,
     log_end: OnceCell<Option<Position>>,
     head: OnceCell<Head>,
 }
 
 impl<'a> Afresh<'a> {
-    pub fn new(judge: &'a Judge) -> Self {
-        Self { judge, log_end: OnceCell::new(), head: OnceCell::new() }
+    pub fn new(judge: &'a Judge, request: &'a Request) -> Self {
+        Self { judge, request, log_end: OnceCell::new(), head: OnceCell::new() }
     }
 
     pub async fn decide(&self, cases: &mut [&mut Case], deadline: Instant) -> Vec<LetIn> {
         cases.iter_mut().for_each(|case| case.is_confirmed = false);
         // A node that cannot read the log still knows the outcomes in its history.
-        self.judge.find_copies(&mut among(cases, |it| *it == Verdict::Old)).await;
+        self.judge.find_copies(self.request, &mut among(cases, |it| *it == Verdict::Old)).await;
         let mut counted = self.judge_all(&mut among(cases, Verdict::is_unjudged)).await;
 
         // The check of the head may bring blocks, so what needs it is judged again.
@@ -77,7 +79,10 @@ impl<'a> Afresh<'a> {
 
     /// Where the log ended after the sends arrived, once this node has read so far.
     async fn log_end(&self) -> Option<Position> {
-        *self.log_end.get_or_init(async || self.judge.barrier.read_log().await.ok()).await
+        *self
+            .log_end
+            .get_or_init(async || self.judge.barrier.read_log(self.request).await.ok())
+            .await
     }
 
     async fn doubt_unless_head_suffices(&self, cases: &mut [&mut Case]) {
@@ -90,7 +95,7 @@ impl<'a> Afresh<'a> {
     }
 
     async fn check_head(&self, needed: Head) -> Head {
-        let check = async || match self.judge.head_check.before_read().await {
+        let check = async || match self.judge.head_check.before_read(self.request).await {
             Ok(true) => Head::Current,
             Ok(false) => Head::Readable,
             Err(_) => Head::Unchecked,
@@ -117,7 +122,7 @@ impl<'a> Afresh<'a> {
             valid.into_iter().for_each(|case| case.verdict = Verdict::InDoubt);
             return Vec::new();
         };
-        self.judge.find_copies(&mut valid).await;
+        self.judge.find_copies(self.request, &mut valid).await;
         let judging = among(&mut valid, Verdict::is_unjudged).into_iter().map(async |case| {
             let counted;
             (case.verdict, counted) = match self.judge_at(&case.tx, end).await {
@@ -164,7 +169,7 @@ impl<'a> Afresh<'a> {
             let searches = denied.iter().map(|case| log.has(&case.tx, unread.clone()));
             found = join_all(Vec::from_iter(searches)).await;
         }
-        self.judge.find_copies(denied).await;
+        self.judge.find_copies(self.request, denied).await;
         for (case, found) in denied.iter_mut().zip(found).filter(|it| it.0.verdict.is_rejection()) {
             match found {
                 Some(false) => case.is_confirmed = true,
@@ -183,7 +188,7 @@ impl<'a> Afresh<'a> {
         if !is_current && open.iter().any(is_unread) && self.log_end().await.is_none() {
             return open.into_iter().for_each(|case| case.verdict = Verdict::InDoubt);
         }
-        self.judge.find_copies(&mut open).await;
+        self.judge.find_copies(self.request, &mut open).await;
         open.into_iter().for_each(|case| case.is_confirmed = true);
     }
 }

@@ -8,16 +8,18 @@ use std::{
 
 use bytes::Bytes;
 use jsonrpsee::types::Params;
-use kestrel_admission::jsonrpc::{Answer, Encoded, RelayedConnection, gathering_effects};
+use kestrel_admission::{
+    Request,
+    jsonrpc::{Answer, Encoded, RelayedConnection},
+};
 use kestrel_protocol::TxHash;
 use kestrel_rpc_types::{
     answers,
     backend::{Backend, Unfinished},
     case::{Case, Step},
-    error::Error,
+    error::{Error, left_behind},
     limits::{FIND_TIME, SEND_TIME},
     mark::Floor,
-    staleness::{left_behind, noting_staleness},
     wire::{Failure, Ruling, Told, Topic, json_of, text_of},
 };
 use tokio::{sync::mpsc, time::timeout};
@@ -40,6 +42,7 @@ pub struct Question {
     pub connection: RelayedConnection,
     /// What this node must reach before it answers.
     pub floor: Option<Arc<Floor>>,
+    pub request: Request,
     pub exchange: Exchange,
 }
 
@@ -75,7 +78,7 @@ impl Question {
                 Told::Unfinished { found: self.find(hash, number).await }
             }
             Topic::TrustedHead => {
-                let number = backend.name_trusted_head().await;
+                let number = backend.name_trusted_head(&self.request).await;
                 number.map_or(Told::Nothing, |number| Told::TrustedHead { number })
             }
             Topic::HeadAfter { number } => {
@@ -107,7 +110,7 @@ impl Question {
         if backend.parts.blocks.head_number() < head_number {
             timeout(FIND_TIME, backend.head_after(head_number - 1)).await.ok()?;
         }
-        backend.find_unfinished(hash).await
+        backend.find_unfinished(&self.request, hash).await
     }
 
     async fn judge(
@@ -120,7 +123,9 @@ impl Question {
         if matches!(step, Step::Admit { .. }) {
             backend.screen(&mut judged);
         }
-        let counted = backend.judge(step, judged, Instant::now() + within.min(SEND_TIME)).await;
+        let counted = backend
+            .judge(&self.request, step, judged, Instant::now() + within.min(SEND_TIME))
+            .await;
         if !backend.can_judge() {
             return (Told::Nothing, None);
         }
@@ -140,9 +145,10 @@ impl Question {
         }
         let backend = &self.server.backend;
         let head = backend.parts.blocks.head_number();
-        let reading = backend.read(method, calls.iter().map(params_of).collect());
-        let ((answers, is_stale), effects) = gathering_effects(noting_staleness(reading)).await;
-        let stale_head = is_stale.then_some(head);
+        let (request, effects) = self.request.gathering_effects();
+        let answers = backend.read(&request, method, calls.iter().map(params_of).collect()).await;
+        let effects = effects.take();
+        let stale_head = request.is_stale().then_some(head);
         let has_changes = answers.iter().flatten().any(|result| result.get() != "[]");
         let mut answers = Vec::from_iter(answers.into_iter().map(|it| it.map_err(Failure::from)));
         if (answers.len() == 1 || takes_long_group)
@@ -187,8 +193,10 @@ impl Question {
         };
         let (text, shared_id) = (result.get().as_bytes(), result.shared_id());
         // A shared result is in memory anyway, and each front takes it only once.
-        let _counted =
-            shared_id.is_none().then(|| self.connection.count_reply(text.len())).transpose()?;
+        let _counted = shared_id
+            .is_none()
+            .then(|| self.connection.count_reply(&self.request, text.len()))
+            .transpose()?;
         let telling = async {
             self.exchange.tell_and_wait(opening).await;
             self.tell_pieces(text).await;
@@ -223,6 +231,7 @@ impl Question {
             _ = passing.as_ref().map(|it| it.send((Told::Passed { number }, None)).is_ok())
         };
         let opened = self.server.backend.reads.subscribe(
+            &self.request,
             method,
             params_of(&params).into_owned(),
             resume_at,
@@ -235,7 +244,7 @@ impl Question {
             Err(error) => return Told::Subscribed { first_block: Err(error.into()) },
         };
         self.exchange.tell(Told::Subscribed { first_block: Ok(first_block) }).await;
-        let sink = self.connection.sink(move |message, unsent| {
+        let sink = self.connection.sink(self.request.caller().clone(), move |message, unsent| {
             _ = made.send((Told::Pushed { message: text_of(message.into()) }, Some(unsent)));
         });
         let telling = async {

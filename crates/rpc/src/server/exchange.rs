@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use kestrel_admission::{Budget, Permit, Reserve, Shape};
+use kestrel_admission::{Budget, Caller, Permit, Reserve, Shape};
 use kestrel_rpc_types::wire::{Replied, Told};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc::UnboundedSender, oneshot};
@@ -53,6 +53,7 @@ struct Open {
 pub struct Exchange {
     shared: Arc<Shared>,
     id: u64,
+    caller: Caller,
 }
 
 impl Exchanges {
@@ -66,8 +67,9 @@ impl Exchanges {
         move || shared.upgrade().map_or(0, |it| it.open.lock().len())
     }
 
-    pub fn open(&self, id: u64) -> Option<(Exchange, Ended)> {
-        let (exchange, mut open) = (Exchange { shared: self.0.clone(), id }, self.0.open.lock());
+    pub fn open(&self, id: u64, caller: Caller) -> Option<(Exchange, Ended)> {
+        let (exchange, mut open) =
+            (Exchange { shared: self.0.clone(), id, caller }, self.0.open.lock());
         if open.len() >= MOST_OPEN {
             exchange.send(Told::Nothing, true, None);
             return None;
@@ -127,7 +129,7 @@ impl Exchange {
     async fn turn(&self, told: &Told) -> Option<Permit> {
         // One question can have thousands of small notifications.
         (told.bytes() > SMALL_BYTES || matches!(told, Told::Pushed { .. })).then_some(())?;
-        Some(Box::pin(self.shared.turns.take_patiently(told.bytes())).await)
+        Some(Box::pin(self.shared.turns.take_patiently(&self.caller, told.bytes())).await)
     }
 
     fn send(&self, told: Told, is_last: bool, turn: Option<Permit>) {

@@ -5,6 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
+use kestrel_admission::Request;
 use kestrel_chain::Tx;
 use tokio::sync::mpsc;
 
@@ -23,7 +24,8 @@ pub async fn settle(txs: &Arc<TxIndex>, mut doubts: mpsc::Receiver<Arc<Tx>>) {
 async fn settle_one(txs: &Arc<TxIndex>, tx: Arc<Tx>) {
     while txs.open.novelty(&tx) == Some(Novelty::Doubted) {
         let tx = tx.clone();
-        if txs.read(move |txs: &TxIndex| txs.settle_doubt(&tx)).await.is_err() {
+        if txs.read(&Request::default(), move |txs: &TxIndex| txs.settle_doubt(&tx)).await.is_err()
+        {
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }

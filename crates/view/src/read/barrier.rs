@@ -4,6 +4,7 @@
 use std::{sync::Arc, time::Instant};
 
 use futures::future::{BoxFuture, pending};
+use kestrel_admission::Request;
 use kestrel_net::{
     Group, HEARTBEAT_INTERVAL,
     batcher::{Batcher, Full, Shape},
@@ -33,13 +34,6 @@ pub const BEHIND: Error = Error::Busy("this node is behind the log");
 
 type LogEnds = Batcher<(), Option<Position>>;
 
-tokio::task_local!(static KNOWN_END: Position);
-
-/// Runs the reads of a request that has found the log's `end` already, so that none asks again.
-pub async fn knowing_end<T>(end: Position, reads: impl Future<Output = T>) -> T {
-    KNOWN_END.scope(end, reads).await
-}
-
 pub struct LogBarrier {
     progress: Arc<Progress>,
     log_ends: LogEnds,
@@ -57,10 +51,10 @@ impl LogBarrier {
     }
 
     /// Everything that any node has accepted so far lies before this.
-    pub async fn log_end(&self) -> Result<Position> {
-        match KNOWN_END.try_with(|end| *end) {
-            Ok(end) => Ok(end),
-            Err(_) => self.end_from(&self.log_ends).await,
+    pub async fn log_end(&self, request: &Request) -> Result<Position> {
+        match request.point.log_end {
+            Some(end) => Ok(end),
+            None => self.end_from(&self.log_ends).await,
         }
     }
 
@@ -74,8 +68,8 @@ impl LogBarrier {
     }
 
     /// Waits until this node has read everything accepted so far, and says where that ends.
-    pub async fn read_log(&self) -> Result<Position> {
-        self.read_to(self.log_end().await?).await
+    pub async fn read_log(&self, request: &Request) -> Result<Position> {
+        self.read_to(self.log_end(request).await?).await
     }
 
     /// As [`Self::log_end`], and no send that was in doubt before the call can be accepted past it.
@@ -101,8 +95,8 @@ impl LogBarrier {
 
     /// Waits until everything accepted so far has been executed, or waits for the hold list. Says
     /// where that ends.
-    pub async fn catch_up(&self) -> Result<Position> {
-        let end = self.log_end().await?;
+    pub async fn catch_up(&self, request: &Request) -> Result<Position> {
+        let end = self.log_end(request).await?;
         self.reach(end).await.map(|()| end)
     }
 }

@@ -15,13 +15,13 @@ use std::{
     time::Duration,
 };
 
+use kestrel_admission::Request;
 use kestrel_history::HistoryError;
 use kestrel_net::{Group, Net};
 use kestrel_protocol::{Role, ledger::GetHead};
 use kestrel_rpc_types::{
-    error::{Error, Result},
+    error::{Error, Result, left_behind},
     limits::{HEAD_CHECK_TIME, SHOWN_HEAD_TIME},
-    staleness::{EarlyCheck, early_check, left_behind, mark_stale},
 };
 use tokio::{
     sync::{Notify, watch},
@@ -105,8 +105,8 @@ impl HeadCheck {
     }
 
     /// As [`Self::wait`], but fails if this node's head is likely to be an old one.
-    pub async fn before_read(&self) -> Result<bool> {
-        let is_current = self.wait().await;
+    pub async fn before_read(&self, request: &Request) -> Result<bool> {
+        let is_current = self.wait(request).await;
         (is_current || !self.sync.freshness().is_behind())
             .then_some(is_current)
             .ok_or_else(left_behind)
@@ -121,7 +121,7 @@ impl HeadCheck {
         &self,
         may_do_without: impl Fn(Unheard) -> Deciding,
     ) -> Result<()> {
-        let (EarlyCheck(needed), mut ended) = (self.ask(), self.rounds.ended.subscribe());
+        let (needed, mut ended) = (self.ask(), self.rounds.ended.subscribe());
         let by_harrowgate = async { drop(ended.wait_for(|it| it.last_passed >= needed).await) };
         let by_peers = async {
             loop {
@@ -153,11 +153,11 @@ impl HeadCheck {
 
     /// Waits until this node has every block that Harrowgate had committed when this was called. If it
     /// cannot be sure of that in time, it marks the reply stale and returns false.
-    pub async fn wait(&self) -> bool {
-        if early_check().is_some_and(|it| self.still_stands(it)) {
+    pub async fn wait(&self, request: &Request) -> bool {
+        if request.point.head_check.is_some_and(|it| self.still_stands(it)) {
             return true;
         }
-        let EarlyCheck(needed) = self.ask();
+        let needed = self.ask();
         let mut ended = self.rounds.ended.subscribe();
         let decided = ended.wait_for(|ended| ended.last_passed >= needed || ended.is_failing());
         let is_current = matches!(
@@ -165,19 +165,20 @@ impl HeadCheck {
             Ok(Ok(ended)) if ended.last_passed >= needed
         );
         if !is_current {
-            mark_stale();
+            request.mark_stale();
         }
         is_current
     }
 
-    pub fn ask(&self) -> EarlyCheck {
+    /// Has a check start after now, and gives its number.
+    pub fn ask(&self) -> u64 {
         let needed = self.rounds.started.load(Ordering::SeqCst) + 1;
         self.rounds.wanted.notify_one();
-        EarlyCheck(needed)
+        needed
     }
 
     /// Whether it has passed, and this node has had no sign of trouble since.
-    fn still_stands(&self, EarlyCheck(needed): EarlyCheck) -> bool {
+    fn still_stands(&self, needed: u64) -> bool {
         let Ended { last_passed, failures, .. } = *self.rounds.ended.borrow();
         last_passed >= needed && failures == 0 && !self.sync.freshness().is_behind()
     }

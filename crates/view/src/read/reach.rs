@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use kestrel_admission::{Budget, Permit, batch_began};
+use kestrel_admission::{Budget, Permit, Request};
 use kestrel_history::{HistoryError, Reach, giving_way};
 use kestrel_rpc_types::{
     error::{Error, Result},
@@ -23,13 +23,6 @@ thread_local! {
     static REACH: Cell<Reach> = const { Cell::new(Reach::Memory) };
     /// Cancelled once nobody waits for this thread's read.
     static ABANDONED: RefCell<Option<CancellationToken>> = const { RefCell::new(None) };
-}
-
-tokio::task_local!(static SPARES_ARCHIVE: ());
-
-/// Runs `reads` so that each one which needs the archive fails as [out of reach](is_out_of_reach).
-pub async fn without_archive<T>(reads: impl Future<Output = T>) -> T {
-    SPARES_ARCHIVE.scope((), reads).await
 }
 
 pub fn current() -> Reach {
@@ -69,25 +62,34 @@ pub trait Source: Send + Sync + Sized + 'static {
     fn blocks(&self) -> &Blocks;
 
     /// Does a brief read: at once if memory answers it, and otherwise as [`Self::work`].
-    async fn read<T: Send + 'static>(self: &Arc<Self>, read: impl Read<Self, T>) -> Result<T> {
+    async fn read<T: Send + 'static>(
+        self: &Arc<Self>,
+        request: &Request,
+        read: impl Read<Self, T>,
+    ) -> Result<T> {
         match read(self) {
             // Boxed, so that the usual read allocates a small future.
-            tried if is_out_of_reach(&tried) => Box::pin(self.work(read)).await,
+            tried if is_out_of_reach(&tried) => Box::pin(self.work(request, read)).await,
             result => result,
         }
     }
 
     /// Does a read on a worker's thread, or on one of the archive's if it needs that.
-    async fn work<T: Send + 'static>(self: &Arc<Self>, read: impl Read<Self, T>) -> Result<T> {
-        beyond_memory(self, read, false).await
+    async fn work<T: Send + 'static>(
+        self: &Arc<Self>,
+        request: &Request,
+        read: impl Read<Self, T>,
+    ) -> Result<T> {
+        beyond_memory(self, request, read, false).await
     }
 
     /// As [`Self::work`], but it waits for a worker for as long as it takes.
     async fn work_patiently<T: Send + 'static>(
         self: &Arc<Self>,
+        request: &Request,
         read: impl Read<Self, T>,
     ) -> Result<T> {
-        beyond_memory(self, read, true).await
+        beyond_memory(self, request, read, true).await
     }
 }
 
@@ -105,6 +107,7 @@ impl Source for TxIndex {
 
 async fn beyond_memory<S: Source, T: Send + 'static>(
     source: &Arc<S>,
+    request: &Request,
     read: impl Read<S, T>,
     is_patient: bool,
 ) -> Result<T> {
@@ -112,10 +115,10 @@ async fn beyond_memory<S: Source, T: Send + 'static>(
     let (source, read) = (source.clone(), Arc::new(read));
     let run = move || read(&source);
     let result = match is_patient {
-        true => workers.run_patiently(run.clone()).await,
-        false => workers.run(run.clone()).await,
+        true => workers.run_patiently(request, run.clone()).await,
+        false => workers.run(request, run.clone()).await,
     };
-    if !is_out_of_reach(&result) || SPARES_ARCHIVE.try_with(|()| ()).is_ok() {
+    if !is_out_of_reach(&result) || request.point.spares_archive {
         return result;
     }
     let abandoned = CancellationToken::new();
@@ -132,12 +135,12 @@ async fn beyond_memory<S: Source, T: Send + 'static>(
             result
         })
     };
-    let turn = take_turn(archive_reads, history.archive_congestion()).await?;
+    let turn = take_turn(archive_reads, request, history.archive_congestion()).await?;
     let result = wait(turn, Reach::SmallArchived).await?;
     if !is_out_of_reach(&result) {
         return result;
     }
-    wait(take_turn(large_archive_reads, 1).await?, Reach::Archive).await?
+    wait(take_turn(large_archive_reads, request, 1).await?, Reach::Archive).await?
 }
 
 /// A flood's first searches would fill the way to the archive before anybody waits for a turn.
@@ -147,13 +150,13 @@ fn gives_way(turn: &Permit) -> bool {
 }
 
 /// A read counts as several `units` while the archive is slow, but as one in a connection's reserve.
-async fn take_turn(budget: &Budget, units: usize) -> Result<Permit> {
-    if let Some(turn) = (units > 1).then(|| budget.claim(1)).flatten() {
+async fn take_turn(budget: &Budget, request: &Request, units: usize) -> Result<Permit> {
+    if let Some(turn) = (units > 1).then(|| budget.claim(request, 1)).flatten() {
         return Ok(turn);
     }
-    let turn = match batch_began() {
-        Some(began) => timeout_at(began + BATCH_ARCHIVE_TIME, budget.take(units)).await.ok(),
-        None => Some(budget.take(units).await),
+    let turn = match request.deadline(BATCH_ARCHIVE_TIME) {
+        Some(deadline) => timeout_at(deadline, budget.take(request, units)).await.ok(),
+        None => Some(budget.take(request, units).await),
     };
     let slow = || Error::Unavailable("cannot tell: too many reads wait for the archive".into());
     turn.and_then(Result::ok).ok_or_else(slow)
@@ -164,6 +167,7 @@ mod tests {
     use std::time::Duration;
 
     use futures::FutureExt;
+    use kestrel_admission::Caller;
     use kestrel_chain::testing;
     use kestrel_history::{History, Setup};
     use tokio::{sync::mpsc, time::timeout};
@@ -173,11 +177,11 @@ mod tests {
     #[tokio::test]
     async fn a_batch_leaves_a_moving_line_in_which_a_lone_call_goes_on_waiting() {
         let (shape, second) = (kestrel_rpc_types::limits::ARCHIVE_READS, Duration::from_secs(1));
-        let budget = Budget::new(shape);
-        let all = budget.take(shape.client_share).await.unwrap();
-        let reserved = Vec::from_iter(std::iter::from_fn(|| budget.claim(1)));
+        let (budget, lone) = (Budget::new(shape), Request::default());
+        let all = budget.take(&lone, shape.client_share).await.unwrap();
+        let reserved = Vec::from_iter(std::iter::from_fn(|| budget.claim(&Caller::default(), 1)));
         assert_eq!(reserved.len(), shape.reserve.capacity / 2);
-        let began = Some(tokio::time::Instant::now());
+        let batch = Request::new(lone.caller().clone(), Some(tokio::time::Instant::now()));
         let succeeding = async {
             loop {
                 all.note_success();
@@ -187,8 +191,8 @@ mod tests {
         tokio::select! {
             biased;
             _ = succeeding => {}
-            _ = take_turn(&budget, 2) => panic!("the batch waited as long as a lone call"),
-            turn = kestrel_admission::as_batch(began, take_turn(&budget, 2)) => assert!(turn.is_err()),
+            _ = take_turn(&budget, &lone, 2) => panic!("the batch waited as long as a lone call"),
+            turn = take_turn(&budget,&batch, 2) => assert!(turn.is_err()),
         }
     }
 
@@ -209,7 +213,8 @@ mod tests {
         });
         let blocks = Arc::new(Blocks::new(genesis, history.unwrap().into()).unwrap());
         let (reading, mut reads) = mpsc::channel(1);
-        let search = blocks.work(move |blocks: &Blocks| -> Result<()> {
+        let request = Request::default();
+        let search = blocks.work(&request, move |blocks: &Blocks| -> Result<()> {
             while current() > Reach::Disk && reading.blocking_send(()).is_ok() {
                 blocks.finalized(&blocks.view(), 0)?;
             }
@@ -231,17 +236,22 @@ mod tests {
     #[tokio::test]
     async fn a_connection_keeps_its_reserve_while_the_archive_is_slow() {
         let shape = kestrel_rpc_types::limits::ARCHIVE_READS;
-        let budget = Budget::new(shape);
-        let _all = budget.take(shape.capacity).await.unwrap();
-        assert!(take_turn(&budget, 16).now_or_never().is_some_and(|turn| turn.is_ok()));
+        let (budget, lone) = (Budget::new(shape), Request::default());
+        let _all = budget.take(&lone, shape.capacity).await.unwrap();
+        assert!(
+            take_turn(&budget, &Request::default(), 16)
+                .now_or_never()
+                .is_some_and(|turn| turn.is_ok())
+        );
     }
 
     #[tokio::test]
     async fn a_client_with_many_turns_gives_way_before_anybody_waits() {
-        let budget = Budget::new(kestrel_rpc_types::limits::ARCHIVE_READS);
-        let first = budget.try_take(1).unwrap();
+        let (budget, lone) =
+            (Budget::new(kestrel_rpc_types::limits::ARCHIVE_READS), Request::default());
+        let first = budget.try_take(&lone, 1).unwrap();
         assert!(!gives_way(&first));
-        let _more = [(); 8].map(|()| budget.try_take(1).unwrap());
+        let _more = [(); 8].map(|()| budget.try_take(&lone, 1).unwrap());
         assert!(gives_way(&first));
     }
 }

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Instant};
 
 use futures::future::join_all;
-use kestrel_admission::Budget;
+use kestrel_admission::{Budget, Request};
 use kestrel_chain::StateView;
 use kestrel_protocol::TxHash;
 use kestrel_rpc_types::{
@@ -69,12 +69,12 @@ impl Statuses {
     }
 
     /// `None` only if the log has never accepted the hash.
-    pub async fn status(&self, hash: TxHash) -> Result<Option<Status>> {
+    pub async fn status(&self, request: &Request, hash: TxHash) -> Result<Option<Status>> {
         let look = move |txs: &TxIndex| look_up(txs, hash);
         let found = match look(&self.txs) {
             Ok(Some(found)) => Some(found),
             // Boxed, so that the usual poll, which memory answers, allocates a small future.
-            _ => Box::pin(self.look_everywhere(look)).await?,
+            _ => Box::pin(self.look_everywhere(request, look)).await?,
         };
         let Some((status, first)) = found else { return Ok(None) };
         let status = match (status.reported(self.sync.harrowgate_reachable()), &first) {
@@ -89,19 +89,24 @@ impl Statuses {
     /// The log comes first, since a transaction that is only just on its way should cost no search.
     async fn look_everywhere<T: Send + 'static>(
         &self,
+        request: &Request,
         look: impl Read<TxIndex, Option<T>> + Copy,
     ) -> Result<Option<T>> {
         if !self.sync.progress.log_reachable(Instant::now())
-            && let Ok(Some(found)) = self.txs.read(look).await
+            && let Ok(Some(found)) = self.txs.read(request, look).await
         {
             return Ok(Some(found));
         }
-        let read = self.barrier.read_log().await;
-        self.txs.read(look).await?.map_or(read.map(|_| None), |found| Ok(Some(found)))
+        let read = self.barrier.read_log(request).await;
+        self.txs.read(request, look).await?.map_or(read.map(|_| None), |found| Ok(Some(found)))
     }
 
     /// [`Self::status`] for each hash. Those that memory answers share one look at the head.
-    pub async fn statuses(&self, hashes: &[TxHash]) -> Vec<Result<Option<Status>>> {
+    pub async fn statuses(
+        &self,
+        request: &Request,
+        hashes: &[TxHash],
+    ) -> Vec<Result<Option<Status>>> {
         let (head, reachable) = (self.txs.blocks.head_number(), self.sync.harrowgate_reachable());
         let at_once = |open: &OpenTx| {
             if !open.is_first(head) {
@@ -122,25 +127,34 @@ impl Statuses {
         let rest = statuses.iter_mut().zip(hashes).filter(|(found, _)| matches!(found, Ok(None)));
         let mut rest = Vec::from_iter(rest);
         if rest.len() > SEARCHED_TOGETHER {
-            rest = Box::pin(self.search_together(rest)).await;
+            rest = Box::pin(self.search_together(request, rest)).await;
         }
-        let alone =
-            rest.into_iter().map(|(found, hash)| async move { *found = self.status(*hash).await });
+        let alone = rest
+            .into_iter()
+            .map(|(found, hash)| async move { *found = self.status(request, *hash).await });
         join_all(alone.collect::<Vec<_>>()).await;
         statuses
     }
 
     /// [`Self::statuses`] for a subscription, which has no call's turn and so waits for one.
-    pub async fn first_statuses(&self, hashes: &[TxHash]) -> Vec<Result<Option<Status>>> {
-        let _turn = self.first_statuses.take_patiently(hashes.len()).await;
-        self.statuses(hashes).await
+    pub async fn first_statuses(
+        &self,
+        request: &Request,
+        hashes: &[TxHash],
+    ) -> Vec<Result<Option<Status>>> {
+        let _turn = self.first_statuses.take_patiently(request, hashes.len()).await;
+        self.statuses(request, hashes).await
     }
 
     /// Answers the queries about transactions that have ended or were never accepted, as far as this
     /// node's disk can, and returns the others. A turn on a worker costs more than such a search.
-    async fn search_together<'a>(&self, queries: Vec<Query<'a>>) -> Vec<Query<'a>> {
+    async fn search_together<'a>(
+        &self,
+        request: &Request,
+        queries: Vec<Query<'a>>,
+    ) -> Vec<Query<'a>> {
         let is_reachable = self.sync.progress.log_reachable(Instant::now());
-        if !is_reachable || self.barrier.read_log().await.is_err() {
+        if !is_reachable || self.barrier.read_log(request).await.is_err() {
             return queries;
         }
         let search = async |some: &[Query<'a>]| {
@@ -150,8 +164,11 @@ impl Statuses {
                 Ok(Some((status, First::Stored(_)))) => Some(Some(status)),
                 Ok(Some((_, First::Open(_)))) | Err(_) => None,
             };
-            let found =
-                self.txs.blocks.workers.run(|| Ok(Vec::from_iter(hashes.into_iter().map(ended))));
+            let found = self
+                .txs
+                .blocks
+                .workers
+                .run(request, || Ok(Vec::from_iter(hashes.into_iter().map(ended))));
             found.await.unwrap_or_else(|_| vec![None; some.len()])
         };
         let found = join_all(queries.chunks(SEARCHED_TOGETHER).map(&search)).await.concat();
@@ -195,6 +212,7 @@ impl Statuses {
     /// that this node cannot read, or in the log that it has yet to read.
     pub async fn find_tx<T: Send + 'static>(
         &self,
+        request: &Request,
         hash: TxHash,
         render: fn(FoundTx) -> Result<T>,
     ) -> Result<Option<T>> {
@@ -206,10 +224,10 @@ impl Statuses {
             }
         };
         self.authenticator.check([hash].into_iter()).await;
-        match self.txs.read(look).await {
+        match self.txs.read(request, look).await {
             Ok(found) if found.is_some() => Ok(found),
             unfound => {
-                let read = Box::pin(self.barrier.read_log()).await;
+                let read = Box::pin(self.barrier.read_log(request)).await;
                 let unfound = unfound.and_then(|none| read.map(|_| none));
                 look(&self.txs).ok().flatten().map_or(unfound, |found| Ok(Some(found)))
             }

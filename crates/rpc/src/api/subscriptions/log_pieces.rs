@@ -14,14 +14,14 @@ use super::{Api, Json, json, render, summary};
 type Cursor = (u32, usize);
 
 pub async fn push_block(api: &Api, number: u64, filter: &Arc<Filter>, sink: &Sink) -> Result<()> {
-    let bloom = summary(&api.blocks, number).await?.header.logs_bloom;
+    let bloom = summary(api, number).await?.header.logs_bloom;
     let mut next = filter.matches_bloom(bloom).then_some((0, 0));
     while let Some(from) = next {
         let (filter, _turn) = (filter.clone(), sink.turn().await);
         let render =
             move |blocks: &Blocks| piece(&blocks.finalized(&blocks.view(), number)?, &filter, from);
         let messages;
-        (messages, next) = api.blocks.work_patiently(render).await?;
+        (messages, next) = api.blocks.work_patiently(&api.request, render).await?;
         for message in messages {
             sink.send(message).await;
         }

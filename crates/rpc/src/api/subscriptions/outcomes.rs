@@ -79,7 +79,7 @@ pub async fn push_block(api: &Api, number: u64, is_early: bool, sink: &Sink) -> 
         } => announced,
     };
     finalized(&api.blocks, number).await;
-    settle_doubts(&api.txs, number).await?;
+    settle_doubts(api, number).await?;
     let _turn = sink.turn().await;
     sink.send(message(api, number, announced).await?).await;
     Ok(())
@@ -95,7 +95,7 @@ async fn prepare(api: &Api, number: u64) -> Option<Arc<LiveBlock>> {
         return Some(live);
     }
     let render = move || live_lists(&live).map(|_| live.clone());
-    api.blocks.workers.run_patiently(render).await.ok()
+    api.blocks.workers.run_patiently(&api.request, render).await.ok()
 }
 
 /// If it is dropped before it returns, it has sent nothing.
@@ -106,13 +106,13 @@ async fn announce(api: &Api, live: Arc<LiveBlock>, sink: &Sink) -> Result<BlockH
         json(&Announcement::Proposed { number, hash, included, gas_used })
     };
     let _turn = sink.turn().await;
-    sink.send(api.blocks.workers.run_patiently(render).await?).await;
+    sink.send(api.blocks.workers.run_patiently(&api.request, render).await?).await;
     Ok(hash)
 }
 
 /// Finds out which of a final block's doubted refusals are first, as its message needs.
-async fn settle_doubts(txs: &Arc<TxIndex>, number: u64) -> Result<()> {
-    let Some(live) = txs.blocks.view().finalized(number).cloned() else { return Ok(()) };
+async fn settle_doubts(api: &Api, number: u64) -> Result<()> {
+    let Some(live) = api.blocks.view().finalized(number).cloned() else { return Ok(()) };
     let settle = |index| {
         let live = live.clone();
         let settle = move |txs: &TxIndex| {
@@ -120,7 +120,7 @@ async fn settle_doubts(txs: &Arc<TxIndex>, number: u64) -> Result<()> {
             live.set_standing(index, if is_first { Standing::First } else { Standing::Repeat });
             Ok(())
         };
-        patiently(move || txs.read(settle.clone()))
+        patiently(move || api.txs.read(&api.request, settle.clone()))
     };
     stream::iter(live.doubts()).map(settle).buffer_unordered(SEARCHES).boxed().try_collect().await
 }
@@ -137,7 +137,7 @@ async fn message(api: &Api, number: u64, announced: Option<BlockHash>) -> Result
     let memo = if is_brief { &api.brief_head_outcomes } else { &api.head_outcomes };
     match is_head {
         true => memo.get(number, move || make(&txs)).await,
-        false => patiently(|| txs.work_patiently(make)).await,
+        false => patiently(|| txs.work_patiently(&api.request, make)).await,
     }
 }
 

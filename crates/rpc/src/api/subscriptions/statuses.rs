@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use alloy_primitives::{Address, map::B256Map};
-use kestrel_admission::Shape;
+use kestrel_admission::{ReadPoint, Shape};
 use kestrel_protocol::TxHash;
 use kestrel_rpc_types::{
     error::{Error, Result},
@@ -11,11 +11,7 @@ use kestrel_rpc_types::{
     status::{Stage, Status},
 };
 use kestrel_view::{
-    follow::progress::Progress,
-    read::{
-        reach::{is_out_of_reach, without_archive},
-        statuses::Statuses,
-    },
+    read::reach::is_out_of_reach,
     watchers::{Change, Interest, Occasion, Watch},
 };
 use serde::Deserialize;
@@ -94,12 +90,12 @@ pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
         if retries.is_empty() && !subscriber.unfound.is_empty() {
             let hashes =
                 subscriber.unfound.split_off(subscriber.unfound.len().saturating_sub(LOOKUPS));
-            retries.spawn(look_again(api.statuses.clone(), api.sync.progress.clone(), hashes));
+            retries.spawn(look_again(api.shared.serving(api.request.clone()), hashes));
         }
         while searches.len() < SEARCHES
             && let Some(change) = subscriber.doubted.pop_front()
         {
-            searches.spawn(if_first(api.statuses.clone(), change));
+            searches.spawn(if_first(api.shared.serving(api.request.clone()), change));
         }
         tokio::select! {
             changes = watch.next() => subscriber.forward(&changes.ok_or_else(too_slow)?).await?,
@@ -118,34 +114,31 @@ pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
 
 /// Those that need the archive wait in a line of their own, so that no others wait for it.
 async fn first_statuses(api: &Api, hashes: &[TxHash]) -> Found {
-    let mut found = without_archive(api.statuses.first_statuses(hashes)).await;
+    let sparing = api.request.reading_from(ReadPoint { spares_archive: true, ..api.request.point });
+    let mut found = api.statuses.first_statuses(&sparing, hashes).await;
     let old = found.iter_mut().zip(hashes).filter(|(status, _)| is_out_of_reach(status));
     let (places, hashes): (Vec<_>, Vec<TxHash>) = old.map(|(it, hash)| (it, *hash)).unzip();
     if !hashes.is_empty() {
-        let _turn = api.old_statuses.take_patiently(hashes.len()).await;
-        let statuses = api.statuses.statuses(&hashes).await;
+        let _turn = api.old_statuses.take_patiently(&api.request, hashes.len()).await;
+        let statuses = api.statuses.statuses(&api.request, &hashes).await;
         places.into_iter().zip(statuses).for_each(|(place, status)| *place = status);
     }
     found
 }
 
-async fn look_again(
-    statuses: Arc<Statuses>,
-    progress: Arc<Progress>,
-    hashes: Vec<TxHash>,
-) -> (Vec<TxHash>, Found) {
+async fn look_again(api: Arc<Api>, hashes: Vec<TxHash>) -> (Vec<TxHash>, Found) {
     loop {
         tokio::time::sleep(RETRY_AFTER).await;
-        if progress.log_reachable(Instant::now()) {
-            let found = statuses.first_statuses(&hashes).await;
+        if api.sync.progress.log_reachable(Instant::now()) {
+            let found = api.statuses.first_statuses(&api.request, &hashes).await;
             return (hashes, found);
         }
     }
 }
 
 /// A doubted refusal, unless its hash has an earlier outcome.
-async fn if_first(statuses: Arc<Statuses>, change: Change) -> Result<Option<Change>> {
-    let status = patiently(|| statuses.status(change.hash)).await?;
+async fn if_first(api: Arc<Api>, change: Change) -> Result<Option<Change>> {
+    let status = patiently(|| api.statuses.status(&api.request, change.hash)).await?;
     Ok((status == Some(change.status)).then_some(change))
 }
 
@@ -209,7 +202,8 @@ impl Subscriber<'_> {
     async fn with_wait(&self, &Change { hash, status, occasion, .. }: &Change) -> Status {
         if (occasion, status) == (Occasion::Reminder, Status::Accepted)
             && self.api.txs.open.read(hash, |open| open.was_queued) == Some(true)
-            && let Ok(Some(found)) = Box::pin(self.api.statuses.status(hash)).await
+            && let Ok(Some(found)) =
+                Box::pin(self.api.statuses.status(&self.api.request, hash)).await
             && found.stage() == Stage::Accepted
         {
             return found;
