@@ -3,11 +3,13 @@
 //! It reads all of a population of up to 5 million. Reading a larger one would take longer than most
 //! runs, so of that it reads every wallet that sent or was paid anything, and a million of the rest.
 
+use std::collections::BTreeSet;
+
 use alloy_primitives::Address;
 
 use crate::{
     client::{Api, CallError},
-    history::{AppCall, BlockReport, Books, History, Payment},
+    history::{AppCall, BlockReport, Books, History, Payment, WalletId},
 };
 
 const MOST_READ_WHOLE: usize = 5_000_000;
@@ -48,10 +50,23 @@ pub fn closing(history: &History) -> Vec<usize> {
             Payment::Call(AppCall::Payout { first }) => {
                 history.payees(first).for_each(|payee| is_read[payee] = true);
             }
-            Payment::Call(_) | Payment::Leg { .. } | Payment::Burst { .. } => {}
+            Payment::Call(_)
+            | Payment::Leg { .. }
+            | Payment::Burst { .. }
+            | Payment::UnknownToken { .. }
+            | Payment::Deployment => {}
         }
     }
     (0..is_read.len()).filter(|wallet| is_read[*wallet]).collect()
+}
+
+/// The wallets that sent or were paid the unknown token.
+pub fn with_unknown_token(history: &History) -> BTreeSet<WalletId> {
+    let parties = history.txs.iter().filter_map(|tx| match tx.payment {
+        Payment::UnknownToken { to } => Some([tx.sender, to]),
+        _ => None,
+    });
+    parties.flatten().collect()
 }
 
 /// Completes books that have only the wallets of [`closing`]. The others count as unchanged.

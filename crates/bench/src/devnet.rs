@@ -1,5 +1,7 @@
 //! The cluster that a run starts for itself: `kestrel devnet`, as a child process.
 
+mod own_tls;
+
 use std::{
     ffi::OsString,
     fs::File,
@@ -10,11 +12,13 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+use kestrel_node::cluster::Cluster;
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
 
+use self::own_tls::{give_certificates, has_tls_flag, list_as_https};
 use crate::{Flood, play::Interrupted, workload::Workload};
 
 /// A devnet always funds at least its usual banks.
@@ -37,8 +41,35 @@ impl Devnet {
         flood: &Flood,
         interrupted: &AtomicBool,
     ) -> anyhow::Result<Self> {
-        let Workload { system, population, .. } = workload;
+        let Workload { system, population, sites, stock, .. } = workload;
         let (fastest, slowest) = (system.proof.start().as_millis(), system.proof.end().as_millis());
+        let own = [
+            format!("--confirmers={}", system.confirmers),
+            format!("--wallets={}", workload.wallets() + flood.wallets()),
+            format!("--banks={}", (population.banks + flood.banks()).max(USUAL_BANKS)),
+            format!("--block-time={}ms", system.block_interval.as_millis()),
+            format!("--proof-latency={fastest}ms..{slowest}ms"),
+        ];
+        let own =
+            own.into_iter().chain((sites.count > 1).then(|| format!("--sites={}", sites.count)));
+        let mut flags = Vec::from_iter(flags.iter().cloned().chain(own.map(OsString::from)));
+        if stock.tls && !has_tls_flag(kestrel_exe)? {
+            drop(Self::launch(kestrel_exe, dir, &flags, interrupted)?);
+            let authority = give_certificates(&Cluster::read(dir)?)?;
+            let devnet = Self::launch(kestrel_exe, dir, &flags, interrupted)?;
+            list_as_https(&devnet.cluster_file(), &authority)?;
+            return Ok(devnet);
+        }
+        flags.extend(stock.tls.then(|| "--tls=true".into()));
+        Self::launch(kestrel_exe, dir, &flags, interrupted)
+    }
+
+    fn launch(
+        kestrel_exe: &Path,
+        dir: &Path,
+        flags: &[OsString],
+        interrupted: &AtomicBool,
+    ) -> anyhow::Result<Self> {
         let mut output = tempfile::tempfile()?;
         let written =
             || std::fs::metadata(dir.join("cluster.json")).and_then(|m| m.modified()).ok();
@@ -47,12 +78,6 @@ impl Devnet {
             .args(["devnet", "--supervised", "--dir"])
             .arg(dir)
             .args(flags)
-            .arg(format!("--confirmers={}", system.confirmers))
-            .arg(format!("--wallets={}", workload.wallets() + flood.wallets()))
-            .arg(format!("--banks={}", (population.banks + flood.banks()).max(USUAL_BANKS)))
-            .arg(format!("--block-time={}ms", system.block_interval.as_millis()))
-            .arg(format!("--proof-latency={fastest}ms..{slowest}ms"))
-            .args((workload.sites.count > 1).then(|| format!("--sites={}", workload.sites.count)))
             .stdin(Stdio::piped())
             .stdout(output.try_clone()?)
             .stderr(output.try_clone()?)

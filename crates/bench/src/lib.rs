@@ -8,7 +8,7 @@
 //! - The load is open loop: no arrival waits for an answer, and latency runs from the scheduled
 //!   time, so a slow generator counts against the result and never for it.
 //! - Nothing is taken from inside a node. Only `cluster.json`, the two JSON-RPC APIs and `/metrics`
-//!   are used.
+//!   are used, so it can measure another release's nodes too.
 //! - What could not be checked fails the run; it never passes by default.
 //!
 //! # Crash recovery

@@ -102,7 +102,7 @@ fn run_on(
     let amended = runtime.block_on(Api::new(cluster.clone(), Clock::start())?.proof_ms());
     cluster.proof_ms = amended.unwrap_or(cluster.proof_ms);
     let mut workload = fit(options, &cluster)?;
-    let is_refitted = workload != options.workload;
+    let is_refitted = workload.system != options.workload.system;
     let apart = options.share.map(|(share, _)| share.take(&mut workload, &mut cluster));
     let (workload, apart) = (&workload, apart.transpose()?.unwrap_or_default());
     // The flood has connections of its own, and banks that are in none of the books.
@@ -186,6 +186,12 @@ fn fit(options: &Options, cluster: &Cluster) -> anyhow::Result<Workload> {
     let workload = &options.workload;
     options.flood.check(cluster)?;
     ensure!(options.share.is_none() || options.flood.abuses.is_empty(), "--share plays no floods");
+    let plain = cluster.rpc.iter().find(|url| workload.stock.tls && !url.starts_with("https:"));
+    if let Some(url) = plain {
+        anyhow::bail!(
+            "`stock.tls` is set, but the cluster serves wallets at {url}; see `kestrel devnet --tls`"
+        );
+    }
     for (key, wanted, funded) in [
         ("wallets", workload.wallets() + options.flood.wallets(), cluster.wallets),
         ("banks", workload.population.banks + options.flood.banks(), cluster.banks.len() as u64),
@@ -197,6 +203,7 @@ fn fit(options: &Options, cluster: &Cluster) -> anyhow::Result<Workload> {
     fitted.system.block_interval = ms(cluster.block_interval_ms);
     fitted.system.proof = ms(cluster.proof_ms.0)..=ms(cluster.proof_ms.1);
     fitted.system.confirmers = cluster.confirmers.len() as u32;
+    fitted.stock.tls = cluster.rpc.iter().all(|url| url.starts_with("https:"));
     Ok(fitted)
 }
 
@@ -210,7 +217,7 @@ async fn prepare_faults(
     let setup = faults::Setup {
         cluster_file: cluster_file.to_owned(),
         faults: workload.faults.clone(),
-        sites: workload.sites,
+        sites: workload.sites.clone(),
         random: options.random_faults.map(|seed| RandomFaults { seed, duration, confirmers }),
         mandates: match options.random_faults {
             Some(_) => api.mandates().await?,
@@ -362,14 +369,18 @@ fn close_books(
     let hashes: Vec<_> = sample.iter().map(|&tx| player.history.tx(tx).hash).collect();
     let (reader, read) = (api.clone(), census::closing(&player.history));
     let wallets = Vec::from_iter(read.iter().map(|wallet| player.history.wallets[*wallet]));
+    let (token, holders) =
+        (player.history.setting.unknown_token, census::with_unknown_token(&player.history));
+    let holding = Vec::from_iter(holders.iter().map(|it| player.history.wallets[*it as usize]));
     let task = tokio::spawn(async move {
         let (books, listed) =
             tokio::try_join!(reader.books(&wallets), reader.allocations(is_shared))?;
         let receipts = books.1.receipts(&hashes).await?;
-        Ok::<_, CallError>((books, listed, receipts, reader.head().await?.0))
+        let held = books.1.token_balances(token, &holding).await?;
+        Ok::<_, CallError>((books, held, listed, receipts, reader.head().await?.0))
     });
     player.wait(Time::MAX, |_| task.is_finished())?;
-    let ((closing, _, reports), listed, receipts, head) = match runtime.block_on(task)? {
+    let ((closing, _, reports), held, listed, receipts, head) = match runtime.block_on(task)? {
         Ok(read) => read,
         Err(error) => {
             player.history.note(&describe(error), 1);
@@ -388,6 +399,7 @@ fn close_books(
     player.history.listed = listed.collect();
     player.history.read_at_rest = caught_up && player.answers() == before;
     player.history.closing = census::completed(closing, &read, &player.history.opening);
+    player.history.unknown_token_balances = holders.into_iter().zip(held).collect();
     player.history.reports.extend(reports);
     player.history.receipts = sample.into_iter().zip(receipts).collect();
     Ok(())

@@ -10,6 +10,7 @@ use std::{
 use alloy_primitives::U64;
 use futures::StreamExt;
 use kestrel_node::cluster::ClusterNode;
+use kestrel_protocol::Role;
 use nix::sys::{
     resource::{UsageWho, getrusage},
     time::TimeValLike,
@@ -58,6 +59,8 @@ struct Pipeline {
 pub struct Meter {
     api: Api,
     cpu: Vec<Growth>,
+    /// Each node's wrong predictions, and the records that it ran again.
+    rewinds: Vec<[Growth; 2]>,
     is_reference: Vec<bool>,
     /// The first and the highest term seen in each group.
     terms: BTreeMap<String, (u64, u64)>,
@@ -80,6 +83,7 @@ impl Meter {
         let work = vec![Default::default(); api.rpc.count()];
         Self {
             api,
+            rewinds: vec![Default::default(); cpu.len()],
             is_reference: vec![false; cpu.len()],
             ready_since: vec![None; cpu.len()],
             slowest_restart_s: BTreeMap::new(),
@@ -109,8 +113,16 @@ impl Meter {
         let scraped: Vec<_> = futures::stream::iter(scrapes).buffered(AT_ONCE).collect().await;
         let mut rss_mib = BTreeMap::<String, f64>::new();
         for (index, (node, scraped)) in nodes.iter().zip(scraped).enumerate() {
-            let Some(Scraped { cpu_seconds, mib, started_s, age_s, is_ready, is_reference, term }) =
-                scraped
+            let Some(Scraped {
+                cpu_seconds,
+                mib,
+                started_s,
+                age_s,
+                is_ready,
+                is_reference,
+                term,
+                rewinds,
+            }) = scraped
             else {
                 continue;
             };
@@ -121,6 +133,9 @@ impl Meter {
                 *highest = term.max(*highest);
             }
             self.cpu[index].observe(cpu_seconds);
+            if node.role == Role::Builder {
+                self.rewinds[index].iter_mut().zip(rewinds).for_each(|(it, now)| it.observe(now));
+            }
             self.is_reference[index] = is_reference;
             *rss_mib.entry(role.clone()).or_default() += mib;
             raise(&mut self.largest_rss_mib, &role, mib.round());
@@ -177,7 +192,10 @@ impl Meter {
         for (role, mib) in self.samples.iter().flat_map(|sample| &sample.pss_mib_by_role) {
             raise(&mut peak_pss_mib_by_role, role, mib.round());
         }
+        let summed = |counter: usize| self.rewinds.iter().map(|it| it[counter].total as u64).sum();
         Usage {
+            wrong_predictions: summed(0),
+            records_rewound: summed(1),
             machine: Machine::this(),
             peak_pss_mib_by_role,
             processes: self.cpu.len(),
@@ -220,6 +238,7 @@ struct Scraped {
     is_reference: bool,
     /// A replica's.
     term: Option<u64>,
+    rewinds: [f64; 2],
 }
 
 async fn scrape(api: &Api, node: &ClusterNode) -> Option<Scraped> {
@@ -236,6 +255,8 @@ async fn scrape(api: &Api, node: &ClusterNode) -> Option<Scraped> {
         is_ready: value("kestrel_ready ") == Some(1.0),
         is_reference: value("kestrel_verifier_reference ") == Some(1.0),
         term: value("kestrel_raft_term ").map(|term| term as u64),
+        rewinds: ["kestrel_wrong_predictions_total ", "kestrel_records_rewound_total "]
+            .map(|name| value(name).unwrap_or_default()),
     })
 }
 

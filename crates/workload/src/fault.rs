@@ -20,14 +20,15 @@ const ROLES: Name<Role> = Name(&[
 pub(super) const EVERY_ROLE: &str = "every";
 
 /// The keys that only some actions take.
-const OWN_KEYS: [(&str, &[Action]); 9] = [
+const OWN_KEYS: [(&str, &[Action]); 10] = [
     ("disk_age_s", &[Action::RestartOld]),
     ("drop_share", &[Action::DropReplies]),
     ("delay_ms", &[Action::SlowLink]),
     ("mbit_s", &[Action::CappedLink]),
     ("sync_ms", &[Action::SlowDisk]),
     ("cpu_share", &[Action::SlowCpu]),
-    ("factor", &[Action::SlowProofs]),
+    ("factor", &[Action::SlowProofs, Action::SlowExecution]),
+    ("cores", &[Action::FewCores]),
     ("leap_s", &[Action::ClockLeap]),
     ("files", &[Action::SlowDisk, Action::FailSync, Action::StuckSync]),
 ];
@@ -52,11 +53,20 @@ pub enum Action {
     SlowDisk,
     SlowCpu,
     SlowProofs,
+    SlowExecution,
+    FewCores,
     FailSync,
     StuckSync,
     ClockLeap,
     Reboot,
     Stop,
+}
+
+impl Action {
+    /// Whether it sets a condition under which other faults may strike the same process.
+    pub fn is_background(self) -> bool {
+        matches!(self, Self::ClockLeap | Self::SlowExecution | Self::FewCores)
+    }
 }
 
 /// What a fault's `pick` counts.
@@ -103,8 +113,10 @@ pub struct Fault {
     pub kbit_s: NonZeroU64,
     /// For [`Action::SlowCpu`].
     pub cpu_share: f64,
-    /// For [`Action::SlowProofs`].
+    /// For [`Action::SlowProofs`] and [`Action::SlowExecution`].
     pub factor: f64,
+    /// For [`Action::FewCores`].
+    pub cores: u32,
     /// For [`Action::ClockLeap`].
     pub leap_ms: i64,
     /// For the actions on syncs: they hit the files whose path contains this.
@@ -199,6 +211,7 @@ impl Fault {
             kbit_s: NonZeroU64::new(1_000).expect("it is not zero"),
             cpu_share: 0.1,
             factor: 2.0,
+            cores: 1,
             leap_ms: 8 * 3_600_000,
             files: String::new(),
         }
@@ -234,6 +247,7 @@ impl Fault {
             kbit_s: NonZeroU64::new((mbit_s * 1e3).round() as u64).unwrap_or(NonZeroU64::MIN),
             cpu_share: keys.get("cpu_share", Number(0.01..=1.0), usual.cpu_share)?,
             factor: keys.get("factor", Number(1.0..=1_000.0), usual.factor)?,
+            cores: keys.get("cores", Integer(1..=1_024), usual.cores)?,
             leap_ms: (keys.get("leap_s", LEAP_S, usual.leap_ms as f64 / 1e3)? * 1e3) as i64,
             files: keys.get("files", Text, String::new())?,
             ..usual
@@ -243,6 +257,16 @@ impl Fault {
             Some((key, problem)) => Err(keys.error(key, problem)),
             None => keys.finish(faults),
         }
+    }
+
+    /// Whether both could have hold of one process's threads at once, which only one can.
+    pub(super) fn clashes_with(&self, other: &Self) -> bool {
+        let outlasts = |it: &Self, time| it.lasts.is_none_or(|lasts| it.at + lasts > time);
+        matches!(self.action, Action::SlowExecution | Action::FewCores)
+            && self.action == other.action
+            && (self.role == other.role || self.unit == Unit::Site || other.unit == Unit::Site)
+            && outlasts(self, other.at)
+            && outlasts(other, self.at)
     }
 
     fn contradiction(&self) -> Option<(&'static str, &'static str)> {
@@ -255,6 +279,12 @@ impl Fault {
             }
             Action::SlowProofs if self.role != Role::Prover => {
                 Some(("role", r#"must be "prover" for "slow_proofs""#))
+            }
+            Action::SlowExecution
+                if self.unit == Unit::Site
+                    || !matches!(self.role, Role::Builder | Role::Verifier | Role::Rpc) =>
+            {
+                Some(("role", r#"must be "builder", "verifier" or "rpc" for "slow_execution""#))
             }
             Action::Compete if self.role != Role::Builder => {
                 Some(("role", r#"must be "builder" for "compete""#))

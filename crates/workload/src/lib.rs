@@ -6,6 +6,7 @@ mod load;
 mod maintenance;
 mod plan;
 mod section;
+mod sites;
 mod stock;
 #[cfg(test)]
 mod tests;
@@ -14,5 +15,6 @@ pub use fault::{Action, Fault, Pick, Unit};
 pub use flood::{Abuse, HeavyFlood};
 pub use load::{BadLeg, BurstKind, CallKind, EditKind, Load, SHUFFLE_SPREAD, Weights};
 pub use maintenance::{Maintenance, Task, Turns};
-pub use plan::{Phase, Population, Sites, System, Workload, WorkloadError};
-pub use stock::{StockClientKind, StockWallets};
+pub use plan::{Phase, Population, System, Workload, WorkloadError};
+pub use sites::Sites;
+pub use stock::{StockClientKind, StockUrl, StockWallets};

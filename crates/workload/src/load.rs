@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, time::Duration};
 use serde::{Deserialize, Serialize};
 use strum::{Display, EnumString, IntoStaticStr, VariantArray};
 
-use super::section::{Integer, Number, Parsed, Range, SHARE, Section, ZIPF};
+use super::section::{Flag, Integer, Number, Parsed, Range, SHARE, Section, ZIPF};
 
 /// A shuffled batch is planned at one instant, and sent over this long.
 pub const SHUFFLE_SPREAD: Duration = Duration::from_millis(200);
@@ -108,6 +108,8 @@ pub struct Load {
     pub leg_share: f64,
     pub contract_leg_share: f64,
     pub erc20_share: f64,
+    pub unknown_token_share: f64,
+    pub respend_share: f64,
     pub contract_share: f64,
     pub contract_mix: Weights<CallKind>,
     pub sender_zipf: f64,
@@ -119,6 +121,7 @@ pub struct Load {
     pub batch_size: RangeInclusive<u32>,
     pub shuffle_share: f64,
     pub resend_share: f64,
+    pub resend_shed: bool,
     pub polls_per_s: f64,
     pub stock_share: f64,
     pub balance_reads_per_s: f64,
@@ -136,6 +139,8 @@ impl Default for Load {
             leg_share: 0.08,
             contract_leg_share: 0.0,
             erc20_share: 0.46,
+            unknown_token_share: 0.0,
+            respend_share: 0.0,
             contract_share: 0.0,
             contract_mix: Weights::new(&[1.0; 4]),
             sender_zipf: 0.6,
@@ -147,6 +152,7 @@ impl Default for Load {
             batch_size: 2..=8,
             shuffle_share: 0.1,
             resend_share: 0.0,
+            resend_shed: false,
             polls_per_s: 0.1,
             stock_share: 0.0,
             balance_reads_per_s: 0.0,
@@ -173,6 +179,12 @@ impl Load {
             leg_share: keys.get("leg_share", SHARE, self.leg_share)?,
             contract_leg_share: keys.get("contract_leg_share", SHARE, self.contract_leg_share)?,
             erc20_share: keys.get("erc20_share", SHARE, self.erc20_share)?,
+            unknown_token_share: keys.get(
+                "unknown_token_share",
+                SHARE,
+                self.unknown_token_share,
+            )?,
+            respend_share: keys.get("respend_share", SHARE, self.respend_share)?,
             contract_share: keys.get("contract_share", SHARE, self.contract_share)?,
             contract_mix: Weights::read(keys, "contract_mix", &self.contract_mix)?,
             sender_zipf: keys.get("sender_zipf", ZIPF, self.sender_zipf)?,
@@ -184,6 +196,7 @@ impl Load {
             batch_size: keys.get("batch_size", batch_size, self.batch_size.clone())?,
             shuffle_share: keys.get("shuffle_share", SHARE, self.shuffle_share)?,
             resend_share: keys.get("resend_share", SHARE, self.resend_share)?,
+            resend_shed: keys.get("resend_shed", Flag, self.resend_shed)?,
             polls_per_s: keys.get("polls_per_s", Number(0.0..=1000.0), self.polls_per_s)?,
             stock_share: keys.get("stock_share", SHARE, self.stock_share)?,
             balance_reads_per_s: keys.get("balance_reads_per_s", RATE, self.balance_reads_per_s)?,

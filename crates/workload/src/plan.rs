@@ -9,7 +9,7 @@ use std::{
 use toml::Value;
 
 use super::{
-    Abuse, BurstKind, Fault, HeavyFlood, Load, Maintenance, StockWallets,
+    Abuse, BurstKind, Fault, HeavyFlood, Load, Maintenance, Sites, StockWallets,
     section::{
         ANY_TIME, Flag, Integer, KeyError, Kind, List, Name, Parsed, Range, SOME_TIME, Section,
         ZIPF,
@@ -52,29 +52,6 @@ pub struct System {
     pub block_interval: Duration,
     pub proof: RangeInclusive<Duration>,
     pub confirmers: u32,
-}
-
-/// Where the nodes are.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Sites {
-    pub count: u32,
-    pub round_trip_ms: u32,
-}
-
-impl Sites {
-    pub fn are_apart(self) -> bool {
-        self.round_trip_ms > 0
-    }
-
-    fn read(mut keys: Section) -> Parsed<Self> {
-        let count = keys.get("count", Integer(1..=9), 1)?;
-        let sites =
-            Self { count, round_trip_ms: keys.get("round_trip_ms", Integer(0..=10_000), 0)? };
-        if count == 1 && sites.are_apart() {
-            return Err(keys.error("round_trip_ms", "needs a count of 2 or more"));
-        }
-        keys.finish(sites)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -133,6 +110,10 @@ impl Workload {
         self.phases.iter().any(|it| it.load.contract_leg_share > 0.0 || it.bad_burst.is_some())
     }
 
+    pub fn needs_unknown_token(&self) -> bool {
+        self.phases.iter().any(|it| it.load.erc20_share * it.load.unknown_token_share > 0.0)
+    }
+
     pub fn needs_apps(&self) -> bool {
         self.phases.iter().any(|phase| phase.load.contract_share > 0.0)
     }
@@ -189,6 +170,12 @@ impl Workload {
         if txs.max(edits) > MAX_ARRIVALS {
             let problem = format!("adds up to over {MAX_ARRIVALS} transactions or edits");
             return Err(keys.error("phase", problem));
+        }
+        for (index, fault) in workload.faults.iter().enumerate() {
+            if workload.faults[..index].iter().any(|earlier| earlier.clashes_with(fault)) {
+                let problem = format!("has two of \"{}\" on one role at once", fault.action);
+                return Err(keys.error("fault", problem));
+            }
         }
         keys.finish(workload)
     }

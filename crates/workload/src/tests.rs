@@ -58,6 +58,15 @@ fn faults_have_defaults_and_may_last_for_ever() {
 }
 
 #[test]
+fn round_trips_are_listed_pair_by_pair_and_imply_the_count() {
+    let sites = parse("[sites]\nround_trips_ms = [20, 70, 89]").unwrap().sites;
+    let between = [(0, 1), (2, 0), (1, 2), (1, 1)].map(|(a, b)| sites.round_trip_ms(a, b));
+    assert_eq!((sites.count, between), (3, [20, 70, 90, 0]));
+    let equal = parse("[sites]\ncount = 4\nround_trip_ms = 70").unwrap().sites;
+    assert_eq!([equal.round_trip_ms(0, 1), equal.round_trip_ms(3, 2)], [72, 72]);
+}
+
+#[test]
 fn a_byte_order_mark_and_crlf_are_accepted() {
     assert_eq!(parse("\u{feff}seed = 9\r\n[load]\r\nleg_share = 0\r\n").unwrap().seed, 9);
 }
@@ -91,6 +100,23 @@ fn each_mistake_names_its_key() {
         ("[[fault]]\naction = 'slow_proofs'\nrole = 'rpc'", "fault[1].role"),
         ("[[fault]]\naction = 'slow_proofs'\nfactor = 0.5", "fault[1].factor"),
         ("[sites]\nround_trip_ms = 80", "sites.round_trip_ms"),
+        ("[sites]\nround_trips_ms = [20, 70]", "sites.round_trips_ms"),
+        ("[sites]\nround_trips_ms = [20, -70, 90]", "sites.round_trips_ms"),
+        ("[sites]\ncount = 2\nround_trips_ms = [20, 70, 90]", "sites.round_trips_ms"),
+        ("[sites]\ncount = 3\nround_trips_ms = []", "sites.round_trips_ms"),
+        ("[sites]\nround_trip_ms = 20\nround_trips_ms = [20]", "sites.round_trips_ms"),
+        ("[stock]\ntls = 'yes'", "stock.tls"),
+        ("[stock]\nurl = '/'", "stock.url"),
+        ("[stock]\nreads_per_payment = -1", "stock.reads_per_payment"),
+        ("[load]\nunknown_token_share = 2", "load.unknown_token_share"),
+        ("[load]\nrespend_share = -0.1", "load.respend_share"),
+        ("[[phase]]\nresend_shed = 1", "phase[1].resend_shed"),
+        ("[[fault]]\naction = 'slow_execution'\nrole = 'log'", "fault[1].role"),
+        ("[[fault]]\naction = 'slow_execution'\nrole = 'site'", "fault[1].role"),
+        ("[[fault]]\naction = 'slow_execution'\nfactor = 0", "fault[1].factor"),
+        ("[[fault]]\naction = 'few_cores'\ncores = 0", "fault[1].cores"),
+        ("fault = [{ action = 'few_cores' }, { action = 'few_cores', at_s = 9 }]", "fault"),
+        ("[[fault]]\ncores = 2", "fault[1].cores"),
         ("[[fault]]\npick = 0", "fault[1].pick"),
         ("[[fault]]\naction = 'restart_old'\nat_s = 19", "fault[1].disk_age_s"),
         ("[[fault]]\naction = 'drop_replies'", "fault[1].role"),

@@ -5,7 +5,7 @@ use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
@@ -27,24 +27,31 @@ use tokio::{
     sync::Notify,
     time::{sleep, timeout},
 };
-use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
+use tokio_rustls::{
+    TlsConnector,
+    rustls::{ClientConfig, client::Resumption, pki_types::ServerName},
+};
 
 use super::Api;
 use crate::workload::StockWallets;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The TLS sessions that one client keeps. rustls allows a server for each eight, and keeps one spare.
+const SESSIONS: usize = 64;
 
 pub struct Balancer {
     nodes: Vec<Node>,
     settings: StockWallets,
     http: reqwest::Client,
+    tls: ClientConfig,
     homes: AtomicU32,
 }
 
 struct Node {
     url: Url,
     address: SocketAddr,
-    tls: Option<(TlsConnector, ServerName<'static>)>,
+    /// If it speaks TLS.
+    tls_name: Option<ServerName<'static>>,
     is_ready: AtomicBool,
     calls_ended: Notify,
     /// Free places on open connections.
@@ -65,8 +72,11 @@ pub struct Place {
 }
 
 /// A client keeps its address when it connects again, and the address decides which node it tries first.
-#[derive(Clone, Copy)]
-pub struct Home(u32);
+pub struct Home {
+    number: u32,
+    /// It can resume only sessions of its own, so every new wallet costs a whole handshake.
+    tls: OnceLock<TlsConnector>,
+}
 
 impl Balancer {
     pub fn new(api: &Api, settings: StockWallets) -> anyhow::Result<Self> {
@@ -75,12 +85,12 @@ impl Balancer {
             let address = *url.socket_addrs(|| None)?.first().context("it has no address")?;
             let name = url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_owned();
             let name = ServerName::try_from(name)?;
-            let tls = (url.scheme() == "https").then(|| (Arc::new(api.tls.clone()).into(), name));
+            let tls_name = (url.scheme() == "https").then_some(name);
             let (calls_ended, spare, opening) = Default::default();
             anyhow::Ok(Node {
                 url,
                 address,
-                tls,
+                tls_name,
                 is_ready: true.into(),
                 calls_ended,
                 spare,
@@ -89,7 +99,10 @@ impl Balancer {
         };
         let nodes = api.cluster.rpc.iter().map(|url| node(url).with_context(|| url.clone()));
         let (nodes, http) = (nodes.collect::<anyhow::Result<_>>()?, api.http.clone());
-        Ok(Self { nodes, settings, http, homes: 0.into() })
+        let mut tls = api.tls.clone();
+        let protocol = if settings.wallets_per_connection > 1 { "h2" } else { "http/1.1" };
+        tls.alpn_protocols = vec![protocol.into()];
+        Ok(Self { nodes, settings, http, tls, homes: 0.into() })
     }
 
     /// One failed check takes a node out, and one that passes puts it back.
@@ -119,17 +132,28 @@ impl Balancer {
     }
 
     pub fn new_home(&self) -> Home {
-        Home(self.homes.fetch_add(1, Relaxed))
+        Home { number: self.homes.fetch_add(1, Relaxed), tls: OnceLock::new() }
+    }
+
+    fn new_connector(&self) -> TlsConnector {
+        let mut config = self.tls.clone();
+        config.resumption = Resumption::in_memory_sessions(SESSIONS);
+        Arc::new(config).into()
     }
 
     /// Keeps `place` if it is still good, and otherwise finds one at the next node that lets it in.
     /// A client that `reuses` takes a connection that another has left.
-    pub async fn place(&self, place: Option<Place>, home: Home, reuses: bool) -> io::Result<Place> {
+    pub async fn place(
+        &self,
+        place: Option<Place>,
+        home: &Home,
+        reuses: bool,
+    ) -> io::Result<Place> {
         if let Some(place) = place.filter(|it| self.may_use(it.node) && !it.sender.is_closed()) {
             return Ok(place);
         }
         let mut usable = Vec::from_iter((0..self.nodes.len()).filter(|node| self.may_use(*node)));
-        let turn = home.0 as usize % usable.len().max(1);
+        let turn = home.number as usize % usable.len().max(1);
         usable.rotate_left(turn);
         let mut failure = io::ErrorKind::NotConnected.into();
         for node in usable {
@@ -149,7 +173,7 @@ impl Balancer {
         }
     }
 
-    async fn sender(&self, node: &Node, home: Home, reuses: bool) -> io::Result<Sender> {
+    async fn sender(&self, node: &Node, home: &Home, reuses: bool) -> io::Result<Sender> {
         let is_shared = self.settings.wallets_per_connection > 1;
         let spare = || std::iter::from_fn(|| node.spare.lock().pop()).find(|it| !it.is_closed());
         if let Some(sender) = (reuses || is_shared).then(spare).flatten() {
@@ -165,18 +189,21 @@ impl Balancer {
         }
     }
 
-    async fn connect(&self, node: &Node, home: Home) -> io::Result<Sender> {
+    async fn connect(&self, node: &Node, home: &Home) -> io::Result<Sender> {
         let socket =
             if node.address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         // A node shares itself out by address, and real wallets have many.
         if node.address.is_ipv4() && node.address.ip().is_loopback() && cfg!(target_os = "linux") {
-            let [_, top, high, low] = home.0.to_be_bytes();
+            let [_, top, high, low] = home.number.to_be_bytes();
             socket.bind((Ipv4Addr::new(127, 1 + top % 128, high, low), 0).into())?;
         }
         socket.set_nodelay(true)?;
         let stream = socket.connect(node.address).await?;
-        match &node.tls {
-            Some((tls, name)) => self.speak(node, tls.connect(name.clone(), stream).await?).await,
+        match &node.tls_name {
+            Some(name) => {
+                let tls = home.tls.get_or_init(|| self.new_connector());
+                self.speak(node, tls.connect(name.clone(), stream).await?).await
+            }
             None => self.speak(node, stream).await,
         }
         .map_err(io::Error::other)
@@ -222,7 +249,9 @@ impl Balancer {
         body: String,
     ) -> hyper::Result<Response<Incoming>> {
         let url = &self.nodes[place.node].url;
-        let request = Request::post(path).header("content-type", "application/json");
+        let request = Request::post(path)
+            .header("content-type", "application/json")
+            .header("accept-encoding", "gzip, deflate");
         match &mut place.sender {
             Sender::Own(sender) => {
                 sender.ready().await?;

@@ -242,6 +242,11 @@ impl Api {
         Ok(())
     }
 
+    pub async fn token_balances(&self, token: Address, wallets: &[Address]) -> Read<Vec<U256>> {
+        let balances = balances::read(&self.rpc, token, wallets).await?;
+        Ok(balances.iter().map(|balance| U256::from(balance.token)).collect())
+    }
+
     pub async fn receipts(&self, hashes: &[TxHash]) -> Read<Vec<Option<Receipt>>> {
         self.rpc.read_each("eth_getTransactionReceipt", hashes, |hash| json!([hash])).await
     }

@@ -51,6 +51,11 @@ impl RpcError {
         self.code == Self::IN_DOUBT && self.message.starts_with("already known")
     }
 
+    /// Whether an earlier copy of these bytes was accepted, whatever became of it.
+    pub fn was_accepted_before(&self) -> bool {
+        self.is_already_known() || self.reason() == Some("refused")
+    }
+
     /// Stands for a node that has turned a wallet away before it could send.
     pub fn turned_away() -> Self {
         Self { code: Self::IN_DOUBT, message: SHED.into(), data: Value::Null }

@@ -2,6 +2,7 @@
 
 mod balancer;
 mod balances;
+mod body;
 mod books;
 mod endpoints;
 pub mod feeds;
@@ -16,4 +17,4 @@ pub use books::{Api, sample};
 pub use endpoints::{CallError, Endpoints, Reply, RpcError};
 pub use harrowgate::{AllocationReply, UpdateReply};
 pub use outbox::{CallPolicy, Heard, Outbox};
-pub use stock::{Answered, Failure, StockClient};
+pub use stock::{Answered, BLOCK, Failure, RECEIPT, StockClient};

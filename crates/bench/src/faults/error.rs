@@ -28,6 +28,8 @@ pub enum FaultError {
     NoLeader { at_s: f64, role: Role },
     #[error("the fault at {at_s} s found no site with both groups' leaders and the lead builder")]
     LeadersApart { at_s: f64 },
+    #[error("`{0}` needs Linux")]
+    NeedsLinux(crate::workload::Action),
     #[error("the workload has an upgrade, so name the new binary with --upgrade-to")]
     NoUpgrade,
     #[error("the maintenance cannot go on: {0}")]

@@ -3,6 +3,7 @@
 //! | Action | How |
 //! | --- | --- |
 //! | `kill`, `pause`, `slow_cpu` | `SIGKILL`, `SIGSTOP`, and `SIGSTOP` for part of every 100 ms |
+//! | `slow_execution`, `few_cores` | `ptrace` on the thread that executes, and every thread's affinity |
 //! | `stop`, and maintenance | `SIGTERM` |
 //! | `restart_empty`, `restart_old` | `SIGKILL`, then the data folder is emptied or swapped for a copy |
 //! | all others | the node's fault injector, which it has on a devnet started with `--faults` |
@@ -18,6 +19,8 @@ mod random;
 mod runner;
 mod sites;
 mod strike;
+#[cfg(target_os = "linux")]
+mod threads;
 
 use crate::report::Event;
 pub use error::FaultError;

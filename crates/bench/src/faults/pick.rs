@@ -68,9 +68,8 @@ impl Roster {
         of_role.filter(|&index| self.is_free(index, fault)).collect()
     }
 
-    /// A clock leap can come on top of any other fault.
     fn is_free(&self, index: usize, fault: &Fault) -> bool {
-        fault.action == Action::ClockLeap || self.members[index].claimed_until <= pick_time(fault)
+        fault.action.is_background() || self.members[index].claimed_until <= pick_time(fault)
     }
 
     /// Chooses and claims the fault's processes. `leader` is given if the fault [`needs_leader`].
@@ -106,7 +105,7 @@ impl Roster {
         let mut picked = picked[..wanted].concat();
         picked.sort_unstable();
         let until = fault.lasts.map_or(Duration::MAX, |lasts| fault.at + lasts);
-        for &index in picked.iter().filter(|_| fault.action != Action::ClockLeap) {
+        for &index in picked.iter().filter(|_| !fault.action.is_background()) {
             self.members[index].claimed_until = self.members[index].claimed_until.max(until);
         }
         Ok(picked)

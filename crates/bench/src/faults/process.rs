@@ -270,24 +270,35 @@ impl Process {
         }
     }
 
-    /// Does nothing if a fault has it dead.
-    fn signal(&self, state: &mut State, signal: Signal) -> Result<(), FaultError> {
-        let pid = match &mut state.running {
-            None => return Ok(()),
+    /// `None` while it is not running.
+    pub async fn pid(&self) -> Result<Option<Pid>, FaultError> {
+        self.live_pid(&mut *self.state.lock().await)
+    }
+
+    fn live_pid(&self, state: &mut State) -> Result<Option<Pid>, FaultError> {
+        Ok(match &mut state.running {
+            None => None,
             Some(Running::Found(pid)) => disk::in_use(&self.node.data_dir).then_some(*pid),
             Some(Running::Restarted(child)) => {
                 child.try_wait().map_err(self.failed("watch"))?;
                 child.id().map(|pid| Pid::from_raw(pid as i32))
             }
-        };
-        match pid.map(|pid| kill(pid, signal)) {
+        })
+    }
+
+    /// Does nothing if a fault has it dead.
+    fn signal(&self, state: &mut State, signal: Signal) -> Result<(), FaultError> {
+        if state.running.is_none() {
+            return Ok(());
+        }
+        match self.live_pid(state)?.map(|pid| kill(pid, signal)) {
             None | Some(Err(Errno::ESRCH)) if state.excuses > 0 => Ok(()),
             None => Err(FaultError::Crashed(self.node.name.clone())),
             Some(sent) => sent.map_err(Into::into).map_err(self.failed("signal")),
         }
     }
 
-    async fn blocking(
+    pub async fn blocking(
         &self,
         doing: &'static str,
         work: impl FnOnce() -> io::Result<()> + Send + 'static,
@@ -295,7 +306,7 @@ impl Process {
         spawn_blocking(work).await.map_err(Into::into).flatten().map_err(self.failed(doing))
     }
 
-    fn failed(&self, doing: &'static str) -> impl FnOnce(io::Error) -> FaultError {
+    pub fn failed(&self, doing: &'static str) -> impl FnOnce(io::Error) -> FaultError {
         move |cause| FaultError::Io { doing, node: self.node.name.clone(), cause }
     }
 }

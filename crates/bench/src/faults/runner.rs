@@ -102,7 +102,7 @@ impl Runner {
             new_exe: setup.upgrade_to,
         };
         operator.check().await?;
-        sites::spread(&processes, &places, setup.sites).await?;
+        sites::spread(&processes, &places, &setup.sites).await?;
         Ok(Self { processes, places, faults, seed: setup.seed, operator, is_maintaining })
     }
 

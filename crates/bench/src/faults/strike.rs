@@ -23,10 +23,10 @@ const CPU_PERIOD: Duration = Duration::from_millis(100);
 
 /// Whether the nodes must be started with a fault injector.
 pub fn needs_injector(faults: &[Fault]) -> bool {
-    use Action::{Kill, Pause, RestartEmpty, RestartOld, SlowCpu, Stop};
-    faults.iter().any(|fault| {
-        ![Kill, Pause, RestartEmpty, RestartOld, SlowCpu, Stop].contains(&fault.action)
-    })
+    use Action::{FewCores, Kill, Pause, RestartEmpty, RestartOld, SlowCpu, SlowExecution, Stop};
+    let from_outside =
+        [FewCores, Kill, Pause, RestartEmpty, RestartOld, SlowCpu, SlowExecution, Stop];
+    faults.iter().any(|fault| !from_outside.contains(&fault.action))
 }
 
 /// One fault, with the processes that it has picked.
@@ -66,6 +66,7 @@ impl Strike {
             }
             Action::Pause => self.pause_during(self.last()).await,
             Action::SlowCpu => self.throttle().await,
+            Action::SlowExecution | Action::FewCores => self.hamper_threads().await,
             Action::CutOff => self.inject(Injected::Cut { peers: &self.everyone - &picked }).await,
             Action::SlowLink => self.inject(Injected::SlowLink { delay_ms, except: picked }).await,
             Action::CappedLink => self.inject(Injected::CappedLink { kbit_s: *kbit_s }).await,
@@ -131,6 +132,24 @@ impl Strike {
             sleep(running).await;
         }
         Ok(())
+    }
+
+    #[cfg(target_os = "linux")]
+    async fn hamper_threads(&self) -> Result<(), FaultError> {
+        let Fault { action, factor, cores, .. } = self.fault;
+        let hampered = self.targets.iter().enumerate().map(async |(turn, target)| match action {
+            Action::FewCores => super::threads::confine(target, turn, cores as usize).await,
+            _ => super::threads::slow_execution(target, factor).await,
+        });
+        tokio::select! {
+            failed = try_join_all(hampered) => failed.map(drop),
+            () = self.last() => Ok(()),
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    async fn hamper_threads(&self) -> Result<(), FaultError> {
+        Err(FaultError::NeedsLinux(self.fault.action))
     }
 
     fn end(&self) -> Option<Instant> {

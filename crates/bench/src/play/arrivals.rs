@@ -1,6 +1,6 @@
 //! The open-loop schedule of one phase. It depends on the seed alone, never on an answer.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use kestrel_protocol::apps::POOLS;
 use rand::{
@@ -18,12 +18,20 @@ use crate::{
 /// A prime above any number of wallets, so multiplying by it permutes them.
 const SCRAMBLE: u64 = 2_654_435_761;
 
+/// A respend takes up one of the latest so many transfers of its asset.
+const RESPENDABLE: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Asset {
+    Coin,
+    Token,
+    UnknownToken,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Intent {
-    Native {
-        to: WalletId,
-    },
-    Token {
+    Transfer {
+        asset: Asset,
         to: WalletId,
     },
     /// `otherwise` gets a transfer instead if no allocation can take a leg.
@@ -86,9 +94,13 @@ fn weighted<T: Copy>(weights: &Weights<T>, rng: &mut SmallRng) -> T {
     weights.0.choose_weighted(rng, |(_, weight)| *weight).expect("some weight is above 0").0
 }
 
-/// With no share of contract legs it draws nothing, so a seed gives the plan that it gave in 0.1.0.
+/// With a share of 0 it draws nothing, so that a new key leaves the plan of an older workload as it was.
+fn is_among(share: f64, rng: &mut SmallRng) -> bool {
+    share > 0.0 && rng.random_bool(share)
+}
+
 fn route(load: &Load, rng: &mut SmallRng) -> Route {
-    if load.contract_leg_share == 0.0 || !rng.random_bool(load.contract_leg_share) {
+    if !is_among(load.contract_leg_share, rng) {
         Route::Direct
     } else if rng.random() {
         Route::Counter
@@ -123,6 +135,8 @@ pub struct Arrivals<'a> {
     batch_odds: f64,
     burst_done: u32,
     edits: Poisson,
+    /// For each [`Asset`], the latest receivers that have yet to spend it, the newest last.
+    just_paid: [VecDeque<WalletId>; 3],
 }
 
 impl<'a> Arrivals<'a> {
@@ -147,6 +161,7 @@ impl<'a> Arrivals<'a> {
             edits: Poisson::new(rates(|load| load.edits_per_s, 1.0), phase.duration, &mut edit_rng),
             batch_odds: batches_per_tx / sends_per_tx,
             burst_done: 0,
+            just_paid: Default::default(),
             senders: zipf(wallets, load.sender_zipf),
             receivers: zipf(wallets, load.receiver_zipf),
             phase,
@@ -178,6 +193,9 @@ impl<'a> Arrivals<'a> {
             let (intent, resend) = (self.intent(), self.tx_rng.random_bool(load.resend_share));
             batch.push(Planned { at, sender, intent, resend });
         }
+        if load.respend_share > 0.0 {
+            self.respend(batch, batched);
+        }
         if batched && self.tx_rng.random_bool(load.shuffle_share) {
             let mut turns: Vec<_> = (0..size).collect();
             turns.shuffle(&mut self.tx_rng);
@@ -188,13 +206,27 @@ impl<'a> Arrivals<'a> {
         true
     }
 
+    /// Gives some lone transfers to a wallet that has just been paid the same asset.
+    fn respend(&mut self, batch: &mut [Planned], is_batch: bool) {
+        for planned in batch {
+            let Intent::Transfer { asset, to } = planned.intent else { continue };
+            let (paid, rng) = (&mut self.just_paid[asset as usize], &mut self.tx_rng);
+            if !is_batch && !paid.is_empty() && is_among(self.phase.load.respend_share, rng) {
+                planned.sender =
+                    paid.remove(rng.random_range(0..paid.len())).expect("it is in range");
+            }
+            paid.drain(..(paid.len() + 1).saturating_sub(RESPENDABLE));
+            paid.push_back(to);
+        }
+    }
+
     fn intent(&mut self) -> Intent {
         let (load, rng) = (&self.phase.load, &mut self.tx_rng);
         let rank = u64::from(rng.sample(self.receivers));
         let to = ((rank + 1) * SCRAMBLE % u64::from(self.wallets)) as WalletId;
         let kind: f64 = rng.random();
         if kind >= load.leg_share + load.erc20_share + load.contract_share {
-            Intent::Native { to }
+            Intent::Transfer { asset: Asset::Coin, to }
         } else if kind >= load.leg_share + load.erc20_share {
             Intent::Call(match weighted(&load.contract_mix, rng) {
                 CallKind::Swap => AppCall::Swap { pool: rng.random_range(0..POOLS.len() as u8) },
@@ -203,7 +235,11 @@ impl<'a> Arrivals<'a> {
                 CallKind::Signature => AppCall::Signature,
             })
         } else if kind >= load.leg_share {
-            Intent::Token { to }
+            let is_unknown = is_among(load.unknown_token_share, rng);
+            Intent::Transfer {
+                asset: if is_unknown { Asset::UnknownToken } else { Asset::Token },
+                to,
+            }
         } else if rng.random_bool(load.bad_leg_share) {
             Intent::BadLeg(weighted(&load.bad_leg_mix, rng), route(load, rng))
         } else {
@@ -251,10 +287,47 @@ mod tests {
         let count =
             |wanted: fn(&Planned) -> bool| batches.iter().flatten().filter(|tx| wanted(tx)).count();
         assert_near(count(|_| true), 1_800_000.0);
-        assert_near(count(|tx| matches!(tx.intent, Intent::Token { .. })), 828_000.0);
+        assert_near(
+            count(|tx| matches!(tx.intent, Intent::Transfer { asset: Asset::Token, .. })),
+            828_000.0,
+        );
         assert_near(count(|tx| matches!(tx.intent, Intent::GoodLeg { .. })), 142_560.0);
         assert_near(count(|tx| matches!(tx.intent, Intent::BadLeg(..))), 1_440.0);
         assert_near(batches.iter().map(Vec::len).filter(|&size| size > 1).sum(), 90_000.0);
+    }
+
+    #[test]
+    fn the_unknown_token_takes_its_share_of_the_token_transfers() {
+        let txs = plan("[load]\nunknown_token_share = 0.25", Duration::from_secs(1)).concat();
+        let count = |wanted| {
+            txs.iter()
+                .filter(|tx| matches!(tx.intent, Intent::Transfer { asset, .. } if asset == wanted))
+                .count()
+        };
+        assert_near(count(Asset::UnknownToken), 180_000.0 * 0.46 * 0.25);
+        assert_near(count(Asset::Token), 180_000.0 * 0.46 * 0.75);
+    }
+
+    #[test]
+    fn a_respend_is_sent_by_a_wallet_that_has_just_been_paid_that_asset() {
+        let respent = |share: f64| {
+            let text = format!(
+                "[load]\nrespend_share = {share}\nbatch_share = 0\nleg_share = 0\nsender_zipf = 0"
+            );
+            let txs = plan(&text, Duration::from_secs(1)).concat();
+            let respends = txs.windows(100).filter(|recent| {
+                let [earlier @ .., last] = recent else { unreachable!() };
+                let Intent::Transfer { asset, .. } = last.intent else { unreachable!() };
+                earlier.iter().any(|it| it.intent == Intent::Transfer { asset, to: last.sender })
+            });
+            respends.count() as f64 / txs.len() as f64
+        };
+        // Among a thousand wallets, one in twenty has been paid of late by chance.
+        let shares = [0.0, 0.5, 1.0].map(respent);
+        assert!(
+            shares[0] < 0.06 && (0.49..0.54).contains(&shares[1]) && shares[2] > 0.99,
+            "{shares:?}"
+        );
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! A wallet's calls as JSON, and what their replies mean.
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{Address, B256, Bytes, U64, U256, b256};
+use alloy_primitives::{Address, B256, Bytes, TxKind, U64, U256, b256, hex};
 use alloy_sol_types::SolCall;
 use kestrel_protocol::{
     Amount, Reason, apps, gateway,
@@ -13,7 +13,7 @@ use crate::{
     client::RpcError,
     history::{
         AdmissionRefusal, Answer, AppCall, Burst, History, PAYEES, Payment, Route, Status, TxId,
-        UNIT,
+        UNIT, WalletId,
     },
     workload::BurstKind,
 };
@@ -23,6 +23,10 @@ alloy_sol_types::sol! { function transfer(address to, uint256 amount); }
 const GATEWAY_GAS: u64 = 100_000;
 const PAYOUT_GAS: u64 = 150_000;
 const APP_GAS: u64 = 150_000;
+/// A wallet's first transfer of it writes two new slots.
+const UNKNOWN_TOKEN_GAS: u64 = 100_000;
+const DEPLOYMENT_GAS: u64 = 500_000;
+const UNKNOWN_TOKEN_CODE: &str = include_str!("../../../../contracts/compiled/UnknownToken.hex");
 const PAYEE_GAS: u64 = 11_000;
 /// A hash, its signature and the public key. A node takes as long to check it the next time.
 const P256_SIGNED: [B256; 5] = [
@@ -66,9 +70,8 @@ pub fn read_answer(
         Err(error) => error,
     };
     Answer::NotAccepted(match error.reason() {
-        _ if error.is_already_known() => return Answer::Accepted,
+        _ if error.was_accepted_before() => return Answer::Accepted,
         _ if error.is_shed() => AdmissionRefusal::Overloaded,
-        Some("refused") => return Answer::Accepted,
         // What other Ethereum nodes say to a resend.
         None if error.message.contains("already") => return Answer::Accepted,
         Some("busy") => AdmissionRefusal::Busy,
@@ -100,13 +103,15 @@ pub fn read_status(reply: Option<StatusReply>) -> Status {
 pub fn unsigned(history: &History, id: TxId) -> TxEip1559 {
     let (tx, setting) = (history.tx(id), &history.setting);
     let amount = setting.transfer_amount(id);
+    let transfer = |to: WalletId| -> Bytes {
+        let call = transferCall { to: history.wallets[to as usize], amount: U256::from(amount) };
+        call.abi_encode().into()
+    };
     let (to, value, gas_limit, input) = match tx.payment {
         Payment::Native { to } => (history.wallets[to as usize], amount, 21_000, Bytes::new()),
-        Payment::Token { to } => {
-            let call =
-                transferCall { to: history.wallets[to as usize], amount: U256::from(amount) };
-            (setting.token, 0, 60_000, call.abi_encode().into())
-        }
+        Payment::Token { to } => (setting.token, 0, 60_000, transfer(to)),
+        Payment::UnknownToken { to } => (setting.unknown_token, 0, UNKNOWN_TOKEN_GAS, transfer(to)),
+        Payment::Deployment => (Address::ZERO, 0, DEPLOYMENT_GAS, deployment(setting.run_id)),
         Payment::Leg { allocation, bad, route } => {
             let terms = history.allocation_terms(allocation, id);
             leg_call(route, setting.reference(id), terms, Payment::leg_amount(bad))
@@ -120,11 +125,19 @@ pub fn unsigned(history: &History, id: TxId) -> TxEip1559 {
         gas_limit,
         max_fee_per_gas: setting.price(tx),
         max_priority_fee_per_gas: setting.price(tx),
-        to: to.into(),
+        to: if tx.payment == Payment::Deployment { TxKind::Create } else { to.into() },
         value: U256::from(value),
         access_list: Default::default(),
         input,
     }
+}
+
+/// Deploys the unknown token with the run's ID after its code, which gives it a hash that is new.
+fn deployment(run_id: u64) -> Bytes {
+    // Returns all that follows these 11 bytes.
+    const COPIER: [u8; 11] = hex!("600b 38 03 80 600b 5f 39 5f f3");
+    let code = hex::decode(UNKNOWN_TOKEN_CODE).expect("the compiler wrote it");
+    [&COPIER[..], &code, &run_id.to_be_bytes()].concat().into()
 }
 
 fn leg_call(

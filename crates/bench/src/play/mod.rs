@@ -8,6 +8,7 @@ mod bursts;
 mod calls;
 mod inquiries;
 mod nonces;
+mod payer;
 mod player;
 mod polling;
 mod ranks;
@@ -15,6 +16,7 @@ mod setup;
 mod signer;
 mod stock;
 mod timers;
+mod viem;
 mod wallets;
 
 pub use banks::Banks;

@@ -13,7 +13,7 @@ use std::{
 use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
-    arrivals::{Arrivals, Intent, Planned},
+    arrivals::{Arrivals, Asset, Intent, Planned},
     banks::Banks,
     inquiries::{Inquirer, ask_about_all},
     setup::BadAllocations,
@@ -221,6 +221,7 @@ impl Player {
     ) -> Result<(), Interrupted> {
         let load = &phase.load;
         let mut arrivals = Arrivals::new(phase, before, self.ordinary_wallets, &mut self.seeds);
+        self.wallets.resends_shed = load.resend_shed;
         self.wallets.polling.per_s = load.polls_per_s;
         self.wallets.stock.iter_mut().for_each(|stock| stock.set_load(Some(load)));
         self.banks.allocations.set_exponent(load.allocation_zipf);
@@ -259,7 +260,7 @@ impl Player {
     /// Among millions of wallets, each would be a cache miss.
     fn prefetch(&self, planned: &Planned) {
         self.wallets.nonces.prefetch(planned.sender);
-        if let Intent::Native { to } | Intent::Token { to } = planned.intent {
+        if let Intent::Transfer { to, .. } = planned.intent {
             kestrel_crypto::prefetch(&self.history.wallets[to as usize]);
         }
     }
@@ -267,8 +268,9 @@ impl Player {
     fn pay(&mut self, planned: &Planned, start: Time, now: Time) {
         let Banks { allocations, rng, .. } = &mut self.banks;
         let payment = match planned.intent {
-            Intent::Native { to } => Payment::Native { to },
-            Intent::Token { to } => Payment::Token { to },
+            Intent::Transfer { asset: Asset::Coin, to } => Payment::Native { to },
+            Intent::Transfer { asset: Asset::Token, to } => Payment::Token { to },
+            Intent::Transfer { asset: Asset::UnknownToken, to } => Payment::UnknownToken { to },
             Intent::Call(call) => Payment::Call(call),
             Intent::BadLeg(why, route) => {
                 let allocation = *self.bad[why as usize].choose(rng).expect("set-up made some");

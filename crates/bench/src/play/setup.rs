@@ -7,7 +7,7 @@ use strum::VariantArray;
 
 use super::{Player, allocations::Stage};
 use crate::{
-    history::{Allocation, AllocationId, EditAnswer, Time},
+    history::{Allocation, AllocationId, EditAnswer, Payment, Time},
     workload::{BadLeg, EditKind, Workload},
 };
 
@@ -26,6 +26,9 @@ const ALLOCATIONS_PER_S: u32 = 10_000;
 impl Player {
     /// Returns time 0.
     pub fn set_up(&mut self, workload: &Workload) -> anyhow::Result<Time> {
+        if workload.needs_unknown_token() {
+            self.deploy_unknown_token(workload.floor())?;
+        }
         let expired_by = self.make_bad_allocations()?;
         let population = &workload.population;
         let allowed = Duration::from_secs(1) * population.allocations / ALLOCATIONS_PER_S;
@@ -63,6 +66,18 @@ impl Player {
             self.history.note("ms by which slow set-up shortened the first lifetimes", late_ms);
         }
         Ok(now.max(planned_zero))
+    }
+
+    fn deploy_unknown_token(&mut self, floor: Duration) -> anyhow::Result<()> {
+        let now = self.clock.now();
+        self.history.setting.unknown_token = self.history.wallets[0].create(self.history.nonces[0]);
+        self.wallets.pay(&mut self.history, (0, Payment::Deployment), (now, now), false);
+        self.wait(now + floor + TIMEOUT, |this| this.wallets.counts.open == 0)?;
+        let mut included = self.history.blocks.iter().flat_map(|block| block.ours());
+        let is_deployed = included.any(|(_, inclusion)| !inclusion.reverted);
+        let (fates, notes) = (self.history.fates(), &self.history.notes);
+        ensure!(is_deployed, "the unknown token could not be deployed: {fates:?}, {notes:?}");
+        Ok(())
     }
 
     /// Takes as long as it needs while lines keep coming, since there are four for each allocation.

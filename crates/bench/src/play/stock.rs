@@ -1,36 +1,20 @@
 //! Stock wallets, and readers of balances and receipts. Each payment and each read is a task that
 //! makes its own calls, through the [`Balancer`].
-//!
-//! A wallet asks for its nonce and gas as viem does, and the checker reads the answer. But it signs
-//! with the generator's own, since arrivals are open loop and a sender may have several under way.
 
-use std::{
-    sync::{Arc, mpsc},
-    time::Duration,
-};
+use std::sync::{Arc, mpsc};
 
-use alloy_consensus::TxEip1559;
-use alloy_primitives::{Address, B256, U64, U128, hex, keccak256};
-use kestrel_protocol::TxHash;
+use alloy_primitives::{B256, U128};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rand_distr::Poisson;
-use serde::Deserialize;
-use serde_json::json;
-use tokio::{runtime::Handle, task::JoinSet, time::sleep};
+use tokio::{runtime::Handle, task::JoinSet};
 
-use super::{Signer, calls::unsigned, wallets::Signed};
+use super::{Signer, calls::unsigned, payer::Payer, wallets::Signed};
 use crate::{
-    client::{Answered, Api, Balancer, Failure, RpcError, StockClient},
-    history::{Clock, Filled, Found, History, Payment, Read, Receipt, StockPayment, Time, TxId},
-    workload::{Load, StockClientKind, Workload},
+    client::{Answered, Api, Balancer, Failure, RECEIPT, StockClient},
+    history::{Clock, Found, History, Payment, Read, StockPayment, Time, TxId},
+    workload::{Load, StockWallets, Workload},
 };
 
-const RECEIPT: &str = "eth_getTransactionReceipt";
-/// What the manual tells users of `sendTransactionSync` to set.
-const SYNC_TIMEOUT_MS: u64 = 55_000;
-const SYNC_PATIENCE: Duration = Duration::from_secs(60);
-/// How often a wallet whose call was not held looks for a new block.
-const POLL_GAP: Duration = Duration::from_secs(1);
 /// Beyond this many unanswered reads, new ones are skipped and counted.
 const MAX_OPEN_READS: usize = 4_096;
 /// Reads are about the latest so many transactions, whose answers are about to change or just have.
@@ -41,9 +25,11 @@ pub struct StockSend {
     pub node: usize,
     pub at: Time,
     pub answer: Result<Option<B256>, Failure>,
+    /// The wallet will send it again.
+    pub is_repeated: bool,
 }
 
-enum StockNews {
+pub enum StockNews {
     Sent(StockSend),
     Paid(StockPayment, Vec<String>),
     Read(Option<Read>, Vec<String>),
@@ -65,11 +51,11 @@ pub struct Stock {
     tasks: JoinSet<()>,
 }
 
-struct Common {
-    balancer: Arc<Balancer>,
-    kind: StockClientKind,
-    clock: Clock,
-    signer: Signer,
+pub struct Common {
+    pub balancer: Arc<Balancer>,
+    pub settings: StockWallets,
+    pub clock: Clock,
+    pub signer: Signer,
     news: mpsc::Sender<StockNews>,
 }
 
@@ -79,8 +65,9 @@ impl Stock {
         let threads = kestrel_net::threads::pool("stock", (cores / 4).max(2))?;
         let (balancer, mut tasks) = (Arc::new(Balancer::new(api, workload.stock)?), JoinSet::new());
         tasks.spawn(balancer.clone().check_health());
-        let ((news, heard), kind) = (mpsc::channel(), workload.stock.client);
-        let common = Common { balancer, kind, clock: api.clock, signer: Signer::default(), news };
+        let ((news, heard), settings) = (mpsc::channel(), workload.stock);
+        let common =
+            Common { balancer, settings, clock: api.clock, signer: Signer::default(), news };
         Ok(Self {
             open_payments: 0,
             open_reads: 0,
@@ -104,19 +91,22 @@ impl Stock {
 
     /// Whether a stock wallet makes this payment. One would never send a leg that is bad from the start.
     pub fn takes(&mut self, payment: Payment) -> bool {
-        !matches!(payment, Payment::Leg { bad: Some(_), .. } | Payment::Burst { .. })
-            && self.rng.random_bool(self.share)
+        !matches!(
+            payment,
+            Payment::Leg { bad: Some(_), .. } | Payment::Deployment | Payment::Burst { .. }
+        ) && self.rng.random_bool(self.share)
     }
 
     /// `signed` is told the hash before any node can have heard of it.
-    pub fn pay(&mut self, history: &History, id: TxId, signed: mpsc::Sender<Signed>) {
+    pub fn pay(
+        &mut self,
+        history: &History,
+        id: TxId,
+        resends: bool,
+        signed: mpsc::Sender<Signed>,
+    ) {
         let sender = history.tx(id).sender;
-        let payer = Payer {
-            client: StockClient::wallet(self.common.balancer.clone(), self.common.clock),
-            common: self.common.clone(),
-            payment: StockPayment::new(id),
-            signed,
-        };
+        let payer = Payer::new(self.common.clone(), id, resends, signed);
         let signer = (history.setting.first_wallet + sender, history.wallets[sender as usize]);
         self.open_payments += 1;
         self.tasks.spawn_on(payer.run(signer, Box::new(unsigned(history, id))), &self.threads);
@@ -179,7 +169,7 @@ impl Stock {
 }
 
 impl Common {
-    fn tell(&self, news: StockNews) {
+    pub fn tell(&self, news: StockNews) {
         // This fails only when the run is over.
         self.news.send(news).ok();
     }
@@ -191,7 +181,7 @@ async fn read(common: Arc<Common>, about: Found, params: String, scheduled: Time
         let Answered { result, asked, at: answered, is_stale } = answer;
         Read { scheduled, asked, answered, is_stale, found: found(result) }
     }
-    let mut client = StockClient::reader(common.balancer.clone(), common.clock);
+    let client = StockClient::reader(common.balancer.clone(), common.clock);
     let read = match about {
         Found::Balance(wallet, _) => {
             let found = |it: Option<U128>| Found::Balance(wallet, it.unwrap_or_default().to());
@@ -202,115 +192,5 @@ async fn read(common: Arc<Common>, about: Found, params: String, scheduled: Time
             client.read(RECEIPT, &params).await.map(|it| record(it, scheduled, found))
         }
     };
-    common.tell(StockNews::Read(read.ok(), std::mem::take(&mut client.mishaps)));
-}
-
-struct Payer {
-    common: Arc<Common>,
-    client: StockClient,
-    payment: StockPayment,
-    signed: mpsc::Sender<Signed>,
-}
-
-impl Payer {
-    /// `signer` is the development wallet's number and address.
-    async fn run(mut self, signer: (u32, Address), tx: Box<TxEip1559>) {
-        let is_let_in = self.fill(signer.1, &tx).await;
-        let mut raw = Vec::new();
-        self.common.signer.sign(signer.0.into(), &tx, &mut raw);
-        let hash = keccak256(&raw);
-        self.signed.send(vec![(self.payment.tx, hash)]).ok();
-        if !is_let_in {
-            let (tx, node, at) = (self.payment.tx, self.client.node(), self.common.clock.now());
-            let answer = Err(Failure::Rpc(RpcError::turned_away().into()));
-            self.common.tell(StockNews::Sent(StockSend { tx, node, at, answer }));
-        } else if self.send(format!(r#""{}""#, hex::encode_prefixed(raw)), hash).await {
-            self.wait_for_receipt(format!(r#""{hash}""#)).await;
-        }
-        let payment = StockPayment { traffic: self.client.traffic, ..self.payment };
-        self.common.tell(StockNews::Paid(payment, std::mem::take(&mut self.client.mishaps)));
-    }
-
-    /// False if nodes closed its connection until its last try, or were overloaded. viem then has nothing to sign.
-    async fn fill(&mut self, from: Address, tx: &TxEip1559) -> bool {
-        #[derive(Deserialize)]
-        struct Reply {
-            tx: Fields,
-        }
-        #[derive(Deserialize)]
-        struct Fields {
-            nonce: U64,
-            gas: U64,
-        }
-        let request = json!({ "from": from, "to": tx.to, "value": tx.value, "data": tx.input });
-        let reply = self.client.read::<Reply>("eth_fillTransaction", &request.to_string()).await;
-        let is_overloaded = |it: &Failure| matches!(it, Failure::Rpc(error) if error.message.starts_with("overloaded"));
-        let is_let_in = match &reply {
-            Err(Failure::Broken) => false,
-            // viem falls back on other methods. This one stands for them all.
-            Err(failure) if is_overloaded(failure) => {
-                let params = format!(r#""{from:#x}","pending""#);
-                let nonce = self.client.read::<U64>("eth_getTransactionCount", &params).await;
-                !nonce.as_ref().is_err_and(is_overloaded)
-            }
-            _ => true,
-        };
-        self.payment.filled = reply.ok().and_then(|Answered { result, asked, .. }| {
-            result.map(|Reply { tx }| Filled { asked, nonce: tx.nonce.to(), gas: tx.gas.to() })
-        });
-        is_let_in
-    }
-
-    /// viem never repeats a send. Returns whether it was accepted, and has no receipt yet.
-    async fn send(&mut self, params: String, hash: TxHash) -> bool {
-        let (answer, at) = match self.common.kind {
-            StockClientKind::Viem => {
-                let answer = self.client.call("eth_sendRawTransaction", &params).await;
-                (answer.map(|it| it.result), self.common.clock.now())
-            }
-            // Its answer does not say when it was accepted.
-            StockClientKind::ViemSync => (self.send_and_wait(&params, hash).await, Time::MAX),
-        };
-        let (tx, node, is_accepted) = (self.payment.tx, self.client.node(), answer.is_ok());
-        let at = if is_accepted { at } else { self.common.clock.now() };
-        self.common.tell(StockNews::Sent(StockSend { tx, node, at, answer }));
-        is_accepted && self.payment.receipt.is_none()
-    }
-
-    async fn send_and_wait(&mut self, params: &str, hash: TxHash) -> Result<Option<B256>, Failure> {
-        let (method, params) =
-            ("eth_sendRawTransactionSync", format!("{params},{SYNC_TIMEOUT_MS}"));
-        match self.client.call_within::<Receipt>(SYNC_PATIENCE, method, &params).await {
-            Ok(Answered { result, at, .. }) => {
-                self.payment.receipt = result.map(|receipt| (at, receipt));
-                Ok(result.map(|_| hash))
-            }
-            Err(Failure::Rpc(error)) if error.code == RpcError::NOT_FINAL => {
-                Ok(B256::deserialize(&error.data).ok())
-            }
-            Err(failure) => Err(failure),
-        }
-    }
-
-    /// After a `null` it asks at each new block, as viem does with its check for a replacement off.
-    /// An error does not end the wait.
-    async fn wait_for_receipt(&mut self, params: String) {
-        let mut head = None;
-        loop {
-            match self.client.read(RECEIPT, &params).await {
-                Ok(Answered { result: Some(receipt), at, .. }) => {
-                    return self.payment.receipt = Some((at, receipt));
-                }
-                Ok(Answered { asked, is_stale: false, .. }) => self.payment.last_null = Some(asked),
-                _ => {}
-            }
-            loop {
-                let read = self.client.read::<U64>("eth_blockNumber", "").await;
-                if read.is_ok_and(|it| std::mem::replace(&mut head, it.result) != it.result) {
-                    break;
-                }
-                sleep(POLL_GAP).await;
-            }
-        }
-    }
+    common.tell(StockNews::Read(read.ok(), client.finish().1));
 }

@@ -16,6 +16,7 @@ use super::{
     Signer,
     calls::{StatusReply, read_answer, read_status, unsigned},
     nonces::Nonces,
+    payer::GUIDES_PAUSE,
     polling::Polling,
     stock::{Stock, StockSend},
     timers::Timers,
@@ -44,6 +45,10 @@ const REVERTED: u32 = 1 << 31;
 #[derive(Clone, Copy, Default)]
 struct Tracked {
     resend: bool,
+    /// If it is shed, the wallet pauses and sends the same bytes again.
+    resends_shed: bool,
+    /// It is in that pause.
+    is_pausing: bool,
     /// The wallet is waiting for it.
     open: bool,
     /// Its leg, if any, has a unit claimed.
@@ -62,6 +67,7 @@ pub type Signed = Vec<(TxId, TxHash)>;
 
 enum Task {
     Send(TxId),
+    SendShed(TxId),
     Resend { tx: TxId, node: u16 },
 }
 
@@ -91,6 +97,8 @@ pub struct Wallets {
     pub polling: Polling,
     pub leg_ends: Vec<LegEnd>,
     pub stock: Option<Stock>,
+    /// For the payments that begin from now on.
+    pub resends_shed: bool,
     signer: Arc<Signer>,
     /// Network threads sign. Each reports a hash here before any node can have heard of it.
     signed: (mpsc::Sender<Signed>, mpsc::Receiver<Signed>),
@@ -128,6 +136,7 @@ impl Wallets {
             polling: Polling::new(rng, clock.now()),
             leg_ends: Vec::new(),
             stock: None,
+            resends_shed: false,
             signer: Arc::default(),
             signed: mpsc::channel(),
             nonces: Nonces::new(&history.nonces),
@@ -166,6 +175,7 @@ impl Wallets {
         let is_stock = self.stock.as_mut().is_some_and(|stock| stock.takes(payment));
         self.tracked.push(Tracked {
             resend,
+            resends_shed: self.resends_shed,
             is_stock,
             open: true,
             claims: true,
@@ -184,7 +194,8 @@ impl Wallets {
             Some(stock) => {
                 history.txs[id as usize].sent = Some(now);
                 history.stock_payments_begun += 1;
-                stock.pay(history, id, self.signed.0.clone());
+                let resends = self.tracked[id as usize].resends_shed;
+                stock.pay(history, id, resends, self.signed.0.clone());
             }
             None => self.sends.push(id, None),
         }
@@ -253,6 +264,7 @@ impl Wallets {
     pub fn receive(&mut self, history: &mut History, now: Time) {
         let mut sends = Vec::new();
         self.sends.receive(|heard| sends.push(heard));
+        sends.retain(|heard| !self.pauses_after(history, heard));
         self.receive_stock(history, now, &mut sends);
         self.learn_hashes(history);
         for heard in sends {
@@ -278,16 +290,39 @@ impl Wallets {
         }
     }
 
-    /// A stock wallet never repeats a send, so the generator settles those that got no definite answer.
+    /// Whether this is a shed send that its wallet will repeat, and so no answer yet.
+    fn pauses_after(&mut self, history: &mut History, heard: &Heard<B256>) -> bool {
+        let Heard::Answer { call: id, at, result: Err(error), .. } = heard else { return false };
+        let tracked = &mut self.tracked[*id as usize];
+        if !(tracked.resends_shed && error.is_shed()) {
+            return false;
+        }
+        // Several copies of one send may be shed, and one may be after another was accepted.
+        if history.tx(*id).answer.is_none() && !std::mem::replace(&mut tracked.is_pausing, true) {
+            history.resent_after_shed.insert(*id, *at);
+            self.timers.set(*at + GUIDES_PAUSE, Task::SendShed(*id));
+        }
+        true
+    }
+
+    /// The generator settles each send that got no definite answer, unless its wallet repeats it.
     fn receive_stock(&mut self, history: &mut History, now: Time, sends: &mut Vec<Heard<B256>>) {
         let Some(stock) = &mut self.stock else { return };
         stock.read(history, now);
-        for StockSend { tx: call, node, at, answer } in stock.receive(history) {
+        for StockSend { tx: call, node, at, answer, is_repeated } in stock.receive(history) {
             let result = match answer {
                 Ok(hash) => Ok(hash),
-                Err(Failure::Rpc(error)) if self.sends.is_definite(&error) => Err(error),
+                Err(Failure::Rpc(error)) if is_repeated && error.is_shed() => {
+                    history.resent_after_shed.insert(call, at);
+                    continue;
+                }
+                Err(Failure::Rpc(error)) if !is_repeated && self.sends.is_definite(&error) => {
+                    Err(error)
+                }
                 Err(failure) => {
-                    self.sends.push(call, Some(node));
+                    if !is_repeated {
+                        self.sends.push(call, Some(node));
+                    }
                     sends.push(Heard::Nothing { call, doubt: !matches!(failure, Failure::Unsent) });
                     continue;
                 }
@@ -322,6 +357,10 @@ impl Wallets {
     fn run(&mut self, history: &mut History, task: Task, now: Time) {
         match task {
             Task::Send(tx) => self.send(history, tx, now),
+            Task::SendShed(tx) => {
+                self.tracked[tx as usize].is_pausing = false;
+                self.sends.push(tx, None);
+            }
             Task::Resend { tx, node } => self.resends.push(tx, Some(node.into())),
         }
     }

@@ -51,6 +51,9 @@ pub struct Args {
     /// Play native transfers at any Ethereum development node instead, for comparison
     #[arg(long, value_name = "URL", conflicts_with_all = ["random_faults", "flood"])]
     ethereum: Option<String>,
+    /// Start the nodes from this binary, such as an earlier release's [default: this one]
+    #[arg(long, value_name = "FILE", conflicts_with = "ethereum")]
+    binary: Option<PathBuf>,
     /// The binary that the workload's upgrades install
     #[arg(long, value_name = "FILE", conflicts_with = "ethereum")]
     upgrade_to: Option<PathBuf>,
@@ -199,7 +202,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (report, history) = kestrel_bench::run(&Options {
         workload,
         target,
-        kestrel_exe: std::env::current_exe()?,
+        kestrel_exe: args.binary.map_or_else(std::env::current_exe, std::path::absolute)?,
         upgrade_to: args.upgrade_to.map(std::path::absolute).transpose()?,
         random_faults: args.random_faults,
         flood: Flood { abuses, per_s: args.flood_per_s, heavy },

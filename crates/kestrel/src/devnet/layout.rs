@@ -88,7 +88,7 @@ fn nodes(settings: &Settings) -> anyhow::Result<Vec<Placement>> {
             port: 0,
             ops_port: 0,
             public_port: None,
-            public_tls: false,
+            public_tls: settings.tls && role.serves_wallets(),
             threads,
             provers_per_block: (role == Role::Builder).then_some(settings.provers_per_block),
             reference: (role == Role::Verifier)

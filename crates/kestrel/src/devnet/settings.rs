@@ -28,6 +28,9 @@ pub struct Flags {
     /// The first port for wallets; ledgers start 100 above it. 0 picks free ports [default: 8545]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
+    /// Whether wallets' ports use TLS, under the `authority` in cluster.json [default: false]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    tls: Option<bool>,
 
     /// Replicas of Harrowgate [default: 5, or 3 with --demo]
     #[arg(long, value_name = "N", help_heading = "Nodes", value_parser = value_parser!(u16).range(1..=9))]
@@ -125,6 +128,8 @@ pub struct Settings {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub quick: bool,
     pub base_port: u16,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub tls: bool,
     pub ledgers: u16,
     pub logs: u16,
     pub builders: u16,
@@ -280,6 +285,7 @@ impl Settings {
             },
             quick: false,
             base_port: 8545,
+            tls: false,
             ledgers: replicas,
             logs: replicas,
             builders: 2,
@@ -318,6 +324,7 @@ impl Settings {
             },
             quick: self.quick,
             base_port: flags.base_port.unwrap_or(self.base_port),
+            tls: flags.tls.unwrap_or(self.tls),
             ledgers: flags.ledgers.unwrap_or(self.ledgers),
             logs: flags.logs.unwrap_or(self.logs),
             builders: flags.builders.unwrap_or(self.builders),

@@ -1,6 +1,7 @@
 //! Playing a workload with `kestrel bench`.
 
 use std::{
+    os::unix::fs::PermissionsExt,
     path::Path,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
@@ -74,6 +75,84 @@ async fn stock_wallets_and_readers_are_checked_while_an_rpc_node_is_killed() {
         // A payment whose send fails or is turned away makes fewer.
         assert!(wallets["callsPerPayment"].as_f64().unwrap() > fewest_calls - 1.0, "{wallets}");
     }
+}
+
+/// Plays a workload on a small cluster of its own, with these further arguments.
+async fn report_of(workload: &str, args: &str) -> Value {
+    let (_permit, home) = (permit().await, tempfile::tempdir().unwrap());
+    std::fs::write(home.path().join("w.toml"), workload).unwrap();
+    let args = format!("bench w.toml --base-port 0 --verifiers 1 --json report.json {args}");
+    kestrel(home.path(), &Vec::from_iter(args.split_whitespace())).await.succeeded();
+    report_in(home.path())
+}
+
+#[tokio::test]
+async fn stock_wallets_pay_over_tls_at_either_url_and_read_their_balances() {
+    for (keys, args) in [("url = 'plain'", "--fronts 1"), ("wallets_per_connection = 20", "")] {
+        let workload = format!("{STOCK}[stock]\ntls = true\nreads_per_payment = 10\n{keys}");
+        let wallets =
+            &report_of(&workload, &format!("--ledgers 1 --logs 1 {args}")).await["wallets"];
+        assert_eq!(wallets["tls"], true);
+        assert!(wallets["prepareAndSend"]["count"].as_u64() > Some(0), "{wallets}");
+        assert!(wallets["callsPerPayment"].as_f64() > Some(12.0), "{wallets}");
+    }
+}
+
+#[tokio::test]
+async fn tls_is_asked_of_a_running_cluster_and_a_missing_binary_is_named() {
+    let devnet = Devnet::start(&[]).await;
+    std::fs::write(devnet.home().join("w.toml"), format!("stock.tls = true\n{SMALL}")).unwrap();
+    let ran = kestrel(devnet.home(), &["bench", "w.toml", "--cluster", ".kestrel"]).await;
+    ran.failed_naming(&["stock.tls", "kestrel devnet --tls"]);
+    let ran = kestrel(devnet.home(), &["bench", "w.toml", "--binary", "missing"]).await;
+    ran.failed_naming(&["cannot run", "missing"]);
+}
+
+#[tokio::test]
+async fn another_binary_gets_tls_though_its_devnet_has_no_flag_for_that() {
+    let folder = tempfile::tempdir().unwrap();
+    let (binary, used) = (folder.path().join("older"), folder.path().join("used"));
+    let script = format!(
+        "#!/bin/sh\ncase \"$*\" in *--tls*) exit 2; esac\necho $1 >> {}\nexec {} \"$@\"\n",
+        used.display(),
+        env!("CARGO_BIN_EXE_kestrel")
+    );
+    std::fs::write(&binary, script).unwrap();
+    std::fs::set_permissions(&binary, PermissionsExt::from_mode(0o755)).unwrap();
+    let workload =
+        format!("{STOCK}[stock]\ntls = true\n[[fault]]\nat_s = 1\nrole = 'rpc'\nfor_s = 1");
+    let args = format!("--ledgers 1 --logs 1 --binary {}", binary.display());
+    assert_eq!(report_of(&workload, &args).await["wallets"]["tls"], true);
+    assert_eq!(std::fs::read_to_string(used).unwrap(), "devnet\ndevnet\nnode\n");
+}
+
+#[tokio::test]
+async fn an_unknown_token_reconciles_when_it_is_spent_as_it_arrives() {
+    let load = "erc20_share = 0.6\nunknown_token_share = 0.7\nrespend_share = 0.5\n";
+    let (_permit, home) = (permit().await, tempfile::tempdir().unwrap());
+    std::fs::write(home.path().join("w.toml"), format!("{STOCK}{load}")).unwrap();
+    let args = "bench w.toml --base-port 0 --ledgers 1 --logs 1 --verifiers 1 --history history";
+    kestrel(home.path(), &Vec::from_iter(args.split(' '))).await.succeeded();
+    let history = std::fs::read_to_string(home.path().join("history")).unwrap();
+    assert!(history.matches(r#"["unknownTokenBalance""#).count() > 20);
+}
+
+#[tokio::test]
+async fn slow_builders_at_unequal_distances_keep_the_promises_through_a_restart() {
+    let workload = format!(
+        "sites.round_trips_ms = [10, 30, 40]
+        system = {{ block_interval_s = 0.5, proof_s = [0.5, 0.5], confirmers = 1 }}
+        fault = [
+          {{ action = 'slow_execution', pick = 'all', factor = 3, for_s = 0 }},
+          {{ action = 'few_cores', role = 'rpc', pick = 'all', for_s = 1 }},
+          {{ action = 'kill', at_s = 0.5, for_s = 0.5 }},
+        ]
+        {SMALL}"
+    );
+    let report = report_of(&workload, "--ledgers 3 --logs 3").await;
+    assert_eq!(report["faults"].as_array().unwrap().len(), 5, "{}", report["faults"]);
+    // A send crosses to the nearest other site and back before it is accepted.
+    assert!(report["accept"]["p50S"].as_f64() > Some(0.010), "{}", report["accept"]);
 }
 
 #[tokio::test]

@@ -1,9 +1,14 @@
 //! P8: every balance on both ledgers equals its opening plus what this run's payments moved.
 
+use std::collections::BTreeMap;
+
+use alloy_primitives::U256;
 use kestrel_protocol::{Amount, genesis::TOTAL_SUPPLY};
 
 use super::{Promise::P8, findings::Findings};
-use crate::history::{AppCall, Fate, History, Inclusion, PAYEES, Payment, TxId, WalletBalance};
+use crate::history::{
+    AppCall, Fate, History, Inclusion, PAYEES, Payment, TxId, UNKNOWN_TOKEN_GRANT, WalletBalance,
+};
 
 const TRANSFER_GAS: u32 = 21_000;
 
@@ -56,7 +61,10 @@ impl Balances {
                     transfer(&mut moving, &mut wallets[payee].native, amount);
                 }
             }
-            Payment::Call(AppCall::Mint | AppCall::Signature) | Payment::Burst { .. } => {}
+            Payment::Call(AppCall::Mint | AppCall::Signature)
+            | Payment::Burst { .. }
+            | Payment::UnknownToken { .. }
+            | Payment::Deployment => {}
         }
     }
 }
@@ -96,6 +104,24 @@ pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
     for books in [opening, closing] {
         let circulating = TOTAL_SUPPLY.wrapping_sub(books.gateway);
         same(found, "the backing account equals the cash on Kestrel", books.backing, circulating);
+    }
+}
+
+pub fn of_the_unknown_token(history: &History, fates: &[Fate], found: &mut Findings) {
+    let mut balances = BTreeMap::new();
+    for (id, (tx, fate)) in (0..).zip(history.txs.iter().zip(fates)) {
+        let Payment::UnknownToken { to } = tx.payment else { continue };
+        let is_made = matches!(fate, Fate::Finalized { .. });
+        let amount = if is_made { history.setting.transfer_amount(id) } else { 0 };
+        *balances.entry(tx.sender).or_insert(UNKNOWN_TOKEN_GRANT) -= amount;
+        *balances.entry(to).or_insert(UNKNOWN_TOKEN_GRANT) += amount;
+    }
+    for (wallet, expected) in balances {
+        let held = history.unknown_token_balances.get(&wallet);
+        let rule = "each wallet's balance of the unknown token reconciles";
+        found.require(held == Some(&U256::from(expected)), P8, rule, || {
+            format!("wallet {wallet} has {held:?}, not {expected}")
+        });
     }
 }
 

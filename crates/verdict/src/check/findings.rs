@@ -90,6 +90,7 @@ pub fn check(history: &History) -> Vec<Violation> {
             outcomes::agree_with_other_answers as Check,
             legs::fold_to_the_running_hash,
             balances::of_wallets,
+            balances::of_the_unknown_token,
             balances::of_banks,
             apps::give_the_right_results,
             allocations::add_up,

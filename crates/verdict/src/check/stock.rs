@@ -117,7 +117,10 @@ fn counted_from(history: &History) -> HashMap<WalletId, Vec<Time>> {
     let mut times: HashMap<WalletId, Vec<Time>> = HashMap::default();
     for block in &history.blocks {
         for tx in block.ours().map(|(tx, _)| history.tx(tx)) {
-            let is_plain = matches!(tx.payment, Payment::Native { .. } | Payment::Token { .. });
+            let is_plain = matches!(
+                tx.payment,
+                Payment::Native { .. } | Payment::Token { .. } | Payment::UnknownToken { .. }
+            );
             let accepted = tx.accepted_at().filter(|_| is_plain && tx.refusing.is_none());
             let (own, earlier) =
                 (accepted.unwrap_or(Time::MAX), times.entry(tx.sender).or_default());

@@ -432,3 +432,21 @@ fn p8_a_revocation_that_outlasts_its_deadline_while_harrowgate_runs() {
         history.statements[0][4].owned = Some((0, State::Closing));
     });
 }
+
+#[test]
+fn a_transfer_of_the_unknown_token_must_show_in_both_balances() {
+    let mut history = honest();
+    history.txs[TOKEN as usize].payment = Payment::UnknownToken { to: 0 };
+    for (closing, opening) in history.closing.wallets.iter_mut().zip(&history.opening.wallets) {
+        closing.token = opening.token;
+    }
+    let (grant, amount) = (UNKNOWN_TOKEN_GRANT, history.setting.transfer_amount(TOKEN));
+    let mut broken_rules = |balances: &[Amount]| {
+        history.unknown_token_balances =
+            (0..).zip(balances.iter().map(|it| U256::from(*it))).collect();
+        check(&history).len()
+    };
+    assert_eq!(broken_rules(&[grant + amount, grant - amount]), 0);
+    assert_eq!(broken_rules(&[grant + amount, grant]), 1);
+    assert_eq!(broken_rules(&[grant + amount]), 1);
+}

@@ -8,7 +8,7 @@ use super::{History, Payment, Time, TxId, WalletId};
 /// How many wallets one payout pays.
 pub const PAYEES: u32 = 200;
 /// A transaction that waits this long for an earlier nonce may be deferred, even if it is light.
-const LONG_QUEUEING: std::time::Duration = std::time::Duration::from_millis(250);
+pub const LONG_QUEUEING: std::time::Duration = std::time::Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]

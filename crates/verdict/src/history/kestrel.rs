@@ -21,6 +21,12 @@ pub enum Payment {
     Token {
         to: WalletId,
     },
+    /// A transfer of the token that the run itself deployed.
+    UnknownToken {
+        to: WalletId,
+    },
+    /// The deployment of that token, before time 0.
+    Deployment,
     Leg {
         allocation: AllocationId,
         bad: Option<BadLeg>,

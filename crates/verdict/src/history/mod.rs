@@ -10,7 +10,7 @@ mod record;
 mod stock;
 mod time;
 
-pub use apps::{AppCall, AppState, Excuse, Overtaken, PAYEES};
+pub use apps::{AppCall, AppState, Excuse, LONG_QUEUEING, Overtaken, PAYEES};
 pub use harrowgate::{
     Allocation, AllocationId, AllocationState, BankBalance, BankId, Commit, Edit, EditAnswer,
     EditId, HeadRead, LedgerMs, Listed, Update, UpdateKind,
@@ -20,6 +20,6 @@ pub use kestrel::{
     Route, StageTimes, Status, Tx, TxId, WalletBalance, WalletId,
 };
 pub use legs::RecentIds;
-pub use record::{Books, Fate, History, Setting, UNIT};
-pub use stock::{Filled, FirstResult, Found, Read, StockPayment, Traffic};
+pub use record::{Books, Fate, History, Setting, UNIT, UNKNOWN_TOKEN_GRANT};
+pub use stock::{Filled, FirstResult, Found, Read, Step, StockPayment, Traffic};
 pub use time::{Clock, Time};

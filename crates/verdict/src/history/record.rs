@@ -11,6 +11,9 @@ use super::*;
 /// One unit of an allocation: a millionth of a coin.
 pub const UNIT: Amount = 1_000_000_000_000;
 
+/// What every address starts with in `contracts/UnknownToken.sol`.
+pub const UNKNOWN_TOKEN_GRANT: Amount = 10_u128.pow(24);
+
 /// The version of a saved history.
 const FORMAT_VERSION: u32 = 1;
 
@@ -24,6 +27,8 @@ pub struct Setting {
     /// What a transaction pays for a unit of gas, before its premium.
     pub gas_price: u64,
     pub token: Address,
+    /// The token that the run deployed, if any.
+    pub unknown_token: Address,
     pub banks: Vec<String>,
     /// The development wallet that is this run's wallet 0.
     pub first_wallet: u32,
@@ -84,6 +89,8 @@ pub struct History {
     pub nonces: Vec<u64>,
     pub opening: Books,
     pub closing: Books,
+    /// Read with `closing`, for each wallet that sent or was paid that token.
+    pub unknown_token_balances: BTreeMap<WalletId, U256>,
     /// Whether `closing`, `listed` and `receipts` were read, and no outcome arrived meanwhile.
     pub read_at_rest: bool,
     /// Whether some node told the status of every send that was in doubt.
@@ -91,6 +98,8 @@ pub struct History {
     pub txs: Vec<Tx>,
     pub bursts: Vec<Burst>,
     pub resends: Vec<Resend>,
+    /// The transactions whose bytes were sent again because they were shed, and when they last were shed.
+    pub resent_after_shed: BTreeMap<TxId, Time>,
     pub polls: Vec<Poll>,
     /// For the transactions of a sample of the wallets.
     pub results: BTreeMap<TxId, FirstResult>,
@@ -181,9 +190,12 @@ impl History {
         Some(&self.bursts[burst as usize])
     }
 
-    /// A block's transactions of this run, without those of bursts.
+    /// A block's transactions of this run, without those of bursts and of the set-up.
     pub fn ordinary(&self, block: &Block) -> impl Iterator<Item = &Tx> {
-        block.ours().map(|(tx, _)| self.tx(tx)).filter(|tx| self.burst_of(tx).is_none())
+        block
+            .ours()
+            .map(|(tx, _)| self.tx(tx))
+            .filter(|tx| !matches!(tx.payment, Payment::Burst { .. } | Payment::Deployment))
     }
 
     /// Writes JSON Lines: `[table, index, record]` each, starting with the format's version.
@@ -202,9 +214,11 @@ impl History {
         table(out, "setting", [&self.setting])?;
         table(out, "wallet", self.wallets.iter().zip(&self.nonces))?;
         table(out, "books", [&self.opening, &self.closing])?;
+        table(out, "unknownTokenBalance", &self.unknown_token_balances)?;
         table(out, "tx", &self.txs)?;
         table(out, "burst", &self.bursts)?;
         table(out, "resend", &self.resends)?;
+        table(out, "resentAfterShed", &self.resent_after_shed)?;
         table(out, "poll", &self.polls)?;
         table(out, "result", &self.results)?;
         table(out, "stockPayment", &self.stock_payments)?;

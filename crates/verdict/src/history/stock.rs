@@ -24,8 +24,18 @@ pub struct StockPayment {
     pub filled: Option<Filled>,
     /// When it last asked for its receipt and got a `null` that was not marked stale.
     pub last_null: Option<Time>,
+    /// Where viem first threw, if it did.
+    pub threw: Option<Step>,
     /// `None` if its send failed.
     pub receipt: Option<(Time, Receipt)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Step {
+    Prepare,
+    Send,
+    Wait,
 }
 
 /// An answer to `eth_fillTransaction`.
@@ -64,6 +74,13 @@ pub struct FirstResult {
 
 impl StockPayment {
     pub fn new(tx: TxId) -> Self {
-        Self { tx, traffic: Traffic::default(), filled: None, last_null: None, receipt: None }
+        Self {
+            tx,
+            traffic: Traffic::default(),
+            filled: None,
+            last_null: None,
+            threw: None,
+            receipt: None,
+        }
     }
 }

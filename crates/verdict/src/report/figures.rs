@@ -13,6 +13,7 @@ use super::{
     bursts::{self, BurstFigures},
     commits::{self, FaultFigures},
     edits::{self, EditFigures},
+    nonces,
     refusals::{self, Class, Refusal},
     spread::{WINDOW_S, worst_window},
     stages::{self, SlowPayment, Stage},
@@ -119,6 +120,11 @@ pub struct Figures {
     pub calls: Spread,
     /// The calls that were deferred, and their wallets' later transactions that waited with them.
     pub deferred: Spread,
+    /// Those that waited for a missing nonce of their own wallet's, and all the others.
+    pub behind_own_nonce: Spread,
+    pub not_behind_own_nonce: Spread,
+    /// Those whose bytes were sent again after they were shed.
+    pub resent_after_shed: Spread,
     pub accept: Spread,
     /// For a sample of the wallets.
     pub result: Spread,
@@ -142,6 +148,8 @@ struct Facts<'a> {
     completions: Vec<Option<Time>>,
     refusals: Vec<Refusal>,
     deferred: HashSet<TxHash>,
+    behind_a_nonce: HashSet<TxHash>,
+    resent: HashSet<TxHash>,
     /// For each transaction of a stock wallet, when that got its receipt.
     receipts: HashMap<TxHash, Time>,
 }
@@ -160,7 +168,19 @@ impl Report {
         let receipts = history.stock_payments.iter();
         let receipts =
             receipts.filter_map(|it| Some((history.tx(it.tx).hash, it.receipt?.0))).collect();
-        let facts = Facts { history, workload, fates, completions, refusals, deferred, receipts };
+        let behind_a_nonce = nonces::behind_a_nonce(history);
+        let resent = history.resent_after_shed.keys().map(|tx| history.tx(*tx).hash).collect();
+        let facts = Facts {
+            history,
+            workload,
+            fates,
+            completions,
+            refusals,
+            deferred,
+            behind_a_nonce,
+            resent,
+            receipts,
+        };
 
         // A shuffled batch may run just past the last phase, and counts in it.
         let mut spans = vec![(zero..Time::MAX, workload.duration())];
@@ -295,6 +315,9 @@ impl Facts<'_> {
             payments: spread(&|tx| !is_call(tx) && !is_deferred(tx)),
             calls: spread(&is_call),
             deferred: spread(&is_deferred),
+            behind_own_nonce: spread(&|tx| self.behind_a_nonce.contains(&tx.hash)),
+            not_behind_own_nonce: spread(&|tx| !self.behind_a_nonce.contains(&tx.hash)),
+            resent_after_shed: spread(&|tx| self.resent.contains(&tx.hash)),
             accept,
             result,
             refusing,

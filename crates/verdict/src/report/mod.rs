@@ -5,6 +5,7 @@ mod commits;
 mod edits;
 mod event;
 mod figures;
+mod nonces;
 mod refusals;
 mod spread;
 mod stages;

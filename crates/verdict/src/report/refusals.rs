@@ -49,7 +49,7 @@ struct Used {
     nonce: u64,
     /// An index into the history's blocks.
     block: u32,
-    /// If its send was in doubt, the latest time at which the log can have taken it.
+    /// If its send was in doubt, or was shed and sent again, the latest time at which the log can have taken it.
     in_doubt_until: Option<Time>,
 }
 
@@ -140,13 +140,14 @@ fn used(history: &History, fates: &[Fate]) -> HashMap<WalletId, Vec<Used>> {
     let told = txs()
         .filter(|(_, fate)| matches!(fate, Fate::Refused { reason: Some(Reason::NonceGap), .. }));
     let mut used: HashMap<_, _> = told.map(|(tx, _)| (tx.sender, Vec::new())).collect();
-    for (tx, fate) in txs() {
+    for (id, (tx, fate)) in (0..).zip(txs()) {
         if let Fate::Finalized { block, .. } = *fate
             && let Some(used) = used.get_mut(&tx.sender)
         {
             let closed = closed_by(&history.blocks[block as usize]);
             let accepted_by = tx.accepted_at().map_or(closed, |at| at.min(closed));
-            let in_doubt_until = tx.in_doubt.then_some(accepted_by);
+            let was_repeated = tx.in_doubt || history.resent_after_shed.contains_key(&id);
+            let in_doubt_until = was_repeated.then_some(accepted_by);
             used.push(Used { nonce: tx.nonce, block, in_doubt_until });
         }
     }
@@ -155,7 +156,7 @@ fn used(history: &History, fates: &[Fate]) -> HashMap<WalletId, Vec<Used>> {
 }
 
 /// A time by which the log had every record of this block.
-fn closed_by(block: &Block) -> Time {
+pub fn closed_by(block: &Block) -> Time {
     block.times.cut.map_or(block.seen, Time::from_ms)
 }
 

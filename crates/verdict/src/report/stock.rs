@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::Spread;
 use crate::{
-    history::{Found, History, Time, Traffic},
+    history::{Found, History, Payment, Step, Time, Traffic},
     workload::{StockWallets, Workload},
 };
 
@@ -21,12 +21,23 @@ pub struct WalletFigures {
     pub kind: StockWallets,
     pub calls_per_payment: f64,
     pub bytes_per_payment: f64,
+    /// The most that any one payment downloaded.
+    pub most_bytes: u64,
+    pub threw: Thrown,
     /// Of stock wallets and readers together.
     pub failed_calls: usize,
     /// From a payment's scheduled time until its wallet has connected, filled it and had it accepted.
     pub prepare_and_send: Spread,
     pub balance_reads: Spread,
     pub receipt_reads: Spread,
+}
+
+/// For how many payments viem threw, by the step at which it first did.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Thrown {
+    pub prepare: usize,
+    pub send: usize,
+    pub wait: usize,
 }
 
 impl WalletFigures {
@@ -44,9 +55,14 @@ impl WalletFigures {
         let sent = history.stock_payments.iter().map(|it| history.tx(it.tx));
         let accepted = sent
             .filter_map(|tx| Some(tx.accepted_at().filter(|at| *at < Time::MAX)? - tx.scheduled));
+        let [prepare, send, wait] = [Step::Prepare, Step::Send, Step::Wait]
+            .map(|step| history.stock_payments.iter().filter(|it| it.threw == Some(step)).count());
+        let paid = history.txs.iter().filter(|tx| tx.payment != Payment::Deployment).count();
         Self {
+            threw: Thrown { prepare, send, wait },
+            most_bytes: history.stock_payments.iter().map(|it| it.traffic.bytes).max().unwrap_or(0),
             prepare_and_send: accepted.collect(),
-            batched: history.txs.len() - history.stock_payments_begun,
+            batched: paid - history.stock_payments_begun,
             stock: history.stock_payments_begun,
             kind: workload.stock,
             calls_per_payment: mean(|it| it.calls.into()),
@@ -62,10 +78,11 @@ impl Display for WalletFigures {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         write!(f, "Wallets: {} transactions in the generator's own batches", self.batched)?;
         if self.stock > 0 {
-            let StockWallets { client, wallets_per_connection, .. } = self.kind;
+            let StockWallets { client, wallets_per_connection, tls, .. } = self.kind;
+            let secured = if tls { " with TLS" } else { "" };
             write!(
                 f,
-                ", and {} from stock wallets ({client}, {wallets_per_connection} to a connection) \
+                ", and {} from stock wallets ({client}, {wallets_per_connection} to a connection{secured}) \
                  at {:.1} calls and {:.1} kB each",
                 self.stock,
                 self.calls_per_payment,
@@ -74,6 +91,13 @@ impl Display for WalletFigures {
         }
         if self.failed_calls > 0 {
             write!(f, "; {} calls of stock clients failed", self.failed_calls)?;
+        }
+        let Thrown { prepare, send, wait } = self.threw;
+        if prepare + send + wait > 0 {
+            write!(
+                f,
+                "; viem threw for {prepare} before sending, {send} in sending and {wait} in waiting"
+            )?;
         }
         Ok(())
     }

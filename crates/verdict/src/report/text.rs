@@ -45,6 +45,13 @@ impl Report {
             row(f, "to final, contract calls", &self.run.calls)?;
             row(f, "to final, deferred", &self.run.deferred)?;
         }
+        if self.run.behind_own_nonce.count > 0 {
+            row(f, "to final, behind own nonce", &self.run.behind_own_nonce)?;
+            row(f, "to final, all but those", &self.run.not_behind_own_nonce)?;
+        }
+        if self.run.resent_after_shed.count > 0 {
+            row(f, "to final, shed and resent", &self.run.resent_after_shed)?;
+        }
         row(f, "to `refusing`, bad legs", &self.run.refusing)?;
         if self.wallets.balance_reads.count + self.wallets.receipt_reads.count > 0 {
             heading(f, "Reads")?;
@@ -149,6 +156,11 @@ impl Report {
         let elections =
             usage.elections.iter().map(|(group, count)| format!("{count} in the {group}"));
         writeln!(f, "Elections: {}", elections.collect::<Vec<_>>().join(", "))?;
+        writeln!(
+            f,
+            "Builders made {} wrong predictions, and ran {} records again",
+            usage.wrong_predictions, usage.records_rewound
+        )?;
         let title = format!("{} processes", usage.processes);
         writeln!(
             f,

@@ -27,6 +27,9 @@ pub struct Usage {
     pub samples: Vec<Sample>,
     pub blocks_discarded: u64,
     pub proofs_started: u64,
+    /// Summed over the builders, like the next.
+    pub wrong_predictions: u64,
+    pub records_rewound: u64,
     /// By how many terms each Raft group moved on.
     pub elections: BTreeMap<String, u64>,
 }
