@@ -153,7 +153,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [archived-state](archived-state.md) | A log replica archives the state when two followers' copies agree, under twenty names that it reuses. | |
 | [followers-and-lost-history](followers-and-lost-history.md) | A follower keeps checking that both groups still have what it has read. | |
 | [execute-or-receive](execute-or-receive.md) | An rpc node executes the chain itself, instead of receiving results. | |
-| [health-and-hedges](health-and-hedges.md) | A node that is behind or stuck is not ready, and hedged calls have a budget. | Builders, feeds and readiness: [judging-against-peers](judging-against-peers.md) |
+| [health-and-hedges](health-and-hedges.md) | A node that is behind or stuck is not ready, and hedged calls have a budget. | Builders, feeds and readiness: [judging-against-peers](judging-against-peers.md). Large requests: [copies-of-large-requests](copies-of-large-requests.md) |
 | [judging-against-peers](judging-against-peers.md) | Feeds race their sources, a standby pings the lead, and an rpc node sheds only if no peer keeps up. | |
 
 ## Wallets and the public ports
@@ -403,6 +403,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 ### Links and followers
 
 - [A block whose legs took over 3 s to upload never committed](a-large-block-never-committed.md)
+- [Copies of large requests filled the links that had delayed them](copies-of-large-requests.md)
 - [One burst stopped the chain behind a capped link](a-burst-behind-a-capped-link.md)
 - [A replica could not catch up from afar, on a narrow link, or from slow disks](a-replica-that-could-not-catch-up.md)
 - [An empty replica over 500 ms away never learnt its group's identity](a-distant-empty-replica.md)

@@ -1,7 +1,7 @@
 //! Calls to one node, over a connection that is made when needed. Large requests have a second one,
 //! and feeds a third, since a small call would wait behind their megabytes on a slow link.
 
-use std::{error::Error, pin::pin, sync::Arc, time::Duration};
+use std::{error::Error, future::pending, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     net::TcpStream,
     runtime::Handle,
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::task::AbortOnDropHandle;
@@ -24,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     CallError, codec,
     connect::{DIAL_TIMEOUT, Unfinished},
-    connection::{Client, Connection, End, Keepalive, Kind, Outgoing},
+    connection::{Client, Connection, End, Exchange, Keepalive, Kind, Outgoing},
     listen::HANDSHAKE_TIMEOUT,
     net::Link,
     progress::{Progress, Wait},
@@ -42,6 +42,8 @@ pub(crate) const BULK: &[u8] = b"kestrel-bulk";
 /// After a failed dial, calls fail at once for this long.
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 const KNOCK_LIMIT: Duration = Duration::from_secs(3);
+/// What a node said of its leader is good for this long, however many calls want to know.
+const NAMED_LASTS: Duration = Duration::from_millis(25);
 /// A node that has sent nothing for this long since it was called, and for two round trips, is out
 /// of reach.
 const OUT_OF_REACH_AFTER: Duration = Duration::from_millis(750);
@@ -50,6 +52,7 @@ const OUT_OF_REACH_AFTER: Duration = Duration::from_millis(750);
 pub type Replies<T> = BoxStream<'static, Result<T, CallError>>;
 
 type Dial = Shared<BoxFuture<'static, Result<Arc<Client>, (Instant, String)>>>;
+type Inquiry = Shared<BoxFuture<'static, (Instant, Option<String>)>>;
 type Slot = Arc<Mutex<Option<Dial>>>;
 
 /// No node serves it, and the refusal shows that the node can be reached.
@@ -144,6 +147,7 @@ pub struct Peer {
     unfinished: Arc<Unfinished<std::net::TcpStream>>,
     /// The leader that its last reply named.
     leader: Arc<Mutex<Option<Arc<str>>>>,
+    inquiry: Arc<Mutex<Option<Inquiry>>>,
 }
 
 impl Peer {
@@ -160,6 +164,7 @@ impl Peer {
             unfinished: Arc::default(),
             stripe: None,
             leader: Arc::default(),
+            inquiry: Arc::default(),
         }
     }
 
@@ -211,6 +216,27 @@ impl Peer {
     pub(crate) async fn knock(self) -> Self {
         self.call(&Knock, KNOCK_LIMIT).await.ok();
         self
+    }
+
+    /// The leader that the node names now. Callers share one knock. `None` if it knows of no leader,
+    /// or does not answer.
+    pub(crate) async fn who_leads(&self) -> Option<String> {
+        let ask = || {
+            let asked = tokio::spawn(self.clone().knock()).map(|peer| {
+                let answered = peer.ok().filter(|peer| peer.unanswered_for().is_zero());
+                (Instant::now(), answered.and_then(|peer| peer.named_leader()))
+            });
+            // It ends even if its callers leave, so that nobody later takes its answer for a new one.
+            let asked = asked.boxed().shared();
+            tokio::spawn(asked.clone());
+            asked
+        };
+        let inquiry = {
+            let mut inquiry = self.inquiry.lock();
+            inquiry.take_if(|it| it.peek().is_some_and(|(at, _)| at.elapsed() >= NAMED_LASTS));
+            inquiry.get_or_insert_with(ask).clone()
+        };
+        inquiry.await.1
     }
 
     /// Whether the node takes calls from this one on a new connection. One that is open may have
@@ -291,12 +317,29 @@ impl Peer {
         mut wait: Wait,
     ) -> Result<C::Reply, CallError> {
         let (attempt, mut abandonment) = self.begin(C::PATH, Some(request), &mut wait).await?;
-        let (connection, sent) = (attempt.call.exchange.connection.clone(), Instant::now());
-        let reply = wait.on(attempt.replies(wait.progress.clone()).next()).await;
+        let (exchange, sent) = (attempt.call.exchange.clone(), Instant::now());
+        let mut replies = attempt.replies(wait.progress.clone());
+        let reply = tokio::select! {
+            biased;
+            reply = wait.on(replies.next()) => reply,
+            never = self.keep_checking(&exchange, wait.check_after) => never,
+        };
         let reply = reply.flatten().ok_or_else(|| self.silent())?;
-        self.note_answer(&connection, C::PATH, sent);
+        self.note_answer(&exchange.connection, C::PATH, sent);
         abandonment.is_clogged = false;
         reply
+    }
+
+    /// Asks whether the node still has a call, after `pause` and then less often. So a lost reply is
+    /// noticed, and a node that is only slow stays in reach.
+    async fn keep_checking(&self, call: &Exchange, pause: Option<Duration>) -> ! {
+        let Some(mut pause) = pause else { pending().await };
+        loop {
+            sleep(pause).await;
+            self.reach.lock().unanswered_since.get_or_insert_with(Instant::now);
+            call.check();
+            pause = (2 * pause).min(OUT_OF_REACH_AFTER / 2);
+        }
     }
 
     /// Opens a streamed reply, whose items may each be silent for `item_limit`.
@@ -497,7 +540,7 @@ async fn until_unlisted(link: Arc<Link>, name: Arc<str>, address: String) {
     let mut topology = link.topology.clone();
     let unlisted = topology.wait_for(|now| now.node(&name).is_none_or(|it| it.address != address));
     if unlisted.await.is_err() {
-        std::future::pending().await
+        pending().await
     }
 }
 

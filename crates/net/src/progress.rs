@@ -50,12 +50,14 @@ pub(crate) struct Wait {
     /// If set, the silence may also last as long as the transfer has moved since then, which is what
     /// repeating it would cost.
     pub credit_from: Option<Instant>,
+    /// If set, the callee is asked this often whether it still has the call.
+    pub check_after: Option<Duration>,
 }
 
 impl Wait {
     pub fn new(limit: Duration, progress: &Progress) -> Self {
         let (until, progress) = (Instant::now() + limit, progress.clone());
-        Self { until, silence: limit, progress, credit_from: None }
+        Self { until, silence: limit, progress, credit_from: None, check_after: None }
     }
 
     fn end(&self) -> Instant {

@@ -111,7 +111,7 @@ impl Routes {
         self.add::<C, _, _>(handler, |handler, caller, mut call| async move {
             let reply = handler(caller, call.request().await?).await?;
             if call.link.injector.as_ref().is_some_and(|injector| injector.drops_reply(C::PATH)) {
-                std::future::pending::<()>().await;
+                return Ok(());
             }
             call.reply(Encoded::new(&reply)?).await
         });

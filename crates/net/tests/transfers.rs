@@ -3,13 +3,13 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
     time::Duration,
 };
 
 use alloy_primitives::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use kestrel_faults::{Fault, Injected, Injector};
 use kestrel_net::{CallError, Caller, HEARTBEAT_INTERVAL};
 use kestrel_node::{
@@ -248,4 +248,85 @@ async fn a_large_request_is_not_given_up_while_its_callee_prolongs_it() {
     });
     let leader = rig.caller.0.net.peer("log-0");
     assert_eq!(leader.call(&Swap(zeros(SECOND), 7), LIMIT).await, Ok(zeros(7)));
+}
+
+/// Makes `count` calls at once, and says how many of them report a repeat.
+async fn call_at_once(rig: &Rig, count: usize, bytes: usize) -> usize {
+    let (log, swap) = (rig.caller.0.net.group(Role::Log), Swap(zeros(bytes), 7));
+    let calls = (0..count).map(|_| log.call_noting_repeats(&swap, LONG));
+    let replies = futures::future::try_join_all(calls).await.unwrap();
+    replies.iter().filter(|(_, was_repeated)| *was_repeated).count()
+}
+
+#[tokio::test]
+async fn requests_that_wait_behind_each_other_on_a_narrow_link_travel_once() {
+    for (count, bytes) in [(3, SECOND), (120, SECOND / 40)] {
+        let rig = Rig::start().await;
+        rig.call_group(Swap::default()).await.unwrap();
+        let (_cap, before) = (rig.cap(), rig.arrived.load(SeqCst));
+        assert_eq!(call_at_once(&rig, count, bytes).await, 0);
+        assert_eq!(rig.arrived.load(SeqCst) - before, count);
+    }
+}
+
+#[tokio::test]
+async fn a_large_request_is_not_repeated_while_the_leader_works_on_it() {
+    let rig = Rig::start().await;
+    let arrived = rig.arrived.clone();
+    rig.logs[0].0.net.handle(move |_, _: Swap| {
+        arrived.fetch_add(1, SeqCst);
+        sleep(LIMIT).map(|()| Ok(zeros(7)))
+    });
+    let repeated = call_at_once(&rig, 20, SECOND / 40).await;
+    assert_eq!((repeated, rig.arrived.load(SeqCst)), (0, 20));
+}
+
+#[tokio::test]
+async fn large_requests_wait_out_an_election_and_then_go_only_to_its_winner() {
+    let rig = Rig::start().await;
+    rig.call_group(Swap::default()).await.unwrap();
+    let has_won = Arc::new(AtomicBool::new(false));
+    for (index, (log, _)) in rig.logs.iter().enumerate() {
+        let (arrived, has_won) = (rig.arrived.clone(), has_won.clone());
+        log.net.name_leader(None);
+        log.net.handle(move |_, _: Swap| {
+            arrived.fetch_add(1, SeqCst);
+            let leads = index == 3 && has_won.load(SeqCst);
+            std::future::ready(leads.then(|| zeros(7)).ok_or(CallError::NotLeader { hint: None }))
+        });
+    }
+    let (_cut, before) = (rig.logs[0].1.inject(Fault::cut(["rpc"])), rig.arrived.load(SeqCst));
+    let elect = async {
+        sleep(LIMIT).await;
+        has_won.store(true, SeqCst);
+        rig.logs[1..].iter().for_each(|(log, _)| log.net.name_leader(Some("log-3")));
+    };
+    tokio::join!(call_at_once(&rig, 50, SECOND / 40), elect);
+    assert_eq!(rig.arrived.load(SeqCst) - before, 50);
+}
+
+#[tokio::test]
+async fn a_large_request_goes_through_one_other_replica_if_the_leader_is_out_of_reach() {
+    let rig = Rig::start().await;
+    rig.call_group(Swap::default()).await.unwrap();
+    let (_cut, before) = (rig.logs[0].1.inject(Fault::cut(["rpc"])), rig.arrived.load(SeqCst));
+    assert_eq!(call_at_once(&rig, 5, SECOND / 40).await, 5);
+    assert_eq!(call_at_once(&rig, 5, SECOND / 40).await, 0);
+    assert_eq!(rig.arrived.load(SeqCst) - before, 10);
+}
+
+#[tokio::test]
+async fn a_large_request_whose_reply_is_lost_goes_again() {
+    for bytes in [SECOND / 40, SECOND] {
+        let rig = Rig::start().await;
+        let calls = ["/test/Swap".to_owned()].into();
+        let lost = rig.logs[0].1.inject(Fault::DropReplies { calls, share: 1.0 });
+        let mend = async {
+            while rig.arrived.load(SeqCst) < 2 {
+                sleep(Duration::from_millis(10)).await;
+            }
+            drop(lost);
+        };
+        assert_eq!(tokio::join!(call_at_once(&rig, 1, bytes), mend).0, 1);
+    }
 }

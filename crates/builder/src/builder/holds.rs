@@ -21,7 +21,8 @@ const BARRED_RETRY_MS: u64 = 1_000;
 /// The longest wait for the copy after a wrong prediction. It is longer than a stagger, so a standby
 /// takes over from a lead whose feed is stuck. With no standby, the lead goes on with its old copy.
 const FRESH_COPY_MS: u64 = 700;
-/// More entries than this are not sent beside another call, since some of them would travel twice.
+/// Entries of a greater [size](Question::size) than this are not sent beside another call, since
+/// some of them would travel twice.
 const MOST_REPEATED: usize = 512;
 /// The same for any call but a block's last. Harrowgate has larger ones take turns.
 const MOST_OVERLAPPED: usize = 255;
@@ -116,12 +117,18 @@ impl Holds {
         let is_far = self.round_trip_ms() >= 3 * LEAST_SPACING_MS;
         let slots = if is_far { CALLS_PER_ROUND_TRIP } else { 1 };
         let spacing_ms = LEAST_SPACING_MS.max(self.round_trip_ms() / slots as u64);
-        let (has_slot, most_entries) = match chain.pending().has_ended() {
+        let (has_slot, most) = match chain.pending().has_ended() {
             true => (self.in_flight.len() <= slots, MOST_REPEATED),
             false => (self.in_flight.len() < slots && since_last_ms >= spacing_ms, MOST_OVERLAPPED),
         };
+        // A block's order comes last, and no earlier call has it.
+        let repeated = |(question, _): &(Question, Answer)| match question {
+            Question::Close(_) => 1,
+            _ => question.size(),
+        };
         has_slot
-            && (1..=most_entries).contains(&chain.predictions().len())
+            && (1..=most).contains(&chain.predictions().len())
+            && chain.predictions().iter().map(repeated).sum::<usize>() <= most
             && fitting(chain.predictions()).len() == chain.predictions().len()
             && self.sent_to != Some((chain.holds().0, chain.next_index()))
     }

@@ -71,6 +71,8 @@ pub struct Node {
     pub requests: usize,
     /// Those of them that asked Harrowgate to extend the hold list, and arrived.
     pub hold_calls: usize,
+    /// The legs in those calls.
+    pub legs_sent: usize,
     pub until: Until,
 }
 
@@ -90,6 +92,7 @@ impl Node {
             extra_commit_ms: 0,
             requests: 0,
             hold_calls: 0,
+            legs_sent: 0,
             until: Until::default(),
         }
     }

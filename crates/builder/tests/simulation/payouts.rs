@@ -38,6 +38,24 @@ pub struct Payout {
     pub amount: Amount,
 }
 
+/// Creates a contract that makes this many withdrawals of one wei, with their numbers as references.
+pub fn many_withdrawals(wallet: Wallet, count: u8, allocation: B256, recipient: &str) -> SignedTx {
+    const CODE_BYTES: u8 = 35;
+    let input = testing::withdraw_input(B256::ZERO, allocation, recipient);
+    let length = u8::try_from(input.len()).unwrap();
+    // Copies the call to memory, and starts the counter.
+    let start = [0x60, length, 0x60, CODE_BYTES, 0x5f, 0x39, 0x60, count];
+    // Writes the counter over the reference, and calls the gateway.
+    let call =
+        [0x5b, 0x80, 0x60, 4, 0x52, 0x5f, 0x5f, 0x60, length, 0x5f, 0x60, 1, 0x61, 0x74, 0x47];
+    // Counts down, and goes back to the call until the counter is zero.
+    let end = [0x5a, 0xf1, 0x50, 0x60, 1, 0x90, 0x03, 0x80, 0x60, start.len() as u8, 0x57, 0x00];
+    let code = [&start[..], &call, &end, &input].concat();
+    let mut tx = testing::unsigned(0, alloy_primitives::TxKind::Create, count.into(), code);
+    tx.gas_limit = 10_000_000;
+    wallet.sign(tx)
+}
+
 impl Payout {
     /// Another `salt` gives another hash.
     pub fn sign(&self, wallet: Wallet, nonce: u64, salt: u64) -> SignedTx {

@@ -19,7 +19,7 @@ use super::{
     Call, Connection, Exchange, Kind, MAX_CALLS, WINDOW_BYTES,
     frame::{self, FRAME_BYTES, Frame},
 };
-use crate::{CallError, next_tick, versions};
+use crate::{CallError, message, next_tick, versions};
 
 const READ_BYTES: usize = 4 << 10;
 
@@ -149,6 +149,7 @@ impl Connection {
             Kind::Cancel => {
                 self.remove(frame.call).and_then(|call| call.handler).inspect(|it| it.abort());
             }
+            Kind::Check => self.answer_check(frame.call),
             Kind::Credit => self.take_credit(frame)?,
             _ => self.deliver(frame)?,
         }
@@ -175,6 +176,20 @@ impl Connection {
             call.handler = Some(task.abort_handle());
         }
         Ok(())
+    }
+
+    /// A caller that reads nothing gets no answer, so that its checks cannot fill the buffer.
+    fn answer_check(&self, call: u64) {
+        let (has_call, unwritten) = {
+            let state = self.state.lock();
+            (state.calls.contains_key(&call), state.unwritten.len())
+        };
+        if has_call && unwritten == 0 {
+            self.write_now(Kind::Pong, 0, &[]);
+        } else if !has_call && unwritten < WINDOW_BYTES {
+            let lost = CallError::InDoubt("the reply was lost".into());
+            self.write_now(Kind::Failure, call, &message::encode(&lost).expect("an error encodes"));
+        }
     }
 
     fn take_credit(&self, frame: Frame) -> io::Result<()> {

@@ -38,6 +38,11 @@ impl Exchange {
         self.send(Kind::Failure, &message::encode(error).expect("an error encodes")).await.ok();
     }
 
+    /// Asks whether the callee still has the call. If not, the [messages](Self::messages) end in an error.
+    pub fn check(&self) {
+        self.connection.write_now(Kind::Check, self.number, &[]);
+    }
+
     /// The other end's messages, up to the first error. `moved` is told of the bytes of each frame
     /// as it is taken, and of each receipt.
     pub fn messages<T: DeserializeOwned, F: FnMut(usize)>(

@@ -36,6 +36,8 @@ pub enum Kind {
     LastMessage = 11,
     Failure = 12,
     End = 13,
+    /// A ping that gets a `Failure` if the callee no longer has this call. Any reply is ahead of that.
+    Check = 14,
 }
 
 pub struct Frame {

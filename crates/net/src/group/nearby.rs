@@ -4,18 +4,14 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::{AGE_PER_PAUSE, Group, RETRY_AFTER};
+use super::{
+    Group,
+    search::{AGE_PER_PAUSE, RETRY_AFTER},
+};
 use crate::{FAR, Peer, fanout::Sources};
 
 /// A near replica that another has beaten to an answer is left alone for this long.
 const AVOIDED_FOR: Duration = Duration::from_secs(10);
-
-/// What a node's overdue calls share in asking who leads.
-#[derive(Debug, Default)]
-pub(super) struct Inquiry {
-    asked_at: Option<Instant>,
-    named: Option<String>,
-}
 
 impl Group {
     /// The same group, for linearizable reads. They go to a replica at this site if the leader is far
@@ -62,24 +58,17 @@ impl Group {
             let pause = RETRY_AFTER.max(started.elapsed() / (2 * AGE_PER_PAUSE));
             let near = self.leader().and_then(|leader| self.near_replicas(&leader).pop());
             let Some(near) = near else { break };
-            let is_due = self.with_inquiry(|it| {
-                it.asked_at.take_if(|at| at.elapsed() >= pause);
-                it.asked_at.is_none().then(|| it.asked_at = Some(Instant::now())).is_some()
-            });
-            if is_due && let Some(named) = self.net.peer(&near).knock().await.named_leader() {
+            if let Some(named) = self.net.peer(&near).who_leads().await {
                 // Unless the name is news, another call may know better.
-                if self.with_inquiry(|it| it.named.replace(named.clone())).as_ref() != Some(&named)
+                let mut experience = self.experience.lock();
+                if experience.named_nearby.insert(self.role, named.clone()).as_ref() != Some(&named)
                 {
-                    self.experience.lock().follow(self.role, named);
+                    experience.follow(self.role, named);
                 }
             }
             sleep(pause).await;
         }
         std::future::pending().await
-    }
-
-    fn with_inquiry<T>(&self, act: impl FnOnce(&mut Inquiry) -> T) -> T {
-        act(self.experience.lock().inquiries.entry(self.role).or_default())
     }
 
     /// Takes the word of a replica that has just been asked, if the known leader is out of reach.

@@ -4,7 +4,7 @@ use alloy_primitives::U256;
 use kestrel_chain::testing::BALANCE;
 
 use super::*;
-use crate::payouts::{Payout, Reference, Terms, colliding_references};
+use crate::payouts::{Payout, Reference, Terms, colliding_references, many_withdrawals};
 use crate::promises::Observer;
 
 const FLOOD: u64 = 10_000;
@@ -324,4 +324,25 @@ fn a_queued_payment_that_a_rebuild_includes_before_its_lost_refusal_stops_refusi
     (0..14).for_each(|n| restart(&mut world, &format!("prover-{n}")));
     world.drain();
     assert_eq!((outcome(&world, &payment), world.promises.count(Reopened)), (Ok(()), 2));
+}
+
+#[test]
+fn a_blocks_last_call_does_not_repeat_a_few_transactions_with_many_legs() {
+    const PAYERS: u64 = 10;
+    const LEGS: u8 = 60;
+    // At some of these distances the legs are on their way when the block ends.
+    for link_ms in (100..=600).step_by(40) {
+        let mut world = with_customers(PAYERS);
+        let id = lasting_allocation(&mut world, 1 << 40);
+        world.node("builder-0").link_ms = link_ms;
+        world.run_idle(5_000);
+        for payer in 1..=PAYERS {
+            world.post(0, many_withdrawals(Wallet::new(payer), LEGS, id, BANKS[0]));
+        }
+        world.drain();
+        let txs = world.promises.committed.iter().flat_map(|block| &block.legs);
+        let settled: usize = txs.map(|tx| tx.legs.len()).sum();
+        assert_eq!(settled, PAYERS as usize * usize::from(LEGS));
+        assert_eq!(world.node("builder-0").legs_sent, settled, "{link_ms} ms away");
+    }
 }

@@ -263,6 +263,11 @@ impl World {
             Request::Extend(call) => {
                 ledger_is_up?;
                 self.node(&caller).hold_calls += 1;
+                let legs = call.predictions.iter().map(|(question, _)| match question {
+                    kestrel_protocol::Question::Legs { legs, .. } => legs.legs.len(),
+                    _ => 0,
+                });
+                self.node(&caller).legs_sent += legs.sum::<usize>();
                 Reply::Extended(call.clone(), Some(self.extend(&caller, (*call).clone())))
             }
             Request::Ping { builder } => {
