@@ -4,7 +4,6 @@ use std::{
     collections::HashMap,
     path::{Path, PathBuf},
     process::Stdio,
-    sync::LazyLock,
     time::Duration,
 };
 
@@ -24,10 +23,9 @@ use nix::{
 };
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::{
-    process::{Child, Command},
-    sync::{Semaphore, SemaphorePermit},
-};
+use tokio::process::{Child, Command};
+
+use crate::seats::Seat;
 
 pub const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
 
@@ -47,13 +45,8 @@ const SMALL: &[(&str, &str)] = &[
     ("--proof-latency", "300ms"),
 ];
 
-/// One cluster at a time for every four cores.
-static PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
-    Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(4).min(4))
-});
-
-pub async fn permit() -> SemaphorePermit<'static> {
-    PERMITS.acquire().await.unwrap()
+pub async fn permit() -> Seat {
+    Seat::take().await
 }
 
 pub fn coins(count: u128) -> U256 {
@@ -153,7 +146,7 @@ pub struct Devnet {
     ports: Option<Ports>,
     parent_pipe: ParentPipe,
     home: TempDir,
-    _permit: SemaphorePermit<'static>,
+    _permit: Option<Seat>,
 }
 
 impl Devnet {
@@ -164,7 +157,7 @@ impl Devnet {
 
     /// Starts a cluster with no flags but these.
     pub async fn start_only_with(flags: &[&str]) -> Self {
-        Self::launch(TempDir::new().unwrap(), flags, permit().await).await
+        Self::launch(TempDir::new().unwrap(), flags, Some(permit().await)).await
     }
 
     /// The same as [`Self::start`], once `prepare` has put what it likes in the home folder.
@@ -174,17 +167,17 @@ impl Devnet {
         let usual = SMALL.iter().filter(|(flag, _)| !flags.contains(flag));
         let flags: Vec<_> =
             usual.flat_map(|&(flag, value)| [flag, value]).chain(flags.iter().copied()).collect();
-        Self::launch(home, &flags, _permit).await
+        Self::launch(home, &flags, Some(_permit)).await
     }
 
     /// Runs a second cluster in the same test, from the chain that `prepare` puts in its home folder.
     pub async fn start_beside(&self, prepare: impl AsyncFnOnce(&Path)) -> Self {
         let home = TempDir::new().unwrap();
         prepare(home.path()).await;
-        Self::launch(home, &[], PERMITS.try_acquire_many(0).unwrap()).await
+        Self::launch(home, &[], None).await
     }
 
-    async fn launch(home: TempDir, flags: &[&str], _permit: SemaphorePermit<'static>) -> Self {
+    async fn launch(home: TempDir, flags: &[&str], _permit: Option<Seat>) -> Self {
         let (process, client) = launch(home.path(), flags).await;
         Self {
             client,

@@ -11,7 +11,7 @@ use kestrel_ledger::rules::token_hash;
 use kestrel_node::{cluster::Cluster, parent_pipe::ParentPipe, ports::Ports};
 use kestrel_protocol::Role;
 use tempfile::TempDir;
-use tokio::{process::Child, sync::SemaphorePermit};
+use tokio::process::Child;
 
 use crate::harness::{KESTREL, Ran, kestrel, permit, until_ready};
 
@@ -32,7 +32,7 @@ pub struct Hosts {
     parent_pipe: ParentPipe,
     ports: Ports,
     home: TempDir,
-    _permit: SemaphorePermit<'static>,
+    _permit: crate::seats::Seat,
 }
 
 impl Hosts {

@@ -56,6 +56,7 @@ mod resending;
 mod resizing;
 mod resting;
 mod restoring;
+mod seats;
 mod standing_by;
 mod unread_output;
 mod upgrading;
