@@ -83,7 +83,7 @@ impl Outages {
             && kept.skipped.contains(signed.time_ms)
     }
 
-    /// Adds what the other replicas know. Release 0.4.0 does not answer.
+    /// Adds what the other replicas know.
     pub async fn ask_others(&self, net: &Net, replica: &Replica<Ledger>) {
         let after = replica.read(|ledger, _| ledger.recovery());
         let Some(question) = &AskOutages::of(replica, Some(after)) else { return };

@@ -11,7 +11,6 @@ use axum::{Json, Router, routing::get};
 use futures::future::join_all;
 use kestrel_net::{Net, NodeInfo};
 use kestrel_protocol::Role;
-use reqwest::StatusCode;
 use tokio::sync::Mutex;
 
 const PATH: &str = "/unreached";
@@ -55,11 +54,8 @@ pub(crate) fn router(net: Net, role: Role) -> Router {
         .route(PATH, get(move || async move { Json(tokio::spawn(answer()).await.ok().flatten()) }))
 }
 
-/// Asks the node at the base URL `ops`. One of release 0.4.0 cannot try its links, and names nobody.
+/// Asks the node at the base URL `ops`.
 pub async fn ask(http: &reqwest::Client, ops: &str) -> Option<Vec<String>> {
     let reply = http.get(format!("{ops}{PATH}")).timeout(TIMEOUT).send().await.ok()?;
-    match reply.status() {
-        StatusCode::NOT_FOUND => Some(Vec::new()),
-        _ => reply.json().await.ok(),
-    }
+    reply.json().await.ok()
 }

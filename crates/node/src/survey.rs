@@ -76,11 +76,6 @@ impl NodeReport {
         self.details.get(key)?.as_str()
     }
 
-    /// That release's status names no version.
-    fn is_release_0_1(&self) -> bool {
-        self.state != State::Down && !self.details.contains_key("version")
-    }
-
     pub fn leads(&self) -> bool {
         self.is_ready() && self.details.get("leader") == Some(&Value::Bool(true))
     }
@@ -109,31 +104,20 @@ pub fn shown_confirmers(nodes: &[NodeReport]) -> Option<Vec<String>> {
 /// The active protocol version, if Harrowgate can say.
 pub async fn protocol_version(net: &Net, nodes: &[NodeReport]) -> Option<u32> {
     let leader = nodes.iter().find(|node| node.role == Role::Ledger && node.leads())?;
-    if leader.is_release_0_1() {
-        return Some(1);
-    }
     // A leader that is far away may not answer a first call in time, but its status has come.
     match net.group(Role::Ledger).call(&GetHead, TIMEOUT).await {
         Ok(head) => Some(head.active_version),
-        Err(_) => {
-            // Release 0.3.0 reports only the second.
-            let mut shown = ["activeVersion", "versionInForce"].into_iter();
-            shown.find_map(|key| leader.details.get(key))?.as_u64()?.try_into().ok()
-        }
+        Err(_) => leader.details.get("activeVersion")?.as_u64()?.try_into().ok(),
     }
 }
 
-/// A sentence for each node that is of the last release, that another cannot work with or reach,
+/// A sentence for each node that another cannot work with or reach,
 /// that has been caught sending false data, that cannot use the archive, or that votes unlisted.
 pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
     let (mut by_peer, mut others) = (BTreeMap::new(), Vec::new());
     for node in nodes {
         let named = |key| node.details.get(key).and_then(Value::as_object).into_iter().flatten();
         let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
-        if node.is_release_0_1() {
-            let why = format!("{} runs release 0.1.0, with protocol version 1", node.name);
-            by_peer.entry((&node.name, "incompatible")).or_insert(why);
-        }
         for (peer, why) in named("incompatible") {
             by_peer.insert((peer, "incompatible"), text(why));
         }
@@ -336,7 +320,7 @@ mod tests {
         let health = Health::new("a", Role::Ledger);
         health.set_ready(true);
         health.set("leader", true);
-        health.set("versionInForce", 2);
+        health.set("activeVersion", 2);
         let nodes = [NodeReport::new("a", Role::Ledger, None, Some(health.status()))];
         let net = cluster.client("operator", Role::Operator);
         assert_eq!(protocol_version(&net, &nodes).await, Some(2));

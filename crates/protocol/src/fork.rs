@@ -107,8 +107,6 @@ pub enum Fork {
     TimeStopsAtDeadlines,
     /// A new bank's name must differ from the others' in more than its spelling.
     DistinctSpellings,
-    /// A cursor through business days names the close that it has reached.
-    DayCursors,
     /// Large transactions get at most half of the log's backlog.
     LargeTxsGetHalf,
     /// A new certificate authority gives the ledger's replicas a new secret.
@@ -169,7 +167,6 @@ impl Fork {
             | Self::HoldTimeCoversProofs
             | Self::TimeStopsAtDeadlines
             | Self::DistinctSpellings
-            | Self::DayCursors
             | Self::LargeTxsGetHalf
             | Self::LedgerSecretRotates => 5,
             Self::UnkeptPlacesAreForfeit => 6,

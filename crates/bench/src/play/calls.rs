@@ -74,7 +74,6 @@ pub fn read_answer(
         _ if error.is_shed() => AdmissionRefusal::Overloaded,
         // What other Ethereum nodes say to a resend.
         None if error.message.contains("already") => return Answer::Accepted,
-        Some("busy") => AdmissionRefusal::Busy,
         Some("nonce_too_low" | "nonce_pending") => AdmissionRefusal::NonceTooLow,
         Some("insufficient_funds") => AdmissionRefusal::InsufficientFunds,
         Some("underpriced") => AdmissionRefusal::Underpriced,

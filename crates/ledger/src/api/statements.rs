@@ -3,7 +3,6 @@
 use std::str::FromStr;
 
 use alloy_primitives::{Address, B256};
-use kestrel_protocol::Fork;
 use kestrel_raft::ReadTables;
 use serde::Serialize;
 use serde_json::json;
@@ -92,17 +91,12 @@ impl Api {
         let cursor: Option<DaysCursor> = fields.optional("cursor", Fields::parsed)?;
         let limit = fields.limit(DAYS_PER_PAGE, DAYS_PER_PAGE)?;
         fields.finish()?;
-        // Before version 5, the next page may be asked of release 0.4.0, which takes only a date.
-        let (numbering, names_close) =
-            self.replica.read(|ledger, _| (ledger.numbering(party), ledger.has(Fork::DayCursors)));
+        let numbering = self.replica.read(|ledger, _| ledger.numbering(party));
         check_close(&numbering, cursor.and_then(|it| it.1))?;
         let answer = self.history(move |tables, _| {
             let mut days = read_days(party, cursor.map(|it| it.0), tables).peekable();
             let page = Vec::from_iter(days.by_ref().take(limit).map(|day| DayView::from(&day)));
-            let cursor = days.peek().and(page.last()).map(|last| match names_close {
-                true => format!("{}/{}", last.day, last.seq.0),
-                false => last.day.clone(),
-            });
+            let cursor = days.peek().and(page.last()).map(|it| format!("{}/{}", it.day, it.seq.0));
             render(&json!({ "days": page, "cursor": cursor }))
         });
         answer.await

@@ -108,10 +108,10 @@ pub struct Holdings {
     pub leading: bool,
     pub applied: u64,
     pub files: Vec<FileId>,
-    /// The term of the entry `applied`. Release 0.4.0 does not say.
+    /// The term of the entry `applied`.
     #[serde(default)]
     pub term: Option<u64>,
-    /// The end of its log, which after a start is past what it has applied. Release 0.4.0 does not say.
+    /// The end of its log, which after a start is past what it has applied.
     #[serde(default)]
     pub synced: Option<LogId>,
 }
@@ -147,28 +147,8 @@ call!(FetchTables => Chunk, "/raft/FetchTables", &[Role::Operator]);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Forward {
     pub batch: (Vec<Bytes>, Priority),
-    /// The history in which they were made. Release 0.4.0 does not say.
+    /// The history in which they were made.
     #[serde(default)]
     pub forced_s: Option<u64>,
 }
 call!(Forward => Result<Done<Bytes>, Error>, "/raft/Forward", REPLICAS);
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn commands_are_forwarded_to_and_from_release_0_4_0() {
-        #[derive(Serialize, Deserialize)]
-        struct Tuple(Vec<Bytes>, Priority);
-        #[derive(Serialize, Deserialize)]
-        struct Old {
-            value: Tuple,
-        }
-        let batch = (vec![Bytes::from("one"), vec![7; 200_000].into()], Priority::Urgent);
-        let new = encoding::encode(&Forward { batch: batch.clone(), forced_s: Some(9) }).unwrap();
-        let old = encoding::encode(&encoding::decode::<Old>(&new).unwrap()).unwrap();
-        let back: Forward = encoding::decode(&old).unwrap();
-        assert_eq!((back.batch, back.forced_s), (batch, None));
-    }
-}

@@ -68,7 +68,7 @@ pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
         Ok(server.replica.0.raft.append_entries(request).await.map_err(stopped)?.into())
     });
     server.handle(|server, _, Forward { batch: (commands, priority), forced_s }| async move {
-        let forced_s = forced_s.unwrap_or_else(|| server.replica.forced_s());
+        let forced_s = forced_s.ok_or_else(|| CallError::Invalid("it names no history".into()))?;
         let done = server.replica.0.proposer.lead_in(forced_s, commands, priority).await;
         Ok(done.map(|done| done.map(|reply| encoding::encode(&reply).expect("it encodes").into())))
     });

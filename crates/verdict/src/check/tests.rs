@@ -78,7 +78,7 @@ fn add_transactions(history: &mut History) {
         });
     }
     history.txs[BUSY as usize].answer =
-        Some((at(170), Answer::NotAccepted(AdmissionRefusal::Busy)));
+        Some((at(170), Answer::NotAccepted(AdmissionRefusal::Overloaded)));
 
     let include = |tx| Inclusion { tx: Some(tx), gas_used: 21_000, reverted: false };
     let block = |number, included, refused| Block {

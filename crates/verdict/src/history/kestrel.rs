@@ -122,8 +122,6 @@ pub enum Answer {
 pub enum AdmissionRefusal {
     /// It was shed, which speaks only for that copy.
     Overloaded,
-    /// What releases up to 0.3.0 say instead.
-    Busy,
     /// Another transaction has the nonce, finally or not.
     NonceTooLow,
     InsufficientFunds,

@@ -270,11 +270,7 @@ pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {
             withdrawal => (withdrawal, WITHDRAWAL),
         },
         Command::Allocate { amount, to, drawer, expires, show_funds, refill } => {
-            let mut terms = json!({ "recipient": to, "amount": amount, "drawer": drawer, "showFunds": show_funds });
-            // Release 0.3.0 refuses the field, even when it is false.
-            if refill {
-                terms["refill"] = true.into();
-            }
+            let mut terms = json!({ "recipient": to, "amount": amount, "drawer": drawer, "showFunds": show_funds, "refill": refill });
             if let Some((field, ms)) = expires.map(Expiry::field).transpose()? {
                 terms[field] = json!(ms);
             }

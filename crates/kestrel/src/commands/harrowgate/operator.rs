@@ -314,11 +314,7 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
 }
 
 async fn activate(session: &Session, gone: &[String], lock_out: bool) -> anyhow::Result<()> {
-    let mut terms = json!({ "gone": gone });
-    // Release 0.4.0 refuses the field, even when it is false.
-    if lock_out {
-        terms["lockOutBanks"] = true.into();
-    }
+    let terms = json!({ "gone": gone, "lockOutBanks": lock_out });
     // It needs no command ID, since a repeat only finishes it.
     let reply = session.read("activate", terms).await?;
     if session.output.json {
