@@ -1,4 +1,4 @@
-//! The Raft entries of releases 0.2.0 and 0.3.0 give the tables that they gave then, byte for byte.
+//! The Raft entries of releases 0.2.0, 0.3.0 and 0.5.0 give the tables that they gave then, byte for byte.
 //! `migration` does the same for release 0.1.0.
 //!
 //! `fixtures/record.rs` made each fixture under its release. Never make one with a later release: if
@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use alloy_primitives::keccak256;
-use kestrel_ledger::rules::{Action, Command, Entry, Ledger};
+use kestrel_ledger::rules::{Action, Command, Entry, Ledger, read_proposal};
 use kestrel_raft::{Bytes, Machine, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,7 @@ use crate::{
 
 const RELEASE_0_2: &[u8] = include_bytes!("../fixtures/ledger-0.2.0.bin");
 const RELEASE_0_3: &[u8] = include_bytes!("../fixtures/ledger-0.3.0.bin");
+const RELEASE_0_5: &[u8] = include_bytes!("../fixtures/ledger-0.5.0.bin");
 
 #[derive(Deserialize)]
 struct Recording {
@@ -41,7 +42,9 @@ enum Event {
     Tables(Vec<[u8; 4]>),
 }
 
-fn replay(recording: &Recording, reload_period: usize) {
+/// Returns how many of the blocks that committed had followed the order of lost ones.
+fn replay(recording: &Recording, reload_period: usize) -> usize {
+    let mut rebuilt = BTreeSet::new();
     let genesis = serde_json::from_str(&recording.genesis_json).unwrap();
     let mut world = World::load(&genesis, tables_with(&recording.checkpoint));
     for (count, event) in (1..).zip(&recording.events) {
@@ -63,14 +66,22 @@ fn replay(recording: &Recording, reload_period: usize) {
         if count % reload_period == 0 {
             world.reload();
         }
+        let head = world.ledger.record().number;
+        let manifest = read_proposal(head, &world.tables).map(|it| it.manifest);
+        let has_kept = manifest.is_some_and(|it| it.v2().is_some_and(|it| !it.kept().is_empty()));
+        rebuilt.extend(has_kept.then_some(head));
     }
+    rebuilt.len()
 }
 
-fn assert_replays(fixture: &[u8]) {
+fn assert_replays(fixture: &[u8]) -> usize {
+    let mut rebuilt = 0;
     for recording in decode::<Vec<Recording>>(fixture) {
         assert!(matches!(recording.events.last(), Some(Event::Tables(_))));
-        [usize::MAX, 7].into_iter().for_each(|period| replay(&recording, period));
+        rebuilt += replay(&recording, usize::MAX);
+        replay(&recording, 7);
     }
+    rebuilt
 }
 
 #[test]
@@ -81,6 +92,12 @@ fn entries_of_release_0_2_give_its_tables() {
 #[test]
 fn entries_of_release_0_3_give_its_tables() {
     assert_replays(RELEASE_0_3);
+}
+
+#[test]
+fn entries_of_release_0_5_give_its_tables() {
+    let rebuilt = assert_replays(RELEASE_0_5);
+    assert!(rebuilt >= 10, "the fixture has only {rebuilt} rebuilt blocks");
 }
 
 /// The variants that a command uses, each as its enum's name and its index.
