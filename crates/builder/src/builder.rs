@@ -252,12 +252,10 @@ impl Builder {
         let is_copy_stale = self.holds.awaits_fresher_copy(now_ms, self.book.version());
         let judges_legs = predicts && self.book.can_judge() && !is_copy_stale;
         let amendment = predictor::due_amendment(&self.chain);
-        let leg_policy = self.chain.params().leg_policy;
         self.chain.advance_with(&mut Predictions {
             book: &mut self.book,
             judges_legs,
             closes_block: predicts,
-            leg_policy,
             ends,
             amendment,
         })

@@ -41,6 +41,7 @@ pub struct ChainSpec {
     pub min_gas_price: Option<u64>,
     #[serde(skip_serializing_if = "LimitSpec::is_empty")]
     pub limits: LimitSpec,
+    /// Only an old devnet's saved settings have another than the default.
     pub leg_policy: LegPolicy,
     /// See [`Genesis::single_officer`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -176,8 +177,7 @@ impl ChainSpec {
     pub fn check_new(&self) -> anyhow::Result<()> {
         ensure!(
             self.leg_policy == LegPolicy::Hold,
-            "leg_policy: a deployment must use \"hold\". The other policies can stall the chain, \
-             and exist only for comparison on a devnet"
+            "leg_policy: a chain must use \"hold\", since the other policies could stall it"
         );
         ensure!(!self.single_officer, "single_officer: only a devnet can do without an approver");
         if let Some(Err(problem)) = self.currency.map(Currency::listed) {

@@ -10,8 +10,8 @@ use kestrel_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CommandError, Deed, Done, Edition, Ledger, NewHoldTime, Outcome, Schedule, hold_list::Listed,
-    hold_time::HoldTimer,
+    CommandError, Deed, Done, Edition, Ledger, NewHoldTime, Outcome, Schedule, holds::HoldTimer,
+    holds::Listed,
 };
 
 /// What the operator changes in one command. Longer proofs may need a longer hold time.
@@ -68,7 +68,10 @@ impl Ledger {
             self.versions.active = version;
             self.record_act(Deed::Activated { version }, tables);
             // A recovery under an earlier version may have spread the changes over several blocks.
-            if self.has(Fork::ReviewHoldsAtOnce) && self.is_closed() && self.list.blocks() == 0 {
+            if self.has(Fork::ReviewHoldsAtOnce)
+                && self.is_closed()
+                && self.holds.list().blocks() == 0
+            {
                 self.bring_changes_forward(tables);
             }
         }
@@ -81,7 +84,7 @@ impl Ledger {
 
     /// The version under which the head's child is built.
     pub(super) fn child_version(&self) -> u32 {
-        match self.list.range(0..u64::MAX).find(|listed| listed.kept_order().is_none()) {
+        match self.holds.list().range(0..u64::MAX).find(|listed| listed.kept_order().is_none()) {
             Some(opening) => amendment_in(opening).map_or(self.versions.head, |it| it.version),
             None => self.versions.active,
         }
@@ -93,7 +96,7 @@ impl Ledger {
 
     /// The number of the next block to open.
     pub(super) fn next_block(&self) -> u64 {
-        self.head.number + self.list.blocks() as u64 + 1
+        self.head.number + self.holds.list().blocks() as u64 + 1
     }
 
     /// Those of the last block on the list, which judge its questions.
@@ -135,7 +138,13 @@ impl Ledger {
         let is_old = |it: &Amendment| (it.version, it.recoveries) != (active, wanted.recoveries);
         // The list can be long, so it is searched only while the head is out of date.
         let is_due = is_old(&under(head).after(head_recoveries))
-            && self.list.range(0..u64::MAX).filter_map(amendment_in).last().is_none_or(is_old);
+            && self
+                .holds
+                .list()
+                .range(0..u64::MAX)
+                .filter_map(amendment_in)
+                .last()
+                .is_none_or(is_old);
         is_due.then_some(wanted)
     }
 }

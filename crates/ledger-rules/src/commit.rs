@@ -17,7 +17,7 @@ use super::{
     ValidationContext,
     blocks::pack_fingerprints,
     filing::Unfiled,
-    hold_list::{Held, Listed},
+    holds::{Held, HoldList, Listed},
     read_context, read_proposal,
     tables::FINGERPRINTS,
 };
@@ -77,28 +77,34 @@ impl Ledger {
         if self.has_committed(header, tables) {
             return Verdict::Committed;
         }
-        let is_held = || self.list.backs(manifest.holds()).then_some(()).ok_or(Rejection::NotHeld);
+        let is_held =
+            || self.holds.list().backs(manifest.holds()).then_some(()).ok_or(Rejection::NotHeld);
         if let Err(rejection) = self.check(&examined, tables).and_then(|()| is_held()) {
             return Verdict::Rejected(rejection);
         }
         // Nothing can fail from here on.
         self.file(u64::MAX, tables);
-        self.list.commit(manifest.holds());
-        let (backing_before, list) = (self.cash.backing, std::mem::take(&mut self.list));
+        let backing_before = self.cash.backing;
+        self.commit_holds(manifest.holds(), |this, list| {
+            this.settle_all(list, header.number, tables)
+        });
+        self.move_head(&examined, backing_before, tables);
+        self.unfiled = Some(Unfiled::new(examined.submission, self.now_ms));
+        self.file(1, tables);
+        Verdict::Committed
+    }
+
+    /// Settles the legs of block `number`, which `list` has yet to file, and tells of its denials.
+    fn settle_all(&mut self, list: &HoldList, number: u64, tables: &mut dyn Tables) {
         let legs: Vec<_> = list.unfiled().flat_map(Listed::traced_legs).collect();
         let mut fingerprints = Vec::with_capacity(legs.len() * size_of::<u64>());
         for legs in legs.chunks(LEGS_READ_AHEAD) {
             self.read_ahead(legs);
             fingerprints.extend(pack_fingerprints(legs.iter().map(|(held, _)| &held.leg)));
-            legs.iter().for_each(|(leg, tx)| self.settle(leg, *tx, header.number, tables));
+            legs.iter().for_each(|(leg, tx)| self.settle(leg, *tx, number, tables));
         }
-        tables.put(FINGERPRINTS, &header.number.to_be_bytes(), fingerprints.into());
-        self.tell_denials(list.unfiled(), header.number, tables);
-        self.list = list;
-        self.move_head(&examined, backing_before, tables);
-        self.unfiled = Some(Unfiled::new(examined.submission, self.now_ms));
-        self.file(1, tables);
-        Verdict::Committed
+        tables.put(FINGERPRINTS, &number.to_be_bytes(), fingerprints.into());
+        self.tell_denials(list.unfiled(), number, tables);
     }
 
     /// Checks that what a submission was examined against still stands.
@@ -119,11 +125,11 @@ impl Ledger {
     /// Checks that the list starts with this one block: its end, orders, denials and legs.
     fn check_listed(&self, submission: &Submission, legs: &[Leg]) -> Result<(), Rejection> {
         let manifest = submission.manifest.v2().ok_or(Rejection::WrongManifest)?;
-        if !self.list.backs(manifest.holds) {
+        if !self.holds.list().backs(manifest.holds) {
             return Err(Rejection::NotHeld);
         }
-        let indexes = self.list.root.head.len..manifest.holds.len;
-        let listed = self.list.range(indexes.clone());
+        let indexes = self.holds.list().root.head.len..manifest.holds.len;
+        let listed = self.holds.list().range(indexes.clone());
         let answers = || listed.clone().map(|listed| &listed.entry.answer);
         let end = Answer::End { end_ms: manifest.end_ms, amendment: manifest.amendment.clone() };
         let mut kept = ManifestV2::default();
@@ -238,8 +244,7 @@ impl Ledger {
         self.versions.move_head(&submission.manifest);
         self.move_schedule(number, tables);
         self.forget_refusals(submission.manifest.amendment(), tables);
-        self.has_lapsed_early = false;
-        self.relax_hold_time(&submission.manifest, tables);
+        self.on_new_head(&submission.manifest, tables);
         self.book.changes.record(None);
         let moved = self.cash.backing.abs_diff(backing_before);
         self.tell(Party::Operator, Kind::Committed, moved, About::Block(number), tables);

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     About, BankId, Kind, Ledger, Party, SettledLeg,
-    hold_list::{Listed, Note},
+    holds::{Listed, Note},
 };
 
 /// Once a block has named this many pairs of an allocation and a reason, to one bank or in all, it

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Ledger, Settlement,
     history::{Key, Subject},
-    hold_list::Held,
+    holds::Held,
 };
 
 /// A piece ends with the entry that takes it to this many legs, or this many entries. It takes
@@ -78,7 +78,7 @@ impl Ledger {
 
     /// The same, if the leg with this ID may be one of that block's.
     pub fn unfiled_block_of(&self, id: B256) -> Option<u64> {
-        self.unfiled_block().filter(|_| self.list.has_id(id))
+        self.unfiled_block().filter(|_| self.holds.list().has_id(id))
     }
 
     pub(super) fn file_if_due(&mut self, tables: &mut dyn Tables) {
@@ -91,7 +91,7 @@ impl Ledger {
         for _ in 0..most_pieces {
             self.file_piece(&mut unfiled, tables);
             unfiled.filed_at_ms = self.now_ms;
-            if self.list.unfiled().next().is_none() {
+            if self.holds.list().unfiled().next().is_none() {
                 return self.record_submission(&unfiled.submission, tables);
             }
         }
@@ -100,11 +100,11 @@ impl Ledger {
 
     fn file_piece(&mut self, unfiled: &mut Unfiled, tables: &mut dyn Tables) {
         let mut legs = 0;
-        let entries = self.list.unfiled().take(ENTRIES_PER_PIECE).take_while(|listed| {
+        let entries = self.holds.list().unfiled().take(ENTRIES_PER_PIECE).take_while(|listed| {
             legs += listed.legs.len();
             legs - listed.legs.len() < LEGS_PER_PIECE
         });
-        let taken = self.list.take_unfiled(entries.count());
+        let taken = self.holds.take_unfiled(entries.count());
         let legs: Vec<_> = taken.into_iter().flat_map(|listed| listed.legs).collect();
         if legs.is_empty() {
             return;

@@ -23,8 +23,8 @@ impl Ledger {
             number,
             hash,
             end,
-            holds: self.list.root.head,
-            lead: self.list.root.lead.as_deref().map(NodeTag::of),
+            holds: self.holds.list().root.head,
+            lead: self.holds.list().root.lead.as_deref().map(NodeTag::of),
             confirmers_epoch: self.confirmers.epoch,
             generation: self.restores.generation,
             forced_s: self.restores.forced_s,
@@ -39,7 +39,7 @@ impl Ledger {
 
     /// The hold list's epoch, and its end.
     pub fn holds_tip(&self) -> (u64, HoldPoint) {
-        (self.list.root.epoch, self.list.tip())
+        (self.holds.list().root.epoch, self.holds.list().tip())
     }
 
     /// The next update for a follower that has come this far.
@@ -51,10 +51,11 @@ impl Ledger {
     pub fn holds_update(&self, follower: &FollowLedger) -> LedgerUpdate {
         let (epoch, tip) = self.holds_tip();
         let known = if follower.holds_epoch == epoch { follower.holds_len } else { 0 };
-        let after = self.list.point(known.min(tip.len)).unwrap_or(self.list.root.head);
+        let after =
+            self.holds.list().point(known.min(tip.len)).unwrap_or(self.holds.list().root.head);
         // A follower that has seen a later epoch has no use for this replica's list.
         let most = if follower.holds_epoch > epoch { 0 } else { MAX_ENTRIES_PER_UPDATE };
-        let listed = self.list.range(after.len..tip.len).take(most);
+        let listed = self.holds.list().range(after.len..tip.len).take(most);
         let entries = listed.map(|listed| listed.entry.clone()).collect();
         let holds = HoldUpdate { epoch, after, entries };
         LedgerUpdate { commits: Vec::new(), holds, heartbeat: self.heartbeat() }

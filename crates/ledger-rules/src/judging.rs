@@ -14,7 +14,7 @@ use kestrel_protocol::{
 use super::{
     Allocation, Ledger,
     history::{Key, Subject},
-    hold_list::Held,
+    holds::Held,
 };
 
 /// The whole truth.
@@ -35,7 +35,7 @@ impl Book for Exact<'_> {
     }
 
     fn is_used(&self, id: B256) -> bool {
-        self.ledger.list.has_id(id)
+        self.ledger.holds.list().has_id(id)
             || self.ledger.history.has(
                 Key(Subject::Settlement, id.as_slice()),
                 self.screened,

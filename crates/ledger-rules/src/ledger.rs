@@ -11,17 +11,14 @@ use kestrel_protocol::{Amount, Fork, Params, Position, PublicKey, gateway::GENES
 use serde::{Deserialize, Serialize};
 
 use super::{
-    About, Allocation, BankId, Bar, ChainRecord, Entry, GenesisConfig, Kind, Migration, Party,
-    Registry, Reply, Schedule, SettledLeg, Update, Waiting,
+    About, Allocation, BankId, ChainRecord, Entry, GenesisConfig, Kind, Migration, Party, Registry,
+    Reply, Schedule, SettledLeg, Update, Waiting,
     amend::Versions,
     book::Book,
-    edit_wait::EditWait,
     filing::Unfiled,
     history::{History, Key},
-    hold_list::HoldList,
-    hold_time::HoldTimer,
+    holds::Holds,
     log_recovery::Fencing,
-    lost_blocks::Remembered,
     lost_refusals::LostRefusals,
     mandates::Standings,
     read_memo,
@@ -32,10 +29,6 @@ use super::{
     updates::Feed,
     v1,
 };
-
-/// Time moves only with commands, so holds lapse this much before an edit's deadline. An idle leader
-/// ticks several times in it.
-const LAPSE_AHEAD_MS: u64 = 250;
 
 /// Further expiries wait for the next command, so that a mass expiry stalls nobody. An edit looks
 /// at the time for itself, and a leg at its transaction's timestamp, so neither slips in meanwhile.
@@ -95,8 +88,6 @@ pub struct Ledger {
     pub(super) readers: BTreeMap<B256, Reader>,
     pub(super) confirmers: Confirmers,
     pub(super) standings: Standings,
-    /// By the builder's name.
-    pub(super) bars: BTreeMap<String, Bar>,
 
     // Their money.
     pub(super) cash: Cash,
@@ -108,13 +99,8 @@ pub struct Ledger {
     // The committed head, and the blocks in flight past it.
     pub(super) head: ChainRecord,
     pub(super) unfiled: Option<Unfiled>,
-    pub(super) list: HoldList,
-    pub(super) edit_wait: EditWait,
-    pub(super) hold_timer: HoldTimer,
-    pub(super) lost_blocks: Option<Remembered>,
+    pub(super) holds: Holds,
     pub(super) lost_refusals: LostRefusals,
-    /// Whether a builder's word has emptied the hold list since the last commit.
-    pub(super) has_lapsed_early: bool,
 
     // What has happened.
     pub(super) history: History,
@@ -215,7 +201,6 @@ impl Ledger {
             readers: BTreeMap::new(),
             confirmers: Confirmers { keys: genesis_config.confirmers.clone(), epoch: 0 },
             standings: Standings::default(),
-            bars: BTreeMap::new(),
             cash: Cash { backing: genesis_config.backing, accounts },
             book: Book::empty(),
             allocations_made: 0,
@@ -227,12 +212,8 @@ impl Ledger {
                 running_hash: GENESIS_RUNNING_HASH,
             },
             unfiled: None,
-            list: HoldList::default(),
-            edit_wait: EditWait::default(),
-            hold_timer: HoldTimer::default(),
-            lost_blocks: None,
+            holds: Holds::default(),
             lost_refusals: LostRefusals::default(),
-            has_lapsed_early: false,
             history: History::default(),
             feeds: genesis_config.registry.parties().map(|party| Feed::after(party, 0)).collect(),
             restores: Restores::default(),
@@ -259,13 +240,7 @@ impl Ledger {
     /// Does what has fallen due before a command.
     pub(super) fn advance(&mut self, now_ms: u64, tables: &mut dyn Tables) {
         self.seen.skipped.note(self.now_ms, now_ms);
-        // No command comes during an election or an outage, so time stops at a deadline inside one.
-        if let Some(deadline_ms) =
-            self.deadline_before(now_ms).filter(|_| self.has(Fork::TimeStopsAtDeadlines))
-        {
-            self.now_ms = self.now_ms.max(deadline_ms);
-            self.lapse_holds_within(0, tables);
-        }
+        self.stop_time_at_deadline(now_ms, tables);
         self.now_ms = self.now_ms.max(now_ms);
         self.leave_v1(tables);
         self.book.save(ROWS_SAVED_PER_COMMAND, tables);
@@ -276,14 +251,8 @@ impl Ledger {
             }
             self.restores.review_began_ms.get_or_insert(self.now_ms);
         }
-        self.lapse_holds_within(
-            if self.has(Fork::LapseAhead) { LAPSE_AHEAD_MS } else { 0 },
-            tables,
-        );
-        if self.edit_wait.is_overdue(self.now_ms) {
-            self.end_edit_wait(tables);
-        }
-        if !self.edit_wait.is_on() {
+        self.pass_time_for_holds(tables);
+        if !self.do_edits_wait() {
             self.expire_overdue(tables);
         }
     }

@@ -4,8 +4,8 @@
 //! | --- | --- |
 //! | `ledger`, `stored`, `command` | the machine's state, its rows, its commands, and the passing of time |
 //! | `genesis_config`, `registry`, `tokens`, `readers` | what the ledger opens with, and who the parties are |
-//! | `action`, `outcome`, `writes`, `edits`, `edit_wait`, `deposits`, `movements` | what banks and the operator ask for, and when it applies |
-//! | `hold_list`, `extend`, `cut_back`, `hold_time`, `judging` | the hold list, and how it grows and shrinks |
+//! | `action`, `outcome`, `writes`, `edits`, `deposits`, `movements` | what banks and the operator ask for, and when it applies |
+//! | `holds`, `judging` | the hold list, how it grows and shrinks, and the test of legs |
 //! | `examine`, `commit`, `denials`, `filing` | committing a block that the list starts with |
 //! | `mandates`, `first_keys`, `stand_ins` | what participants sign for themselves, and committing without some of them |
 //! | `follow`, `sources` | what followers and builders are sent |
@@ -15,7 +15,7 @@
 //! | `days` | business days, and the currency |
 //! | `restores`, `review`, `log_recovery` | going on after either group has lost history |
 //! | `amend`, `schedule`, `blocked`, `rotation` | the active protocol version, and amendments of parameters, wallets and keys |
-//! | `v1`, `policies` | the last entries and the tables of protocol version 1, and the policies kept for comparison |
+//! | `v1`, `old_policies` | the last entries and the tables of protocol version 1, and those of old devnets that held no legs |
 
 mod action;
 mod acts;
@@ -28,31 +28,26 @@ mod closed;
 mod command;
 mod command_id;
 mod commit;
-mod cut_back;
 mod days;
 mod denials;
 mod deposits;
-mod edit_wait;
 mod edits;
 mod examine;
-mod extend;
 mod filing;
 mod first_keys;
 mod follow;
 mod genesis_config;
 mod history;
-mod hold_list;
-mod hold_time;
+mod holds;
 mod judging;
 mod ledger;
 mod log_recovery;
-mod lost_blocks;
 mod lost_refusals;
 mod mandates;
 mod movements;
+mod old_policies;
 mod orders;
 mod outcome;
-mod policies;
 mod queries;
 mod readers;
 mod registry;
@@ -83,18 +78,18 @@ pub use book::{Listed, SHARDS};
 pub use command::{Command, Entry, Reply, Sealed, Suspension};
 pub use command_id::dated_command_id;
 pub use commit::Admitted;
-pub use cut_back::{Bar, LossCause};
 pub use days::{Boundary, Date, Day, DayToClose, NewCurrency, read_day, read_days};
 pub use denials::Denials;
 pub use deposits::{Memo, ReferencedDeposit, Return, Returned, read_memo, read_return};
-pub use edit_wait::{LONGEST_EDIT_WAIT_MS, WRONG_PREDICTIONS_BEFORE_WAIT, Written};
 pub use edits::Edit;
 pub use examine::{ChainRecord, Examined, ValidationContext};
-pub use extend::extension_size;
 pub use follow::{MAX_ENTRIES_PER_UPDATE, add_commits};
 pub use genesis_config::{GenesisConfig, GenesisConfigError, token_hash};
 pub use history::DATED_GRACE_MS;
-pub use hold_time::{HoldTime, NewHoldTime};
+pub use holds::{
+    Bar, HoldTime, LONGEST_EDIT_WAIT_MS, LossCause, NewHoldTime, WRONG_PREDICTIONS_BEFORE_WAIT,
+    Written, extension_size,
+};
 pub use ledger::{Account, Ledger};
 pub use lost_refusals::read_kept_refusals;
 pub use mandates::Novelty;

@@ -11,7 +11,7 @@
 use kestrel_machine::Tables;
 use kestrel_protocol::{Fork, ledger::LogRecovery};
 
-use super::{Ledger, LossCause, hold_list::Listed};
+use super::Ledger;
 
 /// What keeps abandoned blocks from committing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,20 +52,12 @@ impl Ledger {
 
     /// Loses the list. Under version 3, later blocks end after those that it had, and after `past_ms`.
     pub(super) fn abandon_blocks(&mut self, past_ms: u64, tables: &mut dyn Tables) {
-        let listed = self.list.range(0..u64::MAX).filter_map(Listed::end_ms);
-        let last_ms =
-            listed.chain(self.list.root.kept_ends_ms.iter().copied()).fold(past_ms, u64::max);
+        let last_ms = self.holds.ends_ms().fold(past_ms, u64::max);
         if self.fences_by_time() {
             let next_ms = (last_ms + 1).next_multiple_of(self.params().block_interval_ms);
             self.fencing.earliest_end_ms = self.fencing.earliest_end_ms.max(next_ms);
         }
-        let from = self.list.root.head.len;
-        if !self.has(Fork::OrderIsKept) || from == self.list.tip().len {
-            self.cut_back(from, tables);
-        } else if !self.list.is_abandoned() {
-            self.mark_lost(from, LossCause::Recovery, tables);
-        }
-        self.list.root.kept_ends_ms.clear();
+        self.abandon_list(tables);
         self.bring_changes_forward(tables);
     }
 

@@ -109,12 +109,12 @@ impl Ledger {
     }
 
     pub fn held_count(&self) -> usize {
-        self.list.held_legs() + self.v1.held_count()
+        self.holds.list().held_legs() + self.v1.held_count()
     }
 
     /// Whether allocations are due to expire that the next command will close.
     pub fn has_overdue(&self) -> bool {
-        !self.edit_wait.is_on() && self.book.first_overdue(self.now_ms).is_some()
+        !self.do_edits_wait() && self.book.first_overdue(self.now_ms).is_some()
     }
 
     /// Starts a read of a party's updates past number `after`.

@@ -216,9 +216,9 @@ impl Ledger {
         self.restores.forced_s = unix_s;
         self.close_for_review(jump, tables);
         // Followers ignore a list of a lower epoch, and builders resume their copy by its version.
-        let beyond = |count: u64| (count + 1).max(base.saturating_mul(FEED_STEPS_PER_NUMBER));
-        self.list.root.epoch = beyond(self.list.root.epoch);
-        self.book.changes = Changes::starting_at(beyond(self.book.changes.version()));
+        let least = base.saturating_mul(FEED_STEPS_PER_NUMBER);
+        self.holds.raise_epoch(least);
+        self.book.changes = Changes::starting_at(least.max(self.book.changes.version() + 1));
     }
 
     /// A number that no history of this generation had reached by the end of that second.

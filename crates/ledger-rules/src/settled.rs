@@ -9,7 +9,7 @@ use super::{
     BankId, Payee,
     filing::Piece,
     history::{Key, Subject, records},
-    hold_list::Held,
+    holds::Held,
 };
 
 /// The lasting record of a settled leg.

@@ -39,8 +39,8 @@ fn seals_key(participant: &str) -> Vec<u8> {
 impl Ledger {
     /// A seal says nothing once the list has been cut back past it, or its height has committed.
     fn stands(&self, seal: &Seal) -> bool {
-        let heights = self.head.number + 1..=self.head.number + self.list.blocks() as u64;
-        heights.contains(&seal.number) && self.list.reaches(seal.holds)
+        let heights = self.head.number + 1..=self.head.number + self.holds.list().blocks() as u64;
+        heights.contains(&seal.number) && self.holds.list().reaches(seal.holds)
     }
 
     fn standing_seals(&self, participant: &str, tables: &dyn ReadTables) -> Vec<Seal> {

@@ -20,14 +20,10 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::{
     Account, BankId, Bar, ChainRecord, Ledger, Party, Waiting,
     amend::Versions,
-    book::Book,
-    edit_wait::EditWait,
     filing::Unfiled,
     history::History,
-    hold_list::{HoldList, ListRoot},
-    hold_time::HoldTimer,
+    holds::{EditWait, Holds, InRoot, ListRoot},
     ledger::{Cash, Confirmers},
-    lost_blocks::Remembered,
     lost_refusals,
     readers::Reader,
     restores::Jump,
@@ -135,12 +131,14 @@ impl Ledger {
         if let Some(row) = read(FIRST_ROW, tables) {
             self.take_first_row(row);
         }
+        let third_row: Option<ThirdRow> = read(THIRD_ROW, tables);
+        let has_lapsed_early = third_row.as_ref().is_some_and(|row| row.has_lapsed_early);
         match read(SECOND_ROW, tables) {
-            Some(row) => self.take_second_row(row, tables),
+            Some(row) => self.take_second_row(row, has_lapsed_early, tables),
             None if !self.has(Fork::HoldList) => self.read_v1_rows(tables),
             None => {}
         }
-        if let Some(row) = read(THIRD_ROW, tables) {
+        if let Some(row) = third_row {
             self.take_third_row(row);
         }
         if let Some(row) = read::<Extensible<VersionsRow>>(VERSIONS_ROW, tables) {
@@ -157,8 +155,6 @@ impl Ledger {
             self.readers.clone_from(&row.readers);
         }
         self.read_standings(tables);
-        self.hold_timer = HoldTimer::read(tables);
-        self.lost_blocks = Remembered::read(tables);
         self.lost_refusals = lost_refusals::read(tables);
         self.schedule.read(tables);
     }
@@ -169,7 +165,7 @@ impl Ledger {
             return self.write_v1_rows(tables);
         }
         self.book.save(usize::MAX, tables);
-        self.list.checkpoint(tables);
+        self.holds.checkpoint(tables);
         self.feeds.iter_mut().for_each(|feed| feed.save_unfinished(Feed::row, tables));
         tables.put(ROOT, SECOND_ROW, encode(&self.second_row()));
         if self.has(Fork::LogRecoveries) {
@@ -234,38 +230,37 @@ impl Ledger {
     }
 
     fn second_row(&self) -> SecondRow<'_> {
+        let InRoot { list, edit_wait, bars, .. } = self.holds.in_root();
         SecondRow {
             first_v2_block: self.versions.first_v2_block,
             generation: self.restores.generation,
-            bars: Cow::Borrowed(&self.bars),
-            edit_wait: Cow::Borrowed(&self.edit_wait),
+            bars,
+            edit_wait,
             jumps: Cow::Borrowed(&self.restores.kept),
             is_closed: self.restores.is_closed,
             forced_s: self.restores.forced_s,
             unfiled: Cow::Borrowed(&self.unfiled),
-            list: Cow::Borrowed(&self.list.root),
+            list,
             sources_version: self.sources_version(),
             history: Cow::Borrowed(&self.history),
         }
     }
 
     /// Also loads the hold list, the book and the feeds, which have rows of their own.
-    fn take_second_row(&mut self, row: SecondRow, tables: &dyn ReadTables) {
+    fn take_second_row(&mut self, row: SecondRow, has_lapsed_early: bool, tables: &dyn ReadTables) {
         self.versions.raise_to(Fork::HoldList);
         self.versions.first_v2_block = row.first_v2_block;
         self.restores.generation = row.generation;
         self.restores.kept = row.jumps.into_owned();
         self.restores.is_closed = row.is_closed;
         self.restores.forced_s = row.forced_s;
-        self.bars = row.bars.into_owned();
-        self.edit_wait = row.edit_wait.into_owned();
         self.unfiled = row.unfiled.into_owned();
         self.history = row.history.into_owned();
 
-        self.list = HoldList::load(row.list.into_owned(), tables);
-        self.book = Book::load(self.list.holds(), tables);
+        let SecondRow { list, edit_wait, bars, .. } = row;
+        (self.holds, self.book) =
+            Holds::load(InRoot { list, edit_wait, bars, has_lapsed_early }, tables);
         self.book.changes = Changes::starting_at(row.sources_version);
-        self.list.find_slots(&self.book);
         self.feeds.iter_mut().for_each(|feed| feed.load_unfinished(Feed::row, tables));
     }
 
@@ -275,7 +270,7 @@ impl Ledger {
             log_forced_s: self.fencing.log_forced_s,
             earliest_end_ms: self.fencing.earliest_end_ms,
             review_began_ms: self.restores.review_began_ms,
-            has_lapsed_early: self.has_lapsed_early,
+            has_lapsed_early: self.holds.in_root().has_lapsed_early,
         }
     }
 
@@ -285,6 +280,5 @@ impl Ledger {
         self.fencing.log_forced_s = row.log_forced_s;
         self.fencing.earliest_end_ms = row.earliest_end_ms;
         self.restores.review_began_ms = row.review_began_ms;
-        self.has_lapsed_early = row.has_lapsed_early;
     }
 }

@@ -119,6 +119,8 @@ pub enum Fork {
     LossesAreTold,
     /// Harrowgate's rules open no block during a review. Before, the replica that took the call saw to that.
     ReviewOpensNoBlock,
+    /// A devnet that chose another [`LegPolicy`](crate::LegPolicy) holds its legs like any other chain.
+    EveryChainHolds,
 }
 
 impl Fork {
@@ -172,6 +174,7 @@ impl Fork {
             Self::UnkeptPlacesAreForfeit => 6,
             Self::LossesAreTold => 6,
             Self::ReviewOpensNoBlock => 6,
+            Self::EveryChainHolds => 6,
         }
     }
 }

@@ -163,33 +163,18 @@ impl Params {
     }
 }
 
-/// How Harrowgate treats a leg between the builder's question and the commit.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    strum::Display,
-    strum::EnumString,
-)]
+/// Every new chain holds its legs. Up to release 0.5.0 a devnet could choose otherwise, and the
+/// parameters' hash covers its choice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case", ascii_case_insensitive)]
 pub enum LegPolicy {
     /// An edit that would break a hold waits for it.
     #[default]
     Hold,
     /// Edits never wait. They break holds silently, and the builder rebuilds when its block is rejected.
     Rebuild,
-    /// As `Rebuild`, but legs beyond [`LegPolicy::BUDGET_LEGS`] in flight are denied.
+    /// As `Rebuild`, but legs beyond the eighth in flight are denied.
     Budget,
-}
-
-impl LegPolicy {
-    pub const BUDGET_LEGS: usize = 8;
 }
 
 /// Caps on what one transaction, block, sender or bank may ask of the chain.

@@ -11,7 +11,7 @@ use alloy_primitives::B256;
 use kestrel_chain::Block;
 use kestrel_protocol::judge::{self, Bank, SettledIds, Source, SourceBatch, fingerprint};
 use kestrel_protocol::money::Decimals;
-use kestrel_protocol::{Amount, Answer, Denial, Leg, LegPolicy, Reason};
+use kestrel_protocol::{Amount, Answer, Leg};
 
 pub use settled::Fingerprints;
 
@@ -51,15 +51,8 @@ impl Book {
     }
 
     /// Judges legs that come right after the last ones [held](Book::hold).
-    pub fn judge(&self, legs: &[Leg], timestamp_ms: u64, policy: LegPolicy) -> Answer {
-        let room = LegPolicy::BUDGET_LEGS.saturating_sub(self.held.in_flight());
-        match judge::judge(self, legs, timestamp_ms) {
-            Err(denial) => Answer::Denied(denial),
-            Ok(()) if policy == LegPolicy::Budget && legs.len() > room => {
-                Answer::Denied(Denial { leg: room as u32, reason: Reason::LegBudget })
-            }
-            Ok(()) => Answer::Held,
-        }
+    pub fn judge(&self, legs: &[Leg], timestamp_ms: u64) -> Answer {
+        judge::judge(self, legs, timestamp_ms).map_or_else(Answer::Denied, |()| Answer::Held)
     }
 
     /// Counts the legs of the list's entry at `index` as held.

@@ -1,7 +1,7 @@
 //! Answering execution's questions as Harrowgate should.
 
 use kestrel_chain::{Chain, Predictor};
-use kestrel_protocol::{Amendment, Answer, Fork, LegPolicy, Question};
+use kestrel_protocol::{Amendment, Answer, Fork, Question};
 
 use super::book::Book;
 use super::ends::Ends;
@@ -11,7 +11,6 @@ pub struct Predictions<'a> {
     pub book: &'a mut Book,
     pub judges_legs: bool,
     pub closes_block: bool,
-    pub leg_policy: LegPolicy,
     pub ends: Option<Ends>,
     pub amendment: Option<Amendment>,
 }
@@ -39,7 +38,7 @@ impl Predictor for Predictions<'_> {
             }
             Question::Legs { legs, timestamp_ms } => self.judges_legs.then(|| {
                 self.book.rewind(index);
-                self.book.judge(&legs.legs, *timestamp_ms, self.leg_policy)
+                self.book.judge(&legs.legs, *timestamp_ms)
             }),
             Question::Close(_) | Question::Rebuild => self.closes_block.then_some(Answer::Closed),
         }

@@ -13,7 +13,6 @@ use anyhow::Context;
 use clap::{builder::ArgGroup, value_parser};
 use kestrel_archive::{Location, Retention};
 use kestrel_bench::{Abuse, Flood, Options, Share, Target, workload::Workload};
-use kestrel_protocol::genesis::LegPolicy;
 
 /// Play a workload against a cluster, check every promise, and report
 ///
@@ -112,9 +111,6 @@ struct Shape {
     /// Every participant starts with a mandate for any K of the others; it needs four
     #[arg(long, value_name = "K")]
     deputies: Option<u16>,
-    /// hold reserves legs before proving; rebuild and budget are for comparison
-    #[arg(long, value_name = "hold|rebuild|budget")]
-    leg_policy: Option<LegPolicy>,
     /// Where older history goes: file:///PATH or s3://BUCKET/PATH
     #[arg(long, value_name = "URL")]
     archive: Option<Location>,
@@ -145,12 +141,11 @@ impl Shape {
             ("deputies", self.deputies),
         ];
         let counts = counts.into_iter().filter_map(|(flag, n)| Some(format!("--{flag}={}", n?)));
-        let policy = self.leg_policy.map(|policy| format!("--leg-policy={policy}"));
         let archive = self.archive.as_ref().map(|url| format!("--archive={url}"));
         let retain = self.retain.map(|time| format!("--retain={time}"));
         let kept = [("past-state", self.past_state), ("wallet-index", self.wallet_index)];
         let kept = kept.map(|(flag, is_on)| format!("--{flag}={is_on}"));
-        counts.chain(policy).chain(archive).chain(retain).chain(kept).map(OsString::from).collect()
+        counts.chain(archive).chain(retain).chain(kept).map(OsString::from).collect()
     }
 }
 

@@ -5,10 +5,7 @@ use clap::value_parser;
 use kestrel_archive::{Archive, Location, Retention};
 use kestrel_net::files::{self, Access};
 use kestrel_protocol::mandates::FEWEST_PARTICIPANTS;
-use kestrel_protocol::{
-    genesis::LegPolicy,
-    money::{Currency, Decimals},
-};
+use kestrel_protocol::money::{Currency, Decimals};
 use serde::{Deserialize, Serialize};
 
 use crate::deploy::{Banks, ChainSpec, Folder, Millis, MillisRange};
@@ -106,9 +103,6 @@ pub struct Flags {
     /// The least that a transaction pays for a unit of gas [default: 1000000000]
     #[arg(long, value_name = "WEI", help_heading = GENESIS)]
     min_gas_price: Option<u64>,
-    /// hold reserves legs before proving; rebuild and budget are for comparison [default: hold]
-    #[arg(long, value_name = "hold|rebuild|budget", help_heading = GENESIS)]
-    leg_policy: Option<LegPolicy>,
     /// What statements call a coin, such as EUR [default: none]
     #[arg(long, value_name = "CODE", help_heading = GENESIS)]
     currency: Option<Currency>,
@@ -317,7 +311,6 @@ impl Settings {
                 proof_latency: flags.proof_latency.unwrap_or(self.chain.proof_latency),
                 min_gas_price: flags.min_gas_price.or(self.chain.min_gas_price),
                 hold_time: flags.hold_time.unwrap_or(self.chain.hold_time),
-                leg_policy: flags.leg_policy.unwrap_or(self.chain.leg_policy),
                 currency: flags.currency.or(self.chain.currency),
                 decimals: flags.decimals.or(self.chain.decimals),
                 ..self.chain

@@ -1,7 +1,7 @@
 //! Extending the hold list, and the edits that wait for its holds.
 
 use alloy_primitives::B256;
-use kestrel_ledger::rules::{CommandError, Edit, Kind, State};
+use kestrel_ledger::rules::{Command, CommandError, Edit, Kind, State};
 use kestrel_protocol::{
     Amendment, Answer, Denial, Leg, LegPolicy, NodeTag, PaymentDetails, Reason,
     holds::{ExtendHolds, Stopped, latest_end_ms},
@@ -216,17 +216,21 @@ fn a_full_list_waits_for_a_commit_but_the_heads_child_always_fits() {
 }
 
 #[test]
-fn under_the_other_policies_an_edit_cuts_the_list_back_and_never_waits() {
+fn an_old_devnets_policy_lets_an_edit_cut_the_list_back_until_version_6() {
     for policy in [LegPolicy::Rebuild, LegPolicy::Budget] {
         let mut world = World::with(|params| params.leg_policy = policy);
         let [other, id] = [(); 2].map(|()| world.live(100, None));
         world.hold(&[leg(20, other, 1)]).unwrap();
         let held = 1 + (0..19).filter(|&n| world.hold(&[leg(n, id, 1)]).is_ok()).count();
-        assert_eq!(held, if policy == LegPolicy::Budget { LegPolicy::BUDGET_LEGS } else { 20 });
+        assert_eq!(held, if policy == LegPolicy::Budget { 8 } else { 20 });
         world.catch_up();
         assert_eq!(world.edit("alder", id, Edit::Reduce(10)).unwrap().state(), State::Live);
         assert_eq!(world.ledger.held_count(), held, "that edit needed no held cash");
         assert_eq!(world.edit("alder", id, Edit::Revoke).unwrap().state(), State::Revoked);
         assert_eq!((world.ledger.held_count(), world.builder.epoch), (1, 1));
+
+        world.execute(Command::activate(6.try_into().unwrap()));
+        (21..40).for_each(|n| world.hold(&[leg(n, other, 1)]).unwrap());
+        assert_eq!(world.edit("alder", other, Edit::Revoke).unwrap().state(), State::Closing);
     }
 }

@@ -40,11 +40,6 @@ impl Held {
         self.totals.ids.contains_key(&id)
     }
 
-    /// How many belong to no finalized block.
-    pub fn in_flight(&self) -> usize {
-        self.uncommitted.len()
-    }
-
     pub fn push(&mut self, index: u64, legs: &[Leg]) {
         for draw in legs.iter().map(Draw::from) {
             self.totals.add(draw);

@@ -9,7 +9,7 @@ use kestrel_machine::{ReadTables, Tables, decode, encode};
 use kestrel_protocol::{Fork, Manifest, encoding::Extensible};
 use serde::{Deserialize, Serialize};
 
-use super::{CommandError, Done, Ledger, Outcome, tables::ROOT};
+use crate::{CommandError, Done, Ledger, Outcome, tables::ROOT};
 
 const ROW: &[u8] = b"hold-time";
 /// The cap is this many times the usual time, unless the operator sets it or that is too long.
@@ -35,7 +35,7 @@ pub struct HoldTime {
 
 /// The row is absent until the first lapse or change under protocol version 4.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct HoldTimer {
+pub(crate) struct HoldTimer {
     chosen: NewHoldTime,
     doublings: u32,
     /// When the time last changed, or a commit last showed that it was needed.
@@ -60,9 +60,9 @@ impl HoldTimer {
 impl Ledger {
     pub fn hold_time(&self) -> HoldTime {
         let is_chosen =
-            self.has(Fork::HoldTimeCoversProofs) && self.hold_timer.chosen.usual_ms.is_some();
+            self.has(Fork::HoldTimeCoversProofs) && self.holds.hold_timer.chosen.usual_ms.is_some();
         let least_ms = if is_chosen { self.hold_for_slower_blocks_ms() } else { 0 };
-        self.hold_timer.times(self.params().hold_ms, least_ms)
+        self.holds.hold_timer.times(self.params().hold_ms, least_ms)
     }
 
     /// The operator's times are checked against the newest proofs, but the blocks before an
@@ -73,20 +73,23 @@ impl Ledger {
     }
 
     /// Whether a block that has yet to commit needs a longer time than `new`.
-    pub(super) fn outlasts(&self, new: NewHoldTime) -> bool {
+    pub(crate) fn outlasts(&self, new: NewHoldTime) -> bool {
         new.usual_ms.is_some_and(|ms| ms < 2 * self.schedule.longest_floor_ms(self.head.number))
     }
 
     pub(super) fn double_hold_time(&mut self, tables: &mut dyn Tables) {
         if self.has(Fork::HoldTimeDoubles) {
             let HoldTime { present_ms, cap_ms, .. } = self.hold_time();
-            self.set_doublings(self.hold_timer.doublings + u32::from(present_ms < cap_ms), tables);
+            self.set_doublings(
+                self.holds.hold_timer.doublings + u32::from(present_ms < cap_ms),
+                tables,
+            );
         }
     }
 
     /// Takes the manifest of a block that commits now.
     pub(super) fn relax_hold_time(&mut self, manifest: &Manifest, tables: &mut dyn Tables) {
-        let HoldTimer { doublings, needed_at_ms, .. } = self.hold_timer;
+        let HoldTimer { doublings, needed_at_ms, .. } = self.holds.hold_timer;
         let Some(manifest) = manifest.v2().filter(|_| doublings > 0) else { return };
         let took_ms = self.now_ms.saturating_sub(manifest.end_ms);
         let present_ms = self.hold_time().present_ms;
@@ -99,21 +102,21 @@ impl Ledger {
         }
     }
 
-    pub(super) fn set_hold_time(&mut self, new: NewHoldTime, tables: &mut dyn Tables) -> Outcome {
+    pub(crate) fn set_hold_time(&mut self, new: NewHoldTime, tables: &mut dyn Tables) -> Outcome {
         let timer = self.hold_timer_after(new, self.schedule.newest().params.floor_ms())?;
         self.store_hold_timer(timer, tables);
         Ok(Done::HoldTime(self.hold_time()))
     }
 
     /// Checks a change that leaves blocks with a finality time of `floor_ms`.
-    pub(super) fn hold_timer_after(
+    pub(crate) fn hold_timer_after(
         &self,
         new: NewHoldTime,
         floor_ms: u64,
     ) -> Result<HoldTimer, CommandError> {
-        let old = self.hold_timer.chosen;
+        let old = self.holds.hold_timer.chosen;
         let (usual_ms, cap_ms) = (new.usual_ms.or(old.usual_ms), new.cap_ms.or(old.cap_ms));
-        let timer = HoldTimer { chosen: NewHoldTime { usual_ms, cap_ms }, ..self.hold_timer };
+        let timer = HoldTimer { chosen: NewHoldTime { usual_ms, cap_ms }, ..self.holds.hold_timer };
         let (times, least_ms) = (timer.times(self.params().hold_ms, 0), 2 * floor_ms);
         let is_tighter =
             new.usual_ms.is_some() || floor_ms > self.schedule.newest().params.floor_ms();
@@ -127,12 +130,12 @@ impl Ledger {
     }
 
     fn set_doublings(&mut self, doublings: u32, tables: &mut dyn Tables) {
-        let timer = HoldTimer { doublings, needed_at_ms: self.now_ms, ..self.hold_timer };
+        let timer = HoldTimer { doublings, needed_at_ms: self.now_ms, ..self.holds.hold_timer };
         self.store_hold_timer(timer, tables);
     }
 
-    pub(super) fn store_hold_timer(&mut self, timer: HoldTimer, tables: &mut dyn Tables) {
-        self.hold_timer = timer;
+    pub(crate) fn store_hold_timer(&mut self, timer: HoldTimer, tables: &mut dyn Tables) {
+        self.holds.hold_timer = timer;
         tables.put(ROOT, ROW, encode(&Extensible::from(timer)));
     }
 }

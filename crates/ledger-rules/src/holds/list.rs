@@ -19,7 +19,7 @@ use kestrel_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{
+use crate::{
     BankId, Payee,
     book::{Book, Slot},
     tables::{FIRST_KEY, HOLDS},
@@ -29,7 +29,7 @@ const PAGE: u64 = 128;
 
 /// A leg that is held, with what is needed to settle it and file it without looking anything up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Held {
+pub(crate) struct Held {
     pub leg: Leg,
     pub owner: BankId,
     pub payee: Payee,
@@ -46,7 +46,7 @@ impl PartialEq for Held {
 
 /// An entry, with what only Harrowgate knows of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Listed {
+pub(crate) struct Listed {
     pub entry: HoldEntry,
     /// The list's hash after this entry.
     pub hash: B256,
@@ -60,7 +60,7 @@ pub(super) struct Listed {
 
 /// What is kept of an entry's question, from protocol version 4 on.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) enum Note {
+pub(crate) enum Note {
     #[default]
     None,
     HeldFor(TxHash),
@@ -111,7 +111,7 @@ impl Listed {
 
 /// What is stored about the list besides its entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct ListRoot {
+pub(crate) struct ListRoot {
     /// Rises each time that the list is cut back.
     pub epoch: u64,
     /// Where the committed head ends in the list.
@@ -125,7 +125,7 @@ pub(super) struct ListRoot {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct HoldList {
+pub(crate) struct HoldList {
     pub root: ListRoot,
     entries: VecDeque<Listed>,
     /// The IDs in all of them.

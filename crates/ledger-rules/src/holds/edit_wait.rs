@@ -8,7 +8,7 @@ use kestrel_machine::Tables;
 use kestrel_protocol::Position;
 use serde::{Deserialize, Serialize};
 
-use super::{Action, Ledger, Outcome, Party, Write};
+use crate::{Action, Ledger, Outcome, Party, Write};
 
 /// The next command ends a wait that is this old, which keeps every wait under a second.
 pub const LONGEST_EDIT_WAIT_MS: u64 = 900;
@@ -31,7 +31,7 @@ pub enum Written {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct EditWait {
+pub(crate) struct EditWait {
     /// When the wait in progress began.
     since_ms: Option<u64>,
     /// No wait begins before this. Each is followed by a pause as long as itself, so edits flow
@@ -66,24 +66,24 @@ impl EditWait {
 impl Ledger {
     /// Whether edits wait for the builder, which may in turn wait for its copy of the sources.
     pub fn do_edits_wait(&self) -> bool {
-        self.edit_wait.is_on()
+        self.holds.edit_wait.is_on()
     }
 
     /// The number of the last wait that has ended.
     pub fn edit_waits_ended(&self) -> u64 {
-        self.edit_wait.ended
+        self.holds.edit_wait.ended
     }
 
-    pub(super) fn write_or_queue(
+    pub(crate) fn write_or_queue(
         &mut self,
         write: Write,
         screened: Option<Position>,
         tables: &mut dyn Tables,
     ) -> Written {
-        if self.edit_wait.queued.len() >= MAX_QUEUED_WRITES {
+        if self.holds.edit_wait.queued.len() >= MAX_QUEUED_WRITES {
             self.end_edit_wait(tables);
         }
-        let must_wait = self.edit_wait.is_on()
+        let must_wait = self.holds.edit_wait.is_on()
             && !self.is_closed()
             && matches!(write.party, Party::Bank(_))
             // The old token could not read the result afterwards.
@@ -93,17 +93,17 @@ impl Ledger {
         if !must_wait {
             return self.write(&write, screened, tables);
         }
-        self.edit_wait.queued.push(write);
+        self.holds.edit_wait.queued.push(write);
         Written::Queued { wait: self.edit_waits_ended() + 1 }
     }
 
     pub(super) fn on_caught_up(&mut self, tables: &mut dyn Tables) {
-        self.edit_wait.wrong_predictions = 0;
+        self.holds.edit_wait.wrong_predictions = 0;
         self.end_edit_wait(tables);
     }
 
     pub(super) fn end_edit_wait(&mut self, tables: &mut dyn Tables) {
-        let (wait, now_ms) = (&mut self.edit_wait, self.now_ms);
+        let (wait, now_ms) = (&mut self.holds.edit_wait, self.now_ms);
         let Some(since_ms) = wait.since_ms.take() else { return };
         wait.pause_until_ms = now_ms + (now_ms - since_ms).min(LONGEST_EDIT_WAIT_MS);
         wait.ended += 1;

@@ -10,9 +10,9 @@ use kestrel_protocol::{
     holds::{ExtendHolds, Extended, HoldEntry, Stopped, latest_end_ms, timely_end_ms},
 };
 
-use super::{
+use crate::{
     Ledger,
-    hold_list::{Listed, Note},
+    holds::{Listed, Note},
 };
 
 /// The list may be as large as this many blocks that are full of legs.
@@ -26,7 +26,7 @@ pub fn extension_size(call: &ExtendHolds) -> usize {
 }
 
 impl Ledger {
-    pub(super) fn extend(
+    pub(crate) fn extend(
         &mut self,
         builder: String,
         call: ExtendHolds,
@@ -38,7 +38,7 @@ impl Ledger {
             stopped: None,
             sources_version: self.book.changes.version(),
         };
-        if self.bars.contains_key(&builder) {
+        if self.holds.bars.contains_key(&builder) {
             return Extended { stopped: Some(Stopped::Barred), ..reply };
         }
         if self.log_forced_s().is_none() {
@@ -57,10 +57,10 @@ impl Ledger {
         let extended =
             call.predictions.into_iter().skip(skipped).try_for_each(|(question, predicted)| {
                 let mut answer = self.answer(&question, &predicted, screened, tables)?;
-                if let Some(kept) = self.order_to_keep(&question, &answer, tables) {
+                if let Some(kept) = self.holds.order_to_keep(&question, &answer, tables) {
                     // The question will be asked again.
                     if let Answer::End { end_ms, .. } = answer {
-                        self.list.root.kept_ends_ms.push_front(end_ms);
+                        self.holds.list.root.kept_ends_ms.push_front(end_ms);
                     }
                     answer = kept.into();
                 }
@@ -74,12 +74,12 @@ impl Ledger {
             (None, _) if call.is_caught_up => self.on_caught_up(tables),
             // No edit changes a block's end, so only legs give a reason to wait.
             (Some(Stopped::WrongPrediction), Some(Answer::Held | Answer::Denied(_))) => {
-                self.edit_wait.on_wrong_prediction(self.now_ms);
+                self.holds.edit_wait.on_wrong_prediction(self.now_ms);
             }
             _ => {}
         }
         if reply.answers.len() > skipped {
-            self.list.root.lead = Some(builder);
+            self.holds.list.root.lead = Some(builder);
         }
         reply
     }
@@ -91,8 +91,9 @@ impl Ledger {
         builder: &str,
         call: &mut ExtendHolds,
     ) -> Result<Vec<Answer>, Extended> {
-        let is_passed = call.epoch == self.list.root.epoch && call.after.len < self.list.tip().len;
-        if !is_passed || self.bars.contains_key(builder) || self.log_forced_s().is_none() {
+        let is_passed =
+            call.epoch == self.holds.list.root.epoch && call.after.len < self.holds.list.tip().len;
+        if !is_passed || self.holds.bars.contains_key(builder) || self.log_forced_s().is_none() {
             return Ok(Vec::new());
         }
         let listed = self.already_listed(call).ok_or_else(|| Extended {
@@ -101,7 +102,7 @@ impl Ledger {
             sources_version: self.book.changes.version(),
         })?;
         call.predictions.drain(..listed.len());
-        call.after = self.list.tip();
+        call.after = self.holds.list.tip();
         Ok(listed)
     }
 
@@ -109,7 +110,7 @@ impl Ledger {
     /// Otherwise one that added its entries singly could keep every other call stale for ever.
     /// `None` unless the call follows the list to its end, and has more to add after that.
     fn already_listed(&self, call: &ExtendHolds) -> Option<Vec<Answer>> {
-        let list = &self.list;
+        let list = &self.holds.list;
         let is_on_list = call.epoch == list.root.epoch
             && list.point(call.after.len) == Some(call.after)
             && list.lost_from().is_none();
@@ -135,7 +136,9 @@ impl Ledger {
             return Err(Stopped::ListFull);
         }
         match (question, predicted) {
-            (Question::Open { .. }, _) if !self.has_room_for_order() => Err(Stopped::ListFull),
+            (Question::Open { .. }, _) if !self.holds.has_room_for_order() => {
+                Err(Stopped::ListFull)
+            }
             (Question::Open { timestamp_ms, .. }, Answer::End { end_ms, .. }) => {
                 let end_ms = self.name_end(*timestamp_ms, *end_ms)?;
                 Ok(Answer::End { end_ms, amendment: self.due_amendment() })
@@ -159,9 +162,10 @@ impl Ledger {
     /// bounded by nothing but the log's backlog.
     fn list_is_full(&self) -> bool {
         let limits = &self.schedule.at(self.head.number + 1).params.limits;
-        let first_block = if self.list.blocks() > 1 { 0 } else { limits.backlog_records as usize };
+        let first_block =
+            if self.holds.list.blocks() > 1 { 0 } else { limits.backlog_records as usize };
         let room = FULL_BLOCKS_IN_LIST * limits.block_legs as usize;
-        self.list.size() >= room.saturating_add(first_block)
+        self.holds.list.size() >= room.saturating_add(first_block)
     }
 
     /// The end of the block whose first record has this timestamp. A rebuilt block keeps the lost
@@ -178,7 +182,7 @@ impl Ledger {
         let is_allowed = wanted_ms.is_multiple_of(params.block_interval_ms)
             && wanted_ms > timestamp_ms
             && wanted_ms <= timely_ms.min(latest_end_ms(params, self.now_ms));
-        let kept = &mut self.list.root.kept_ends_ms;
+        let kept = &mut self.holds.list.root.kept_ends_ms;
         let index = kept.iter().position(|end_ms| *end_ms > timestamp_ms);
         if let Some(index) = index.filter(|index| kept[*index] <= timely_ms) {
             let end_ms = kept[index];
@@ -224,6 +228,6 @@ impl Ledger {
             _ => Vec::new(),
         };
         let legs = legs.into_iter().map(|leg| self.hold(leg)).collect();
-        self.list.push(entry, legs, builder, note);
+        self.holds.list.push(entry, legs, builder, note);
     }
 }

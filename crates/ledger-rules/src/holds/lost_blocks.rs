@@ -9,14 +9,15 @@ use std::{collections::BTreeMap, sync::Arc};
 use alloy_primitives::B256;
 use kestrel_machine::{ReadTables, Tables, decode, encode};
 use kestrel_protocol::{
-    Answer, Fork, Question,
+    Answer, Question,
     encoding::Extensible,
-    holds::{HoldEntry, latest_end_ms},
+    holds::HoldEntry,
     order::{Forfeit, Kept, MAX_SIZE_IN_BLOCK, MAX_SIZE_KEPT, RunOrder},
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, hold_list::Listed, tables::ROOT};
+use super::{Holds, Listed};
+use crate::tables::ROOT;
 
 const ROW: &[u8] = b"lost-blocks";
 /// It exists only beside that row, whose format is frozen.
@@ -48,7 +49,14 @@ impl Remembered {
     }
 }
 
-impl Ledger {
+/// What the ledger allows a kept order.
+pub(super) struct Bounds {
+    /// It binds no later record, so that one verifier's word cannot bind the log's whole future.
+    pub latest_ms: u64,
+    pub may_forfeit: bool,
+}
+
+impl Holds {
     /// Whether one more block's order could be kept with the others in the list.
     pub(super) fn has_room_for_order(&self) -> bool {
         self.list.blocks() == 0 || self.list.size_of_orders() + MAX_SIZE_IN_BLOCK <= MAX_SIZE_KEPT
@@ -61,6 +69,7 @@ impl Ledger {
         checked: &[Listed],
         open_block: &RunOrder,
         unchecked: &[Listed],
+        Bounds { latest_ms, may_forfeit }: Bounds,
         tables: &mut dyn Tables,
     ) {
         let listed = self.list.range(0..u64::MAX).filter_map(Listed::kept_order);
@@ -73,12 +82,11 @@ impl Ledger {
             .chain(unchecked.iter().filter_map(Listed::kept_order))
             .chain(earlier.map(|lost| lost.kept.clone()));
         let (mut kept, count) = Kept::join(&Vec::from_iter(parts), room);
-        kept.forfeit.take_if(|_| !self.has(Fork::UnkeptPlacesAreForfeit));
+        kept.forfeit.take_if(|_| !may_forfeit);
         if count == 0 && kept.forfeit.is_none() {
             return;
         }
-        // One verifier's word must not bind the log's whole future.
-        kept.end_by(latest_end_ms(self.listed_params(), self.now_ms));
+        kept.end_by(latest_ms);
         let removed = (self.list.tip().len..).zip(checked.iter().chain(unchecked));
         let asked = removed.filter(|(_, listed)| listed.entry.answer.lost_from().is_none());
         let unheld = asked.clone().filter(|(_, listed)| listed.entry.answer != Answer::Held);
