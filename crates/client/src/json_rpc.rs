@@ -177,6 +177,10 @@ impl JsonRpc {
                     return serde_json::from_str(result.get())
                         .map_err(|cause| ClientError::Unexpected { method, cause });
                 }
+                // It has applied, and the other replicas have the same archive.
+                Ok(Err(error)) if error.data["reason"] == "not_archived" => {
+                    return Err(ClientError::Refused(error));
+                }
                 Ok(Err(error)) if IN_DOUBT.contains(&error.code) => {
                     (is_in_doubt, last) = (true, error.message);
                 }

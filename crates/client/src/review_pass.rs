@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_ledger::rules::{review_pass, token_hash};
 use kestrel_net::files;
 use kestrel_node::cluster::Cluster;
-use kestrel_protocol::{Role, ledger::GetReview, log::NodeSignature};
+use kestrel_protocol::{Role, ledger::GetHead, log::NodeSignature};
 use serde_json::{Value, json};
 use tokio::sync::watch;
 
@@ -34,19 +34,19 @@ impl ReviewPass {
             reply => return reply,
         };
         let pass = pass(cluster, token).await.map_err(|why| {
-            closed.message =
-                format!("during a review this needs the operator's certificate: {why:#}");
+            closed.message = format!(
+                "after a restore or a recovery this needs the operator's certificate: {why:#}"
+            );
             ClientError::Refused(closed)
         })?;
         params["reviewPass"] = json!(pass);
-        self.0.send_replace(pass);
+        self.0.send_replace(Some(pass));
         call(params).await
     }
 }
 
-/// `None` if the review has just ended.
-async fn pass(cluster: &Cluster, token: &str) -> anyhow::Result<Option<NodeSignature>> {
+async fn pass(cluster: &Cluster, token: &str) -> anyhow::Result<NodeSignature> {
     let (net, genesis) = (cluster.operator_net()?, files::read_genesis(&cluster.genesis)?);
-    let review = net.group(Role::Ledger).call(&GetReview, CALL_LIMIT).await?;
-    Ok(review.map(|(it, _)| net.sign(review_pass(genesis.hash, it, token_hash(token)).as_bytes())))
+    let review = net.group(Role::Ledger).call(&GetHead, CALL_LIMIT).await?.recovery();
+    Ok(net.sign(review_pass(genesis.hash, review, token_hash(token)).as_bytes()))
 }

@@ -226,7 +226,9 @@ impl fmt::Display for Report {
         write!(f, "{}", self.mandates)?;
         let leaders = self.nodes.iter().filter(|node| node.leads());
         leaders
-            .flat_map(|it| ["holdTimeNote", "officersNote"].map(|note| it.detail(note)))
+            .flat_map(|it| {
+                ["holdTimeNote", "officersNote", "rejoiningNote"].map(|note| it.detail(note))
+            })
             .flatten()
             .try_for_each(|it| writeln!(f, "{it}"))?;
         self.strays.iter().try_for_each(|stray| writeln!(f, "{stray}"))?;

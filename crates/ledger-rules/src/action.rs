@@ -49,6 +49,8 @@ pub enum Action {
     Amend(Extensible<NewParams>),
     SetBlocked(Extensible<Blocking>),
     RotateKey(Box<Extensible<Rotation>>),
+    /// The party has done its part of a review.
+    Rejoin,
 }
 
 impl Action {
@@ -81,6 +83,7 @@ impl Action {
             | Self::AddReader(_)
             | Self::RemoveReader(_)
             | Self::CreateReferencedDeposit(_)
+            | Self::Rejoin
             | Self::RotateOwnToken(_) => None,
         }
     }
@@ -120,6 +123,7 @@ impl Action {
             | Self::Return(_)
             | Self::CreateAllocation { drawer: Drawer { refills: true, .. }, .. }
             | Self::RotateToken(Party::Approver, _) => Some(Fork::Administration),
+            Self::Rejoin => Some(Fork::Rejoining),
             Self::CreateAllocation { .. }
             | Self::CreateDeposit { .. }
             | Self::Edit(..)

@@ -65,8 +65,12 @@ impl Ledger {
 
     pub(super) fn activate(&mut self, version: u32, tables: &mut dyn Tables) {
         if version > self.versions.active {
+            let had_rejoining = self.has(Fork::Rejoining);
             self.versions.active = version;
             self.record_act(Deed::Activated { version }, tables);
+            if self.is_closed() && self.has(Fork::Rejoining) && !had_rejoining {
+                self.review_anew(tables);
+            }
             // A recovery under an earlier version may have spread the changes over several blocks.
             if self.has(Fork::ReviewHoldsAtOnce)
                 && self.is_closed()

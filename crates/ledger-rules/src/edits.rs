@@ -11,7 +11,7 @@ use super::{
 };
 
 /// A change to an existing allocation or deposit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Edit {
     Accept,
     WithdrawAcceptance,
@@ -19,6 +19,16 @@ pub enum Edit {
     Reduce(Amount),
     Revoke,
     CancelDeposit,
+}
+
+impl Allocation {
+    /// The bank whose edit this is to make.
+    pub fn editor(&self, edit: Edit) -> Option<BankId> {
+        match edit {
+            Edit::Accept | Edit::WithdrawAcceptance => self.recipient(),
+            _ => Some(self.owner),
+        }
+    }
 }
 
 impl Ledger {
@@ -139,11 +149,7 @@ impl Ledger {
             } else {
                 CommandError::AllocationMissing
             })?;
-        let editor = match edit {
-            Edit::Accept | Edit::WithdrawAcceptance => allocation.recipient(),
-            _ => Some(allocation.owner),
-        };
-        if editor != Some(bank) {
+        if allocation.editor(edit) != Some(bank) {
             return Err(CommandError::Forbidden);
         }
         if !allocation.ended && allocation.is_overdue(self.now_ms) {

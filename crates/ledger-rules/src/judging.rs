@@ -44,7 +44,7 @@ impl Book for Exact<'_> {
     }
 
     fn bank(&self, index: u16) -> &Bank {
-        let is_frozen = self.ledger.cash.accounts[usize::from(index)].frozen;
+        let is_frozen = self.ledger.is_frozen(super::BankId(index));
         self.ledger.registry.judged_bank(index, is_frozen)
     }
 
@@ -66,7 +66,7 @@ impl Book for Public<'_> {
         let mut source = allocation.source();
         if allocation.drawer.sees_funds {
             // The recipient has not chosen to show anything, so its freeze stays hidden.
-            let is_frozen = self.0.ledger.account(allocation.owner).frozen;
+            let is_frozen = self.0.ledger.is_frozen(allocation.owner);
             source.closed_for = source.closed_for.or(is_frozen.then_some(Reason::BankFrozen));
             source.amount -= allocation.held;
         } else if source.recipient.is_some() {

@@ -23,6 +23,7 @@ use super::{
     mandates::Standings,
     read_memo,
     readers::Reader,
+    rejoining::Rejoining,
     restores::Restores,
     skipped::Skipped,
     tables,
@@ -109,6 +110,7 @@ pub struct Ledger {
 
     // Losses of history, in this group and in the log.
     pub(super) restores: Restores,
+    pub(super) rejoining: Rejoining,
     pub(super) fencing: Fencing,
     pub(super) seen: Seen,
 
@@ -217,6 +219,7 @@ impl Ledger {
             history: History::default(),
             feeds: genesis_config.registry.parties().map(|party| Feed::after(party, 0)).collect(),
             restores: Restores::default(),
+            rejoining: Rejoining::default(),
             seen: Seen::default(),
             fencing: Fencing::OPENING,
             v1: v1::State::default(),

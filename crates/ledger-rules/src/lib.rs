@@ -13,7 +13,7 @@
 //! | `history`, `settled`, `updates`, `blocks`, `command_id`, `screening` | what has happened, and how it is stored and looked up |
 //! | `requests`, `orders`, `acts` | what waits for the second officer, and the record of privileged acts |
 //! | `days` | business days, and the currency |
-//! | `restores`, `review`, `log_recovery` | going on after either group has lost history |
+//! | `restores`, `review`, `rejoining`, `log_recovery` | going on after either group has lost history |
 //! | `amend`, `schedule`, `blocked`, `rotation` | the active protocol version, and amendments of parameters, wallets and keys |
 //! | `v1`, `old_policies` | the last entries and the tables of protocol version 1, and those of old devnets that held no legs |
 
@@ -51,6 +51,7 @@ mod outcome;
 mod queries;
 mod readers;
 mod registry;
+mod rejoining;
 mod requests;
 mod restores;
 mod review;

@@ -92,7 +92,7 @@ impl Ledger {
             Route::PayIn => Ok(()),
             Route::PayOut => check_funds(bank),
             Route::Transfer { payer } if payer == bank => Err(CommandError::SameBank),
-            Route::Transfer { payer } if self.account(bank).frozen => {
+            Route::Transfer { payer } if self.is_frozen(bank) => {
                 // Funds come first, so that only a bank that would really pay learns of a freeze.
                 check_funds(payer).and(Err(CommandError::RecipientFrozen))
             }

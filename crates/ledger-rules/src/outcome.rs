@@ -49,9 +49,22 @@ pub enum Done {
     },
     /// Once it has been approved, it has the result of its act.
     Order(Order, Stage, Option<Box<Done>>),
+    Rejoined(Party),
 }
 
 impl Done {
+    /// The party to which it gave a token.
+    pub(super) fn new_token_for(&self) -> Option<Party> {
+        match self {
+            Self::TokenRotated(party) => Some(*party),
+            Self::Takeover(Takeover { bank, .. }, Stage::Settled) | Self::BankAdded(bank) => {
+                Some(Party::Bank(*bank))
+            }
+            Self::Order(_, _, done) => done.as_ref()?.new_token_for(),
+            _ => None,
+        }
+    }
+
     /// The last to be admitted of the banks that it names.
     pub fn newest_bank(&self) -> Option<BankId> {
         match self {
@@ -61,11 +74,13 @@ impl Done {
             Self::Frozen(bank, _)
             | Self::Takeover(Takeover { bank, .. }, _)
             | Self::TokenRotated(Party::Bank(bank))
+            | Self::Rejoined(Party::Bank(bank))
             | Self::BankAdded(bank)
             | Self::BankRetired(bank) => Some(*bank),
             Self::Movement(movement, _) => movement.payer().max(movement.recipient()),
             Self::Order(_, _, done) => done.as_ref()?.newest_bank(),
             Self::TokenRotated(_)
+            | Self::Rejoined(_)
             | Self::DayClosed { .. }
             | Self::Currency(_)
             | Self::HoldTime(_)
@@ -229,6 +244,11 @@ pub enum CommandError {
          officers to install its hash with `kestrel operator rotate-token`"
     )]
     FirstToken,
+    #[error(
+        "Harrowgate has been restored or recovered, and this bank is frozen until it has rejoined; \
+         redo your revocations and reductions, and run `kestrel bank rejoin`"
+    )]
+    BankInReview,
 }
 
 pub type Outcome = Result<Done, CommandError>;

@@ -4,6 +4,7 @@
 
 use alloy_primitives::B256;
 use kestrel_machine::Tables;
+use kestrel_protocol::Fork;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -86,7 +87,9 @@ impl Ledger {
         secret: B256,
         tables: &mut dyn Tables,
     ) -> Outcome {
-        self.check_new_token(token_hash, tables)?;
+        if !self.keeps_token(bank, token_hash) {
+            self.check_new_token(token_hash, tables)?;
+        }
         let takeover = Takeover { id: self.new_id(secret), bank, token_hash };
         self.add_request(Waiting::Takeover(takeover), by, tables)
     }
@@ -117,14 +120,14 @@ impl Ledger {
 
     /// A request that fails goes on waiting.
     pub(super) fn approve(&mut self, id: B256, tables: &mut dyn Tables) -> Outcome {
-        let index = self.find_request(id)?;
-        let done = match self.requests[index].clone() {
+        let done = match self.requests[self.find_request(id)?].clone() {
             Waiting::Movement(movement) => {
                 self.check_movement(movement.route, &movement.terms)?;
                 self.move_cash(movement, Party::Approver, tables)
             }
             Waiting::Takeover(takeover) => {
-                self.rotate_token(Party::Bank(takeover.bank), takeover.token_hash, tables)?;
+                self.take_over(takeover, tables)?;
+                self.cancel_rivals(takeover, tables);
                 Done::Takeover(takeover, Stage::Settled)
             }
             Waiting::Order(order) => {
@@ -132,8 +135,17 @@ impl Ledger {
                 Done::Order(order, Stage::Settled, Some(done.into()))
             }
         };
-        self.take_request(index, tables);
+        self.take_request(self.find_request(id)?, tables);
         Ok(done)
+    }
+
+    /// A bank has one token, so any other that waits for it is a mistake or a thief's.
+    fn cancel_rivals(&mut self, chosen: Takeover, tables: &mut dyn Tables) {
+        let is_rival = |it: &&Waiting| matches!(it, Waiting::Takeover(other) if other.bank == chosen.bank && *other != chosen);
+        let rivals = self.requests.iter().filter(is_rival).filter(|_| self.has(Fork::Rejoining));
+        for id in Vec::from_iter(rivals.map(Waiting::id)) {
+            _ = self.cancel_request(id, Party::Approver, tables);
+        }
     }
 
     pub(super) fn cancel_request(

@@ -196,6 +196,7 @@ impl Ledger {
             let about = About::Party(Party::Operator);
             self.tell(Party::Operator, Kind::Reopened, 0, about, tables);
             self.record_act(Deed::Reopened, tables);
+            self.freeze_absent_banks(tables);
         }
     }
 
@@ -256,6 +257,7 @@ impl Ledger {
         self.restores.is_closed = true;
         self.allocations_made = self.allocations_made.max(jump.base);
         self.cancel_every_request(tables);
+        self.doubt_every_party(tables);
         self.record_act(Deed::Restored { generation }, tables);
 
         self.leave_v1(tables);

@@ -3,7 +3,7 @@
 //! Any token may be one that had leaked and been replaced. So until the ledger reopens, a token
 //! alone can take rights away, and cannot give any.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{Address, B256, keccak256};
 use kestrel_machine::{ReadTables, Tables, decode, encode};
@@ -15,7 +15,7 @@ use kestrel_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Action, BankId, Blocking, Deed, Done, Edit, Ledger, Party, Registry, Stage, Write,
+    Action, BankId, Blocking, CommandError, Deed, Done, Edit, Ledger, Party, Registry, Write,
     blocked::read_wallet, fold_name, read_acts, tables::ROOT,
 };
 
@@ -23,6 +23,8 @@ use super::{
 const CARRIED_ROW: &[u8] = b"carried-over";
 /// A wallet that could not be blocked again, and the recovery after which that was tried.
 const UNBLOCKED_ROW: &[u8] = b"not-carried-over";
+/// The same for a participant that could not be removed again.
+const UNREMOVED_ROW: &[u8] = b"not-removed";
 
 /// Rights that the lost history had taken away.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +43,10 @@ pub enum Restriction {
     /// Freezes the bank whose name has this digest, at once or when it is admitted. The record of
     /// acts then shows a `Freeze`.
     FreezeByName(B256),
+    /// A bank's edit of this allocation or deposit, which gives nothing.
+    Edit(B256, Edit),
+    /// Removes the confirming participant whose name has this digest.
+    RemoveConfirmer(B256),
 }
 
 /// Every spelling of a name has the same.
@@ -51,6 +57,15 @@ fn bank_digest(name: &str) -> B256 {
 impl Restriction {
     pub fn freeze_by_name(name: &str) -> Self {
         Self::FreezeByName(bank_digest(name))
+    }
+
+    pub fn remove_confirmer(name: &str) -> Self {
+        Self::RemoveConfirmer(keccak256(name))
+    }
+
+    /// Whether a ledger can take it only once it has [`Fork::Rejoining`].
+    pub fn needs_rejoining(&self) -> bool {
+        matches!(self, Self::Edit(..) | Self::RemoveConfirmer(_))
     }
 }
 
@@ -91,25 +106,44 @@ impl Action {
     }
 }
 
-impl Write {
-    /// Whether a review lets it through only with a [`review_pass`]. See [`Ledger::doubts_token`].
-    pub fn needs_review_pass(&self, is_doubted: bool) -> bool {
-        match (self.party, &self.action) {
+impl Ledger {
+    /// Whether an officer's write gets through only with a [`review_pass`]. The API checks that, since
+    /// it can do so under every protocol version.
+    pub fn needs_review_pass(&self, write: &Write, tables: &dyn ReadTables) -> bool {
+        let is_doubted = || self.doubts_token(write.party, tables);
+        match (write.party, &write.action) {
+            (party, _) if !party.is_officer() => false,
+            _ if !self.is_closed() => is_doubted(),
             // Every request from before the review has been cancelled.
-            (Party::Approver, Action::Approve(_) | Action::CancelRequest(_)) => is_doubted,
-            (party, action) => party.is_officer() && !action.only_restricts(),
+            (Party::Approver, Action::Approve(_) | Action::CancelRequest(_)) => is_doubted(),
+            (_, action) => !action.only_restricts(),
         }
     }
-}
 
-impl Ledger {
-    /// Officers' passes are checked by the API, which can do so under every protocol version.
-    pub(super) fn is_closed_to(&self, write: &Write) -> bool {
-        let is_safe = match write.action {
+    /// What a bank is told, of a call that its review does not allow.
+    fn review_refusal(&self) -> CommandError {
+        if self.is_closed() { CommandError::ClosedForReview } else { CommandError::BankInReview }
+    }
+
+    pub(super) fn check_review(&self, write: &Write) -> Result<(), CommandError> {
+        let is_safe = || match write.action {
             Action::RotateOwnToken(_) => self.has_approver(),
+            Action::Rejoin => true,
             ref action => action.only_restricts(),
         };
-        self.is_closed() && !write.party.is_officer() && !(self.has(Fork::CarryOver) && is_safe)
+        let is_open = !self.is_closed() && self.has_rejoined(write.party);
+        let may_pass =
+            is_open || write.party.is_officer() || (self.has(Fork::CarryOver) && is_safe());
+        may_pass.then_some(()).ok_or(self.review_refusal())
+    }
+
+    /// A bank reads nothing while its token may be a thief's.
+    pub fn check_may_read(&self, bank: BankId) -> Result<(), CommandError> {
+        let is_doubted = match self.has_rejoining() {
+            true => self.is_unvouched(Party::Bank(bank)),
+            false => self.is_closed(),
+        };
+        if is_doubted { Err(self.review_refusal()) } else { Ok(()) }
     }
 
     /// What a builder is told, if the ledger is closed and its frozen rules would still open a block.
@@ -134,24 +168,41 @@ impl Ledger {
         !self.genesis_config.single_officer
     }
 
-    /// Whether its token has been replaced since the last restore or recovery.
-    pub fn has_new_token(&self, party: Party, tables: &dyn ReadTables) -> bool {
-        read_acts(self.numbering(Party::Operator).base(), tables).any(|act| {
-            let Deed::Command { outcome, .. } = act.deed else { return false };
-            match *outcome {
-                Ok(Done::TokenRotated(holder)) => holder == party,
-                Ok(Done::Takeover(it, Stage::Settled)) => Party::Bank(it.bank) == party,
-                _ => false,
+    /// Before [`Fork::Rejoining`] no party can be left behind. So this review waits for these, which
+    /// have no new token yet.
+    pub fn awaited_parties(&self, tables: &dyn ReadTables) -> BTreeSet<Party> {
+        if !self.is_closed() || !self.needs_lost_history() || self.has_rejoining() {
+            return BTreeSet::new();
+        }
+        let is_member = |it: &Party| !matches!(it, Party::Bank(bank) if self.is_retired(*bank));
+        let parties = self.registry.parties().chain([Party::Approver]).filter(is_member);
+        let mut awaited = BTreeSet::from_iter(parties.filter(|it| *it != Party::Builder));
+        for act in read_acts(self.numbering(Party::Operator).base(), tables) {
+            if let Deed::Command { outcome, .. } = act.deed
+                && let Some(party) = outcome.ok().as_ref().and_then(Done::new_token_for)
+            {
+                awaited.remove(&party);
             }
-        })
+        }
+        awaited
     }
 
-    /// Whether the lost history may have replaced its token, since nothing has shown otherwise.
-    pub fn doubts_token(&self, party: Party, tables: &dyn ReadTables) -> bool {
-        self.is_closed()
-            && self.needs_lost_history()
-            && (!self.has(Fork::CarryOver) || self.awaits_carry_over(tables).is_some())
-            && !self.has_new_token(party, tables)
+    /// Whether the lost history may have replaced this officer's token.
+    pub fn doubts_token(&self, officer: Party, tables: &dyn ReadTables) -> bool {
+        self.is_unvouched(officer) || self.awaited_parties(tables).contains(&officer)
+    }
+
+    /// [`Fork::Rejoining`] has begun during a review, which may have carried over too little.
+    pub(super) fn review_anew(&mut self, tables: &mut dyn Tables) {
+        tables.delete(ROOT, CARRIED_ROW);
+        self.doubt_every_party(tables);
+    }
+
+    /// A participant that the lost history had removed, and that is the last one here.
+    pub fn confirmer_to_remove(&self, tables: &dyn ReadTables) -> Option<String> {
+        let (name, after): (String, Recovery) = decode(&tables.get(ROOT, UNREMOVED_ROW)?);
+        let is_due = self.is_closed() && after == self.recovery();
+        Some(name).filter(|name| is_due && self.confirmers.keys.contains_key(name))
     }
 
     /// A wallet that the lost history had blocked, and that only the officers can block again. It is
@@ -176,6 +227,28 @@ impl Ledger {
         self.record_act(Deed::CarriedOver(Restriction::Freeze(bank)), tables);
     }
 
+    /// Makes it in the name of the bank that may, even one that is frozen. Returns whether it applied.
+    fn edit_again(&mut self, id: B256, edit: Edit, tables: &mut dyn Tables) -> bool {
+        let Some(open) = self.book.open(id).copied() else { return false };
+        let edit = match edit {
+            Edit::Accept | Edit::TopUp(_) => return false,
+            Edit::Reduce(amount) => Edit::Reduce(amount.min(open.amount - open.reducing)),
+            other => other,
+        };
+        open.editor(edit).is_some_and(|bank| self.edit(bank, id, edit, tables).is_ok())
+    }
+
+    fn remove_again(&mut self, removal: Restriction, tables: &mut dyn Tables) -> bool {
+        let mut names = self.confirmers.keys.keys();
+        let name = names.find(|name| Restriction::remove_confirmer(name) == removal).cloned();
+        let Some(name) = name else { return false };
+        let outcome = self.set_confirmer(&name, None, tables);
+        if outcome.is_err() {
+            tables.put(ROOT, UNREMOVED_ROW, encode(&(name, self.recovery())));
+        }
+        outcome.is_ok()
+    }
+
     pub(super) fn carry_over(&mut self, lost: &CarryOver, tables: &mut dyn Tables) {
         if self.awaits_carry_over(tables) != Some(lost.after) {
             return;
@@ -186,6 +259,9 @@ impl Ledger {
         }
         for &restriction in &lost.restrictions {
             let has_applied = match restriction {
+                _ if restriction.needs_rejoining() && !self.has(Fork::Rejoining) => false,
+                Restriction::Edit(id, edit) => self.edit_again(id, edit, tables),
+                Restriction::RemoveConfirmer(_) => self.remove_again(restriction, tables),
                 // The lost history had appointed one, and so had ended the banks' first tokens.
                 Restriction::EndToken(Party::Approver, hash) if !self.has_approver() => {
                     self.give_unusable_token(Party::Approver, hash, tables);

@@ -97,7 +97,8 @@ impl SourceFeed {
             self.shards += 1;
         }
 
-        let frozen: Vec<bool> = ledger.cash.accounts.iter().map(|bank| bank.frozen).collect();
+        let frozen: Vec<bool> =
+            ledger.registry.banks().map(|bank| ledger.is_frozen(bank)).collect();
         if self.frozen.as_ref() != Some(&frozen) {
             let bank = |(index, is_frozen): (u16, &bool)| {
                 ledger.registry.judged_bank(index, *is_frozen).clone()

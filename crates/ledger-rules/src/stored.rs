@@ -26,6 +26,7 @@ use super::{
     ledger::{Cash, Confirmers},
     lost_refusals,
     readers::Reader,
+    rejoining::Rejoining,
     restores::Jump,
     sources::Changes,
     tables::ROOT,
@@ -155,6 +156,7 @@ impl Ledger {
             self.readers.clone_from(&row.readers);
         }
         self.read_standings(tables);
+        self.rejoining = Rejoining::read(tables);
         self.lost_refusals = lost_refusals::read(tables);
         self.schedule.read(tables);
     }

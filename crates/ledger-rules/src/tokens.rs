@@ -138,6 +138,9 @@ impl Ledger {
         // Whoever had the old token may have made some.
         self.end_readers(party, None, tables);
         self.tell_with_operator(party, Kind::TokenRotated, tables);
+        if party.is_officer() && !is_unusable_token(&hash) {
+            self.let_rejoin(party, tables);
+        }
         Ok(Done::TokenRotated(party))
     }
 

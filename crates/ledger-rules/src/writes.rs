@@ -83,8 +83,8 @@ impl Ledger {
         screened: Option<Position>,
         tables: &mut dyn Tables,
     ) -> Written {
-        if self.is_closed_to(write) {
-            return Written::Applied(Err(CommandError::ClosedForReview));
+        if let Err(refusal) = self.check_review(write) {
+            return Written::Applied(Err(refusal));
         }
         // Before the token, because a forwarded write may arrive twice with a rotation between.
         if self.has_applied(write, screened, tables) {
@@ -99,7 +99,7 @@ impl Ledger {
                 self.request_order(write, tables)
             }
             Party::Operator => self.act_for_operator(&write.action, write.token_hash, tables),
-            Party::Approver => self.act_for_approver(&write.action, tables),
+            Party::Approver => self.act_for_approver(write, tables),
             Party::Builder => Err(CommandError::Forbidden),
         };
         let record = encode(&(&write.action, &outcome));
@@ -155,9 +155,12 @@ impl Ledger {
             Action::Transfer(ref terms) => {
                 self.order(Route::Transfer { payer: bank }, terms, secret, tables)
             }
-            // Its author may be a thief, so the approver checks the new token with the bank.
-            Action::RotateOwnToken(ref new) if self.is_closed() => {
-                let request = self.request_takeover(write.party, bank, new.hash, secret, tables)?;
+            Action::Rejoin => self.rejoin(write.party, secret, tables),
+            Action::RotateOwnToken(ref new)
+                if self.is_closed() || self.is_unvouched(write.party) =>
+            {
+                self.check_new_token(new.hash, tables)?;
+                let request = self.ask_to_rejoin(bank, new.hash, secret, tables)?;
                 self.end_token(secret, tables);
                 Ok(request)
             }
@@ -200,6 +203,7 @@ impl Ledger {
             Action::AppointOfficer(new) => self.appoint(new, tables),
             Action::AddReader(new) => self.add_reader(Party::Operator, new, tables),
             Action::RemoveReader(old) => self.remove_reader(Party::Operator, &old.name, tables),
+            Action::Rejoin => self.rejoin(Party::Operator, secret, tables),
             Action::Approve(_) => Err(CommandError::NotApprover),
             Action::CreateAllocation { .. }
             | Action::CreateDeposit { .. }
@@ -211,8 +215,9 @@ impl Ledger {
         }
     }
 
-    fn act_for_approver(&mut self, action: &Action, tables: &mut dyn Tables) -> Outcome {
-        match action {
+    fn act_for_approver(&mut self, write: &Write, tables: &mut dyn Tables) -> Outcome {
+        match &write.action {
+            Action::Rejoin => self.rejoin(Party::Approver, write.token_hash, tables),
             Action::Approve(request) => self.approve(request.id, tables),
             Action::CancelRequest(request) => {
                 self.cancel_request(request.id, Party::Approver, tables)
@@ -229,7 +234,9 @@ impl Ledger {
         frozen: bool,
         tables: &mut dyn Tables,
     ) -> Done {
-        if std::mem::replace(&mut self.account_mut(bank).frozen, frozen) != frozen {
+        let was_frozen = self.is_frozen(bank);
+        self.account_mut(bank).frozen = frozen;
+        if self.is_frozen(bank) != was_frozen {
             let kind = if frozen { Kind::Frozen } else { Kind::Unfrozen };
             self.tell_with_operator(Party::Bank(bank), kind, tables);
             self.book.changes.record(None);
@@ -254,7 +261,7 @@ impl Ledger {
         }
     }
 
-    fn set_confirmer(
+    pub(super) fn set_confirmer(
         &mut self,
         name: &str,
         key: Option<&PublicKey>,

@@ -48,7 +48,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let outages = Outages::read(&node);
     calls::serve(&node.net, &replica, &reader, outages.clone());
     keys.clone().serve(&node.net, replica.clone());
-    review::serve(&node.net, &replica, keys.clone(), reads.is_some());
+    review::serve(&node, &replica, keys.clone());
     participants::serve(&node.net, &replica);
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
@@ -151,6 +151,7 @@ async fn report(replica: &Replica<Ledger>, keys: &ServiceKeys, health: &Health) 
         health.set("versionInForce", heartbeat.protocol_version);
         health.set("activeVersion", heartbeat.active_version);
         health.set("officersNote", replica.read(|ledger, _| ledger.officers_note()));
+        health.set("rejoiningNote", replica.read(|ledger, _| ledger.rejoining_note()));
         health.set("keyProblem", replica.read(|ledger, _| keys.problem(ledger)));
         report_hold_time(replica.read(|ledger, _| ledger.hold_time()), health);
         barred = report_bars(replica, health, &barred);

@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use alloy_primitives::B256;
-use kestrel_net::{CallError, Caller, Net};
-use kestrel_protocol::ledger::{ReclaimToken, Recovery, Reopen, SkipLostHistory};
+use kestrel_net::{CallError, Caller};
+use kestrel_node::Node;
+use kestrel_protocol::ledger::{
+    Absentees, GetAbsentees, ReclaimToken, Recovery, Reopen, SkipLostHistory,
+};
 use kestrel_raft::Replica;
 
 use crate::{
@@ -13,12 +16,16 @@ use crate::{
     service_keys::ServiceKeys,
 };
 
-const UNKNOWN: &str = "which tokens, banks and wallets the lost history had shut out, and a leaked \
-    token would work again";
-const REMEDY: &str = "have each party confirm or replace its token, freeze any bank that has not, \
-    and then give --without-archive";
+const UNKNOWN: &str = "which tokens, banks and wallets the lost history had shut out";
+const REMEDY: &str =
+    "redo each freeze and blocking from your own records, and then give --without-archive";
 
-pub fn serve(net: &Net, replica: &Replica<Ledger>, keys: Arc<ServiceKeys>, has_archive: bool) {
+pub fn serve(
+    node @ Node { net, archive, .. }: &Node,
+    replica: &Replica<Ledger>,
+    keys: Arc<ServiceKeys>,
+) {
+    let (has_archive, uploads) = (archive.is_some(), archive.is_some() && !node.is_drill());
     let this = replica.clone();
     net.handle(move |_: Caller, Reopen(recovery)| {
         reopen(this.clone(), keys.clone(), recovery, has_archive)
@@ -28,12 +35,15 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, keys: Arc<ServiceKeys>, has_a
         let (replica, net) = (this.clone(), own_net.clone());
         async move {
             reclaim_token(replica, hash).await?;
-            if has_archive {
-                await_upload(&net, true).await;
+            if uploads && !await_upload(&net, true).await {
+                let problem = "the token is installed, but the archive does not have that yet";
+                return Err(CallError::Invalid(format!("{problem}; run this again")));
             }
             Ok(())
         }
     });
+    let this = replica.clone();
+    net.handle(move |_: Caller, _: GetAbsentees| absentees(this.clone()));
     let this = replica.clone();
     net.handle(move |_: Caller, SkipLostHistory(after)| skip_lost_history(this.clone(), after));
 }
@@ -72,7 +82,22 @@ async fn reopen(
              `kestrel operator block-wallet`, after `rotate-key fees` if it gets the fees"
         )));
     }
+    if let Some(name) = replica.read(|ledger, tables| ledger.confirmer_to_remove(tables)) {
+        return Err(CallError::Invalid(format!(
+            "the lost history had removed {name}, which is the last confirming participant here; \
+             run `kestrel operator set-confirmer` for another, and then `remove-confirmer`"
+        )));
+    }
     Ok(replica.submit(Command::ReopenAfter(reviewed).into()).await.map(drop)?)
+}
+
+async fn absentees(replica: Replica<Ledger>) -> Result<Absentees, CallError> {
+    replica.barrier().await?;
+    Ok(replica.read(|ledger, tables| {
+        let name = |party| ledger.registry().name(party).to_owned();
+        let awaited = ledger.awaited_parties(tables).into_iter().map(name).collect();
+        Absentees { awaited, note: ledger.rejoining_note() }
+    }))
 }
 
 async fn skip_lost_history(replica: Replica<Ledger>, after: Recovery) -> Result<(), CallError> {
@@ -89,17 +114,21 @@ async fn skip_lost_history(replica: Replica<Ledger>, after: Recovery) -> Result<
 async fn reclaim_token(replica: Replica<Ledger>, new: B256) -> Result<(), CallError> {
     replica.barrier().await?;
     let party = Party::Operator;
-    let present = replica.read(|ledger, _| {
-        ledger.token_hashes().find(|it| it.0 == party).filter(|_| ledger.is_closed())
+    let (present, has_rejoined) = replica.read(|ledger, _| {
+        let present = ledger.token_hashes().find(|it| it.0 == party);
+        let has_rejoined = ledger.has_rejoined(party);
+        (present.filter(|it| ledger.is_closed() || !has_rejoined || it.1 == new), has_rejoined)
     });
     let Some((_, token_hash)) = present else {
         return Err(CallError::Invalid("Harrowgate is not closed for review".into()));
     };
-    if token_hash == new {
-        return Ok(());
-    }
+    let action = match token_hash == new {
+        true if has_rejoined => return Ok(()),
+        true => Action::Rejoin,
+        false => Action::RotateToken(party, new),
+    };
     let command_id = format!("by-certificate-{:x}", rand::random::<u64>());
-    let write = Write { party, token_hash, command_id, action: Action::RotateToken(party, new) };
+    let write = Write { party, token_hash, command_id, action };
     match replica.submit(Command::Writes(vec![write]).into()).await?.written().remove(0) {
         Written::Applied(outcome) => {
             outcome.map(drop).map_err(|it| CallError::Invalid(it.to_string()))

@@ -121,6 +121,11 @@ pub enum Fork {
     ReviewOpensNoBlock,
     /// A devnet that chose another [`LegPolicy`](crate::LegPolicy) holds its legs like any other chain.
     EveryChainHolds,
+    /// After a restore, each bank is frozen until it has rejoined, and an officer's token is in doubt
+    /// until it has. A review also carries over banks' edits and removals of confirmers.
+    Rejoining,
+    /// On a chain that began before this, a participant's first key confirms nothing.
+    OwnKeys,
 }
 
 impl Fork {
@@ -175,6 +180,7 @@ impl Fork {
             Self::LossesAreTold => 6,
             Self::ReviewOpensNoBlock => 6,
             Self::EveryChainHolds => 6,
+            Self::Rejoining | Self::OwnKeys => 6,
         }
     }
 }

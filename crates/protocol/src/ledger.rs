@@ -100,6 +100,19 @@ call!(GetReview => Option<(Recovery, u64)>, "/ledger/GetReview", Role::FOLLOWERS
 pub struct Reopen(pub Recovery);
 call!(Reopen => (), "/ledger/Reopen", &[Role::Operator]);
 
+/// Reads who has yet to do its part of the last review.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetAbsentees;
+call!(GetAbsentees => Absentees, "/ledger/GetAbsentees", &[Role::Operator]);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Absentees {
+    /// The parties that the review must wait for, since this protocol version cannot hold them back.
+    pub awaited: Vec<String>,
+    /// What the operator should know of those that it can.
+    pub note: Option<String>,
+}
+
 /// Lets this review end although the archive has not been searched for what was lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SkipLostHistory(pub Recovery);

@@ -85,6 +85,7 @@ impl Ledger {
         }
         let must_wait = self.holds.edit_wait.is_on()
             && !self.is_closed()
+            && self.has_rejoined(write.party)
             && matches!(write.party, Party::Bank(_))
             // The old token could not read the result afterwards.
             && !matches!(write.action, Action::RotateOwnToken(_))

@@ -20,7 +20,10 @@ impl Api {
         let may_lock_out = fields.optional("lockOutBanks", Fields::take)?.unwrap_or(false);
         let pass = fields.optional("reviewPass", Fields::take)?;
         fields.finish()?;
-        if let Some((review, _)) = self.replica.read(|ledger, _| ledger.review()) {
+        let review = self.replica.read(|it, tables| {
+            (it.is_closed() || it.doubts_token(Party::Operator, tables)).then(|| it.recovery())
+        });
+        if let Some(review) = review {
             self.verify_pass(review, credential, pass)?;
         }
 

@@ -14,7 +14,7 @@ use super::{
     writes::result,
 };
 use crate::rules::{
-    Act, Action, Deed, NUMBERS_PER_GENERATION, Numbering, Order, Party, Payment, Registry,
+    Act, Action, Deed, Edit, NUMBERS_PER_GENERATION, Numbering, Order, Party, Payment, Registry,
     Restriction, Stage, Undone, read_acts,
 };
 
@@ -84,6 +84,12 @@ fn view(Act { number, time_ms, deed }: Act, registry: &Registry) -> Value {
                 Restriction::Freeze(bank) => json!({ "frozen": registry.name(Party::Bank(bank)) }),
                 Restriction::FreezeByName(digest) => json!({ "frozen": digest }),
                 Restriction::Block(wallet) => json!({ "blocked": wallet }),
+                Restriction::Edit(id, Edit::Reduce(amount)) => {
+                    json!({ "reduced": id, "amount": Quantity(amount) })
+                }
+                Restriction::Edit(id, Edit::WithdrawAcceptance) => json!({ "unaccepted": id }),
+                Restriction::Edit(id, _) => json!({ "closed": id }),
+                Restriction::RemoveConfirmer(digest) => json!({ "removedConfirmer": digest }),
             };
             json!({ "act": "carryOver", "params": params })
         }
@@ -131,6 +137,7 @@ fn call(action: &Action, registry: &Registry) -> (Change, Value) {
         Action::Approve(request) => (Change::Approve, json!({ "id": request.id })),
         Action::CancelRequest(request) => (Change::CancelRequest, json!({ "id": request.id })),
         Action::RotateOwnToken(new) => (Change::RotateOwnToken, json!({ "tokenHash": new.hash })),
+        Action::Rejoin => (Change::Rejoin, json!({})),
         Action::SetHoldTime(new) => {
             let [usual, cap] = [new.usual_ms, new.cap_ms].map(|ms| ms.map(Quantity::from));
             (Change::SetHoldTime, json!({ "usualMs": usual, "capMs": cap }))

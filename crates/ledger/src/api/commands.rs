@@ -123,6 +123,7 @@ fn action(method: Change, fields: &mut Fields, registry: &Registry) -> Result<Ac
         Change::AppointOfficer | Change::ReturnWithdrawal | Change::RotateKey => {
             unreachable!("these need the replica")
         }
+        Change::Rejoin => Action::Rejoin,
         Change::RotateOwnToken => {
             Action::RotateOwnToken(NewToken { hash: fields.hash("tokenHash")? }.into())
         }

@@ -53,6 +53,11 @@ pub enum Error {
         "over half of the provers must be running to make their new key; send this again once they are"
     )]
     ProversMissing,
+    #[error(
+        "this change of tokens has applied, but the archive does not have it yet, so a restore could \
+         undo it; send it again unchanged, with the new token if it replaced yours"
+    )]
+    NotArchived,
 }
 
 impl Error {
@@ -63,6 +68,7 @@ impl Error {
             | CommandError::CommandExpired
             | CommandError::NotActivated
             | CommandError::UnknownBank
+            | CommandError::BankInReview
             | CommandError::ClosedForReview => Self::Refused(refusal),
             _ => Self::Recorded(refusal),
         }
@@ -106,7 +112,7 @@ impl From<Error> for ErrorObjectOwned {
                     CommandError::Forbidden
                     | CommandError::NotApprover
                     | CommandError::ReadOnly => (-32003, None),
-                    CommandError::ClosedForReview => (-32005, None),
+                    CommandError::ClosedForReview | CommandError::BankInReview => (-32005, None),
                     CommandError::CommandIdReused | CommandError::CommandExpired => {
                         (-32000, Some("commandId"))
                     }
@@ -141,6 +147,7 @@ impl From<Error> for ErrorObjectOwned {
             Error::Busy => (-32005, "busy", None),
             Error::OverShare => (-32005, "over_share", None),
             Error::Unavailable(_) | Error::ProversMissing => (-32010, "unavailable", None),
+            Error::NotArchived => (-32010, "not_archived", None),
             Error::Archive(_) => (-32010, "archive_unavailable", None),
             Error::Activation(error) => match error {
                 activation::Error::UnknownNode(_) => (-32602, "invalid_params", Some("gone")),

@@ -95,6 +95,7 @@ pub enum Change {
     BlockWallet,
     UnblockWallet,
     RotateKey,
+    Rejoin,
 }
 
 impl Change {
@@ -107,6 +108,7 @@ impl Change {
                 | Self::CancelDeposit
                 | Self::RemoveReadToken
                 | Self::RotateOwnToken
+                | Self::Rejoin
         )
     }
 
@@ -126,6 +128,7 @@ impl Change {
             Self::AddReadToken | Self::RemoveReadToken => {
                 matches!(party, Party::Bank(_) | Party::Operator)
             }
+            Self::Rejoin => party != Party::Builder,
             Self::AppointOfficer => party.is_officer(),
             // The machine tells the operator why it cannot approve.
             Self::Approve | Self::CancelRequest => party.is_officer(),

@@ -60,7 +60,7 @@ impl Api {
         method: Read,
         mut fields: Fields<'_>,
     ) -> Answer {
-        self.check_reader(method, (party, credential), &mut fields).await?;
+        self.check_reader(method, (party, credential), &mut fields)?;
         match method {
             Read::GetHead => self.summary(fields, |ledger| {
                 let head = ledger.heartbeat();

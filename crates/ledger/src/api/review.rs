@@ -1,7 +1,6 @@
-//! Which calls get through while the ledger is closed for review.
+//! Which calls get through while the ledger, or their party, is in review.
 
 use kestrel_protocol::{Role, ledger::Recovery, log::NodeSignature};
-use kestrel_raft::ReadTables;
 
 use super::{
     error::Error,
@@ -9,7 +8,7 @@ use super::{
     methods::Read,
     server::{Api, Credential},
 };
-use crate::rules::{CommandError, Ledger, Party, Write, review_pass};
+use crate::rules::{CommandError, Party, Write, review_pass};
 
 impl Api {
     /// Lets in a bank that only the review has turned away. The machine decides what it may do.
@@ -19,9 +18,9 @@ impl Api {
         Credential(hash): Credential,
     ) -> Result<Party, Error> {
         match admitted {
-            Err(closed @ Error::Refused(CommandError::ClosedForReview)) => {
-                self.replica.read(|ledger, _| ledger.authenticate(hash)).ok_or(closed)
-            }
+            Err(
+                closed @ Error::Refused(CommandError::ClosedForReview | CommandError::BankInReview),
+            ) => self.replica.read(|ledger, _| ledger.authenticate(hash)).ok_or(closed),
             other => other,
         }
     }
@@ -34,14 +33,13 @@ impl Api {
     ) -> Result<(), Error> {
         self.admit(Credential(write.token_hash), |party| party == write.party).await?;
         let review = self.replica.read(|it, tables| {
-            let needs_pass = write.needs_review_pass(it.doubts_token(write.party, tables));
-            it.review().filter(|_| needs_pass && !write.is_repeat(tables))
+            (it.needs_review_pass(write, tables) && !write.is_repeat(tables)).then(|| it.recovery())
         });
-        review.map_or(Ok(()), |(it, _)| self.verify_pass(it, Credential(write.token_hash), pass))
+        review.map_or(Ok(()), |it| self.verify_pass(it, Credential(write.token_hash), pass))
     }
 
     /// Keeps the banks' business from an officer's token that the lost history may have replaced.
-    pub async fn check_reader(
+    pub fn check_reader(
         &self,
         method: Read,
         (party, credential): (Party, Credential),
@@ -53,14 +51,8 @@ impl Api {
         if !(is_private && party.is_officer()) {
             return Ok(());
         }
-        let doubted = |ledger: &Ledger, tables: &dyn ReadTables| {
-            ledger.doubts_token(party, tables).then(|| ledger.recovery())
-        };
-        if pass.is_none() && self.has_archive {
-            // The search of the archive usually ends in a moment.
-            self.until(|ledger, tables| doubted(ledger, tables).is_none()).await.ok();
-        }
-        let review = self.replica.read(|ledger, tables| doubted(ledger, tables));
+        let review =
+            self.replica.read(|it, tables| it.doubts_token(party, tables).then(|| it.recovery()));
         review.map_or(Ok(()), |review| self.verify_pass(review, credential, pass))
     }
 

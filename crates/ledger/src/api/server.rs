@@ -66,7 +66,6 @@ pub struct Shared {
     pub replica: Replica<Ledger>,
     pub genesis_config: Arc<GenesisConfig>,
     pub keys: Arc<ServiceKeys>,
-    pub has_archive: bool,
     /// A drill only reads the archive.
     pub uploads: bool,
     pub writer: Writer,
@@ -93,7 +92,6 @@ pub fn router(
         replica: replica.clone(),
         genesis_config: genesis_config.clone(),
         keys,
-        has_archive: archive.is_some(),
         uploads: archive.is_some() && !node.is_drill(),
         writer: Writer::spawn(
             replica,
@@ -248,13 +246,12 @@ impl Api {
     fn holder(&self, Credential(hash): Credential) -> Result<Holder, Error> {
         self.replica.read(|ledger, _| {
             let writer = ledger.authenticate(hash);
-            match writer.or_else(|| ledger.authenticate_reader(hash)) {
-                None => Err(CommandError::Unauthenticated.into()),
-                Some(Party::Bank(_)) if ledger.is_closed() => {
-                    Err(CommandError::ClosedForReview.into())
-                }
-                Some(party) => Ok(Holder { party, may_write: writer.is_some() }),
+            let party = writer.or_else(|| ledger.authenticate_reader(hash));
+            let party = party.ok_or(CommandError::Unauthenticated)?;
+            if let Party::Bank(bank) = party {
+                ledger.check_may_read(bank)?;
             }
+            Ok(Holder { party, may_write: writer.is_some() })
         })
     }
 

@@ -47,7 +47,7 @@ pub async fn open(api: Arc<Api>, params: Params<'static>) -> Result<Push, ErrorO
     let client = Client::Token(keccak256(api.registry().name(caller)).0);
     let _permit = api.subscriptions.try_take_as(client, 1).or(Err(Error::Busy))?;
     let mut fields = Fields::new(&params)?;
-    api.check_reader(Read::GetUpdates, (caller, credential), &mut fields).await?;
+    api.check_reader(Read::GetUpdates, (caller, credential), &mut fields)?;
     let party = api.subject(caller, &mut fields)?;
     let place = api.resume(party, &mut fields, "after")?;
     let after = api.replica.read(|ledger, _| ledger.numbering(party).number(place));

@@ -41,8 +41,11 @@ pub fn balance(bank: BankId, ledger: &Ledger) -> Value {
         "bank": ledger.registry().name(Party::Bank(bank)),
         "free": Quantity(account.free),
         "allocated": Quantity(account.allocated),
-        "frozen": account.frozen,
+        "frozen": ledger.is_frozen(bank),
     });
+    if !ledger.has_rejoined(Party::Bank(bank)) {
+        view["inReview"] = true.into();
+    }
     if ledger.is_retired(bank) {
         view["retired"] = true.into();
     }

@@ -97,6 +97,7 @@ impl Writer {
             Written::Applied(Err(
                 CommandError::CommandExpired
                 | CommandError::ClosedForReview
+                | CommandError::BankInReview
                 | CommandError::Unauthenticated,
             )) if was_retried => return Err(kestrel_raft::Error::InDoubt.into()),
             Written::Applied(outcome) => return Ok(Answered::Now(outcome)),

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     backup::await_upload,
     calls,
-    rules::{Action, CommandError, Done, Outcome, Party, Registry, Write},
+    rules::{Action, CommandError, Done, Outcome, Party, Registry, Stage, Write},
 };
 
 impl Api {
@@ -62,7 +62,7 @@ impl Api {
 
         self.check_version(&action).await?;
         let write = Write { party, token_hash: credential.0, command_id, action };
-        if write.needs_review_pass(true) {
+        if party.is_officer() {
             self.check_pass(&write, pass).await?;
         }
         if party == Party::Operator {
@@ -70,17 +70,19 @@ impl Api {
         }
         // Repeats are not rationed, so they must not cause uploads.
         let is_new_act = write.is_privileged() && !write.is_repeat(&self.replica.view());
+        let ends_own_token = matches!(write.action, Action::RotateOwnToken(_));
         let done = self.write(write, forced_s).await;
-        if let Ok(Done::TokenRotated(_) | Done::Takeover(..) | Done::Reader(_)) = done
-            && self.uploads
-        {
-            await_upload(&self.net, is_new_act).await;
-        }
+        let has_ended_token = match done {
+            Ok(Done::Takeover(_, stage)) => stage == Stage::Settled || ends_own_token,
+            ref done => matches!(done, Ok(Done::TokenRotated(_) | Done::Reader(_))),
+        };
+        let is_unarchived =
+            has_ended_token && self.uploads && !await_upload(&self.net, is_new_act).await;
         // A first result may have been read from tables that have been replaced since.
         if self.replica.forced_s() != forced_s {
             return Err(kestrel_raft::Error::InDoubt.into());
         }
-        let done = done?;
+        let done = if is_unarchived { Err(Error::NotArchived) } else { done }?;
         // The leader's answer can name a bank whose admission this replica has yet to apply.
         if let Some(bank) = done.newest_bank().filter(|bank| !registry.has(*bank)) {
             let newer = self.replica.barrier().await.ok().map(|_| self.registry());
@@ -116,7 +118,7 @@ impl Api {
 
     async fn write(&self, write: Write, forced_s: u64) -> Result<Done, Error> {
         let (credential, party) = (Credential(write.token_hash), write.party);
-        let only_restricts = write.action.only_restricts();
+        let is_for_review = write.action.only_restricts() || write.action == Action::Rejoin;
         let (outcome, may_be_own) = match self.writer.write(write.clone(), forced_s).await {
             Ok(Answered::Now(outcome)) => return outcome.map_err(Error::of_command),
             Ok(Answered::Earlier { outcome: Some(outcome), may_be_own }) => {
@@ -130,7 +132,7 @@ impl Api {
         };
         // The machine has not checked the token for this answer, which may be another request's.
         let mut admitted = self.admit(credential, |now| now == party).await;
-        if only_restricts {
+        if is_for_review {
             admitted = self.despite_review(admitted, credential);
         }
         match admitted.and(outcome) {
@@ -198,6 +200,9 @@ pub fn result(done: Done, registry: &Registry) -> Box<RawValue> {
         Done::Confirmers(epoch) => render(&json!({ "epoch": Quantity::from(epoch) })),
         Done::BarLifted(builder) => render(&json!({ "builder": builder })),
         Done::TokenRotated(party) => render(&json!({ "party": registry.name(party) })),
+        Done::Rejoined(party) => {
+            render(&json!({ "party": registry.name(party), "state": "rejoined" }))
+        }
         Done::Movement(movement, stage) => render(&views::movement(&movement, stage, registry)),
         Done::DayClosed { date, block, time_ms } => {
             let (day, block, time) =

@@ -1,4 +1,4 @@
-//! Finds the tokens that a lost history ended, the banks that it froze and the wallets that it blocked.
+//! Finds the rights that a lost history took away: tokens, banks, wallets, allocations and confirmers.
 //!
 //! Nothing that gives a right is taken from there, since the restore may have been made to undo it.
 //!
@@ -7,7 +7,9 @@
 //! | `replaying` | rebuilds a lost history's tables with the real machine |
 //! | `record` | reads what those tables restrict |
 //! | `unjudged` | assumes the worst of commands that no replay reaches |
+//! | `edits` | finds what banks revoked and reduced |
 
+mod edits;
 mod record;
 mod replaying;
 mod unjudged;
@@ -23,13 +25,14 @@ use futures::TryStreamExt;
 use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_node::Node;
-use kestrel_protocol::{Amendment, TxHash, undone::KeepRefused};
+use kestrel_protocol::{Amendment, Fork, TxHash, undone::KeepRefused};
 use kestrel_raft::{Bytes, Machine, MemoryTables, Replica};
 use kestrel_retention::{RESTORE_LOSS, while_leading};
 use tokio::time::Instant;
 
 use self::{
-    record::{Decisions, Record},
+    edits::{Allocations, Asked, TakenBack},
+    record::{Decisions, Holder, Record},
     replaying::Replayer,
 };
 use super::{History, Snapshot, entries::Piece, lineage_of};
@@ -86,13 +89,20 @@ async fn carry_over_once(
     );
     let own = own_record(replica).await;
     let (since_ms, kept) = (own.reopened_ms(), Kept::of(&own).into());
-    let mut search = Search { since_ms, archive, replayer, kept, found: Found::default() };
+    let is_rejoining = || replica.read(|ledger, _| ledger.has(Fork::Rejoining));
+    let was_rejoining = is_rejoining();
+    let open = if was_rejoining { open_allocations(replica).await } else { Arc::default() };
+    let lost_ms = replica.read(|ledger, _| first_lost_ms(ledger, since_ms));
+    let found = Found::default();
+    let mut search = Search { since_ms, lost_ms, archive, replayer, replica, kept, open, found };
     for history in others.iter().filter(|it| it.life.last_ms >= since_ms) {
         search.read(history).await?;
     }
     // The officers may have acted during the search.
     let (found, own) = (search.found, own_record(replica).await);
-    for restrictions in found.lacking_in(&own).chunks(RESTRICTIONS_PER_COMMAND) {
+    let mut lacking = found.lacking_in(&own);
+    lacking.retain(|it| was_rejoining || !it.needs_rejoining());
+    for restrictions in lacking.chunks(RESTRICTIONS_PER_COMMAND) {
         let restrictions = restrictions.to_vec();
         let part = CarryOver { after, restrictions, is_last: false };
         replica.propose(Command::CarryOver(part.into()).into()).await?;
@@ -105,9 +115,22 @@ async fn carry_over_once(
     if let Some(problem) = found.unread.filter(|_| replica.read(|it, _| it.needs_lost_history())) {
         anyhow::bail!(problem);
     }
+    anyhow::ensure!(is_rejoining() == was_rejoining, "a version was activated during the search");
     let end = CarryOver { after, restrictions: Vec::new(), is_last: true };
     replica.propose(Command::CarryOver(end.into()).into()).await?;
     Ok(())
+}
+
+/// A time before all that the recoveries since the last review, at `reopened_ms`, have undone.
+fn first_lost_ms(ledger: &Ledger, reopened_ms: u64) -> u64 {
+    let kept = ledger.jumps().map(|(_, kept_ms)| kept_ms).filter(|ms| *ms >= reopened_ms).min();
+    kept.unwrap_or(0).saturating_sub(RESTORE_LOSS.as_millis() as u64).max(reopened_ms)
+}
+
+async fn open_allocations(replica: &Replica<Ledger>) -> Arc<Allocations> {
+    let copy = |ledger: &Ledger| ledger.open_allocations().map(|(id, it)| (*id, *it)).collect();
+    let replica = replica.clone();
+    Arc::new(blocking(move || replica.read(|ledger, _| copy(ledger))).await)
 }
 
 async fn own_record(replica: &Replica<Ledger>) -> Record {
@@ -144,6 +167,9 @@ impl Kept {
 #[derive(Default)]
 struct Found {
     ended_tokens: BTreeSet<Restriction>,
+    /// Those that any history had at its end.
+    tokens: BTreeMap<B256, Holder>,
+    edits: TakenBack,
     /// Each history's, the oldest first.
     decisions: Vec<Decisions>,
     /// The commands that no replay reached, each list with its history's record before them.
@@ -159,14 +185,16 @@ impl Found {
         let mut all = record::standing(&self.decisions, own.has_lost());
         all.extend(&self.ended_tokens);
         for (commands, lost) in &self.unjudged {
-            all.extend(unjudged::worst_case(commands, lost, own));
+            all.extend(unjudged::worst_case(commands, lost, own, &self.tokens));
         }
         // The operator may have lifted what an earlier try in this review carried over.
-        for act in own.split_at_restore().1 {
-            if let Deed::CarriedOver(restriction) = act.deed {
-                all.remove(&own.by_name(restriction));
-            }
-        }
+        let carried = own.split_at_restore().1.iter().filter_map(|act| match act.deed {
+            Deed::CarriedOver(restriction) => Some(own.by_name(restriction)),
+            _ => None,
+        });
+        let carried = BTreeSet::from_iter(carried);
+        all.extend(self.edits.restrictions(&carried));
+        all.retain(|it| !carried.contains(it));
         let lacking = all.into_iter().filter_map(|restriction| match restriction {
             _ if restriction == HAS_APPROVER => (!own.has_approver()).then_some(restriction),
             Restriction::EndToken(party, hash) => {
@@ -190,9 +218,14 @@ impl Found {
 struct Search<'a> {
     /// See [`Record::reopened_ms`].
     since_ms: u64,
+    /// See [`first_lost_ms`].
+    lost_ms: u64,
     archive: &'a Archive,
     replayer: &'a Replayer,
+    replica: &'a Replica<Ledger>,
     kept: Arc<Kept>,
+    /// The allocations and deposits that are open here.
+    open: Arc<Allocations>,
     found: Found,
 }
 
@@ -203,11 +236,14 @@ impl Search<'_> {
         let pieces = Piece::after(self.archive, history.life.lineage, reached).await?;
         let end = pieces.iter().map(|piece| piece.last).max().unwrap_or(0);
         let (mut commands, has_gap) = self.read_entries(pieces.clone(), reached, end).await?;
+        let own = (self.replica, &self.open);
+        let asked = Asked::read(self.archive, history, self.lost_ms, own).await?;
         // Otherwise a replay would add only acts that this history has.
-        let is_needed =
-            !commands.is_empty() || record.decisions.values().any(|it| it.act.is_none());
+        let is_needed = asked.needs_replay()
+            || !commands.is_empty()
+            || record.decisions.values().any(|it| it.act.is_none());
         if let Some(snapshot) = snapshot.filter(|_| is_needed) {
-            match self.replayer.replay(self.archive, &snapshot, pieces).await? {
+            match self.replayer.replay(self.archive, &snapshot, pieces, self.open.clone()).await? {
                 Ok(replayed) => {
                     (reached, record) = replayed;
                     if !has_gap {
@@ -218,6 +254,9 @@ impl Search<'_> {
             }
         }
         let found = &mut self.found;
+        let edits = asked.taken_back(&self.open, &record.allocations, reached >= end);
+        edits.for_each(|edit| found.edits.add(edit));
+        found.tokens.extend(record.tokens.clone());
         let retired = std::mem::take(&mut record.retired).into_iter();
         found.ended_tokens.extend(retired.map(|(hash, party)| Restriction::EndToken(party, hash)));
         found.ended_tokens.extend(record.has_approver().then_some(HAS_APPROVER));

@@ -18,11 +18,13 @@ use crate::rules::Ledger;
 /// A leak must be easy to end while the archive is away, so no answer waits longer than this.
 pub const UPLOAD_WAIT: Duration = Duration::from_secs(3);
 
-pub(crate) async fn await_upload(net: &Net, is_urgent: bool) {
-    if let Err(error) = net.group(Role::Ledger).call(&AwaitUpload { is_urgent }, UPLOAD_WAIT).await
-    {
-        tracing::warn!(%error, "a token has ended, and the archive may not show that yet");
-    }
+/// Returns whether the archive has all that this replica had applied.
+#[must_use]
+pub(crate) async fn await_upload(net: &Net, is_urgent: bool) -> bool {
+    let uploaded = net.group(Role::Ledger).call(&AwaitUpload { is_urgent }, UPLOAD_WAIT).await;
+    let warn =
+        |error: &_| tracing::warn!(%error, "a token has ended, and the archive may lack that");
+    uploaded.inspect_err(warn).is_ok()
 }
 
 #[derive(Default)]

@@ -1,4 +1,4 @@
-//! Read-only tokens, and appointing an officer.
+//! Read-only tokens, appointing an officer, and rejoining after a restore.
 
 use std::path::{Path, PathBuf};
 
@@ -86,4 +86,11 @@ pub async fn appoint(
         signature.context("--secrets: an appointment needs the deployment's authority")?;
     let terms = json!({ "party": officer, "authorization": signature });
     session.write_token("appointOfficer", terms, token).await.map(drop)
+}
+
+pub async fn rejoin(session: &Session) -> anyhow::Result<()> {
+    let reply = session.write("rejoin", json!({})).await?;
+    session.output.record(&reply, &["id", "party", "tokenHash", "state"])?;
+    super::operator::note_if_pending(&reply, "give the approver this hash. You do not rejoin");
+    Ok(())
 }

@@ -174,6 +174,9 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         new_token_file: PathBuf,
     },
+    /// After a restore or a forced recovery: say that you have redone your revocations and reductions, and
+    /// that this is your latest token. You are frozen until then, and until the approver has vouched for it
+    Rejoin,
     #[command(flatten)]
     ReadOnly(ReadOnly),
     /// Print what has happened, in order and without gaps
@@ -251,6 +254,7 @@ pub async fn run(Args { bank, options, command }: Args) -> anyhow::Result<()> {
                 session.list("listDeposits", "deposits", json!({ "state": state }), Some(limit));
             return Ok(session.output.table(&rows.await?, DEPOSIT)?);
         }
+        Command::Rejoin => return super::access::rejoin(&session).await,
         Command::ReadOnly(command) => return command.run(&session).await,
         Command::RotateToken { new_token_file } => {
             return session

@@ -171,15 +171,15 @@ enum Command {
     },
     /// During a review, give the operator a token without the old one. It needs --cluster, for the operator's certificate
     ReclaimToken(NewToken),
+    /// As either officer, after a restore or a forced recovery: say that this is your latest token. Until
+    /// then it works only with the operator's certificate, which this needs too
+    Rejoin,
     /// After a restore or a forced recovery, let banks and blocks go on. First redo every act of the
     /// operator's that it undid: docs/backups.md lists them. It needs --cluster, for the operator's certificate
     Reopen {
         /// Go on although no archive has shown which tokens, banks and wallets the lost history had shut out
         #[arg(long)]
         without_archive: bool,
-        /// Go on under a protocol version before 5, in which first and replaced tokens work
-        #[arg(long)]
-        keep_version: bool,
     },
     /// Start the newest protocol version that every node supports. No node can then go back to a release without it
     Activate {
@@ -204,9 +204,8 @@ struct Payment {
 }
 
 pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
-    if let Command::Reopen { without_archive, keep_version } = command {
-        return review::reopen(&Cluster::read(&options.cluster)?, without_archive, keep_version)
-            .await;
+    if let Command::Reopen { without_archive } = command {
+        return review::reopen(&Cluster::read(&options.cluster)?, without_archive).await;
     }
     if let Command::ReclaimToken(token) = command {
         return review::reclaim_token(&Cluster::read(&options.cluster)?, token.hash()?).await;
@@ -225,6 +224,7 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
         Command::Activate { gone, lock_out_banks } => {
             activate(&session, &gone, lock_out_banks).await?
         }
+        Command::Rejoin => access::rejoin(&session).await?,
         Command::Bars => list_bars(&session).await?,
         Command::LiftBar { builder } => {
             session.write("liftBar", json!({ "builder": builder })).await?;
@@ -232,7 +232,9 @@ pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
         }
         Command::Banks => {
             let reply = session.read("listBanks", json!({})).await?;
-            output.table(reply["banks"].as_array().context("the reply has no banks")?, BALANCE)?;
+            let banks = reply["banks"].as_array().context("the reply has no banks")?;
+            let in_review = banks.iter().any(|it| it["inReview"] == true).then_some("inReview");
+            output.table(banks, &[BALANCE, in_review.as_slice()].concat())?;
         }
         Command::AddBank { bank, token } => {
             let reply = session.write_token("addBank", json!({ "bank": bank }), &token).await?;

@@ -4,12 +4,16 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use anstream::{eprintln, println};
+use anyhow::Context;
 use futures::future::join_all;
 use kestrel_net::Net;
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{
     Fork, Role,
-    ledger::{GetHead, GetReview, ReclaimToken, Recovery, Reopen, SkipLostHistory},
+    ledger::{
+        Absentees, GetAbsentees, GetHead, GetReview, ReclaimToken, Recovery, Reopen,
+        SkipLostHistory,
+    },
     undone::{ReportRefused, Search},
 };
 
@@ -20,11 +24,7 @@ const CALL_LIMIT: Duration = Duration::from_secs(30);
 const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
 
-pub async fn reopen(
-    cluster: &Cluster,
-    without_archive: bool,
-    keep_version: bool,
-) -> anyhow::Result<()> {
+pub async fn reopen(cluster: &Cluster, without_archive: bool) -> anyhow::Result<()> {
     let net = cluster.operator_net()?;
     let ledger = net.group(Role::Ledger);
     let started = Instant::now();
@@ -37,25 +37,38 @@ pub async fn reopen(
     anyhow::ensure!(started.elapsed() <= Duration::from_millis(age_ms) + FIRST_TICK, unreviewed);
     let version = ledger.call(&GetHead, CALL_LIMIT).await?.active_version;
     anyhow::ensure!(
-        keep_version || Fork::CarryOver.is_active_in(version),
-        "Harrowgate is at protocol version {version}, and the recovery may have undone an \
-         activation. Before version 5 the operator can spend with the banks' first tokens, and \
-         tokens that the lost history replaced work again. Run `kestrel operator activate` first, \
-         or accept that with --keep-version"
+        Fork::CarryOver.is_active_in(version),
+        "Harrowgate is at protocol version {version}, since the recovery may have undone an \
+         activation; run `kestrel operator activate` first"
     );
-    if Fork::RefusalsAreKept.is_active_in(version) {
-        let topology = net.topology();
-        let reports =
-            topology.of_role(Role::Rpc).map(|it| report_refused(&net, &it.name, recovery));
-        join_all(reports).await;
+    // The operator of a devnet has every party's token anyway.
+    if !crate::devnet::is_devnet(cluster) {
+        check_absentees(&net).await?;
     }
+    let topology = net.topology();
+    join_all(topology.of_role(Role::Rpc).map(|it| report_refused(&net, &it.name, recovery))).await;
     if without_archive {
         ledger.call(&SkipLostHistory(recovery), CALL_LIMIT).await?;
     }
     ledger.call(&Reopen(recovery), CALL_LIMIT).await?;
     anyhow::ensure!(ledger.call(&GetReview, CALL_LIMIT).await?.is_none(), unreviewed);
     println!("Harrowgate is open, in generation {}.", recovery.generation);
+    if let Ok(Absentees { note: Some(note), .. }) = ledger.call(&GetAbsentees, CALL_LIMIT).await {
+        println!("{note}.");
+    }
     Ok(())
+}
+
+async fn check_absentees(net: &Net) -> anyhow::Result<()> {
+    let awaited = net.group(Role::Ledger).call(&GetAbsentees, CALL_LIMIT).await;
+    let awaited = awaited.context("no ledger replica of this release answers")?.awaited;
+    let Some(example) = awaited.last() else { return Ok(()) };
+    anyhow::bail!(
+        "the recovery may have revived any token, and these parties have no new one: {}, such as \
+         {example}. Run `kestrel operator activate`, since protocol version 6 can reopen without \
+         them. Or else have both officers and every bank replace their tokens",
+        awaited.len()
+    )
 }
 
 /// Waits until an rpc node has told Harrowgate what undone blocks refused, or the review is over.

@@ -182,6 +182,11 @@ impl Session {
         }
         let reply = self.call(method, params).await;
         reply.map_err(|error| match error {
+            ClientError::Refused(ref it) if it.data["reason"] == "not_archived" => anyhow!(
+                "{}\nKeep the new token, and run this command again with --command-id {:?}",
+                explain(error),
+                self.command_id
+            ),
             ClientError::Refused(ref it) if self.is_id_new || it.data["recorded"] == true => {
                 explain(error)
             }
@@ -207,7 +212,10 @@ impl Session {
 pub fn is_passing(error: &ClientError) -> bool {
     match error {
         ClientError::Refused(error) => {
-            matches!(error.data["reason"].as_str(), Some("busy" | "closed_for_review"))
+            matches!(
+                error.data["reason"].as_str(),
+                Some("busy" | "closed_for_review" | "bank_in_review")
+            )
         }
         other => matches!(other, ClientError::Unreachable { .. } | ClientError::InDoubt { .. }),
     }

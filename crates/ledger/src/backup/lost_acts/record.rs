@@ -8,8 +8,9 @@ use std::{
 use alloy_primitives::B256;
 use kestrel_raft::ReadTables;
 
+use super::edits::Allocations;
 use crate::rules::{
-    Act, Deed, Done, Ledger, Party, Registry, Restriction, read_acts, read_retired_tokens,
+    Act, Action, Deed, Done, Ledger, Party, Registry, Restriction, read_acts, read_retired_tokens,
     read_waiting_freezes,
 };
 
@@ -21,8 +22,10 @@ pub(super) struct Record {
     pub tokens: BTreeMap<B256, Holder>,
     pub retired: BTreeMap<B256, Party>,
     pub acts: Vec<Act>,
-    /// The last on each bank and wallet. A bank goes by its name, since its ID is only this history's.
+    /// The last on each bank, wallet and confirmer. A bank goes by its name, since its ID is only this history's.
     pub decisions: Decisions,
+    /// Only a replay gives any.
+    pub allocations: Allocations,
 }
 
 pub(super) type Decisions = BTreeMap<Restriction, Decision>;
@@ -54,6 +57,7 @@ impl Record {
             tokens: main.chain(readers).collect(),
             retired: BTreeMap::new(),
             acts: Vec::new(),
+            allocations: Allocations::default(),
             registry,
         }
     }
@@ -118,9 +122,11 @@ impl Record {
 /// The restriction that a deed set (true) or lifted.
 fn decided(deed: &Deed) -> Option<(Restriction, bool)> {
     match deed {
-        Deed::CarriedOver(Restriction::EndToken(..)) => None,
+        Deed::CarriedOver(Restriction::EndToken(..) | Restriction::Edit(..)) => None,
         Deed::CarriedOver(restriction) => Some((*restriction, true)),
-        Deed::Command { outcome, .. } => match **outcome {
+        Deed::Command { action, outcome, .. } => match **outcome {
+            Ok(Done::Confirmers(_)) => confirmer_in(action),
+            Ok(Done::Order(ref order, _, Some(_))) => confirmer_in(&order.action),
             Ok(Done::Frozen(bank, is_frozen)) => Some((Restriction::Freeze(bank), is_frozen)),
             Ok(Done::Wallet(row)) => {
                 Some((Restriction::Block(row.change.wallet), row.change.is_blocked))
@@ -131,7 +137,12 @@ fn decided(deed: &Deed) -> Option<(Restriction, bool)> {
     }
 }
 
-/// The freezes and blockings that were lost and that nobody lifted. The oldest history comes first.
+fn confirmer_in(action: &Action) -> Option<(Restriction, bool)> {
+    let Action::SetConfirmer(name, key) = action else { return None };
+    Some((Restriction::remove_confirmer(name), key.is_none()))
+}
+
+/// The freezes, blockings and removals that were lost and that nobody lifted. The oldest history comes first.
 ///
 /// Histories can run side by side, and their clocks can differ. So one lifts another's restriction
 /// only if it is the newer history and also has the later time.

@@ -17,7 +17,7 @@ use kestrel_raft::admin::{AdminError, Origin, Replay};
 use nix::sys::statvfs::statvfs;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
-use super::record::Record;
+use super::{edits::Allocations, record::Record};
 use crate::{
     backup::{Snapshot, entries::Piece},
     rules::{Command, GenesisConfig, LONGEST_EDIT_WAIT_MS, Ledger},
@@ -60,13 +60,14 @@ impl Replayer {
         Self { origin: Origin { role: node.role, genesis: node.genesis.hash }, config, folder }
     }
 
-    /// The last entry that `pieces` lead to from `snapshot`, and the record there.
+    /// The last entry that `pieces` lead to from `snapshot`, and the record there, with its copies of the `open` allocations.
     /// The inner error says why this host cannot replay them.
     pub async fn replay(
         &self,
         archive: &Archive,
         snapshot: &Snapshot,
         pieces: Vec<Piece>,
+        open: Arc<Allocations>,
     ) -> anyhow::Result<anyhow::Result<(u64, Record)>> {
         let mut copy = match self.begin(archive, snapshot).await? {
             Ok(copy) => copy,
@@ -89,7 +90,7 @@ impl Replayer {
                 Err(problem) => return Ok(Err(problem)),
             };
         }
-        let (reached, mut record) = blocking(move || copy.finish()).await;
+        let (reached, mut record) = blocking(move || copy.finish(&open)).await;
         early_tokens.retain(|hash, _| !record.tokens.contains_key(hash));
         record.retired.extend(early_tokens);
         Ok(Ok((reached, record)))
@@ -120,12 +121,13 @@ impl Replayer {
 }
 
 impl Replaying {
-    fn finish(mut self) -> (u64, Record) {
+    fn finish(mut self, open: &Allocations) -> (u64, Record) {
         let end = self.replay.place();
         self.replay.edit(|ledger, tables| {
             // A bank's last writes may still be queued.
             ledger.execute(end.now_ms + LONGEST_EDIT_WAIT_MS + 1, Command::Tick, tables);
-            (end.index(), Record::read(ledger, tables))
+            let found = open.keys().filter_map(|id| Some((*id, ledger.allocation(*id, tables)?)));
+            (end.index(), Record { allocations: found.collect(), ..Record::read(ledger, tables) })
         })
     }
 }

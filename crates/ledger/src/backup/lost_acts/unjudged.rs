@@ -2,6 +2,7 @@
 //!
 //! Nothing here tries to tell which of them applied. Every freeze and blocking counts, and no lifting
 //! does. Every token that they could have replaced ends, and so does every token that they offer.
+//! No removal of a confirmer counts, since one officer can ask for that, and it takes a check away.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,11 +14,18 @@ use super::{
 };
 use crate::rules::{Act, Action, BankId, Deed, Done, NEVER_BLOCKED, Party, Restriction, Stage};
 
-/// `lost` is that history's record from before `commands`.
-pub(super) fn worst_case(commands: &[Lost], lost: &Record, own: &Record) -> BTreeSet<Restriction> {
+/// `lost` is that history's record from before `commands`. If its snapshot is gone, that lacks the
+/// tokens which it began with, so `known` has those of every lost history.
+pub(super) fn worst_case(
+    commands: &[Lost],
+    lost: &Record,
+    own: &Record,
+    known: &BTreeMap<B256, Holder>,
+) -> BTreeSet<Restriction> {
     let (mut found, mut actions) = (BTreeSet::new(), open_requests(lost, own));
     for command in commands {
         match command {
+            Lost::CarriedOver(Restriction::Edit(..)) => {}
             Lost::CarriedOver(restriction) => _ = found.insert(*restriction),
             Lost::Write(write) => {
                 actions.push((write.party, &write.action));
@@ -57,7 +65,7 @@ pub(super) fn worst_case(commands: &[Lost], lost: &Record, own: &Record) -> BTre
     if holders.contains(&(Party::Approver, None)) {
         found.insert(super::HAS_APPROVER);
     }
-    found.extend(tokens_of(&holders, lost, own));
+    found.extend(tokens_of(&holders, known, own));
     let by_name = |restriction| match restriction {
         Restriction::Freeze(bank) => names_of(bank, lost, own, &admitted),
         other => vec![other],
@@ -87,14 +95,18 @@ fn open_requests<'a>(lost: &'a Record, own: &'a Record) -> Vec<(Party, &'a Actio
 }
 
 /// Each token that those holders are known to have had. A party's read-only tokens end with its own.
-fn tokens_of(holders: &BTreeSet<Holder>, lost: &Record, own: &Record) -> Vec<Restriction> {
+fn tokens_of(
+    holders: &BTreeSet<Holder>,
+    lost: &BTreeMap<B256, Holder>,
+    own: &Record,
+) -> Vec<Restriction> {
     // An earlier try may have ended their tokens, and these are the replacements.
     let installed = own.split_at_restore().1.iter().filter_map(|act| match &act.deed {
         Deed::Command { action, outcome, .. } if outcome.is_ok() => offered(action),
         _ => None,
     });
     let installed = BTreeSet::from_iter(installed);
-    let known = own.tokens.iter().filter(|it| !installed.contains(it.0)).chain(&lost.tokens);
+    let known = own.tokens.iter().filter(|it| !installed.contains(it.0)).chain(lost);
     let ended = known.filter(|(_, it)| holders.contains(it) || holders.contains(&(it.0, None)));
     ended.map(|(hash, (party, _))| Restriction::EndToken(*party, *hash)).collect()
 }
