@@ -63,6 +63,12 @@ impl Ledger {
         fork.is_active_in(self.versions.active)
     }
 
+    /// Whether the active version is too old to serve under, since it lets whoever ran `init` act for
+    /// any party. Its rules are frozen, so it is the replica that then takes no act and opens no block.
+    pub fn awaits_activation(&self) -> bool {
+        !self.has(Fork::TwoOfficers)
+    }
+
     pub(super) fn activate(&mut self, version: u32, tables: &mut dyn Tables) {
         if version > self.versions.active {
             let had_rejoining = self.has(Fork::Rejoining);

@@ -119,6 +119,10 @@ impl Ledger {
         if examined.confirmers_epoch != context.confirmers_epoch {
             context.check_confirmations(self.params().chain_id, submission)?;
         }
+        let mut confirmed = submission.confirmations.iter().map(|it| &it.participant);
+        if let Some(participant) = confirmed.find(|it| self.confirms_nothing(it)).cloned() {
+            return Err(Rejection::MissingConfirmation { participant });
+        }
         self.check_stand_ins(submission, tables)
     }
 

@@ -1,12 +1,13 @@
 //! Participants' keys that the operator may have, since `init` may have made them.
 //!
 //! A key is known to be its participant's own if genesis says so, if the participant has handed over to
-//! it, or if two officers have registered it. Any other loses the right to choose who confirms.
+//! it, or if two officers have registered it. Any other loses the right to choose who confirms, and then
+//! the right to confirm.
 
 use std::collections::BTreeSet;
 
 use kestrel_machine::{ReadTables, Tables, decode, encode};
-use kestrel_protocol::encoding::Extensible;
+use kestrel_protocol::{Fork, encoding::Extensible};
 use serde::{Deserialize, Serialize};
 
 use super::{Ledger, tables::ROOT};
@@ -36,6 +37,25 @@ impl Ledger {
 
     pub(super) fn distrusts_key_of(&self, participant: &str) -> bool {
         self.distrusts_first_secrets() && self.has_first_key(participant)
+    }
+
+    /// A chain that begins with first keys under [`Fork::OwnKeys`] is a trial, and has no others.
+    fn needs_own_keys(&self) -> bool {
+        let genesis = &self.genesis_config;
+        !genesis.single_officer && !Fork::OwnKeys.is_active_in(genesis.version)
+    }
+
+    pub(super) fn confirms_nothing(&self, participant: &str) -> bool {
+        self.has(Fork::OwnKeys) && self.needs_own_keys() && self.has_first_key(participant)
+    }
+
+    /// Whether activating [`Fork::OwnKeys`] would stop the chain. With one officer, even a key that is
+    /// registered afterwards would be a first key.
+    pub fn awaits_own_keys(&self) -> bool {
+        !self.has(Fork::OwnKeys)
+            && self.needs_own_keys()
+            && (!self.has_two_officers()
+                || self.confirmers.keys.keys().any(|it| self.has_first_key(it)))
     }
 
     /// This participant has been removed, or registered under a key that may be its present one.

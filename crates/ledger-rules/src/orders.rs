@@ -5,7 +5,7 @@
 
 use alloy_primitives::B256;
 use kestrel_machine::Tables;
-use kestrel_protocol::{Fork, parameter::Parameter};
+use kestrel_protocol::parameter::Parameter;
 use serde::{Deserialize, Serialize};
 
 use super::{Action, CommandError, Ledger, Outcome, Party, Rotation, Waiting, Write};
@@ -48,20 +48,5 @@ impl Ledger {
         }
         let (id, action) = (self.new_id(write.token_hash), write.action.clone().into());
         self.add_request(Waiting::Order(Order { id, action }), Party::Operator, tables)
-    }
-
-    /// Whether only protocol version 5 makes this act of the operator's safe, and that is not
-    /// active. The earlier rules are frozen, so it is the API that turns such an act away.
-    pub fn awaits_version_5(&self, action: &Action) -> bool {
-        match action {
-            _ if self.has(Fork::TwoOfficers) => false,
-            _ if self.is_order(action) => true,
-            Action::RotateToken(Party::Bank(_), _) => {
-                !self.has_approver() && !self.genesis_config.single_officer
-            }
-            Action::SetHoldTime(new) => self.outlasts(**new),
-            Action::Amend(new) => self.outlasts(new.hold_time),
-            _ => false,
-        }
     }
 }

@@ -146,9 +146,10 @@ impl Ledger {
         if is_doubted { Err(self.review_refusal()) } else { Ok(()) }
     }
 
-    /// What a builder is told, if the ledger is closed and its frozen rules would still open a block.
+    /// What a builder is told, if no block may open and the frozen rules would still open one.
     pub fn reply_while_closed(&self) -> Option<Extended> {
-        (self.is_closed() && !self.has(Fork::ReviewOpensNoBlock)).then(|| Extended {
+        let is_closed = self.is_closed() && !self.has(Fork::ReviewOpensNoBlock);
+        (is_closed || self.awaits_activation()).then(|| Extended {
             answers: Vec::new(),
             stopped: Some(Stopped::ClosedForReview),
             sources_version: self.book.changes.version(),

@@ -52,7 +52,7 @@ impl Ledger {
     }
 
     /// Until the approver has a token of its own, whoever ran `init` can be both officers.
-    fn has_two_officers(&self) -> bool {
+    pub(super) fn has_two_officers(&self) -> bool {
         self.tokens.iter().any(|(hash, it)| *it == Party::Approver && !self.is_first_token(hash))
     }
 
@@ -104,7 +104,10 @@ impl Ledger {
             (_, false) => Some("The approver has yet to replace the token that `init` made"),
             _ => None,
         };
-        let notes = [approver.map(str::to_owned), banks, self.first_keys_note()];
+        let version = self.awaits_own_keys().then(|| {
+            "Protocol version 6 waits for two officers, and for every participant's own key".into()
+        });
+        let notes = [approver.map(str::to_owned), banks, self.first_keys_note(), version];
         notes.into_iter().flatten().reduce(|a, b| format!("{a}. {b}"))
     }
 

@@ -60,6 +60,9 @@ async fn state<T: serde::Serialize>(
 ) -> Result<Result<(), Refusal>, CallError> {
     replica.barrier().await?;
     match replica.read(|ledger, _| check(ledger, &signed)) {
+        Ok(Novelty::New) if replica.read(|ledger, _| ledger.awaits_activation()) => {
+            Ok(Err(Refusal::NotActivated))
+        }
         Ok(Novelty::New) => replica
             .submit(command(Box::new(signed.into())).into())
             .await

@@ -6,13 +6,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     time::Duration,
 };
 
 use futures::future::join_all;
 use kestrel_net::{CallError, Net};
 use kestrel_protocol::{
-    Call, Role, VERSION,
+    Call, Role,
     activation::{Activate, GetSupport, KnownVersion, RequireVersion},
 };
 
@@ -40,15 +41,20 @@ pub enum Error {
     Unfinished(Role, CallError),
 }
 
-/// `active` is the ledger's version. Nodes that are named as `gone` need not answer, but count if
-/// they do.
-pub async fn activate(net: &Net, active: u32, gone: &BTreeSet<String>) -> Result<Activated, Error> {
+/// `versions` go from the ledger's active one to the highest that it can take. Nodes that are named as
+/// `gone` need not answer, but count if they do.
+pub async fn activate(
+    net: &Net,
+    versions: RangeInclusive<u32>,
+    gone: &BTreeSet<String>,
+) -> Result<Activated, Error> {
+    let (active, highest) = versions.into_inner();
     if let Some(name) = gone.iter().find(|name| net.topology().node(name).is_none()) {
         return Err(Error::UnknownNode(name.clone()));
     }
     let (supported, missing) = ask_all(net, &GetSupport {}, gone).await;
     let newest = || supported.values().map(|support| support.newest);
-    let target = newest().fold(VERSION, u32::min).max(active);
+    let target = newest().fold(highest, u32::min).max(active);
     let version = KnownVersion::try_from(target).expect("this replica runs the active version");
     if target > active {
         missing?;

@@ -220,7 +220,13 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
         // The other roles wait for these two, so naming them as well would mislead.
         return missing;
     }
-    if of(Role::Ledger).any(|node| node.leads() && node.details.contains_key("closedForReview")) {
+    let leader_has = |key| of(Role::Ledger).any(|it| it.leads() && it.details.contains_key(key));
+    if leader_has("awaitsActivation") {
+        let activation = "`kestrel operator activate`, since this release serves nothing below \
+                          protocol version 5";
+        missing.push(activation.into());
+    }
+    if leader_has("closedForReview") {
         let review = "the operator to review the restored cash, banks, days, tokens and freezes, and then to run \
                       `kestrel operator reopen`";
         missing.push(review.into());

@@ -17,6 +17,7 @@ use crate::{
     client::Client,
     deploy::{Folder, bootstrap},
     devnet::{
+        activation,
         children::{Children, Exit},
         demo, deputies, faults, layout,
         settings::{Flags, Settings},
@@ -106,6 +107,7 @@ async fn supervise(
             bail!("{} could not start ({how}). The end of {}:\n{tail}", node.name, node.log_file().display());
         }
     }
+    activation::leave_old_version(&client).await?;
     if let Some(any) = settings.deputies {
         deputies::give_first_mandates(&client.cluster, any).await?;
     }

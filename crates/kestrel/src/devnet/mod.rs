@@ -1,5 +1,6 @@
 //! The parts of `kestrel devnet`.
 
+pub mod activation;
 pub mod children;
 pub mod demo;
 pub mod deputies;

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use alloy_primitives::{Address, U64};
+use alloy_primitives::{Address, B256, U64};
 use kestrel::wallet::DEV_KEYS;
 use kestrel_net::files;
 use kestrel_node::minimum_version;
@@ -10,6 +10,7 @@ use kestrel_protocol::{Role, VERSION};
 use serde_json::{Value, json};
 
 use crate::{
+    banking::field,
     following::ONE_OF_EACH,
     harness::{Devnet, eventually, pay},
     upgrading::{ask, start_on_fixture},
@@ -28,6 +29,25 @@ pub async fn activate(net: &Devnet, flags: &[&str]) {
     eventually("a block of the newest version", has_moved).await;
 }
 
+/// What version 6 asks of a chain from before release 0.4.0. The new approver's token is in `second`.
+pub async fn register_own_keys(net: &Devnet) {
+    if files::read_genesis(&net.client.cluster.genesis).unwrap().single_officer {
+        return;
+    }
+    let ok = async |line: &str| net.run(&Vec::from_iter(line.split(' '))).await.succeeded();
+    let said = ok("operator activate").await;
+    assert!(said.contains("version 5 is active") && said.contains("version 6 waits"), "{said}");
+    fs::remove_file(net.home().join("second")).ok();
+    ok("operator appoint approver --new-token-file second --secrets .kestrel").await;
+    assert!(ok("operator activate").await.contains("version 5 is active"));
+    for (name, key) in files::read_genesis(&net.client.cluster.genesis).unwrap().confirmers {
+        let asked =
+            ok(&format!("operator set-confirmer {name} {} --unchecked", B256::from(key))).await;
+        ok(&format!("operator approve {} --token-file second --unchecked", field(&asked, "id")))
+            .await;
+    }
+}
+
 async fn version_of_a_new_block(net: &Devnet) -> u32 {
     pay(&net.client, DEV_KEYS[0], Address::repeat_byte(9)).await;
     let number: U64 = net.client.rpc("eth_blockNumber", json!([])).await.unwrap();
@@ -38,11 +58,12 @@ async fn version_of_a_new_block(net: &Devnet) -> u32 {
 #[tokio::test]
 async fn activation_waits_for_every_node_that_is_not_named_as_gone() {
     let mut net = start_on_fixture(FIXTURE).await;
+    register_own_keys(&net).await;
     net.kill("prover-2").await;
     net.run(ACTIVATE).await.failed_naming(&["prover-2", "--gone"]);
     net.run(&[ACTIVATE, &["--gone", "porver-2"]].concat()).await.failed_naming(&["porver-2"]);
     let status = net.status().await;
-    assert_eq!(status["protocolVersion"], 3);
+    assert_eq!(status["protocolVersion"], 5);
     assert_eq!(
         status["upgrade"],
         json!({ "protocolVersion": VERSION, "waitingFor": ["prover-2"] })
@@ -51,8 +72,8 @@ async fn activation_waits_for_every_node_that_is_not_named_as_gone() {
     activate(&net, &["--gone", "prover-2"]).await;
     for node in &net.client.cluster.nodes {
         let promise = files::read_json::<Value>(&node.data_dir.join(minimum_version::FILE)).ok();
-        let expected = (node.name != "prover-2").then(|| json!({ "protocolVersion": VERSION }));
-        assert_eq!(promise, expected, "{}", node.name);
+        let expected = if node.name == "prover-2" { 5 } else { VERSION };
+        assert_eq!(promise, Some(json!({ "protocolVersion": expected })), "{}", node.name);
     }
     // With nothing left to activate, nobody is waited for.
     activate(&net, &[]).await;
@@ -63,6 +84,7 @@ async fn activation_waits_for_every_node_that_is_not_named_as_gone() {
 #[tokio::test]
 async fn an_activation_that_loses_both_leaders_is_finished_by_the_next_and_outlasts_a_stop() {
     let mut net = start_on_fixture(FIXTURE).await;
+    register_own_keys(&net).await;
     let leaders = [net.leader(Role::Log).await, net.leader(Role::Ledger).await];
     // The attempt waits for this node at each step, so it is still going on when the leaders die.
     net.signal("prover-2", nix::sys::signal::Signal::SIGSTOP);
@@ -70,7 +92,10 @@ async fn an_activation_that_loses_both_leaders_is_finished_by_the_next_and_outla
         (net.home().to_owned(), net.node("rpc-1").data_dir.join(minimum_version::FILE));
     let first = [ACTIVATE, &["--gone", "prover-2"]].concat();
     let interrupt = async {
-        eventually("the first promise", async || promise.exists().then_some(())).await;
+        eventually("the first promise", async || {
+            (files::read_json::<Value>(&promise).ok()?["protocolVersion"] == VERSION).then_some(())
+        })
+        .await;
         for name in leaders.iter().map(String::as_str).chain(["prover-2"]) {
             net.kill(name).await;
             net.restart(name);

@@ -2,14 +2,15 @@
 
 use std::{fs, path::PathBuf};
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, B256};
+use kestrel::{client::Client, wallet::DEV_KEYS};
 use kestrel_node::cluster::Cluster;
-use kestrel_protocol::Role;
+use kestrel_protocol::{Role, SecretKey};
 use tokio::process::Child;
 
 use crate::{
     banking::field,
-    harness::{Ran, eventually, kestrel},
+    harness::{Ran, coins, eventually, kestrel, outcome},
     hosts::{Hosts, REPLICAS, WORKERS},
 };
 
@@ -171,7 +172,7 @@ async fn a_second_restore_takes_what_the_first_carried_over() {
 #[tokio::test]
 async fn a_freeze_is_not_carried_over_to_a_bank_that_was_admitted_again() {
     let admit = async |hosts: &Hosts, name: &str, byte| {
-        let hash = alloy_primitives::B256::repeat_byte(byte).to_string();
+        let hash = B256::repeat_byte(byte).to_string();
         hosts.run_as_both(&["operator", "add-bank", name, "--token-hash", &hash]).await.succeeded();
     };
     let (hosts, cluster, mut nodes) = first_review(async |hosts| {
@@ -194,7 +195,7 @@ async fn a_freeze_is_not_carried_over_to_a_bank_that_was_admitted_again() {
 
 #[tokio::test]
 async fn a_token_that_the_officers_replaced_for_a_bank_of_the_lost_history_stays_ended() {
-    let [leaked, new] = [1, 2].map(|byte| alloy_primitives::B256::repeat_byte(byte).to_string());
+    let [leaked, new] = [1, 2].map(|byte| B256::repeat_byte(byte).to_string());
     let lose = async |hosts: &Hosts| {
         for (act, hash) in [("add-bank", &leaked), ("rotate-token", &new)] {
             hosts.run_as_both(&["operator", act, "oak", "--token-hash", hash]).await.succeeded();
@@ -234,7 +235,7 @@ async fn a_refused_blocking_of_a_new_account_for_fees_counts_for_nothing() {
 #[tokio::test]
 async fn a_bank_that_was_admitted_and_frozen_after_the_backup_is_frozen_when_it_is_admitted_again()
 {
-    let hash = alloy_primitives::B256::repeat_byte(1).to_string();
+    let hash = B256::repeat_byte(1).to_string();
     let admit = ["operator", "add-bank", "oak", "--token-hash", &hash];
     let lose = async |hosts: &Hosts| {
         hosts.run_as_both(&admit).await.succeeded();
@@ -252,7 +253,7 @@ async fn a_bank_that_was_admitted_and_frozen_after_the_backup_is_frozen_when_it_
 }
 
 fn with_hash(act: &str, byte: u8) -> String {
-    format!("operator {act} --token-hash {}", alloy_primitives::B256::repeat_byte(byte))
+    format!("operator {act} --token-hash {}", B256::repeat_byte(byte))
 }
 
 async fn run_as_both(hosts: &Hosts, line: &str) {
@@ -338,9 +339,8 @@ async fn what_the_backup_has_is_not_carried_over() {
     .await;
 }
 
-/// A known bug: nothing that survives shows the replacement, or that the archive lacks it.
+/// Nothing that survives shows the replacement, or that the archive lacks it.
 #[tokio::test]
-#[should_panic(expected = "a token that had been replaced works again")]
 async fn a_restore_revives_no_token_that_was_replaced_while_the_archive_was_away() {
     let (hosts, cluster, mut nodes) = start().await;
     run_as_both(&hosts, "operator rotate-token bank-01 --new-token-file leaked").await;
@@ -355,7 +355,9 @@ async fn a_restore_revives_no_token_that_was_replaced_while_the_archive_was_away
         fs::write(&folder, "").ok()
     };
     eventually("a file in the folder's place", replace).await;
-    run(&hosts, "bank --token-file leaked rotate-token --new-token-file new").await.succeeded();
+    let replaced = run(&hosts, "bank --token-file leaked rotate-token --new-token-file new").await;
+    replaced.failed_naming(&["has applied", "not_archived", "--command-id"]);
+    run(&hosts, "bank --token-file new balance").await.succeeded();
     Hosts::kill(&mut nodes).await;
     fs::remove_file(&folder).unwrap();
     fs::rename(&aside, &folder).unwrap();
@@ -365,7 +367,101 @@ async fn a_restore_revives_no_token_that_was_replaced_while_the_archive_was_away
     eventually("the review", acts).await;
     run(&hosts, "operator reopen").await.succeeded();
     run(&hosts, "bank --token-file new balance").await.failed_naming(&["unauthenticated"]);
-    let spent = run(&hosts, "bank --token-file leaked transfer 1 --to bank-02").await;
+    let allocate =
+        |token| format!("bank --token-file {token} allocate 1 --to bank-02 --drawer any");
+    let spent = run(&hosts, &allocate("leaked")).await;
     assert_ne!(spent.code, Some(0), "a token that had been replaced works again");
-    spent.failed_naming(&["unauthenticated"]);
+    spent.failed_naming(&["bank_in_review"]);
+
+    run_as_both(&hosts, "operator rotate-token bank-01 --new-token-file new").await;
+    run(&hosts, &allocate("leaked")).await.failed_naming(&["unauthenticated"]);
+    run(&hosts, "bank --token-file new rejoin").await.succeeded();
+    run(&hosts, &allocate("new")).await.succeeded();
+}
+
+/// An accepted allocation of 10 from bank-01 to bank-02.
+async fn allocate(hosts: &Hosts) -> String {
+    let made = run(hosts, "bank --as bank-01 allocate 10 --to bank-02 --drawer any").await;
+    let id = field(&made.succeeded(), "id").to_owned();
+    run(hosts, &format!("bank --as bank-02 accept {id}")).await.succeeded();
+    id
+}
+
+#[tokio::test]
+async fn what_banks_took_back_stays_so_and_what_wallets_drew_can_be_drawn_again() {
+    let mut ids = Vec::new();
+    let (hosts, cluster, _nodes) = first_review(async |hosts| {
+        for _ in 0..5 {
+            ids.push(allocate(hosts).await);
+        }
+        let bank =
+            async |bank, line: String| run(hosts, &format!("bank --as bank-0{bank} {line}")).await;
+        let deposit = bank(1, format!("deposit 10 --wallet {}", wallet(2))).await.succeeded();
+        ids.push(field(&deposit, "id").to_owned());
+        let [revoked, reduced, unaccepted, accepted, spent, deposit] = &ids[..] else {
+            unreachable!()
+        };
+        bank(1, format!("reduce {reduced} 1")).await.succeeded();
+        fs::remove_dir_all(hosts.home().join("monday")).unwrap();
+        run(hosts, "backup monday").await.succeeded();
+
+        let client = Client::new(Cluster::read(&hosts.home().join("deployment")).unwrap()).unwrap();
+        for (key, id, amount) in [(DEV_KEYS[0], reduced, 4), (DEV_KEYS[1], spent, 10)] {
+            let sent = client.withdraw(key, id.parse().unwrap(), "bank-02", coins(amount)).await;
+            assert_eq!(outcome(&client, sent.unwrap().0).await.status, "finalized");
+        }
+        for (by, line) in [
+            (1, format!("revoke {revoked}")),
+            (1, format!("cancel-deposit {deposit}")),
+            (1, format!("reduce {reduced} 2 --command-id twice")),
+            (1, format!("reduce {reduced} 2 --command-id twice")),
+            (2, format!("withdraw-acceptance {unaccepted}")),
+            (2, format!("withdraw-acceptance {accepted}")),
+            (2, format!("accept {accepted}")),
+        ] {
+            bank(by, line).await.succeeded();
+        }
+        bank(1, format!("reduce {accepted} 11")).await.failed_naming(&["allocation_insufficient"]);
+        bank(1, format!("revoke {spent}")).await.failed_naming(&["allocation_spent"]);
+        bank(2, format!("revoke {accepted}")).await.failed_naming(&["forbidden"]);
+        None
+    })
+    .await;
+    run(&hosts, "operator reopen").await.succeeded();
+    for bank in ["bank-01", "bank-02"] {
+        run_as_both(&hosts, &format!("bank --as {bank} rejoin")).await;
+    }
+    let expected =
+        [("revoked", "0"), ("live", "7"), ("offered", "10"), ("live", "10"), ("live", "10")];
+    for (id, expected) in ids.iter().zip(expected) {
+        let shown = run(&hosts, &format!("bank --as bank-01 allocation {id}")).await.succeeded();
+        assert_eq!((field(&shown, "state"), field(&shown, "amount")), expected);
+    }
+    let deposit = run(&hosts, &format!("bank --as bank-01 show-deposit {}", ids[5])).await;
+    assert_eq!(field(&deposit.succeeded(), "state"), "cancelled");
+    let (client, revoked) = (Client::new(cluster).unwrap(), ids[0].parse().unwrap());
+    let send = async || client.withdraw(DEV_KEYS[2], revoked, "bank-02", coins(10)).await.ok();
+    let drawn = outcome(&client, eventually("a send", send).await.0).await;
+    assert_eq!(drawn.reason.as_deref(), Some("allocation_revoked"));
+}
+
+#[tokio::test]
+async fn a_confirmer_stays_removed_if_both_officers_had_removed_it() {
+    let (hosts, _, _nodes) = first_review(async |hosts| {
+        for (name, seed) in [("birch", 1), ("cedar", 2)] {
+            let key = B256::from(SecretKey::from(B256::repeat_byte(seed)).public());
+            let asked =
+                run(hosts, &format!("operator set-confirmer {name} {key} --unchecked")).await;
+            hosts.approve(&asked, &["--unchecked"]).await.succeeded();
+        }
+        fs::remove_dir_all(hosts.home().join("monday")).unwrap();
+        run(hosts, "backup monday").await.succeeded();
+        run_as_both(hosts, "operator remove-confirmer birch").await;
+        run(hosts, "operator remove-confirmer cedar").await.succeeded();
+        None
+    })
+    .await;
+    run(&hosts, "operator reopen").await.succeeded();
+    let listed = run(&hosts, "operator confirmers").await.succeeded();
+    assert!(!listed.contains("birch") && listed.contains("cedar"), "{listed}");
 }

@@ -5,7 +5,7 @@ use kestrel::wallet::DEV_KEYS;
 use serde_json::Value;
 
 use crate::{
-    activating::activate,
+    activating::{activate, register_own_keys},
     banking::{field, json, run},
     harness::{Devnet, coins, outcome},
     restoring::restore,
@@ -59,10 +59,9 @@ async fn a_restore_keeps_the_days_in_its_backup_and_a_day_that_it_undid_is_close
 async fn a_chain_from_release_0_1_closes_its_whole_past_and_gets_a_currency_and_an_approver() {
     let net = start_on_fixture("0.1.0").await;
     let ok = async |line: &str| run(&net, line).await.succeeded();
-    run(&net, "operator close-day 2020-01-01").await.failed_naming(&["not_activated"]);
+    register_own_keys(&net).await;
     activate(&net, &[]).await;
     ok("operator set-currency EUR").await;
-    ok("operator appoint approver --new-token-file second --secrets .kestrel").await;
     let request = ok("operator pay-in bank-02 5").await;
     ok(&format!("operator approve {} --token-file second", field(&request, "id"))).await;
     ok("operator close-day 2020-01-01").await;

@@ -12,18 +12,7 @@ use crate::{
     banking::field,
     harness::{Devnet, eventually, kestrel},
     hosts::{Hosts, REPLICAS, WORKERS},
-    upgrading::{restore_unreviewed, start_on_fixture},
 };
-
-#[tokio::test]
-async fn reopen_refuses_a_backup_from_before_version_5_until_that_is_active() {
-    let mut net = start_on_fixture("0.3.0-in-flight").await;
-    restore_unreviewed(&mut net).await;
-    net.run(&["operator", "reopen"]).await.failed_naming(&["operator activate", "--keep-version"]);
-    let activate = async || net.run(&["operator", "activate"]).await.code.filter(|it| *it == 0);
-    eventually("the activation", activate).await;
-    net.run(&["operator", "reopen", "--without-archive"]).await.succeeded();
-}
 
 #[tokio::test]
 async fn reopen_refuses_while_nothing_shows_which_tokens_were_replaced() {

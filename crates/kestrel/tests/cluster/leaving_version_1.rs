@@ -1,5 +1,5 @@
 //! A chain that was killed under protocol version 1, with blocks and holds in flight, moves to
-//! version 3 by itself, and on from there when the operator says so. So does its backup.
+//! version 5 when its devnet starts, and on from there when the operator says so. So does its backup.
 
 use std::{fs, time::Duration};
 
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::{
-    activating::activate,
+    activating::{activate, register_own_keys},
     auditing::chain_with_history,
     following::{ONE_OF_EACH, pay_until_saved},
     forging::append,
@@ -31,7 +31,7 @@ struct InFlight {
     /// Accepted by its recipient only after a withdrawal from it was refused for good.
     accepted_late: B256,
     open: Vec<Outcome>,
-    /// The active protocol version. Chains of earlier ones move to version 3 by themselves.
+    /// The active protocol version. A devnet leaves any before 5 by itself.
     #[serde(default)]
     version: u64,
 }
@@ -78,7 +78,9 @@ pub async fn assert_goes_on_with_holds(net: &Devnet, may_last: bool) {
     assert_eq!(outcome(client, later).await.status, "finalized");
     let nonce = json!([refused.sender, "latest"]);
     assert_eq!(client.rpc::<U64>("eth_getTransactionCount", nonce).await.unwrap(), U64::ZERO);
-    assert_eq!(net.status().await["protocolVersion"], version.max(3));
+    let active = net.status().await["protocolVersion"].as_u64().unwrap();
+    assert!(if version < 5 { active >= 5 } else { active == version }, "{active}");
+    register_own_keys(net).await;
     activate(net, &[]).await;
     let first = outcome(client, refused.hash).await;
     assert_eq!(first.reason.as_deref(), Some("allocation_not_accepted"));

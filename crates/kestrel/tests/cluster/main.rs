@@ -29,6 +29,7 @@ mod hosts;
 mod initializing;
 mod injecting;
 mod keeping_time;
+mod leaving_old_deployments;
 mod leaving_version_1;
 mod leaving_version_2;
 mod leaving_version_3;

@@ -1,16 +1,12 @@
 //! Every client can tell that the chain was restored, and access stays shut until it is reviewed.
 
-use std::{
-    fs,
-    time::{Duration, Instant},
-};
+use std::{fs, time::Duration};
 
 use alloy_primitives::{Address, U64};
 use kestrel::{
     client::{Client, ClientError},
     wallet::DEV_KEYS,
 };
-use kestrel_ledger::{backup::UPLOAD_WAIT, rules::token_hash};
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{Role, ledger::GetReview};
 use serde_json::{Value, json};
@@ -85,23 +81,9 @@ pub async fn until_ended(call: impl AsyncFn() -> Result<Value, Value>) {
     .await;
 }
 
-/// Replaces the first bank's token. The answer alone must make that outlive a disaster, unless it took
-/// so long that the ledger may have given up on the upload. That case is a known issue.
+/// Replaces the first bank's token. The answer alone must make that outlive a disaster.
 pub async fn rotate_leaked_token(net: &Devnet) {
-    let began = Instant::now();
     net.run(&ROTATE).await.succeeded();
-    if began.elapsed() < UPLOAD_WAIT {
-        return;
-    }
-    let hash = token_hash(fs::read_to_string(net.home().join("token")).unwrap().trim());
-    eventually("the archive have the rotation", async || {
-        let files = crate::archiving::files_under(&net.home().join(".kestrel/archive"));
-        let under = |folder| files.iter().filter(move |it| it.to_str().unwrap().contains(folder));
-        under("/ledger/snapshots/").next()?;
-        let mut pieces = under("/ledger/entries/").flat_map(fs::read);
-        pieces.find(|piece| piece.windows(32).any(|it| *it == hash[..]))
-    })
-    .await;
 }
 
 async fn until_rpc_nodes_have(net: &Devnet, generation: u64) {

@@ -122,19 +122,20 @@ pub async fn start_on_fixture(name: &str) -> Devnet {
 }
 
 /// Destroys every data folder, and starts again from the fixture's backup.
-pub async fn restore_unreviewed(net: &mut Devnet) {
+pub async fn restore_everything(net: &mut Devnet) {
+    restore_folders(net).await;
+    net.resume(&[]).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+}
+
+/// As [`restore_everything`], but it starts no node.
+pub async fn restore_folders(net: &mut Devnet) {
     net.stop().await;
     net.client.cluster.nodes.iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
     for name in ["log-1", "ledger-1"] {
         let config = net.node(name).config.to_str().unwrap();
         net.run(&["restore", "backup", "--config", config]).await.succeeded();
     }
-    net.resume(&[]).await;
-}
-
-pub async fn restore_everything(net: &mut Devnet) {
-    restore_unreviewed(net).await;
-    net.run(&["operator", "reopen", "--keep-version"]).await.succeeded();
 }
 
 #[tokio::test]

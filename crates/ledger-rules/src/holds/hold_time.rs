@@ -72,11 +72,6 @@ impl Ledger {
         if floor_ms > self.schedule.newest().params.floor_ms() { 2 * floor_ms } else { 0 }
     }
 
-    /// Whether a block that has yet to commit needs a longer time than `new`.
-    pub(crate) fn outlasts(&self, new: NewHoldTime) -> bool {
-        new.usual_ms.is_some_and(|ms| ms < 2 * self.schedule.longest_floor_ms(self.head.number))
-    }
-
     pub(super) fn double_hold_time(&mut self, tables: &mut dyn Tables) {
         if self.has(Fork::HoldTimeDoubles) {
             let HoldTime { present_ms, cap_ms, .. } = self.hold_time();

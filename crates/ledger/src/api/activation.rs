@@ -2,6 +2,7 @@
 
 use jsonrpsee::types::Params;
 use kestrel_node::activation::{Activated, activate};
+use kestrel_protocol::{Fork, VERSION};
 use serde_json::json;
 
 use super::{
@@ -31,15 +32,23 @@ impl Api {
         if let Some(bank) = banks.first().filter(|_| !may_lock_out) {
             let problem = format!(
                 "banks that still have the token that `init` made could then not even revoke: {}, \
-                 such as {bank}. Have them replace it first, or accept that (`--lock-out-banks`)",
+                 such as {bank}. Have them replace it under the earlier release, or accept that \
+                 (`--lock-out-banks`)",
                 banks.len()
             );
             return Err(Error::invalid("lockOutBanks", problem));
         }
 
-        let before = self.replica.read(|ledger, _| ledger.heartbeat().active_version);
-        let Activated { version, outdated } = activate(&self.net, before, &gone).await?;
+        let (before, awaits_keys) =
+            self.replica.read(|it, _| (it.heartbeat().active_version, it.awaits_own_keys()));
+        let highest = if awaits_keys { Fork::OwnKeys.first_version() - 1 } else { VERSION };
+        let Activated { version, outdated } = activate(&self.net, before..=highest, &gone).await?;
         tracing::info!(before, version, ?gone, "the operator has activated a protocol version");
-        Ok(render(&json!({ "protocolVersion": Quantity(version.into()), "outdated": outdated })))
+        let mut reply =
+            json!({ "protocolVersion": Quantity(version.into()), "outdated": outdated });
+        if awaits_keys {
+            reply["awaitsOwnKeys"] = json!(self.replica.read(|ledger, _| ledger.officers_note()));
+        }
+        Ok(render(&reply))
     }
 }

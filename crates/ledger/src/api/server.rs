@@ -52,6 +52,8 @@ pub struct Credential(pub B256);
 pub struct Holder {
     pub party: Party,
     pub may_write: bool,
+    /// The ledger did, when this was read.
+    pub awaits_activation: bool,
 }
 
 /// The API, as one call sees it.
@@ -251,7 +253,11 @@ impl Api {
             if let Party::Bank(bank) = party {
                 ledger.check_may_read(bank)?;
             }
-            Ok(Holder { party, may_write: writer.is_some() })
+            Ok(Holder {
+                party,
+                may_write: writer.is_some(),
+                awaits_activation: ledger.awaits_activation(),
+            })
         })
     }
 

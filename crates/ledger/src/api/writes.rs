@@ -37,8 +37,9 @@ impl Api {
             method.allows(party) || party == Party::Approver && method.allows(Party::Operator)
         };
         // Only a refusal needs this replica to be up to date.
-        let party = match self.likely_holder(credential) {
-            Ok(Holder { party, may_write: true }) if method.allows(party) => party,
+        let likely = self.likely_holder(credential).ok();
+        let party = match likely {
+            Some(Holder { party, may_write: true, .. }) if method.allows(party) => party,
             _ => match self.admit_writer(credential, is_passed_on).await {
                 admitted if method.is_for_banks_in_review() => {
                     self.despite_review(admitted, credential)?
@@ -65,12 +66,14 @@ impl Api {
         if party.is_officer() {
             self.check_pass(&write, pass).await?;
         }
-        if party == Party::Operator {
-            self.check_safe(&write).await?;
+        let ends_own_token = matches!(write.action, Action::RotateOwnToken(_));
+        let only_restricts =
+            write.action.only_restricts() || (ends_own_token && party.is_officer());
+        if !only_restricts && likely.is_none_or(|it| it.awaits_activation) {
+            self.check_activated(&write).await?;
         }
         // Repeats are not rationed, so they must not cause uploads.
         let is_new_act = write.is_privileged() && !write.is_repeat(&self.replica.view());
-        let ends_own_token = matches!(write.action, Action::RotateOwnToken(_));
         let done = self.write(write, forced_s).await;
         let has_ended_token = match done {
             Ok(Done::Takeover(_, stage)) => stage == Stage::Settled || ends_own_token,
@@ -102,11 +105,9 @@ impl Api {
     }
 
     /// A repeat passes, since it only fetches its first result.
-    async fn check_safe(&self, write: &Write) -> Result<(), Error> {
-        let must_wait = || {
-            self.replica
-                .read(|it, tables| it.awaits_version_5(&write.action) && !write.is_repeat(tables))
-        };
+    async fn check_activated(&self, write: &Write) -> Result<(), Error> {
+        let must_wait =
+            || self.replica.read(|it, tables| it.awaits_activation() && !write.is_repeat(tables));
         if must_wait() {
             self.replica.barrier().await?;
             if must_wait() {

@@ -181,6 +181,21 @@ struct Found {
 }
 
 impl Found {
+    /// Adds a history's record, and the commands after it unless that record is known to be its last.
+    fn add(&mut self, mut record: Record, unjudged: Option<Vec<Lost>>) {
+        self.tokens.extend(record.tokens.clone());
+        let retired = std::mem::take(&mut record.retired).into_iter();
+        self.ended_tokens.extend(retired.map(|(hash, party)| Restriction::EndToken(party, hash)));
+        self.ended_tokens.extend(record.has_approver().then_some(HAS_APPROVER));
+        let mut decisions = std::mem::take(&mut record.decisions);
+        if let Some(commands) = unjudged {
+            // What is missing may have taken back a lifting.
+            decisions.retain(|_, it| it.restricts);
+            self.unjudged.push((commands, record));
+        }
+        self.decisions.push(decisions);
+    }
+
     fn lacking_in(&self, own: &Record) -> Vec<Restriction> {
         let mut all = record::standing(&self.decisions, own.has_lost());
         all.extend(&self.ended_tokens);
@@ -256,18 +271,9 @@ impl Search<'_> {
         let found = &mut self.found;
         let edits = asked.taken_back(&self.open, &record.allocations, reached >= end);
         edits.for_each(|edit| found.edits.add(edit));
-        found.tokens.extend(record.tokens.clone());
-        let retired = std::mem::take(&mut record.retired).into_iter();
-        found.ended_tokens.extend(retired.map(|(hash, party)| Restriction::EndToken(party, hash)));
-        found.ended_tokens.extend(record.has_approver().then_some(HAS_APPROVER));
-        let mut decisions = std::mem::take(&mut record.decisions);
         commands.retain(|(last, _)| *last > reached);
-        if has_gap || !commands.is_empty() {
-            // What is missing may have taken back a lifting.
-            decisions.retain(|_, it| it.restricts);
-            found.unjudged.push((commands.into_iter().map(|(_, it)| it).collect(), record));
-        }
-        found.decisions.push(decisions);
+        let is_whole = !has_gap && commands.is_empty();
+        found.add(record, (!is_whole).then(|| commands.into_iter().map(|(_, it)| it).collect()));
         Ok(())
     }
 
@@ -342,5 +348,33 @@ fn acts_in(command: Command, is_wanted: impl Fn(&Write) -> bool) -> Vec<Lost> {
         }
         Command::CarryOver(it) => it.restrictions.iter().copied().map(Lost::CarriedOver).collect(),
         _ => Vec::new(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rules::Registry;
+
+    fn record(tokens: &[(u8, Party)]) -> Record {
+        let tokens = tokens.iter().map(|&(byte, party)| (B256::repeat_byte(byte), (party, None)));
+        let (retired, acts, decisions, allocations) = Default::default();
+        let registry = Registry::default().into();
+        Record { registry, tokens: tokens.collect(), retired, acts, decisions, allocations }
+    }
+
+    /// The first lost history installed token 2. The second has lost its snapshot, so its record is that
+    /// of genesis, and its entries replace whichever token it had.
+    #[test]
+    fn a_token_that_a_history_with_no_snapshot_ended_cannot_be_installed_again() {
+        let genesis = || record(&[(1, Party::Builder)]);
+        let action = Action::RotateToken(Party::Builder, B256::repeat_byte(3));
+        let (party, token_hash, command_id) = (Party::Operator, B256::ZERO, "lost".into());
+        let commands = vec![Lost::Write(Write { party, token_hash, command_id, action }.into())];
+        let mut found = Found::default();
+        found.add(record(&[(2, Party::Builder)]), None);
+        found.add(genesis(), Some(commands));
+        let ended = Restriction::EndToken(Party::Builder, B256::repeat_byte(2));
+        assert!(found.lacking_in(&genesis()).contains(&ended));
     }
 }

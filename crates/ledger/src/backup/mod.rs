@@ -33,7 +33,6 @@ use kestrel_raft::Replica;
 use kestrel_retention::Lineage;
 pub(crate) use lost_acts::carry_over;
 pub use restore::{LAST_BLOCKS, Picker, Source, Summary};
-pub use rounds::UPLOAD_WAIT;
 pub(crate) use rounds::await_upload;
 pub use snapshots::Snapshot;
 pub(crate) use upload::keep_current;

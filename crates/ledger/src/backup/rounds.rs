@@ -16,7 +16,7 @@ use tokio::{
 use crate::rules::Ledger;
 
 /// A leak must be easy to end while the archive is away, so no answer waits longer than this.
-pub const UPLOAD_WAIT: Duration = Duration::from_secs(3);
+const UPLOAD_WAIT: Duration = Duration::from_secs(3);
 
 /// Returns whether the archive has all that this replica had applied.
 #[must_use]

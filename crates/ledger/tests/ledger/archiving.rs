@@ -5,17 +5,17 @@ use std::{fs, path::PathBuf, process::Command, time::Duration};
 use alloy_primitives::B256;
 use futures::future::join_all;
 use kestrel_archive::{Location, Retention, Settings};
-use kestrel_ledger::{backup::UPLOAD_WAIT, rules::token_hash};
+use kestrel_ledger::rules::token_hash;
 use kestrel_protocol::{
     Role,
     ledger::{ReclaimToken, Verdict},
 };
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     group::{Group, TIMEOUT, offer, request, until},
-    one_officer::replace_token,
+    one_officer::attempt,
     sockets::{call, next, subscribe},
     world::leg,
 };
@@ -337,19 +337,21 @@ async fn replacements_are_archived(are_by_certificate: bool) {
     }
     let (mut token, mut checked) = ("alder".to_owned(), 0);
     while checked < 10 {
-        let (new, asked) = (format!("{token}'"), Instant::now());
-        assert!(new.len() < 30, "most answers are late");
-        match are_by_certificate {
-            true => ledger.call(&ReclaimToken(token_hash(&new)), TIMEOUT).await.unwrap(),
-            false => replace_token(&group, &token, &new).await,
-        }
+        let new = format!("{token}'");
+        assert!(new.len() < 30, "most answers are errors");
+        let hash = token_hash(&new);
+        let is_answered = match are_by_certificate {
+            true => ledger.call(&ReclaimToken(hash), TIMEOUT).await.is_ok(),
+            false => {
+                attempt(&group, &token, "rotateOwnToken", &json!({ "tokenHash": hash })).await
+                    == "done"
+            }
+        };
         token = new;
-        // A replica that has waited this long answers all the same.
-        if asked.elapsed() < UPLOAD_WAIT {
+        if is_answered {
             checked += 1;
             // A new history's first snapshot may have it, and then no piece does.
-            let pieces = stored("/entries/").chain(stored("/snapshots/"));
-            let (mut pieces, hash) = (pieces.flat_map(fs::read), token_hash(&token));
+            let mut pieces = stored("/entries/").chain(stored("/snapshots/")).flat_map(fs::read);
             assert!(
                 pieces.any(|it| it.windows(32).any(|it| *it == hash[..])),
                 "the archive lacks it"

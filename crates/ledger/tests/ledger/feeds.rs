@@ -49,7 +49,7 @@ impl SourceCopy {
         let ledger = &world.ledger;
         let open = ledger.open_allocations().map(|(id, open)| (*id, open.source()));
         assert!(self.sources == open.collect(), "the sources differ");
-        let frozen = world.ledger.registry().banks().map(|bank| ledger.account(bank).frozen);
+        let frozen = world.ledger.registry().banks().map(|bank| ledger.is_frozen(bank));
         assert!(self.banks.iter().map(|bank| bank.is_frozen).eq(frozen));
         assert_eq!(self.version, Some(ledger.sources_version()));
         assert_eq!(self.head, ledger.record().number);

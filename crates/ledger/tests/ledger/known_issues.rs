@@ -1,14 +1,9 @@
 //! Bugs that are still open. Each test states the promise, and is expected to fail.
 
 use kestrel_ledger::rules::{Edit, Kind};
-use kestrel_protocol::ledger::Verdict;
-use serde_json::json;
 
 use crate::{
     lost_orders::under_version_5,
-    mandates::with_two_officers,
-    movements::with_approver,
-    one_officer::{attempt, deployment, replace_token},
     world::{HOLD_MS, World, leg},
 };
 
@@ -32,16 +27,6 @@ fn a_drawer_cannot_learn_an_allocations_balance_without_paying() {
 }
 
 #[test]
-#[should_panic(expected = "keys from the operator's files confirmed a block")]
-fn keys_that_init_made_confirm_no_block_once_there_are_two_officers() {
-    let mut world = with_two_officers(with_approver());
-    world.pass(2_000);
-    world.open();
-    let verdict = world.submit(world.builder.first_block());
-    assert_ne!(verdict, Verdict::Committed, "keys from the operator's files confirmed a block");
-}
-
-#[test]
 #[should_panic(expected = "the edit still waits at its `closesBy`")]
 fn a_bank_hears_of_an_edits_end_by_its_deadline_during_an_election() {
     const ELECTION_MS: u64 = 300;
@@ -53,14 +38,4 @@ fn a_bank_hears_of_an_edits_end_by_its_deadline_during_an_election() {
     world.pass(HOLD_MS - ELECTION_MS);
     let (last, _) = world.story("alder", 0).pop().unwrap();
     assert_eq!(last, Kind::Revoked, "the edit still waits at its `closesBy`");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a token from the operator's files moved cash")]
-async fn first_tokens_move_no_cash_before_version_5_either() {
-    let group = deployment(4, &["approver"]).await;
-    replace_token(&group, "approver", "second").await;
-    let transfer = json!({ "recipient": "cedar", "amount": "0x1" });
-    let outcome = attempt(&group, "alder", "transfer", &transfer).await;
-    assert_ne!(outcome, "done", "a token from the operator's files moved cash");
 }

@@ -31,6 +31,7 @@ mod one_officer;
 mod payments;
 mod properties;
 mod registry;
+mod rejoining;
 mod replay;
 mod restores;
 mod retention;

@@ -133,3 +133,23 @@ fn a_later_key_that_one_officer_registered_cannot_replace_itself() {
     register(&mut world, "fir");
     assert_eq!(world.execute(replace).stated(), Ok(()));
 }
+
+#[test]
+fn keys_that_init_made_confirm_no_block_under_version_6() {
+    assert!(with_approver().ledger.awaits_own_keys());
+    let mut world = with_two_officers(with_approver());
+    world.settle(&[]);
+    for name in &CONFIRMERS[1..] {
+        register(&mut world, name);
+    }
+    assert!(world.ledger.awaits_own_keys());
+    // The API would not have done this.
+    world.execute(Command::activate(6.try_into().unwrap()));
+    world.pass(2_000);
+    world.open();
+    let (block, participant) = (world.builder.first_block(), CONFIRMERS[0].into());
+    let refusal = Verdict::Rejected(Rejection::MissingConfirmation { participant });
+    assert_eq!(world.submit(block), refusal, "keys from the operator's files confirmed a block");
+    register(&mut world, CONFIRMERS[0]);
+    world.commit();
+}

@@ -5,13 +5,19 @@ use kestrel_ledger::{
     Change,
     rules::{Party, token_hash},
 };
-use kestrel_protocol::{Genesis, VERSION};
+use kestrel_protocol::{
+    Genesis, Role, VERSION,
+    holds::Stopped,
+    ledger::Recovery,
+    mandates::{NewKey, Refusal, Signed},
+};
 use serde_json::{Value, json};
 use strum::VariantArray;
 
 use crate::{
-    blocks::{self, WALLET, key},
-    group::{Group, until},
+    blocks::{self, CHAIN_ID, WALLET, key},
+    group::{Group, TIMEOUT, offer, until},
+    world::World,
 };
 
 pub async fn deployment(version: u32, others: &[&'static str]) -> Group {
@@ -73,6 +79,7 @@ pub fn methods() -> impl Iterator<Item = (&'static str, Needs, Value)> {
         CancelRequest => {
             (Needs::More("request_missing", "request_missing"), json!({ "id": B256::ZERO }))
         }
+        Rejoin => (Needs::More("done", "done"), json!({})),
         RotateOwnToken => (
             Needs::More("forbidden", "token_in_use"),
             json!({ "tokenHash": token_hash("operator") }),
@@ -153,8 +160,44 @@ async fn a_chain_with_no_approver_refuses_the_acts_of_both() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_acts_of_both_wait_for_version_5() {
-    refuses_the_acts_of_both(&deployment(4, &[]).await, &["no_approver", "not_activated"]).await;
+async fn first_tokens_move_no_cash_before_version_5_either() {
+    let group = deployment(4, &["approver"]).await;
+    replace_token(&group, "approver", "second").await;
+    let before = stakes(&group).await;
+    let (transfer, taken) = (json!({ "recipient": "cedar", "amount": "0x1" }), token_hash("taken"));
+    for (token, method, terms) in [
+        ("alder", "transfer", transfer),
+        ("alder", "createAllocation", offer()),
+        ("alder", "rotateOwnToken", json!({ "tokenHash": taken })),
+    ] {
+        assert_eq!(attempt(&group, token, method, &terms).await, "not_activated", "{method}");
+    }
+    for (method, needs, terms) in methods().filter(|it| !matches!(it.1, Needs::More(..))) {
+        let expected = match method {
+            _ if needs == Needs::Bank => "forbidden",
+            "freezeBank" | "blockWallet" => "done",
+            "removeReadToken" => "read_token_missing",
+            _ => "not_activated",
+        };
+        assert_eq!(attempt(&group, "operator", method, &terms).await, expected, "{method}");
+    }
+    assert_eq!(stakes(&group).await, before);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_block_opens_and_no_first_key_signs_before_version_5() {
+    let group = deployment(4, &["approver"]).await;
+    let (mut builder, ledger) = (World::new().builder, group.builder().group(Role::Ledger));
+    builder.version = 4;
+    let open = builder.open(0, 2_000);
+    let reply = ledger.call(&builder.call(vec![open]), TIMEOUT).await.unwrap();
+    assert_eq!((reply.answers, reply.stopped), (Vec::new(), Some(Stopped::ClosedForReview)));
+
+    let recovery = Recovery { generation: 0, forced_s: 0 };
+    let new = NewKey::new(CHAIN_ID, ("north", recovery, 1), &key("taken"));
+    let operator = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
+    let handover = operator.call(&Signed::new(CHAIN_ID, new, &key("north")), TIMEOUT).await;
+    assert_eq!(handover.unwrap(), Err(Refusal::NotActivated));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -184,10 +227,7 @@ async fn a_second_spelling_of_a_name_and_an_unlisted_currency_are_refused() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_activation_locks_no_bank_out_unless_it_is_told_to() {
     let group = deployment(4, &["approver"]).await;
-    for party in ["birch", "approver"] {
-        let own = json!({ "tokenHash": token_hash(&format!("{party}'s own")) });
-        group.write(party, "rotateOwnToken", own).await;
-    }
+    replace_token(&group, "approver", "second").await;
     let activate = async |terms| group.send(Some("operator"), "activate", json!([terms])).await;
     assert_eq!(activate(json!({})).await.unwrap_err()["field"], "lockOutBanks");
     // It goes on to ask the other nodes, which this group lacks.
@@ -199,7 +239,6 @@ async fn an_activation_locks_no_bank_out_unless_it_is_told_to() {
 async fn the_status_names_what_the_operator_still_has_before_version_5() {
     let group = deployment(4, &["approver"]).await;
     replace_token(&group, "approver", "second").await;
-    replace_token(&group, "birch", "birch's own").await;
-    let parts = ["made: 2", "The operator can spend with it", "`init` may have made: 3"];
+    let parts = ["made: 3, such", "version 6 waits", "`init` may have made: 3"];
     until(|| parts.iter().all(|part| note(&group).contains(part))).await;
 }

@@ -2,6 +2,7 @@
 //! every step. The builder guesses its predictions, so many are wrong.
 
 mod members;
+mod thieves;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -213,7 +214,7 @@ impl Run {
             assert!(!self.ended.contains_key(&leg.source()), "it settled on an ended allocation");
             assert!(source.accepted, "it settled on an allocation that was reported as offered");
             let mut banks = source.recipient().into_iter().chain([source.owner]);
-            assert!(!banks.any(|bank| self.world.ledger.account(bank).frozen));
+            assert!(!banks.any(|bank| self.world.ledger.is_frozen(bank)));
             self.count("legs that raced an edit", usize::from(source.state() == State::Closing));
         }
         self.world.commit();

@@ -15,7 +15,7 @@ use crate::{
     world::{World, leg, made},
 };
 
-fn begin(world: &mut World, generation: u64) {
+pub fn begin(world: &mut World, generation: u64) {
     world.ledger.go_on_by_force(Some(generation), 0, &mut world.tables);
     world.reload();
     world.execute(Command::Tick);

@@ -28,6 +28,16 @@ async fn reopen_without_archive(group: &Group, review: Recovery) {
     reopen(group, review).await;
 }
 
+pub async fn rejoin_as_officers(group: &Group, review: Recovery) {
+    let operator = group.cluster.client("operator", Role::Operator);
+    for officer in ["operator", "approver"] {
+        assert_eq!(attempt(group, officer, "rejoin", &json!({})).await, CLOSED);
+        let message = review_pass(group.nodes[0].genesis.hash, review, token_hash(officer));
+        let pass = json!({ "reviewPass": operator.sign(message.as_bytes()) });
+        assert_eq!(attempt(group, officer, "rejoin", &pass).await, "done");
+    }
+}
+
 pub async fn close(group: &Group) -> Recovery {
     group.force_recovery().await;
     let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
@@ -44,6 +54,7 @@ async fn an_officers_token_only_restricts(version: u32) {
             "freezeBank" | "blockWallet" => &["done"][..],
             "removeReadToken" => &["read_token_missing"],
             "appointOfficer" => &["invalid_params"],
+            "rejoin" => &[CLOSED, "not_activated"],
             _ => &[CLOSED, "forbidden"],
         };
         let outcome = attempt(&group, "operator", method, &terms).await;
@@ -75,8 +86,8 @@ async fn an_officers_token_needs_the_certificate_for_all_but_restrictions() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_officers_token_needs_the_certificate_under_version_4_too() {
-    an_officers_token_only_restricts(4).await;
+async fn an_officers_token_needs_the_certificate_under_version_5_too() {
+    an_officers_token_only_restricts(5).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -84,6 +95,7 @@ async fn a_bank_can_take_back_its_consent_and_its_token_but_give_nothing() {
     let group = deployment(VERSION, &["approver"]).await;
     let id = group.live().await;
     let review = close(&group).await;
+    rejoin_as_officers(&group, review).await;
     let (named, amount) = (json!({ "id": id }), json!({ "id": id, "amount": "0x1" }));
     let transfer = json!({ "recipient": "birch", "amount": "0x1" });
     let revoke = json!({ "commandId": "once", "id": id });
@@ -114,7 +126,7 @@ async fn a_bank_can_take_back_its_consent_and_its_token_but_give_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_officers_token_that_no_record_has_cleared_reads_no_banks_business() {
+async fn an_officers_token_reads_no_banks_business_until_it_has_rejoined() {
     let group = deployment(VERSION, &["approver"]).await;
     let terms = json!({ "name": "auditor", "tokenHash": token_hash("reads") });
     group.write("operator", "addReadToken", terms).await;
@@ -139,7 +151,7 @@ async fn an_officers_token_that_no_record_has_cleared_reads_no_banks_business() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_approvers_token_that_no_record_has_cleared_approves_nothing() {
+async fn an_approvers_token_approves_nothing_until_it_has_rejoined() {
     let group = deployment(VERSION, &["approver"]).await;
     let review = close(&group).await;
     let new = json!({ "tokenHash": token_hash("thief") });
@@ -147,6 +159,8 @@ async fn an_approvers_token_that_no_record_has_cleared_approves_nothing() {
     assert_eq!(attempt(&group, "approver", "approve", &request).await, CLOSED);
     let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
     ledger.call(&SkipLostHistory(review), TIMEOUT).await.unwrap();
+    assert_eq!(attempt(&group, "approver", "approve", &request).await, CLOSED);
+    rejoin_as_officers(&group, review).await;
     assert_eq!(attempt(&group, "approver", "approve", &request).await, "done");
 }
 

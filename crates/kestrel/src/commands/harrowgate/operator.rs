@@ -328,6 +328,9 @@ async fn activate(session: &Session, gone: &[String], lock_out: bool) -> anyhow:
     if !outdated.is_empty() {
         println!("A later version waits for an upgrade of {}.", outdated.join(", "));
     }
+    if let Some(left) = reply["awaitsOwnKeys"].as_str() {
+        println!("{left}.");
+    }
     Ok(())
 }
 

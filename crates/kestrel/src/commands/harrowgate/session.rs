@@ -20,6 +20,8 @@ use crate::client::{ClientError, JsonRpc, ReviewPass, is_protected};
 const PAGE: usize = 1_000;
 /// A long read outlasts an election or a busy spell, by this many more attempts for each page.
 const PAGE_RETRIES: usize = 5;
+/// A replica waits 3 s for the archive to take a change of tokens. It is asked this many times more.
+const ARCHIVE_RETRIES: usize = 4;
 pub const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -98,10 +100,19 @@ impl Session {
     }
 
     pub async fn call(&self, method: &str, params: Value) -> Result<Value, ClientError> {
+        self.call_as(&self.token, method, params).await
+    }
+
+    async fn call_as(
+        &self,
+        token: &str,
+        method: &str,
+        params: Value,
+    ) -> Result<Value, ClientError> {
         let method = format!("harrowgate_{method}");
-        let call = |it| self.rpc.call(&self.urls, Some(&self.token), &method, json!([it]));
+        let call = |it| self.rpc.call(&self.urls, Some(token), &method, json!([it]));
         match &self.reviewer {
-            Some(cluster) => self.pass.call(cluster, &self.token, params, call).await,
+            Some(cluster) => self.pass.call(cluster, token, params, call).await,
             None => call(params).await,
         }
     }
@@ -166,7 +177,8 @@ impl Session {
         token: &NewToken,
     ) -> anyhow::Result<Value> {
         params["tokenHash"] = json!(token.hash()?);
-        let mut reply = self.write(method, params).await?;
+        let new = token.file().map(read_token).transpose()?;
+        let mut reply = self.write_until_archived(method, params, new).await?;
         if let Some(file) = token.file() {
             reply["tokenFile"] = file.display().to_string().into();
         }
@@ -174,15 +186,34 @@ impl Session {
         Ok(reply)
     }
 
-    pub async fn write(&self, method: &str, mut params: Value) -> anyhow::Result<Value> {
+    pub async fn write(&self, method: &str, params: Value) -> anyhow::Result<Value> {
+        self.write_until_archived(method, params, None).await
+    }
+
+    /// The change may replace this session's token by `new_token`, which a repeat then needs.
+    async fn write_until_archived(
+        &self,
+        method: &str,
+        mut params: Value,
+        new_token: Option<String>,
+    ) -> anyhow::Result<Value> {
         params["commandId"] = self.command_id.as_str().into();
         // Before it is sent, since a command that is killed can say nothing.
         if self.is_id_new {
             eprintln!("note: to repeat this change safely, add --command-id {:?}", self.command_id);
         }
-        let reply = self.call(method, params).await;
+        let mut reply = self.call(method, params.clone()).await;
+        // Under another party's token the same command ID would be another command.
+        let is_own = method == "rotateOwnToken"
+            || (method == "rotateToken" && params["party"] == "operator");
+        let tokens = [&self.token].into_iter().chain(new_token.iter().filter(|_| is_own));
+        for token in std::iter::repeat_n(tokens, ARCHIVE_RETRIES).flatten() {
+            if reply.as_ref().is_err_and(is_unarchived) {
+                reply = self.call_as(token, method, params.clone()).await.or(reply);
+            }
+        }
         reply.map_err(|error| match error {
-            ClientError::Refused(ref it) if it.data["reason"] == "not_archived" => anyhow!(
+            _ if is_unarchived(&error) => anyhow!(
                 "{}\nKeep the new token, and run this command again with --command-id {:?}",
                 explain(error),
                 self.command_id
@@ -206,6 +237,10 @@ impl Session {
             ),
         })
     }
+}
+
+fn is_unarchived(error: &ClientError) -> bool {
+    matches!(error, ClientError::Refused(it) if it.data["reason"] == "not_archived")
 }
 
 /// Whether the same read may succeed later.

@@ -34,9 +34,9 @@ async fn assert_is_whole(net: &Devnet) {
     net.run(&["audit", "--from-genesis"]).await.succeeded();
 }
 
-pub async fn bring_back_at_its_version(net: &mut Devnet) {
+pub async fn bring_back_an_old_chain(net: &mut Devnet) {
     restore_and_start(net, &[]).await;
-    net.run(&["operator", "reopen", "--keep-version"]).await.succeeded();
+    net.run(&["operator", "reopen"]).await.succeeded();
 }
 
 #[tokio::test]
@@ -53,7 +53,7 @@ async fn its_leaders_record_their_epochs_and_leave_a_restore_no_choice_to_make()
     assert_is_whole(&net).await;
     until_archived(&net).await;
     destroy(&mut net).await;
-    bring_back_at_its_version(&mut net).await;
+    bring_back_an_old_chain(&mut net).await;
     assert_is_whole(&net).await;
 }
 
@@ -78,7 +78,7 @@ async fn a_restore_that_was_given_up_is_neither_taken_nor_dropped_until_it_is_na
     until_archived(&net).await;
     net.run(&["bootstrap", "--replace", "0"]).await.succeeded();
     destroy(&mut net).await;
-    bring_back_at_its_version(&mut net).await;
+    bring_back_an_old_chain(&mut net).await;
     assert_is_whole(&net).await;
 }
 

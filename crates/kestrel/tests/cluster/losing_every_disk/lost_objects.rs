@@ -6,7 +6,7 @@ use alloy_primitives::{Address, B256};
 use kestrel::wallet::DEV_KEYS;
 
 use super::{
-    bring_back, converting::bring_back_at_its_version, destroy, is_final, mending::until_status,
+    bring_back, converting::bring_back_an_old_chain, destroy, is_final, mending::until_status,
     objects, restore, restore_with, start_small, until_archived,
 };
 use crate::{
@@ -108,7 +108,7 @@ async fn assert_restores_once_converted(mut net: Devnet) {
     until_status(&net, 0, "").await;
     until_archived(&net).await;
     destroy(&mut net).await;
-    bring_back_at_its_version(&mut net).await;
+    bring_back_an_old_chain(&mut net).await;
     assert_goes_on(&net).await;
     net.run(&["audit", "--from-genesis"]).await.succeeded();
 }
