@@ -212,6 +212,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [audit-and-page](audit-and-page.md) | The audit counts for itself and reconciles two records, and the page stays cheap. | |
 | [slow-commands](slow-commands.md) | Which commands are slowest, and why the audit keeps its own check of signatures. | |
 | [a-second-officer](a-second-officer.md) | An approver from genesis agrees to each pay-in and pay-out, and the audit reads all statements up to one moment. | Its lost token, and upgraded chains: [appointing-an-officer](appointing-an-officer.md) |
+| [init-holds-no-secret](init-holds-no-secret.md) | `init` takes only hashes and public keys, version 6 ends first keys, and nothing is served below version 5. | |
+| [each-bank-rejoins](each-bank-rejoins.md) | After a restore, the review goes on for each party until it has acted, and `reopen` freezes the banks that have not. | |
 | [epochs](epochs.md) | The archive records each restore and forced recovery as an epoch, and a command stops only the epochs that it names. | |
 | [copies-and-late-epochs](copies-and-late-epochs.md) | A nonce in the log tells it from copies of its disks, and a forced log records where it left its parent. | |
 | [naming-what-an-epoch-replaces](naming-what-an-epoch-replaces.md) | `--replace` is optional, and a claim without it stops nobody. | |
@@ -360,7 +362,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The carry-over guessed the results of lost acts](the-carry-over-guessed-results.md)
 - [A reclaimed token was acknowledged before the archive had it](a-reclaimed-token-was-answered-before-its-upload.md)
 - [Old refusals took the room of later reviews](old-refusals-filled-later-reviews.md)
-- [With a history's snapshot lost, a token that it ended can be installed again (open)](a-lost-snapshot-hides-ended-tokens.md)
+- [With a history's snapshot lost, a token that it ended can be installed again](a-lost-snapshot-hides-ended-tokens.md)
 
 ### Replicas, disks and clocks
 
@@ -463,8 +465,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A test of an old archive took "busy" for a failure](a-test-took-busy-for-a-failure.md)
 - [Folders that were not shared passed for one archive after an election](unshared-archives-passed-after-an-election.md)
 - [A first token that only reads removed read-only tokens](a-first-token-removed-read-only-tokens.md)
-- [A token's end was acknowledged before the archive had it (partly open)](a-rotation-was-acknowledged-before-its-upload.md)
-- [First tokens move cash until version 5 is active (open)](first-tokens-work-before-the-activation.md)
+- [A token's end was acknowledged before the archive had it](a-rotation-was-acknowledged-before-its-upload.md). Ended by [each-bank-rejoins](each-bank-rejoins.md).
+- [First tokens move cash until version 5 is active](first-tokens-work-before-the-activation.md). Ended by [init-holds-no-secret](init-holds-no-secret.md).
 - [With no archive, a new node could not say that a hash is unknown](no-archive-no-unknown-hash.md)
 - [Replaced hosts served from an emptied archive](woken-hosts-served-from-an-emptied-archive.md)
 
@@ -596,7 +598,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Parsed parameters piled up](parsed-parameters-piled-up.md)
 - [Refusals hid a denied draw on an allocation that anybody may draw on](refusals-hid-a-draw-that-anybody-may-make.md)
 - [The lane let more sends wait than the manual allows](the-lane-overfilled-the-gate.md)
-- [The operator had the participants' keys (partly open)](the-operator-had-participants-keys.md)
+- [The operator had the participants' keys](the-operator-had-participants-keys.md). Ended by [init-holds-no-secret](init-holds-no-secret.md).
 - [The order of lost records bound new transactions](the-order-of-lost-records-bound-new-ones.md)
 - [Which tests catch three halts when they are put back](three-halts-put-back.md)
 - [What the fixes of release 0.5 cost together](what-the-fixes-of-release-0-5-cost.md)

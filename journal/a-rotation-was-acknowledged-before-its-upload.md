@@ -1,4 +1,4 @@
-# A token's end was acknowledged before the archive had it (partly open)
+# A token's end was acknowledged before the archive had it
 
 **Found by** the model that made [a review read the lost history](reopening-without-a-record.md).
 
@@ -15,3 +15,5 @@ After such a loss, the restored state and the archive are the same whether or no
 The two tests `banks_can_tell_what_forcing_…_lost` had rested on the bug: they paid with the leaked token after `reopen`. Another bank now makes that allocation, and every replica must end the token.
 
 **The cost.** One more call between replicas, `AwaitUpload`. Each change of tokens adds a piece to the archive, and takes one upload longer. Under a leader of release 0.4.0 it is not uploaded early, and can wait the whole 3 s.
+
+**Overturned by** [each-bank-rejoins](each-bank-rejoins.md), which ends what stayed open.

@@ -1,4 +1,4 @@
-# First tokens move cash until version 5 is active (open)
+# First tokens move cash until version 5 is active
 
 **Found by** the model that [ended their rights under that version](one-officer-took-a-banks-cash.md).
 
@@ -12,3 +12,5 @@
 So the lock-out needs a deliberate step that first counts its victims, and [the activation](an-activation-locked-banks-out.md) is that step.
 
 **The tests.** `first_tokens_move_no_cash_before_version_5_either` is expected to fail. `the_status_names_what_the_operator_still_has_before_version_5` passes.
+
+**Overturned by** [init-holds-no-secret](init-holds-no-secret.md), which ends what stayed open.

@@ -1,4 +1,4 @@
-# The operator had the participants' keys (partly open)
+# The operator had the participants' keys
 
 **Found by** two models that tested the officers' rules from outside, and the model that made [the first fix](one-officer-replaced-a-confirmers-key.md).
 
@@ -19,3 +19,5 @@ That would stop the chain when the approver replaces its token, which must never
 `keys_that_init_made_confirm_no_block_once_there_are_two_officers` is expected to fail.
 
 **The cost.** A new deployment needs `participant make-keys` from each participant. Genesis does not say who made a key, so the officers register even such a key once, before it signs a mandate. The ledger has one more row.
+
+**Overturned by** [init-holds-no-secret](init-holds-no-secret.md), which ends what stayed open.

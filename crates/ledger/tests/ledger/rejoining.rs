@@ -28,6 +28,7 @@ pub fn deployment() -> World {
 fn deployment_at(version: u32) -> World {
     let genesis = Genesis { version, own_secrets: true, ..blocks::genesis() };
     let mut world = World::load_with(&genesis, &["approver"], Default::default());
+    world.builder.is_recovering = true;
     world.pass(1_000);
     world
 }

@@ -122,6 +122,9 @@ async fn a_bank_can_take_back_its_consent_and_its_token_but_give_nothing() {
         assert_eq!(attempt(&group, token, "transfer", &transfer).await, "unauthenticated");
     }
     group.write("approver", "approve", json!({ "id": request["id"] })).await;
+    assert_eq!(attempt(&group, "new", "transfer", &transfer).await, "bank_frozen");
+    let request = group.write("birch", "rejoin", json!({})).await;
+    group.write("approver", "approve", json!({ "id": request["id"] })).await;
     assert_eq!(attempt(&group, "new", "transfer", &transfer).await, "done");
 }
 

@@ -9,7 +9,6 @@ use super::{LONG_AGO, bring_back, destroy, start_small, until_archived};
 use crate::{
     amending::{audit, change, keys, rotate_all},
     archiving::files_under,
-    banking::field,
     harness::{coins, eventually, kestrel, outcome},
     hosts::{Hosts, REPLICAS, WORKERS},
 };
@@ -45,8 +44,11 @@ async fn a_write_that_was_refused_for_its_first_token_stays_refused() {
     let rotate = "operator rotate-token approver --new-token-file second";
     run(&format!("{rotate} --token-file deployment/approver.token")).await.succeeded();
     run("bank --as bank-01 transfer 1 --to bank-02").await.failed_naming(&["first_token"]);
-    let free =
-        async || field(&run("bank --as bank-02 balance").await.succeeded(), "free").to_owned();
+    let free = async || {
+        let banks = run("operator banks").await.succeeded();
+        let row = banks.lines().find(|it| it.starts_with("bank-02")).unwrap();
+        row.split_whitespace().nth(1).unwrap().to_owned()
+    };
     let (before, enough) = (free().await, count("/ledger/entries/") + 4);
     eventually("more pieces", async || (count("/ledger/entries/") >= enough).then_some(())).await;
 
