@@ -1,13 +1,18 @@
-//! An earlier release's chain, run as a deployment is: node by node, with no devnet to activate it.
+//! An earlier release's chain goes the way of a deployment, with no devnet to activate it.
 
-use std::fs;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use alloy_primitives::Address;
 use kestrel::wallet::DEV_KEYS;
+use kestrel_node::minimum_version;
 
 use crate::{
     activating::register_own_keys,
     banking::field,
+    following::ONE_OF_EACH,
     harness::{Devnet, Ran, eventually, pay},
     leaving_version_1::assert_goes_on_with_holds,
     upgrading::{restore_folders, start_on_fixture, unpack},
@@ -17,19 +22,16 @@ async fn run(net: &Devnet, line: &str) -> Ran {
     net.run(&Vec::from_iter(line.split(' '))).await
 }
 
-async fn insist(net: &Devnet, line: &str) -> String {
-    eventually(line, async || Some(run(net, line).await).filter(|it| it.code == Some(0)))
-        .await
-        .stdout
+/// With a folder here, a prover cannot record its promise, and so the devnet's own activation fails.
+fn obstacle(home: &Path) -> PathBuf {
+    home.join(format!(".kestrel/nodes/prover-1/data/{}.tmp", minimum_version::FILE))
 }
 
-/// Starts the nodes of a stopped devnet, and returns once `kestrel status` asks for an activation.
-async fn start_as_a_deployment(net: &mut Devnet, first_command: &str) {
+/// Makes it a deployment, and returns once `kestrel status` asks for an activation.
+async fn leave_to_the_operator(net: &Devnet) {
+    assert!(net.output().contains("waits for `kestrel operator activate`"), "{}", net.output());
+    fs::remove_dir(obstacle(net.home())).unwrap();
     fs::remove_file(net.home().join(".kestrel/devnet.json")).unwrap();
-    for node in net.client.cluster.nodes.clone() {
-        net.restart(&node.name);
-    }
-    insist(net, first_command).await;
     eventually("the status ask for an activation", async || {
         let status = run(net, "status").await;
         (status.code == Some(1) && status.stdout.contains("serves nothing below")).then_some(())
@@ -38,22 +40,16 @@ async fn start_as_a_deployment(net: &mut Devnet, first_command: &str) {
 }
 
 async fn serves_nothing_until_it_is_activated(fixture: &str) {
-    // Only a start gives the nodes their ports and paths on this machine.
-    let mut net = start_on_fixture(fixture).await;
-    net.stop().await;
-    net.client.cluster.nodes.iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
-    fs::remove_dir_all(net.home().join(".kestrel/archive")).unwrap();
-    unpack(
-        fixture,
-        net.home(),
-        &["--exclude=config.toml", "--exclude=keys.json", ".kestrel/nodes", ".kestrel/archive"],
-    )
-    .await;
-    start_as_a_deployment(&mut net, "replica confirm-time").await;
+    let prepare = async |home: &Path| {
+        unpack(fixture, home, &[]).await;
+        fs::create_dir_all(obstacle(home)).unwrap();
+    };
+    let net = Devnet::start_on(prepare, ONE_OF_EACH).await;
+    leave_to_the_operator(&net).await;
 
-    let transfer = "bank --as bank-01 allocate 1 --to bank-02 --drawer any";
-    run(&net, transfer).await.failed_naming(&["not_activated", "operator activate"]);
-    insist(&net, "operator activate").await;
+    let allocate = "bank --as bank-01 allocate 1 --to bank-02 --drawer any";
+    run(&net, allocate).await.failed_naming(&["not_activated", "operator activate"]);
+    run(&net, "operator activate").await.succeeded();
     assert_goes_on_with_holds(&net, true).await;
 }
 
@@ -71,10 +67,12 @@ async fn the_folders_of_release_0_4_serve_nothing_until_they_are_activated() {
 async fn a_backup_with_no_approver_reopens_only_under_version_6_and_its_banks_then_rejoin() {
     let mut net = start_on_fixture("0.1.0").await;
     restore_folders(&mut net).await;
-    start_as_a_deployment(&mut net, "bootstrap --replace 0").await;
+    fs::create_dir_all(obstacle(net.home())).unwrap();
+    net.resume(&[]).await;
+    leave_to_the_operator(&net).await;
     let reopen = "operator reopen --without-archive";
     run(&net, reopen).await.failed_naming(&["version 3", "operator activate"]);
-    insist(&net, "operator activate").await;
+    run(&net, "operator activate").await.succeeded();
     run(&net, reopen).await.failed_naming(&["no new one", "approver", "operator activate"]);
     register_own_keys(&net).await;
     run(&net, "operator activate").await.succeeded();
@@ -83,11 +81,8 @@ async fn a_backup_with_no_approver_reopens_only_under_version_6_and_its_banks_th
 
     run(&net, "bank --as bank-01 rejoin").await.failed_naming(&["first_token"]);
     let asked = run(&net, "operator rotate-token bank-01 --new-token-file own").await.succeeded();
-    insist(
-        &net,
-        &format!("operator approve {} --token-file second --command-id one", field(&asked, "id")),
-    )
-    .await;
+    let approve = format!("operator approve {} --token-file second", field(&asked, "id"));
+    run(&net, &approve).await.succeeded();
     let allocate = "bank --token-file own allocate 1 --to bank-02 --drawer any";
     run(&net, allocate).await.failed_naming(&["bank_in_review"]);
     run(&net, "bank --token-file own rejoin").await.succeeded();

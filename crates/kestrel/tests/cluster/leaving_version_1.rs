@@ -56,7 +56,9 @@ pub async fn assert_goes_on_with_holds(net: &Devnet, may_last: bool) {
     for (hash, status, reason) in open {
         let ended = outcome(client, hash).await;
         let is_held = may_last && reason.as_deref() == Some("allocation_revoked");
-        if !(is_held && ended.status == "finalized") {
+        // A restore keeps refused what this test's first run refused.
+        let is_kept = status == "refused" && ended.reason.as_deref() == Some("refused_before");
+        if !(is_kept || is_held && ended.status == "finalized") {
             assert_eq!((ended.status, ended.reason), (status, reason), "{hash}");
         }
     }

@@ -164,7 +164,7 @@ async fn undo_a_refusal(reopens_before_emptying: bool) {
     if !reopens_before_emptying {
         crate::restoring::reopen(&net).await;
     }
-    assert_eq!(outcome(&client, refused).await.status, "refused");
+    assert_eq!(outcome(&client, refused).await.reason.as_deref(), Some("refused_before"));
     assert_eq!(outcome(&client, instead).await.status, "finalized");
 }
 

@@ -222,8 +222,8 @@ async fn send_refused_bytes_after(restore: impl AsyncFnOnce(&mut Devnet)) {
     run(&net, "operator reopen").await.succeeded();
     assert_eq!(eventually("its copy", &send).await, refused);
     assert_eq!(
-        outcome(&client, refused).await.status,
-        "refused",
+        outcome(&client, refused).await.reason.as_deref(),
+        Some("refused_before"),
         "refused bytes ran after a restore"
     );
 }
