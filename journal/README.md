@@ -251,6 +251,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [virtual-time](virtual-time.md) | The nodes' tests run on a clock that leaves out waits for a busy machine. | |
 | [two-real-builds](two-real-builds.md) | CI upgrades to a second build that a script makes from this source, and compares the formats with a record of the last release. Every message travels as a struct. | |
 | [sites-in-the-bench](sites-in-the-bench.md) | The bench plays sites and their faults, and measures what a lost one costs. | |
+| [excuses-that-excused-too-much](excuses-that-excused-too-much.md) | The independent check excuses a changed answer only by a loss that Harrowgate has published, and that had a cause. | |
 | [independent-check-of-release-0-4](independent-check-of-release-0-4.md) | A model that wrote none of the release listed its promises, and checked records of clients against them. | |
 | [checking-release-0-4](checking-release-0-4.md) | The release's other checks, and the tests that still failed by chance. | |
 

@@ -2,6 +2,8 @@
 
 **Found by** the project's CI, where the independent checker once said that a result was taken back although no block could be lost.
 
+**Overturned by** [published losses](excuses-that-excused-too-much.md), which replace this fix and its test.
+
 **What had happened.** A bank was frozen at head 82. Block 83 did not need it, and committed 14 ms later. A payment was sent after that, and ran on top of blocks 84 and 85.
 Those were rebuilt 160 ms after the freeze, as the builder's log shows. So its blocks were lost, and the node was right.
 

@@ -93,7 +93,9 @@ async def play(args: argparse.Namespace, devnet: Devnet, recorder: Recorder) -> 
         early_head, block_with_legs = await forging.save_ledgers(stage)
         await session.play(faults(), args.pace)
         starts = {node.entry["url"]: node.starts for node in devnet.nodes if node.entry.get("url")}
-        recorder.write("devnet", participants=recorder.cluster["confirmers"], starts=starts)
+        fronts = [node.entry["url"] for node in devnet.of_role("front")]
+        participants = recorder.cluster["confirmers"]
+        recorder.write("devnet", participants=participants, starts=starts, fronts=fronts)
         await session.finish()
         await forging.forge_on_early_ledgers(stage, early_head, block_with_legs)
         supervisor.cancel()

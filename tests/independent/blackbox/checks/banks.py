@@ -7,7 +7,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Hashable
 
-from blackbox.checks.holds import lapses
+from blackbox.checks.losses import lapses
 from blackbox.checks.record import Findings, HighWater, Record, num
 from blackbox.load.banks import EXPIRY_GRACE_MS
 from blackbox.recorder import Json, is_definite, reason_of

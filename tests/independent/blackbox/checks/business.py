@@ -14,8 +14,6 @@ BOOKED_AS = {
     "pay_in": [("recipient", "paid_in")],
     "pay_out": [("owner", "paid_out")],
 }
-# With these the leg may name no allocation at all.
-UNTOLD = ("allocation_missing", "already_settled")
 
 
 def updates_of(record: Record) -> Iterator[tuple[str, Json]]:
@@ -89,7 +87,7 @@ def banks_hear_of_refused_draws(record: Record) -> Findings:
     for tx, status in record.refused:
         number, reason = status["blockNumber"], status["reason"]
         terms = len(tx["legs"]) == 1 and record.terms.get(tx["legs"][0].get("allocation"))
-        if not terms or tx["payout"] or reason in UNTOLD or reason not in made[number]:
+        if not terms or tx["payout"] or reason not in made[number]:
             continue
         for bank in (terms["owner"], terms["recipient"]):
             if not told & {(bank, number, terms["id"], reason), (bank, number, None, None)}:

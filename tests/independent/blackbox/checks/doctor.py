@@ -19,6 +19,7 @@ from blackbox.checks import (
     drafts,
     history,
     holds,
+    losses,
     operator,
     participants,
     pending,
@@ -390,8 +391,18 @@ def lies_about_drafts(record: Record) -> Iterator[Lie]:
     counted = next(tx["hash"] for _, tx in record.included if tx["slot"] is not None)
     yield drafts.storage_is_written_in_order, record.kestrel["receipts"][counted], "logs", ["0x2"]
     with IfPresent():
-        lost, _ = case(sorted(drafts.lost_blocks(record), key=lambda pair: -len(pair[1])))
+        ran = set(record.ready)
+        by_size = sorted(
+            drafts.lost_blocks(record), key=lambda it: -len(ran & {*it["transactions"]})
+        )
+        lost = case(by_size)
         yield drafts.lost_blocks_keep_their_order, lost, "transactions", lost["transactions"][::-1]
+        others = [it for it in record.harrowgate["events"] if it["kind"] != "blocks_lost"]
+        yield drafts.each_lost_block_lies_in_a_loss, record.harrowgate, "events", others
+    with IfPresent():
+        _, loss = case(losses.with_heads(record, "blocks_lost"))
+        yield losses.each_loss_has_a_cause, loss, "cause", "objection"
+        yield losses.each_loss_has_a_cause, loss, "blockNumber", "0x0"
 
 
 def lies_about_cash(record: Record) -> Iterator[Lie]:

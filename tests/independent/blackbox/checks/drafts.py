@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from blackbox.checks.chain import heads_claimed
+from blackbox.checks.losses import Losses
 from blackbox.checks.record import Findings, Record, num
 from blackbox.recorder import Json
 
@@ -23,33 +23,29 @@ def identity(block: Json) -> tuple[str, ...]:
     return tuple(block[k] for k in ("parentHash", "extraData", "stateRoot", "transactionsRoot"))
 
 
-def lost_blocks(record: Record) -> list[tuple[Json, list[str]]]:
-    """Each block that was read and never committed, with its untouched transactions.
-
-    Those are the ones whose senders had nothing refused, at or below their nonce, after the head
-    that the node then had. The block's parent may be lost too, and its heights filled differently.
-    """
-    heads, lost = heads_claimed(record), {}
+def lost_blocks(record: Record) -> list[Json]:
+    """Each block that was read and never committed."""
     committed = {identity(block) for block in record.kestrel["blocks"]}
-    for call in record.proposals:
-        block, head = call.get("result"), heads[call["url"]].before(call["t0"])
-        if block and identity(block) not in committed:
-            lost[identity(block)] = block, head
-    return [
-        (block, [h for h in block["transactions"] if not is_touched(record, h, head)])
-        for block, head in lost.values()
-    ]
+    read = {
+        identity(call["result"]): call["result"] for call in record.proposals if call.get("result")
+    }
+    return [block for key, block in read.items() if key not in committed]
 
 
-def is_touched(record: Record, hash_: str, head: int) -> bool:
-    tx = record.signed[hash_]
-    return any(n <= tx["nonce"] and number > head for n, number in record.refusals[tx["sender"]])
+def each_lost_block_lies_in_a_loss(record: Record) -> Findings:
+    """A block that a node has shown commits, unless Harrowgate says that it was lost."""
+    losses = Losses(record)
+    for block in lost_blocks(record):
+        number = num(block["number"])
+        if number in record.hashes and not any(it.first <= number <= it.last for it in losses.all):
+            yield f"block {number} never committed as it was shown, and no loss has it"
 
 
 def lost_blocks_keep_their_order(record: Record) -> Findings:
-    """P7: what a lost block held is committed in the same order, unless a refusal touched it."""
+    """P7: what a lost block held is committed in the same order, or else refused."""
     place = {tx["hash"]: index for index, (_, tx) in enumerate(record.included)}
-    for block, untouched in lost_blocks(record):
-        places = [place.get(hash_, -1) for hash_ in untouched]
+    refused = {tx["hash"] for tx, _ in record.refused}
+    for block in lost_blocks(record):
+        places = [place.get(hash_, -1) for hash_ in block["transactions"] if hash_ not in refused]
         if -1 in places or places != sorted(places):
             yield f"lost block {block['number']} came back at {places}"

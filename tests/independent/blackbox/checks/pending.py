@@ -5,7 +5,9 @@ from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import dataclass
 
+from blackbox.checks.cash import balance_history
 from blackbox.checks.chain import heads_claimed
+from blackbox.checks.losses import Losses
 from blackbox.checks.record import Findings, Record, num
 from blackbox.checks.refusals import Excuses
 from blackbox.recorder import Json
@@ -26,23 +28,43 @@ class Refusal:
 class Causes:
     """The node's word is not enough: a refusal that is taken back must have had a cause too."""
 
-    # Lost drafts can bring these about. `early_nonces_wait` tests `nonce_gap`.
-    UNTOLD = ("nonce_used", "nonce_gap", "insufficient_funds")
-
     def __init__(self, record: Record) -> None:
-        self.record, self.excuses = record, Excuses(record)
-        # Each sender's lowest nonce that may have been refused for a time.
-        self.doubtful: dict[str, float] = defaultdict(lambda: math.inf)
-        seen = {x["hash"] for x in record.lines["refusing"] if x["reason"] != "nonce_used"}
-        for hash_, tx in record.signed.items():
-            if tx["legs"] or tx["payout"] or hash_ in seen or hash_ not in record.ready:
-                self.doubtful[tx["sender"]] = min(self.doubtful[tx["sender"]], tx["nonce"])
+        self.record, self.excuses, self.losses = record, Excuses(record), Losses(record)
+        self.balances = balance_history(record)
+        self.seen = {x["hash"] for x in record.lines["refusing"] if x["reason"] != "nonce_used"}
+        self.logged: dict[tuple[str, int], list[Json]] = defaultdict(list)
+        for hash_, status in record.kestrel["statuses"].items():
+            if status:
+                tx = record.signed[hash_]
+                self.logged[tx["sender"], tx["nonce"]].append(tx)
 
     def allow(self, hash_: str, reason: str) -> bool:
-        tx = self.record.signed[hash_]
-        if reason == "earlier_transaction_refused":
-            return bool(self.doubtful[tx["sender"]] < tx["nonce"])
-        return reason in self.UNTOLD or reason in self.excuses.in_lost_blocks(tx)
+        """Whether a lost block can have refused, for that reason, a transaction that then ran."""
+        record, tx = self.record, self.record.signed[hash_]
+        if not (losses := self.losses.of(hash_)):
+            return False
+        # The lost blocks were built on this one, so it bounds what they can have done.
+        base, sender = min(loss.first for loss in losses) - 1, tx["sender"]
+        unspent = range(record.nonce_after(sender, base), tx["nonce"])
+        earlier = [other for nonce in unspent for other in self.logged[sender, nonce]]
+        match reason:
+            case "nonce_used":
+                rivals = (it for it in self.logged[sender, tx["nonce"]] if it is not tx)
+                return any(set(losses) & set(self.losses.of(it["hash"])) for it in rivals)
+            case "earlier_transaction_refused":
+                return any(map(self.may_have_been_refused, earlier))
+            case "nonce_gap":
+                sent, accepted = record.first_sent[hash_], record.accepted
+                return any(sent < accepted.get(it["hash"], math.inf) for it in earlier)
+            case "insufficient_funds":
+                past = self.balances[sender]
+                _, balance = past[bisect_left(past, (base + 1,)) - 1]
+                return bool(balance < tx["cost"] + sum(it["cost"] for it in earlier))
+        return reason in self.excuses.in_lost_blocks(tx)
+
+    def may_have_been_refused(self, tx: Json) -> bool:
+        has_legs = bool(tx["legs"] or tx["payout"])
+        return has_legs or tx["hash"] in self.seen or tx["hash"] not in self.record.ready
 
 
 def provisional_refusals(record: Record) -> dict[str, dict[str, list[Refusal]]]:
@@ -119,15 +141,18 @@ def tally_times(record: Record, when: dict[str, float]) -> dict[int | None, list
 def contested(record: Record) -> dict[str, int]:
     """Each transaction whose nonce an earlier one may have held, with the block that refused that.
 
-    Until then a draft may rightly have the earlier one, whose denial has yet to come, in its place.
+    A node runs nothing past a leg that Harrowgate has yet to judge. So the earlier one can have
+    held the nonce only in a block that was lost, with both of them in it.
     """
     winners = {(tx["sender"], tx["nonce"]): tx["hash"] for _, tx in record.included}
     until: dict[str, int] = {}
+    losses = Losses(record)
     for hash_, status in record.kestrel["statuses"].items():
         if status and status.get("reason") not in (None, "nonce_used", "nonce_gap"):
             rival = record.signed[hash_]
             winner = winners.get((rival["sender"], rival["nonce"]), "")
-            if record.first_sent[hash_] < record.accepted.get(winner, 0):
+            was_earlier = record.first_sent[hash_] < record.accepted.get(winner, 0)
+            if was_earlier and set(losses.of(hash_)) & set(losses.of(winner)):
                 until[winner] = max(until.get(winner, 0), num(status["blockNumber"]))
     return until
 

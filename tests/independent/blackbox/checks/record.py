@@ -34,6 +34,13 @@ def tip_of(tx: Json) -> int:
     return int(tx["price"]) - (BASE_FEE if tx["type"] < 2 else 0)
 
 
+def draws_of(tx: Json) -> list[tuple[str, int]]:
+    """Each allocation on which a transaction can draw, with the amount."""
+    if tx["payout"]:
+        return [(id_, tx["value"]) for id_ in set(tx["payout"]["allocations"])]
+    return [(leg["allocation"], num(leg["amount"])) for leg in tx["legs"] if "allocation" in leg]
+
+
 def rules_in(act: Json) -> dict[str, Json]:
     """What one change sets: parameters by their names in a manifest, and wallets by address."""
     result = act["result"]
@@ -163,6 +170,17 @@ class Record:
         """Harrowgate's block at each height, at the end."""
         commits = {num(commit["number"]): commit["hash"] for commit in self.harrowgate["commits"]}
         return {self.opening["head"]: self.opening["hash"]} | commits
+
+    @cached_property
+    def manifests(self) -> dict[int, Json]:
+        return {
+            num(it["number"]): it["submission"]["manifest"] for it in self.harrowgate["commits"]
+        }
+
+    @cached_property
+    def ends_ms(self) -> dict[int, int]:
+        """When each block ended, on the log's clock."""
+        return {number: num(manifest["endMs"]) for number, manifest in self.manifests.items()}
 
     @cached_property
     def included(self) -> list[tuple[int, Json]]:

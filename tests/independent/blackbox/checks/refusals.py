@@ -4,10 +4,11 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from functools import cached_property
 from itertools import accumulate
 
 from blackbox.checks import amendments, payouts
-from blackbox.checks.record import Findings, Record, num
+from blackbox.checks.record import Findings, Record, draws_of, num
 from blackbox.checks.times import LOG_AHEAD_MS
 from blackbox.recorder import Json
 
@@ -115,17 +116,43 @@ class Excuses:
                 "allocation_expired": expiry <= end + record.opening["skewMs"],
                 "allocation_not_accepted": bool(states & {"offered", "closing"}),
                 "allocation_insufficient": "closing" in states
-                or any(self.is_short(story, index, wanted, turn) for index in window),
+                or any(
+                    self.is_short(story, index, wanted, turn)
+                    if turn is not None
+                    else self.is_short_of_hidden_holds(story[index], tx, number)
+                    for index in window
+                ),
             }
         return {reason for reason, holds in excuses.items() if holds}
 
-    def is_short(self, story: list[Json], index: int, wanted: int, turn: int | None) -> bool:
-        """The holds ahead of a committed denial all settled. A lost block's holds are hidden."""
+    def is_short(self, story: list[Json], index: int, wanted: int, turn: int) -> bool:
+        """The holds ahead of a committed denial all settled."""
         left = num(story[index]["remaining"])
-        if turn is None:
-            return left < 10**4 * wanted
         later = [update for update in story[index + 1 :] if update["kind"] == "settled"]
         return left - sum(num(u["amount"]) for u in later if self.places[u["leg"]] < turn) < wanted
+
+    def is_short_of_hidden_holds(self, update: Json, tx: Json, number: int) -> bool:
+        """A lost block's holds are hidden, but each was for a transaction that was open then.
+
+        So those, and `tx` itself, must together have asked for more than `update` left.
+        """
+        record, asked = self.record, 0
+        end_ms = record.committed_at[number] + record.opening["skewMs"]
+        for other, amount, decided_ms in self.draws[update["id"]]:
+            was_sent = 1000 * record.first_sent[other["hash"]] <= end_ms
+            asked += amount * (other is tx or (was_sent and num(update["time"]) <= decided_ms))
+        return num(update["remaining"]) < asked
+
+    @cached_property
+    def draws(self) -> dict[str, list[tuple[Json, int, int]]]:
+        """Who asked each allocation for how much, and when that transaction was decided."""
+        record, draws = self.record, defaultdict(list)
+        for hash_, status in record.kestrel["statuses"].items():
+            if status:
+                tx, number = record.signed[hash_], num(status["blockNumber"])
+                for id_, amount in draws_of(tx):
+                    draws[id_].append((tx, amount, record.committed_at[number]))
+        return draws
 
     def in_lost_blocks(self, tx: Json) -> set[str]:
         """Why a leg could be denied before the transaction's final outcome, in any turn."""

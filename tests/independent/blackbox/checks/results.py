@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from blackbox.checks.blocks import subscriptions
-from blackbox.checks.holds import Chances
+from blackbox.checks.losses import Losses
 from blackbox.checks.record import BASE_FEE, GWEI, Findings, Record, num
 from blackbox.load.stock import SYNC, TIMED_OUT
 from blackbox.recorder import Json
@@ -23,11 +23,11 @@ def told(record: Record) -> Iterator[tuple[str, str, Json]]:
 
 def early_results(record: Record) -> Iterator[tuple[Json, Json, bool]]:
     """Each provisional status with a `result`, its final one, and whether a loss lay between."""
-    chances = Chances(record)
-    for url, hash_, status in told(record):
+    losses = Losses(record)
+    for _, hash_, status in told(record):
         if "result" in status and status["status"] != "finalized":
             final = record.kestrel["statuses"][hash_] | {"hash": hash_}
-            yield status, final, chances.of_a_loss(url, hash_)
+            yield status, final, bool(losses.of(hash_))
 
 
 def only_what_has_run_has_a_result(record: Record) -> Findings:
@@ -47,7 +47,7 @@ def a_result_changes_only_with_a_lost_block(record: Record) -> Findings:
     for status, final, excused in early_results(record):
         if not excused and status["result"] != final.get("result"):
             yield f"no block could be lost, yet {status} ended as {final}"
-    chances = Chances(record)
+    losses = Losses(record)
     for pushes in subscriptions(record, "transactionStatus"):
         have_run = set()
         for push in pushes:
@@ -56,7 +56,7 @@ def a_result_changes_only_with_a_lost_block(record: Record) -> Findings:
                 have_run.add(hash_)
                 continue
             is_taken_back = hash_ in have_run and status["status"] != "unknown"
-            if is_taken_back and not chances.of_a_loss(push["url"], hash_):
+            if is_taken_back and not losses.of(hash_):
                 yield f"no block could be lost, yet its result was taken back: {push}"
 
 
@@ -69,7 +69,7 @@ def progress(status: Json) -> int | None:
 def polls_after_progress(record: Record) -> Iterator[tuple[Json, int]]:
     """Polls of open transactions that no loss can touch, with what that process had shown."""
     polls = [(call["params"][0], call) for call in record.answered("kestrel_getTransactionStatus")]
-    shown, chances = defaultdict(list), Chances(record)
+    shown, losses = defaultdict(list), Losses(record)
     for hash_, line in polls + [
         (p["result"]["hash"], p) for p in record.pushes["transactionStatus"]
     ]:
@@ -81,7 +81,7 @@ def polls_after_progress(record: Record) -> Iterator[tuple[Json, int]]:
             continue
         started = max(starts[: bisect_left(starts, call["t"])], default=0)
         steps = [n for t0, t, n in shown[call["url"], hash_] if started < t0 and t < call["t0"]]
-        if steps and not chances.of_a_loss(call["url"], hash_):
+        if steps and not losses.of(hash_):
             yield call, max(steps)
 
 

@@ -10,6 +10,8 @@ from blackbox.recorder import Json, is_accepted, is_definite, is_shed, reason_of
 
 # The ledger's clock and the recorder's may differ by this much.
 SKEW_S = 5
+# How long a node waits for Harrowgate before it accepts a send whose funds it cannot judge.
+STANDSTILL_S = 1
 CARRY_S, PARKED_BYTES, LEAST_PARKED_BYTES = 30, 32 * 2**20, 256
 
 
@@ -124,15 +126,47 @@ def a_nonce_too_low_is_final(record: Record) -> Findings:
                 yield f"the nonce went to {winner}, in block {number}: {call}"
 
 
-def others_were_open(record: Record, hash_: str) -> bool:
-    """Only while accepted transactions wait for Harrowgate may execution judge a send's funds."""
-    head = record.ledger_head.before(record.first_sent[hash_] - SKEW_S)
+def was_running(record: Record, call: Json) -> bool:
+    """Whether the node that answered a send cannot have waited `STANDSTILL_S` for Harrowgate.
+
+    It had just shown the turn of a transaction that was sent less than that before the answer.
+    A front may pass the two calls to different nodes, so its word shows nothing.
+    """
+    if call["url"] in record.own.get("fronts", [call["url"]]):
+        return False
+    polls = record.answered("kestrel_getTransactionStatus")
+    told = [(it["params"][0], it) for it in polls]
+    told += [(it["result"]["hash"], it) for it in record.pushes["transactionStatus"]]
+    judged = [(hash_, it) for hash_, it in told if it["result"].keys() & {"result", "reason"}]
+    judged += [(it["hash"], it) for it in record.lines["refusing"]]
     return any(
-        status and num(status["blockNumber"]) > head and record.first_sent[other] < call["t"]
-        for call in record.sends[hash_][-1:]
-        for other, status in record.kestrel["statuses"].items()
-        if other != hash_
+        call["t"] - STANDSTILL_S < record.first_sent[hash_]
+        for hash_, line in judged
+        if line["url"] == call["url"] and line["t"] < call["t0"]
     )
+
+
+def another_was_waiting(record: Record, call: Json) -> bool:
+    """Execution judges a send's funds only if the node cannot, since others have yet to run.
+
+    They wait for Harrowgate, or are the sender's own and deferred, as only heavy calls are.
+    """
+    opening, head = record.opening, record.ledger_head.before(call["t0"] - SKEW_S)
+    open_then = [
+        (record.signed[other], num(status["blockNumber"]))
+        for other, status in record.kestrel["statuses"].items()
+        if status and num(status["blockNumber"]) > head and record.first_sent[other] < call["t"]
+        if other != call["hash"]
+    ]
+    # A deferred one runs after a cut that the node has yet to see.
+    last_cut_ms = 1000 * call["t0"] - opening["intervalMs"] - opening["skewMs"]
+    may_be_deferred = any(
+        tx["authorizations"] or tx["payout"] or len(tx["legs"]) > 1
+        for tx, number in open_then
+        if tx["sender"] == record.signed[call["hash"]]["sender"]
+        if last_cut_ms <= record.ends_ms[number]
+    )
+    return may_be_deferred or (bool(open_then) and not was_running(record, call))
 
 
 def the_door_names_each_flaw(record: Record) -> Findings:
@@ -141,7 +175,8 @@ def the_door_names_each_flaw(record: Record) -> Findings:
         if flaw := record.signed[hash_]["flaw"]:
             reasons = {reason_of(call) for call in calls if is_definite(call)}
             status = record.kestrel["statuses"][hash_]
-            if flaw == "insufficient_funds" and status and others_were_open(record, hash_):
+            is_logged_poor = flaw == "insufficient_funds" and status
+            if is_logged_poor and any(another_was_waiting(record, call) for call in calls):
                 good = status["status"] == "refused"
             else:
                 good = reasons == {flaw} and not status
