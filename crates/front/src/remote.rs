@@ -150,6 +150,18 @@ impl Shared {
         None
     }
 
+    /// The nodes to try, one after another, for a question that `asked` could not answer.
+    fn others(
+        &self,
+        asked: &Session,
+        began: Instant,
+    ) -> impl Iterator<Item = Arc<Session>> + use<'_> {
+        let mut tried = vec![asked.name.clone()];
+        std::iter::from_fn(move || {
+            self.nodes.read().another(&tried, began).inspect(|it| tried.push(it.name.clone()))
+        })
+    }
+
     async fn ask(&self, request: &Request, key: u64, topic: Topic) -> Option<(Told, Question)> {
         let topic = &Arc::new(topic);
         self.with_failover(None, key, |session| ask_at(session, request, topic.clone())).await
@@ -172,7 +184,7 @@ impl Shared {
         mut cases: Vec<&mut Case>,
         within: Duration,
     ) -> Vec<Question> {
-        let (began, mut counting, mut tried) = (Instant::now(), Vec::new(), Vec::new());
+        let (began, mut counting, mut others) = (Instant::now(), Vec::new(), None);
         let mut copies = Vec::from_iter(cases.iter().map(|case| Case::clone(case)));
         // The first step leaves its doubts to the next.
         let first = if matches!(step, Step::Admit { .. }) {
@@ -184,15 +196,14 @@ impl Shared {
             self.ask(request, key_of(cases[0]), Topic::Judge { step, cases: first, within }).await;
         while let Some((Told::Judged { rulings }, question)) = answer {
             cases.iter_mut().zip(rulings).for_each(|(case, ruling)| ruling.apply(case));
-            let asked = question.session.clone();
+            let others = others.get_or_insert_with(|| self.others(&question.session, began));
             counting.extend(question.is_open().then_some(question));
             let judged = cases.into_iter().zip(copies);
             (cases, copies) = judged.filter(|(case, _)| case.verdict == Verdict::InDoubt).unzip();
             if cases.is_empty() {
                 break;
             }
-            tried.push(asked.name.clone());
-            let Some(another) = self.nodes.read().another(&tried, began) else { break };
+            let Some(another) = others.next() else { break };
             // The cases that have passed need the rest of the time for their append.
             let within = within.saturating_sub(began.elapsed()) / 2;
             let topic = Topic::Judge { step, cases: copies.clone(), within };

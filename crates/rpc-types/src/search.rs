@@ -11,13 +11,10 @@ use kestrel_net::{
 use kestrel_protocol::{
     Position,
     batch::{Fingerprint, PackedTxs},
-    log::SearchLog,
+    log::{SearchLog, SignedTx},
 };
 
-use crate::{
-    case::Candidate,
-    limits::{QUEUED_LOOKUPS, SEND_TIME},
-};
+use crate::limits::{QUEUED_LOOKUPS, SEND_TIME};
 
 /// One call answers all who waited for it, so the log does one search at a time for each node.
 const SEARCHES: Shape = Shape { queue: QUEUED_LOOKUPS, batch: QUEUED_LOOKUPS, slots: 1 };
@@ -32,11 +29,11 @@ impl LogSearch {
     }
 
     /// Whether one of these records may be a copy of `tx`. `None` if the log does not say.
-    pub async fn has(&self, tx: &Candidate, among: Range<Position>) -> Option<bool> {
+    pub async fn has(&self, tx: SignedTx, among: Range<Position>) -> Option<bool> {
         if among.is_empty() {
             return Some(false);
         }
-        let fingerprint = PackedTxs::pack(&[tx.to_signed()]).fingerprints().next()?;
+        let fingerprint = PackedTxs::pack(&[tx]).fingerprints().next()?;
         self.0.submit((fingerprint, among)).await.ok()?
     }
 }

@@ -4,12 +4,12 @@
 //! So the level settles where the heavier callers find nothing, and what lies below is always there
 //! for the lighter ones. That orders any number of callers with no queue, and at a constant cost.
 
-use std::{collections::HashMap, time::Duration};
+use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::Visitor;
-use crate::{Caller, Client};
+use crate::{Caller, Client, Recent};
 
 /// The lane carries this share of all that the gate lets in. It is below 1, so a gate that stays
 /// full lets in less and less.
@@ -21,35 +21,29 @@ const DEPTH: Duration = Duration::from_secs(2);
 const DOUBLINGS: f64 = 20.0;
 /// How much more a client's rate counts than its connection's, so that opening more gains little.
 const CLIENT_WEIGHT: f64 = 3.0;
-/// The rates of at least this many clients are kept, and at most of twice as many. A client that
-/// is forgotten has asked for less than one in so many requests.
-const CLIENTS_KEPT: usize = 32_768;
 
 pub struct Lane {
     /// From 0 to 1, as it stood at that time.
     level: (f64, Instant),
-    clients: HashMap<Client, Visitor>,
-    earlier_clients: HashMap<Client, Visitor>,
+    /// A client that it forgets has asked for next to nothing.
+    clients: Recent<Client, Visitor>,
 }
 
 impl Lane {
     pub fn new(now: Instant) -> Self {
-        Self { level: (1.0, now), clients: HashMap::new(), earlier_clients: HashMap::new() }
+        Self { level: (1.0, now), clients: Recent::default() }
     }
 
     /// Changes what is known of a caller's client, and of its connection.
     pub fn note(&mut self, caller: &Caller, change: impl Fn(&mut Visitor)) {
-        if self.clients.len() == CLIENTS_KEPT {
-            self.earlier_clients = std::mem::take(&mut self.clients);
-        }
-        let earlier = || self.earlier_clients.remove(&caller.client).unwrap_or_default();
-        change(self.clients.entry(caller.client).or_insert_with(earlier));
+        let mut client = self.client(caller.client);
+        change(&mut client);
+        self.clients.insert(caller.client, client);
         change(&mut caller.connection.at_gate.lock());
     }
 
     pub fn client(&self, client: Client) -> Visitor {
-        let known = self.clients.get(&client).or_else(|| self.earlier_clients.get(&client));
-        known.copied().unwrap_or_default()
+        self.clients.get(&client).unwrap_or_default()
     }
 
     /// The level below which a caller may not take, from 0 to 1.

@@ -83,11 +83,11 @@ impl Shared {
         let (is_pinned, began) = (owner.is_some(), Instant::now());
         let (mut answers, asked) = self.with_failover(owner, key, &attempt).await?;
         // That node may have just fallen behind, or may lack what was asked for.
-        let (mut tried, mut last) = (Vec::new(), asked);
-        while !is_pinned && cannot_tell(&answers) {
-            tried.push(last.name.clone());
-            let Some(another) = self.nodes.read().another(&tried, began) else { break };
-            last = another.clone();
+        let mut others = self.others(&asked, began);
+        while !is_pinned
+            && cannot_tell(&answers)
+            && let Some(another) = others.next()
+        {
             answers = Box::pin(attempt(another)).await.map_or(answers, |(again, _)| again);
         }
         Some(answers)

@@ -155,11 +155,12 @@ impl Appender {
 
     /// The log remembers only seconds, so an earlier copy may lie where nobody has looked yet.
     async fn look_back(&self, case: &mut Case, searched_from: Position) {
-        case.verdict = match self.search.has(&case.tx, case.unread_from..searched_from).await {
-            Some(false) => Verdict::Accepted,
-            Some(true) => Verdict::Known(Fate::Open),
-            None => Verdict::InDoubt,
-        };
+        case.verdict =
+            match self.search.has(case.tx.to_signed(), case.unread_from..searched_from).await {
+                Some(false) => Verdict::Accepted,
+                Some(true) => Verdict::Known(Fate::Open),
+                None => Verdict::InDoubt,
+            };
     }
 }
 

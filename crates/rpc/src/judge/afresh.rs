@@ -166,7 +166,7 @@ impl<'a> Afresh<'a> {
                 time_left.saturating_sub(SEND_TIME - CATCH_UP_TIME).max(SHORTEST_READING);
             parts.sync.progress.read_to(end, patience).await;
             let unread = parts.sync.progress.read()..end;
-            let searches = denied.iter().map(|case| log.has(&case.tx, unread.clone()));
+            let searches = denied.iter().map(|case| log.has(case.tx.to_signed(), unread.clone()));
             found = join_all(Vec::from_iter(searches)).await;
         }
         self.judge.find_copies(self.request, denied).await;
