@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { JsonRpcProvider, WebSocketProvider } from "ethers";
+import { FetchRequest, JsonRpcProvider, WebSocketProvider } from "ethers";
 import { eventually, post, request, startDevnet } from "../devnet.ts";
 import { clientsOf } from "./clients.ts";
 import { PAYEE } from "./fixtures.ts";
@@ -42,3 +42,20 @@ for (const [transport, connect] of Object.entries(transports)) {
     });
   }
 }
+
+test("a poll that ethers makes at that node is repeated, so a balancer can give it to another", async (t) => {
+  const wallet = healthy.ethers();
+  const { hash } = await wallet.sendTransaction({ to: PAYEE });
+  const [connection, urls] = [new FetchRequest(net.url), [net.url, net.cluster.rpc[1]]];
+  const fetchUrl = FetchRequest.createGetUrlFunc();
+  connection.getUrlFunc = (asked, signal) => {
+    const balanced = asked.clone();
+    balanced.url = urls.length > 1 ? urls.shift()! : urls[0];
+    return fetchUrl(balanced, signal);
+  };
+  const provider = new JsonRpcProvider(connection, net.cluster.chainId, { staticNetwork: true });
+  t.after(() => provider.destroy());
+  await healthy.receipt(hash);
+  assert.equal((await provider.getTransactionReceipt(hash))?.status, 1);
+  assert.equal(urls.length, 1);
+});
