@@ -58,6 +58,7 @@ pub(crate) struct Shared {
     pub batch_began: Option<Instant>,
     pub waiting: Waiting,
     pub is_on_socket: bool,
+    pub has_write: bool,
     pub is_stale: AtomicBool,
     pub progressed_at: Mutex<Option<Instant>>,
 }
@@ -126,6 +127,11 @@ impl Request {
 
     pub fn is_stale(&self) -> bool {
         self.shared.is_stale.load(SeqCst)
+    }
+
+    /// Whether one of its calls is a write, so that its client cannot simply repeat it.
+    pub fn has_write(&self) -> bool {
+        self.shared.has_write
     }
 
     /// Whether the request may be kept waiting.

@@ -34,6 +34,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 pub use self::{sync_send::add_sync_send, wallet_url::add_wallet_url};
+use crate::repeating::beside_send;
 
 pub const RECEIPT: &str = "eth_getTransactionReceipt";
 pub const TRANSACTION: &str = "eth_getTransactionByHash";
@@ -102,7 +103,9 @@ impl Holds {
                 .receipt_once_final(request, call, hash, |age| arrived + hold_time(age))
                 .await;
         }
-        match self.backend.read(request, RECEIPT, vec![call.clone()]).await.remove(0) {
+        let read =
+            || self.backend.read(request, RECEIPT, vec![call.clone()]).map(|mut it| it.remove(0));
+        match beside_send(request, read).await {
             // Its refusal is near, and an error would end a stock client's wait.
             Err(error) if is_nonce_lost(&error) && request.has_room_to_wait() => {
                 Box::pin(self.receipt_once_final(request, call, hash, |_| arrived + SHORTEST_HOLD))

@@ -95,7 +95,10 @@ impl Server {
             (_, Some(patience)) if patience.covers(caller, &calls) => Waiting::Always,
             _ => Waiting::IfCalledFor,
         };
+        let losable = self.service.losable;
+        let has_write = calls.iter().any(|call| call.method.as_deref() == Some(losable));
         let shared = Shared {
+            has_write,
             caller: caller.clone(),
             batch_began: (calls.len() > 1).then(Instant::now),
             waiting,
@@ -106,8 +109,6 @@ impl Server {
         let batch = is_batch.then(|| caller.connection.begin_batch());
         let made = Mutex::new(Made { batch, ..Made::default() });
         let running = Running { server: self, request: &request, socket, is_batch, made };
-        let losable = self.service.losable;
-        let has_write = calls.iter().any(|call| call.method.as_deref() == Some(losable));
         let answers = match refusal {
             Some(refusal) => vec![Err(refusal); calls.len()],
             None => running.run(&calls).await,

@@ -225,6 +225,13 @@ async fn a_poll_that_fails_at_a_node_that_is_behind_is_to_be_repeated_unless_a_s
         let error = reply.json::<Value>().await.unwrap()[0]["error"].take();
         assert_eq!((&error["code"], &error["data"]["reason"]), (&json!(-32002), &json!("behind")));
     }
+
+    // The node itself repeats a poll that came with a send.
+    let send = request(1, "eth_sendRawTransaction", json!([bob().pay(0, PAYEE, 1).raw]));
+    let mut replies = pin!(rpc.post(json!([poll, send]).to_string()));
+    assert_waits(&mut replies).await;
+    world.stores().ledger_is_down_for = None;
+    assert_eq!(replies.await[0].get("result"), Some(&Value::Null));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
