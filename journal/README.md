@@ -166,7 +166,9 @@ The last column names the later entry that overturned a decision. Where only a p
 | [repeated-sends](repeated-sends.md) | A quick repeat of a send gets `already known`, not its hash. | How a node knows: [repeats-named-by-the-log](repeats-named-by-the-log.md). [equal-payments](equal-payments.md) |
 | [repeats-named-by-the-log](repeats-named-by-the-log.md) | The log remembers a few seconds of fingerprints, so a send waits for no feed. | |
 | [paying-once](paying-once.md) | A payment keeps its nonce until every copy is finally refused. | |
-| [reads-that-never-go-back](reads-that-never-go-back.md) | A read waits for a shared check of Harrowgate's head, or is marked stale. | At a node that knows it is behind: [old-answers-from-a-cut-off-node](old-answers-from-a-cut-off-node.md) |
+| [reads-that-never-go-back](reads-that-never-go-back.md) | A read waits for a shared check of Harrowgate's head, or is marked stale. | At a node that knows it is behind: [old-answers-from-a-cut-off-node](old-answers-from-a-cut-off-node.md). After a failed check: [no-read-on-a-guess](no-read-on-a-guess.md) |
+| [no-read-on-a-guess](no-read-on-a-guess.md) | Without Harrowgate, a read waits for what every other rpc node has shown. A failed poll gets HTTP 429, for ethers. | |
+| [wallets-beside-large-blocks](wallets-beside-large-blocks.md) | Blocks at `/wallet` list nothing, and at the plain URL the call for an open transaction waits. | |
 | [estimates-that-hold](estimates-that-hold.md) | An estimate applies the chain's own rules, and covers inner calls and the next block. | What it compares: [estimates-with-other-effects](estimates-with-other-effects.md) |
 | [suggested-prices](suggested-prices.md) | Suggested prices change with time, so a payment that is signed again has a new hash. | |
 | [rpc-reads-and-the-driver](rpc-reads-and-the-driver.md) | Reads are served without holding up the thread that executes. | Hashes in a gap of the history: [first-outcomes](first-outcomes.md) |
@@ -610,7 +612,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A long batch reordered its senders](a-long-batch-reordered-senders.md)
 - [A pause of the node made filters skip](a-pause-made-filters-skip.md)
 - [A `pending` read missed a call that had just been deferred](a-pending-read-missed-a-newly-deferred-call.md)
-- [A stale `null` made viem call a refused payment a success](a-stale-null-made-a-refusal-a-success.md)
+- [A stale `null` made viem call a refused payment a success](a-stale-null-made-a-refusal-a-success.md). Overturned by [no-read-on-a-guess](no-read-on-a-guess.md).
+- [An estimate answered for a type that the chain does not take](an-estimate-for-an-unknown-type.md)
+- [A trace lacked a delegation's refund](a-trace-lacked-a-delegations-refund.md)
 
 ### Banks
 
