@@ -12,7 +12,7 @@ use kestrel_protocol::{Denial, Reason, TxHash};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::{limits::TRACE_BYTES, rejection::Rejection, status::Cause};
+use crate::{causes, limits::TRACE_BYTES, rejection::Rejection, status::Cause};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -147,8 +147,8 @@ pub enum Error {
         .0.reason.message()
     )]
     LegDenied(Denial),
-    #[error(transparent)]
-    History(#[from] HistoryError),
+    #[error("{}", causes::words_for(.0))]
+    History(HistoryError),
 }
 
 impl Error {
@@ -280,14 +280,26 @@ impl Flaw {
     }
 }
 
+impl From<HistoryError> for Error {
+    fn from(error: HistoryError) -> Self {
+        if causes::hidden(&error).is_some() {
+            causes::log(&error);
+        }
+        Self::History(error)
+    }
+}
+
 impl From<PastError> for Error {
     fn from(error: PastError) -> Self {
-        match error {
-            PastError::Cursor => Self::param("cursor", error),
-            _ => Self::Unavailable(format!(
-                "cannot tell from this node's record of the past: {error}"
-            )),
-        }
+        let why = match error {
+            PastError::Cursor => return Self::param("cursor", error),
+            PastError::Lacking | PastError::Undone(_) | PastError::Diverges(_) => error.to_string(),
+            PastError::Disk(_) | PastError::Malformed(_) => {
+                causes::log(&error);
+                "it cannot be read; ask another node".into()
+            }
+        };
+        Self::Unavailable(format!("cannot tell from this node's record of the past: {why}"))
     }
 }
 

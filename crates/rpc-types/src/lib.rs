@@ -4,6 +4,7 @@
 pub mod answers;
 pub mod backend;
 pub mod case;
+pub mod causes;
 pub mod cpu;
 pub mod error;
 pub mod filter_id;

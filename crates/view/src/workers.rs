@@ -101,5 +101,6 @@ async fn run_on<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let done = threads.spawn_blocking(|| reach::with(Reach::Disk, work)).await;
-    done.map_err(|error| Error::Unavailable(format!("the read failed: {error}")))?
+    done.inspect_err(|panic| kestrel_rpc_types::causes::log(panic))
+        .map_err(|_| Error::Unavailable("the read failed".into()))?
 }
