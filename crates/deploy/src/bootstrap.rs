@@ -27,6 +27,7 @@ use plan::{Plan, Replica, Seen};
 pub use record::{Record, last_epoch, note_epoch, note_members};
 use start::Start;
 use witnesses::Witnesses;
+pub use witnesses::YEAR_10000_S;
 
 use crate::past::{Inquiry, PATIENTLY};
 use kestrel_client::Client;
@@ -40,6 +41,8 @@ const REPORT_AFTER: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Options {
     pub last_generation: Option<u64>,
+    /// As wallets see it, which is the sum of the two groups' numbers.
+    pub last_recovery: Option<u64>,
     pub replace: BTreeSet<u64>,
     pub accept_loss: bool,
     /// A restore must name every epoch whose hosts may come back. A devnet has no other hosts.

@@ -47,7 +47,9 @@ impl Start<'_> {
         let limit = if needs_archive { PATIENTLY } else { BRIEFLY };
         let inquiry = Inquiry::through(self.net, names, limit)
             .await?
-            .after_recovery(self.witnesses.last_recovery());
+            .after_recovery(self.witnesses.last_recovery())
+            // A restore gives both groups the same number.
+            .after_recovery(self.options.last_recovery.unwrap_or(0) / 2);
         let (archive, unread) = in_archive(&inquiry.archived, record);
         let seen = Seen { archive, is_drill: provenance.is_drill, ..seen };
         let plan = plan::make(self.replicas, record, seen).map_err(|refused| match unread {

@@ -6,7 +6,7 @@ use kestrel_node::{Node, Status};
 use kestrel_protocol::Role;
 use kestrel_retention::epochs::{Reach, Reaches, Timeline, date};
 
-const YEAR_10000_S: u64 = 253_402_300_800;
+pub const YEAR_10000_S: u64 = 253_402_300_800;
 /// Each group, and what it acknowledges.
 const GROUPS: [(Role, &str); 2] =
     [(Role::Ledger, "final blocks and banks' edits"), (Role::Log, "accepted transactions")];

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use alloy_primitives::U64;
 use anstream::println;
 
 use super::cluster_arg::ClusterArg;
@@ -29,6 +30,9 @@ pub struct Args {
     /// After a restore, if there is no archive or it cannot be read: the highest generation that the chain has had
     #[arg(long, value_name = "N")]
     last_generation: Option<u64>,
+    /// After a restore, if neither the archive nor a follower survives: the highest number that any client has had from `kestrel_getRecovery`
+    #[arg(long, value_name = "N", value_parser = recovery_number)]
+    last_recovery: Option<u64>,
     /// Stop any hosts that still run these epochs, and give up what only they hold. On a running
     /// chain, this declares it to be the chain in their place
     #[arg(long, value_name = "EPOCHS", value_delimiter = ',')]
@@ -38,11 +42,19 @@ pub struct Args {
     accept_loss: bool,
 }
 
+/// The header gives it in decimal, and the method in hexadecimal.
+fn recovery_number(text: &str) -> Result<u64, &'static str> {
+    let number = text.parse::<U64>().ok().filter(|_| !text.is_empty()).map(|it| it.to());
+    let number = number.filter(|it| *it < 2 * bootstrap::YEAR_10000_S);
+    number.ok_or("expected a number that kestrel_getRecovery has given")
+}
+
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = Client::new(args.cluster.read()?)?;
-    let Args { last_generation, replace, accept_loss, .. } = args;
+    let Args { last_generation, last_recovery, replace, accept_loss, .. } = args;
     let options = Options {
         last_generation,
+        last_recovery,
         replace: replace.into_iter().collect(),
         accept_loss,
         must_replace: true,
