@@ -234,6 +234,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [rotating-service-keys](rotating-service-keys.md) | A rotated key is derived from the key of genesis and a replicated salt, and only a replica can name it. | |
 | [certificates-that-expire](certificates-that-expire.md) | Nodes reread their keys, and an authority is replaced in three steps, with new keys. | |
 | [a-manual-for-newcomers](a-manual-for-newcomers.md) | The manual has six parts by reader, CI runs the guides' own commands, and tables are generated. | |
+| [recording-refusals-at-the-seal](recording-refusals-at-the-seal.md) | An rpc node records each block's refusals when it seals it, on its disk and in the archive. The review follows those records' parents, and refuses a gap. | |
 
 ## Testing
 
@@ -354,18 +355,21 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Replaced hosts still served when they woke](woken-hosts-still-served.md)
 - [A backup that was killed while it copied receipts failed the next](stale-receipts-failed-a-backup.md)
 - [A restore reordered the blocks that were in flight](a-restore-reordered-blocks-in-flight.md)
-- [Refused transactions ran after a restore or a forced recovery](refused-transactions-ran-after-a-restore.md)
+- [Refused transactions ran after a restore or a forced recovery](refused-transactions-ran-after-a-restore.md). Its search is overturned by [recording-refusals-at-the-seal](recording-refusals-at-the-seal.md).
 - [A held send said "accepted" after a recovery had lost it](a-held-send-outlived-its-acceptance.md)
 - [A recovery without the archive stopped no old hosts](a-recovery-without-the-archive-stopped-nobody.md)
 - [A woken leader stopped the recovered group](a-woken-leader-stopped-the-recovered-group.md)
-- [With no archive, a second restore forgot the refusals](a-second-restore-forgot-refusals.md)
+- [With no archive, a second restore forgot the refusals](a-second-restore-forgot-refusals.md). Its search is overturned by [recording-refusals-at-the-seal](recording-refusals-at-the-seal.md).
 - [A backup of release 0.4.0 delayed the review's blockings](an-old-backup-delayed-the-reviews-blockings.md)
-- [Undone refusals were lost with the rpc nodes' disks](refusals-were-lost-with-the-rpc-nodes-disks.md)
+- [Undone refusals were lost with the rpc nodes' disks](refusals-were-lost-with-the-rpc-nodes-disks.md). Its search is overturned by [recording-refusals-at-the-seal](recording-refusals-at-the-seal.md).
 - [`reopen` could not ask an rpc node that had an alarm](reopen-could-not-ask-an-alarmed-node.md)
 - [The carry-over guessed the results of lost acts](the-carry-over-guessed-results.md)
 - [A reclaimed token was acknowledged before the archive had it](a-reclaimed-token-was-answered-before-its-upload.md)
 - [Old refusals took the room of later reviews](old-refusals-filled-later-reviews.md)
 - [With a history's snapshot lost, a token that it ended can be installed again](a-lost-snapshot-hides-ended-tokens.md)
+- [An error showed anybody the archive's path](an-error-showed-the-archives-path.md)
+- [What a restore with no witness cannot know](what-a-restore-cannot-know.md)
+- [With a history's snapshot lost, a token that it ended can be installed again (open)](a-lost-snapshot-hides-ended-tokens.md)
 
 ### Replicas, disks and clocks
 

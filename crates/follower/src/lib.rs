@@ -39,6 +39,7 @@ mod cores;
 mod decode;
 mod format;
 mod inputs;
+mod last_heads;
 mod last_heard;
 mod mirror;
 mod missed;

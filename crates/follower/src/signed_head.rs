@@ -24,6 +24,7 @@ use kestrel_protocol::{
 };
 use tokio::sync::{mpsc, watch};
 
+use crate::last_heads;
 use crate::last_heard::LastHeard;
 use crate::watchdog::ask;
 
@@ -52,6 +53,7 @@ fn read(node: &Node) -> Option<ShowSignedHead> {
 /// reports what that process last heard from each group.
 pub fn show_signed_head(node: &Node) {
     LastHeard::recall_log(node);
+    last_heads::serve(node, |node| last_heads::of(&read(node)?.signed));
     if let Some(kept) = read(node) {
         if let Some((update, _)) = kept.signed.claims() {
             LastHeard::report_ledger(&node.health, &update.heartbeat);
@@ -114,6 +116,11 @@ async fn keep(
             else => return,
         };
         if let Some((signed, key)) = head {
+            let last = kept.as_ref().and_then(|it| last_heads::of(&it.signed));
+            let history = last_heads::of(&signed).map(|it| it.history);
+            if let Some(last) = last.filter(|it| Some(it.history) != history) {
+                last_heads::keep(&node, last).await;
+            }
             let known = kept.as_ref().map_or(&[][..], |it| &it.handovers);
             // If Harrowgate has lost this key already, the head that is on disk proves more.
             if let Some(handovers) = handovers_to(key, known, &node).await {

@@ -277,12 +277,6 @@ impl History {
         }
     }
 
-    /// Leaves the catalog in the archive as it is until block `number` is stored.
-    pub fn keep_archived_catalog_until(&self, number: u64) -> Result<()> {
-        self.changes()?.keeps_catalog_until = number;
-        Ok(())
-    }
-
     /// Takes in recalled parts, whose blocks are all committed. Only from then on does this node
     /// replace its catalog in the archive.
     pub fn adopt(&self, parts: Vec<Part>) -> Result<()> {

@@ -49,7 +49,7 @@ use catalog::Contents;
 pub use catalog::Recalled;
 pub use error::HistoryError;
 use error::Result;
-pub use files::{ArchivedBlocks, BlockFiles};
+pub use files::BlockFiles;
 pub use find::Match;
 use kestrel_protocol::{BlockHash, result::Outcome};
 pub use keys::{Key, Place};
@@ -78,8 +78,6 @@ struct Changes {
     is_closed: bool,
     /// Whether the catalog in the archive has been read, and so may be replaced.
     has_recalled: bool,
-    /// See [`History::keep_archived_catalog_until`].
-    keeps_catalog_until: u64,
     /// Parts that have been replaced. Their files go once nobody reads them.
     retired: Vec<Arc<Part>>,
 }

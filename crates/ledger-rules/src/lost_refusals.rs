@@ -8,7 +8,7 @@ use kestrel_protocol::{Amendment, Fork, TxHash, undone::KeepRefused};
 use super::{Ledger, tables::ROOT};
 
 const ROW: &[u8] = b"lost-refusals";
-/// Those that blocks have listed. The next restore may undo that, and then finds them in the archive.
+/// The last of those that blocks have listed, which need no room in a later review.
 const LISTED_ROW: &[u8] = b"listed-refusals";
 
 pub(super) type LostRefusals = Arc<BTreeSet<TxHash>>;
@@ -25,6 +25,11 @@ pub fn read_kept_refusals(tables: &dyn ReadTables) -> impl Iterator<Item = TxHas
 }
 
 impl Ledger {
+    /// How many hashes the first block after the review will list.
+    pub fn lost_refusal_count(&self) -> usize {
+        self.lost_refusals.len()
+    }
+
     /// Outside a review, an rpc node has no say in what may run.
     pub fn is_news(&self, report: &KeepRefused) -> bool {
         self.is_closed()

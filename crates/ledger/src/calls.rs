@@ -253,7 +253,7 @@ impl Server {
         self.submit(Command::ReportOrder { participant, call: call.into() }).await
     }
 
-    /// Every rpc node sends much the same, and only what is new needs to be replicated.
+    /// Every rpc node of release 0.5.0 sends much the same, and only what is new needs to be replicated.
     async fn keep_refused(self, report: KeepRefused) -> Result<(), CallError> {
         let _turn = self.extending.clone().lock_owned().await;
         self.replica.barrier().await?;

@@ -35,6 +35,7 @@ mod retention;
 mod review;
 mod service_keys;
 pub mod statement;
+mod undone;
 
 pub use api::Change;
 pub use api::spent::GIVE_BACK_FREED_MEMORY;

@@ -21,6 +21,7 @@ use crate::{
     review,
     rules::{Command, GenesisConfig, HoldTime, Ledger},
     service_keys::ServiceKeys,
+    undone,
 };
 
 /// Ledger time moves only with commands, so an idle leader adds one this often. It is how late a
@@ -50,6 +51,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     keys.clone().serve(&node.net, replica.clone());
     review::serve(&node, &replica, keys.clone());
     participants::serve(&node.net, &replica);
+    undone::spawn(&node, &replica, genesis_config.clone(), reads.as_ref())?;
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
         let banks = threads::pool("banks", BANK_THREADS)?;

@@ -1,15 +1,18 @@
 //! Keeping the refusals of blocks that a restore or a forced recovery has undone.
 //!
-//! Only rpc nodes have a record of those. They give it to Harrowgate during the review, and the
-//! first new block's [`Amendment`](crate::Amendment) lists the hashes.
+//! Each rpc node records what each block refuses when it seals the block. During the review,
+//! Harrowgate's leader reads those records, and the first new block's [`Amendment`](crate::Amendment)
+//! lists the hashes.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
+use alloy_primitives::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Role, TxHash, call, ledger::Recovery};
+use crate::{BlockHash, Position, Role, TxHash, call, ledger::Recovery};
 
-/// It has no effect unless Harrowgate is closed for the review of `after`.
+/// It has no effect unless Harrowgate is closed for the review of `after`. As a call, only rpc nodes
+/// of release 0.5.0 send it, so that use ends with the release after 0.6.0.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepRefused {
     pub after: Recovery,
@@ -17,15 +20,91 @@ pub struct KeepRefused {
 }
 call!(KeepRefused => (), "/ledger/KeepRefused", &[Role::Rpc]);
 
-/// Has an rpc node send its [`KeepRefused`] for this review.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReportRefused(pub Recovery);
-call!(ReportRefused => Search, "/rpc/ReportRefused", &[Role::Operator]);
+/// Where a block lies in its chain. Journals store it, so it is frozen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockLink {
+    pub number: u64,
+    pub hash: BlockHash,
+    pub parent: BlockHash,
+    pub timestamp_s: u64,
+    /// The first log position that the block does not cover.
+    pub end: Position,
+}
 
+/// Reads the first file of an rpc node's journal of refusals whose ID is at least this one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadJournal(pub u64);
+call!(ReadJournal => Option<JournalFile>, "/rpc/ReadJournal", &[Role::Ledger]);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JournalFile {
+    pub id: u64,
+    pub bytes: Bytes,
+}
+
+/// Reads these blocks' refusals from an rpc node's history, which is slow. The reply is `None` until
+/// the node has finished.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadStoredRefusals {
+    pub review: Recovery,
+    pub first_block: u64,
+    pub last_block: u64,
+}
+call!(ReadStoredRefusals => Option<StoredRefusals>, "/rpc/ReadStoredRefusals", &[Role::Ledger]);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StoredRefusals {
+    pub blocks: Vec<(BlockLink, Vec<TxHash>)>,
+    /// What release 0.5.0 reported in an earlier review.
+    pub reported: Vec<TxHash>,
+}
+
+/// Reads the last head that a follower heard in each of Harrowgate's latest histories.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLastHeads;
+call!(GetLastHeads => Vec<LastHead>, "/follower/GetLastHeads", &[Role::Ledger]);
+
+/// Followers store it, so it is frozen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Search {
-    /// The count rises for as long as the node gets anywhere.
-    Going { blocks_read: u64 },
-    /// It is not whole if undone blocks have left the node's disk, or have too many refusals.
-    Done { is_whole: bool },
+pub struct LastHead {
+    pub history: Recovery,
+    pub number: u64,
+    pub hash: BlockHash,
+    /// Harrowgate's time when it was heard.
+    pub time_ms: u64,
+}
+
+/// Asks for the result of a search for the undone refusals that began when the review was at least
+/// this old. The reply is `None` while there is none, so ask again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SearchRefusals {
+    pub review: Recovery,
+    pub since_age_ms: u64,
+}
+call!(SearchRefusals => Option<Findings>, "/ledger/SearchRefusals", &[Role::Operator]);
+
+/// What a search found. Harrowgate has by then listed all the refusals that it has room for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Findings {
+    /// How many hashes the first new block will list.
+    pub listed: u64,
+    pub gaps: Vec<Gap>,
+}
+
+/// Why the list may lack a refusal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Gap {
+    #[error("no record shows what blocks {} to {} refused", .0.start(), .0.end())]
+    Blocks(RangeInclusive<u64>),
+    #[error("no record shows what the blocks that were in flight after block {after} refused")]
+    InFlight { after: u64 },
+    #[error("no surviving follower saw the lost history end, so it may have had more blocks")]
+    NoWitness { is_restore: bool },
+    #[error("{archive}, and {} cannot show how the lost history ended", .nodes.join(", "))]
+    NoSource { archive: String, nodes: Vec<String> },
+    #[error(
+        "there are more refusals than the {} that one review can list",
+        crate::Amendment::MAX_REFUSED
+    )]
+    Overflow,
 }

@@ -8,6 +8,7 @@
 //! - Only a commit from Harrowgate's feed makes anything `finalized` or `refused`.
 //! - A read shows every block that any node had shown before it, or fails. The few that may do with
 //!   less are marked stale: see `api/freshness.rs`.
+//! - A refusal is shown as final only once it is [recorded](kestrel_view::follow::refusals) for a restore.
 //! - The history is one chain, whose last block Harrowgate had after this node started.
 //! - A block, its receipts and its state appear together, in one published view.
 //! - A transaction is among the open ones or in the history, and is written there before it is

@@ -28,6 +28,7 @@ use kestrel_view::{
         driver::Driver,
         peer_heads,
         publisher::{Publisher, QUEUED_TURNS},
+        refusals::Refusals,
         shedding, syncing,
     },
     history::{self, backfill, committed, recorder, writer},
@@ -73,6 +74,7 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
     let (turns, taken) = mpsc::sync_channel(QUEUED_TURNS);
     let driver = Driver { progress: sync.progress.clone(), chain, inputs, questions, turns };
     let (writer, encoding, storing) = writer::stages(&parts, checkpoints, debts);
+    let (refusals, storing_refusals) = Refusals::open(&node).await?;
     let (caught_up, ready) = oneshot::channel();
     let (health, caught_up) = (node.health.clone(), Some(caught_up));
     let publisher = Publisher { parts: parts.clone(), writer, health, caught_up };
@@ -103,11 +105,12 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
         spawn_thread("arrivals", move |_| block_on(arrivals.run().map(Ok)))?,
         spawn_thread("driver", move |is_wanted| driver.run(is_wanted))?,
         spawn_thread("publisher", move |_| {
-            publisher.run(taken);
+            publisher.run(taken, refusals);
             Ok(())
         })?,
         spawn_thread("encoder", move |_| Ok(encoding.run()?))?,
         spawn_thread("history", move |_| storing.run().context("cannot write the history"))?,
+        storing_refusals,
         backfill::fill(&node, blocks),
         history::mend::mend(&node, blocks, &upkeep),
         recording,

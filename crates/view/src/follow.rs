@@ -6,6 +6,7 @@ pub mod driver;
 pub mod peer_heads;
 pub mod progress;
 pub mod publisher;
+pub mod refusals;
 pub mod shedding;
 mod stranding;
 pub mod syncing;

@@ -17,5 +17,5 @@ pub mod workers;
 pub use history::{
     backfill::{FetchBlock, Page, backup as receipts_backup},
     borrow::ListParts,
-    undone::report_undone_refusals,
+    undone::serve_undone_refusals,
 };

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::ROUND;
 use crate::{
-    Changes, History, Part, Reach,
+    History, Part, Reach,
     catalog::{Catalog, Contents},
     error::Result,
     part::FAN_OUT,
@@ -65,9 +65,7 @@ impl Retention {
             (parts.iter().map(|it| it.id).collect(), step.contents.archived_below);
         // While a merged part waits for its last blocks, the older catalog covers more.
         let is_whole = parts.last().is_some_and(|last| last.blocks.end == archived_below);
-        let may_replace =
-            |it: &Changes| it.has_recalled && step.contents.last() >= Some(it.keeps_catalog_until);
-        if is_whole && self.published != ids && may_replace(&*history.changes()?) {
+        if is_whole && self.published != ids && history.changes()?.has_recalled {
             // An archive that has gone back lacks the end of the last catalog, or something since.
             let last_end = match self.published_below {
                 Some(end) => end,

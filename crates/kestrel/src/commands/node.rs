@@ -115,7 +115,7 @@ async fn until_alarm(
         node.net.spawn(kestrel_follower::delete_old_checkpoints(node.clone()));
     }
     if node.role == Role::Rpc {
-        node.net.spawn(kestrel_view::report_undone_refusals(node.clone()));
+        kestrel_view::serve_undone_refusals(&node);
     }
     if node.health.alarm().is_some() {
         node.net.spawn(kestrel_verifier::keep_mandate_suspended(node.clone()));

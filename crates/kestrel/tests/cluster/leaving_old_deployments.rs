@@ -70,7 +70,7 @@ async fn a_backup_with_no_approver_reopens_only_under_version_6_and_its_banks_th
     fs::create_dir_all(obstacle(net.home())).unwrap();
     net.resume(&[]).await;
     leave_to_the_operator(&net).await;
-    let reopen = "operator reopen --without-archive";
+    let reopen = "operator reopen --without-archive --accept-lost-refusals";
     run(&net, reopen).await.failed_naming(&["version 3", "operator activate"]);
     run(&net, "operator activate").await.succeeded();
     run(&net, reopen).await.failed_naming(&["no new one", "approver", "operator activate"]);

@@ -75,7 +75,7 @@ pub async fn start_on_archive(fixture: &str) -> Devnet {
         .succeeded();
     }
     net.resume(&[]).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
     net
 }
 

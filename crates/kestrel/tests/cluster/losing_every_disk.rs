@@ -11,6 +11,7 @@ mod lost_objects;
 mod mending;
 mod moving;
 mod numbering;
+mod refusing;
 mod replacing;
 mod reviewing;
 mod scrubbing;
@@ -67,7 +68,7 @@ async fn restore_with_only(net: &Devnet, name: &str, flags: &[&str]) -> Ran {
 /// Restores both groups, and starts and reopens the chain.
 async fn bring_back(net: &mut Devnet, flags: &[&str]) {
     restore_and_start(net, flags).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
 }
 
 async fn restore_and_start(net: &mut Devnet, flags: &[&str]) {

@@ -97,7 +97,7 @@ fn control(devnet: &Devnet, name: &str) -> Control {
     Control::beside(&devnet.node(name).config)
 }
 
-async fn set_fault(devnet: &Devnet, name: &str, fault: Option<Fault>) {
+pub async fn set_fault(devnet: &Devnet, name: &str, fault: Option<Fault>) {
     let control = control(devnet, name);
     fault.map_or_else(|| control.remove("test"), |fault| control.add("test", &fault)).unwrap();
     control.apply().await.unwrap();

@@ -116,7 +116,7 @@ pub async fn until_stored(net: &Devnet) {
     let head = async || net.client.rpc::<U64>("eth_blockNumber", json!([])).await.ok();
     let head: u64 = eventually("the head", head).await.to();
     let files = kestrel_history::BlockFiles::new(net.node("rpc-1").data_dir.join("history"));
-    let is_stored = async || files.backwards().next().filter(|it| it.summary.header.number >= head);
+    let is_stored = async || files.backwards(head..u64::MAX).next();
     eventually("its file", is_stored).await;
 }
 
@@ -141,7 +141,6 @@ async fn undo_a_refusal(reopens_before_emptying: bool) {
     let (refused, _) = client.withdraw(DEV_KEYS[0], allocation, "bank-02", coins(1)).await.unwrap();
     assert_eq!(outcome(&client, refused).await.status, "refused");
     let instead = pay(&client, DEV_KEYS[0], PAYEE).await;
-    until_stored(&net).await;
     for name in lost {
         net.kill(name).await;
         fs::remove_dir_all(&net.node(name).data_dir).unwrap();
@@ -150,10 +149,10 @@ async fn undo_a_refusal(reopens_before_emptying: bool) {
     net.force(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
     LEDGERS.into_iter().for_each(|name| net.restart(name));
 
-    until_logged(&net, &["rpc-1"], "reported what undone blocks refused").await;
+    until_logged(&net, &LEDGERS, "every refusal of the undone blocks is listed").await;
     if reopens_before_emptying {
         let ran = net.run(&["operator", "reopen"]).await;
-        assert!(ran.code == Some(0) && !ran.stderr.contains("rpc-1"), "{ran:?}");
+        assert!(ran.code == Some(0) && ran.stderr.is_empty(), "{ran:?}");
     }
     let followers = client.cluster.nodes.iter().filter(|it| Role::FOLLOWERS.contains(&it.role));
     for node in followers.clone() {
@@ -162,7 +161,7 @@ async fn undo_a_refusal(reopens_before_emptying: bool) {
     }
     followers.for_each(|node| net.restart(&node.name));
     if !reopens_before_emptying {
-        crate::restoring::reopen(&net).await;
+        net.run(&["operator", "reopen"]).await.succeeded();
     }
     assert_eq!(outcome(&client, refused).await.reason.as_deref(), Some("refused_before"));
     assert_eq!(outcome(&client, instead).await.status, "finalized");

@@ -66,10 +66,10 @@ pub async fn until_review_has_begun(cluster: &Cluster) {
     .await;
 }
 
-/// Reopens a ledger that may still be starting.
+/// Reopens a ledger that may still be starting, and whose followers may all have been emptied.
 pub async fn reopen(net: &Devnet) {
     until_review_has_begun(&net.client.cluster).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
 }
 
 /// The review shuts a leaked token out, until Harrowgate has ended it because of what the archive shows.

@@ -125,7 +125,7 @@ pub async fn start_on_fixture(name: &str) -> Devnet {
 pub async fn restore_everything(net: &mut Devnet) {
     restore_folders(net).await;
     net.resume(&[]).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
 }
 
 /// As [`restore_everything`], but it starts no node.

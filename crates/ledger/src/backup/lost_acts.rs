@@ -25,7 +25,7 @@ use futures::TryStreamExt;
 use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_node::Node;
-use kestrel_protocol::{Amendment, Fork, TxHash, undone::KeepRefused};
+use kestrel_protocol::Fork;
 use kestrel_raft::{Bytes, Machine, MemoryTables, Replica};
 use kestrel_retention::{RESTORE_LOSS, while_leading};
 use tokio::time::Instant;
@@ -38,7 +38,7 @@ use self::{
 use super::{History, Snapshot, entries::Piece, lineage_of};
 use crate::rules::{
     Action, CarryOver, Command, Deed, Entry, GenesisConfig, Ledger, Party, ROOT, Restriction,
-    Write, is_unusable_token, read_kept_refusals,
+    Write, is_unusable_token,
 };
 
 const POLL: Duration = Duration::from_millis(100);
@@ -107,11 +107,6 @@ async fn carry_over_once(
         let part = CarryOver { after, restrictions, is_last: false };
         replica.propose(Command::CarryOver(part.into()).into()).await?;
     }
-    let hashes = found.refused.iter().take(Amendment::MAX_REFUSED).copied().collect();
-    let report = KeepRefused { after, hashes };
-    if replica.read(|ledger, _| ledger.is_news(&report)) {
-        replica.propose(Command::KeepRefused(report.into()).into()).await?;
-    }
     if let Some(problem) = found.unread.filter(|_| replica.read(|it, _| it.needs_lost_history())) {
         anyhow::bail!(problem);
     }
@@ -174,8 +169,6 @@ struct Found {
     decisions: Vec<Decisions>,
     /// The commands that no replay reached, each list with its history's record before them.
     unjudged: Vec<(Vec<Lost>, Record)>,
-    /// What other histories had themselves kept from running.
-    refused: BTreeSet<TxHash>,
     /// The last part of the lost history that could not be read.
     unread: Option<String>,
 }
@@ -292,9 +285,6 @@ impl Search<'_> {
             break;
         }
         self.found.unread = problem.or(self.found.unread.take());
-        if whole.as_ref().is_some_and(|it| it.label.now_ms >= self.since_ms) {
-            self.found.refused.extend(read_kept_refusals(&tables));
-        }
         let config = self.replayer.config.clone();
         Ok((whole, blocking(move || Record::read(&Ledger::load(&config, &tables), &tables)).await))
     }
@@ -318,21 +308,17 @@ impl Search<'_> {
             reached = reached.max(piece.last);
             let (kept, since_ms) = (self.kept.clone(), self.since_ms);
             let unknown = move || {
-                let (mut lost, mut refused) = (Vec::new(), BTreeSet::<TxHash>::new());
+                let mut lost = Vec::new();
                 for (time_ms, command) in entries.commands_after(after) {
                     let Entry::V2(command) = postcard::from_bytes(command)? else { continue };
-                    if let Command::KeepRefused(report) = &command {
-                        refused.extend(&report.hashes);
-                    }
                     let is_new = |it: &Write| it.is_privileged() && !kept.has(it);
                     if time_ms >= since_ms {
                         lost.extend(acts_in(command, is_new));
                     }
                 }
-                anyhow::Ok((lost, refused))
+                anyhow::Ok(lost)
             };
-            let (lost, refused) = blocking(unknown).await?;
-            self.found.refused.extend(refused);
+            let lost = blocking(unknown).await?;
             commands.extend(lost.into_iter().map(|it| (piece.last, it)));
         }
         self.found.note_gap(reached, end);

@@ -12,11 +12,13 @@
 //! | `copies` | the leader copies them to the second store |
 //! | `commits` | which blocks the entries commit |
 //! | `restore` | a snapshot and the entries after it become a replica's folder |
+//! | `ends` | the last blocks that each lineage is known to have committed and opened |
 //! | `lost_acts` | during a review, the leader redoes the restrictions that were undone |
 
 mod check;
 mod commits;
 mod copies;
+mod ends;
 mod entries;
 mod extents;
 mod history;
@@ -26,6 +28,7 @@ mod rounds;
 mod snapshots;
 mod upload;
 
+pub(crate) use ends::Ends;
 pub use extents::extents;
 pub(crate) use extents::hold_epoch;
 pub use history::History;

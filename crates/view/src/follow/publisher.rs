@@ -10,7 +10,7 @@ use kestrel_node::Health;
 use tokio::sync::oneshot;
 
 use crate::{
-    follow::{driver::TICK, tracker::Tracker, turn::Turn},
+    follow::{driver::TICK, refusals::Refusals, tracker::Tracker, turn::Turn},
     health::Reading,
     history::writer::Writer,
     parts::Parts,
@@ -31,15 +31,16 @@ pub struct Publisher {
 }
 
 impl Publisher {
-    /// Runs until the driver or the writer stops, and leaves it to that one to report why.
-    pub fn run(mut self, turns: Receiver<Turn>) {
+    /// Runs until the driver, the writer or the record of refusals stops, and leaves it to that one to report why.
+    pub fn run(mut self, turns: Receiver<Turn>, refusals: Refusals) {
         let Parts { blocks, sync, load, pending, .. } = &self.parts;
-        let mut tracker = Tracker::new(&self.parts);
+        let mut tracker = Tracker::new(&self.parts, refusals);
         let (mut exported_at, mut caught_up_at) = (Instant::now(), None);
         for turn in turns {
             sync.progress.heartbeat().terms.inspect(|terms| blocks.note_terms(*terms));
             sync.marks.begin_turn(turn.mark);
-            for block in tracker.apply(&turn) {
+            let Ok(finalized) = tracker.apply(&turn) else { return };
+            for block in finalized {
                 let evicted = tracker.evict(self.writer.written_below());
                 if self.writer.write(block, evicted).is_err() {
                     return;

@@ -10,12 +10,14 @@ use std::{
 use kestrel_chain::{Block, Event, Refusal, Tx};
 use kestrel_history::Times;
 use kestrel_protocol::{BlockHash, Position};
+use kestrel_refusals::Stopped;
 use kestrel_rpc_types::status::{Stage, Status};
 
 use crate::{
     backoff::Backoff,
     follow::{
         driver::TICK,
+        refusals::Refusals,
         turn::{Proposed, Turn},
     },
     health::{OutageBacklog, Reading},
@@ -46,6 +48,7 @@ pub struct Tracker {
     load: Arc<Load>,
     backoff: Arc<Backoff>,
     watchers: Arc<Watchers>,
+    refusals: Refusals,
     view: View,
     early_orders: VecDeque<BlockHash>,
     /// Open transactions whose refusal was not announced, since they may be later copies.
@@ -65,7 +68,7 @@ pub struct Tracker {
 }
 
 impl Tracker {
-    pub fn new(parts: &Parts) -> Self {
+    pub fn new(parts: &Parts, refusals: Refusals) -> Self {
         let Parts { blocks, txs, sync, load, backoff, watchers, .. } = parts.clone();
         Self {
             view: View::clone(&blocks.view()),
@@ -84,11 +87,12 @@ impl Tracker {
             load,
             backoff,
             watchers,
+            refusals,
         }
     }
 
     /// Applies events in order, and returns the blocks that they finalized.
-    pub fn apply(&mut self, turn: &Turn) -> Vec<Arc<LiveBlock>> {
+    pub fn apply(&mut self, turn: &Turn) -> Result<Vec<Arc<LiveBlock>>, Stopped> {
         let mut finalized = Vec::new();
         // Any other change shows by itself that the record is no copy of an ended transaction.
         let refused = turn.events.iter().filter_map(|event| match event {
@@ -110,12 +114,12 @@ impl Tracker {
                 Event::Superseded(block) => self.supersede(block),
                 Event::Ordered { block, .. } => self.order(*block),
                 Event::Proved(block) => self.prove(*block),
-                Event::Finalized(block) => finalized.push(self.finalize(block)),
+                Event::Finalized(block) => finalized.push(self.finalize(block)?),
             }
         }
         self.take_back(turn);
         turn.queued.iter().rev().for_each(|(tx, status)| self.queue(tx, *status));
-        finalized
+        Ok(finalized)
     }
 
     fn set_refusing(&mut self, tx: &Arc<Tx>, refusal: Option<&Refusal>) {
@@ -180,7 +184,8 @@ impl Tracker {
         }
     }
 
-    fn propose(&mut self, block: &Arc<Block>, Proposed { is_proved, cut_ms }: Proposed) {
+    fn propose(&mut self, block: &Arc<Block>, proposed: Proposed) {
+        let Proposed { is_proved, cut_ms, .. } = proposed;
         let proving = match is_proved {
             true => BlockStage::Proved,
             false if self.early_orders.contains(&block.hash()) => BlockStage::Proving,
@@ -195,6 +200,7 @@ impl Tracker {
         };
         let live = LiveBlock::new(block.clone(), proving, times);
         self.txs.open.place_in(&live);
+        self.refusals.on_sealed(&live, proposed);
         self.view.in_flight.push_back(live.clone());
         self.publish_view();
         let proposed = live.first_included().map(|(tx, it)| Change::new(tx, Status::Proposed(it)));
@@ -205,6 +211,7 @@ impl Tracker {
         let live = self.view.in_flight.pop_back().expect("the tip is superseded first");
         assert_eq!(live.id().hash, block.header.hash(), "the view follows the preferred branch");
         self.txs.open.take_out_of(&live);
+        self.refusals.on_superseded(live.id().hash);
         self.load.pipeline.lock().supersede(live.id());
         self.publish_view();
         let given_back = live.first_included().map(|(tx, _)| Change::new(tx, Status::Accepted));
@@ -232,7 +239,8 @@ impl Tracker {
         }
     }
 
-    fn finalize(&mut self, block: &Block) -> Arc<LiveBlock> {
+    fn finalize(&mut self, block: &Block) -> Result<Arc<LiveBlock>, Stopped> {
+        self.refusals.before_final(self.view.in_flight.front().expect("it was proposed first"))?;
         let live = self.view.finalize();
         let id = live.id();
         assert_eq!(id.hash, block.header.hash(), "the view follows the preferred branch");
@@ -246,7 +254,7 @@ impl Tracker {
         });
         self.watchers.publish(Stage::Refused, refused);
         self.moved_at = Instant::now();
-        live
+        Ok(live)
     }
 
     /// Lets go of old blocks. The caller frees them, which takes a while.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use alloy_primitives::map::{AddressMap, B256Map};
 use kestrel_chain::{Block, Chain, Event, PendingBlock, Step, Tx};
-use kestrel_protocol::Position;
+use kestrel_protocol::{Position, ledger::Recovery};
 use kestrel_rpc_types::{mark::Mark, status::Status};
 
 use crate::health::Reading;
@@ -31,6 +31,9 @@ pub struct Turn {
 pub struct Proposed {
     pub is_proved: bool,
     pub cut_ms: Option<u64>,
+    pub history: Recovery,
+    /// The hold list's, or 0 if the block is lost already, so that it outranks no rival.
+    pub epoch: u64,
 }
 
 /// Makes each turn from the chain as the driver has left it.
@@ -119,5 +122,11 @@ fn proposed(block: &Block, chain: &Chain) -> Proposed {
         Some(Step::Cut { timestamp_ms }) => Some(*timestamp_ms),
         _ => None,
     };
-    Proposed { is_proved: sealed.is_some_and(|sealed| sealed.proof.is_some()), cut_ms }
+    let is_lost = sealed.is_none() && block.header.number > chain.head().header.number;
+    Proposed {
+        is_proved: sealed.is_some_and(|sealed| sealed.proof.is_some()),
+        cut_ms,
+        history: chain.ledger().recovery(),
+        epoch: if is_lost { 0 } else { chain.holds().0 },
+    }
 }

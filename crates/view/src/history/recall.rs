@@ -32,7 +32,6 @@ async fn attempt(node: &Node, history: &Arc<History>) -> Result<(), HistoryError
     let Recalled { parts, is_one_chain } =
         history.on_archive_thread(move || this.recall()).await??;
     let head = ledger_head(node).await;
-    let last = parts.last().cloned();
     let mut parts = committed_prefix(node, history, parts, head.number).await?;
     if !is_one_chain
         && head.forced_s > 0
@@ -47,14 +46,7 @@ async fn attempt(node: &Node, history: &Arc<History>) -> Result<(), HistoryError
         );
     }
     let this = history.clone();
-    blocking(move || {
-        // The review needs the undone blocks' refusals, and no block commits before it ends.
-        if parts.last() != last.as_ref() {
-            this.keep_archived_catalog_until(head.number + 1)?;
-        }
-        this.adopt(parts)
-    })
-    .await
+    blocking(move || this.adopt(parts)).await
 }
 
 /// Leaves out what is undone or lies past block `head`, in ever smaller parts.

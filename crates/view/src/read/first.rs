@@ -46,7 +46,7 @@ pub fn may_refuse_copy(reason: Reason) -> bool {
     matches!(reason, Reason::NonceUsed | Reason::PriceFloor | Reason::InvalidTransaction)
 }
 
-fn may_be_repeat(outcome: &Outcome) -> bool {
+pub(crate) fn may_be_repeat(outcome: &Outcome) -> bool {
     outcome.ending.refusal().is_some_and(|(grounds, _)| may_refuse_copy(grounds.reason))
 }
 

@@ -97,7 +97,7 @@ impl LiveBlock {
         };
     }
 
-    fn standing(&self, index: usize) -> Standing {
+    pub(crate) fn standing(&self, index: usize) -> Standing {
         self.standings.read().get(&(index as u32)).copied().unwrap_or(Standing::First)
     }
 

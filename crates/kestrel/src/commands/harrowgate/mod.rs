@@ -10,6 +10,7 @@ pub mod credentials;
 mod days;
 pub mod operator;
 mod output;
+mod refusals;
 mod review;
 mod rotate_key;
 mod session;

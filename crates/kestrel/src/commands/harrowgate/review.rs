@@ -3,28 +3,26 @@
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
-use anstream::{eprintln, println};
+use anstream::println;
 use anyhow::Context;
-use futures::future::join_all;
 use kestrel_net::Net;
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{
     Fork, Role,
-    ledger::{
-        Absentees, GetAbsentees, GetHead, GetReview, ReclaimToken, Recovery, Reopen,
-        SkipLostHistory,
-    },
-    undone::{ReportRefused, Search},
+    ledger::{Absentees, GetAbsentees, GetHead, GetReview, ReclaimToken, Reopen, SkipLostHistory},
 };
+
+use super::refusals;
 
 /// A review is timed from the ledger's first command, which may come this long after it is ready.
 const FIRST_TICK: Duration = Duration::from_secs(1);
 const CALL_LIMIT: Duration = Duration::from_secs(30);
-/// An rpc node that gets no further for this long is given up.
-const SILENCE_LIMIT: Duration = Duration::from_secs(10);
-const POLL: Duration = Duration::from_millis(100);
 
-pub async fn reopen(cluster: &Cluster, without_archive: bool) -> anyhow::Result<()> {
+pub async fn reopen(
+    cluster: &Cluster,
+    without_archive: bool,
+    accept_lost_refusals: bool,
+) -> anyhow::Result<()> {
     let net = cluster.operator_net()?;
     let ledger = net.group(Role::Ledger);
     let started = Instant::now();
@@ -45,8 +43,7 @@ pub async fn reopen(cluster: &Cluster, without_archive: bool) -> anyhow::Result<
     if !crate::devnet::is_devnet(cluster) {
         check_absentees(&net).await?;
     }
-    let topology = net.topology();
-    join_all(topology.of_role(Role::Rpc).map(|it| report_refused(&net, &it.name, recovery))).await;
+    refusals::check(&net, recovery, accept_lost_refusals).await?;
     if without_archive {
         ledger.call(&SkipLostHistory(recovery), CALL_LIMIT).await?;
     }
@@ -69,30 +66,6 @@ async fn check_absentees(net: &Net) -> anyhow::Result<()> {
          them. Or else have both officers and every bank replace their tokens",
         awaited.len()
     )
-}
-
-/// Waits until an rpc node has told Harrowgate what undone blocks refused, or the review is over.
-async fn report_refused(net: &Net, name: &str, review: Recovery) {
-    let (node, ledger, mut heard) = (net.peer(name), net.group(Role::Ledger), Instant::now());
-    let mut last = None;
-    let problem = loop {
-        match node.call(&ReportRefused(review), SILENCE_LIMIT).await {
-            Ok(Search::Done { is_whole: true }) => return,
-            Ok(Search::Done { .. }) => break "could report only some of the refusals".into(),
-            Ok(search) if last != Some(search) => (last, heard) = (Some(search), Instant::now()),
-            _ if heard.elapsed() < SILENCE_LIMIT => {}
-            Ok(_) => break "cannot compare its blocks with Harrowgate's".into(),
-            Err(error) => break format!("is silent ({error})"),
-        }
-        tokio::time::sleep(POLL).await;
-        if !matches!(ledger.call(&GetReview, CALL_LIMIT).await, Ok(Some((it, _))) if it == review) {
-            return;
-        }
-    };
-    eprintln!(
-        "warning: {name} {problem}. A transaction that an undone block refused can run again, unless \
-         another rpc node has reported it."
-    );
 }
 
 pub async fn reclaim_token(cluster: &Cluster, hash: B256) -> anyhow::Result<()> {

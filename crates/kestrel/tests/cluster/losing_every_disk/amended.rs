@@ -60,7 +60,9 @@ async fn a_write_that_was_refused_for_its_first_token_stays_refused() {
     }
     let _nodes = hosts.spawn(&cluster, "all");
     run("bootstrap --replace 1").await.succeeded();
-    let reopen = async || (run("operator reopen").await.code == Some(0)).then_some(());
+    let reopen = async || {
+        (run("operator reopen --accept-lost-refusals").await.code == Some(0)).then_some(())
+    };
     eventually("the end of the review", reopen).await;
     assert_eq!(free().await, before, "the refused transfer was made");
 }

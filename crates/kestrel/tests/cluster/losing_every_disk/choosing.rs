@@ -54,7 +54,7 @@ async fn a_restore_that_was_given_up_does_not_take_the_chains_place() {
     let mut net = start_small(&["--logs", "1"]).await;
     net.run(&["backup", "monday"]).await.succeeded();
     start_a_drill(&mut net).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
     let given_up = pay(&net.client, DEV_KEYS[0], PAYEE).await;
     until_archived(&net).await;
     end_the_drill(&mut net).await;
@@ -84,7 +84,7 @@ async fn a_drill_that_begins_after_the_chain_has_stopped_does_not_take_its_place
     let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
     until_archived(&net).await;
     start_a_drill(&mut net).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
     until_archived(&net).await;
     destroy(&mut net).await;
     let first = refused_for_want_of_a_choice(&net, "may be a drill").await;
@@ -349,7 +349,7 @@ async fn old_hosts_that_take_a_payment_and_are_forced_do_not_take_the_chains_pla
     let mut net = start_small(&["--logs", "1"]).await;
     net.run(&["backup", "monday"]).await.succeeded();
     start_a_drill(&mut net).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
     net.client.live_allocation(0, 1, coins(1)).await.unwrap();
     until_archived(&net).await;
     end_the_drill(&mut net).await;

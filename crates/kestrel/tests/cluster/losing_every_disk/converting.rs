@@ -36,7 +36,7 @@ async fn assert_is_whole(net: &Devnet) {
 
 pub async fn bring_back_an_old_chain(net: &mut Devnet) {
     restore_and_start(net, &[]).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
 }
 
 #[tokio::test]
@@ -99,7 +99,7 @@ async fn force(net: &mut Devnet, name: &str, flags: &[&str]) {
         .await
         .succeeded();
     net.resume(&[]).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
 }
 
 pub async fn write_the_fixtures() {

@@ -98,7 +98,7 @@ async fn live_through(net: &mut Devnet, rng: &mut StdRng) -> (Vec<(B256, Instant
             }
             Event::Drill => {
                 start_a_drill(net).await;
-                net.run(&["operator", "reopen"]).await.succeeded();
+                net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
                 undone.push(pay(&net.client, DEV_KEYS[1], PAYEE).await);
                 tokio::time::sleep(PIECE_INTERVAL).await;
                 end_the_drill(net).await;
@@ -115,7 +115,7 @@ async fn live_through(net: &mut Devnet, rng: &mut StdRng) -> (Vec<(B256, Instant
                 }
                 net.restart("ledger-1");
                 net.until_ready("ledger-1").await;
-                net.run(&["operator", "reopen"]).await.succeeded();
+                net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
             }
             Event::Repeat => put_back(&earlier),
             Event::Harm => harm(net, &["/log/tail/", "/ledger/entries/"], rng),
@@ -169,7 +169,7 @@ async fn whatever_the_archive_has_been_through_a_restore_is_right_or_refused() {
             continue;
         }
         net.resume(&[]).await;
-        net.run(&["operator", "reopen"]).await.succeeded();
+        net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
         for (hash, _) in &paid {
             assert!(is_final(&net, *hash).await);
         }

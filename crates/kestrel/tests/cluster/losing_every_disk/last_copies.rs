@@ -87,7 +87,7 @@ async fn followers_that_wait_at_a_gap_take_the_state_from_one_that_returns_later
         eventually("a replay up to the gap", async || files_under(&folder).pop()).await;
     }
     net.restart("builder-1");
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
     net.until_ready("rpc-1").await;
     pay(&net.client, DEV_KEYS[0], PAYEE).await;
     assert_payee_has(&net, 2).await;
@@ -112,7 +112,7 @@ async fn what_a_restore_undid_stays_on_followers_until_the_chain_is_reopened_and
     net.resume(&[]).await;
     assert_payee_has(&net, 0).await;
     assert!(undone.iter().all(is_kept), "a follower deleted a checkpoint during the review");
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
     let is_clear = |(_, folder): &(_, std::path::PathBuf)| !folder.join("set-aside").exists();
     eventually("the old data go", async || undone.iter().all(is_clear).then_some(())).await;
     assert!(!undone.iter().any(is_kept));
@@ -121,12 +121,17 @@ async fn what_a_restore_undid_stays_on_followers_until_the_chain_is_reopened_and
 /// A chain with one payment, whose records have left the log's window.
 async fn older_than_its_window() -> Devnet {
     let net = start_small(&["--logs", "1", "--retain", "30s"]).await;
-    pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    pay_and_outlast_the_window(&net).await;
+    net
+}
+
+async fn pay_and_outlast_the_window(net: &Devnet) -> B256 {
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
     let (asker, limit) = (net.acting_as("rpc-1"), Duration::from_secs(60));
     let end = asker.group(Role::Ledger).call(&GetHead, limit).await.unwrap().end;
     let start = async || asker.group(Role::Log).call(&GetLogStart, limit).await.ok();
     eventually("the window pass", async || start().await.filter(|start| *start >= end)).await;
-    net
+    paid
 }
 
 async fn restore(net: &Devnet, name: &str, flags: &[&str]) -> Ran {
@@ -152,7 +157,7 @@ async fn a_backup_restores_a_working_chain_with_the_archive_and_every_disk_lost(
     flip_a_bit(&state);
     restore_backup(&net).await;
     net.resume(&[]).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
     pay(&net.client, DEV_KEYS[0], PAYEE).await;
     assert_payee_has(&net, 2).await;
     let copy = net.node("log-1").data_dir.join("restored-state");
@@ -219,10 +224,11 @@ async fn a_backup_alone_gives_back_the_receipts_of_its_window() {
     assert_eq!(eventually("the old receipt", async || receipt(&net).await).await, before);
 }
 
+/// Nothing that is left has the old hashes, so an unknown one cannot be told from one of them.
 #[tokio::test]
-#[should_panic(expected = "the restored chain cannot say that a hash is unknown")]
-async fn after_a_restore_from_a_backup_alone_a_node_says_that_a_hash_is_unknown() {
-    let mut net = older_than_its_window().await;
+async fn after_a_restore_from_a_backup_alone_no_node_gives_a_false_null() {
+    let mut net = start_small(&["--logs", "1", "--retain", "30s"]).await;
+    let old = pay_and_outlast_the_window(&net).await;
     net.run(&["backup", "monday"]).await.succeeded();
     destroy(&mut net).await;
     remove_all(&net, "");
@@ -230,9 +236,12 @@ async fn after_a_restore_from_a_backup_alone_a_node_says_that_a_hash_is_unknown(
     net.resume(&[]).await;
     assert_payee_has(&net, 1).await;
 
-    let unknown = json!([B256::repeat_byte(7)]);
-    let ask =
-        async || net.client.rpc::<()>("eth_getTransactionReceipt", unknown.clone()).await.ok();
-    let null = tokio::time::timeout(Duration::from_secs(5), eventually("null", ask)).await;
-    null.expect("the restored chain cannot say that a hash is unknown");
+    for hash in [old, B256::repeat_byte(7)] {
+        for method in ["eth_getTransactionReceipt", "kestrel_getTransactionStatus"] {
+            match net.client.rpc::<serde_json::Value>(method, json!([hash])).await {
+                Ok(answer) => assert!(hash == old && !answer.is_null(), "{method} gave {answer}"),
+                Err(error) => assert!(error.to_string().contains("does not have block"), "{error}"),
+            }
+        }
+    }
 }

@@ -191,7 +191,7 @@ impl LongArchive {
             report(&format!("{name} is restored")).await;
         }
         net.resume(&["--archive", &self.url]).await;
-        net.run(&["operator", "reopen"]).await.succeeded();
+        net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
         pay(&net.client, DEV_KEYS[1], Address::repeat_byte(2)).await;
         report("a payment is final").await;
         let (log, first) =

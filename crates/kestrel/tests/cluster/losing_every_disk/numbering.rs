@@ -44,7 +44,7 @@ async fn a_recovery_whose_clock_was_ahead_does_not_outnumber_the_next() {
     number_recovery(&ledger.data_dir, ahead_s).unwrap();
     net.restart("ledger-1");
     net.until_ready("ledger-1").await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
     until_recovery_is_above(&net, ahead_s - 1).await;
     until_archived(&net).await;
 
@@ -98,27 +98,42 @@ async fn with_no_archive_a_survivor_that_missed_a_recovery_still_outnumbers_it()
     assert!(last_recovery(&ledger.data_dir).unwrap() > Some(seen), "the recovery's number fell");
 }
 
-/// A known issue. Nothing that the restore can read has heard of the recovery's number.
+/// Nothing that such a restore can read has heard of the lost number, so it cannot outnumber that by itself.
 #[tokio::test]
-#[should_panic(expected = "the recovery's number fell")]
-async fn a_restore_outnumbers_a_recovery_of_which_no_witness_is_left() {
+async fn with_no_witness_a_restore_raises_the_generation_and_outnumbers_the_recovery_it_is_told_of()
+{
     let mut net = start_small(&["--logs", "1"]).await;
     net.run(&["backup", "monday"]).await.succeeded();
-    let (ledger, ahead_s) = (net.node("ledger-1").clone(), kestrel_net::unix_ms() / 1000 + 86_400);
-    net.kill("ledger-1").await;
-    let config = ledger.config.to_str().unwrap();
-    net.force(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
-    // This is what the command writes on a machine whose clock is a day ahead.
-    number_recovery(&ledger.data_dir, ahead_s).unwrap();
-    net.restart("ledger-1");
-    let seen = until_recovery_is_above(&net, ahead_s - 1).await;
-
+    let folder = net.home().join(".kestrel");
+    // This is what a recovery leaves on a machine whose clock is a day ahead.
+    let ahead_s = kestrel_net::unix_ms() / 1000 + 86_400;
+    number_recovery(&folder, ahead_s).unwrap();
     destroy(&mut net).await;
-    let archive = net.home().join(".kestrel/archive");
-    fs::remove_dir_all(&archive).and_then(|()| fs::create_dir(archive)).unwrap();
     restore_backup(&net).await;
     net.resume(&[]).await;
-    assert!(last_recovery(&ledger.data_dir).unwrap().unwrap() > seen, "the recovery's number fell");
+    let seen = until_recovery_is_above(&net, 2 * ahead_s).await;
+    let lose_every_witness = async |net: &mut Devnet| {
+        destroy(net).await;
+        let archive = folder.join("archive");
+        fs::remove_dir_all(&archive).and_then(|()| fs::create_dir(archive)).unwrap();
+        fs::remove_file(folder.join("recovery.json")).unwrap();
+        restore_backup(net).await;
+    };
+
+    lose_every_witness(&mut net).await;
+    net.resume(&[]).await;
+    assert_ne!(until_recovery_is_above(&net, 0).await, seen);
+    assert_eq!(net.client.rpc("kestrel_getGeneration", json!([])).await.ok(), Some(U64::from(2)));
+
+    lose_every_witness(&mut net).await;
+    ["log-1", "ledger-1"].into_iter().for_each(|name| net.restart(name));
+    for absurd in ["", "soon", "0xffffffffffffffff"] {
+        let ran = net.run(&["bootstrap", "--last-recovery", absurd]).await;
+        assert!(ran.code == Some(2) && ran.stderr.contains("kestrel_getRecovery"), "{ran:?}");
+    }
+    net.run(&["bootstrap", "--last-recovery", &format!("{seen:#x}")]).await.succeeded();
+    net.restart("rpc-1");
+    until_recovery_is_above(&net, seen).await;
 }
 
 #[tokio::test]

@@ -94,7 +94,7 @@ async fn a_restore_stops_the_hosts_that_it_names_and_keeps_what_they_archived() 
     let mut new =
         restore_beside(&old, &["--from-archive", super::LONG_AGO, "--replace", "1"]).await;
     until_superseded(&old).await;
-    new.run(&["operator", "reopen"]).await.succeeded();
+    new.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
     let later = pay(&new.client, DEV_KEYS[1], PAYEE).await;
     until_archived(&old).await;
     destroy(&mut new).await;
@@ -178,7 +178,7 @@ async fn restore_beside_paused(old: &Devnet) -> Devnet {
     REPLICAS.iter().for_each(|name| old.signal(name, Signal::SIGSTOP));
     let new = restore_beside(old, &[old.home().join("monday").to_str().unwrap()]).await;
     REPLICAS.iter().for_each(|name| old.signal(name, Signal::SIGCONT));
-    new.run(&["operator", "reopen"]).await.succeeded();
+    new.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
     until_status_says(&new, 1, "kestrel bootstrap --replace 1").await;
     new
 }

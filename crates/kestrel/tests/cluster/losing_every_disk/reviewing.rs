@@ -1,21 +1,15 @@
 //! A restore gives back no access that the lost history had ended, and no block runs in its review.
 
-use std::{fs, time::Duration};
+use std::time::Duration;
 
-use alloy_consensus::TxEip1559;
-use alloy_primitives::{Address, B256, U64};
-use alloy_sol_types::SolCall;
+use alloy_primitives::{Address, B256};
 use kestrel::wallet::{self, DEV_KEYS};
-use kestrel_protocol::{Role, gateway::withdrawCall};
 
-use super::{objects, until_archived};
+use super::until_archived;
 use crate::{
     harness::{Devnet, Ran, coins, eventually, outcome},
-    recovering::until_stored,
-    restoring::{restore, restore_without},
+    restoring::restore,
 };
-
-const CATALOGS: &str = "/history/catalogs/";
 
 async fn run(net: &Devnet, line: &str) -> Ran {
     net.run(&Vec::from_iter(line.split(' '))).await
@@ -109,121 +103,4 @@ async fn what_a_review_decides_holds_from_the_first_new_block() {
     for (hash, reason) in [(payment, "wallet_blocked"), (leg, "allocation_revoked")] {
         assert_eq!(outcome(&net.client, hash).await.reason.as_deref(), Some(reason));
     }
-}
-
-#[tokio::test]
-async fn refused_bytes_stay_refused_after_a_restore() {
-    send_refused_bytes_after(restore).await;
-}
-
-#[tokio::test]
-async fn refused_bytes_stay_refused_after_a_second_restore() {
-    send_refused_bytes_after(async |net| {
-        restore(net).await;
-        run(net, "operator reopen").await.succeeded();
-        until_archived(net).await;
-        restore_without(net, &[Role::Ledger, Role::Log, Role::Rpc]).await;
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn refused_bytes_stay_refused_after_a_restore_with_every_rpc_nodes_disk_lost() {
-    send_refused_bytes_after(async |net| {
-        until_in_a_catalog(net).await;
-        restore_without(net, &[Role::Ledger, Role::Log, Role::Rpc]).await;
-        // By then the nodes have taken back their catalogs, and must have left them in the archive.
-        send(net, DEV_KEYS[2]).await;
-        until_archived(net).await;
-        restore_without(net, &[Role::Ledger, Role::Log, Role::Rpc]).await;
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn refused_bytes_stay_refused_after_a_second_restore_that_the_archive_cannot_help() {
-    send_refused_bytes_after(async |net| {
-        restore(net).await;
-        run(net, "operator reopen").await.succeeded();
-        for name in ["rpc-1", "rpc-2"] {
-            let set_aside = net.node(name).data_dir.join("set-aside/history");
-            eventually("the undone blocks deleted", async || {
-                outcome(&net.client, send(net, DEV_KEYS[1]).await).await;
-                (!set_aside.exists()).then_some(())
-            })
-            .await;
-        }
-        for name in ["rpc-1", "rpc-2", "ledger-1", "ledger-2", "ledger-3"] {
-            net.kill(name).await;
-        }
-        let records = [CATALOGS, "/ledger/entries/"].map(|part| objects(net, part)).concat();
-        records.iter().for_each(|it| fs::remove_file(it).unwrap());
-        restore(net).await;
-        run(net, "operator reopen --without-archive").await.succeeded();
-    })
-    .await;
-}
-
-/// A known bug: an rpc node archives its blocks only in runs of eight.
-#[tokio::test]
-#[should_panic(expected = "refused bytes ran after a restore")]
-async fn refused_bytes_stay_refused_if_no_rpc_node_has_kept_or_archived_their_block() {
-    send_refused_bytes_after(async |net| {
-        for name in ["rpc-1", "rpc-2"] {
-            net.kill(name).await;
-        }
-        objects(net, CATALOGS).iter().for_each(|it| fs::remove_file(it).unwrap());
-        restore_without(net, &[Role::Ledger, Role::Log, Role::Rpc]).await;
-    })
-    .await;
-}
-
-/// Makes blocks until a node's catalog in the archive has the present head.
-async fn until_in_a_catalog(net: &Devnet) {
-    let head: U64 = net.client.rpc("eth_blockNumber", serde_json::json!([])).await.unwrap();
-    let make_block = async || outcome(&net.client, send(net, DEV_KEYS[1]).await).await;
-    let catalog =
-        || objects(net, &format!("{CATALOGS}rpc-1")).pop().and_then(|it| fs::read(it).ok());
-    // Each new catalog has at least eight more blocks.
-    for _ in 0..=head.to::<u64>() / 8 {
-        let before = catalog();
-        eventually("a newer catalog", async || {
-            make_block().await;
-            (catalog() != before).then_some(())
-        })
-        .await;
-    }
-}
-
-async fn send_refused_bytes_after(restore: impl AsyncFnOnce(&mut Devnet)) {
-    let mut net = Devnet::start(&[]).await;
-    let allocation = net.client.live_allocation(0, 1, coins(1)).await.unwrap();
-    run(&net, "backup monday").await.succeeded();
-    let client = net.client.clone();
-    let call = withdrawCall::new((B256::ZERO, allocation, "bank-02".to_owned())).abi_encode();
-    let tx = TxEip1559 {
-        chain_id: client.cluster.chain_id,
-        gas_limit: 200_000,
-        max_fee_per_gas: 2_000_000_000,
-        max_priority_fee_per_gas: 2_000_000_000,
-        to: client.cluster.gateway.into(),
-        value: coins(1),
-        input: call.into(),
-        ..TxEip1559::default()
-    };
-    let raw = serde_json::json!([wallet::sign(DEV_KEYS[0], tx).unwrap()]);
-    let send = async || client.rpc::<B256>("eth_sendRawTransaction", raw.clone()).await.ok();
-    run(&net, &format!("bank --as bank-01 revoke {allocation}")).await.succeeded();
-    let refused = eventually("a send", &send).await;
-    assert_eq!(outcome(&client, refused).await.status, "refused");
-    until_stored(&net).await;
-    until_archived(&net).await;
-    restore(&mut net).await;
-    run(&net, "operator reopen").await.succeeded();
-    assert_eq!(eventually("its copy", &send).await, refused);
-    assert_eq!(
-        outcome(&client, refused).await.reason.as_deref(),
-        Some("refused_before"),
-        "refused bytes ran after a restore"
-    );
 }

@@ -1,0 +1,388 @@
+//! What an undone block refused stays refused, or else `reopen` says why it may not.
+
+use std::{collections::BTreeSet, fs, time::Duration};
+
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{Address, B256, Bytes, U256};
+use alloy_sol_types::SolCall;
+use kestrel::wallet::{self, DEV_KEYS};
+use kestrel_faults::{Control, Fault};
+use kestrel_protocol::{Amendment, Role, gateway::withdrawCall, ledger::GetHead};
+use kestrel_refusals::{Entry, Recorder, journal};
+use serde_json::json;
+
+use super::{
+    destroy, lost_objects::remove_all, objects, restore_and_start, restore_backup, start_small,
+    until_archived,
+};
+use crate::{
+    forging::append,
+    harness::{Devnet, Ran, coins, eventually, outcome, pay},
+    outlasting::set_fault,
+    recovering::until_stored,
+    restoring::until_review_has_begun,
+};
+
+const PAYEE: Address = Address::repeat_byte(1);
+const ENTRIES: &str = "/history/refusals/";
+const ACCEPT: &str = "--accept-lost-refusals";
+const REPLICAS: [&str; 2] = ["log-1", "ledger-1"];
+const RPC: &str = "rpc-1";
+
+/// A chain whose backup has an allocation, and a withdrawal from it that is yet to be sent.
+struct Chain {
+    net: Devnet,
+    allocation: B256,
+    withdrawal: Bytes,
+}
+
+fn sign(net: &Devnet, key: B256, to: Address, input: Vec<u8>) -> Bytes {
+    let tx = TxEip1559 {
+        chain_id: net.client.cluster.chain_id,
+        gas_limit: 200_000,
+        max_fee_per_gas: 2_000_000_000,
+        max_priority_fee_per_gas: 2_000_000_000,
+        to: to.into(),
+        value: coins(2),
+        input: input.into(),
+        ..TxEip1559::default()
+    };
+    wallet::sign(key, tx).unwrap()
+}
+
+impl Chain {
+    async fn start(flags: &[&str]) -> Self {
+        Self::with_allocation_of(coins(2), flags).await
+    }
+
+    async fn with_allocation_of(amount: U256, flags: &[&str]) -> Self {
+        let net = start_small(&[&["--logs", "1"], flags].concat()).await;
+        let allocation = net.client.live_allocation(0, 1, amount).await.unwrap();
+        net.run(&["backup", "monday"]).await.succeeded();
+        let call = withdrawCall::new((B256::ZERO, allocation, "bank-02".to_owned())).abi_encode();
+        let withdrawal = sign(&net, DEV_KEYS[0], net.client.cluster.gateway, call);
+        Self { net, allocation, withdrawal }
+    }
+
+    async fn bank(&self, command: &str, more: &[&str]) {
+        let id = self.allocation.to_string();
+        self.net
+            .run(&[&["bank", "--as", "bank-01", command, &id], more].concat())
+            .await
+            .succeeded();
+    }
+
+    async fn send(&self, raw: &Bytes) -> B256 {
+        let send = async || self.net.client.rpc("eth_sendRawTransaction", json!([raw])).await.ok();
+        eventually("a send", send).await
+    }
+
+    /// Puts a transaction in the log with no rpc node's help or checks.
+    async fn append(&self, raw: &Bytes) {
+        let tx = kestrel_chain::identify_all(vec![raw.clone()]).remove(0).unwrap().tx;
+        append(&self.net.acting_as(RPC), &[tx]).await;
+    }
+
+    /// The withdrawal is finally refused, for a cause that a restore of the backup undoes.
+    async fn refuse(&self) {
+        self.bank("revoke", &[]).await;
+        let hash = self.send(&self.withdrawal).await;
+        assert_eq!(outcome(&self.net.client, hash).await.status, "refused");
+    }
+
+    /// Waits until Harrowgate has committed all that the log has now.
+    async fn until_committed(&self) {
+        let net = self.net.acting_as(RPC);
+        let head =
+            async || net.group(Role::Ledger).call(&GetHead, Duration::from_secs(5)).await.ok();
+        let first = eventually("the head", head).await;
+        let is_past = async || {
+            let head = head().await?;
+            (head.number >= first.number + 5 && head.time_ms > first.time_ms + 2_000).then_some(())
+        };
+        eventually("later blocks", is_past).await;
+    }
+
+    /// Restores the backup, after the replicas and these followers have lost their disks.
+    async fn restore_without(&mut self, followers: &[&str]) {
+        self.net.stop().await;
+        for name in REPLICAS.iter().chain(followers) {
+            fs::remove_dir_all(&self.net.node(name).data_dir).unwrap();
+        }
+        restore_backup(&self.net).await;
+        self.net.resume(&[]).await;
+    }
+
+    fn move_archive(&self, from: &str, to: &str) {
+        let folder = self.net.home().join(".kestrel");
+        fs::rename(folder.join(from), folder.join(to)).unwrap();
+    }
+
+    async fn reopen(&self, flags: &[&str]) -> Ran {
+        until_review_has_begun(&self.net.client.cluster).await;
+        self.net.run(&[&["operator", "reopen"], flags].concat()).await
+    }
+
+    async fn reopens_only_with_consent(&self, why: &str) {
+        self.reopen(&[]).await.failed_naming(&[why, "stays closed", ACCEPT]);
+        self.net
+            .run(&["bank", "--as", "bank-02", "transfer", "1", "--to", "bank-01"])
+            .await
+            .failed_naming(&["closed_for_review"]);
+        let accepted = self.reopen(&[ACCEPT]).await;
+        assert!(accepted.code == Some(0) && accepted.stderr.contains(why), "{accepted:?}");
+    }
+
+    async fn assert_stays_refused(&self) {
+        let ended = outcome(&self.net.client, self.send(&self.withdrawal).await).await;
+        assert_eq!(ended.reason.as_deref(), Some("refused_before"), "it is {}", ended.status);
+    }
+}
+
+#[tokio::test]
+async fn an_rpc_nodes_disk_alone_keeps_a_refusal_through_two_restores() {
+    let mut chain = Chain::start(&[]).await;
+    chain.refuse().await;
+    for _ in 0..2 {
+        chain.net.kill(RPC).await;
+        remove_all(&chain.net, "/history/");
+        fs::remove_dir_all(chain.net.node(RPC).data_dir.join("history")).unwrap();
+        chain.restore_without(&[]).await;
+        chain.reopen(&[ACCEPT]).await.succeeded();
+        pay_once_ready(&chain.net).await;
+    }
+    chain.assert_stays_refused().await;
+}
+
+#[tokio::test]
+async fn the_archive_alone_keeps_a_refusal_through_several_lost_histories() {
+    let mut chain = Chain::start(&[]).await;
+    chain.refuse().await;
+    // The second history is lost before its review ends, and the third after its first blocks.
+    chain.restore_without(&[RPC]).await;
+    chain.restore_without(&[RPC]).await;
+    chain.reopen(&[]).await.succeeded();
+    pay_once_ready(&chain.net).await;
+    chain.restore_without(&[RPC]).await;
+    chain.reopen(&[]).await.succeeded();
+    chain.assert_stays_refused().await;
+}
+
+#[tokio::test]
+async fn a_listing_that_is_undone_outlasts_the_record_of_the_first_refusal() {
+    let mut chain = Chain::start(&[]).await;
+    chain.refuse().await;
+    chain.restore_without(&[RPC]).await;
+    chain.reopen(&[]).await.succeeded();
+    pay_once_ready(&chain.net).await;
+    remove_all(&chain.net, &format!("{ENTRIES}0-"));
+    chain.restore_without(&[RPC]).await;
+    chain.reopens_only_with_consent("no record shows what blocks").await;
+    chain.assert_stays_refused().await;
+}
+
+/// The restored log has the withdrawal, so the rebuild would run it with nobody sending it.
+#[tokio::test]
+async fn a_refusal_outlasts_every_disk_although_its_commit_was_not_archived() {
+    let mut chain = Chain::with_allocation_of(coins(1), &["--provers", "1"]).await;
+    chain.net.kill("prover-1").await;
+    let hash = chain.send(&chain.withdrawal).await;
+    let is_refusing = async || {
+        let status = chain.net.client.rpc("kestrel_getTransactionStatus", json!([hash])).await;
+        status.ok().filter(|it: &serde_json::Value| it["status"] == "refusing")
+    };
+    eventually("a denial", is_refusing).await;
+    chain.bank("top-up", &["5"]).await;
+    until_archived(&chain.net).await;
+    let of_ledger = |net: &Devnet| BTreeSet::from_iter(objects(net, "/ledger/"));
+    let before_the_commit = of_ledger(&chain.net);
+    chain.net.restart("prover-1");
+    assert_eq!(outcome(&chain.net.client, hash).await.status, "refused");
+
+    destroy(&mut chain.net).await;
+    let since = &of_ledger(&chain.net) - &before_the_commit;
+    since.iter().for_each(|object| fs::remove_file(object).unwrap());
+    restore_and_start(&mut chain.net, &[]).await;
+    chain.reopen(&[]).await.succeeded();
+    let ended = outcome(&chain.net.client, hash).await;
+    assert_eq!(ended.reason.as_deref(), Some("refused_before"), "it is {}", ended.status);
+}
+
+#[tokio::test]
+async fn a_refusal_that_was_shown_outlasts_a_power_cut_with_a_slow_disk_and_no_archive() {
+    let mut chain = Chain::start(&["--faults"]).await;
+    chain.move_archive("archive", "away");
+    let slow = Fault::SlowSync { delay_ms: 2_000, only: Default::default() };
+    set_fault(&chain.net, RPC, Some(slow)).await;
+    chain.refuse().await;
+    chain.net.kill(RPC).await;
+    set_fault(&chain.net, RPC, None).await;
+    let rpc = chain.net.node(RPC);
+    Control::beside(&rpc.config).drop_unsynced(&rpc.data_dir).unwrap();
+    chain.move_archive("away", "archive");
+    chain.restore_without(&[]).await;
+    // The builder has heard of later blocks than the node had synced.
+    chain.reopen(&[ACCEPT]).await.succeeded();
+    chain.assert_stays_refused().await;
+}
+
+#[tokio::test]
+async fn a_refusal_is_final_and_is_kept_while_the_rpc_nodes_disk_is_stuck() {
+    let mut chain = Chain::start(&["--faults"]).await;
+    let journal = Fault::StuckSync { only: kestrel_faults::Syncs::of(journal::FOLDER) };
+    set_fault(&chain.net, RPC, Some(journal)).await;
+    chain.refuse().await;
+    set_fault(&chain.net, RPC, None).await;
+    chain.restore_without(&[RPC]).await;
+    chain.reopen(&[]).await.succeeded();
+    chain.assert_stays_refused().await;
+}
+
+#[tokio::test]
+async fn an_rpc_node_that_was_down_records_the_blocks_that_it_missed() {
+    let mut chain = Chain::start(&[]).await;
+    chain.bank("revoke", &[]).await;
+    chain.net.kill(RPC).await;
+    chain.append(&chain.withdrawal).await;
+    chain.until_committed().await;
+    chain.net.restart(RPC);
+    pay_once_ready(&chain.net).await;
+    chain.restore_without(&[RPC]).await;
+    chain.reopen(&[]).await.succeeded();
+    chain.assert_stays_refused().await;
+}
+
+async fn pay_once_ready(net: &Devnet) {
+    net.until_ready(RPC).await;
+    pay(&net.client, DEV_KEYS[1], PAYEE).await;
+}
+
+#[tokio::test]
+async fn the_archived_ledger_shows_blocks_that_committed_while_every_rpc_node_was_down() {
+    let mut chain = Chain::start(&[]).await;
+    chain.net.kill(RPC).await;
+    until_archived(&chain.net).await;
+    chain.restore_without(&[RPC, "builder-1", "verifier-1"]).await;
+    chain.reopens_only_with_consent("no record shows what blocks").await;
+}
+
+#[tokio::test]
+async fn the_archived_ledger_shows_blocks_that_were_in_flight_while_every_rpc_node_was_down() {
+    let mut chain = Chain::start(&["--provers", "1"]).await;
+    chain.net.kill("prover-1").await;
+    chain.net.kill(RPC).await;
+    until_archived(&chain.net).await;
+    destroy(&mut chain.net).await;
+    restore_and_start(&mut chain.net, &[]).await;
+    chain.reopens_only_with_consent("in flight after block").await;
+}
+
+#[tokio::test]
+async fn a_verifier_shows_blocks_that_the_archive_and_the_rpc_nodes_have_both_lost() {
+    let mut chain = Chain::start(&[]).await;
+    chain.move_archive("archive", "away");
+    chain.refuse().await;
+    chain.net.stop().await;
+    chain.move_archive("away", "archive");
+    for name in [RPC, "builder-1"].iter().chain(&REPLICAS) {
+        fs::remove_dir_all(&chain.net.node(name).data_dir).unwrap();
+    }
+    restore_backup(&chain.net).await;
+    chain.net.resume(&[]).await;
+    chain.reopens_only_with_consent("no record shows what blocks").await;
+}
+
+/// No system can tell that refusal from a new transaction. The operator is told, and has to consent.
+#[tokio::test]
+async fn with_no_record_and_no_witness_of_the_last_blocks_reopening_needs_consent() {
+    let mut chain = Chain::start(&[]).await;
+    chain.move_archive("archive", "away");
+    chain.refuse().await;
+    destroy(&mut chain.net).await;
+    chain.move_archive("away", "archive");
+    restore_backup(&chain.net).await;
+    chain.net.resume(&[]).await;
+    chain.reopens_only_with_consent("no surviving follower saw").await;
+}
+
+#[tokio::test]
+async fn a_damaged_entry_is_a_gap_until_a_disk_that_has_it_comes_back() {
+    let mut chain = Chain::start(&[]).await;
+    chain.refuse().await;
+    chain.net.stop().await;
+    for entry in objects(&chain.net, ENTRIES).iter().filter(|it| it.metadata().unwrap().len() > 0) {
+        crate::archiving::flip_a_bit(entry);
+    }
+    let disk = chain.net.node(RPC).data_dir.clone();
+    fs::rename(&disk, disk.with_extension("kept")).unwrap();
+    REPLICAS.iter().for_each(|it| fs::remove_dir_all(&chain.net.node(it).data_dir).unwrap());
+    restore_backup(&chain.net).await;
+    chain.net.resume(&[]).await;
+    chain.reopen(&[]).await.failed_naming(&["no record shows what blocks"]);
+
+    chain.net.kill(RPC).await;
+    fs::remove_dir_all(&disk).and_then(|()| fs::rename(disk.with_extension("kept"), disk)).unwrap();
+    chain.net.restart(RPC);
+    chain.net.until_ready(RPC).await;
+    chain.reopen(&[]).await.succeeded();
+    chain.assert_stays_refused().await;
+}
+
+/// Sends a payment, and then has a later block refuse a copy of it.
+async fn pay_and_copy(chain: &Chain) -> Bytes {
+    let payment = sign(&chain.net, DEV_KEYS[2], PAYEE, Vec::new());
+    assert_eq!(outcome(&chain.net.client, chain.send(&payment).await).await.status, "finalized");
+    chain.append(&payment).await;
+    pay_once_ready(&chain.net).await;
+    payment
+}
+
+#[tokio::test]
+async fn a_lost_payment_can_be_made_again_although_a_copy_of_it_was_refused() {
+    let mut chain = Chain::start(&[]).await;
+    let payment = pay_and_copy(&chain).await;
+    chain.restore_without(&[RPC]).await;
+    chain.reopen(&[]).await.succeeded();
+    assert_eq!(outcome(&chain.net.client, chain.send(&payment).await).await.status, "finalized");
+}
+
+/// Release 0.5.0 made no entries.
+#[tokio::test]
+async fn stored_blocks_stand_in_for_entries() {
+    let mut chain = Chain::start(&[]).await;
+    chain.refuse().await;
+    let payment = pay_and_copy(&chain).await;
+    until_stored(&chain.net).await;
+    chain.net.kill(RPC).await;
+    remove_all(&chain.net, ENTRIES);
+    fs::remove_dir_all(chain.net.node(RPC).data_dir.join(journal::FOLDER)).unwrap();
+    chain.restore_without(&[]).await;
+    chain.reopen(&[ACCEPT]).await.succeeded();
+    chain.assert_stays_refused().await;
+    assert_eq!(outcome(&chain.net.client, chain.send(&payment).await).await.status, "finalized");
+}
+
+#[tokio::test]
+async fn more_refusals_than_a_block_can_list_need_consent_and_the_newest_are_kept() {
+    let mut chain = Chain::start(&[]).await;
+    pay_once_ready(&chain.net).await;
+    let folder = chain.net.node(RPC).data_dir.join(journal::FOLDER);
+    let file = journal::read(&folder, 0).unwrap().unwrap();
+    let mut sealed = journal::entries(&file).last().unwrap().sealed;
+    chain.until_committed().await;
+    chain.refuse().await;
+    chain.net.stop().await;
+
+    // An older block, of yet another lost history, refused a flood.
+    (sealed.history.forced_s, sealed.block.hash) = (1, B256::repeat_byte(1));
+    let refused = (0..Amendment::MAX_REFUSED).map(|it| U256::from(it).into()).collect();
+    let (recorder, work) = Recorder::open(folder, None).unwrap();
+    recorder.record(Entry { sealed, refused });
+    drop(recorder);
+    work.await.unwrap();
+    REPLICAS.iter().for_each(|it| fs::remove_dir_all(&chain.net.node(it).data_dir).unwrap());
+    restore_backup(&chain.net).await;
+    chain.net.resume(&[]).await;
+    chain.reopens_only_with_consent("more refusals than the 262144").await;
+    chain.assert_stays_refused().await;
+}

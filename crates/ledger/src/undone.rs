@@ -1,0 +1,139 @@
+//! During a review, the leader finds what the undone blocks refused, and has it
+//! [listed](kestrel_protocol::undone).
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `search` | one search: gathers the records, lists their hashes, and says what is missing |
+//! | `survivors` | what the followers still have |
+//! | `chain` | which blocks and histories the ledger under review has |
+//!
+//! Only the list is replicated. A new leader searches again, and so judges the gaps for itself.
+
+mod chain;
+mod search;
+mod survivors;
+
+use std::{sync::Arc, time::Duration};
+
+use kestrel_archive::Archive;
+use kestrel_net::{CallError, Caller};
+use kestrel_node::Node;
+use kestrel_protocol::{
+    Fork,
+    ledger::Recovery,
+    undone::{Findings, SearchRefusals},
+};
+use kestrel_raft::Replica;
+use kestrel_retention::while_leading;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
+
+use self::search::{Search, Sources};
+use crate::rules::{GenesisConfig, Ledger};
+
+const POLL: Duration = Duration::from_millis(100);
+/// How long a call waits for a result, before its caller has to ask again.
+const RESULT_WAIT: Duration = Duration::from_millis(500);
+/// While there are gaps, the leader also searches unasked, since an operator may soon empty the
+/// followers that have alarms. The pause is ten times the last search, within these bounds.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+/// A review, and how old it was.
+type Moment = (Recovery, u64);
+
+struct Searches {
+    replica: Replica<Ledger>,
+    /// The moment after which the operator last wanted a search to begin.
+    wanted: watch::Sender<Option<Moment>>,
+    /// When the last search began, and what it found.
+    found: watch::Sender<Option<(Moment, Findings)>>,
+}
+
+fn is_as_late((review, age_ms): Moment, (wanted_review, wanted_age_ms): Moment) -> bool {
+    review == wanted_review && age_ms >= wanted_age_ms
+}
+
+/// `archive` is the ledger's own folder of it.
+pub fn spawn(
+    node: &Node,
+    replica: &Replica<Ledger>,
+    config: Arc<GenesisConfig>,
+    archive: Option<&Archive>,
+) -> anyhow::Result<()> {
+    let sources = Sources::new(node, replica, config, archive)?;
+    let (wanted, found) = Default::default();
+    let searches = Arc::new(Searches { replica: replica.clone(), wanted, found });
+    let asked = searches.clone();
+    node.net.handle(move |_: Caller, call: SearchRefusals| asked.clone().answer(call));
+    node.net.spawn(async move {
+        while_leading(&searches.replica, || searches.run(&sources)).await;
+    });
+    Ok(())
+}
+
+impl Searches {
+    async fn answer(self: Arc<Self>, call: SearchRefusals) -> Result<Option<Findings>, CallError> {
+        let status = self.replica.status().borrow().clone();
+        if !status.leading {
+            return Err(CallError::NotLeader { hint: status.leader });
+        }
+        let wanted = (call.review, call.since_age_ms);
+        self.wanted.send_replace(Some(wanted));
+        let mut found = self.found.subscribe();
+        let result = found.wait_for(|it| it.as_ref().is_some_and(|it| is_as_late(it.0, wanted)));
+        let result = timeout(RESULT_WAIT, result).await.ok().and_then(Result::ok);
+        Ok(result.and_then(|it| Some(it.clone()?.1)))
+    }
+
+    /// Before that fork no block can list anything.
+    fn review(&self) -> Option<Moment> {
+        self.replica.read(|ledger, _| ledger.review().filter(|_| ledger.has(Fork::RefusalsAreKept)))
+    }
+
+    async fn run(&self, sources: &Sources) -> ! {
+        loop {
+            if let Some((review, _)) = self.review() {
+                self.conduct(review, Search::new(sources, review)).await;
+            }
+            kestrel_net::next_tick(POLL).await;
+        }
+    }
+
+    /// Runs for as long as that review does.
+    async fn conduct(&self, review: Recovery, mut search: Search<'_>) {
+        let (mut last, mut due) = (None, Some(Instant::now()));
+        while let Some(now) = self.review().filter(|now| now.0 == review) {
+            let is_wanted = self.wanted.borrow().is_some_and(|wanted| {
+                is_as_late(now, wanted) && last.is_none_or(|last| !is_as_late(last, wanted))
+            });
+            let began = Instant::now();
+            if is_wanted || due.is_some_and(|due| due <= began) {
+                let result = search.run().await;
+                let pause = (10 * began.elapsed()).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+                due = Some(Instant::now() + pause);
+                match result {
+                    Ok(findings) => {
+                        (last, due) = (Some(now), due.filter(|_| !findings.gaps.is_empty()));
+                        self.publish(now, findings);
+                    }
+                    Err(error) => tracing::warn!(%error, "cannot list what undone blocks refused"),
+                }
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    fn publish(&self, began: Moment, findings: Findings) {
+        let before = self.found.send_replace(Some((began, findings.clone())));
+        if before.is_none_or(|((review, _), before)| review != began.0 || before != findings) {
+            let Findings { listed, gaps } = findings;
+            match gaps.first() {
+                None => tracing::info!(listed, "every refusal of the undone blocks is listed"),
+                Some(gap) => tracing::warn!(listed, %gap, "some undone refusals may be missing"),
+            }
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! Gathers the records of the undone blocks, lists their refusals, and says what is missing.
+
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Context;
+use futures::{StreamExt, stream};
+use kestrel_archive::Archive;
+use kestrel_net::{Net, blocking};
+use kestrel_node::{Node, archive::folder_of};
+use kestrel_protocol::{
+    Amendment, Role, TxHash,
+    ledger::Recovery,
+    undone::{Findings, Gap, KeepRefused, ReadStoredRefusals},
+};
+use kestrel_raft::{Replica, admin::Origin};
+use kestrel_refusals::{
+    Evidence, Refusals, Restored,
+    archived::{self, Object},
+};
+use kestrel_retention::RESTORE_LOSS;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::{chain::Chain, survivors::Survivors};
+use crate::{
+    backup::Ends,
+    rules::{Command, GenesisConfig, Ledger, read_kept_refusals},
+};
+
+/// The operator waits for a search, so an archive that is this slow to answer at all counts as away.
+const FIRST_CALL_LIMIT: Duration = Duration::from_secs(10);
+const FETCHES_AT_ONCE: usize = 8;
+/// A reply names no more gaps than this.
+const MOST_GAPS: usize = 16;
+
+pub(super) struct Sources {
+    net: Net,
+    replica: Replica<Ledger>,
+    /// The folder of the rpc nodes' entries, and the ledger's own.
+    archive: Option<(Archive, Ends)>,
+}
+
+impl Sources {
+    pub fn new(
+        node: &Node,
+        replica: &Replica<Ledger>,
+        config: Arc<GenesisConfig>,
+        own_folder: Option<&Archive>,
+    ) -> anyhow::Result<Self> {
+        let folder = folder_of(Role::Rpc, node.genesis.hash);
+        let of_rpc_nodes =
+            node.archive.as_ref().map(|it| Archive::follow(it, &folder)).transpose()?;
+        let entries = of_rpc_nodes.map(|it| it.first().part(archived::FOLDER));
+        let origin = Origin { role: node.role, genesis: node.genesis.hash };
+        let ends = own_folder.map(|archive| Ends { archive: archive.clone(), origin, config });
+        Ok(Self { net: node.net.clone(), replica: replica.clone(), archive: entries.zip(ends) })
+    }
+}
+
+/// It keeps what it has learnt from one run to the next.
+pub(super) struct Search<'a> {
+    sources: &'a Sources,
+    review: Recovery,
+    evidence: Arc<Mutex<Evidence>>,
+    survivors: Survivors,
+}
+
+/// The hashes to add to the list.
+struct News {
+    /// Those that are on it already, or that a committed block has listed. They take no room.
+    known: HashSet<TxHash>,
+    room: usize,
+    hashes: BTreeSet<TxHash>,
+    has_overflowed: bool,
+}
+
+impl News {
+    fn extend(&mut self, hashes: Vec<TxHash>) {
+        for hash in hashes.into_iter().filter(|it| !self.known.contains(it)) {
+            if self.hashes.len() < self.room {
+                self.hashes.insert(hash);
+            }
+            self.has_overflowed |= !self.hashes.contains(&hash);
+        }
+    }
+}
+
+impl<'a> Search<'a> {
+    pub fn new(sources: &'a Sources, review: Recovery) -> Self {
+        Self { sources, review, evidence: Arc::default(), survivors: Survivors::default() }
+    }
+
+    pub async fn run(&mut self) -> anyhow::Result<Findings> {
+        let Sources { net, replica, archive } = self.sources;
+        replica.barrier().await?;
+        let chain = Chain::read(replica, self.review).await;
+        let ((), archived) = tokio::join!(
+            self.survivors.read(net, &chain, &self.evidence),
+            read_archive(archive.as_ref(), &chain, &self.evidence)
+        );
+        let end = self.doubt_about_the_end(&chain, archived.err());
+        let (mut news, mut gaps) = self.collect(&chain).await;
+        // Blocks of release 0.5.0 have no entries, and nor have those that every rpc node missed.
+        if let Some(last_block) = gaps.iter().chain(&end).map(last_block_of).max() {
+            let (review, first_block) = (self.review, chain.head().number + 1);
+            let call = ReadStoredRefusals { review, first_block, last_block };
+            let reported = self.survivors.read_stored(net, &call, &self.evidence).await;
+            (news, gaps) = self.collect(&chain).await;
+            news.extend(reported);
+        }
+        gaps.drain(..gaps.len().saturating_sub(MOST_GAPS));
+        gaps.extend(end.into_iter().chain(news.has_overflowed.then_some(Gap::Overflow)));
+
+        let report = KeepRefused { after: self.review, hashes: news.hashes };
+        let (hashes, count) = (report.hashes.clone(), report.hashes.len());
+        if count > 0 {
+            replica.propose(Command::KeepRefused(report.into()).into()).await?;
+            // An rpc node of release 0.5.0 may have taken the room meanwhile.
+            let known = self.news().await.known;
+            anyhow::ensure!(hashes.iter().all(|it| known.contains(it)), "the list has changed");
+        }
+        let listed = replica.read(|ledger, _| ledger.lost_refusal_count()) as u64;
+        Ok(Findings { listed, gaps })
+    }
+
+    /// A missing block shows only through a later one, so somebody has to know which was the last.
+    fn doubt_about_the_end(&self, chain: &Chain, unread: Option<anyhow::Error>) -> Option<Gap> {
+        let lost_ms = self.evidence.lock().last_ms(|history| chain.has_lost(history));
+        let end_ms = lost_ms.unwrap_or(0).max(chain.head().timestamp_s * 1000);
+        let since_ms = end_ms.saturating_sub(RESTORE_LOSS.as_millis() as u64);
+        let witnesses = self.survivors.witnesses(since_ms);
+        let Some(problem) = unread else {
+            return witnesses.is_empty().then_some(Gap::NoWitness { is_restore: chain.is_restore });
+        };
+        let topology = self.sources.net.topology();
+        let mut nodes = Vec::from_iter(topology.of_role(Role::Rpc).map(|it| it.name.clone()));
+        nodes.retain(|name| !witnesses.contains(&&**name));
+        (!nodes.is_empty()).then(|| Gap::NoSource { archive: format!("{problem:#}"), nodes })
+    }
+
+    async fn news(&self) -> News {
+        let replica = self.sources.replica.clone();
+        let room = Amendment::MAX_REFUSED - replica.read(|ledger, _| ledger.lost_refusal_count());
+        let known = blocking(move || read_kept_refusals(&replica.view()).collect()).await;
+        News { known, room, hashes: BTreeSet::new(), has_overflowed: false }
+    }
+
+    /// The newest blocks' refusals get the room first.
+    async fn collect(&self, chain: &Chain) -> (News, Vec<Gap>) {
+        let (evidence, chain) = (self.evidence.clone(), chain.clone());
+        let (blocks, mut gaps) = blocking(move || {
+            let evidence = evidence.lock();
+            let undone = evidence.undone(&chain);
+            let refusing = undone.blocks.into_iter().filter(|(_, it)| it.count() > 0);
+            (Vec::from_iter(refusing.cloned()), undone.gaps)
+        })
+        .await;
+        let archive = Mutex::new(self.sources.archive.as_ref().map(|(entries, _)| entries));
+        let mut fetches = Vec::new();
+        for (block, refusals) in blocks {
+            let archive = &archive;
+            fetches.push(async move { (block, fetch(refusals, archive).await) });
+        }
+        let (mut news, mut fetched) =
+            (self.news().await, stream::iter(fetches).buffered(FETCHES_AT_ONCE));
+        while !news.has_overflowed
+            && let Some((block, hashes)) = fetched.next().await
+        {
+            match hashes {
+                Some(hashes) => news.extend(hashes),
+                None => {
+                    self.evidence.lock().forget(block.hash);
+                    gaps.push(Gap::Blocks(block.number..=block.number));
+                }
+            }
+        }
+        (news, gaps)
+    }
+}
+
+/// The last block whose stored file could close this gap.
+fn last_block_of(gap: &Gap) -> u64 {
+    if let Gap::Blocks(blocks) = gap { *blocks.end() } else { u64::MAX }
+}
+
+/// It gives up an archive that has gone away, so that the other fetches do not wait for it.
+async fn fetch(refusals: Refusals, archive: &Mutex<Option<&Archive>>) -> Option<Vec<TxHash>> {
+    let object = match refusals {
+        Refusals::Known(hashes) => return Some(hashes),
+        Refusals::Archived(object) => object,
+    };
+    let entries = (*archive.lock())?;
+    let fetched = object.fetch(entries).await.inspect_err(|error| {
+        tracing::warn!(%error, "cannot read what an undone block refused");
+        archive.lock().take_if(|_| !error.is_loss());
+    });
+    fetched.ok()
+}
+
+async fn read_archive(
+    archive: Option<&(Archive, Ends)>,
+    chain: &Chain,
+    evidence: &Mutex<Evidence>,
+) -> anyhow::Result<()> {
+    let (entries, ends) = archive.context("the chain has no archive")?;
+    let histories = timeout(FIRST_CALL_LIMIT, archived::histories(entries)).await;
+    for history in histories.context("the archive does not answer")?? {
+        let mut last_ms = 0;
+        let are_needless = |objects: &[Object]| {
+            let mut blocks = objects.iter().map(|it| it.sealed.block);
+            let times_ms = blocks.clone().map(|it| it.timestamp_s.saturating_mul(1000));
+            last_ms = times_ms.fold(last_ms, u64::max);
+            (last_ms > 0 && chain.ignores(history, last_ms))
+                || blocks.any(|it| chain.has(it.number, it.hash))
+        };
+        let objects = archived::list(entries, history, are_needless).await?;
+        let mut evidence = evidence.lock();
+        objects.into_iter().for_each(|object| evidence.add_object(object));
+    }
+    let is_wanted = |history, last_ms| chain.has_lost(history) && !chain.ignores(history, last_ms);
+    for (history, end) in ends.read(is_wanted).await? {
+        let mut evidence = evidence.lock();
+        if let Some((number, hash, time_ms)) = end.head {
+            evidence.add_head(history, number, hash, time_ms);
+        }
+        end.opened_at.into_iter().for_each(|position| evidence.add_opening(history, position));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hashes_that_are_listed_already_take_no_room_and_cause_no_overflow() {
+        let hashes = |bytes: &[u8]| Vec::from_iter(bytes.iter().map(|it| TxHash::repeat_byte(*it)));
+        let known = hashes(&[1, 2, 3]).into_iter().collect();
+        let mut news = News { known, room: 2, hashes: BTreeSet::new(), has_overflowed: false };
+        news.extend(hashes(&[1, 2, 9, 3, 8, 9]));
+        assert!(!news.has_overflowed);
+        news.extend(hashes(&[4]));
+        assert!(news.has_overflowed);
+        assert_eq!(Vec::from_iter(news.hashes), hashes(&[8, 9]));
+    }
+}

@@ -1,0 +1,128 @@
+//! What the followers that have outlived a lost history still have of it.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use kestrel_net::{CallError, Net, blocking};
+use kestrel_protocol::{
+    Role, TxHash,
+    undone::{GetLastHeads, LastHead, ReadJournal, ReadStoredRefusals},
+};
+use kestrel_refusals::{Evidence, journal};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::chain::Chain;
+
+/// A follower that is this slow to answer at all is left for the next search.
+const FIRST_CALL_LIMIT: Duration = Duration::from_secs(2);
+const CALL_LIMIT: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(100);
+/// An honest follower has fewer.
+const MOST_HEADS: usize = 32;
+
+/// It lasts for a review, so a follower that has been read may then be emptied.
+#[derive(Default)]
+pub(super) struct Survivors(BTreeMap<String, Survivor>);
+
+#[derive(Clone, Copy, Default)]
+struct Survivor {
+    /// The last time at which it is known to have followed a lost history.
+    followed_ms: Option<u64>,
+    /// The file of its journal that was read last, and may have grown since.
+    file: u64,
+    has_answered: bool,
+}
+
+impl Survivors {
+    pub async fn read(&mut self, net: &Net, chain: &Chain, evidence: &Arc<Mutex<Evidence>>) {
+        let topology = net.topology();
+        let followers = topology.nodes.iter().filter(|it| Role::FOLLOWERS.contains(&it.role));
+        let reads = followers.map(async |node| {
+            let mut survivor = self.0.get(&node.name).copied().unwrap_or_default();
+            let read = survivor.read(net, &node.name, node.role, chain, evidence).await;
+            survivor.has_answered = read.is_ok();
+            (node.name.clone(), survivor)
+        });
+        let read = join_all(Vec::from_iter(reads)).await;
+        self.0.extend(read);
+    }
+
+    /// The names of those that followed a lost history at this time or later.
+    pub fn witnesses(&self, since_ms: u64) -> Vec<&str> {
+        let witnesses = self.0.iter().filter(|(_, it)| it.followed_ms >= Some(since_ms));
+        witnesses.map(|(name, _)| &**name).collect()
+    }
+
+    /// Takes the rpc nodes' stored blocks as evidence. It returns any other hashes that they give.
+    pub async fn read_stored(
+        &self,
+        net: &Net,
+        call: &ReadStoredRefusals,
+        evidence: &Mutex<Evidence>,
+    ) -> Vec<TxHash> {
+        let topology = net.topology();
+        let has_answered = |name: &String| self.0.get(name).is_some_and(|it| it.has_answered);
+        let nodes = topology.of_role(Role::Rpc).filter(|it| has_answered(&it.name));
+        let reads = nodes.map(async |node| {
+            loop {
+                match net.peer(&node.name).call(call, CALL_LIMIT).await {
+                    Ok(None) => sleep(POLL).await,
+                    read => break read.ok().flatten().unwrap_or_default(),
+                }
+            }
+        });
+        let mut reported = Vec::new();
+        for stored in join_all(Vec::from_iter(reads)).await {
+            let mut evidence = evidence.lock();
+            stored
+                .blocks
+                .into_iter()
+                .for_each(|(block, hashes)| evidence.add_stored(block, hashes));
+            reported.extend(stored.reported);
+        }
+        reported
+    }
+}
+
+impl Survivor {
+    async fn read(
+        &mut self,
+        net: &Net,
+        name: &str,
+        role: Role,
+        chain: &Chain,
+        evidence: &Arc<Mutex<Evidence>>,
+    ) -> Result<(), CallError> {
+        let (node, mut followed_ms, mut last_file) = (net.peer(name), self.followed_ms, self.file);
+        let heads = node.call(&GetLastHeads, FIRST_CALL_LIMIT).await?;
+        for LastHead { history, number, hash, time_ms } in heads.into_iter().take(MOST_HEADS) {
+            evidence.lock().add_head(history, number, hash, time_ms);
+            followed_ms = followed_ms.max(chain.has_lost(history).then_some(time_ms));
+        }
+        let (mut next, mut room) =
+            ((role == Role::Rpc).then_some(last_file), 2 * journal::MOST_BYTES);
+        while let Some(least_id) = next
+            && let Some(file) = node.call(&ReadJournal(least_id), CALL_LIMIT).await?
+        {
+            let bytes = journal::LEAST_FILE_BYTES.max(file.bytes.len() as u64);
+            let endless = || CallError::Invalid("the journal is longer than any can be".into());
+            room = room.checked_sub(bytes).ok_or_else(endless)?;
+            (last_file, next) = (file.id, file.id.checked_add(1));
+            let (evidence, chain) = (evidence.clone(), chain.clone());
+            // A power cut takes the heads, which are never synced, but not the journal.
+            let add = move || {
+                let mut last_s = None;
+                for entry in journal::entries(&file) {
+                    let is_lost = chain.has_lost(entry.sealed.history);
+                    last_s = last_s.max(is_lost.then_some(entry.sealed.block.timestamp_s));
+                    evidence.lock().add_entry(entry);
+                }
+                last_s.map(|seconds| seconds.saturating_mul(1000))
+            };
+            followed_ms = followed_ms.max(blocking(add).await);
+        }
+        (self.followed_ms, self.file) = (followed_ms, last_file);
+        Ok(())
+    }
+}

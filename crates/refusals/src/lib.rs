@@ -1,0 +1,82 @@
+//! The record of what each block refused, which outlasts a restore or a forced recovery.
+//!
+//! A refused transaction is still validly signed, and only the chain's state keeps it from running.
+//! Undoing its block undoes that state, so the refusal has to be known from somewhere else.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `recorder` | an rpc node stores an [`Entry`] for each block that it seals, in both places below |
+//! | `journal` | the newest entries, on that node's disk |
+//! | `archived` | every entry, as an object in the archive |
+//! | `evidence` | during a review, which of those blocks are undone, and which have no entry |
+//!
+//! # Invariants
+//!
+//! - A node shows a refusal as final only once its entry is on the node's disk or in the archive.
+//! - Each block has an entry, even if it refuses nothing, and the entry names its parent. So a loss
+//!   anywhere but at the very end shows as a gap.
+//! - An entry may have too many hashes, while it is in doubt whether a record was a later copy of an
+//!   included transaction, but never too few. So of two entries for a block, the shorter is right.
+//!
+//! # Crash recovery
+//!
+//! A restart begins a new file of the journal, and uploads the entries that the archive may lack.
+
+pub mod archived;
+mod evidence;
+pub mod journal;
+mod recorder;
+
+pub use evidence::{Evidence, Refusals, Restored, Undone};
+use kestrel_protocol::{TxHash, ledger::Recovery, undone::BlockLink};
+pub use recorder::{Recorder, Stopped, Ticket};
+use serde::{Deserialize, Serialize};
+
+/// A block, and when it was sealed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed {
+    pub block: BlockLink,
+    /// Harrowgate's history at that time.
+    pub history: Recovery,
+    /// The hold list's epoch, which is higher for a rebuilt block than for the one that it replaces.
+    pub epoch: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub sealed: Sealed,
+    /// The hashes whose first outcome is a refusal in this block, and those that its amendment lists.
+    pub refused: Vec<TxHash>,
+}
+
+impl Entry {
+    /// About what it takes in memory or in a file.
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.refused)
+    }
+}
+
+#[cfg(test)]
+mod testing {
+    use alloy_primitives::B256;
+    use kestrel_protocol::Position;
+
+    use super::*;
+
+    pub fn history(generation: u64) -> Recovery {
+        Recovery { generation, forced_s: generation * 1_000 }
+    }
+
+    /// The hash of block `number` on one of several branches.
+    pub fn hash(branch: u8, number: u64) -> B256 {
+        B256::right_padding_from(&[&[branch], &number.to_be_bytes()[..]].concat())
+    }
+
+    /// A block of the first history and epoch, whose parent is on the same branch.
+    pub fn entry(branch: u8, number: u64, refused: &[u8]) -> Entry {
+        let (hash, parent) = (hash(branch, number), hash(branch, number - 1));
+        let block = BlockLink { number, hash, parent, timestamp_s: number, end: Position(number) };
+        let refused = refused.iter().map(|it| B256::repeat_byte(*it)).collect();
+        Entry { sealed: Sealed { block, history: history(0), epoch: 0 }, refused }
+    }
+}

@@ -1,0 +1,256 @@
+//! Stores each entry in the journal and in the archive, side by side.
+//!
+//! A block is sealed a whole proof before it is final, and either place is enough. So nobody waits
+//! for an entry unless the disk and the archive are both slower than a proof.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    path::PathBuf,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_archive::Archive;
+use parking_lot::{Condvar, Mutex};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::sleep,
+};
+
+use crate::{
+    Entry, archived,
+    journal::{self, Frame, Journal},
+};
+
+const UPLOADS_AT_ONCE: usize = 8;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Names an entry that a [`Recorder`] was given.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket(u64);
+
+/// The journal has failed, or its node is stopping.
+#[derive(Debug)]
+pub struct Stopped;
+
+pub struct Recorder {
+    shared: Arc<Shared>,
+    /// It needs no bound of its own, since a node whose disk is stuck soon seals no more blocks.
+    to_write: mpsc::Sender<Frame>,
+}
+
+#[derive(Default)]
+struct Shared {
+    state: Mutex<State>,
+    has_stored: Condvar,
+    has_more_to_upload: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    next: u64,
+    journaled_below: u64,
+    /// The entries that the archive may lack. It is `None` if there is no archive.
+    backlog: Option<BTreeMap<u64, Arc<Entry>>>,
+    backlog_bytes: usize,
+    has_stopped: bool,
+}
+
+impl State {
+    /// In a long outage it gives up the oldest entries, as the journal does.
+    fn add_to_backlog(&mut self, number: u64, entry: Arc<Entry>) {
+        let Some(backlog) = &mut self.backlog else { return };
+        self.backlog_bytes += entry.bytes();
+        backlog.insert(number, entry);
+        while self.backlog_bytes as u64 > journal::MOST_BYTES
+            && let Some(oldest) =
+                backlog.first_entry().filter(|it| *it.key() < self.journaled_below)
+        {
+            self.backlog_bytes -= oldest.remove().bytes();
+        }
+    }
+
+    fn note_archived(&mut self, number: u64) {
+        let entry = self.backlog.as_mut().and_then(|backlog| backlog.remove(&number));
+        self.backlog_bytes -= entry.map_or(0, |it| it.bytes());
+    }
+
+    fn is_stored(&self, number: u64) -> bool {
+        number < self.journaled_below
+            || self.backlog.as_ref().is_some_and(|backlog| !backlog.contains_key(&number))
+    }
+}
+
+impl Shared {
+    fn update(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.state.lock());
+        self.has_stored.notify_all();
+    }
+}
+
+/// Frees those who wait when the recorder's work ends, however it does.
+struct Running(Arc<Shared>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.update(|state| state.has_stopped = true);
+    }
+}
+
+impl Recorder {
+    /// Opens the journal in `folder`, which blocks. The future does the uploads, and ends only if the
+    /// journal fails or the recorder is dropped.
+    pub fn open(
+        folder: PathBuf,
+        archive: Option<Archive>,
+    ) -> io::Result<(Self, impl Future<Output = io::Result<()>>)> {
+        let journal = Journal::open(folder)?;
+        let unarchived = journal.unarchived()?;
+        let next = unarchived.first().map_or(0, |last| last.number + 1);
+        let backlog = archive.as_ref().map(|_| BTreeMap::new());
+        let mut state = State { next, journaled_below: next, backlog, ..State::default() };
+        unarchived.into_iter().for_each(|it| state.add_to_backlog(it.number, it.entry));
+
+        let shared = Arc::new(Shared { state: state.into(), ..Shared::default() });
+        let ((to_write, frames), (end, ended)) = (mpsc::channel(), oneshot::channel());
+        let (writing, running) = (shared.clone(), Running(shared.clone()));
+        let thread = std::thread::Builder::new().name("refusals".into());
+        thread.spawn(move || end.send(write(journal, &frames, &writing)))?;
+        let work = async move {
+            tokio::select! {
+                ended = ended => ended.map_err(io::Error::other)?,
+                never = upload(archive, &running.0) => never,
+            }
+        };
+        Ok((Self { shared, to_write }, work))
+    }
+
+    /// It waits for nothing.
+    pub fn record(&self, entry: Entry) -> Ticket {
+        let (mut state, entry) = (self.shared.state.lock(), Arc::new(entry));
+        let number = state.next;
+        state.next += 1;
+        state.add_to_backlog(number, entry.clone());
+        let oldest = state.backlog.as_ref().and_then(BTreeMap::first_key_value);
+        let archived_below = oldest.map_or(number, |(oldest, _)| *oldest);
+        self.to_write.send(Frame { number, archived_below, entry }).ok();
+        self.shared.has_more_to_upload.notify_one();
+        Ticket(number)
+    }
+
+    /// Blocks until that entry would outlast this process and its machine's power.
+    pub fn wait_until_stored(&self, Ticket(number): Ticket) -> Result<(), Stopped> {
+        let mut state = self.shared.state.lock();
+        metrics::counter!("kestrel_rpc_refusal_waits_total")
+            .increment((!state.is_stored(number)).into());
+        self.shared
+            .has_stored
+            .wait_while(&mut state, |it| !it.is_stored(number) && !it.has_stopped);
+        state.is_stored(number).then_some(()).ok_or(Stopped)
+    }
+}
+
+fn write(mut journal: Journal, frames: &mpsc::Receiver<Frame>, shared: &Shared) -> io::Result<()> {
+    while let Ok(first) = frames.recv() {
+        let batch = Vec::from_iter([first].into_iter().chain(frames.try_iter()));
+        journal.append(&batch)?;
+        shared.update(|state| state.journaled_below += batch.len() as u64);
+    }
+    Ok(())
+}
+
+/// The newest entries go first, since they also show that the others are missing.
+async fn upload(archive: Option<Archive>, shared: &Shared) -> ! {
+    let Some(archive) = &archive else {
+        match std::future::pending::<std::convert::Infallible>().await {}
+    };
+    let (mut uploads, mut begun, mut is_failing) =
+        (FuturesUnordered::new(), BTreeSet::new(), false);
+    loop {
+        if let Some(backlog) = &shared.state.lock().backlog {
+            metrics::gauge!("kestrel_rpc_unarchived_refusal_records").set(backlog.len() as f64);
+            let waiting = backlog.iter().rev().filter(|(number, _)| begun.insert(**number));
+            for (&number, entry) in waiting.take(UPLOADS_AT_ONCE - uploads.len()) {
+                let entry = entry.clone();
+                uploads.push(async move {
+                    let stored = archived::store(archive, &entry).await;
+                    if stored.is_err() {
+                        sleep(RETRY_AFTER).await;
+                    }
+                    (number, stored)
+                });
+            }
+        }
+        tokio::select! {
+            Some((number, stored)) = uploads.next() => {
+                begun.remove(&number);
+                match (std::mem::replace(&mut is_failing, stored.is_err()), stored) {
+                    (_, Ok(())) => shared.update(|state| state.note_archived(number)),
+                    (false, Err(error)) => tracing::warn!(%error, "cannot archive what blocks refuse"),
+                    (true, Err(_)) => {}
+                }
+            }
+            () = shared.has_more_to_upload.notified() => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_archive::testing::{Fault, Memory};
+    use tokio::task::spawn_blocking;
+
+    use super::*;
+    use crate::{journal::tests::read_all, testing::entry};
+
+    async fn until_archived(memory: &Memory, count: usize) {
+        while memory.objects().len() < count {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn the_disk_is_enough_while_the_archive_is_away_and_a_restart_uploads_what_it_missed() {
+        let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::default());
+        let open = || Recorder::open(dir.path().into(), Some(memory.archive("a"))).unwrap();
+        memory.set_faults(|_, _| Some(Fault::Away));
+        for numbers in [1..=20, 21..=22] {
+            let (recorder, work) = open();
+            let work = tokio::spawn(work);
+            let last = Vec::from_iter(numbers.map(|it| recorder.record(entry(0, it, &[1])))).pop();
+            spawn_blocking(move || recorder.wait_until_stored(last.unwrap()))
+                .await
+                .unwrap()
+                .unwrap();
+            work.await.unwrap().unwrap();
+        }
+        assert_eq!(read_all(dir.path()), Vec::from_iter((1..=22).map(|it| entry(0, it, &[1]))));
+
+        memory.set_faults(|_, _| None);
+        let (recorder, work) = open();
+        let work = tokio::spawn(work);
+        until_archived(&memory, 22).await;
+        while recorder.shared.state.lock().backlog_bytes > 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        recorder.record(entry(0, 23, &[]));
+        drop(recorder);
+        work.await.unwrap().unwrap();
+        let again = Journal::open(dir.path().into()).unwrap().unarchived().unwrap();
+        assert_eq!(Vec::from_iter(again.iter().map(|it| it.entry.sealed.block.number)), [23]);
+    }
+
+    #[tokio::test]
+    async fn an_entry_that_neither_place_has_is_not_called_stored() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = dir.path().join("journal");
+        let (recorder, work) = Recorder::open(folder.clone(), None).unwrap();
+        std::fs::write(folder, "in the way").unwrap();
+        let ticket = recorder.record(entry(0, 1, &[1]));
+        let waited = spawn_blocking(move || recorder.wait_until_stored(ticket));
+        assert!(work.await.is_err());
+        assert!(waited.await.unwrap().is_err());
+    }
+}

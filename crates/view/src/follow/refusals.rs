@@ -1,0 +1,79 @@
+//! Has each sealed block's refusals [recorded](kestrel_refusals) before a client can read them as final.
+
+use alloy_primitives::map::B256Map;
+use anyhow::Context;
+use kestrel_net::blocking;
+use kestrel_node::Node;
+use kestrel_protocol::{BlockHash, BlockHeader, Position, TxHash, undone::BlockLink};
+use kestrel_refusals::{Entry, Recorder, Sealed, Stopped, Ticket, archived, journal};
+
+use crate::{
+    follow::turn::Proposed,
+    read::{
+        first::may_refuse_copy,
+        live_block::{LiveBlock, Standing},
+    },
+};
+
+pub struct Refusals {
+    recorder: Recorder,
+    /// The blocks in flight that refuse anything, each with how many hashes its entry has.
+    in_flight: B256Map<(Sealed, usize, Ticket)>,
+}
+
+impl Refusals {
+    /// The future must run for as long as the node does.
+    pub async fn open(
+        node: &Node,
+    ) -> anyhow::Result<(Self, impl Future<Output = anyhow::Result<()>> + use<>)> {
+        let archive = node.open_archive()?.filter(|_| !node.is_drill());
+        let archive = archive.map(|it| it.first().part(archived::FOLDER).apart());
+        let folder = node.data_dir.join(journal::FOLDER);
+        let failed = format!("cannot use {}", folder.display());
+        let opened = blocking(move || Recorder::open(folder, archive)).await;
+        let (recorder, work) = opened.context(failed.clone())?;
+        Ok((Self { recorder, in_flight: B256Map::default() }, async { work.await.context(failed) }))
+    }
+
+    pub(super) fn on_sealed(&mut self, live: &LiveBlock, proposed: Proposed) {
+        let block = link(&live.block.header, live.block.manifest.end());
+        let sealed = Sealed { block, history: proposed.history, epoch: proposed.epoch };
+        let refused = refused_by(live);
+        let (count, ticket) = (refused.len(), self.recorder.record(Entry { sealed, refused }));
+        if count > 0 {
+            self.in_flight.insert(block.hash, (sealed, count, ticket));
+        }
+    }
+
+    pub(super) fn on_superseded(&mut self, block: BlockHash) {
+        self.in_flight.remove(&block);
+    }
+
+    /// Blocks until the block's refusals may be shown as final.
+    pub(super) fn before_final(&mut self, live: &LiveBlock) -> Result<(), Stopped> {
+        let Some((sealed, count, ticket)) = self.in_flight.remove(&live.id().hash) else {
+            return Ok(());
+        };
+        // The proof has given the node time to settle its doubts.
+        let refused = refused_by(live);
+        if refused.len() < count {
+            self.recorder.record(Entry { sealed, refused });
+        }
+        self.recorder.wait_until_stored(ticket)
+    }
+}
+
+pub(crate) fn link(header: &BlockHeader, end: Position) -> BlockLink {
+    let (number, parent, timestamp_s) = (header.number, header.parent_hash, header.timestamp);
+    BlockLink { number, hash: header.hash(), parent, timestamp_s, end }
+}
+
+/// It leaves out what is known to be a later copy, which may be of a transaction that was included.
+fn refused_by(live: &LiveBlock) -> Vec<TxHash> {
+    let block = &live.block;
+    let refusals = (block.txs.len()..).zip(&block.refusals).filter(|(index, refusal)| {
+        !may_refuse_copy(refusal.reason) || live.standing(*index) != Standing::Repeat
+    });
+    let listed = block.manifest.amendment().into_iter().flat_map(|it| it.refused.iter().copied());
+    refusals.map(|(_, refusal)| refusal.tx.hash).chain(listed).collect()
+}
