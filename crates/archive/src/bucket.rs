@@ -166,7 +166,6 @@ impl Store for Bucket {
         if only_if_absent && if_present(self.get(name, Extent::Whole(0)).await)?.is_some() {
             return Ok(());
         }
-        // Release 0.4.0 does not vote, so the put still has its condition.
         let bytes = match if_taken {
             IfPresent::Lose => votes::agree(self, name, bytes).await?,
             IfPresent::Replace | IfPresent::Keep => bytes,

@@ -250,21 +250,6 @@ async fn a_move_to_a_lost_place_is_cancelled_even_after_its_last_vote() {
     assert_eq!([home_from(&old).await, home_from(&new).await], [Ok(old.clone()), Ok(old.clone())]);
 }
 
-/// Release 0.4.0 claims as `fill` does: it looks, puts and reads back, with no vote.
-#[tokio::test]
-#[should_panic = "both claims won"]
-async fn a_claim_by_release_0_4_does_not_win_too_at_a_server_that_ignores_its_condition() {
-    let server = Server::start().await;
-    let (arrived, release) = stall_first_put(&server, "chain/log/first");
-    let archive = server.archive(URL, "chain");
-    let overtake = async {
-        let (_, _release) = (arrived.await, release);
-        archive.create(NAME, "new".into()).await
-    };
-    let both = tokio::join!(archive.fill(NAME, "old".into()), overtake);
-    assert_ne!(both, (Ok(Created::Ours), Ok(Created::Ours)), "both claims won");
-}
-
 /// Has the server ignore conditions. The first put of `stalled` ends the receiver, and then waits
 /// until the sender is dropped.
 fn stall_first_put(

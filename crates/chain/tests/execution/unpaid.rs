@@ -120,7 +120,7 @@ fn short_calls_that_fill_every_cut_do_not_starve_a_long_one() {
 }
 
 /// Whether a call with this much gas runs, behind `wallets` that each pay for `calls` of `their_gas`.
-pub fn runs_behind_paid_calls(wallets: u64, calls: u64, their_gas: u64, gas: u64) -> bool {
+fn runs_behind_paid_calls(wallets: u64, calls: u64, their_gas: u64, gas: u64) -> bool {
     let mut chain = Flood::new(3, wallets).chain;
     for wallet in chain.wallets.clone().iter().skip(1) {
         (0..calls).for_each(|it| drop(chain.send(wallet.charged_for(it, their_gas, Then::Stop))));

@@ -1,11 +1,15 @@
 //! The hold time doubles while holds lapse, and comes down when blocks commit.
 
 use kestrel_ledger::rules::{
-    Action, Command, CommandError, Done, Edit, NewHoldTime, NewParams, State,
+    Action, Command, CommandError, Done, Edit, Kind, NewHoldTime, NewParams, State,
 };
-use kestrel_protocol::parameter::Parameter::{LongestProofMs, ShortestProofMs};
+use kestrel_protocol::{
+    ledger::Verdict,
+    parameter::Parameter::{LongestProofMs, ShortestProofMs},
+};
 
 use crate::{
+    lost_orders::under_version_5,
     version_3::under_version_3,
     version_4::under_version_4,
     world::{HOLD_MS, World, leg},
@@ -101,5 +105,23 @@ fn a_shorter_hold_time_waits_for_the_blocks_that_keep_their_longer_proofs() {
         assert_eq!([(); 2].map(|()| lapse(&mut world)), [needed_ms; 2]);
         world.settle(&[]);
         assert_eq!(lapse(&mut world), 6_000);
+    }
+}
+
+/// With no leader no command applies, so the first one afterwards may be the block's commit.
+#[test]
+fn no_leg_settles_after_closes_by_even_if_that_passes_in_an_election() {
+    const ELECTION_MS: u64 = 300;
+    for is_late in [false, true] {
+        let mut world = under_version_5();
+        let id = world.live(5, None);
+        world.open();
+        world.hold(&[leg(1, id, 1)]).unwrap();
+        let closes_by_ms = world.edit("alder", id, Edit::Revoke).unwrap().closes_by_ms;
+        let block = world.builder.first_block();
+        world.now_ms = closes_by_ms - if is_late { 0 } else { ELECTION_MS };
+        let verdict = world.submit(block);
+        assert_eq!(verdict == Verdict::Committed, !is_late, "{verdict:?}");
+        assert_eq!(world.story("alder", 0).pop().unwrap().0, Kind::Revoked);
     }
 }

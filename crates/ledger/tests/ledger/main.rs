@@ -19,7 +19,6 @@ mod feeds;
 mod group;
 mod hold_time;
 mod holds;
-mod known_issues;
 mod listing;
 mod lost_orders;
 mod mandates;

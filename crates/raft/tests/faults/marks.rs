@@ -38,16 +38,32 @@ async fn a_deleted_mark_is_made_again_so_a_restart_beside_a_dead_replica_does_no
     group.verify().await;
 }
 
-/// A known issue. Without its mark, the replica may be on an old disk, and may have committed entries
-/// with the dead one. No rule that keeps those can go on here.
+/// Without its mark, the replica may be on an old disk, and may have committed entries with the dead
+/// one. No rule that keeps those can go on here.
 #[tokio::test]
-#[should_panic(expected = "the group has halted")]
-async fn a_mark_that_is_deleted_during_a_restart_beside_a_dead_replica_does_not_halt_the_group() {
-    let mut group = Group::of(3).await;
+async fn a_mark_that_is_deleted_during_a_restart_beside_a_dead_replica_halts_three_with_no_loss() {
+    let mut group = without_a_mark_beside_a_dead_replica(3).await;
+    let put = tokio::time::timeout(2 * ATTEMPT, group.client.put(1, 100));
+    put.await.expect_err("a replica that cannot vouch for its disk made a quorum");
+    group.start(2);
+    group.client.put(20, 100).await;
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn a_mark_that_is_deleted_during_a_restart_beside_a_dead_replica_does_not_halt_five() {
+    let group = without_a_mark_beside_a_dead_replica(5).await;
+    group.client.put(20, 100).await;
+    group.verify().await;
+}
+
+async fn without_a_mark_beside_a_dead_replica(size: usize) -> Group {
+    let mut group = Group::of(size).await;
+    group.client.put(20, 100).await;
+    group.verify().await;
     group.kill(2);
     group.kill(1);
     fs::remove_file(mark_path(&group.data(1)).unwrap()).unwrap();
     group.start(1);
-    let put = tokio::time::timeout(2 * ATTEMPT, group.client.put(1, 100));
-    put.await.expect("the group has halted");
+    group
 }

@@ -235,6 +235,26 @@ async fn a_socket_that_is_never_quiet_does_not_hold_up_a_drain() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_send_that_a_drain_leaves_unanswered_is_not_run() {
+    let (world, rpc) = World::start().await;
+    let socket = WsClientBuilder::default().build(rpc.url.replace("http", "ws")).await.unwrap();
+    let send_until_closed = async {
+        for nonce in 0.. {
+            let tx = alice().pay(nonce, PAYEE, 1);
+            match socket.request::<Value, _>("eth_sendRawTransaction", rpc_params![&tx.raw]).await {
+                Ok(_) => assert!(world.stores().has(tx.hash)),
+                Err(ClientError::Call(_)) => {}
+                Err(_) => return tx,
+            }
+        }
+        unreachable!()
+    };
+    let ((), unanswered) = tokio::join!(rpc.node.health.drain().run(), send_until_closed);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(!world.stores().has(unanswered.hash));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_receipt_is_never_null_once_another_transaction_has_finally_spent_its_nonce() {
     let (world, rpc) = World::start().await;
     let front = world.front("front-1", 1).await;
