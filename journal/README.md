@@ -219,6 +219,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [epochs](epochs.md) | The archive records each restore and forced recovery as an epoch, and a command stops only the epochs that it names. | |
 | [copies-and-late-epochs](copies-and-late-epochs.md) | A nonce in the log tells it from copies of its disks, and a forced log records where it left its parent. | |
 | [naming-what-an-epoch-replaces](naming-what-an-epoch-replaces.md) | `--replace` is optional, and a claim without it stops nobody. | |
+| [a-lease-from-the-archive](a-lease-from-the-archive.md) | A group serves only under a lease from either store, and a takeover waits it out. It replaces six guards against old hosts. | |
 | [drills-and-old-copies](drills-and-old-copies.md) | A drill is a reserved generation, and `--not-before` allows no slack. | |
 | [manifests](manifests.md) | A restore reads the newest head of a tree of pages, and lists only what came after it. | |
 | [object-store-audit](object-store-audit.md) | An object is missing, damaged or unreadable, or the store is away; no failure is an empty folder. | |

@@ -1,5 +1,7 @@
 # A recovery without the archive stopped no old hosts
 
+**Overturned by** [the lease](a-lease-from-the-archive.md), which replaces this guard.
+
 **Found by** the model that made [recoveries name what they replace](woken-hosts-still-served.md), which listed what that left open.
 
 **How it showed.** A ledger was forced while the archive was away. Its old disk later started again, read the archive, and acknowledged transfers.

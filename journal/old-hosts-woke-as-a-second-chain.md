@@ -1,5 +1,7 @@
 # Frozen hosts woke as a second chain
 
+**Overturned by** [the lease](a-lease-from-the-archive.md), which replaces this guard.
+
 **Found by** a model that tried the project's own admitted limits on real processes.
 
 **How it showed.** Every host was frozen, the chain was restored on others, and the old ones woke. They acknowledged hundreds of transfers, though they reached the archive, and one withdrawal settled on both chains.

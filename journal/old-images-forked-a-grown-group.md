@@ -1,5 +1,7 @@
 # Old images of its first hosts forked a grown group
 
+**Overturned by** [the lease](a-lease-from-the-archive.md) in part: an image that reaches no witness now serves nobody.
+
 **Found by** the model that fixed [the same for old disks](a-grown-group-forked.md). It wrote that no rule could help here, which was wrong.
 
 **How it showed.** A group grew from one voter to three. The first host came back from an image, with its old disk and its old topology, elected itself and served, beside the two others.

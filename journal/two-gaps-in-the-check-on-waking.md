@@ -1,5 +1,7 @@
 # Two gaps in a waking replica's check
 
+**Overturned by** [the lease](a-lease-from-the-archive.md), which replaces this guard.
+
 **Found by** a model that tested restores, by reading the code.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # Replaced hosts served from an emptied archive
 
+**Overturned by** [the lease](a-lease-from-the-archive.md), which replaces this guard.
+
 **Found by** a model that tested restores from outside.
 
 **How it showed.** The chain was restored with `--replace`, its archive was moved, and the old place was emptied. The old hosts then booted, and acknowledged 705 transfers in 30 s.

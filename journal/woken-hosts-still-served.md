@@ -1,5 +1,7 @@
 # Replaced hosts still served when they woke
 
+**Overturned by** [the lease](a-lease-from-the-archive.md), which replaces this guard.
+
 **Found by** the model that made [the first fix](old-hosts-woke-as-a-second-chain.md), which listed what that left open.
 
 **How it showed.** Hosts that had been frozen through a restore answered reads when they woke. If they could not read the archive, they acknowledged transfers after 2 s. A forced recovery named no epoch unless asked to, so its old hosts never stopped.

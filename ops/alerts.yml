@@ -153,6 +153,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has not read every archived segment within `check_within`."
 
+      - alert: LeaseNotRenewed
+        expr: max(kestrel_log_lease_failing) == 1 or max(kestrel_ledger_lease_failing) == 1
+        labels: { severity: page }
+        annotations:
+          summary: A replica has missed a renewal, and a group stops when its lease ends. `kestrel status` says when, and what to do.
+
       - alert: EpochInDoubt
         expr: max(kestrel_log_epoch_failing) == 1 or max(kestrel_ledger_epoch_failing) == 1
         for: 2m

@@ -106,6 +106,22 @@ tests:
             exp_annotations:
               summary: rpc-2 has found part of its history lost or damaged. `kestrel status` names it.
 
+  - name: the first missed renewal of a lease pages at once
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_log_lease_failing{node="log-1"}', values: 0 0 1 0 }
+      - { series: 'kestrel_ledger_lease_failing{node="ledger-1"}', values: 0 0 0 0 1 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: LeaseNotRenewed, exp_alerts: [] }
+      - eval_time: 2m
+        alertname: LeaseNotRenewed
+        exp_alerts: &missed
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: A replica has missed a renewal, and a group stops when its lease ends. `kestrel status` says when, and what to do.
+      - { eval_time: 3m, alertname: LeaseNotRenewed, exp_alerts: [] }
+      - { eval_time: 4m, alertname: LeaseNotRenewed, exp_alerts: *missed }
+
   - name: a contested epoch is reported
     interval: 1m
     input_series:

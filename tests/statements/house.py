@@ -169,11 +169,12 @@ def audit(house: House) -> None:
         raise AssertionError(runs[-1][1])
 
 
-def on_loopback(example: str, funded: list[Wallet]) -> str:
+def on_loopback(example: str, archive: Path, funded: list[Wallet]) -> str:
     """The example with a currency and quick blocks, and one prover for each host."""
     accounts = "".join(f'"{wallet.address}" = "100000"\n' for wallet in funded)
     for pattern, replacement in [
         (r"^address = .*", "base_port = 7400"),
+        (r'^url = "s3:.*', f'url = "{archive.as_uri()}"'),
         (r"^provers = 4", "provers = 1"),
         (r"^# (currency|decimals) =", r"\1 ="),
         (r'^# (block_time|proof_latency) = "\w+"', r'\1 = "500ms"'),
@@ -189,7 +190,8 @@ def on_loopback(example: str, funded: list[Wallet]) -> str:
 @contextmanager
 def deploy(home: Path, funded: list[Wallet]) -> Iterator[House]:
     example = subprocess.check_output([PROGRAM, "init", "--example"], text=True)
-    (home / "hosts.toml").write_text(on_loopback(example, funded))
+    (home / "archive").mkdir()
+    (home / "hosts.toml").write_text(on_loopback(example, home / "archive", funded))
     subprocess.run([PROGRAM, "init", "hosts.toml"], cwd=home, check=True)
     house = House(home / "deployment")
     try:

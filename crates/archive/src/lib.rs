@@ -43,7 +43,7 @@ pub use large::PART_BYTES;
 pub use moving::Move;
 use object_store::path::Path;
 pub use s3::S3Access;
-pub use settings::{Location, Retention, Settings};
+pub use settings::{LeaseLength, Location, Retention, Settings};
 pub use store::Stamp;
 use tokio::task::spawn_blocking;
 

@@ -22,18 +22,27 @@ pub struct Settings {
     /// See [`Settings::check_limit`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub check_within: Option<Retention>,
+    /// See [`Settings::lease_length`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lease: Option<LeaseLength>,
 }
 
 impl Settings {
     const USUAL_CHECK_LIMIT: Duration = Duration::from_secs(30 * 24 * 3600);
+    const USUAL_LEASE: Duration = Duration::from_secs(600);
 
     pub fn new(url: Location, retain: Retention) -> Self {
-        Self { url, retain, second: None, check_within: None }
+        Self { url, retain, second: None, check_within: None, lease: None }
     }
 
     /// The longest that an archived segment may go unread.
     pub fn check_limit(&self) -> Duration {
         self.check_within.map_or(Self::USUAL_CHECK_LIMIT, |it| it.0)
+    }
+
+    /// How long a group serves after it has last read the archive. A takeover waits a tenth longer.
+    pub fn lease_length(&self) -> Duration {
+        self.lease.map_or(Self::USUAL_LEASE, |it| it.0)
     }
 
     pub fn locations(&self) -> impl Iterator<Item = &Location> {
@@ -146,6 +155,36 @@ impl FromStr for Retention {
 }
 
 impl fmt::Display for Retention {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        humantime::format_duration(self.0).fmt(f)
+    }
+}
+
+/// The length of a lease, or of an operator's extension of one, in whole seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
+pub struct LeaseLength(pub Duration);
+
+impl LeaseLength {
+    const SHORTEST: Self = Self(Duration::from_secs(5));
+    pub const LONGEST: Self = Self(Duration::from_secs(7 * 24 * 3600));
+}
+
+impl FromStr for LeaseLength {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (length, least, most) =
+            (kestrel_net::duration::parse(text)?, Self::SHORTEST, Self::LONGEST);
+        match (least.0..=most.0).contains(&length) && length.subsec_nanos() == 0 {
+            true => Ok(Self(length)),
+            false => {
+                Err(format!("{text:?} is not a whole number of seconds from {least} to {most}"))
+            }
+        }
+    }
+}
+
+impl fmt::Display for LeaseLength {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         humantime::format_duration(self.0).fmt(f)
     }

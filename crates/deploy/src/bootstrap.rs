@@ -29,7 +29,10 @@ use start::Start;
 use witnesses::Witnesses;
 pub use witnesses::YEAR_10000_S;
 
-use crate::past::{Inquiry, PATIENTLY};
+use crate::{
+    lease,
+    past::{Inquiry, PATIENTLY},
+};
 use kestrel_client::Client;
 
 const ASK_LIMIT: Duration = Duration::from_secs(2);
@@ -47,6 +50,7 @@ pub struct Options {
     pub accept_loss: bool,
     /// A restore must name every epoch whose hosts may come back. A devnet has no other hosts.
     pub must_replace: bool,
+    pub lease: lease::Flags,
 }
 
 pub enum Outcome {
@@ -77,7 +81,8 @@ pub async fn run(client: &Client, options: Options, wait: Duration) -> anyhow::R
     // A chain that runs already does not wait for the archive.
     let Plan::AlreadyStarted(identity) = plan::make(&replicas, record, seen)? else {
         let witnesses = Witnesses::among(statuses.iter().flatten());
-        let start = Start { net: &net, folder, replicas: &replicas, witnesses, options: &options };
+        let start =
+            Start { client, net: &net, folder, replicas: &replicas, witnesses, options: &options };
         return start.run(record, seen).await;
     };
     if identity.generation == Node::DRILL_GENERATION {
@@ -89,10 +94,14 @@ pub async fn run(client: &Client, options: Options, wait: Duration) -> anyhow::R
         Record::Started(identity).write(folder)?;
     }
     if options.replace.is_empty() {
+        // A restore that is waiting for its lease takes the flags at any time.
+        if options.lease.are_given() {
+            lease::confirm_waiting(client, &lease::GROUPS, options.lease).await?;
+        }
         return Ok(Outcome::AlreadyStarted(identity));
     }
     let inquiry = Inquiry::through(&net, replicas.iter().map(|it| &*it.name), PATIENTLY).await?;
-    declare(client, &inquiry, options.replace).await.map(Outcome::Declared)
+    declare(client, &inquiry, options).await.map(Outcome::Declared)
 }
 
 /// The operator's network, less any retired replicas that `init` has yet to remove and that show no data.
@@ -119,7 +128,7 @@ async fn without_retired(cluster: &Cluster) -> anyhow::Result<Net> {
 async fn declare(
     client: &Client,
     inquiry: &Inquiry,
-    replace: BTreeSet<u64>,
+    Options { replace, lease: flags, .. }: Options,
 ) -> anyhow::Result<u64> {
     let (net, folder) = (client.cluster.operator_net()?, client.cluster.folder());
     let mut begins = BTreeSet::new();
@@ -131,6 +140,9 @@ async fn declare(
     let intent = Intent { source: Source::Running, begins, parents, replace, last_known, nonce };
     let epoch = inquiry.draft(intent)?.filter(|it| !it.begins.is_empty());
     let epoch = epoch.context("--replace: the archive has no epochs")?;
+    // The log takes no command without a lease.
+    lease::confirm_waiting(client, &lease::GROUPS, flags).await?;
+    lease::until_served(client, Role::Log).await?;
     let stored = net.group(Role::Log).call(&Declare { nonce }, LEADER_LIMIT).await;
     stored.context("the log group must be running")?;
     inquiry.reserve(&epoch).await?;

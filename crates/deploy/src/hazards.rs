@@ -14,6 +14,9 @@ const OTHERS_TOKENS: &str = "whoever has this folder could spend any bank's cash
                              officers; for a new chain, have each bank and the approver run `kestrel \
                              make-token FILE`, and list what it prints under [token_hashes]";
 
+const NO_ARCHIVE: &str = "there is no [archive], so the replicas hold no lease, and hosts that were \
+                          replaced or come back from old images could serve as a second chain";
+
 /// Refuses the hazards that `nodes` would bring in, unless they are `allowed`, and returns the rest as
 /// warnings. `before` is empty for a new chain. A chain that has a hazard must stay manageable.
 pub fn check(
@@ -26,6 +29,7 @@ pub fn check(
     let is_open =
         nodes.iter().any(|node| node.role.serves_wallets() && !node.at.listen.is_loopback());
     let keyless = of_participants(before, nodes);
+    let lacks_archive = nodes.iter().all(|node| node.archive.is_none());
     let nodes: Vec<_> = nodes.iter().map(Placement::info).collect();
     let (mut refused, known) = (of_addresses(chain, &nodes)?, of_addresses(chain, before)?);
     let mut warnings: Vec<_> = refused.extract_if(.., |it| known.contains(it)).collect();
@@ -39,6 +43,10 @@ pub fn check(
     // A chain that is beyond loopback already may have replaced them, which `kestrel status` knows.
     if holds_banks_tokens && !is_local && before.iter().all(is_on_loopback) {
         refused.push(OTHERS_TOKENS.into());
+    }
+    if lacks_archive && !is_local {
+        let was_local = before.iter().all(is_on_loopback);
+        if was_local { &mut refused } else { &mut warnings }.push(NO_ARCHIVE.into());
     }
     if !chain.funds_anybody() {
         if before.is_empty() && !is_local { &mut refused } else { &mut warnings }.push(

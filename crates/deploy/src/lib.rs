@@ -25,6 +25,7 @@ pub mod edited_secrets;
 mod folder;
 pub mod hazards;
 mod host_address;
+pub mod lease;
 mod limits;
 pub mod node_files;
 pub mod participants;

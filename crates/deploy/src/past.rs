@@ -15,7 +15,10 @@ use kestrel_node::{Node, archive::chain_folder};
 use kestrel_protocol::{BlockHash, Role, call};
 use kestrel_raft::admin::{last_recovery, number_recovery};
 use kestrel_retention::{
-    epochs::{self, ClaimError, Epoch, Intent, OBJECTION_WAIT, Past, Reaches},
+    epochs::{
+        self, ClaimError, Epoch, Intent, OBJECTION_WAIT, Past, Reaches, Timeline,
+        lease::{Unconfirmed, Words, confirm_in},
+    },
     group_archive,
 };
 use serde::{Deserialize, Serialize};
@@ -61,6 +64,10 @@ call!(AskPast => (u64, Archived), "/kestrel/AskEpochs", &[Role::Operator]);
 struct ClaimEpoch(Step, Epoch);
 call!(ClaimEpoch => Result<(), ClaimError>, "/kestrel/ClaimEpoch", &[Role::Operator]);
 
+#[derive(Clone, Serialize, Deserialize)]
+struct ConfirmHistory(Timeline, Words);
+call!(ConfirmHistory => Result<(), Unconfirmed>, "/kestrel/ConfirmHistory", &[Role::Operator]);
+
 /// Gives a restored replica the number that it will start with.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct NumberRecovery(pub u64);
@@ -70,6 +77,11 @@ call!(NumberRecovery => (), "/kestrel/NumberRecovery", &[Role::Operator]);
 pub fn serve(node: &Node) {
     let archive = node.open_archive().map(|it| it.map(ChainArchive));
     if let Ok(Some(archive)) = archive.clone() {
+        let confirming = archive.clone();
+        node.net.handle(move |_, call: ConfirmHistory| {
+            let archive = confirming.clone();
+            async move { Ok(archive.confirm(call).await) }
+        });
         node.net.handle(move |_, ClaimEpoch(step, epoch)| {
             let archive = archive.clone();
             async move { Ok(archive.take(step, &epoch).await) }
@@ -122,6 +134,13 @@ impl ChainArchive {
             }
         }
         Ok(Archived::Found(past))
+    }
+
+    async fn confirm(
+        &self,
+        ConfirmHistory(timeline, words): ConfirmHistory,
+    ) -> Result<(), Unconfirmed> {
+        confirm_in(&epochs::epochs_archive(&self.0).insisting(), timeline.into(), words).await
     }
 
     async fn take(&self, step: Step, epoch: &Epoch) -> Result<(), ClaimError> {
@@ -284,14 +303,24 @@ impl Inquiry {
         self.take(Step::Confirm, epoch).await
     }
 
-    /// Tells the operator the epoch's number, and how to stop any old hosts that it leaves free.
+    /// Records the operator's `words` about a history that has yet to start.
+    pub async fn confirm_history(&self, timeline: Timeline, words: Words) -> anyhow::Result<()> {
+        let call = ConfirmHistory(timeline, words);
+        let confirmed = match self.route.as_ref().context("the archive cannot be opened")? {
+            Route::Direct(archive) => archive.confirm(call).await,
+            Route::Replica(peer) => peer.call(&call, PATIENTLY).await?,
+        };
+        confirmed.context("cannot record the flags in the archive; run this command again")
+    }
+
+    /// Tells the operator the epoch's number, and how to stop for good any hosts that it has not named.
     pub fn announce(&self, epoch: &Epoch) {
         println!("The archive records this as epoch {}.", epoch.number);
         if let Some(past) = self.with_rivals_of(epoch) {
             let flag = past.replace_flag(&epoch.begins);
             println!(
-                "Hosts of an earlier epoch would go on serving if they came back. To have them \
-                 stop, run `kestrel bootstrap {flag}` once this chain runs."
+                "It has not given up the earlier epochs. To do that, run `kestrel bootstrap {flag}` \
+                 once this chain runs."
             );
         }
     }

@@ -147,6 +147,7 @@ impl Report {
                 || [
                     "archiveTailProblem",
                     "epochProblem",
+                    "leaseProblem",
                     "historyDamaged",
                     "historyFailing",
                     "certificateProblem",
@@ -260,6 +261,7 @@ impl fmt::Display for Report {
         }
         let mut notes = self.nodes.iter().filter_map(|it| it.details.get("archiveNote")?.as_str());
         notes.try_for_each(|note| writeln!(f, "{note}"))?;
+        archive::lease(&self.nodes).iter().try_for_each(|line| writeln!(f, "{line}"))?;
         archive::checks(&self.nodes).try_for_each(|line| writeln!(f, "{line}"))?;
         if let (Some(head), Some(open)) = (&self.head, self.open_transactions) {
             writeln!(f, "Head {} {}", head.number, head.hash)?;

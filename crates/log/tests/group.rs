@@ -260,6 +260,7 @@ fn a_log_is_rebuilt_from_its_archive_alone() {
     let (node, genesis) = (&replicas[0].0, replicas[0].0.genesis.clone());
     let (archived, records) = runtime.block_on(async {
         admin::bootstrap_for_test(&cluster, LOGS[0]).await;
+        kestrel_retention::epochs::lease::confirm_for_test(&cluster, LOGS[0]).await;
         // The first three fill a segment, and the last is in the open one.
         for bytes in [6 << 20, 6 << 20, 6 << 20, 100] {
             let mut raw = vec![0; bytes];

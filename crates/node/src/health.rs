@@ -228,7 +228,9 @@ impl Health {
     /// | `archiveTailProblem` | log, ledger | why a restore from the archive would lack its newest records |
     /// | `epoch` | log, ledger | the leader's epoch in the archive |
     /// | `epochProblem` | log, ledger | that the leader's epoch is contested, or cannot be read |
-    /// | `wakingProblem` | log, ledger | that it cannot tell whether its history was replaced while it stood still |
+    /// | `leaseSeconds` | log, ledger | for how long it may serve with no further renewal |
+    /// | `leaseProblem` | log, ledger | why a store does not renew its lease, and what to do |
+    /// | `leaseNeeds` | log, ledger | while it has no lease, what that takes: `archive`, `operator` or `time` |
     /// | `votersProblem` | log, ledger | the replicas that may have gone on as voters without it |
     /// | `forcingProblem` | log, ledger | what its forced start is waiting for |
     /// | `timeProblem` | log, ledger | why its group does not take the time from its wall clocks |

@@ -77,7 +77,11 @@ impl NodeReport {
     }
 
     pub fn leads(&self) -> bool {
-        self.is_ready() && self.details.get("leader") == Some(&Value::Bool(true))
+        self.is_ready() && self.is_elected()
+    }
+
+    fn is_elected(&self) -> bool {
+        self.details.get("leader") == Some(&Value::Bool(true))
     }
 }
 
@@ -138,7 +142,6 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
             "archiveProblem",
             "archiveTailProblem",
             "epochProblem",
-            "wakingProblem",
             "votersProblem",
             "snapshotProblem",
             "timeProblem",
@@ -152,6 +155,7 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
         .into_iter();
         others.extend(keys.filter_map(|key| node.detail(key)).map(str::to_owned));
     }
+    others.extend([Role::Ledger, Role::Log].into_iter().filter_map(|it| lease_problem(nodes, it)));
     others.extend(unlisted_voters(nodes).map(|voter| {
         format!(
             "{voter} has a vote but is not in the topology: run `kestrel replica replace`, unless \
@@ -214,7 +218,12 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
     let mut missing = Vec::new();
     for (role, group) in [(Role::Ledger, "Harrowgate"), (Role::Log, "the log")] {
         let quorum = missing_quorum(group, &voters(of(role).collect()));
-        missing.extend(quorum.map(|quorum| not_started(nodes, role, group).unwrap_or(quorum)));
+        let is_unleased =
+            |node: &NodeReport| node.is_elected() && node.details.contains_key("leaseNeeds");
+        let lease = of(role).any(is_unleased).then(|| format!("the lease of {group}"));
+        missing.extend(
+            quorum.map(|quorum| not_started(nodes, role, group).or(lease).unwrap_or(quorum)),
+        );
     }
     if !missing.is_empty() {
         // The other roles wait for these two, so naming them as well would mislead.
@@ -244,6 +253,14 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
     }
     missing.extend(crate::participants::awaited(nodes, confirmers));
     missing
+}
+
+/// A group's replicas mostly have the same trouble with their lease, so its leader speaks for them.
+fn lease_problem(nodes: &[NodeReport], role: Role) -> Option<String> {
+    let problems = nodes.iter().filter(|node| node.role == role).filter_map(|node| {
+        Some((node.is_elected(), format!("On {}, {}", node.name, node.detail("leaseProblem")?)))
+    });
+    problems.max().map(|(_, problem)| problem)
 }
 
 /// Leaves out the newcomers, which the topology lists and no running replica knows to have a vote.

@@ -164,14 +164,6 @@ impl GroupClock {
         own_ms.unwrap_or(0).max(self.floor_ms)
     }
 
-    /// How far half of the wall clocks that are heard are ahead of the group's time, steady or not.
-    pub fn lead_of_walls_ms(&self) -> u64 {
-        let mut offsets = Vec::from_iter(self.walls.values().map(|wall| wall.offset_ms));
-        offsets.sort_unstable();
-        let pair = offsets.get(offsets.len() / 2).zip(self.offset_ms);
-        pair.map_or(0, |(walls_ms, own_ms)| (walls_ms - own_ms).max(0) as u64)
-    }
-
     pub fn reading(&self, wall_ms: u64, leads: bool, uptime_ms: u64) -> Reading {
         let (group_ms, is_set) = (self.now_ms(uptime_ms), self.offset_ms.is_some());
         Reading { wall_ms, group_ms, is_set, leads }

@@ -184,10 +184,6 @@ impl Clock {
         }
     }
 
-    pub fn lead_of_walls_ms(&self) -> u64 {
-        self.state.lock().lead_of_walls_ms()
-    }
-
     /// Notes the time of an applied entry.
     pub fn observe(&self, entry_ms: u64) {
         self.state.lock().observe(entry_ms);

@@ -81,7 +81,7 @@ pub use kestrel_machine::{
     Machine, MemoryTables, ReadTables, Rows, Table, Tables, decode, encode, parse_segment,
     push_segment_row, segment_key,
 };
-pub use permit::Permit;
+pub use permit::{Moment, Permit};
 pub use queue::MAX_COMMAND_BYTES;
 pub use replica::Replica;
 pub use status::Status;

@@ -1,4 +1,4 @@
-//! A permit to serve, which runs out while a process cannot run.
+//! A permit to serve, which runs out even while a process cannot run.
 
 use std::time::Duration;
 
@@ -6,24 +6,50 @@ use kestrel_net::unix_ms;
 
 use crate::clock::uptime_ms;
 
-/// It ends by whichever clock gets there first. The monotonic clock stops while a machine is suspended,
-/// and a virtual machine that is paused may see the pause only in its wall clock.
+/// A reading of both of a machine's clocks. The monotonic clock would stop while the machine is
+/// suspended, and a virtual machine that is paused may see the pause only in its wall clock.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Moment {
+    pub uptime_ms: u64,
+    pub unix_ms: u64,
+}
+
+impl Moment {
+    pub fn now() -> Self {
+        Self { uptime_ms: uptime_ms(), unix_ms: unix_ms() }
+    }
+
+    pub fn after(self, time: Duration) -> Self {
+        let later = |ms: u64| ms.saturating_add(time.as_millis().try_into().unwrap_or(u64::MAX));
+        Self { uptime_ms: later(self.uptime_ms), unix_ms: later(self.unix_ms) }
+    }
+
+    /// The time until `end`, by whichever clock gets there first.
+    pub fn until(self, end: Self) -> Duration {
+        let by_uptime = end.uptime_ms.saturating_sub(self.uptime_ms);
+        Duration::from_millis(by_uptime.min(end.unix_ms.saturating_sub(self.unix_ms)))
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
-pub struct Permit {
-    uptime_ms: u64,
-    unix_ms: u64,
+pub enum Permit {
+    Ended,
+    /// For one history, since a running replica can be forced into another.
+    Until {
+        end: Moment,
+        forced_s: u64,
+    },
+    Endless,
 }
 
 impl Permit {
-    pub const ENDED: Self = Self { uptime_ms: 0, unix_ms: 0 };
-    pub(crate) const ENDLESS: Self = Self { uptime_ms: u64::MAX, unix_ms: u64::MAX };
-
-    pub fn lasting(time: Duration) -> Self {
-        let time_ms = time.as_millis() as u64;
-        Self { uptime_ms: uptime_ms() + time_ms, unix_ms: unix_ms() + time_ms }
-    }
-
-    pub fn has_ended(self) -> bool {
-        uptime_ms() >= self.uptime_ms || unix_ms() >= self.unix_ms
+    pub(crate) fn covers(self, history: u64) -> bool {
+        match self {
+            Self::Ended => false,
+            Self::Until { end, forced_s } => {
+                forced_s == history && !Moment::now().until(end).is_zero()
+            }
+            Self::Endless => true,
+        }
     }
 }

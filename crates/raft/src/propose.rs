@@ -59,12 +59,13 @@ impl<M: Machine> Proposer<M> {
         status: watch::Receiver<Status>,
     ) -> Self {
         let (leading, own) = (status.clone(), quorum.clone());
-        let permit = Arc::new(Mutex::new(Permit::ENDED));
+        let permit = Arc::new(Mutex::new(Permit::Ended));
         let held = permit.clone();
         let to_raft =
             Queue::start(ENTRY_SPACING, move |commands: Vec<Bytes>, priority, forced_s| {
-                let is_in_time = commands.is_empty() || !held.lock().has_ended();
-                let written = (is_in_time
+                let (is_tick, held) = (commands.is_empty(), held.clone());
+                let is_in_time = move || is_tick || held.lock().covers(forced_s);
+                let written = (is_in_time()
                     && elections.takes_writes()
                     && forced::takes_command(own.last_applied(), forced_s))
                 .then(|| {
@@ -73,7 +74,11 @@ impl<M: Machine> Proposer<M> {
                     let batch = Batch { clock_ms, priority, rejoining, commands, incarnations };
                     replicate(raft.clone(), batch, leading.clone())
                 });
-                async move { written.ok_or(Error::NoQuorum)?.await }
+                async move {
+                    let done = written.ok_or(Error::NoQuorum)?.await?;
+                    // The process may have been frozen meanwhile, for long enough to be replaced.
+                    is_in_time().then_some(done).ok_or(Error::InDoubt)
+                }
             });
         let leader = status.clone();
         let to_leader = Queue::start(FORWARD_SPACING, move |commands, priority, forced_s| {

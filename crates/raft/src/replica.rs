@@ -100,20 +100,16 @@ impl<M: Machine> Replica<M> {
     }
 
     pub fn may_serve(&self) -> bool {
-        !self.0.proposer.permit.lock().has_ended()
+        let forced_s = self.forced_s();
+        self.0.proposer.permit.lock().covers(forced_s)
     }
 
     /// For how long the group has taken no command, unless an operator has made it go on since.
-    pub fn silence(&self) -> Option<Duration> {
+    pub(crate) fn silence(&self) -> Option<Duration> {
         let last = self.0.applier.last_applied_write()?;
         let is_own = forced::unix_s(last.entry.leader_id.term) >= self.forced_s()
             && !self.0.applier.has_jumped_to(last.entry);
         is_own.then(|| Duration::from_millis(self.now_ms().saturating_sub(last.clock_ms)))
-    }
-
-    /// How far the running voters' median wall clock is ahead of the group's time.
-    pub fn lead_of_wall_clocks(&self) -> Duration {
-        Duration::from_millis(self.0.applier.clock.lead_of_walls_ms())
     }
 
     /// Returns once this replica has applied everything acknowledged before the call, so that the

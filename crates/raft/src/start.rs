@@ -178,7 +178,7 @@ impl<M: Machine> Replica<M> {
             failure,
         }));
         if node.archive.is_none() || node.is_drill() {
-            replica.serve_under(Permit::ENDLESS);
+            replica.serve_under(Permit::Endless);
         }
         let copies = Copies::new(node, &replica);
         server::serve(replica.clone(), node, copies.clone());

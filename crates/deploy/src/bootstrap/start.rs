@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use anstream::eprintln;
 use anyhow::{Context, anyhow, ensure};
+use kestrel_client::Client;
 use kestrel_net::Net;
 use kestrel_protocol::Role;
 use kestrel_raft::{
@@ -21,6 +22,7 @@ use super::{
     record::{FILE, last_begun},
 };
 use crate::{
+    lease::{GROUPS, Takeover, confirm_once_started},
     past::{Archived, BRIEFLY, Inquiry, NumberRecovery, PATIENTLY},
     restore::provenance::{AskProvenance, Provenance},
 };
@@ -29,6 +31,7 @@ const CALL_LIMIT: Duration = Duration::from_secs(60);
 
 /// Replicas that are waiting to be started.
 pub struct Start<'a> {
+    pub client: &'a Client,
     pub net: &'a Net,
     /// The deployment's.
     pub folder: &'a Path,
@@ -67,6 +70,8 @@ impl Start<'_> {
             (_, Some(number)) if is_resumed && !seen.is_drill => number,
             _ => inquiry.next_recovery(self.folder, &provenance.parents)?,
         };
+        let begins = &Timeline::both(Lineage { identity: order.identity, forced_s }).into();
+        let takeover = Takeover { inquiry: &inquiry, begins, flags: self.options.lease };
         if !is_resumed && !seen.is_drill {
             if record.is_none() && !seen.is_vouched_for {
                 let generation = order.identity.generation;
@@ -75,7 +80,7 @@ impl Start<'_> {
                 );
             }
             self.check_witnesses(&provenance)?;
-            self.claim(&inquiry, &order, forced_s, provenance).await?;
+            self.claim(&takeover, &order, forced_s, provenance).await?;
         }
         for name in first_members {
             let told = self.tell(&name, &order, forced_s).await;
@@ -87,6 +92,9 @@ impl Start<'_> {
             return Ok(Outcome::Drill);
         }
         Record::Started(identity).write(self.folder)?;
+        if from.is_some() && takeover.needs_extension() {
+            confirm_once_started(self.client, &GROUPS, takeover.flags).await?;
+        }
         Ok(if from.is_some() { Outcome::Restored(identity) } else { Outcome::New(identity) })
     }
 
@@ -141,7 +149,7 @@ impl Start<'_> {
 
     async fn claim(
         &self,
-        inquiry: &Inquiry,
+        takeover @ Takeover { inquiry, .. }: &Takeover<'_>,
         &Bootstrap { identity, from }: &Bootstrap,
         forced_s: u64,
         Provenance { parents, seen, must_be_current, .. }: Provenance,
@@ -159,7 +167,7 @@ impl Start<'_> {
         };
         let epoch = inquiry.draft(Intent {
             source,
-            begins: Timeline::both(Lineage { identity, forced_s }).into(),
+            begins: takeover.begins.clone(),
             parents,
             replace: self.options.replace.clone(),
             last_known: last_epoch(self.folder)?,
@@ -169,6 +177,7 @@ impl Start<'_> {
             if let Some(epoch) = epoch.as_ref().filter(|_| self.options.must_replace) {
                 inquiry.check_replaces_all(epoch)?;
             }
+            takeover.check(&[self.folder])?;
             number_recovery(self.folder, forced_s)?;
         }
         Record::Starting { identity, from }.write(self.folder)?;
@@ -180,6 +189,9 @@ impl Start<'_> {
             if from.is_some() {
                 inquiry.announce(epoch);
             }
+        }
+        if from.is_some() {
+            takeover.record().await?;
         }
         Ok(())
     }

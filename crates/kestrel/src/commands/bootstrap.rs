@@ -8,7 +8,10 @@ use anstream::println;
 use super::cluster_arg::ClusterArg;
 use crate::{
     client::Client,
-    deploy::bootstrap::{self, Options, Outcome},
+    deploy::{
+        bootstrap::{self, Options, Outcome},
+        lease,
+    },
 };
 
 const WAIT_FOR_REPLICAS: Duration = Duration::from_secs(60);
@@ -18,12 +21,14 @@ const WAIT_FOR_REPLICAS: Duration = Duration::from_secs(60);
 /// Log and ledger replicas never start a chain by themselves, because an empty data folder may
 /// only be a volume that is not mounted. This command does, once: it records that in the
 /// deployment's bootstrap.json. It needs every replica, and waits a minute for them. It is safe to
-/// run again. With an archive, it claims the chain's next epoch there.
+/// run again. With an archive, it claims the chain's next epoch there. A restored chain then serves
+/// nobody until the old hosts' lease has run out, unless you give --old-hosts-off.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   kestrel bootstrap --cluster deployment
-  kestrel bootstrap --cluster deployment --replace 1    # after a restore: old hosts stop")]
+  kestrel bootstrap --cluster deployment --replace 1                    # after a restore: old hosts stop
+  kestrel bootstrap --cluster deployment --replace 1 --old-hosts-off    # the same, with no wait")]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArg,
@@ -40,6 +45,8 @@ pub struct Args {
     /// Start a restore from the archive although the archive or a follower shows that over 10 s would be lost
     #[arg(long)]
     accept_loss: bool,
+    #[command(flatten)]
+    lease: lease::Flags,
 }
 
 /// The header gives it in decimal, and the method in hexadecimal.
@@ -51,13 +58,14 @@ fn recovery_number(text: &str) -> Result<u64, &'static str> {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = Client::new(args.cluster.read()?)?;
-    let Args { last_generation, last_recovery, replace, accept_loss, .. } = args;
+    let Args { last_generation, last_recovery, replace, accept_loss, lease, .. } = args;
     let options = Options {
         last_generation,
         last_recovery,
         replace: replace.into_iter().collect(),
         accept_loss,
         must_replace: true,
+        lease,
     };
     match bootstrap::run(&client, options, WAIT_FOR_REPLICAS).await? {
         Outcome::AlreadyStarted(identity) => {

@@ -10,12 +10,11 @@ use anstream::println;
 use anyhow::{Context, bail};
 use futures::FutureExt;
 use kestrel_node::cluster::{Cluster, ClusterNode};
-use kestrel_retention::epochs::{ConfirmEpoch, doubts_what_it_read};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     client::Client,
-    deploy::{Folder, bootstrap},
+    deploy::{Folder, bootstrap, lease},
     devnet::{
         activation,
         children::{Children, Exit},
@@ -29,6 +28,9 @@ use crate::{
 const POLL_PER_NODE: Duration = Duration::from_millis(5);
 const LONGEST_POLL: Duration = Duration::from_millis(100);
 const CONFIRM_INTERVAL: Duration = Duration::from_secs(2);
+/// A devnet has no other hosts that could hold a lease, from any store.
+const NO_OTHER_HOSTS: lease::Flags =
+    lease::Flags { old_hosts_off: true, gone_store: Some(lease::Which::Second) };
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Start a whole cluster on this machine, one process per node
@@ -135,7 +137,8 @@ async fn supervise(
 
 /// Bootstraps a new or restored chain, and waits for every node.
 async fn start(client: &Client) -> anyhow::Result<()> {
-    let bootstrap = bootstrap::run(client, bootstrap::Options::default(), Duration::MAX);
+    let options = bootstrap::Options { lease: NO_OTHER_HOSTS, ..Default::default() };
+    let bootstrap = bootstrap::run(client, options, Duration::MAX);
     tokio::select! {
         started = async { tokio::try_join!(bootstrap, until_ready(client).map(Ok)) } => started?,
         failed = keep_confirming(client) => return failed,
@@ -149,10 +152,7 @@ async fn keep_confirming(client: &Client) -> anyhow::Result<()> {
     loop {
         tokio::time::sleep(CONFIRM_INTERVAL).await;
         kestrel_raft::admin::confirm_time(&net).await;
-        let statuses = client.node_statuses(&client.cluster.nodes).await;
-        for status in statuses.into_iter().flatten().filter(doubts_what_it_read) {
-            net.peer(&status.name).call(&ConfirmEpoch {}, CONFIRM_INTERVAL).await.ok();
-        }
+        lease::confirm_waiting(client, &lease::GROUPS, NO_OTHER_HOSTS).await?;
     }
 }
 

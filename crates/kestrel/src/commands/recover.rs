@@ -20,6 +20,7 @@ use kestrel_raft::admin::{self, GroupSurvey, Holding, Inspection, Upset};
 use super::replica::members;
 use crate::{
     client::Client,
+    deploy::lease,
     past::{BRIEFLY, Inquiry},
 };
 
@@ -34,11 +35,15 @@ pub(super) const REVIEW: &str = "Harrowgate is closed for review, and no block o
     tokens, keys or confirmers. Then run `kestrel operator reopen`. docs/backups.md has the steps.";
 const POLL: Duration = Duration::from_millis(200);
 
-/// The epochs to replace, if the operator has given `--force`.
-type Force = Option<BTreeSet<u64>>;
+/// The flags that come with `--force`.
+#[derive(Clone)]
+pub struct Force {
+    pub replace: BTreeSet<u64>,
+    pub lease: lease::Flags,
+}
 
 /// Shows what every reachable node knows, and with `force` lets each halted group go on.
-pub async fn running_replicas(cluster: Cluster, force: Force) -> anyhow::Result<()> {
+pub async fn running_replicas(cluster: Cluster, force: Option<Force>) -> anyhow::Result<()> {
     let (net, client) = (cluster.operator_net()?, Client::new(cluster)?);
     let (ledger, log, statuses) = tokio::join!(
         GroupSurvey::take(&net, Role::Ledger),
@@ -78,7 +83,7 @@ pub async fn running_replicas(cluster: Cluster, force: Force) -> anyhow::Result<
     }
     check_for_upsets(&halted)?;
     halted.iter().try_for_each(|(_, group)| check_for_obstacles(group, &statuses))?;
-    let Some(replace) = force else {
+    let Some(force) = force else {
         println!(
             "\nNothing was changed. To accept the risk and go on, run this again with --force."
         );
@@ -93,8 +98,8 @@ pub async fn running_replicas(cluster: Cluster, force: Force) -> anyhow::Result<
                 .context("run this again")?
                 .after_recovery(admin::witnessed_recovery(&net, role).await),
             (role, survivor),
-            replace.clone(),
-            folder,
+            force.clone(),
+            &[folder],
         )
     };
     // If the second group would be refused, the first is not forced.
@@ -102,10 +107,13 @@ pub async fn running_replicas(cluster: Cluster, force: Force) -> anyhow::Result<
         draft(*role, group).await?;
     }
     // The ledger comes first, so that it can stop the blocks in flight before the log loses their records.
+    let mut ledger_waits = false;
     for &(role, ref group) in &halted {
-        let number = draft(role, group).await?.reserve(folder).await?;
+        let recovery = draft(role, group).await?;
+        let number = recovery.reserve(folder).await?;
         admin::number_recovery(folder, number)?;
-        if role == Role::Log {
+        // A forced ledger that has no lease yet cannot be told, and builds nothing until the log reports.
+        if role == Role::Log && !ledger_waits {
             let stopped = stop_blocks(&net, RESUME_LIMIT).await;
             stopped.context("Harrowgate has not stopped the blocks in flight; run this again")?;
         }
@@ -121,6 +129,10 @@ pub async fn running_replicas(cluster: Cluster, force: Force) -> anyhow::Result<
             }
         }
         println!("The {role} group is running again.");
+        if recovery.takeover().is_some_and(|it| it.needs_extension()) {
+            lease::confirm_once_started(&client, &[role], force.lease).await?;
+        }
+        ledger_waits = recovery.takeover().is_some_and(|it| it.has_to_wait());
     }
     for (_, group) in &halted {
         redo_replacements(&client.cluster, group).await?;
@@ -323,7 +335,8 @@ fn risk(group: &GroupSurvey) -> Vec<String> {
 /// Shows how far one stopped replica got, and with `force` makes it its group's only source.
 pub async fn stopped_replica(
     config: &Config,
-    force: Force,
+    cluster: Option<Cluster>,
+    force: Option<Force>,
     without_harrowgate: bool,
 ) -> anyhow::Result<()> {
     let Config { name, role, data_dir, .. } = config;
@@ -336,8 +349,11 @@ pub async fn stopped_replica(
     let genesis = kestrel_net::files::read_genesis(&config.genesis)?.hash;
     let inquiry = Inquiry::briefly(config.archive.as_ref(), genesis).await;
     epoch::print_archive(&inquiry, (*role, survivor), false);
-    if let Some(replace) = force {
-        let recovery = epoch::Recovery::draft(inquiry, (*role, survivor), replace, data_dir)?;
+    if let Some(force) = force {
+        let shared =
+            config.topology.parent().into_iter().chain(cluster.as_ref().map(Cluster::folder));
+        let folders = Vec::from_iter([data_dir.as_path()].into_iter().chain(shared));
+        let recovery = epoch::Recovery::draft(inquiry, (*role, survivor), force, &folders)?;
         let number = recovery.reserve(data_dir).await?;
         if *role == Role::Log {
             stop_blocks_as(config, without_harrowgate).await?;

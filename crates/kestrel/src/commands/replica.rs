@@ -2,18 +2,18 @@
 
 pub(super) mod members;
 
-use std::{path::PathBuf, time::Duration};
+use std::{fmt::Display, path::PathBuf, time::Duration};
 
 use anstream::println;
-use anyhow::bail;
-use futures::future::join_all;
-use kestrel_net::{CallError, Net};
-use kestrel_node::config::Config;
+use anyhow::{bail, ensure};
+use kestrel_archive::LeaseLength;
+use kestrel_net::Net;
+use kestrel_node::{cluster::Cluster, config::Config};
 use kestrel_protocol::Role;
 use kestrel_raft::admin::{ListMembers, MemberState};
-use kestrel_retention::epochs::ConfirmEpoch;
 
 use super::{cluster_arg::ClusterArg, recover};
+use crate::deploy::lease;
 
 const CALL_LIMIT: Duration = Duration::from_secs(10);
 
@@ -87,11 +87,17 @@ enum Action {
         #[command(flatten)]
         cluster: ClusterArg,
     },
-    /// Tell the groups that nothing has replaced them, so that they go on without the archive
+    /// Tell the groups that they are the chain, so that they get their lease or serve without it
     ///
-    /// A group that has stood still cannot tell whether the chain was restored or recovered on other
-    /// hosts meanwhile. If it was, this starts a second chain.
+    /// The archive records this. Any other hosts then stop, and these serve once that lease has run out.
+    /// If the archive is away, the groups serve without it for an hour. An extension is only as good as
+    /// your word: if other hosts run the chain, it starts a second one.
     ConfirmEpoch {
+        /// Only extend the lease, for this long from now, from 5s to 7d
+        #[arg(long = "for", value_name = "TIME", conflicts_with = "Flags")]
+        extension: Option<LeaseLength>,
+        #[command(flatten)]
+        lease: lease::Flags,
         #[command(flatten)]
         cluster: ClusterArg,
     },
@@ -116,6 +122,8 @@ enum Action {
         #[arg(long, value_name = "EPOCHS", value_delimiter = ',', requires = "force")]
         replace: Vec<u64>,
         #[command(flatten)]
+        lease: lease::Flags,
+        #[command(flatten)]
         cluster: ClusterArg,
     },
 }
@@ -133,47 +141,67 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             members::replace(&cluster.read()?, &old, &new).await
         }
         Action::ConfirmTime { cluster } => confirm_time(&cluster.read()?.operator_net()?).await,
-        Action::ConfirmEpoch { cluster } => confirm_epoch(&cluster.read()?.operator_net()?).await,
-        Action::Recover { config: Some(config), force, without_harrowgate, replace, .. } => {
-            let force = force.then(|| replace.into_iter().collect());
-            recover::stopped_replica(&Config::read(&config)?, force, without_harrowgate).await
+        Action::ConfirmEpoch { extension, lease, cluster } => {
+            confirm_epoch(&cluster.read()?, lease, extension).await
         }
-        Action::Recover { config: None, force, cluster, replace, .. } => {
-            let force = force.then(|| replace.into_iter().collect());
-            recover::running_replicas(cluster.read()?, force).await
+        Action::Recover { config, force, without_harrowgate, replace, lease, cluster } => {
+            ensure!(force || !lease.are_given(), "--old-hosts-off and --gone-store need --force");
+            let force =
+                force.then(|| recover::Force { replace: replace.into_iter().collect(), lease });
+            match config {
+                Some(config) => {
+                    let (config, cluster) = (Config::read(&config)?, cluster.read().ok());
+                    recover::stopped_replica(&config, cluster, force, without_harrowgate).await
+                }
+                None => recover::running_replicas(cluster.read()?, force).await,
+            }
         }
     }
 }
 
 async fn confirm_time(net: &Net) -> anyhow::Result<()> {
     let answers = kestrel_raft::admin::confirm_time(net).await;
-    print_confirmations(&answers, "no replica that answers has this machine's time")
-}
-
-async fn confirm_epoch(net: &Net) -> anyhow::Result<()> {
-    let topology = net.topology();
-    let replicas = topology.of_role(Role::Ledger).chain(topology.of_role(Role::Log));
-    let tell = async |name: &str| {
-        (name.to_owned(), net.peer(name).call(&ConfirmEpoch {}, CALL_LIMIT).await)
-    };
-    let answers = join_all(replicas.map(|node| tell(&node.name))).await;
-    print_confirmations(&answers, "no replica with an archive answers")
-}
-
-fn print_confirmations(
-    answers: &[(String, Result<(), CallError>)],
-    if_none: &str,
-) -> anyhow::Result<()> {
-    for (name, answer) in answers {
-        match answer {
-            Ok(()) => println!("{name:<16} confirmed"),
-            Err(error) => println!("{name:<16} not confirmed: {error}"),
-        }
-    }
+    answers
+        .iter()
+        .for_each(|(name, answer)| print_confirmation(name, answer.as_ref().map(|()| "")));
     if answers.iter().all(|(_, answer)| answer.is_err()) {
-        bail!("{if_none}");
+        bail!("no replica that answers has this machine's time");
     }
     Ok(())
+}
+
+async fn confirm_epoch(
+    cluster: &Cluster,
+    flags: lease::Flags,
+    extension: Option<LeaseLength>,
+) -> anyhow::Result<()> {
+    let answers = lease::confirm(cluster, &lease::GROUPS, flags, extension.map(|it| it.0)).await?;
+    for lease::Answer { name, outcome, .. } in &answers {
+        let time = |time| format!(", and may serve without the archive for {}", LeaseLength(time));
+        print_confirmation(name, outcome.as_ref().map(|it| it.map(time).unwrap_or_default()));
+    }
+    if answers.iter().any(|it| matches!(it.outcome, Ok(Some(_)))) {
+        println!(
+            "extension.json in the deployment's folder records this. Restore or recover only from a \
+             folder that has it, so that the command knows that these hosts may be serving."
+        );
+    }
+    let has_confirmed = |role| answers.iter().any(|it| it.role == role && it.outcome.is_ok());
+    ensure!(
+        lease::GROUPS.into_iter().any(has_confirmed),
+        "no replica with an archive has confirmed"
+    );
+    if let Some(refusal) = answers.iter().find(|it| it.has_refused && !has_confirmed(it.role)) {
+        bail!("no replica of the {} has confirmed", refusal.role);
+    }
+    Ok(())
+}
+
+fn print_confirmation(name: &str, answer: Result<impl Display, impl Display>) {
+    match answer {
+        Ok(detail) => println!("{name:<16} confirmed{detail}"),
+        Err(error) => println!("{name:<16} not confirmed: {error}"),
+    }
 }
 
 async fn list(net: &Net) -> anyhow::Result<()> {

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use clap::value_parser;
-use kestrel_archive::{Archive, Location, Retention};
+use kestrel_archive::{Archive, LeaseLength, Location, Retention};
 use kestrel_net::files::{self, Access};
 use kestrel_protocol::mandates::FEWEST_PARTICIPANTS;
 use kestrel_protocol::money::{Currency, Decimals};
@@ -75,6 +75,9 @@ pub struct Flags {
     /// The longest that an archived segment may go unchecked; at least 30s [default: 30d]
     #[arg(long, value_name = "TIME", help_heading = "History")]
     check_within: Option<Retention>,
+    /// How long the groups serve after they have last read the archive; at least 5s [default: 10m]
+    #[arg(long, value_name = "TIME", help_heading = "History")]
+    lease: Option<LeaseLength>,
     /// Whether rpc nodes serve the state of every block in that window [default: true]
     #[arg(long, value_name = "BOOL", help_heading = "History")]
     past_state: Option<bool>,
@@ -147,6 +150,8 @@ pub struct Settings {
     second_archive: Option<Location>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     check_within: Option<Retention>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    lease: Option<LeaseLength>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub past_state: Option<bool>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -238,6 +243,7 @@ impl Settings {
             retain: self.retain,
             second: self.second_archive.clone(),
             check_within: self.check_within,
+            lease: self.lease,
         }
     }
 
@@ -296,6 +302,7 @@ impl Settings {
             retain: Retention::default(),
             second_archive: None,
             check_within: None,
+            lease: None,
             past_state: None,
             wallet_index: None,
         }
@@ -337,6 +344,7 @@ impl Settings {
             second_archive: (flags.second_archive.clone().map(Location::absolute))
                 .or(self.second_archive),
             check_within: flags.check_within.or(self.check_within),
+            lease: flags.lease.or(self.lease),
             past_state: flags.past_state.or(self.past_state),
             wallet_index: flags.wallet_index.or(self.wallet_index),
         }

@@ -50,6 +50,19 @@ fn leaders(nodes: &[NodeReport], role: Role) -> impl Iterator<Item = &NodeReport
     all.filter(move |node| node.is_ready() || !has_ready)
 }
 
+/// How long the chain would serve if the archive went away now, or that it has no lease at all.
+pub(super) fn lease(nodes: &[NodeReport]) -> Option<String> {
+    let is_replica = |node: &&NodeReport| matches!(node.role, Role::Log | Role::Ledger);
+    let leaders = nodes.iter().filter(is_replica).filter(|node| node.leads());
+    if leaders.clone().any(|node| !node.details.contains_key("hasArchive")) {
+        return Some(
+            "With no archive there is no lease, so only you can stop replaced hosts".into(),
+        );
+    }
+    let left_s = leaders.filter_map(|node| node.details.get("leaseSeconds")?.as_u64()).min()?;
+    Some(format!("The lease lasts {} more without the archive", shown(Duration::from_secs(left_s))))
+}
+
 /// A line for each group that says how old its oldest check is.
 pub(super) fn checks(nodes: &[NodeReport]) -> impl Iterator<Item = String> {
     nodes.iter().filter(|node| node.leads()).filter_map(|node| {

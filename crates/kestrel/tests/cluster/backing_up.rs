@@ -123,7 +123,12 @@ async fn only_both_whole_files_of_one_backup_restore_the_chain() {
     fs::remove_dir_all(&net.node("log-2").data_dir).unwrap();
     restore(&net, "tuesday", "log-2").await.succeeded();
     net.restart("log-2");
-    assert!(net.run(&["bootstrap", "--replace", "1"]).await.succeeded().contains("generation 1"));
+    assert!(
+        net.run(&["bootstrap", "--replace", "1", "--old-hosts-off"])
+            .await
+            .succeeded()
+            .contains("generation 1")
+    );
     assert_eq!(outcome(&net.client, paid).await.status, "finalized");
     net.run(&["audit"]).await.succeeded();
 }

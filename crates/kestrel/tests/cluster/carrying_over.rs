@@ -77,7 +77,7 @@ async fn restore_backup(hosts: &Hosts, cluster: &Cluster, epoch: u64) -> Vec<Chi
         kestrel(hosts.home(), &restore).await.succeeded();
     }
     let nodes = hosts.spawn(cluster, "all");
-    run(hosts, &format!("bootstrap --replace {epoch}")).await.succeeded();
+    run(hosts, &format!("bootstrap --replace {epoch} --old-hosts-off")).await.succeeded();
     nodes
 }
 

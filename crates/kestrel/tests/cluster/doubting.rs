@@ -36,7 +36,8 @@ async fn reopen_refuses_while_nothing_shows_which_tokens_were_replaced() {
             kestrel(hosts.home(), &restore).await.succeeded();
         }
         let _nodes = hosts.spawn(&cluster, "all");
-        let bootstrap = &["bootstrap", "--replace", "1"][..if has_archive { 3 } else { 1 }];
+        let bootstrap =
+            &["bootstrap", "--replace", "1", "--old-hosts-off"][..if has_archive { 4 } else { 1 }];
         let started = hosts.run(bootstrap).await;
         let logs = || cluster.nodes.iter().map(|it| fs::read_to_string(it.log_file()).unwrap());
         assert_eq!(started.code, Some(0), "{started:?}\n{}", String::from_iter(logs()));

@@ -28,6 +28,7 @@ use tokio::process::{Child, Command};
 use crate::seats::Seat;
 
 pub const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
+pub const OLD_HOSTS_OFF: &str = "--old-hosts-off";
 
 /// No test measures time. This only ends a test that would otherwise hang.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -110,7 +111,9 @@ pub async fn kestrel(dir: &Path, args: &[&str]) -> Ran {
 }
 
 /// Runs a forced recovery as the manual says: with the `--replace` that it prints, if it asks for one.
+/// A test's old hosts are off, so it does not wait out their lease.
 pub async fn force(dir: &Path, args: &[&str]) -> Ran {
+    let args = &[args, &[OLD_HOSTS_OFF]].concat()[..];
     let ran = kestrel(dir, args).await;
     if !ran.stderr.contains("would serve a second chain") {
         return ran;
@@ -258,6 +261,19 @@ impl Devnet {
     pub fn restart(&mut self, name: &str) {
         let child = self.parent_pipe.spawn(KESTREL.as_ref(), "node", self.node(name)).unwrap();
         self.restarted.insert(name.to_owned(), child);
+    }
+
+    /// Starts a group's only replica, and tells it that it is the chain if it waits for that.
+    pub async fn restart_as_the_chain(&mut self, name: &str) {
+        self.restart(name);
+        let serves = async || {
+            let status = self.client.node_status(self.node(name)).await?;
+            if status.details.contains_key("leaseNeeds") {
+                self.run(&["replica", "confirm-epoch", OLD_HOSTS_OFF]).await;
+            }
+            status.ready.then_some(())
+        };
+        eventually(&format!("{name} serve"), serves).await;
     }
 
     /// Waits for a node that was restarted to end.

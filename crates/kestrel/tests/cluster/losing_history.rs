@@ -61,7 +61,7 @@ async fn restore_and_go_on(mut net: Devnet) {
     // A ledger that has found out about its loss may have claimed an epoch for that.
     let refusal = net.run(&["bootstrap"]).await.stderr;
     let (epochs, _) = refusal.split_once("give --replace ").unwrap().1.split_once(':').unwrap();
-    net.run(&["bootstrap", "--replace", epochs]).await.succeeded();
+    net.run(&["bootstrap", "--replace", epochs, "--old-hosts-off"]).await.succeeded();
     let follows = |node: &Value| node["state"] == "ready" && node["details"]["generation"] == 1;
     until_followers_show(&net, "followers of the restored chain", follows).await;
     crate::restoring::reopen(&net).await;

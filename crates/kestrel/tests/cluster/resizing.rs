@@ -1,12 +1,13 @@
 //! `kestrel replica add` and `remove`.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, time::Instant};
 
 use alloy_primitives::Address;
 use kestrel::{client::Client, wallet::DEV_KEYS};
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::Role;
 use kestrel_raft::admin::GroupSurvey;
+use kestrel_retention::RESTORE_LOSS;
 use tokio::process::Child;
 
 use crate::{
@@ -152,6 +153,16 @@ async fn a_restore_gives_a_replaced_replica_no_vote() {
 
 #[tokio::test]
 async fn the_archive_keeps_an_image_of_a_grown_groups_first_host_from_going_on_alone() {
+    start_an_image_of_the_first_host(true, "the current topology").await;
+}
+
+#[tokio::test]
+async fn an_image_of_a_first_member_that_no_witness_reaches_does_not_go_on_alone() {
+    start_an_image_of_the_first_host(false, "serves nobody, since it has no lease").await;
+}
+
+/// The newer member is down. The image must serve nobody, and say `why`.
+async fn start_an_image_of_the_first_host(has_archive: bool, why: &str) {
     let hosts = Hosts::new().await;
     let archive = hosts.root("archive");
     fs::create_dir(&archive).unwrap();
@@ -185,13 +196,21 @@ async fn the_archive_keeps_an_image_of_a_grown_groups_first_host_from_going_on_a
     Hosts::kill(&mut a).await;
     fs::remove_dir_all(&host).and_then(|()| fs::rename(image, &host)).unwrap();
     kestrel_raft::admin::erase_mark(&host.join("nodes/ledger-1/data")).unwrap();
+    if !has_archive {
+        fs::rename(&archive, hosts.root("away")).unwrap();
+    }
 
     let _a = hosts.spawn(&on_a, "a");
     let ledger = client.cluster.of_role(Role::Ledger).next().unwrap();
     let knows = async || {
+        kestrel_raft::admin::confirm_time(&client.cluster.operator_net().unwrap()).await;
         let status = client.node_status(ledger).await?;
         assert!(!status.ready, "the group has forked");
-        serde_json::to_string(&status).unwrap().find("the current topology")
+        let has_got_that_far = has_archive || status.details.get("leader") == Some(&true.into());
+        serde_json::to_string(&status).unwrap().find(why).filter(|_| has_got_that_far)
     };
-    eventually("it to learn of the other voter", knows).await;
+    eventually("it to say why it waits", knows).await;
+    let until = Instant::now() + RESTORE_LOSS;
+    eventually("it to go on waiting", async || knows().await.filter(|_| Instant::now() > until))
+        .await;
 }

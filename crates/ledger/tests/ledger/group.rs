@@ -109,6 +109,9 @@ impl Group {
             nodes.push(node);
         }
         kestrel_raft::admin::bootstrap_for_test(&cluster, LEDGERS[0]).await;
+        if nodes[0].archive.is_some() {
+            kestrel_retention::epochs::lease::confirm_for_test(&cluster, LEDGERS[0]).await;
+        }
         until(|| nodes.iter().all(|node| node.health.is_in_service())).await;
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
         Self { injector, cluster, nodes, http, turn: AtomicU64::new(0) }

@@ -279,18 +279,6 @@ async fn newer_members_stop_a_first_member_that_is_back_on_an_image_of_its_host(
     group.verify().await;
 }
 
-/// A known issue. With no archive and no newer member in reach, the image sees what it would see after
-/// a power cut on the day that it was taken, and then it has to go on.
-#[tokio::test]
-#[should_panic(expected = "the group has forked")]
-async fn an_image_of_a_first_member_that_no_witness_reaches_does_not_go_on_alone() {
-    let (mut group, topology) = grow_and_go_back_to_an_image().await;
-    (1..3).for_each(|member| group.kill(member));
-    group.start_with_topology(0, &topology);
-    let put = eventually("a write", async || group.client.try_put(0, ELECTIONS).await.ok());
-    assert!(tokio::time::timeout(20 * ELECTIONS, put).await.is_err(), "the group has forked");
-}
-
 /// Otherwise two leaders that are both being replaced hand the lead back and forth.
 #[tokio::test]
 async fn a_new_leader_keeps_the_newcomer_of_the_last() {

@@ -12,11 +12,9 @@ use tokio::{sync::watch, time::sleep};
 
 use super::{
     ClaimError, Extents, Own, Past, Reach, Reaches, Timeline, epochs_archive,
-    recognition::{Recognition, Recognized},
+    lease::Keeper,
     store::Store,
     tenure::{Standing, Tenure},
-    voters,
-    waking::Guard,
 };
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -45,13 +43,9 @@ pub async fn hold_epoch<M: Machine, Reading: Future<Output = Result<Extents, Err
     // The role has opened the same archive, and does not start if it cannot.
     let Some(chain) = node.open_archive().ok().flatten() else { return };
     let (store, extents) = (epochs_archive(&chain), || extents(chain.clone()));
-    let (store, recognition) = (&store, &Recognition::read(node));
-    let guard = Guard { node, replica, store, recognition, own: || read_own().timeline };
-    let recognized = Recognized { store, recognition, may_serve: || replica.may_serve() };
     tokio::join!(
-        guard.run(),
-        recognition.learn(store),
-        look_while_leading((node, replica), &recognized, &read_own, extents)
+        Keeper::run((node, replica), &store, || read_own().timeline),
+        look_while_leading((node, replica), &store, &read_own, extents)
     );
 }
 
@@ -66,7 +60,7 @@ async fn look_while_leading<M: Machine, Reading: Future<Output = Result<Extents,
         let unknown = || CallError::Unavailable("this replica does not lead".into());
         ready(leading.borrow().ok_or_else(unknown))
     });
-    let (mut tenure, mut report, mut recorded) = (Tenure::default(), Report::default(), None);
+    let (mut tenure, mut report) = (Tenure::default(), Report::default());
     loop {
         // A leader that has been deposed, or has yet to apply its own recovery, speaks for nobody.
         let is_leading = replica.status().borrow().leading;
@@ -78,7 +72,7 @@ async fn look_while_leading<M: Machine, Reading: Future<Output = Result<Extents,
             replica.status().wait_for(|status| status.leading).await.ok();
             continue;
         }
-        let (own, now_voting) = (read_own(), replica.voters());
+        let own = read_own();
         led.send_replace(Some(own.timeline));
         match tenure.look(store, &own, extents(), rand::random()).await {
             Ok(standing @ (Standing::Chain(number) | Standing::Contested(number))) => {
@@ -105,14 +99,6 @@ async fn look_while_leading<M: Machine, Reading: Future<Output = Result<Extents,
             node.health.raise(is_a_copy(by));
         }
         report.publish(node);
-        recorded = recorded.filter(|_| voters::has_group(&tenure.names, node.role));
-        if let Some(now) =
-            now_voting.map(|it| (own.timeline, it)).filter(|it| Some(it) != recorded.as_ref())
-            && replica.may_serve()
-            && voters::record(store, now.0, &now.1).await.is_ok()
-        {
-            recorded = Some(now);
-        }
         sleep(LOOK_INTERVAL).await;
     }
 }

@@ -14,11 +14,10 @@
 //! | `store` | reading and claiming epochs, in steps that may be interrupted anywhere |
 //! | `tenure` | what a leader does about them, in one look |
 //! | `holder` | the leader's loop of those looks, and its status |
-//! | `waking` | holding clients back after a start or a pause, until the epochs have been read |
-//! | `recognition` | telling an emptied archive from a new one |
+//! | `lease` | what lets a group serve, and keeps a second history from serving beside it |
 //! | `voters` | each history's voters, for hosts that come back from old images |
 //!
-//! Only the last six do any I/O.
+//! Only the last five do any I/O.
 //!
 //! # Invariants
 //!
@@ -26,13 +25,14 @@
 //!   is either used or void for good.
 //! - A history is stopped only by a used epoch for which the operator named it. Silence is not death,
 //!   since a live chain may only have lost the archive.
+//! - Two histories of one group never hold a [`lease`] at once.
 //! - A restore drops no archived event unless an epoch, or the operator, has given that event up.
 
 mod choice;
 mod convert;
 mod draft;
 mod holder;
-mod recognition;
+pub mod lease;
 mod record;
 mod register;
 #[cfg(test)]
@@ -42,7 +42,6 @@ mod tenure;
 #[cfg(test)]
 mod tests;
 mod voters;
-mod waking;
 
 pub use choice::{Chain, TooOld, Undecided, check_not_before};
 pub use convert::Jump;
@@ -54,4 +53,3 @@ pub use store::{
     ClaimError, OBJECTION_WAIT, check_for_objections, confirm, epochs_archive, read, reserve,
 };
 pub use tenure::Own;
-pub use waking::{ConfirmEpoch, doubts_what_it_read};

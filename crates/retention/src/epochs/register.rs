@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt::Write,
+    time::Duration,
 };
 
 use kestrel_protocol::Role;
@@ -31,6 +32,9 @@ pub struct Epochs {
     /// Those of them whose mark it is. They count as void, since nobody can decide them any more.
     #[serde(default)]
     pub(super) lost_marks: BTreeSet<u64>,
+    /// The longest lease that each group's old hosts can hold, if they have had one from this store.
+    #[serde(default)]
+    pub leases: BTreeMap<Role, Duration>,
 }
 
 impl Epochs {
@@ -83,13 +87,6 @@ impl Epochs {
 
     pub(super) fn replacing(&self, timeline: Timeline) -> Option<&Epoch> {
         self.used().rfind(|it| it.replaces.contains(&timeline))
-    }
-
-    /// The group's current epoch, if it is that of a later recovery in the generation of `timeline`.
-    pub(super) fn forced_past(&self, Timeline { role, lineage }: Timeline) -> Option<&Epoch> {
-        let current = self.current(role)?;
-        let other = current.timeline(role)?.lineage;
-        (other.identity == lineage.identity && other.forced_s > lineage.forced_s).then_some(current)
     }
 
     /// A later epoch that has taken the place of `timeline` if it was used, and whose mark is lost.

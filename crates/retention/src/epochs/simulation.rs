@@ -8,18 +8,25 @@
 //! | `bucket` | the store, with its faults |
 //! | `world` | groups, their uploads, and the checks |
 //! | `commands` | restores, drills, forced recoveries and declarations |
+//! | `hosts` | replicas' leases, clocks and links |
+//! | `words` | what the operator says about the lease |
+//! | `leasing` | the search with those two added |
 //! | `moves` | claims that race with moves of the archive |
 //!
 //! `KESTREL_EPOCH_SEEDS=FROM..TO` runs other seeds.
 
 mod bucket;
 mod commands;
+mod hosts;
+mod leasing;
 mod moves;
+mod words;
 mod world;
 
 use std::{
     cell::RefCell,
     collections::BTreeMap,
+    ops::Range,
     rc::Rc,
     task::{Context, Waker},
 };
@@ -27,16 +34,26 @@ use std::{
 use futures::{FutureExt, future::LocalBoxFuture};
 use rand::Rng;
 
-use self::world::World;
+use self::{hosts::Power, world::World};
 
 const STEPS: usize = 600;
 const COMMANDS_AT_ONCE: usize = 2;
 
 type Shared = Rc<RefCell<World>>;
 
-/// A command, or one look of the leader of this group.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Actor {
+    Operator,
+    /// Of this group.
+    Leader(usize),
+    Host {
+        host: usize,
+        process: u64,
+    },
+}
+
 struct Task {
-    group: Option<usize>,
+    actor: Actor,
     work: LocalBoxFuture<'static, ()>,
 }
 
@@ -46,6 +63,14 @@ struct Run {
 }
 
 impl Run {
+    fn of(world: World) -> Self {
+        Self { world: Rc::new(world.into()), tasks: Vec::new() }
+    }
+
+    fn add_outcomes_to(&self, counts: &mut BTreeMap<&str, u64>) {
+        self.world.borrow().counts.iter().for_each(|(it, n)| *counts.entry(*it).or_default() += n);
+    }
+
     fn below(&self, bound: usize) -> usize {
         self.world.borrow_mut().rng.random_range(0..bound)
     }
@@ -68,28 +93,36 @@ impl Run {
 
     /// Two that start together read the same past, as two operators may.
     fn start_commands(&mut self) {
-        let running = self.tasks.iter().filter(|it| it.group.is_none()).count();
+        let running = self.tasks.iter().filter(|it| it.actor == Actor::Operator).count();
         for _ in running..=self.below(COMMANDS_AT_ONCE) {
             let work = commands::any(self.world.clone()).boxed_local();
-            self.tasks.push(Task { group: None, work });
+            self.tasks.push(Task { actor: Actor::Operator, work });
         }
     }
 
     fn start_look(&mut self, group: usize) {
-        if self.tasks.iter().all(|it| it.group != Some(group)) {
+        if self.tasks.iter().all(|it| it.actor != Actor::Leader(group)) {
             let work = world::look(self.world.clone(), group).boxed_local();
-            self.tasks.push(Task { group: Some(group), work });
+            self.tasks.push(Task { actor: Actor::Leader(group), work });
         }
     }
 
     fn advance(&mut self, task: usize) {
+        if let Actor::Host { host, process } = self.tasks[task].actor {
+            let hosts::Host { power, process: running, .. } = self.world.borrow().hosts[host];
+            match power {
+                Power::On if process == running => {}
+                Power::Frozen | Power::Paused => return,
+                _ => return drop(self.tasks.swap_remove(task)),
+            }
+        }
         if self.tasks[task].work.poll_unpin(&mut Context::from_waker(Waker::noop())).is_ready() {
             self.tasks.swap_remove(task);
         }
     }
 
     fn finish(&mut self, work: impl Future<Output = ()> + 'static) {
-        self.tasks = vec![Task { group: None, work: work.boxed_local() }];
+        self.tasks = vec![Task { actor: Actor::Operator, work: work.boxed_local() }];
         while !self.tasks.is_empty() {
             self.advance(0);
         }
@@ -104,34 +137,45 @@ impl Drop for Run {
     }
 }
 
-#[test]
-fn every_seed_keeps_the_promises_of_epochs() {
+fn seeds() -> Range<u64> {
     let seeds = std::env::var("KESTREL_EPOCH_SEEDS").unwrap_or("0..1500".into());
     let (from, to) = seeds.split_once("..").expect("FROM..TO");
-    let mut counts = BTreeMap::<_, u64>::new();
-    for seed in from.parse().unwrap()..to.parse().unwrap() {
-        let mut run = Run { world: Rc::new(World::new(seed).into()), tasks: Vec::new() };
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
+fn assert_reached(counts: &BTreeMap<&str, u64>, outcomes: &[&str]) {
+    println!("{counts:#?}");
+    for outcome in outcomes {
+        assert!(counts.contains_key(outcome), "no seed has reached: {outcome}");
+    }
+}
+
+#[test]
+fn every_seed_keeps_the_promises_of_epochs() {
+    let mut counts = BTreeMap::new();
+    for seed in seeds() {
+        let mut run = Run::of(World::new(seed));
         run.finish(commands::genesis(run.world.clone()));
         (0..STEPS).for_each(|_| run.step());
         run.finish(commands::put_everything_right(run.world.clone()));
-        run.world.borrow().counts.iter().for_each(|(it, n)| *counts.entry(*it).or_default() += n);
+        run.add_outcomes_to(&mut counts);
     }
-    println!("{counts:#?}");
-    for outcome in [
-        "restored the archive with no flag",
-        "restored a backup",
-        "forced",
-        "declared",
-        "fenced",
-        "drilled",
-        "asked for --history",
-        "refused an old copy",
-        "refused to undo a restore",
-        "a leader objected",
-        "went on without the archive",
-        "stopped",
-        "contested",
-    ] {
-        assert!(counts.contains_key(outcome), "no seed has reached: {outcome}");
-    }
+    assert_reached(
+        &counts,
+        &[
+            "restored the archive with no flag",
+            "restored a backup",
+            "forced",
+            "declared",
+            "fenced",
+            "drilled",
+            "asked for --history",
+            "refused an old copy",
+            "refused to undo a restore",
+            "a leader objected",
+            "went on without the archive",
+            "stopped",
+            "contested",
+        ],
+    );
 }

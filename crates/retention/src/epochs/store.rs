@@ -14,7 +14,7 @@ use kestrel_archive::{Archive, Created, Error};
 use kestrel_net::checked;
 use serde::{Deserialize, Serialize};
 
-use super::{Cause, Epoch, Epochs, record::Mark};
+use super::{Cause, Epoch, Epochs, lease::last_lengths, record::Mark};
 
 /// How long a command gives a running leader to void a claim that does not name it. Leaders look
 /// once a second. No safety rests on this: a leader that misses it goes on, and contests the epoch.
@@ -33,7 +33,7 @@ pub trait Store: Sync {
         name: String,
         bytes: Bytes,
     ) -> impl Future<Output = Result<Created, Error>> + Send;
-    /// Only for mending an object that is damaged.
+    /// Only for an object whose name stands for one content.
     fn put(&self, name: String, bytes: Bytes) -> impl Future<Output = Result<(), Error>> + Send;
 }
 
@@ -113,8 +113,8 @@ pub(super) async fn read_listed(
     let numbers = |suffix| {
         Vec::from_iter(names.iter().filter_map(|it| it.strip_suffix(suffix)?.parse::<u64>().ok()))
     };
-    let mut epochs =
-        Epochs { contested: numbers(CONTESTED).into_iter().collect(), ..Epochs::default() };
+    let (contested, leases) = (numbers(CONTESTED).into_iter().collect(), last_lengths(names));
+    let mut epochs = Epochs { contested, leases, ..Epochs::default() };
     let mut wanted = Vec::new();
     for suffix in ["", MARK] {
         wanted.extend(numbers(suffix).into_iter().map(|number| (number, name(number, suffix))));

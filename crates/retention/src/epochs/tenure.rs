@@ -56,7 +56,7 @@ pub(super) enum Standing {
 /// What one replica remembers between looks.
 #[derive(Clone, Default)]
 pub(super) struct Tenure {
-    pub names: BTreeSet<String>,
+    names: BTreeSet<String>,
     pub epochs: Epochs,
     looks_left: u32,
 }
@@ -102,6 +102,11 @@ impl Tenure {
 
     async fn refresh(&mut self, store: &impl Store) -> Result<(), Error> {
         let names = store.names().await?;
+        // This may be the wrong place. Epochs that a leader put there would earn it a lease, and hide
+        // from it that it has been replaced.
+        if names.is_empty() {
+            return Err(Error::Unavailable("it has no record of this chain's epochs".into()));
+        }
         if names == self.names && self.looks_left > 0 {
             self.looks_left -= 1;
             return Ok(());

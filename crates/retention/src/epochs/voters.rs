@@ -1,12 +1,11 @@
 //! The archive as a witness of each history's voters, for hosts that come back from old images.
 //!
-//! The objects lie beside the epochs, so that the listing which a start makes anyway shows them.
+//! The objects lie beside the epochs, so that the listing which renews a lease shows them.
 
 use std::collections::BTreeSet;
 
 use kestrel_archive::Error;
 use kestrel_net::checked;
-use kestrel_protocol::Role;
 use kestrel_raft::Voters;
 
 use super::{Timeline, store::Store};
@@ -15,17 +14,11 @@ fn prefix(Timeline { role, lineage }: Timeline) -> String {
     format!("voters-{role}-{lineage}_")
 }
 
-/// Whether any history of this group has recorded its voters.
-pub(super) fn has_group(names: &BTreeSet<String>, role: Role) -> bool {
-    let prefix = format!("voters-{role}-");
-    names.iter().any(|it| it.starts_with(&prefix))
-}
-
 pub(super) async fn record(store: &impl Store, of: Timeline, voters: &Voters) -> Result<(), Error> {
     store.put(format!("{}{}", prefix(of), voters.index), checked::encode(voters).into()).await
 }
 
-/// The last that were recorded. A damaged object is no witness, until the next leader writes it again.
+/// The last that were recorded. A damaged object is no witness, until a replica writes it again.
 pub(super) async fn latest(
     store: &impl Store,
     names: &BTreeSet<String>,

@@ -7,7 +7,7 @@ that come after the block's number. These calls are marked, as they are another 
 import asyncio
 import signal
 
-from blackbox.faults.stage import Stage, kill, start
+from blackbox.faults.stage import Stage, kill
 from blackbox.load.forger import forgeries
 from blackbox.recorder import PATIENCE_S, Json, StallError, now
 
@@ -50,12 +50,7 @@ async def forge_on_early_ledgers(stage: Stage, first: int, number: int) -> None:
         node.cut_power()
     # The archive's later entries would tell them too, and they would drop their holds.
     (stage.devnet.folder / "archive").rename(stage.devnet.folder / "archive-of-the-run")
-    starting = asyncio.create_task(start(ledgers))
-    # With no archive, only the operator can say that nothing has replaced them.
-    while not starting.done():
-        await stage.devnet.command("replica", "confirm-epoch")
-        await asyncio.wait([starting], timeout=0.2)
-    await starting
+    await stage.start_without_archive(ledgers)
 
     async def expect(wanted: str | None, method: str, params: Json) -> None:
         await stage.recorder.settle(f"harrowgate_{method}", params, party="builder", expect=wanted)

@@ -37,6 +37,14 @@ class Stage:
         away.rename(archive)
         self.note("archive back")
 
+    async def start_without_archive(self, group: list[Node]) -> None:
+        """A group that has stopped altogether has no lease, so the operator has to extend it."""
+        starting = asyncio.create_task(start(group))
+        while not starting.done():
+            await self.devnet.command("replica", "confirm-epoch", "--for", "1h")
+            await asyncio.wait([starting], timeout=0.2)
+        await starting
+
     def verifiers_of(self, participant: str) -> list[Node]:
         return [n for n in self.devnet.nodes if n.entry.get("participant") == participant]
 

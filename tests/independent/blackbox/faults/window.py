@@ -165,9 +165,10 @@ async def without_the_archive(stage: Stage, relics: Relics) -> None:
     """Nodes restart, and so forget what they had read from it."""
     rpcs, ledgers = (stage.devnet.of_role(role) for role in ("rpc", "ledger"))
     with stage.archive_away():
-        for nodes in (rpcs[:1], ledgers):
-            await kill(nodes)
-            await start(nodes)
+        await kill(rpcs[:1])
+        await start(rpcs[:1])
+        await kill(ledgers)
+        await stage.start_without_archive(ledgers)
         [hash_, _], _ = relics.sends[0]
         url = rpcs[0].entry["url"]
         old = await stage.recorder.call("eth_getTransactionReceipt", hash_, url=url)

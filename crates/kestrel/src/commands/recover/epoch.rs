@@ -12,8 +12,12 @@ use kestrel_retention::{
     epochs::{Epoch, Intent, Reach, Reaches, Source, Timeline, date},
 };
 
+use super::Force;
 use crate::{
-    deploy::bootstrap::{last_epoch, note_epoch},
+    deploy::{
+        bootstrap::{last_epoch, note_epoch},
+        lease::{self, Takeover},
+    },
     past::{Archived, Inquiry},
 };
 
@@ -57,45 +61,61 @@ pub struct Recovery {
     inquiry: Inquiry,
     number: u64,
     epoch: Option<Epoch>,
+    /// It is empty for a drill.
+    begins: BTreeSet<Timeline>,
+    flags: lease::Flags,
 }
 
 impl Recovery {
-    /// `folder` is the deployment's, or with no deployment at hand the survivor's own.
+    /// The first of `folders` is the deployment's, or with no deployment at hand the survivor's own.
+    /// Any of them may record an extension of the lease.
     pub fn draft(
         inquiry: Inquiry,
         (role, survivor): (Role, Survivor),
-        replace: BTreeSet<u64>,
-        folder: &Path,
+        Force { replace, lease: flags }: Force,
+        folders: &[&Path],
     ) -> anyhow::Result<Self> {
         let parents = Reaches::from_iter(fork(role, survivor));
-        let number = inquiry.next_recovery(folder, &parents)?;
-        let Some(identity) = parents.keys().map(|it| it.lineage.identity).next() else {
+        let number = inquiry.next_recovery(folders[0], &parents)?;
+        let forced =
+            |it: &Timeline| Timeline { role, lineage: Lineage { forced_s: number, ..it.lineage } };
+        let begins = BTreeSet::from_iter(parents.keys().map(forced));
+        if begins.is_empty() {
             ensure!(
                 replace.is_empty(),
                 "--replace: this replica's data has no place in the archive"
             );
-            return Ok(Self { inquiry, number, epoch: None });
-        };
+            return Ok(Self { inquiry, number, epoch: None, begins, flags });
+        }
         let epoch = inquiry.draft(Intent {
             source: Source::Survivor,
-            begins: [Timeline { role, lineage: Lineage { identity, forced_s: number } }].into(),
+            begins: begins.clone(),
             parents,
             replace,
-            last_known: last_epoch(folder)?,
+            last_known: last_epoch(folders[0])?,
             nonce: rand::random(),
         })?;
         epoch.iter().try_for_each(|epoch| inquiry.check_replaces_all(epoch))?;
-        Ok(Self { inquiry, number, epoch })
+        Takeover { inquiry: &inquiry, begins: &begins, flags }.check(folders)?;
+        Ok(Self { inquiry, number, epoch, begins, flags })
+    }
+
+    pub fn takeover(&self) -> Option<Takeover<'_>> {
+        let Self { inquiry, begins, flags, .. } = self;
+        (!begins.is_empty()).then_some(Takeover { inquiry, begins, flags: *flags })
     }
 
     /// Returns the recovery's number. The group's first leader confirms the epoch, since until then
     /// the recovery may come to nothing.
-    pub async fn reserve(self, folder: &Path) -> anyhow::Result<u64> {
+    pub async fn reserve(&self, folder: &Path) -> anyhow::Result<u64> {
         if let Some(epoch) = &self.epoch {
             self.inquiry.reserve(epoch).await?;
             note_epoch(folder, epoch)?;
             self.inquiry.hear_objections(epoch).await?;
             self.inquiry.announce(epoch);
+        }
+        if let Some(takeover) = self.takeover() {
+            takeover.record().await?;
         }
         Ok(self.number)
     }

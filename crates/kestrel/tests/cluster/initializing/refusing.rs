@@ -14,6 +14,7 @@ use crate::{
 };
 
 const FUNDED: &str = "chain.accounts.0x00000000000000000000000000000000000000aa = '5'\n";
+const ARCHIVE: &str = "archive.url = 'file:///mnt/first'\n";
 /// The first of the Anvil and Hardhat accounts.
 const KNOWN: &str = "0xf39Fd6e51aad88F6F4ce6aB8827279cffFb92266";
 
@@ -28,7 +29,7 @@ fn hosts(sites: &[&str]) -> String {
 }
 
 async fn sound_chain() -> String {
-    FUNDED.to_owned() + &hosts::own_tokens() + &hosts::own_keys("alder").await
+    FUNDED.to_owned() + ARCHIVE + &hosts::own_tokens() + &hosts::own_keys("alder").await
 }
 
 async fn init(home: &Path, description: &str, flags: &[&str]) -> Ran {
@@ -46,6 +47,7 @@ async fn an_unsafe_deployment_is_refused_and_one_that_exists_stays_manageable() 
         (format!("chain.accounts.{KNOWN} = '5'\n{spread}"), "everybody knows"),
         (format!("chain.dev_accounts = true\n{listening}"), "everybody knows"),
         (spread.clone(), "no account is funded"),
+        (FUNDED.to_owned() + &spread, "there is no [archive]"),
         (FUNDED.replace("'5'", "'0'") + &spread, "no account is funded"),
         (FUNDED.to_owned() + &hosts(&["a", "a", "a", "b", "c"]), "3 of the 5 ledgers"),
         (FUNDED.to_owned() + &spread.replace("address = '192.0.2.2'", ""), "h2 has no `address`"),
@@ -68,8 +70,8 @@ async fn an_unsafe_deployment_is_refused_and_one_that_exists_stays_manageable() 
 
 #[tokio::test]
 async fn an_archive_that_was_changed_in_a_nodes_config_is_not_put_back() {
-    let (home, nodes) = (TempDir::new().unwrap(), sound_chain().await + &hosts(&["a"]));
-    let (home, first) = (home.path(), format!("{nodes}[archive]\nurl = 'file:///mnt/first'"));
+    let (home, first) = (TempDir::new().unwrap(), sound_chain().await + &hosts(&["a"]));
+    let (home, nodes) = (home.path(), first.replace(ARCHIVE, ""));
     init(home, &first, &[]).await.succeeded();
     let config = home.join("deployment/nodes/log-1/config.toml");
     let written = fs::read_to_string(&config).unwrap();
@@ -91,8 +93,10 @@ async fn a_value_is_read_as_it_was_meant_or_refused_by_name() {
     let refuses = async |description: String, words: &[&str]| {
         init(TempDir::new().unwrap().path(), &description, &[]).await.failed_naming(words);
     };
-    let archive = "[archive]\nurl = 'file:///mnt/archive'\nretain = '3M'";
-    refuses(sound.clone() + archive, &["retain", "minutes or months"]).await;
+    refuses(format!("archive.retain = '3M'\n{sound}"), &["retain", "minutes or months"]).await;
+    for lease in ["2s", "8d", "600", "7500ms"] {
+        refuses(format!("archive.lease = '{lease}'\n{sound}"), &["lease", lease]).await;
+    }
     for typo in [
         "192.0.2.256",
         "192.0.2",
@@ -140,7 +144,7 @@ async fn a_contract_goes_into_genesis_only_if_it_is_well_formed_and_then_cannot_
         (TempDir::new().unwrap(), hosts::own_tokens() + &hosts::own_keys("alder").await);
     let with = |at: &str, fields: &str| {
         let contract = format!("chain.accounts.{AT} = '2'\nchain.contracts.{at} = {{ {fields} }}");
-        format!("{FUNDED}{contract}\n{own}{}", hosts(&["a", "b", "c"]))
+        format!("{FUNDED}{ARCHIVE}{contract}\n{own}{}", hosts(&["a", "b", "c"]))
     };
     for (at, fields, why) in [
         (AT, "code = '0x'", "runtime bytecode"),

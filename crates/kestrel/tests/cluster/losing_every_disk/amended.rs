@@ -59,7 +59,7 @@ async fn a_write_that_was_refused_for_its_first_token_stays_refused() {
         kestrel(hosts.home(), &["restore", "--from-archive", LONG_AGO, &config]).await.succeeded();
     }
     let _nodes = hosts.spawn(&cluster, "all");
-    run("bootstrap --replace 1").await.succeeded();
+    run("bootstrap --replace 1 --old-hosts-off").await.succeeded();
     let reopen = async || {
         (run("operator reopen --accept-lost-refusals").await.code == Some(0)).then_some(())
     };

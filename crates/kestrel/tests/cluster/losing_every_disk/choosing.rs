@@ -127,8 +127,7 @@ async fn force_a_log_that_lacks_a_blocks_records(force: impl AsyncFn(&Devnet, &s
     let warned = net.run(&["replica", "recover", "--config", config]).await.succeeded();
     assert!(warned.contains(REACHES_FURTHER), "{warned}");
     force(&net, config).await;
-    net.restart("log-1");
-    net.until_ready("log-1").await;
+    net.restart_as_the_chain("log-1").await;
     // Other records take the log past the ledger's head again.
     let records = Publish(vec![ControlRecord::Forged(Vec::new()); 200]);
     let verifier = net.acting_as("verifier-1").group(Role::Log);
@@ -202,11 +201,12 @@ async fn force_as_advised(net: &Devnet, config: &str) {
     net.force(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
 }
 
-/// A group must be able to go on while the archive is away. It claims its epoch later.
+/// A group must be able to go on while the archive is away. It claims its epoch later, and serves
+/// once the operator has confirmed it.
 pub async fn force_naming_nothing(net: &Devnet, config: &str) {
     let [archive, away] = ["archive", "away"].map(|name| net.home().join(".kestrel").join(name));
     fs::rename(&archive, &away).unwrap();
-    net.run(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+    force_as_advised(net, config).await;
     fs::rename(&away, &archive).unwrap();
 }
 
@@ -246,7 +246,7 @@ async fn forced_recoveries_that_were_never_reopened_do_not_hide_what_the_first_u
     for count in [2, 3] {
         let config = ledger.config.to_str().unwrap();
         force_naming_nothing(&net, config).await;
-        net.restart("ledger-1");
+        net.restart_as_the_chain("ledger-1").await;
         until_histories_have_snapshots(&net, count).await;
         until_archived(&net).await;
         net.kill("ledger-1").await;
@@ -270,7 +270,7 @@ async fn a_trial_recovery_on_a_copied_disk_does_not_take_the_chains_place_by_bei
     fs::rename(ledger.data_dir.with_extension("old"), &ledger.data_dir).unwrap();
     let config = ledger.config.to_str().unwrap();
     force_naming_nothing(&net, config).await;
-    net.restart("ledger-1");
+    net.restart_as_the_chain("ledger-1").await;
     until_histories_have_snapshots(&net, 2).await;
     crate::restoring::reopen(&net).await;
     let is_told = async || net.run(&["status"]).await.stdout.contains("restore with --history 0-");
@@ -327,7 +327,7 @@ async fn folders_from_before_a_restore_that_merely_run_again_do_not_take_the_cha
     fs::rename(ledger.data_dir.with_extension("old"), &ledger.data_dir).unwrap();
     kestrel_raft::admin::erase_mark(&ledger.data_dir).unwrap();
     let before = objects(&net, "/ledger/entries/0-").len();
-    net.restart("ledger-1");
+    net.restart_as_the_chain("ledger-1").await;
     let has_run = async || {
         let has_noted = !objects(&net, ".contested").is_empty();
         (has_noted && objects(&net, "/ledger/entries/0-").len() > before).then_some(())
@@ -360,7 +360,7 @@ async fn old_hosts_that_take_a_payment_and_are_forced_do_not_take_the_chains_pla
     let force = ["replica", "recover", "--config", config, "--force"];
     net.run(&force).await.failed_naming(&[UNDOES_A_RESTORE]);
     force_naming_nothing(&net, config).await;
-    net.restart("ledger-1");
+    net.restart_as_the_chain("ledger-1").await;
     until_histories_have_snapshots(&net, 3).await;
     eventually("its claim", async || objects(&net, "/epochs/3.mark").pop()).await;
     until_archived(&net).await;
@@ -383,7 +383,16 @@ async fn a_restore_that_replaced_the_chain_is_undone_by_recoveries_that_name_it(
     move_disks(&net, "live", "");
     for name in ["ledger-1", "log-1"] {
         let config = net.node(name).config.to_str().unwrap();
-        let force = ["replica", "recover", "--config", config, "--force", "--replace", "3"];
+        let force = [
+            "replica",
+            "recover",
+            "--config",
+            config,
+            "--force",
+            "--replace",
+            "3",
+            "--old-hosts-off",
+        ];
         net.run(&force).await.succeeded();
         net.restart(name);
         net.until_ready(name).await;
@@ -445,7 +454,7 @@ async fn restore_after_recoveries_that_lost_nothing(force: impl AsyncFn(&Devnet,
         tokio::time::sleep(RESTORE_LOSS + Duration::from_secs(3)).await;
         net.kill("ledger-1").await;
         force(&net, &config).await;
-        net.restart("ledger-1");
+        net.restart_as_the_chain("ledger-1").await;
         until_histories_have_snapshots(&net, count).await;
     }
     crate::restoring::reopen(&net).await;

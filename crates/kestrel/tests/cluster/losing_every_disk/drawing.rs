@@ -113,8 +113,7 @@ async fn live_through(net: &mut Devnet, rng: &mut StdRng) -> (Vec<(B256, Instant
                     let force = ["replica", "recover", "--config", config, "--force"];
                     net.force(&force).await.succeeded();
                 }
-                net.restart("ledger-1");
-                net.until_ready("ledger-1").await;
+                net.restart_as_the_chain("ledger-1").await;
                 net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
             }
             Event::Repeat => put_back(&earlier),

@@ -81,7 +81,7 @@ async fn followers_that_wait_at_a_gap_take_the_state_from_one_that_returns_later
     }
     let names = Vec::from_iter(net.client.cluster.nodes.iter().map(|node| node.name.clone()));
     names.iter().filter(|name| *name != "builder-1").for_each(|name| net.restart(name));
-    net.run(&["bootstrap", "--replace", "1", "--accept-loss"]).await.succeeded();
+    net.run(&["bootstrap", "--replace", "1", "--accept-loss", "--old-hosts-off"]).await.succeeded();
     for name in ["verifier-1", "rpc-1"] {
         let folder = net.node(name).data_dir.join("checkpoints");
         eventually("a replay up to the gap", async || files_under(&folder).pop()).await;

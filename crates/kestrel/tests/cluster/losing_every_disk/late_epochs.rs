@@ -63,16 +63,15 @@ async fn assert_restored_after_forcing(times: usize) {
     fs::rename(&archive, &away).unwrap();
     for earlier in 0..times {
         if earlier > 0 {
-            net.restart("log-1");
-            net.until_ready("log-1").await;
+            net.restart_as_the_chain("log-1").await;
             net.kill("log-1").await;
         }
         let config = net.node("log-1").config.to_str().unwrap();
-        let forced = net.run(&["replica", "recover", "--config", config, "--force"]).await;
+        let forced = net.force(&["replica", "recover", "--config", config, "--force"]).await;
         assert!(forced.stderr.contains("once it is back"), "{forced:?}");
     }
     fs::rename(&away, &archive).unwrap();
-    net.restart("log-1");
+    net.restart_as_the_chain("log-1").await;
     until_epochs_are_used(&net, 2).await;
     let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
     until_archived(&net).await;
@@ -104,7 +103,7 @@ async fn a_new_archive_with_fewer_epochs_is_not_taken_for_an_old_copy() {
         restore_with(&net, name, &["--not-before", &ran]).await.succeeded();
         net.restart(name);
     }
-    net.run(&["bootstrap", "--replace", "1,2"]).await.succeeded();
+    net.run(&["bootstrap", "--replace", "1,2", "--old-hosts-off"]).await.succeeded();
     for name in ["log-1", "ledger-1"] {
         net.until_ready(name).await;
         net.kill(name).await;

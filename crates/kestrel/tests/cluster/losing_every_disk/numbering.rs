@@ -42,8 +42,7 @@ async fn a_recovery_whose_clock_was_ahead_does_not_outnumber_the_next() {
     net.force(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
     // This is what the command writes on a machine whose clock is a day ahead.
     number_recovery(&ledger.data_dir, ahead_s).unwrap();
-    net.restart("ledger-1");
-    net.until_ready("ledger-1").await;
+    net.restart_as_the_chain("ledger-1").await;
     net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
     until_recovery_is_above(&net, ahead_s - 1).await;
     until_archived(&net).await;
@@ -75,7 +74,7 @@ async fn with_no_archive_a_survivor_that_missed_a_recovery_still_outnumbers_it()
     net.force(&force).await.succeeded();
     // This is what the command writes on a machine whose clock is a day ahead.
     number_recovery(&ledger.data_dir, ahead_s).unwrap();
-    net.restart("ledger-1");
+    net.restart_as_the_chain("ledger-1").await;
     let seen = until_recovery_is_above(&net, ahead_s - 1).await;
     let heard = net.node("log-1").data_dir.join("other-recovery.json");
     eventually("the log to hear of it", async || heard.exists().then_some(())).await;
@@ -131,7 +130,9 @@ async fn with_no_witness_a_restore_raises_the_generation_and_outnumbers_the_reco
         let ran = net.run(&["bootstrap", "--last-recovery", absurd]).await;
         assert!(ran.code == Some(2) && ran.stderr.contains("kestrel_getRecovery"), "{ran:?}");
     }
-    net.run(&["bootstrap", "--last-recovery", &format!("{seen:#x}")]).await.succeeded();
+    net.run(&["bootstrap", "--last-recovery", &format!("{seen:#x}"), "--old-hosts-off"])
+        .await
+        .succeeded();
     net.restart("rpc-1");
     until_recovery_is_above(&net, seen).await;
 }

@@ -1,14 +1,14 @@
 //! Epochs on real processes: drills, old hosts that were never stopped, old copies and old files.
 
-mod waking;
+mod leasing;
 
-use std::{collections::BTreeMap, fs, path::PathBuf, process::Command, time::Duration};
+use std::{collections::BTreeMap, fs, path::PathBuf, process::Command};
 
 use alloy_primitives::Address;
 use kestrel::wallet::DEV_KEYS;
 use kestrel_retention::{RESTORE_LOSS, epochs::date};
 use nix::sys::signal::Signal;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::{
     bring_back,
@@ -38,7 +38,7 @@ async fn restore_beside(old: &Devnet, arguments: &[&str]) -> Devnet {
             let config = format!(".kestrel/nodes/{name}/config.toml");
             let restore = [&["restore", "--config", &config], arguments].concat();
             crate::harness::kestrel(home, &restore).await.succeeded();
-            if arguments.contains(&"--drill") {
+            if ["--drill", "--from-archive"].iter().all(|it| arguments.contains(it)) {
                 until_archived(old).await;
             }
         }
@@ -145,33 +145,13 @@ async fn a_restore_does_not_start_unless_it_names_the_hosts_that_may_wake() {
     net.run(&["bootstrap", "--replace", "1"]).await.succeeded();
 }
 
-#[tokio::test]
-async fn hosts_that_were_replaced_while_frozen_acknowledge_nothing_when_they_wake() {
-    let old = start_small(&["--logs", "1"]).await;
-    let transfer = async |number: u32| {
-        let params =
-            json!({ "commandId": number.to_string(), "recipient": "bank-02", "amount": "0x1" });
-        old.client
-            .ledger::<Value>(&old.client.cluster.banks[0].token, "harrowgate_transfer", params)
-            .await
-    };
-    transfer(8).await.unwrap();
-    until_archived(&old).await;
-    until_status_says(&old, 0, "Epoch 1 in the archive").await;
-    REPLICAS.iter().for_each(|name| old.signal(name, Signal::SIGSTOP));
-    let _new = restore_beside(&old, &["--from-archive", super::LONG_AGO, "--replace", "1"]).await;
-
-    let wake = async {
-        // The requests are waiting in the frozen node's sockets by then.
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        REPLICAS.iter().for_each(|name| old.signal(name, Signal::SIGCONT));
-    };
-    let (answers, ()) = tokio::join!(futures::future::join_all((0..8).map(transfer)), wake);
-    assert!(answers.iter().all(Result::is_err), "{answers:?}");
-    until_superseded(&old).await;
+async fn until_serving(net: &Devnet) {
+    for node in &net.client.cluster.nodes {
+        net.until_ready(&node.name).await;
+    }
 }
 
-/// Restores a backup while the old hosts are too silent to object, and then lets them go on.
+/// Restores a backup while the old hosts are too silent to object, and then wakes them.
 async fn restore_beside_paused(old: &Devnet) -> Devnet {
     old.run(&["backup", "monday"]).await.succeeded();
     until_archived(old).await;
@@ -190,7 +170,9 @@ async fn old_hosts_that_outlive_a_restored_chain_do_not_take_its_place() {
     pay(&new.client, DEV_KEYS[0], PAYEE).await;
     until_archived_by(&old, "1-").await;
     destroy(&mut new).await;
-    // Nobody has named them, so they have not stopped.
+    // Nobody has named them, so the operator can go back to them.
+    old.run(&["replica", "confirm-epoch", "--old-hosts-off"]).await.succeeded();
+    until_serving(&old).await;
     pay(&old.client, DEV_KEYS[1], PAYEE).await;
     until_archived(&old).await;
     destroy(&mut old).await;
@@ -199,12 +181,18 @@ async fn old_hosts_that_outlive_a_restored_chain_do_not_take_its_place() {
 
 #[tokio::test]
 async fn naming_old_hosts_later_stops_them_and_settles_which_history_is_the_chain() {
-    let mut old = start_small(&["--logs", "1"]).await;
+    let mut old = start_small(&["--logs", "1", "--lease", "10s"]).await;
     let mut new = restore_beside_paused(&old).await;
+    old.run(&["replica", "confirm-epoch"]).await.succeeded();
+    until_serving(&old).await;
     let given_up = pay(&old.client, DEV_KEYS[1], PAYEE).await;
     new.run(&["bootstrap", "--replace", "7"]).await.failed_naming(&["no epoch 7"]);
     new.run(&["bootstrap", "--replace", "2"]).await.failed_naming(&["--replace 1"]);
-    new.run(&["bootstrap", "--replace", "1"]).await.succeeded();
+    // This has to take the lease back first, and waits for that.
+    until_status_says(&new, 1, "the log serves nobody").await;
+    let declared = new.run(&["bootstrap", "--replace", "1"]).await;
+    assert!(declared.stderr.contains("the old hosts' lease"), "{declared:?}");
+    declared.succeeded();
     until_superseded(&old).await;
     let paid = pay(&new.client, DEV_KEYS[0], PAYEE).await;
     until_status_says(&new, 0, "Epoch 3 in the archive").await;
@@ -266,7 +254,7 @@ async fn an_old_record_gives_no_generation_twice_even_while_the_archive_is_away(
     REPLICAS.iter().for_each(|name| net.restart(name));
     net.run(&["bootstrap"]).await.failed_naming(&["given twice", "--last-generation"]);
     fs::rename(&away, &archive).unwrap();
-    net.run(&["bootstrap", "--replace", "1,2"]).await.succeeded();
+    net.run(&["bootstrap", "--replace", "1,2", "--old-hosts-off"]).await.succeeded();
     net.until_ready("ledger-1").await;
     assert_eq!(net.status().await["generation"], json!(2));
 }
@@ -304,7 +292,16 @@ async fn a_front_that_keeps_its_folder_follows_a_restore_that_is_undone() {
     move_disks(&net, "live", "");
     for name in REPLICAS {
         let config = net.node(name).config.to_str().unwrap();
-        let force = ["replica", "recover", "--config", config, "--force", "--replace", "3"];
+        let force = [
+            "replica",
+            "recover",
+            "--config",
+            config,
+            "--force",
+            "--replace",
+            "3",
+            "--old-hosts-off",
+        ];
         net.run(&force).await.succeeded();
         net.restart(name);
         net.until_ready(name).await;

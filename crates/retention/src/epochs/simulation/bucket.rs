@@ -14,6 +14,8 @@ use rand::{Rng, rngs::StdRng};
 
 use crate::epochs::store::Store;
 
+pub const LEASE: &str = "lease-";
+
 #[derive(Clone)]
 pub struct Bucket(pub Arc<Mutex<Contents>>);
 
@@ -81,7 +83,12 @@ impl Contents {
 
 impl Store for Bucket {
     async fn names(&self) -> Result<BTreeSet<String>, Error> {
-        self.call(|it| it.objects.keys().cloned().collect()).await
+        let mut names: BTreeSet<_> = self.call(|it| it.objects.keys().cloned().collect()).await?;
+        // A listing may show any of the objects that are stored while it runs.
+        let Contents { objects, rng, .. } = &mut *self.0.lock();
+        let later = objects.keys().filter(|it| it.starts_with(LEASE) && !names.contains(*it));
+        names.extend(Vec::from_iter(later.filter(|_| rng.random()).cloned()));
+        Ok(names)
     }
 
     async fn get(&self, name: String) -> Result<Option<Bytes>, Error> {
@@ -103,6 +110,9 @@ impl Store for Bucket {
     }
 
     async fn put(&self, name: String, bytes: Bytes) -> Result<(), Error> {
+        if name.starts_with(LEASE) {
+            return self.put_new(name, bytes).await.map(drop);
+        }
         let replace = |it: &mut Contents| {
             it.unreadable.remove(&name);
             it.objects.insert(name, bytes);

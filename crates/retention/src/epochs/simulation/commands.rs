@@ -10,17 +10,18 @@ use rand::{Rng, seq::IteratorRandom};
 use super::{
     Shared,
     bucket::{Bucket, pause},
+    words,
     world::{Data, Event, Place, World, look},
 };
 use crate::{
     Lineage,
     epochs::{
         Epoch, Intent, Jump, Past, Reach, Reaches, Refusal, Source, Timeline, check_for_objections,
-        check_not_before, confirm, read, record::LOSS_MS, reserve,
+        check_not_before, confirm, lease::Words, read, record::LOSS_MS, reserve,
     },
 };
 
-const FAILURE_RATE: f64 = 0.02;
+pub const FAILURE_RATE: f64 = 0.02;
 
 pub async fn any(world: Shared) {
     let (operator, kind) = (Operator(world.clone()), world.borrow_mut().rng.random_range(0..12));
@@ -34,7 +35,7 @@ pub async fn any(world: Shared) {
     };
 }
 
-/// A third of the chains begin as those of release 0.3.0 do, with no epoch.
+/// A third of the chains begin as those of release 0.3.0 do, with no epoch. Their operator confirms them.
 pub async fn genesis(world: Shared) {
     let identity = Identity { id: Default::default(), generation: 0 };
     let (operator, both) = (Operator(world), Timeline::both(Lineage { identity, forced_s: 0 }));
@@ -42,6 +43,9 @@ pub async fn genesis(world: Shared) {
         let (past, reaches) = (Past::default(), Reaches::new());
         let epoch = operator.draft(&past, Source::Genesis, (both.into(), reaches), [].into());
         operator.claim(&epoch.unwrap()).await.unwrap();
+        operator.with(|it| it.leases.chosen.extend(both));
+    } else {
+        words::say(&operator.0, &both, Words::default(), true).await.unwrap();
     }
     let mut world = operator.0.borrow_mut();
     let (first_ms, reach) = (world.now_ms, Reach { index: 1, time_ms: world.now_ms });
@@ -309,8 +313,7 @@ impl Operator {
         confirm(&self.bucket(), &epoch).await.ok()?;
         let is_plain = named.is_empty() && !accepts_loss;
         let outcome = if is_plain { "restored the archive with no flag" } else { "restored" };
-        self.start(outcome, pair.into(), lineage);
-        Some(())
+        self.start(outcome, pair.into(), lineage).await
     }
 
     /// The operator knows that the chain ran until its last event, and says so.
@@ -369,8 +372,7 @@ impl Operator {
         if let Some(epoch) = epoch {
             self.claim(&epoch).await?;
         }
-        self.start("restored a backup", pair.into(), lineage);
-        Some(())
+        self.start("restored a backup", pair.into(), lineage).await
     }
 
     fn plan_bootstrap(
@@ -419,8 +421,7 @@ impl Operator {
             assert_eq!(undone, None, "a recovery undoes a restore that it does not name");
         }
         self.with(|it| it.forks.extend(survivor.clone()));
-        self.start("forced", survivor.into(), lineage);
-        Some(())
+        self.start("forced", survivor.into(), lineage).await
     }
 
     async fn declare(&self) -> Option<()> {
@@ -431,7 +432,14 @@ impl Operator {
         Some(())
     }
 
-    fn start(&self, outcome: &'static str, sources: Vec<Data>, lineage: Lineage) {
+    async fn start(
+        &self,
+        outcome: &'static str,
+        sources: Vec<Data>,
+        lineage: Lineage,
+    ) -> Option<()> {
+        let begins = Vec::from_iter(sources.iter().map(|it| Timeline { lineage, ..it.timeline }));
+        words::choose(&self.0, &begins, false).await?;
         let is_restore = sources.len() > 1;
         self.with(|world| {
             let from = Vec::from_iter(sources.iter().map(|it| (it.timeline.to_string(), it.reach)));
@@ -446,5 +454,6 @@ impl Operator {
                 world.start(Data { timeline, events, reach, first_ms, jumps, fork }, is_restore);
             }
         });
+        Some(())
     }
 }

@@ -6,7 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
-use super::{Shared, bucket::Bucket};
+use super::{
+    Shared,
+    bucket::{Bucket, LEASE},
+    hosts::{Host, Link, Power},
+    words::Leases,
+};
 use crate::epochs::{
     Extent, Extents, Jump, Own, Reach, Timeline,
     record::LOSS_MS,
@@ -59,6 +64,10 @@ pub struct World {
     pub archive: Place,
     pub old_copy: Option<Place>,
     pub groups: Vec<Group>,
+    /// Two for each group, if the search has leases.
+    pub hosts: Vec<Host>,
+    pub second: Option<Bucket>,
+    pub leases: Leases,
     /// States from which a backup was taken, or that a lost replica still holds.
     pub disks: Vec<Data>,
     late_uploads: Vec<Data>,
@@ -99,6 +108,9 @@ impl World {
             archive: Place { bucket, stored: BTreeMap::new() },
             old_copy: None,
             groups: Vec::new(),
+            hosts: Vec::new(),
+            second: None,
+            leases: Leases::default(),
             disks: Vec::new(),
             late_uploads: Vec::new(),
             named: BTreeSet::new(),
@@ -122,6 +134,14 @@ impl World {
             let is_same = other.lineage.identity == lineage.identity
                 && (is_restore || other.lineage.forced_s == lineage.forced_s);
             assert!(!is_same, "a number is given twice: by {other} and {}", data.timeline);
+        }
+        for _ in 0..2 * usize::from(self.leases.are_on) {
+            let mut host = Host::new(data.timeline, &mut self.rng);
+            if !self.may_run(data.timeline) {
+                host.power = Power::Off;
+            }
+            self.trace.push(format!("host {} has {}", self.hosts.len(), data.timeline));
+            self.hosts.push(host);
         }
         let tenure = Tenure::default();
         self.groups.push(Group { data, is_up: true, has_archive: true, has_alarm: false, tenure });
@@ -166,14 +186,16 @@ impl World {
     }
 
     pub fn deliver_late(&mut self) {
-        self.archive.bucket.deliver_late();
+        self.second.iter().chain([&self.archive.bucket]).for_each(Bucket::deliver_late);
         std::mem::take(&mut self.late_uploads).into_iter().for_each(|it| self.archive.store(it));
     }
 
     fn harm(&mut self) {
         let bucket = self.archive.bucket.clone();
         let mut contents = bucket.0.lock();
-        let Some(name) = contents.objects.keys().choose(&mut self.rng).cloned() else { return };
+        // A lease's objects have no contents to damage.
+        let names = contents.objects.keys().filter(|it| !it.starts_with(LEASE));
+        let Some(name) = names.choose(&mut self.rng).cloned() else { return };
         let number = name.split('.').next().unwrap_or_default();
         let both = [number.into(), format!("{number}.mark")];
         let may_vanish =
@@ -203,7 +225,11 @@ pub async fn look(world: Shared, group: usize) {
     let begin = |world: &World| {
         let Group { data: Data { timeline, jumps, fork, .. }, tenure, .. } = world.writer(group)?;
         let own = Own { jumps: jumps.clone(), fork: *fork, ..Own::new(*timeline) };
-        Some((own, tenure.clone(), world.archive.bucket.clone()))
+        let bucket = match world.hosts.get(2 * group).map(|it| &it.links[0]) {
+            Some(Link::Elsewhere(folder)) => folder,
+            _ => &world.archive.bucket,
+        };
+        Some((own, tenure.clone(), bucket.clone()))
     };
     let Some((own, mut tenure, bucket)) = begin(&world.borrow()) else { return };
     let nonce = world.borrow_mut().rng.random();

@@ -180,8 +180,7 @@ async fn a_restore_outnumbers_a_recovery_that_only_followers_remember() {
         let config = node.config.to_str().unwrap();
         net.force(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
         number_recovery(&node.data_dir, number).unwrap();
-        net.restart(name);
-        net.until_ready(name).await;
+        net.restart_as_the_chain(name).await;
     }
     let client = net.client.clone();
     let number = async |method| Some(client.rpc::<U64>(method, json!([])).await.ok()?.to::<u64>());
@@ -196,7 +195,7 @@ async fn a_restore_outnumbers_a_recovery_that_only_followers_remember() {
     fs::rename(&archive, net.home().join("lost")).and_then(|()| fs::create_dir(archive)).unwrap();
     restore_backup(&net).await;
     ["log-1", "ledger-1"].into_iter().for_each(|name| net.restart(name));
-    net.run(&["bootstrap"]).await.succeeded();
+    net.run(&["bootstrap", "--old-hosts-off"]).await.succeeded();
     eventually("the restore", async || number("kestrel_getGeneration").await.filter(|it| *it == 1))
         .await;
     net.until_ready("rpc-1").await;

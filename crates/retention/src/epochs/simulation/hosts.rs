@@ -1,0 +1,235 @@
+//! Replicas that renew, borrow and take over leases, by clocks that differ and through links that fail.
+
+use std::time::Duration;
+
+use futures::future::OptionFuture;
+use kestrel_raft::Moment;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
+
+use super::{
+    Shared,
+    bucket::{Bucket, pause},
+    world::World,
+};
+use crate::epochs::{
+    Timeline,
+    lease::{
+        Side,
+        holding::{Holding, look},
+        takeover::{Hindrance, Takeover},
+    },
+};
+
+pub const SIDES: [Side; 2] = [Side::First, Side::Second];
+pub const LENGTHS_S: [u64; 3] = [10, 10, 30];
+/// In 11 ms of real time, the slowest clock counts 10 and the fastest 11.
+const TICK_MS: u64 = 11;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Power {
+    On,
+    Off,
+    /// A stopped process, or a suspended machine. Both clocks count the time.
+    Frozen,
+    /// A virtual machine, which sees the pause only on its wall clock.
+    Paused,
+}
+
+/// What a host finds at a store's address.
+#[derive(Clone)]
+pub enum Link {
+    Real,
+    Away,
+    /// An empty folder, as where a volume is not mounted.
+    Elsewhere(Bucket),
+}
+
+pub struct Host {
+    pub timeline: Timeline,
+    pub power: Power,
+    /// It rises with each start, which ends the work of the last.
+    pub process: u64,
+    pub links: [Link; 2],
+    /// Its config may be from before the second store was added.
+    pub knows_second: bool,
+    pub clock: Moment,
+    pub holding: Holding,
+    is_slow: bool,
+    is_virtual: bool,
+    length: Duration,
+    takeover: Takeover,
+}
+
+impl Host {
+    pub fn new(timeline: Timeline, rng: &mut StdRng) -> Self {
+        let mut host = Self {
+            timeline,
+            power: Power::On,
+            process: 0,
+            links: [Link::Real, Link::Real],
+            knows_second: rng.random_bool(0.85),
+            clock: Moment { uptime_ms: rng.random_range(0..1 << 30), unix_ms: 1 << 30 },
+            holding: Holding::new(timeline.lineage, Duration::ZERO),
+            is_slow: rng.random(),
+            is_virtual: rng.random(),
+            length: Duration::ZERO,
+            takeover: Takeover::default(),
+        };
+        host.boot(rng);
+        host
+    }
+
+    /// Its operator may have changed the setting.
+    pub fn boot(&mut self, rng: &mut StdRng) {
+        self.length = Duration::from_secs(*LENGTHS_S.iter().choose(rng).unwrap());
+        self.holding = Holding::new(self.timeline.lineage, self.length);
+        (self.power, self.process, self.takeover) =
+            (Power::On, self.process + 1, Takeover::default());
+    }
+
+    pub fn pass(&mut self, ticks: u64) {
+        let ms = ticks * (TICK_MS - u64::from(self.is_slow));
+        self.clock.unix_ms += ms;
+        self.clock.uptime_ms += if self.power == Power::Paused { 0 } else { ms };
+    }
+
+    pub fn serves(&self) -> bool {
+        self.power == Power::On && self.holding.end(self.clock).is_some()
+    }
+}
+
+impl World {
+    pub fn pass_time(&mut self, ms: u64) {
+        let ticks = ms / TICK_MS;
+        self.leases.real_ms += ticks * TICK_MS;
+        // A lease whose clock stands still never ends, which is to have none.
+        for host in self.hosts.iter_mut().filter(|it| !self.leases.never_end || !it.serves()) {
+            host.pass(ticks);
+        }
+    }
+
+    pub fn real_store(&self, side: Side) -> Option<Bucket> {
+        let store =
+            if side == Side::First { Some(&self.archive.bucket) } else { self.second.as_ref() };
+        store.filter(|_| self.leases.gone != Some(side)).cloned()
+    }
+
+    pub fn store_of(&self, host: usize, side: Side) -> Option<Bucket> {
+        let Host { links, knows_second, .. } = &self.hosts[host];
+        match &links[side as usize] {
+            _ if side == Side::Second && !(*knows_second && self.second.is_some()) => None,
+            Link::Real => self.real_store(side),
+            Link::Away => None,
+            Link::Elsewhere(folder) => Some(folder.clone()),
+        }
+    }
+
+    pub fn upset_host(&mut self, at: usize) {
+        let (may_run, side) = (self.may_run(self.hosts[at].timeline), self.rng.random_range(0..2));
+        let Self { hosts, rng, .. } = self;
+        let host = &mut hosts[at];
+        let upset = match (rng.random_range(0..14), host.power) {
+            (0..9, Power::Frozen | Power::Paused) => {
+                host.power = Power::On;
+                "woke"
+            }
+            (0..9, Power::Off) | (0, Power::On) if may_run => {
+                host.boot(rng);
+                "started"
+            }
+            (1, Power::On) => {
+                host.power = if host.is_virtual { Power::Paused } else { Power::Frozen };
+                if host.is_virtual { "was paused" } else { "was suspended" }
+            }
+            (2, _) => {
+                // A pause that neither clock shows is beyond any lease.
+                let step_ms = rng.random_range(0..20_000);
+                match host.is_virtual || rng.random() {
+                    true => host.clock.unix_ms += step_ms,
+                    false => host.clock.unix_ms -= step_ms,
+                }
+                "had its wall clock stepped"
+            }
+            (3..6, _) => {
+                host.links[side] = Link::Away;
+                "lost a store"
+            }
+            (6, _) => {
+                host.links[side] = Link::Elsewhere(Bucket::new(StdRng::from_rng(rng)));
+                "found a store empty"
+            }
+            _ => {
+                host.links[side] = Link::Real;
+                "regained a store"
+            }
+        };
+        self.note(upset, (at, side));
+    }
+
+    /// The promise of the lease.
+    pub fn check_one_chain(&self) {
+        let serving = Vec::from_iter(self.hosts.iter().enumerate().filter(|(_, it)| it.serves()));
+        for ((a, one), (b, other)) in
+            serving.iter().flat_map(|a| serving.iter().map(move |b| (a, b)))
+        {
+            let (one, other) = (one.timeline, other.timeline);
+            assert!(
+                one.role != other.role || one == other,
+                "two chains serve at once: {one} on host {a}, and {other} on host {b}"
+            );
+        }
+    }
+}
+
+pub async fn renew(world: Shared, host: usize, side: Side) {
+    let store = world.borrow().store_of(host, side);
+    let Host { timeline, clock: began, .. } = world.borrow().hosts[host];
+    let found = OptionFuture::from(store.as_ref().map(|it| look(it, timeline.into()))).await;
+    let world = &mut *world.borrow_mut();
+    let Some(Ok(finding)) = found else { return world.hosts[host].holding.miss(side) };
+    if let Some(granted) = finding.granted {
+        let outcome = if side == Side::First { "renewed" } else { "renewed from the second store" };
+        world.note(outcome, (host, granted));
+        world.note_granted(timeline);
+    }
+    world.hosts[host].holding.hear(side, began, finding);
+}
+
+pub async fn borrow(world: Shared, host: usize, lender: usize) {
+    let Host { timeline, clock: asked, .. } = world.borrow().hosts[host];
+    pause().await;
+    let lend = |it: &Host| {
+        (it.timeline == timeline && it.power == Power::On).then(|| it.holding.left(it.clock))
+    };
+    let Some(left) = lend(&world.borrow().hosts[lender]) else { return };
+    pause().await;
+    let world = &mut *world.borrow_mut();
+    let served = world.hosts[host].serves();
+    world.hosts[host].holding.borrow(asked, left);
+    if world.hosts[host].serves() && !served {
+        world.note("borrowed", (host, lender, left));
+    }
+}
+
+pub async fn take_over(world: Shared, host: usize) {
+    let begin = |world: &World| {
+        let Host { timeline, holding, clock, length, takeover, .. } = &world.hosts[host];
+        let stores = SIDES.into_iter().filter_map(|it| Some((it, world.store_of(host, it)?)));
+        let own = ((*timeline).into(), !holding.left(*clock).extension.is_zero());
+        (Vec::from_iter(stores), own, *length, takeover.clone())
+    };
+    let (stores, own, length, mut takeover) = begin(&world.borrow());
+    let stores = stores.iter().map(|(side, store)| (*side, store));
+    let advanced = takeover.advance(stores, own, length, || world.borrow().hosts[host].clock).await;
+    let world = &mut *world.borrow_mut();
+    world.hosts[host].takeover = takeover;
+    let outcome = match advanced {
+        Ok(()) => "was granted",
+        Err(Hindrance::Waiting(_)) => "waited out a lease",
+        Err(Hindrance::StoreUnclaimed) => "could not claim both stores",
+        Err(Hindrance::NotNamed) => "was not named",
+        Err(Hindrance::Empty(_)) => "left an empty store alone",
+        Err(Hindrance::Away(..) | Hindrance::Replaced) => return,
+    };
+    world.note(outcome, (host, length));
+}

@@ -1,0 +1,162 @@
+//! What an operator says about the lease. It is always true, and hosts that it does not cover run on.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use kestrel_protocol::Role;
+use rand::Rng;
+
+use super::{
+    Shared,
+    hosts::{Power, SIDES},
+    world::World,
+};
+use crate::epochs::{
+    Timeline,
+    lease::{Extension, Side, Words, takeover},
+};
+
+#[derive(Default)]
+pub struct Leases {
+    /// Otherwise the groups have no hosts, and acknowledge as those of release 0.5.0 do.
+    pub are_on: bool,
+    pub never_end: bool,
+    pub real_ms: u64,
+    pub gone: Option<Side>,
+    /// The deployment's `extension.json`.
+    pub extensions_over_ms: u64,
+    /// Every other history of these groups is kept off until these have their lease.
+    pub awaited: Vec<Timeline>,
+    /// These never run again.
+    pub scrapped: BTreeSet<Timeline>,
+    /// The histories that the operator has begun or confirmed, in that order.
+    pub chosen: Vec<Timeline>,
+    /// Those that have had a lease, in the order of their latest.
+    granted: Vec<Timeline>,
+}
+
+impl World {
+    pub fn may_run(&self, timeline: Timeline) -> bool {
+        let is_before = |it: &Timeline| it.role == timeline.role && *it != timeline;
+        !self.leases.scrapped.contains(&timeline) && !self.leases.awaited.iter().any(is_before)
+    }
+
+    pub fn note_granted(&mut self, timeline: Timeline) {
+        self.leases.awaited.retain(|it| *it != timeline);
+        if !self.leases.granted.contains(&timeline) {
+            self.leases.granted.push(timeline);
+        }
+    }
+
+    fn power_off(&mut self) {
+        for at in 0..self.hosts.len() {
+            if !self.may_run(self.hosts[at].timeline) {
+                self.hosts[at].power = Power::Off;
+            }
+        }
+    }
+
+    fn keep_off_all_but(&mut self, timeline: Timeline) {
+        self.stop_awaiting(timeline.role, Some(timeline));
+        self.leases.awaited.push(timeline);
+        self.power_off();
+    }
+
+    /// The operator gives up the history for which the others were kept off.
+    pub fn stop_awaiting(&mut self, role: Role, unless: Option<Timeline>) {
+        let Leases { awaited, scrapped, .. } = &mut self.leases;
+        scrapped
+            .extend(awaited.extract_if(.., |it| it.role == role).filter(|it| Some(*it) != unless));
+        self.power_off();
+    }
+
+    pub fn lose_a_store(&mut self) {
+        let side = SIDES[self.rng.random_range(0..2)];
+        if let Some(store) = self.real_store(side).filter(|_| self.second.is_some())
+            && self.leases.gone.is_none()
+        {
+            store.0.lock().failure_rate = 1.0;
+            self.leases.gone = Some(side);
+            self.note("lost a store for good", side);
+        }
+    }
+
+    /// `replica confirm-epoch --for`, which says that no other hosts run the chain. Those that it has
+    /// taken over from may be running all the same.
+    pub fn extend(&mut self, timeline: Timeline) {
+        let is_rival = |it: &&Timeline| it.role == timeline.role;
+        let Leases { chosen, granted, scrapped, .. } = &mut self.leases;
+        if chosen.iter().rfind(is_rival) != Some(&timeline) || scrapped.contains(&timeline) {
+            return;
+        }
+        let is_chosen_once =
+            |it: &Timeline| chosen.iter().filter(|other| *other == it).count() == 1;
+        if granted.iter().rfind(is_rival) == Some(&timeline) && is_chosen_once(&timeline) {
+            let may_claim = |it: &&Timeline| !(granted.contains(it) && is_chosen_once(it));
+            scrapped.extend(chosen.iter().filter(is_rival).filter(may_claim));
+            self.power_off();
+        } else {
+            self.keep_off_all_but(timeline);
+            let others = self.leases.chosen.iter().filter(is_rival).filter(|it| **it != timeline);
+            self.leases.scrapped.extend(Vec::from_iter(others.copied()));
+        }
+        let length = Duration::from_secs(self.rng.random_range(20..90));
+        let over_ms = Extension::new(self.leases.real_ms, length).over_unix_ms();
+        self.leases.extensions_over_ms = self.leases.extensions_over_ms.max(over_ms);
+        // The others may borrow it.
+        let is_told =
+            |it: &&mut super::hosts::Host| it.timeline == timeline && it.power == Power::On;
+        if let Some(host) = self.hosts.iter_mut().find(is_told) {
+            let given = Extension::new(host.clock.unix_ms, length);
+            host.holding.borrow(host.clock, given.left(host.clock));
+            self.note("extended", (timeline.to_string(), length));
+        }
+    }
+}
+
+/// What a restore or a forced recovery does about the lease. With `is_confirmed`, it is
+/// `replica confirm-epoch`. `None` means that it is refused.
+pub async fn choose(world: &Shared, begins: &[Timeline], is_confirmed: bool) -> Option<()> {
+    let draw = |world: &mut World| {
+        let gone = world.leases.gone.filter(|_| world.rng.random_bool(0.7));
+        Words { old_hosts_off: world.rng.random_bool(0.2), gone }
+    };
+    if !world.borrow().leases.are_on {
+        return Some(());
+    }
+    let words = draw(&mut world.borrow_mut());
+    say(world, begins, words, is_confirmed).await
+}
+
+pub async fn say(
+    world: &Shared,
+    begins: &[Timeline],
+    words: Words,
+    is_confirmed: bool,
+) -> Option<()> {
+    let prepare = |world: &mut World| {
+        if !words.old_hosts_off && world.leases.real_ms < world.leases.extensions_over_ms {
+            world.note("heeded an extension", ());
+            return None;
+        }
+        for timeline in begins {
+            world.note("chose", (timeline.to_string(), words, is_confirmed));
+            world.leases.chosen.push(*timeline);
+            if words.old_hosts_off {
+                world.keep_off_all_but(*timeline);
+            }
+        }
+        Some(Vec::from_iter(SIDES.into_iter().filter_map(|it| Some((it, world.real_store(it)?)))))
+    };
+    let stores = prepare(&mut world.borrow_mut())?;
+    for timeline in begins.iter().filter(|_| is_confirmed || words != Words::default()) {
+        let stores = stores.iter().map(|(side, store)| (*side, store));
+        takeover::confirm(stores, (*timeline).into(), words).await.ok()?;
+        let outcome = match words {
+            Words { old_hosts_off: true, .. } => "said that the old hosts are off",
+            Words { gone: Some(_), .. } => "named a store as gone",
+            _ => "confirmed",
+        };
+        world.borrow_mut().note(outcome, ());
+    }
+    Some(())
+}
