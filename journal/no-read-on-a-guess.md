@@ -30,14 +30,14 @@ In a cluster of 0.5.0 with one new rpc node and one new front, 0 of 80 reads fai
 
 ## ethers dies of the error
 
-ethers polls outside any promise that its caller holds. A model that tried public bug reports saw 6 of 6 services die behind HAProxy with its default checks, when one of two nodes was cut off three times for 6 s. With quick checks none died, but only because the node guessed for its first 3 s. So the fix alone would have made that worse.
+ethers polls outside any promise that its caller holds. A model that tried public bug reports saw 6 of 6 services die behind HAProxy with its default checks, when one of two nodes was cut off three times for 6 s. With quick checks hardly any died, but only because the node guessed for its first 3 s. So the fix alone would have made that worse.
 
-| Option | Services that died, of 6, with default and with quick checks | Verdict |
+| Option | Services that died, of 6, in two runs with default checks and three with quick ones | Verdict |
 | --- | --- | --- |
-| Release 0.5.0 | 6; 0 | |
+| Release 0.5.0 | 5, 6; 0, 0, 1 | |
 | Hold every failing receipt for 8 s | Not built | It passes a cut of 6 s, and not a lost site. It would also keep a held call at a node that knows it is cut off, where viem now moves on within a second. |
-| HTTP 429, which ethers repeats | 0; 1 | The death was a poll that ethers had batched with a send. That request cannot get 429, which promises that nothing ran. |
-| **The same, and the node repeats a poll beside a send for 8 s** | 0; 0 | Chosen. Such a send keeps the reply waiting for that long anyway. |
+| HTTP 429, which ethers repeats | 0, 0; 0, 0, 0 | One died in an earlier run, most likely of a poll that ethers had batched with a send. Such a request cannot get 429, which promises that nothing took effect. |
+| **The same, and the node repeats a poll beside a send for 8 s** | 0, 0; 0, 0, 0 | Chosen. Such a send keeps the reply waiting for that long anyway. The case is too rare for these runs to show a gain, so a test makes it. |
 
 503 would be the honest status, but ethers repeats only 429. A `Retry-After` header would do harm, since ethers reads it as milliseconds.
 
