@@ -15,6 +15,7 @@ use kestrel_net::Net;
 use kestrel_node::{Node, Secrets, testing::TestCluster};
 use kestrel_protocol::{Answer, Genesis, Leg, Role, VERSION};
 use kestrel_raft::admin::GroupSurvey;
+use kestrel_retention::epochs::lease::confirm_for_test;
 use serde_json::{Value, json};
 
 use crate::{
@@ -60,6 +61,10 @@ impl Group {
         let (survey, now) =
             (GroupSurvey::take(&operator, Role::Ledger).await, UNIX_EPOCH.elapsed());
         survey.go_on(&operator, now.unwrap().as_secs()).await.unwrap();
+        if self.nodes[0].archive.is_some() {
+            until(|| self.nodes[0].health.status().details.contains_key("leaseNeeds")).await;
+            confirm_for_test(&self.cluster, LEDGERS[0]).await;
+        }
         let is_open = async || self.send(Some("alder"), "getHead", json!([])).await.is_ok();
         tokio::time::timeout(TIMEOUT, async { while is_open().await {} }).await.unwrap();
     }
@@ -110,7 +115,7 @@ impl Group {
         }
         kestrel_raft::admin::bootstrap_for_test(&cluster, LEDGERS[0]).await;
         if nodes[0].archive.is_some() {
-            kestrel_retention::epochs::lease::confirm_for_test(&cluster, LEDGERS[0]).await;
+            confirm_for_test(&cluster, LEDGERS[0]).await;
         }
         until(|| nodes.iter().all(|node| node.health.is_in_service())).await;
         let http = reqwest::Client::builder().no_proxy().build().unwrap();

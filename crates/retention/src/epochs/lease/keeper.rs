@@ -9,7 +9,7 @@ use futures::{
     future::{join_all, select_ok},
     stream::FuturesUnordered,
 };
-use kestrel_archive::{Archive, Error, Settings};
+use kestrel_archive::{Archive, Error, LeaseLength, Settings};
 use kestrel_net::{CallError, SetupError, blocking, unix_ms};
 use kestrel_node::{Node, testing::TestCluster};
 use kestrel_protocol::{Role, call};
@@ -100,13 +100,20 @@ pub async fn confirm_in(epochs: &Archive, own: Holder, words: Words) -> Result<(
     })
 }
 
-/// Confirms the group of the replica `name`, which a test has started without claiming an epoch.
+/// Confirms the group of the replica `name`, which a test has started or forced without an epoch.
 #[doc(hidden)]
 pub async fn confirm_for_test(cluster: &TestCluster, name: &str) {
     let replica = cluster.client("operator", Role::Operator).peer(name);
-    let call = Confirm::InArchive { words: Words::default(), is_extension_out: false };
-    while !matches!(replica.call(&call, ASK_LIMIT).await, Ok(Ok(()))) {
-        sleep(TICK).await;
+    let words = Words { old_hosts_off: true, gone: None };
+    let mut call = Confirm::InArchive { words, is_extension_out: false };
+    loop {
+        match replica.call(&call, ASK_LIMIT).await {
+            Ok(Ok(())) => return,
+            Ok(Err(Unconfirmed::ArchiveAway(_))) => {
+                call = Confirm::For(Extension::new(unix_ms(), LeaseLength::LONGEST.0));
+            }
+            _ => sleep(TICK).await,
+        }
     }
 }
 
