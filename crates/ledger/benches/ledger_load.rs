@@ -21,7 +21,7 @@ use alloy_primitives::B256;
 use futures::{StreamExt, future::join_all, stream};
 use kestrel_ledger::rules::dated_command_id;
 use kestrel_net::unix_ms;
-use kestrel_protocol::{Answer, Role, ledger::Verdict};
+use kestrel_protocol::{Answer, Role, holds::Stopped, ledger::Verdict};
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
 use tokio::time::{Instant, interval, sleep_until};
@@ -112,7 +112,13 @@ async fn build(group: Arc<Group>, ids: Arc<Vec<B256>>, legs: usize, end: Instant
                 reference += 1;
             }
             let call = builder.call(std::mem::take(&mut asked));
-            let reply = ledger.call(&call, TIMEOUT).await.unwrap();
+            let mut reply = ledger.call(&call, TIMEOUT).await.unwrap();
+            // A slow call is repeated at another replica, and the copy that comes second finds nothing
+            // to add. If the first had not been listed either, this block's commit would be rejected.
+            if reply.stopped.take_if(|it| *it == Stopped::Stale).is_some() {
+                println!("a call was overtaken by its own repeat");
+                reply.answers = call.predictions.iter().map(|(_, it)| it.clone()).collect();
+            }
             assert_eq!(reply.stopped, None);
             builder.on_reply(call, &reply);
         }
