@@ -34,6 +34,7 @@ mod leaving_version_1;
 mod leaving_version_2;
 mod leaving_version_3;
 mod leaving_version_4;
+mod leaving_version_5;
 mod limiting;
 mod limping;
 mod load;
