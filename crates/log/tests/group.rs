@@ -299,6 +299,7 @@ fn a_log_is_rebuilt_from_its_archive_alone() {
         let order = Bootstrap { identity: Identity { generation: 1, ..from.of }, from: Some(from) };
         let operator = cluster.client("operator", Role::Operator);
         admin::bootstrap(&operator, LOGS[0], &order).await.unwrap();
+        kestrel_retention::epochs::lease::confirm_for_test(&cluster, LOGS[0]).await;
         log.call(&append(&[9]), LIMIT).await.unwrap();
         let now = read(log.call(&GetLogEnd, LIMIT).await.unwrap()).await;
         assert!(now.starts_with(&records) && now.is_sorted_by_key(|record| record.timestamp_ms));

@@ -221,7 +221,8 @@ impl<M: Machine> Keeper<M> {
     }
 
     fn is_in_touch(&self) -> bool {
-        self.replica.status().borrow().in_touch
+        let is_in_touch = self.replica.status().borrow().in_touch;
+        is_in_touch && Lineage::of(&self.replica) == self.holder().ordered
     }
 
     async fn report_while_in_this_history(&self) {
