@@ -31,7 +31,7 @@ This replaces the rule that the archive clears an officer's token, and the wait 
 
 **A thief who acts first** gets a request that the approver refuses. It can end the revived token, and revoke, which gains it nothing. It has one request at a time for each way of asking, so it cannot fill the queue, and approving the bank's own token cancels its requests.
 
-**A chain that is restored at version 5** can activate version 6 during the review, which puts every party in doubt and reads the archive again. Otherwise `reopen` waits for every party.
+**A chain that is restored at version 5** can activate version 6 during the review, which puts every party in doubt and reads the archive again. Otherwise `reopen` waits for every party, and for each lost edit to be redone.
 
 **Edits are carried over too,** so that a bank that rejoins carelessly loses less. Tables alone cannot tell a reduction from a draw. Capping each allocation at what the lost history had left would have refused every lost withdrawal that a wallet sends again.
 Commands alone would count refused and repeated ones. So the commands say what was asked, and the replayed tables bound it. It is exact unless a refused reduction and a lost draw meet on one allocation, and then the draw's amount goes back to the owner too.
@@ -48,4 +48,4 @@ A removal of a confirmer counts only if the replay shows its approval, since one
 
 ## How it is checked
 
-`no_bank_goes_on_with_an_old_right_and_every_bank_returns` runs 200 seeds of 400 steps, with restores to any earlier state, no archive, and thieves who have every replaced token. SEEN
+`no_bank_goes_on_with_an_old_right_and_every_bank_returns` runs 200 seeds of 400 steps, with restores to any earlier state, no archive, and thieves who have every replaced token. It fails at once if no party is put in doubt. Each other rule has a test that we saw fail with that rule taken out.

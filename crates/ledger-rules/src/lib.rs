@@ -102,7 +102,7 @@ pub use registry::{BankId, NewBank, Party, Registry, Retirement, fold_name};
 pub use requests::{Request, Stage, Takeover, Waiting};
 pub use restores::{LAST_GENERATION, NUMBERS_PER_GENERATION, Numbering, Undone};
 pub use review::read_waiting_freezes;
-pub use review::{CarryOver, Restriction, review_pass};
+pub use review::{CarryOver, Restriction, Unfinished, review_pass};
 pub use rotation::{Rotation, ServiceKey, read_handovers};
 pub use schedule::{Edition, Schedule};
 pub use screening::{Screened, has_only_new_ids};

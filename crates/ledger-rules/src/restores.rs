@@ -191,7 +191,8 @@ impl Ledger {
 
     /// Does nothing unless the operator has reviewed this very recovery.
     pub(super) fn reopen(&mut self, reviewed: Recovery, tables: &mut dyn Tables) {
-        if self.is_closed() && reviewed == self.recovery() {
+        let is_unfinished = self.has(Fork::Rejoining) && self.unfinished(tables).is_some();
+        if self.is_closed() && reviewed == self.recovery() && !is_unfinished {
             self.restores.is_closed = false;
             let about = About::Party(Party::Operator);
             self.tell(Party::Operator, Kind::Reopened, 0, about, tables);

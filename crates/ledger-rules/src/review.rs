@@ -49,6 +49,31 @@ pub enum Restriction {
     RemoveConfirmer(B256),
 }
 
+/// What keeps a review from ending.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unfinished {
+    #[error(
+        "no archive has shown which tokens, banks and wallets the lost history had shut out. If \
+         none can, redo each freeze and blocking from your own records, and give --without-archive"
+    )]
+    LostHistory,
+    #[error(
+        "the lost history had replaced the operator's token, so that has ended; run `kestrel \
+         operator reclaim-token` first"
+    )]
+    OperatorsToken,
+    #[error(
+        "the lost history had blocked {0:#x}, which Harrowgate could not do again; run `kestrel \
+         operator block-wallet`, after `rotate-key fees` if it gets the fees"
+    )]
+    Wallet(Address),
+    #[error(
+        "the lost history had removed {0}, which is the last confirming participant here; run \
+         `kestrel operator set-confirmer` for another, and then `remove-confirmer`"
+    )]
+    Confirmer(String),
+}
+
 /// Every spelling of a name has the same.
 fn bank_digest(name: &str) -> B256 {
     keccak256(fold_name(name))
@@ -199,8 +224,33 @@ impl Ledger {
         self.doubt_every_party(tables);
     }
 
+    /// Under [`Fork::Rejoining`] the ledger stays closed for it. Before, only a replica checks this.
+    pub fn unfinished(&self, tables: &dyn ReadTables) -> Option<Unfinished> {
+        if self.needs_lost_history() && self.awaits_carry_over(tables).is_some() {
+            return Some(Unfinished::LostHistory);
+        }
+        (self.lacks_token(Party::Operator).then_some(Unfinished::OperatorsToken))
+            .or_else(|| self.wallet_to_block(tables).map(Unfinished::Wallet))
+            .or_else(|| self.confirmer_to_remove(tables).map(Unfinished::Confirmer))
+    }
+
+    /// Whether it needs [`Fork::Rejoining`], and would take something away here.
+    pub fn lacks_restriction(&self, restriction: &Restriction) -> bool {
+        match *restriction {
+            Restriction::Edit(id, edit) => {
+                self.book.open(id).is_some_and(|it| it.accepted || edit != Edit::WithdrawAcceptance)
+            }
+            Restriction::RemoveConfirmer(_) => self.confirmer_named_by(restriction).is_some(),
+            _ => false,
+        }
+    }
+
+    fn confirmer_named_by(&self, removal: &Restriction) -> Option<&String> {
+        self.confirmers.keys.keys().find(|name| Restriction::remove_confirmer(name) == *removal)
+    }
+
     /// A participant that the lost history had removed, and that is the last one here.
-    pub fn confirmer_to_remove(&self, tables: &dyn ReadTables) -> Option<String> {
+    fn confirmer_to_remove(&self, tables: &dyn ReadTables) -> Option<String> {
         let (name, after): (String, Recovery) = decode(&tables.get(ROOT, UNREMOVED_ROW)?);
         let is_due = self.is_closed() && after == self.recovery();
         Some(name).filter(|name| is_due && self.confirmers.keys.contains_key(name))
@@ -208,7 +258,7 @@ impl Ledger {
 
     /// A wallet that the lost history had blocked, and that only the officers can block again. It is
     /// the account for fees, if the recovery has undone a change of that.
-    pub fn wallet_to_block(&self, tables: &dyn ReadTables) -> Option<Address> {
+    fn wallet_to_block(&self, tables: &dyn ReadTables) -> Option<Address> {
         let (wallet, after): (Address, Recovery) = decode(&tables.get(ROOT, UNBLOCKED_ROW)?);
         let is_blocked = read_wallet(wallet, tables).is_some_and(|row| row.change.is_blocked);
         (self.is_closed() && after == self.recovery() && !is_blocked).then_some(wallet)
@@ -240,9 +290,7 @@ impl Ledger {
     }
 
     fn remove_again(&mut self, removal: Restriction, tables: &mut dyn Tables) -> bool {
-        let mut names = self.confirmers.keys.keys();
-        let name = names.find(|name| Restriction::remove_confirmer(name) == removal).cloned();
-        let Some(name) = name else { return false };
+        let Some(name) = self.confirmer_named_by(&removal).cloned() else { return false };
         let outcome = self.set_confirmer(&name, None, tables);
         if outcome.is_err() {
             tables.put(ROOT, UNREMOVED_ROW, encode(&(name, self.recovery())));

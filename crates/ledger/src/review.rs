@@ -5,6 +5,7 @@ use std::sync::Arc;
 use alloy_primitives::B256;
 use kestrel_net::{CallError, Caller};
 use kestrel_node::Node;
+use kestrel_protocol::Fork;
 use kestrel_protocol::ledger::{
     Absentees, GetAbsentees, ReclaimToken, Recovery, Reopen, SkipLostHistory,
 };
@@ -12,13 +13,9 @@ use kestrel_raft::Replica;
 
 use crate::{
     backup::await_upload,
-    rules::{Action, CarryOver, Command, Ledger, Party, Write, Written},
+    rules::{Action, CarryOver, Command, Ledger, Party, Unfinished, Write, Written},
     service_keys::ServiceKeys,
 };
-
-const UNKNOWN: &str = "which tokens, banks and wallets the lost history had shut out";
-const REMEDY: &str =
-    "redo each freeze and blocking from your own records, and then give --without-archive";
 
 pub fn serve(
     node @ Node { net, archive, .. }: &Node,
@@ -55,38 +52,25 @@ async fn reopen(
     has_archive: bool,
 ) -> Result<(), CallError> {
     replica.barrier().await?;
-    if replica.read(|it, tables| it.awaits_carry_over(tables)) == Some(reviewed) {
-        if has_archive {
-            return Err(CallError::Unavailable(format!(
-                "the archive has yet to show {UNKNOWN}. Run this again later. If the archive \
-                 lacks that history, {REMEDY}"
-            )));
-        }
-        if replica.read(|ledger, _| ledger.needs_lost_history()) {
-            let problem = format!("no archive shows {UNKNOWN}. So {REMEDY}");
-            return Err(CallError::Invalid(problem));
-        }
+    if has_archive && replica.read(|it, tables| it.awaits_carry_over(tables)) == Some(reviewed) {
+        let advice = match replica.read(|ledger, _| ledger.has(Fork::Rejoining)) {
+            true => "Run this again later",
+            false => {
+                "Run this again later, or after `kestrel operator activate`, since only protocol \
+                 version 6 carries revocations over"
+            }
+        };
+        return Err(CallError::Unavailable(format!(
+            "{advice}. So far {}",
+            Unfinished::LostHistory
+        )));
     }
-    if replica.read(|ledger, _| ledger.lacks_token(Party::Operator)) {
-        let problem = "the lost history had replaced the operator's token, so that has ended; \
-            run `kestrel operator reclaim-token` first";
-        return Err(CallError::Invalid(problem.into()));
+    if let Some(unfinished) = replica.read(|ledger, tables| ledger.unfinished(tables)) {
+        return Err(CallError::Invalid(unfinished.to_string()));
     }
     // A block that opened under a prover's key which nobody has could never be proved.
     if let Some(problem) = replica.read(|ledger, _| keys.problem(ledger)) {
         return Err(CallError::Invalid(problem.into()));
-    }
-    if let Some(wallet) = replica.read(|ledger, tables| ledger.wallet_to_block(tables)) {
-        return Err(CallError::Invalid(format!(
-            "the lost history had blocked {wallet:#x}, which Harrowgate could not do again; run \
-             `kestrel operator block-wallet`, after `rotate-key fees` if it gets the fees"
-        )));
-    }
-    if let Some(name) = replica.read(|ledger, tables| ledger.confirmer_to_remove(tables)) {
-        return Err(CallError::Invalid(format!(
-            "the lost history had removed {name}, which is the last confirming participant here; \
-             run `kestrel operator set-confirmer` for another, and then `remove-confirmer`"
-        )));
     }
     Ok(replica.submit(Command::ReopenAfter(reviewed).into()).await.map(drop)?)
 }

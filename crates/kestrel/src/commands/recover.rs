@@ -29,10 +29,11 @@ const RESUME_LIMIT: Duration = Duration::from_secs(120);
 /// How long a stopped log replica's order waits for Harrowgate, which may be electing a leader.
 const TELL_LIMIT: Duration = Duration::from_secs(15);
 /// What the operator must do after a restore, or a forced recovery of the ledger.
-pub(super) const REVIEW: &str = "Harrowgate is closed for review, and no block opens. Have the banks \
-    revoke and reduce again, and end any token that had leaked. Redo every lost blocking, pay-in, \
-    pay-out, admission, retirement, close of a day, freeze and amendment, and every lost change of \
-    tokens, keys or confirmers. Then run `kestrel operator reopen`. docs/backups.md has the steps.";
+pub(super) const REVIEW: &str = "Harrowgate is closed for review, and no block opens. Have both \
+    officers rejoin, and the banks revoke and reduce again and then rejoin. Redo every lost blocking, \
+    pay-in, pay-out, admission, retirement, close of a day, freeze and amendment, and every lost \
+    change of keys or confirmers. Then run `kestrel operator reopen`, which freezes each bank that \
+    has yet to rejoin. docs/backups.md has the steps.";
 const POLL: Duration = Duration::from_millis(200);
 
 /// The flags that come with `--force`.

@@ -1,11 +1,15 @@
 //! What a restored deployment with two officers takes from the archive of its lost history.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, time::Duration};
 
 use alloy_primitives::{Address, B256};
 use kestrel::{client::Client, wallet::DEV_KEYS};
+use kestrel_net::files;
 use kestrel_node::cluster::Cluster;
-use kestrel_protocol::{Role, SecretKey};
+use kestrel_protocol::{
+    Genesis, Role, SecretKey, VERSION,
+    ledger::{GetReview, Reopen},
+};
 use tokio::process::Child;
 
 use crate::{
@@ -38,11 +42,24 @@ async fn until_archived(hosts: &Hosts) -> usize {
 }
 
 async fn start() -> (Hosts, Cluster, Vec<Child>) {
+    start_at(VERSION).await
+}
+
+async fn start_at(version: u32) -> (Hosts, Cluster, Vec<Child>) {
     let hosts = Hosts::new().await;
     let archive = hosts.home().join("archive");
     fs::create_dir(&archive).unwrap();
     let all = format!("{REPLICAS}\n{WORKERS}\n[archive]\nurl = 'file://{}'", archive.display());
     let cluster = hosts.init(&[("all", &all)]).await;
+    if version != VERSION {
+        let mut genesis = Genesis { version, ..files::read_json(&cluster.genesis).unwrap() };
+        genesis.hash = kestrel_chain::genesis_block(&genesis, &[]).unwrap().header.hash();
+        files::write_json(&cluster.genesis, &genesis, files::Access::Everyone).unwrap();
+        // These name the genesis that they were made for.
+        let keys = cluster.nodes.iter().map(|node| node.config.with_file_name("keys.json"));
+        keys.chain([cluster.operator_keys.clone()]).for_each(|it| fs::remove_file(it).unwrap());
+        hosts.init(&[("all", &all)]).await;
+    }
     let nodes = hosts.start(&cluster, "all").await;
     until_archived(&hosts).await;
     (hosts, cluster, nodes)
@@ -464,4 +481,41 @@ async fn a_confirmer_stays_removed_if_both_officers_had_removed_it() {
     run(&hosts, "operator reopen").await.succeeded();
     let listed = run(&hosts, "operator confirmers").await.succeeded();
     assert!(!listed.contains("birch") && listed.contains("cedar"), "{listed}");
+}
+
+#[tokio::test]
+async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_is_active() {
+    let (hosts, cluster, mut nodes) = start_at(5).await;
+    let id = allocate(&hosts).await;
+    run(&hosts, "backup monday").await.succeeded();
+    run(&hosts, &format!("bank --as bank-01 revoke {id}")).await.succeeded();
+    until_archived(&hosts).await;
+    Hosts::kill(&mut nodes).await;
+    let _nodes = restore_backup(&hosts, &cluster, 1).await;
+    let log = cluster.of_role(Role::Ledger).next().unwrap().log_file();
+    let has_searched = async || fs::read_to_string(&log).unwrap().find("only protocol version 6");
+    eventually("the search end", has_searched).await;
+
+    run(&hosts, "operator reopen").await.failed_naming(&["no new one: 42", "operator activate"]);
+    // As the command of the earlier release would.
+    let (ledger, limit) =
+        (cluster.operator_net().unwrap().group(Role::Ledger), Duration::from_secs(3));
+    let review = ledger.call(&GetReview, 10 * limit).await.unwrap().unwrap().0;
+    ledger.call(&Reopen(review), limit).await.unwrap_err();
+
+    assert!(run(&hosts, "operator activate").await.succeeded().contains("version 6 waits"));
+    let rotate = "operator rotate-token approver --token-file deployment/approver.token";
+    run(&hosts, &format!("{rotate} --new-token-file second")).await.succeeded();
+    let key = B256::from(files::read_genesis(&cluster.genesis).unwrap().confirmers["alder"]);
+    let asked = run(&hosts, &format!("operator set-confirmer alder {key} --unchecked")).await;
+    let asked = field(&asked.succeeded(), "id").to_owned();
+    run(&hosts, &format!("operator approve {asked} --token-file second --unchecked"))
+        .await
+        .succeeded();
+    let activate =
+        async || Some(run(&hosts, "operator activate").await).filter(|it| it.code == Some(0));
+    assert!(eventually("an activation", activate).await.stdout.contains("version 6 is active"));
+    assert!(run(&hosts, "operator reopen").await.succeeded().contains("yet to rejoin"));
+    let acts = run(&hosts, "operator acts").await.succeeded();
+    assert!(acts.lines().any(|it| it.contains("carryOver") && it.contains(&id)), "{acts}");
 }

@@ -89,9 +89,7 @@ async fn carry_over_once(
     );
     let own = own_record(replica).await;
     let (since_ms, kept) = (own.reopened_ms(), Kept::of(&own).into());
-    let is_rejoining = || replica.read(|ledger, _| ledger.has(Fork::Rejoining));
-    let was_rejoining = is_rejoining();
-    let open = if was_rejoining { open_allocations(replica).await } else { Arc::default() };
+    let open = open_allocations(replica).await;
     let lost_ms = replica.read(|ledger, _| first_lost_ms(ledger, since_ms));
     let found = Found::default();
     let mut search = Search { since_ms, lost_ms, archive, replayer, replica, kept, open, found };
@@ -101,16 +99,21 @@ async fn carry_over_once(
     // The officers may have acted during the search.
     let (found, own) = (search.found, own_record(replica).await);
     let mut lacking = found.lacking_in(&own);
-    lacking.retain(|it| was_rejoining || !it.needs_rejoining());
+    let is_left_over = replica.read(|ledger, _| {
+        let newer =
+            lacking.extract_if(.., |it| it.needs_rejoining() && !ledger.has(Fork::Rejoining));
+        newer.filter(|it| ledger.lacks_restriction(it)).count() > 0
+    });
     for restrictions in lacking.chunks(RESTRICTIONS_PER_COMMAND) {
         let restrictions = restrictions.to_vec();
         let part = CarryOver { after, restrictions, is_last: false };
         replica.propose(Command::CarryOver(part.into()).into()).await?;
     }
-    if let Some(problem) = found.unread.filter(|_| replica.read(|it, _| it.needs_lost_history())) {
+    let left_over = is_left_over.then(|| "only protocol version 6 can take all of it".to_owned());
+    let problem = found.unread.or(left_over);
+    if let Some(problem) = problem.filter(|_| replica.read(|it, _| it.needs_lost_history())) {
         anyhow::bail!(problem);
     }
-    anyhow::ensure!(is_rejoining() == was_rejoining, "a version was activated during the search");
     let end = CarryOver { after, restrictions: Vec::new(), is_last: true };
     replica.propose(Command::CarryOver(end.into()).into()).await?;
     Ok(())

@@ -3,7 +3,7 @@
 use alloy_primitives::B256;
 use kestrel_ledger::rules::{
     Action, CarryOver, Command, CommandError, Done, Edit, Kind, NewReader, NewToken, Outcome,
-    Party, Request, Restriction, Stage, State, Write, Written, token_hash,
+    Party, Request, Restriction, Stage, State, Unfinished, Write, Written, token_hash,
 };
 use kestrel_protocol::{
     Genesis, Reason, Role, VERSION,
@@ -39,7 +39,9 @@ pub fn as_token(world: &mut World, name: &str, token_hash: B256, action: Action)
     outcome
 }
 
-fn reopen(world: &mut World) {
+/// With no archive.
+pub fn reopen(world: &mut World) {
+    carry_over(world, Vec::new());
     world.execute(Command::ReopenAfter(world.ledger.recovery()));
     world.reload();
 }
@@ -150,6 +152,8 @@ fn a_review_at_version_5_waits_for_every_party_until_version_6_is_active() {
     world.execute(Command::activate(VERSION.try_into().unwrap()));
     assert_eq!(awaited(&world), 0);
     assert!(world.ledger.awaits_carry_over(&world.tables).is_some(), "no edit is carried over");
+    world.execute(Command::ReopenAfter(world.ledger.recovery()));
+    assert!(world.ledger.is_closed());
     reopen(&mut world);
     assert_eq!(draw(&world, id), Err(Reason::BankFrozen));
 }
@@ -185,7 +189,9 @@ fn lost_removals_of_confirmers_are_made_again_and_the_last_is_named() {
     carry_over(&mut world, CONFIRMERS.map(Restriction::remove_confirmer).into());
     let last = CONFIRMERS[CONFIRMERS.len() - 1];
     assert_eq!(Vec::from_iter(world.ledger.confirmers().keys()), [last]);
-    assert_eq!(world.ledger.confirmer_to_remove(&world.tables).as_deref(), Some(last));
+    assert_eq!(world.ledger.unfinished(&world.tables), Some(Unfinished::Confirmer(last.into())));
+    reopen(&mut world);
+    assert!(world.ledger.is_closed());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -4,9 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
-use kestrel_ledger::rules::{
-    Action, Command, Done, Edit, Ledger, NewToken, Party, Request, Stage, Waiting,
-};
+use kestrel_ledger::rules::{Action, Done, Edit, Ledger, NewToken, Party, Request, Stage, Waiting};
 use kestrel_raft::{Machine, MemoryTables};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -15,7 +13,7 @@ use crate::{
     blocks::BANKS,
     feeds::SourceCopy,
     movements::terms,
-    rejoining::{as_token, deployment},
+    rejoining::{as_token, deployment, reopen},
     world::{World, leg, made},
 };
 
@@ -70,7 +68,7 @@ impl Run {
         match self.rng.random_range(0..100) {
             0..2 => self.restore(),
             2..10 => self.backups.push(self.world.saved()),
-            10..16 => _ = self.world.execute(Command::ReopenAfter(self.world.ledger.recovery())),
+            10..16 => reopen(&mut self.world),
             16..20 => self.world.freeze(name, self.rng.random_bool(0.2)),
             20..32 => self.allocate(name),
             32..40 => self.revoke(name),
@@ -183,7 +181,7 @@ impl Run {
 
     /// With no more restores, thefts or freezes, every bank gets back to work.
     fn finish(&mut self) {
-        self.world.execute(Command::ReopenAfter(self.world.ledger.recovery()));
+        reopen(&mut self.world);
         let (mut copy, mut feed) = (SourceCopy::default(), SourceCopy::default().resume());
         for name in BANKS {
             self.world.freeze(name, false);
