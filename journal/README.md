@@ -203,7 +203,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [a-header-for-web3](a-header-for-web3.md) | Leave the latest block's hashes out only at a URL that asks for it. | |
 | [isolation-within-a-second](isolation-within-a-second.md) | A node tells a partition from an election by whether either group's majority answers. | |
 | [borrowing-an-index](borrowing-an-index.md) | Manifests commit to their hashes, so a new rpc node can check a peer's index. | |
-| [a-crowd-of-stock-wallets](a-crowd-of-stock-wallets.md) | New connections, and the calls that begin a payment, reach the request threads a few at a time. | |
+| [a-crowd-of-stock-wallets](a-crowd-of-stock-wallets.md) | New connections, and the calls that begin a payment, reach the request threads a few at a time. | Its figures for an overload: [a-bench-that-flattered](a-bench-that-flattered.md) |
 | [outcomes-before-the-commit](outcomes-before-the-commit.md) | A subscriber can get a block's lists while it waits for its commit, and then only its hash. | |
 
 ## Operating
@@ -255,6 +255,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [virtual-time](virtual-time.md) | The nodes' tests run on a clock that leaves out waits for a busy machine. | |
 | [two-real-builds](two-real-builds.md) | CI upgrades to a second build that a script makes from this source, and compares the formats with a record of the last release. Every message travels as a struct. | |
 | [sites-in-the-bench](sites-in-the-bench.md) | The bench plays sites and their faults, and measures what a lost one costs. | |
+| [a-bench-that-flattered](a-bench-that-flattered.md) | The bench follows viem call for call, and slows a builder from outside. It has the baselines of release 0.5.0 under an overload and with a site lost. | |
 | [excuses-that-excused-too-much](excuses-that-excused-too-much.md) | The independent check excuses a changed answer only by a loss that Harrowgate has published, and that had a cause. | |
 | [independent-check-of-release-0-4](independent-check-of-release-0-4.md) | A model that wrote none of the release listed its promises, and checked records of clients against them. | |
 | [checking-release-0-4](checking-release-0-4.md) | The release's other checks, and the tests that still failed by chance. | |
