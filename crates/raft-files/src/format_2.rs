@@ -59,7 +59,7 @@ impl raft_log::Types for Records {
 
 /// Does nothing to a folder with none of those files. Writing the state commits the conversion, so
 /// it can be interrupted anywhere.
-pub fn convert(folder: &Path) -> io::Result<()> {
+pub fn convert(folder: &Path, least_bytes: u64) -> io::Result<()> {
     let mut old = Vec::new();
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
@@ -72,14 +72,14 @@ pub fn convert(folder: &Path) -> io::Result<()> {
         // This drops the zeros of a torn end.
         kestrel_disk::rewrite(last)?;
         files::list(folder)?.iter().try_for_each(|it| fs::remove_file(files::path(folder, *it)))?;
-        copy(folder)?;
+        copy(folder, least_bytes)?;
     }
     old.iter().try_for_each(fs::remove_file)
 }
 
-fn copy(folder: &Path) -> io::Result<()> {
+fn copy(folder: &Path, least_bytes: u64) -> io::Result<()> {
     let old = RaftLog::<Records>::open(Arc::new(raft_log::Config::new(folder.display())))?;
-    let mut new = Files::empty(folder);
+    let mut new = Files::empty(folder, least_bytes);
     for record in old.read(0, u64::MAX) {
         let (Field(log_id), Field(payload)) = record?;
         // An entry of commands lacks its last field, which a zero makes empty.

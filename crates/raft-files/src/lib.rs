@@ -31,11 +31,6 @@ use kestrel_raft_rules::types::{Entry, LogId, Vote};
 pub const STATE: &str = "state";
 /// That file is written afresh at this size.
 const STATE_BYTES: u64 = 1 << 20;
-/// Past this size each byte has the same chance to end a file, so that a replica which began in the
-/// middle of one soon falls in step.
-const LEAST_FILE_BYTES: u64 = if cfg!(test) { 2_000 } else { 6 << 20 };
-const MEAN_EXTRA_BYTES: u64 = LEAST_FILE_BYTES / 3;
-const MOST_FILE_BYTES: u64 = 5 * LEAST_FILE_BYTES / 3;
 
 /// The last record in [`STATE`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,11 +154,11 @@ struct Tally {
 }
 
 impl Tally {
-    fn add(&mut self, record: &[u8]) -> FileId {
+    fn add(&mut self, record: &[u8], least_bytes: u64) -> FileId {
         self.hasher.update(record);
         self.bytes += record.len() as u64;
-        let is_drawn = records::checksum(record) % MEAN_EXTRA_BYTES < record.len() as u64;
-        self.is_full = self.bytes >= if is_drawn { LEAST_FILE_BYTES } else { MOST_FILE_BYTES };
+        let is_drawn = records::checksum(record) % (least_bytes / 3) < record.len() as u64;
+        self.is_full = self.bytes >= if is_drawn { least_bytes } else { 5 * least_bytes / 3 };
         FileId { checksum: self.hasher.digest128(), bytes: self.bytes }
     }
 }
@@ -181,6 +176,9 @@ struct Open {
 /// The side that writes. After an error it must not be used again.
 pub struct Files {
     folder: PathBuf,
+    /// Past this size each byte has the same chance to end a file, so that a replica which began in the
+    /// middle of one soon falls in step. A file has a third more on average, and two thirds at most.
+    least_bytes: u64,
     pub index: Arc<Mutex<Index>>,
     pub state: State,
     state_file: Option<Appender>,
@@ -198,15 +196,24 @@ impl Drop for Files {
 
 impl Files {
     /// It has no state file until [`Files::save`].
-    pub fn empty(folder: &Path) -> Self {
+    pub fn empty(folder: &Path, least_bytes: u64) -> Self {
         let (index, state, state_file, open, record, deleting) = Default::default();
-        Self { folder: folder.to_owned(), index, state, state_file, open, record, deleting }
+        Self {
+            folder: folder.to_owned(),
+            least_bytes,
+            index,
+            state,
+            state_file,
+            open,
+            record,
+            deleting,
+        }
     }
 
     /// Checks every record, drops a torn last one, and returns also the last entry's ID. All that it
     /// has read is then durable, whatever became of the last process's syncs.
-    pub fn open(folder: &Path) -> io::Result<(Self, Option<LogId>)> {
-        let (mut files, numbers) = (Self::empty(folder), list(folder)?);
+    pub fn open(folder: &Path, least_bytes: u64) -> io::Result<(Self, Option<LogId>)> {
+        let (mut files, numbers) = (Self::empty(folder, least_bytes), list(folder)?);
         let state = match fs::read(folder.join(STATE)) {
             Err(error) if error.kind() == ErrorKind::NotFound && numbers.is_empty() => {
                 State::default()
@@ -252,7 +259,7 @@ impl Files {
         is_last: bool,
     ) -> io::Result<()> {
         let mut tally = Tally::default();
-        let prefixes = records.iter().map(|record| tally.add(record)).collect();
+        let prefixes = records.iter().map(|record| tally.add(record, self.least_bytes)).collect();
         if is_last {
             let file =
                 Appender::replace(&path(&self.folder, number), &file[..tally.bytes as usize])?;
@@ -274,7 +281,7 @@ impl Files {
         let open = self.open.as_mut().expect("a file is open");
         self.record.clear();
         records::push_entry(&mut self.record, entry);
-        open.unsynced.push(open.tally.add(&self.record));
+        open.unsynced.push(open.tally.add(&self.record, self.least_bytes));
         open.file.write(&self.record)
     }
 

@@ -258,7 +258,8 @@ async fn a_refill_waits_while_its_sources_are_short_of_descriptors() {
         }
     }
     devnet.resume(&[]).await;
-    devnet.run(&["operator", "reopen"]).await.succeeded();
+    // Every follower was wiped too, so nobody can say which blocks the lost history had.
+    devnet.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
     let (client, load) = (devnet.client.clone(), Load::start(&devnet.client));
     for role in GROUPS {
         load.goes_on().await;

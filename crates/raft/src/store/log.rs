@@ -37,6 +37,7 @@ use writer::{Write, Writer};
 
 /// Entries stay in memory until they are synced, and then within these limits.
 const CACHE_BYTES: usize = if cfg!(test) { 1_000 } else { 16 << 20 };
+const LEAST_FILE_BYTES: u64 = if cfg!(test) { 2_000 } else { 6 << 20 };
 const CACHE_ENTRIES: usize = 4_096;
 /// The size at which an append to a follower is closed.
 const APPEND_BYTES: usize = 1 << 20;

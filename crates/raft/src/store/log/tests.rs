@@ -238,7 +238,7 @@ fn after_any_failed_sync_and_a_power_cut_all_that_was_synced_is_there() {
             injector.inject(Fault::FailSync { only: Syncs { after, ..Syncs::default() } });
         let (mut synced_end, mut synced_vote) = (0, None);
         let mut live = || {
-            let (mut files, _) = Files::open(folder.path())?;
+            let (mut files, _) = Files::open(folder.path(), LEAST_FILE_BYTES)?;
             for end in [10, 20, 30, 40] {
                 (synced_end..end + 5).try_for_each(|index| files.append(entry(1, index)))?;
                 files.sync()?;
@@ -253,11 +253,11 @@ fn after_any_failed_sync_and_a_power_cut_all_that_was_synced_is_there() {
         let has_lived = live().is_ok();
         drop(failing);
         if restarts_first {
-            let (files, last) = Files::open(folder.path()).unwrap();
+            let (files, last) = Files::open(folder.path(), LEAST_FILE_BYTES).unwrap();
             (synced_end, synced_vote) = (last.map_or(0, |last| last.index + 1), files.state.vote);
         }
         machine.cut_power().unwrap();
-        let (files, last) = Files::open(folder.path()).unwrap();
+        let (files, last) = Files::open(folder.path(), LEAST_FILE_BYTES).unwrap();
         assert!(last.map_or(0, |last| last.index + 1) >= synced_end, "sync {after}");
         assert!(files.state.vote >= synced_vote, "sync {after}");
         if has_lived {

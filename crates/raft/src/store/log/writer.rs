@@ -46,8 +46,8 @@ impl Writer {
         // The tables' lock has kept other processes out. This waits for a thread of this one.
         let lock = File::open(folder)?;
         lock.lock()?;
-        format_2::convert(folder)?;
-        let (mut files, last) = Files::open(folder)?;
+        format_2::convert(folder, super::LEAST_FILE_BYTES)?;
+        let (mut files, last) = Files::open(folder, super::LEAST_FILE_BYTES)?;
         let (index, state, folder) = (files.index.clone(), files.state, folder.to_owned());
         let (queue, writes) = mpsc::channel();
         let thread = std::thread::Builder::new().name("raft-log".into()).spawn(move || {
