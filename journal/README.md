@@ -18,7 +18,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | Entry | Decision | Overturned by |
 | --- | --- | --- |
 | [first-decisions](first-decisions.md) | The log stamps and cuts, builders have no leader, legs are held before the proof, and a hash has one outcome. | Signed denials: [hold-list](hold-list.md). The gateway's check of every ID: [gateway-table](gateway-table.md). The rule for restarts: [bad-disk-rule](bad-disk-rule.md) |
-| [leg-policies](leg-policies.md) | Hold each leg, instead of rebuilding blocks or capping the legs in flight. | |
+| [leg-policies](leg-policies.md) | Hold each leg, instead of rebuilding blocks or capping the legs in flight. | That the other two stay: [one-home-for-the-holds](one-home-for-the-holds.md) |
 | [holds-and-edits](holds-and-edits.md) | An edit that waits is three fields of its allocation, not a queue. | How holds are keyed and when they end: [hold-list](hold-list.md) |
 | [denials-in-the-log](denials-in-the-log.md) | Execute as if every leg were held, and rewind when a denial arrives in the log. | [hold-list](hold-list.md) |
 | [pacing-the-draft](pacing-the-draft.md) | Under load, delay execution so that denials arrive before their transactions. | [hold-list](hold-list.md) |
@@ -34,6 +34,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [slow-proofs](slow-proofs.md) | Each lapse of the holds doubles the hold time, until a block commits on time. | |
 | [texts-in-any-language](texts-in-any-language.md) | The gateway checks for exact UTF-8, and keeps its old code as a base. | |
 | [returns-refills-and-denials](returns-refills-and-denials.md) | A return is a linked deposit, a refill is the repayment put back, and refused draws are counted at the commit. | |
+| [one-home-for-the-holds](one-home-for-the-holds.md) | The ledger's rules are a crate with named forks, and one module owns the hold list. | |
 
 ## The chain's rules
 
@@ -137,6 +138,7 @@ The last column names the later entry that overturned a decision. Where only a p
 
 | Entry | Decision | Overturned by |
 | --- | --- | --- |
+| [the-logs-leader-checks-signatures](the-logs-leader-checks-signatures.md) | The leader checks every signature before it appends, so no block is lost for a forged record. | |
 | [log-cuts](log-cuts.md) | The log cuts only while it owes a block, so an idle chain makes none. | [log-without-an-index](log-without-an-index.md), [block-timestamps](block-timestamps.md). Its clock: [group-clock](group-clock.md) |
 | [log-hash-index](log-hash-index.md) | The log takes each hash once, and only its leader reads the index. | [log-without-an-index](log-without-an-index.md), [tombstones](tombstones.md) |
 | [log-without-an-index](log-without-an-index.md) | The log takes any number of copies and cuts for ever; old entries keep their old rules. | |
@@ -502,6 +504,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A rebuilt block that filled sooner refused good payments](a-full-rebuilt-block-made-a-gap.md)
 - [A rebuilt first block of version 5 was reported as version 4](version-in-force-of-a-rebuilt-block.md)
 - [Payments whose gap was filled late were refused as heavy](a-late-gap-left-no-time-for-a-turn.md)
+- [An order that did not fit was dropped](an-order-that-did-not-fit.md)
+- [Lost results waited for a verifier](lost-results-waited-for-a-verifier.md)
 
 ### Wallets
 

@@ -30,3 +30,5 @@ Every run of the simulation now checks the open block's order too, and no longer
 The page's test of a freeze waited for the rewind with the verifiers paused, and failed for that. It now resumes them first.
 
 **What is left.** A lying verifier can give a false order for the open block, as it could already discard any by objecting. Repeated losses of over two million items between them keep only the oldest.
+
+**Overturned in part by** [an-order-that-did-not-fit](an-order-that-did-not-fit.md) and [lost-results-waited-for-a-verifier](lost-results-waited-for-a-verifier.md).

@@ -8,7 +8,8 @@
 //! - A cut marks every multiple of the block interval that a command reaches, before any record
 //!   with that timestamp or a later one. After a stall there is one, at the latest multiple.
 //! - Nothing is looked up by hash. The log takes every copy, and execution skips the repeats.
-//! - The log never unpacks an append. It goes by the stated counts, and so do its readers.
+//! - The leader appends nothing that a verifier would void. See `screening`.
+//! - The machine never unpacks an append. It goes by the stated counts, and so do its readers.
 //! - A transaction's origin is the node that appended it, whatever that node claimed.
 //! - Once the log has been settled, no append that was sent before is taken. See `fence` and `settle`.
 //!
