@@ -58,6 +58,7 @@ call!(Identify => FolderState, "/raft/Identify", &[Role::Log]);
 #[derive(Clone, Serialize, Deserialize)]
 struct Forward {
     batch: (Vec<Bytes>, Priority),
+    forced_s: Option<u64>,
 }
 call!(Forward => Unread, "/raft/Forward", &[Role::Log]);
 
@@ -85,7 +86,7 @@ pub async fn append_unchecked(net: &Devnet, appends: &[(&str, PackedTxs)]) {
         };
         let batch = (appends.iter().map(command).collect(), Priority::Routine);
         let leader = replica.peer(&net.leader(Role::Log).await);
-        leader.call(&Forward { batch }, TIMEOUT).await.ok()?;
+        leader.call(&Forward { batch, forced_s: Some(0) }, TIMEOUT).await.ok()?;
         let log = rpc.group(Role::Log);
         let among = Position(0)..log.call(&GetLogEnd, TIMEOUT).await.ok()?;
         let search = SearchLog { among, wanted: appends[0].1.fingerprints().collect() };

@@ -5,7 +5,7 @@ use std::ops::Range;
 use alloy_primitives::B256;
 use kestrel_ledger::rules::{Action, Command};
 use kestrel_protocol::{
-    Answer, Position, Question,
+    Answer, Genesis, Position, Question,
     holds::{Stopped, latest_end_ms},
     ledger::{LogRecovery, Rejection, Verdict},
     order::{Forfeit, Kept, LateRun, MAX_SIZE_IN_BLOCK, MAX_SIZE_KEPT, RunOrder},
@@ -24,9 +24,12 @@ pub fn under_version_5() -> World {
     world
 }
 
+/// A devnet's, whose first keys still confirm blocks.
 pub fn under_version_6() -> World {
-    let mut world = under_version_5();
-    world.execute(Command::activate(6.try_into().unwrap()));
+    let genesis = Genesis { version: 6, single_officer: true, ..crate::blocks::genesis() };
+    let mut world = World::load(&genesis, Default::default());
+    world.builder.version = 6;
+    world.pass(1_000);
     world.settle(&[]);
     world
 }
