@@ -189,6 +189,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [the-head-beside-a-send](the-head-beside-a-send.md) | A node that is behind holds a failing read of the head, and answers it beside a send. | |
 | [one-verdict-for-a-send](one-verdict-for-a-send.md) | A send has one verdict and one deadline, and no rejection is given unconfirmed. | |
 | [splitting-the-rpc-node](splitting-the-rpc-node.md) | The node is split by job, and the half that faces wallets asks the chain only through one batched backend. | |
+| [four-crates-and-one-request](four-crates-and-one-request.md) | The rpc node is four crates, and a call's caller and freshness are an argument. | |
+| [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md) | One function keeps a batch's order, a rejection is confirmed before anything passes it, and a shed send stops the rest. | |
 | [forecasting-for-estimates](forecasting-for-estimates.md) | In an outage, estimates and nonces run the waiting transactions under two scenarios, and guess nothing. | |
 | [overrides-and-simulations](overrides-and-simulations.md) | Calls, estimates and simulations share one overlay, and Harrowgate is asked after each simulated call that makes legs. | |
 | [errors-that-clients-recognise](errors-that-clients-recognise.md) | Keep the codes, and use the words that stock clients match. | |
@@ -577,8 +579,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Two replacements at once swapped the lead back and forth](two-replacements-swapped-the-lead.md)
 - [viem called a refused payment a success](viem-called-a-refusal-a-success.md)
 - [A confirmer was approved after its verifier had gone](a-confirmer-was-approved-unchecked.md)
-- [A node that was cut off rejected sends by old rules](a-cut-off-node-rejected-by-old-rules.md)
-- [A full log left gaps in a batch](a-full-log-left-gaps-in-a-batch.md)
+- [A node that was cut off rejected sends by old rules](a-cut-off-node-rejected-by-old-rules.md). Overturned by [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md), which replaces the fix.
+- [A full log left gaps in a batch](a-full-log-left-gaps-in-a-batch.md). Overturned by [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md), which replaces the fix.
 - [A passing doubt failed the comparison of batches](a-passing-doubt-failed-the-comparison-of-batches.md)
 - [A payment timed out while it waited for its place](a-payment-timed-out-before-its-place.md)
 - [A scan unpacked 1,024 outcomes of any size](a-scan-unpacked-a-thousand-outcomes-of-any-size.md)
@@ -596,7 +598,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [The doctor took any error for a missing case](the-doctor-took-any-error-for-a-missing-case.md)
 - [A test saw the wrong hoarder evicted](the-wrong-hoarder-was-evicted.md)
 - [Upgrading from the real release 0.4.0](upgrading-from-the-real-0-4.md)
-- [A batch rejected a wallet that it had just funded](a-batch-rejected-a-wallet-that-it-had-funded.md)
+- [A batch rejected a wallet that it had just funded](a-batch-rejected-a-wallet-that-it-had-funded.md). Overturned by [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md), which replaces the fix.
 - [With no time source, each reboot can add 10 s](reboots-add-ten-seconds-each.md)
 - [Tests starved each other in CI](tests-starved-each-other-in-ci.md)
 - [The carry-over misread a lost history](the-carry-over-misread-a-lost-history.md)
@@ -617,7 +619,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [What the fixes of release 0.5 cost together](what-the-fixes-of-release-0-5-cost.md)
 - [Two quick stops ended a subscription at a front](two-quick-stops-ended-a-subscription.md)
 - [The checker dated a loss too early](the-checker-dated-a-loss-too-early.md)
-- [A batch went on past a send that it had left in doubt](a-batch-went-on-past-a-send-in-doubt.md)
+- [A batch went on past a send that it had left in doubt](a-batch-went-on-past-a-send-in-doubt.md). Overturned by [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md), which replaces the fix.
 - [A front that lost its rpc nodes doubted a whole held request](a-front-doubted-a-whole-held-request.md)
 - [A long batch reordered its senders](a-long-batch-reordered-senders.md)
 - [A pause of the node made filters skip](a-pause-made-filters-skip.md)
