@@ -158,11 +158,14 @@ async fn nothing_passes_a_send_that_breaks_a_rule_which_may_have_been_lifted() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nothing_passes_a_rejection_until_the_log_has_ruled_out_a_copy() {
     let (world, rpc) = World::start().await;
-    let batch = [testing::Wallet::new(99).pay(0, PAYEE, 1), bob().pay(0, PAYEE, 1)];
+    let mut short_of_gas = testing::unsigned(0, PAYEE.into(), 1, Vec::new());
+    short_of_gas.gas_limit = 20_000;
     world.stores().is_unsettled = true;
-    let answers = send_batch(&rpc, &batch.each_ref()).await;
-    assert!(answers.iter().all(is_in_doubt), "{answers:?}");
-    assert!(!world.stores().has(batch[1].hash));
+    for flawed in [alice().sign(short_of_gas), testing::Wallet::new(99).pay(0, PAYEE, 1)] {
+        let next = bob().pay(0, PAYEE, 1);
+        let answers = send_batch(&rpc, &[&flawed, &next]).await;
+        assert!(answers.iter().all(is_in_doubt) && !world.stores().has(next.hash), "{answers:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
