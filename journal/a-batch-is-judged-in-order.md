@@ -26,7 +26,17 @@ The order was kept by five pieces that each knew some verdicts: `Gaps`, `not_beh
 | Shed everything behind any shed send | In an overload, a busy sender's later nonces are shed as early until it has resent the first. Most large batches have such a send, so they would be cut short at once. |
 | **The same, but for a send that is shed as early** | Chosen. Sent alone it would be queued, and so could not run in its place either: nothing behind it can count on it. If the batch also has a send of that sender that passes, the nonce may not be missing after all, and the batch stops there. |
 
-MEASURED
+Only the chosen option was built. It costs something in an overload, because a client that is being shed also has its undecided sends shed, and each of those now ends its batch.
+
+To see how much, one test build had a switch that let other senders pass a shed send, as in release 0.5.0. The generator offered 40,000 a second in batches for 25 s, to two rpc nodes in a cluster on two cores. Other work kept the machine's load between 110 and 220, so the figures are rough.
+
+| Behind a shed send | Accepted, of 1,009,735, in three runs | Shed for an earlier send | Shed as undecided |
+| --- | --- | --- | --- |
+| Other senders pass | 158,736; 178,508; 157,261 | 0 | 1,274 to 3,155 |
+| All are shed | 140,449; 129,272; 162,314 | 47,173 to 80,792 | 2,227 to 3,146 |
+
+The median is 12% lower. We had guessed that undecided sends were too rare to matter. They are under 2% of what passes the gate, but for each of them 20 to 30 others were shed whose signatures had been checked already. That count includes the batches that stopped at an early nonce.
+Wallets that send one by one lose nothing. The way to win it back is to leave fewer sends undecided, for example by waiting longer than 5 ms for the pending block, and not to let others pass them.
 
 ## Other costs
 
@@ -41,10 +51,10 @@ Three more sends could be overtaken, and none can now: one that may have ended i
 ## Release 0.5.0
 
 Its rpc nodes confirm only in the second step, and its fronts ask for both. So `Step::Confirm` stays on the wire for one release. A new node treats both steps alike, and a new front asks the second only about what is left unconfirmed, which with a new node is nothing. Reasons still travel as strings.
-MIXED
+On real processes, a batch with a repeat, four kinds of rejection and a funded payment got the same answers from all four pairs of a front and an rpc node of the two releases.
 
 ## Tests
 
-`every_short_batch_gets_the_answers_of_a_client_that_sends_one_by_one_and_stops` plays all 16,807 batches of five sends of seven kinds, cut into two waves at each place. `batch_order.rs` has the two bugs, at an rpc node and at a front.
+`every_short_batch_gets_the_answers_of_a_client_that_sends_one_by_one_and_stops` plays all 16,807 batches of five sends of seven kinds, cut into two waves at each place. `batch_order.rs` has the two bugs, at an rpc node and at a front. Each of the new tests failed in the test build with the two old rules put back.
 
 Two tests had asserted that another send is taken behind a shed one. They now put that send first, and the opposite is asserted for the old order.
