@@ -61,6 +61,10 @@ Each sealed block costs an rpc node one append with a sync, and one put and one 
 
 - The followers' file of earlier heads was first a bare list, which the checksummed encoding does not take. Every follower that saw a restore panicked. The tests on real processes found it, and the unit tests could not have.
 - At first two heads of one history could not both be right, so the higher won. A hostile builder could then have named a lost block as its head, and hidden the final ones with no gap. Every head now counts.
+- At first one witness was enough, if it had heard any lost history late enough. Followers that were started empty for a review then counted as witnesses in the next, so restoring twice removed the need for consent.
+  We found that by listing the cases again after the tests had passed. Each history now needs its own witness, until a later one has passed its review.
+- At first a follower gave only the last head that it had heard. In a run of all the tests, the rpc node showed a refusal and the power went before the surviving verifier had that commit, so `reopen` saw no gap.
+  Asking for every block in flight would have made a gap of nearly every crash. A verifier now also keeps the last block that it confirmed, which comes before the commit and a whole proof after the seal.
 
 ## What is left
 

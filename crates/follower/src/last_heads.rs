@@ -2,8 +2,15 @@
 //!
 //! Nothing in the archive shows that it has lost its newest objects, or never got them. So the review
 //! asks the followers how far the lost history went.
+//!
+//! A wallet may read a commit a moment before a given follower hears of it. But no block commits before
+//! it is confirmed, so a verifier also keeps the last block that it has confirmed.
 
-use std::path::PathBuf;
+use std::{
+    fs,
+    io::{self, Write},
+    path::PathBuf,
+};
 
 use kestrel_net::{
     blocking, checked,
@@ -11,10 +18,12 @@ use kestrel_net::{
 };
 use kestrel_node::Node;
 use kestrel_protocol::{
-    ledger::SignedUpdate,
+    BlockHash,
+    ledger::{Recovery, SignedUpdate},
     undone::{GetLastHeads, LastHead},
 };
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 /// Past this many restores and recoveries, the oldest is forgotten.
 const MOST_HISTORIES: usize = 16;
@@ -30,8 +39,48 @@ struct File {
 }
 
 fn earlier(node: &Node) -> Vec<LastHead> {
-    let file = std::fs::read(path(node)).ok();
+    let file = fs::read(path(node)).ok();
     file.and_then(|it| checked::decode::<File>(&it).ok()).map_or_else(Vec::new, |it| it.value.heads)
+}
+
+fn confirmed_path(node: &Node) -> PathBuf {
+    node.data_dir.join("last-confirmed")
+}
+
+fn confirmed(node: &Node) -> Option<LastHead> {
+    postcard::from_bytes(&fs::read(confirmed_path(node)).ok()?).ok()
+}
+
+/// Returns a function that takes each block which this verifier confirms, and makes nobody wait.
+pub fn keep_last_confirmed(node: &Node) -> impl Fn(u64, BlockHash) + Clone + use<> {
+    let ((newest, mut changes), path) = (watch::channel(None::<LastHead>), confirmed_path(node));
+    node.net.spawn(async move {
+        while changes.changed().await.is_ok() {
+            let (path, Some(block)) = (path.clone(), *changes.borrow_and_update()) else {
+                continue;
+            };
+            let bytes = postcard::to_stdvec(&block).expect("it can be encoded");
+            if let Err(error) = write_in_place(path, bytes).await {
+                tracing::debug!(%error, "cannot keep the last confirmed block");
+            }
+        }
+    });
+    let data = node.data.clone();
+    move |number, hash| {
+        let history = Recovery { generation: data.generation(), forced_s: data.ledger_forced_s() };
+        // It says nothing of how long the verifier went on hearing Harrowgate.
+        let block = LastHead { history, number, hash, time_ms: 0 };
+        newest.send_if_modified(|last| {
+            let is_later = last.is_none_or(|it| it.history != history || it.number <= number);
+            is_later && last.replace(block) != Some(block)
+        });
+    }
+}
+
+/// A rename would reach the disk each time. A reader ignores what is left over.
+pub(super) async fn write_in_place(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
+    let open = || fs::File::options().write(true).create(true).truncate(false).open(path);
+    blocking(move || open()?.write_all(&bytes)).await
 }
 
 pub(super) fn of(signed: &SignedUpdate) -> Option<LastHead> {
@@ -60,7 +109,9 @@ pub(super) fn serve(node: &Node, newest: fn(&Node) -> Option<LastHead>) {
     node.net.handle(move |_, GetLastHeads| {
         let node = own.clone();
         // A head is written to the other file before it is replaced, so this order misses none.
-        let read = move || Vec::from_iter(newest(&node).into_iter().chain(earlier(&node)));
+        let read = move || {
+            Vec::from_iter(newest(&node).into_iter().chain(earlier(&node)).chain(confirmed(&node)))
+        };
         async move { Ok(blocking(read).await) }
     });
 }

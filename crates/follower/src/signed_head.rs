@@ -8,14 +8,10 @@
 //! The node's status gives the same head as [`LastHeard`], so that `kestrel bootstrap` can tell when
 //! the chain got further than the archive from which it was restored.
 
-use std::{
-    fs::File,
-    io::{self, Write},
-    path::PathBuf,
-};
+use std::{io, path::PathBuf};
 
 use alloy_primitives::B256;
-use kestrel_net::{VerifiedUpdate, blocking};
+use kestrel_net::VerifiedUpdate;
 use kestrel_node::{Health, Node};
 use kestrel_protocol::{
     Role,
@@ -137,11 +133,9 @@ async fn keep(
     }
 }
 
-/// It writes in place, since a rename would reach the disk each time. A reader ignores what is left over.
 async fn write(node: &Node, head: &ShowSignedHead) -> io::Result<()> {
-    let (path, bytes) = (path(node), postcard::to_stdvec(head).expect("it can be encoded"));
-    let open = || File::options().write(true).create(true).truncate(false).open(path);
-    blocking(move || open()?.write_all(&bytes)).await
+    let bytes = postcard::to_stdvec(head).expect("it can be encoded");
+    last_heads::write_in_place(path(node), bytes).await
 }
 
 /// Those that are `known` stay as they are, since a replica that has restarted may prove less.

@@ -99,7 +99,11 @@ pub enum Gap {
     #[error("no record shows what the blocks that were in flight after block {after} refused")]
     InFlight { after: u64 },
     #[error("no surviving follower saw the lost history end, so it may have had more blocks")]
-    NoWitness { is_restore: bool },
+    NoWitness {
+        /// The review follows a restore, and only the last history lacks a witness. So what the operator
+        /// told that restore can stand in for one.
+        is_of_this_restore: bool,
+    },
     #[error("{archive}, and {} cannot show how the lost history ended", .nodes.join(", "))]
     NoSource { archive: String, nodes: Vec<String> },
     #[error(

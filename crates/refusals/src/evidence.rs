@@ -20,12 +20,18 @@ use kestrel_protocol::{
 
 use crate::{Entry, Sealed, archived::Object};
 
+/// How far a block's timestamp can be ahead of the time at which it opens.
+const MOST_AHEAD_S: u64 = 2;
+
 /// The chain that is under review.
 pub trait Restored {
     fn head(&self) -> BlockLink;
 
     /// Whether it has committed this block.
     fn has(&self, number: u64, hash: BlockHash) -> bool;
+
+    /// Whether it is another history than the present one, and its wallets were this chain's.
+    fn has_lost(&self, history: Recovery) -> bool;
 
     /// Whether a history that ran until this time is none of this review's business.
     fn ignores(&self, history: Recovery, last_ms: u64) -> bool;
@@ -69,6 +75,8 @@ struct History {
     heads: BTreeSet<(u64, BlockHash)>,
     /// The furthest that a block with an entry reaches.
     sealed_to: Position,
+    /// The latest timestamp of such a block.
+    sealed_s: u64,
     /// Where the last block starts that is known to have opened. Its parent may have committed.
     opened_at: Position,
     last_ms: u64,
@@ -113,6 +121,7 @@ impl Evidence {
         let history = self.history(history, block.timestamp_s.saturating_mul(1000));
         history.sealed.insert((epoch, block.number, block.hash));
         history.sealed_to = history.sealed_to.max(block.end);
+        history.sealed_s = history.sealed_s.max(block.timestamp_s);
         let is_stored = self.stored.remove(&(block.number, block.hash));
         if is_stored || self.blocks.get(&block.hash).is_none_or(|it| refusals.rank() < it.1.rank())
         {
@@ -131,9 +140,24 @@ impl Evidence {
         self.blocks.remove(&block);
     }
 
-    /// The latest time at which a history that `counts` is known to have run.
-    pub fn last_ms(&self, counts: impl Fn(Recovery) -> bool) -> Option<u64> {
-        self.histories.iter().filter(|(id, _)| counts(**id)).map(|(_, it)| it.last_ms).max()
+    /// The lost histories whose end no review has judged, the oldest first, each with the last time at
+    /// which it is known to have run. `chain` was cut from the history `own`.
+    pub fn open_ends(&self, chain: &impl Restored, own: Recovery) -> Vec<(Recovery, u64)> {
+        let mut ends = BTreeMap::from([(own, chain.head().timestamp_s * 1000)]);
+        let mut reopened_s = 0;
+        for (id, history) in &self.histories {
+            if chain.has_lost(*id) && !chain.ignores(*id, history.last_ms) {
+                let last_ms = ends.entry(*id).or_default();
+                *last_ms = history.last_ms.max(*last_ms);
+                if history.sealed_s > id.forced_s.saturating_add(MOST_AHEAD_S) {
+                    reopened_s = reopened_s.max(id.forced_s);
+                }
+            }
+        }
+        // A history that made blocks of its own had passed its review of the earlier ones.
+        let mut ends = Vec::from_iter(ends.into_iter().filter(|(id, _)| id.forced_s >= reopened_s));
+        ends.sort_by_key(|(id, _)| id.forced_s);
+        ends
     }
 
     pub fn undone(&self, chain: &impl Restored) -> Undone<'_> {

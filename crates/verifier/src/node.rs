@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::FutureExt;
 use kestrel_chain::{Chain, ChainOptions, Event, ExecutorKind, Mode};
 use kestrel_follower::{
     Chase, Follower, Options, follow_log_recoveries, longest_gather, on_own_thread,
@@ -109,7 +108,18 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let has_key = crate::keys::follow(&node, participant, ring, shared.clone());
     let (told, asked) = (shared.clone(), shared.clone());
     node.net.spawn(follow_log_recoveries(node.clone(), move |unix_s| told.note_log_forced(unix_s)));
-    node.net.handle(move |_, call| asked.clone().confirm(call).map(Ok));
+    let note_confirmed = kestrel_follower::keep_last_confirmed(&node);
+    node.net.handle(move |_, call: Confirm| {
+        let (shared, note_confirmed, block) = (asked.clone(), note_confirmed.clone(), call.block);
+        async move {
+            let answer = shared.clone().confirm(call).await;
+            if let Some(number) = shared.verifier.read().number_of(block).filter(|_| answer.is_ok())
+            {
+                note_confirmed(number, block);
+            }
+            Ok(answer)
+        }
+    });
 
     let watcher = Watcher::new(&node, &shared, new_standby(&node, node.timing()));
     metrics::gauge!("kestrel_verifier_standby").set(1);

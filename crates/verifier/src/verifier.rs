@@ -117,6 +117,11 @@ impl Verifier {
         self.key = key;
     }
 
+    /// The number of a block that it has a verdict on.
+    pub(crate) fn number_of(&self, block: BlockHash) -> Option<u64> {
+        self.own.iter().chain(self.twins.values()).find(|it| it.block == block).map(|it| it.number)
+    }
+
     pub fn confirm(&self, call: &Confirm) -> Result<Confirmation, Unconfirmed> {
         let mut verdicts = self.own.iter().chain(self.twins.values().filter(|it| self.stands(it)));
         let Verdict { block, parent, chain_id, prover_key, confirmation, .. } =

@@ -57,11 +57,17 @@ async fn restore_with(net: &Devnet, name: &str, flags: &[&str]) -> Ran {
 
 /// A restore that is refused must leave no trace.
 async fn restore_with_only(net: &Devnet, name: &str, flags: &[&str]) -> Ran {
-    let (node, archived) = (net.node(name), objects(net, ""));
+    // An rpc node that is still running may be uploading what an outage made it miss.
+    let of_groups = || {
+        let mut all = objects(net, "");
+        all.retain(|it| !it.to_string_lossy().contains("/history/refusals/"));
+        all
+    };
+    let (node, archived) = (net.node(name), of_groups());
     let (config, existed) = (node.config.to_str().unwrap(), node.data_dir.exists());
     let ran = net.run(&[&["restore", "--from-archive", "--config", config], flags].concat()).await;
     assert!(ran.code == Some(0) || node.data_dir.exists() == existed, "{ran:?}");
-    assert_eq!(objects(net, ""), archived);
+    assert_eq!(of_groups(), archived);
     ran
 }
 

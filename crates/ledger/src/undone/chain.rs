@@ -13,8 +13,8 @@ pub(super) struct Chain {
     replica: Replica<Ledger>,
     review: Recovery,
     head: BlockLink,
-    /// The number of the recovery after which the head was built.
-    head_forced_s: u64,
+    /// The history in which the head was built.
+    pub head_history: Recovery,
     /// The end of the last review.
     reopened_ms: u64,
     /// Whether the review follows a restore, and not a forced recovery.
@@ -36,19 +36,16 @@ impl Chain {
             Self {
                 review,
                 head: BlockLink { number, hash, parent, timestamp_s, end },
-                head_forced_s: recoveries.ledger_forced_s,
+                head_history: Recovery {
+                    generation: recoveries.generation,
+                    forced_s: recoveries.ledger_forced_s,
+                },
                 reopened_ms: reopened.map_or(0, |it| it.time_ms),
                 is_restore: jump.is_some_and(|((_, forced_s), _)| forced_s == 0),
                 replica,
             }
         })
         .await
-    }
-
-    /// Whether it is another history than the present one, and its wallets were this chain's.
-    pub fn has_lost(&self, history: Recovery) -> bool {
-        let is_drill = |it: Recovery| it.generation == Node::DRILL_GENERATION;
-        history != self.review && (is_drill(self.review) || !is_drill(history))
     }
 }
 
@@ -64,9 +61,15 @@ impl Restored for Chain {
         number == 0 || (number <= self.head.number && is_committed() == Some(hash))
     }
 
+    fn has_lost(&self, history: Recovery) -> bool {
+        let is_drill = |it: Recovery| it.generation == Node::DRILL_GENERATION;
+        history != self.review && (is_drill(self.review) || !is_drill(history))
+    }
+
     /// A review that still stands has dealt with a history that had ended before it did.
     fn ignores(&self, history: Recovery, last_ms: u64) -> bool {
-        let was_reviewed = history.forced_s < self.head_forced_s && last_ms < self.reopened_ms;
+        let was_reviewed =
+            history.forced_s < self.head_history.forced_s && last_ms < self.reopened_ms;
         was_reviewed || (history != self.review && !self.has_lost(history))
     }
 }

@@ -21,7 +21,6 @@ use kestrel_refusals::{
     Evidence, Refusals, Restored,
     archived::{self, Object},
 };
-use kestrel_retention::RESTORE_LOSS;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -99,7 +98,7 @@ impl<'a> Search<'a> {
         replica.barrier().await?;
         let chain = Chain::read(replica, self.review).await;
         let ((), archived) = tokio::join!(
-            self.survivors.read(net, &chain, &self.evidence),
+            self.survivors.read(net, &self.evidence),
             read_archive(archive.as_ref(), &chain, &self.evidence)
         );
         let end = self.doubt_about_the_end(&chain, archived.err());
@@ -129,17 +128,20 @@ impl<'a> Search<'a> {
 
     /// A missing block shows only through a later one, so somebody has to know which was the last.
     fn doubt_about_the_end(&self, chain: &Chain, unread: Option<anyhow::Error>) -> Option<Gap> {
-        let lost_ms = self.evidence.lock().last_ms(|history| chain.has_lost(history));
-        let end_ms = lost_ms.unwrap_or(0).max(chain.head().timestamp_s * 1000);
-        let since_ms = end_ms.saturating_sub(RESTORE_LOSS.as_millis() as u64);
-        let witnesses = self.survivors.witnesses(since_ms);
-        let Some(problem) = unread else {
-            return witnesses.is_empty().then_some(Gap::NoWitness { is_restore: chain.is_restore });
-        };
+        let ends = self.evidence.lock().open_ends(chain, chain.head_history);
+        let witnesses = Vec::from_iter(ends.into_iter().map(|end| self.survivors.witnesses(end)));
+        let (oldest, (_, earlier)) = (witnesses.first()?, witnesses.split_last()?);
+        // An rpc node that has kept its disk since the first of them has all that it has shown.
         let topology = self.sources.net.topology();
         let mut nodes = Vec::from_iter(topology.of_role(Role::Rpc).map(|it| it.name.clone()));
-        nodes.retain(|name| !witnesses.contains(&&**name));
-        (!nodes.is_empty()).then(|| Gap::NoSource { archive: format!("{problem:#}"), nodes })
+        nodes.retain(|name| !oldest.contains(&&**name));
+        match unread {
+            _ if nodes.is_empty() => None,
+            Some(problem) => Some(Gap::NoSource { archive: format!("{problem:#}"), nodes }),
+            None => witnesses.iter().any(Vec::is_empty).then(|| Gap::NoWitness {
+                is_of_this_restore: chain.is_restore && !earlier.iter().any(Vec::is_empty),
+            }),
+        }
     }
 
     async fn news(&self) -> News {

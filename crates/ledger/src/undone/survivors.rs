@@ -6,13 +6,13 @@ use futures::future::join_all;
 use kestrel_net::{CallError, Net, blocking};
 use kestrel_protocol::{
     Role, TxHash,
-    undone::{GetLastHeads, LastHead, ReadJournal, ReadStoredRefusals},
+    ledger::Recovery,
+    undone::{GetLastHeads, JournalFile, LastHead, ReadJournal, ReadStoredRefusals},
 };
 use kestrel_refusals::{Evidence, journal};
+use kestrel_retention::RESTORE_LOSS;
 use parking_lot::Mutex;
 use tokio::time::sleep;
-
-use super::chain::Chain;
 
 /// A follower that is this slow to answer at all is left for the next search.
 const FIRST_CALL_LIMIT: Duration = Duration::from_secs(2);
@@ -25,32 +25,34 @@ const MOST_HEADS: usize = 32;
 #[derive(Default)]
 pub(super) struct Survivors(BTreeMap<String, Survivor>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Survivor {
-    /// The last time at which it is known to have followed a lost history.
-    followed_ms: Option<u64>,
+    /// The last time at which it is known to have followed each history.
+    followed_ms: BTreeMap<Recovery, u64>,
     /// The file of its journal that was read last, and may have grown since.
     file: u64,
     has_answered: bool,
 }
 
 impl Survivors {
-    pub async fn read(&mut self, net: &Net, chain: &Chain, evidence: &Arc<Mutex<Evidence>>) {
+    pub async fn read(&mut self, net: &Net, evidence: &Arc<Mutex<Evidence>>) {
         let topology = net.topology();
         let followers = topology.nodes.iter().filter(|it| Role::FOLLOWERS.contains(&it.role));
         let reads = followers.map(async |node| {
-            let mut survivor = self.0.get(&node.name).copied().unwrap_or_default();
-            let read = survivor.read(net, &node.name, node.role, chain, evidence).await;
-            survivor.has_answered = read.is_ok();
-            (node.name.clone(), survivor)
+            let known = self.0.get(&node.name).cloned().unwrap_or_default();
+            // A node is a witness only once all that it has was read.
+            let read = known.clone().read(net, &node.name, node.role, evidence).await;
+            (node.name.clone(), read.unwrap_or(Survivor { has_answered: false, ..known }))
         });
         let read = join_all(Vec::from_iter(reads)).await;
         self.0.extend(read);
     }
 
-    /// The names of those that followed a lost history at this time or later.
-    pub fn witnesses(&self, since_ms: u64) -> Vec<&str> {
-        let witnesses = self.0.iter().filter(|(_, it)| it.followed_ms >= Some(since_ms));
+    /// The names of those that followed a history to about the last time at which it is known to have run.
+    pub fn witnesses(&self, (history, last_ms): (Recovery, u64)) -> Vec<&str> {
+        let since_ms = last_ms.saturating_sub(RESTORE_LOSS.as_millis() as u64);
+        let witnesses =
+            self.0.iter().filter(|(_, it)| it.followed_ms.get(&history) >= Some(&since_ms));
         witnesses.map(|(name, _)| &**name).collect()
     }
 
@@ -87,42 +89,44 @@ impl Survivors {
 
 impl Survivor {
     async fn read(
-        &mut self,
+        mut self,
         net: &Net,
         name: &str,
         role: Role,
-        chain: &Chain,
         evidence: &Arc<Mutex<Evidence>>,
-    ) -> Result<(), CallError> {
-        let (node, mut followed_ms, mut last_file) = (net.peer(name), self.followed_ms, self.file);
+    ) -> Result<Self, CallError> {
+        let node = net.peer(name);
         let heads = node.call(&GetLastHeads, FIRST_CALL_LIMIT).await?;
         for LastHead { history, number, hash, time_ms } in heads.into_iter().take(MOST_HEADS) {
             evidence.lock().add_head(history, number, hash, time_ms);
-            followed_ms = followed_ms.max(chain.has_lost(history).then_some(time_ms));
+            self.note(history, time_ms);
         }
         let (mut next, mut room) =
-            ((role == Role::Rpc).then_some(last_file), 2 * journal::MOST_BYTES);
+            ((role == Role::Rpc).then_some(self.file), 2 * journal::MOST_BYTES);
         while let Some(least_id) = next
             && let Some(file) = node.call(&ReadJournal(least_id), CALL_LIMIT).await?
         {
             let bytes = journal::LEAST_FILE_BYTES.max(file.bytes.len() as u64);
             let endless = || CallError::Invalid("the journal is longer than any can be".into());
             room = room.checked_sub(bytes).ok_or_else(endless)?;
-            (last_file, next) = (file.id, file.id.checked_add(1));
-            let (evidence, chain) = (evidence.clone(), chain.clone());
-            // A power cut takes the heads, which are never synced, but not the journal.
-            let add = move || {
-                let mut last_s = None;
-                for entry in journal::entries(&file) {
-                    let is_lost = chain.has_lost(entry.sealed.history);
-                    last_s = last_s.max(is_lost.then_some(entry.sealed.block.timestamp_s));
-                    evidence.lock().add_entry(entry);
-                }
-                last_s.map(|seconds| seconds.saturating_mul(1000))
-            };
-            followed_ms = followed_ms.max(blocking(add).await);
+            (self.file, next) = (file.id, file.id.checked_add(1));
+            let evidence = evidence.clone();
+            self = blocking(move || self.add(&file, &evidence)).await;
         }
-        (self.followed_ms, self.file) = (followed_ms, last_file);
-        Ok(())
+        Ok(Self { has_answered: true, ..self })
+    }
+
+    fn add(mut self, file: &JournalFile, evidence: &Mutex<Evidence>) -> Self {
+        for entry in journal::entries(file) {
+            // A power cut takes the newest head, which is never synced, but not the journal.
+            self.note(entry.sealed.history, entry.sealed.block.timestamp_s.saturating_mul(1000));
+            evidence.lock().add_entry(entry);
+        }
+        self
+    }
+
+    fn note(&mut self, history: Recovery, time_ms: u64) {
+        let known_ms = self.followed_ms.entry(history).or_default();
+        *known_ms = time_ms.max(*known_ms);
     }
 }

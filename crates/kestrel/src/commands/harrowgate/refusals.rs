@@ -39,7 +39,7 @@ pub async fn check(net: &Net, review: Recovery, accepts_loss: bool) -> anyhow::R
                 break vec![format!("Harrowgate's leader cannot search for them ({error})")];
             }
         };
-        let unwitnessed = Gap::NoWitness { is_restore: true };
+        let unwitnessed = Gap::NoWitness { is_of_this_restore: true };
         if gaps.contains(&unwitnessed) && is_end_vouched_for(net).await {
             gaps.retain(|gap| *gap != unwitnessed);
             eprintln!(

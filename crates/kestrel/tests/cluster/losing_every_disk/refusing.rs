@@ -292,6 +292,25 @@ async fn a_verifier_shows_blocks_that_the_archive_and_the_rpc_nodes_have_both_lo
     chain.reopens_only_with_consent("no record shows what blocks").await;
 }
 
+#[tokio::test]
+async fn a_verifier_shows_a_block_that_it_confirmed_although_it_never_heard_of_the_commit() {
+    let mut chain = Chain::start(&[]).await;
+    until_archived(&chain.net).await;
+    let heard = chain.net.node("verifier-1").data_dir.join("signed-head");
+    let before_the_outage = fs::read(&heard).unwrap();
+    chain.move_archive("archive", "away");
+    chain.refuse().await;
+    chain.net.stop().await;
+    fs::write(heard, before_the_outage).unwrap();
+    chain.move_archive("away", "archive");
+    for name in [RPC, "builder-1"].iter().chain(&REPLICAS) {
+        fs::remove_dir_all(&chain.net.node(name).data_dir).unwrap();
+    }
+    restore_backup(&chain.net).await;
+    chain.net.resume(&[]).await;
+    chain.reopens_only_with_consent("no record shows what blocks").await;
+}
+
 /// No system can tell that refusal from a new transaction. The operator is told, and has to consent.
 #[tokio::test]
 async fn with_no_record_and_no_witness_of_the_last_blocks_reopening_needs_consent() {
@@ -302,6 +321,9 @@ async fn with_no_record_and_no_witness_of_the_last_blocks_reopening_needs_consen
     chain.move_archive("away", "archive");
     restore_backup(&chain.net).await;
     chain.net.resume(&[]).await;
+    chain.reopen(&[]).await.failed_naming(&["no surviving follower saw"]);
+    // Followers that have seen only that review are no witnesses of what came before it.
+    chain.restore_without(&[]).await;
     chain.reopens_only_with_consent("no surviving follower saw").await;
 }
 
