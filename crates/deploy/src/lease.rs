@@ -111,7 +111,7 @@ impl Takeover<'_> {
     }
 
     /// Records the flags in the archive, where the new histories find them, and says what follows.
-    pub async fn record(&self) -> anyhow::Result<()> {
+    pub async fn record(&self) {
         let old_hosts_off = self.flags.old_hosts_off;
         if matches!(self.inquiry.archived, Archived::NoArchive) {
             if !old_hosts_off {
@@ -120,17 +120,24 @@ impl Takeover<'_> {
                      a second chain. Power them off."
                 );
             }
-            return Ok(());
+            return;
         }
         if self.has_no_store() {
             eprintln!(
                 "warning: a group serves only under a lease from the archive. Until that is back, \
                  `kestrel replica confirm-epoch --for TIME` lets it serve, if the old hosts are off."
             );
-            return Ok(());
+            return;
         }
         for timeline in self.begins.iter().filter(|_| self.flags.are_given()) {
-            self.inquiry.confirm_history(*timeline, self.flags.words()).await?;
+            // Without them the group only waits longer, so this need not end a command that is half done.
+            if let Err(why) = self.inquiry.confirm_history(*timeline, self.flags.words()).await {
+                eprintln!(
+                    "warning: the archive has not recorded the flags for the {}: {why:#}. If it waits \
+                     for its lease, give them to `kestrel replica confirm-epoch`.",
+                    timeline.role
+                );
+            }
         }
         if let Some(wait) = self.wait().filter(|_| !old_hosts_off) {
             println!(
@@ -139,7 +146,6 @@ impl Takeover<'_> {
                 format_duration(wait)
             );
         }
-        Ok(())
     }
 }
 

@@ -171,13 +171,15 @@ impl Archived {
         surveyed.unwrap_or_else(|error| Self::Unread(error.to_string()))
     }
 
-    /// Replicas differ only while some have the wrong archive, or cannot reach it.
-    fn weight(&self) -> (u8, u64, Option<u64>) {
+    /// Replicas differ only while some have the wrong archive, cannot reach it, or know no leases.
+    fn weight(&self) -> (u8, u64, Option<u64>, usize) {
         match self {
-            Self::NoArchive => (0, 0, None),
-            Self::Empty => (1, 0, None),
-            Self::Unread(_) => (2, 0, None),
-            Self::Found(past) => (3, past.epochs.last_number(), past.last_generation()),
+            Self::NoArchive => (0, 0, None, 0),
+            Self::Empty => (1, 0, None, 0),
+            Self::Unread(_) => (2, 0, None, 0),
+            Self::Found(past) => {
+                (3, past.epochs.last_number(), past.last_generation(), past.epochs.leases.len())
+            }
         }
     }
 }
@@ -310,7 +312,7 @@ impl Inquiry {
             Route::Direct(archive) => archive.confirm(call).await,
             Route::Replica(peer) => peer.call(&call, PATIENTLY).await?,
         };
-        confirmed.context("cannot record the flags in the archive; run this command again")
+        Ok(confirmed?)
     }
 
     /// Tells the operator the epoch's number, and how to stop for good any hosts that it has not named.

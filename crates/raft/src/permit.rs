@@ -53,3 +53,17 @@ impl Permit {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_permit_covers_one_history_until_either_clock_has_passed_its_end() {
+        let (now, later) = (Moment::now(), Moment::now().after(Duration::from_secs(3600)));
+        let until = |end| Permit::Until { end, forced_s: 7 };
+        assert!(until(later).covers(7) && !until(later).covers(8));
+        assert!(!until(Moment { uptime_ms: now.uptime_ms, ..later }).covers(7));
+        assert!(!until(Moment { unix_ms: now.unix_ms - 60_000, ..later }).covers(7));
+    }
+}

@@ -191,7 +191,7 @@ impl Start<'_> {
             }
         }
         if from.is_some() {
-            takeover.record().await?;
+            takeover.record().await;
         }
         Ok(())
     }

@@ -115,7 +115,7 @@ impl Recovery {
             self.inquiry.announce(epoch);
         }
         if let Some(takeover) = self.takeover() {
-            takeover.record().await?;
+            takeover.record().await;
         }
         Ok(self.number)
     }

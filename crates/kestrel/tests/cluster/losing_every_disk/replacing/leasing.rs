@@ -16,7 +16,8 @@ use super::{
     REPLICAS, restore_beside, start_small, until_archived, until_status_says, until_superseded,
 };
 use crate::{
-    harness::{Devnet, Ran, coins, eventually},
+    following::ONE_OF_EACH,
+    harness::{Devnet, Ran, coins, eventually, pay},
     losing_every_disk::{
         choosing::{force_naming_nothing, keep_disk},
         destroy, objects, restore_backup,
@@ -255,6 +256,36 @@ async fn a_takeover_says_what_it_waits_for_and_the_operator_can_end_that() {
 }
 
 #[tokio::test]
+async fn running_replicas_that_are_forced_wait_out_the_lease_and_then_go_on_by_themselves() {
+    let mut net = Devnet::start(&[ONE_OF_EACH, LEASE].concat()).await;
+    let replicas =
+        ["ledger", "log"].map(|role| [1, 2, 3].map(|it| format!("{role}-{it}"))).concat();
+    // With no further block, none can rest on records that the surviving log lacks.
+    net.kill("builder-1").await;
+    until_archived(&net).await;
+    for name in &replicas {
+        net.kill(name).await;
+    }
+    for name in &replicas {
+        if !name.ends_with("-1") {
+            fs::remove_dir_all(&net.node(name).data_dir).unwrap();
+        }
+        net.restart(name);
+    }
+    let can_go_on = async || net.run(&["replica", "recover"]).await.stdout.find("with --force");
+    eventually("two halted groups", can_go_on).await;
+    let forced = net.run(&["replica", "recover", "--force", "--replace", "1"]).await.succeeded();
+    assert_eq!(forced.matches("serves nobody for 22s").count(), 2, "{forced}");
+    until_it_needs(&net, "log-1", "time").await;
+    net.restart("builder-1");
+    for name in &replicas {
+        net.until_ready(name).await;
+    }
+    crate::restoring::reopen(&net).await;
+    pay(&net.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
+}
+
+#[tokio::test]
 async fn a_chain_outlasts_its_lease_only_at_the_operators_word_which_a_recovery_heeds() {
     let mut net = start_on_a_mount(LEASE, &REPLICAS).await;
     until_status_says(&net, 0, "The lease lasts").await;
@@ -301,7 +332,7 @@ async fn a_replica_without_the_archive_has_the_other_group_read_it() {
 
 #[tokio::test]
 async fn replicas_that_restart_in_turn_while_the_archive_is_away_borrow_the_lease() {
-    let mut net = Devnet::start(crate::following::ONE_OF_EACH).await;
+    let mut net = Devnet::start(ONE_OF_EACH).await;
     fs::rename(net.home().join(".kestrel/archive"), net.home().join("away")).unwrap();
     for name in ["ledger-1", "ledger-2", "ledger-3"] {
         net.kill(name).await;

@@ -1,0 +1,203 @@
+//! The calls about a lease: loans between replicas, and the operator's confirmations.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, StreamExt,
+    future::{join_all, select_ok},
+    stream::FuturesUnordered,
+};
+use kestrel_archive::{Archive, LeaseLength};
+use kestrel_net::{CallError, SetupError, blocking, unix_ms};
+use kestrel_node::testing::TestCluster;
+use kestrel_protocol::{Role, call};
+use kestrel_raft::{Machine, Moment, Voters};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Keeper, TICK, retry_pause, sides};
+use crate::{
+    Lineage,
+    epochs::{
+        lease::{
+            Extension, Holder, Words,
+            holding::{Left, look},
+            report,
+            takeover::{self, Hindrance},
+        },
+        store::Store,
+    },
+};
+
+const ASK_LIMIT: Duration = Duration::from_secs(5);
+/// How long an operator's word waits for a store that does not answer.
+const STORE_WAIT: Duration = Duration::from_secs(10);
+
+/// Asks a replica of the same history what it has left, and any other to look at the archive.
+#[derive(Clone, Serialize, Deserialize)]
+struct BorrowLease {
+    holder: Holder,
+}
+call!(BorrowLease => Loan, "/retention/BorrowLease", &[Role::Log, Role::Ledger]);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Loan {
+    left: Left,
+    /// The borrower may be an old image, from before its group grew.
+    voters: Option<Voters>,
+}
+
+/// The operator's word that a replica's history is the chain.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Confirm {
+    /// To be recorded in the archive, from which the group then gets its lease.
+    InArchive {
+        words: Words,
+        /// Some hosts, perhaps these, may still be serving under an extension.
+        is_extension_out: bool,
+    },
+    /// It may serve for a time without the archive.
+    For(Extension),
+}
+call!(Confirm => Result<(), Unconfirmed>, "/retention/Confirm", &[Role::Operator]);
+
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Unconfirmed {
+    #[error("{0}")]
+    ArchiveAway(String),
+    #[error("the archive or its peers show that it has been replaced")]
+    Replaced,
+    #[error("by its clock, the extension is over already")]
+    Expired,
+    #[error(
+        "the old hosts may still serve, under their lease or an extension. If they are all powered \
+         off, give --old-hosts-off and no --for"
+    )]
+    OldHostsMayServe,
+    #[error("its group is not running")]
+    OutOfTouch,
+}
+
+/// Records the operator's word in `epochs`, for a history that need not have started.
+pub async fn confirm_in(epochs: &Archive, own: Holder, words: Words) -> Result<(), Unconfirmed> {
+    let stores = sides(epochs);
+    let lists = stores.iter().map(|(_, store)| timeout(STORE_WAIT, store.names()));
+    let answering = stores.iter().zip(join_all(lists).await).filter(|(_, listed)| listed.is_ok());
+    let answering = Vec::from_iter(answering.map(|((side, store), _)| (*side, store)));
+    takeover::confirm(answering, own, words).await.map_err(|hindrance| match hindrance {
+        Hindrance::Replaced => Unconfirmed::Replaced,
+        Hindrance::Away(_, why) => Unconfirmed::ArchiveAway(why),
+        other => Unconfirmed::ArchiveAway(report::explain(&other)),
+    })
+}
+
+/// Confirms the group of the replica `name`, which a test has started or forced without an epoch.
+#[doc(hidden)]
+pub async fn confirm_for_test(cluster: &TestCluster, name: &str) {
+    let replica = cluster.client("operator", Role::Operator).peer(name);
+    let words = Words { old_hosts_off: true, gone: None };
+    let mut call = Confirm::InArchive { words, is_extension_out: false };
+    loop {
+        match replica.call(&call, ASK_LIMIT).await {
+            Ok(Ok(())) => return,
+            Ok(Err(Unconfirmed::ArchiveAway(_))) => {
+                call = Confirm::For(Extension::new(unix_ms(), LeaseLength::LONGEST.0));
+            }
+            _ => sleep(TICK).await,
+        }
+    }
+}
+
+impl<M: Machine> Keeper<M> {
+    /// A replica that cannot read the archive, or has missed an extension, goes by those that can.
+    pub(super) async fn keep_borrowing(&self) {
+        let (net, mut held) = (&self.node.net, Instant::now());
+        loop {
+            if self.left().lease + 2 * self.interval() > self.length {
+                kestrel_net::next_tick(TICK).await;
+                held = Instant::now();
+                continue;
+            }
+            sleep(retry_pause(held).max(TICK)).await;
+            let (call, asked) = (&BorrowLease { holder: self.holder() }, Moment::now());
+            let (topology, loans) = (net.topology(), FuturesUnordered::new());
+            for node in topology.of_role(Role::Log).chain(topology.of_role(Role::Ledger)) {
+                if node.name != net.name() {
+                    let peer = net.peer(&node.name);
+                    loans.push(async move { peer.call(call, ASK_LIMIT).await });
+                }
+            }
+            // A silent replica must not hold up the next round for much of a short lease.
+            let limit = sleep(ASK_LIMIT.min(self.length / 4));
+            let mut loans = std::pin::pin!(loans.take_until(limit));
+            while let Some(loan) = loans.next().await {
+                let Ok(Loan { left, voters }) = loan else { continue };
+                voters.into_iter().for_each(|voters| self.replica.hear_of(voters));
+                self.update(|holding| holding.borrow(asked, left));
+            }
+        }
+    }
+
+    pub(super) fn serve(self: &Arc<Self>) {
+        let this = self.clone();
+        self.node.net.handle(move |_, BorrowLease { holder }| this.clone().lend(holder));
+        let this = self.clone();
+        self.node.net.handle(move |_, call: Confirm| this.clone().confirm(call));
+    }
+
+    async fn lend(self: Arc<Self>, to: Holder) -> Result<Loan, CallError> {
+        if to.timeline.role == self.node.role {
+            let was_fellow = to == self.holder();
+            let (left, voters) = (self.left(), self.replica.voters());
+            let is_fellow = was_fellow && to.ordered == Lineage::of(&self.replica);
+            return is_fellow.then_some(Loan { left, voters }).ok_or_else(no_lease);
+        }
+        let looks = self.stores.iter().map(|(_, store)| {
+            look(store, to).map(|found| {
+                let found = found.map_err(|error| CallError::Unavailable(error.to_string()))?;
+                let left = Left { lease: found.granted.ok_or_else(no_lease)?, ..Left::default() };
+                Ok(Loan { left, voters: found.voters })
+            })
+        });
+        select_ok(looks.map(FutureExt::boxed)).await.map(|(loan, _)| loan)
+    }
+
+    async fn confirm(self: Arc<Self>, call: Confirm) -> Result<Result<(), Unconfirmed>, CallError> {
+        let folder = self.node.data_dir.clone();
+        let failed = |error: SetupError| CallError::Unavailable(error.to_string());
+        Ok(match call {
+            Confirm::InArchive { .. } if !self.is_in_touch() => Err(Unconfirmed::OutOfTouch),
+            Confirm::InArchive { words, is_extension_out } => {
+                let over_ms = blocking(move || Extension::all_over_unix_ms(&folder)).await;
+                let is_its_own = over_ms.map_err(failed)? > unix_ms();
+                match is_extension_out && !is_its_own && !words.old_hosts_off {
+                    true => Err(Unconfirmed::OldHostsMayServe),
+                    false => confirm_in(&self.epochs, self.holder(), words).await,
+                }
+            }
+            Confirm::For(_) if self.is_waiting_out() => Err(Unconfirmed::OldHostsMayServe),
+            Confirm::For(extension) => {
+                // `kestrel replica recover --config` may see no other folder.
+                blocking(move || extension.record(&folder)).await.map_err(failed)?;
+                self.extend(extension)
+            }
+        })
+    }
+
+    fn is_waiting_out(&self) -> bool {
+        matches!(self.hindrance(), Some(Hindrance::Waiting(_))) && self.left().extension.is_zero()
+    }
+
+    fn extend(&self, extension: Extension) -> Result<(), Unconfirmed> {
+        let now = Moment::now();
+        if extension.left(now).extension.is_zero() {
+            return Err(Unconfirmed::Expired);
+        }
+        self.update(|holding| holding.borrow(now, extension.left(now)));
+        (!self.left().extension.is_zero()).then_some(()).ok_or(Unconfirmed::Replaced)
+    }
+}
+
+fn no_lease() -> CallError {
+    CallError::Unavailable("it knows of no lease for that history".into())
+}
