@@ -21,7 +21,7 @@ The project's own rule is that a fault may cost time and never a right answer, s
 
 **What was not kept from the sketch.** It let the review run during the wait. The review takes commands, and an exception for some commands would have been a second rule. So the two follow each other.
 
-**What the design had to add.** These came from working through the cases before the search ran. `tests/planted-bugs/epochs` removes each rule, and shows that the search then fails.
+**What the design had to add.** These came from working through the cases before the search ran.
 
 | Case | Rule |
 | --- | --- |
@@ -38,6 +38,12 @@ The project's own rule is that a fault may cost time and never a right answer, s
 It runs the real code for looks, loans and takeovers, and checks after each of 3,000 steps that no two histories of a group serve. A test keeps it honest: with leases that never end, it must fail.
 
 It found no two chains in the first design. Its one failure was a wrong check, which expected a history to serve that an epoch had named. Reading that trace showed a real fault beside it: a replica remembered a rival's claim from a store that was then lost for good, and stayed outbid until its restart.
+
+At first the search was too weak. Of eleven planted bugs it missed four, among them the removal of the clocks' margin, because random steps seldom renew at the last moment and take over at the first.
+It now also plays that race in one step, and catches the ten in `tests/planted-bugs/epochs`, each within 500 seeds. One of the four was no bug, since it shortened the holder's lease as much as the wait, and has been replaced.
+The search still misses a renewal that lists only once, so that has a test of its own.
+
+A test on real processes found one more fault. A history that was outbid, and that the operator then chose again, took up what was left of its old lease. That mattered only after a wrong `--old-hosts-off`. Such a lease now ends for good.
 
 **What it costs.**
 

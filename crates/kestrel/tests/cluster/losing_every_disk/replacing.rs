@@ -160,6 +160,9 @@ async fn restore_beside_paused(old: &Devnet) -> Devnet {
     REPLICAS.iter().for_each(|name| old.signal(name, Signal::SIGCONT));
     new.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
     until_status_says(&new, 1, "kestrel bootstrap --replace 1").await;
+    for group in ["ledger", "log"] {
+        until_status_says(old, 1, &format!("the {group} serves nobody")).await;
+    }
     new
 }
 

@@ -69,13 +69,14 @@ impl Holding {
     pub fn hear(&mut self, side: Side, began: Moment, finding: Finding) {
         self.borrow(began, Left { lease: finding.granted.unwrap_or_default(), ..Left::default() });
         self.findings[side as usize] = finding;
-    }
-
-    /// A store that is gone for good must not keep a history outbid. That has lost its lease all the same.
-    pub fn miss(&mut self, side: Side) {
+        // If the operator chooses this history again, it has to wait for the other like any newcomer.
         if self.is_outbid() {
             self.lease_end = Moment::default();
         }
+    }
+
+    /// A store that is gone for good must not keep a history outbid.
+    pub fn miss(&mut self, side: Side) {
         self.findings[side as usize].top = None;
     }
 
@@ -119,5 +120,35 @@ impl Holding {
     pub fn end(&self, now: Moment) -> Option<Moment> {
         let Left { lease, extension } = self.left(now);
         Some(lease.max(extension)).filter(|it| !it.is_zero()).map(|left| now.after(left))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_archive::testing::{Fault, Memory};
+    use kestrel_raft::Identity;
+
+    use super::*;
+    use crate::epochs::{
+        Timeline,
+        lease::book::{Kind, name},
+    };
+
+    /// A takeover may have listed the grants just before it, and this listing may have missed its claim.
+    #[tokio::test(start_paused = true)]
+    async fn a_grant_that_is_stored_during_a_look_counts_only_for_the_next() {
+        let (memory, holder) =
+            (Memory::default(), Lineage { identity: Identity::random(), forced_s: 0 });
+        let (store, [own, _]) = (memory.archive("epochs"), Timeline::both(holder));
+        let grant = name(own.role, Term { number: 1, holder }, Kind::Grant(600));
+        let mut delays = [0, 10].into_iter();
+        memory.set_faults(move |_, _| delays.next().map(|it| Fault::Slow(Duration::from_secs(it))));
+        let granting = async {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            store.store(&grant, Default::default()).await.unwrap();
+        };
+        let (found, ()) = tokio::join!(look(&store, own.into()), granting);
+        assert_eq!(found.as_ref().map(|it| (it.top.is_some(), it.granted)), Ok((true, None)));
+        assert_eq!(look(&store, own.into()).await.unwrap().granted, Some(Duration::from_secs(600)));
     }
 }

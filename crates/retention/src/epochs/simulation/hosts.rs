@@ -211,7 +211,8 @@ pub async fn borrow(world: Shared, host: usize, lender: usize) {
     }
 }
 
-pub async fn take_over(world: Shared, host: usize) {
+/// Returns how long it has yet to wait, if that is all that it lacks.
+pub async fn take_over(world: Shared, host: usize) -> Option<Duration> {
     let begin = |world: &World| {
         let Host { timeline, holding, clock, length, takeover, .. } = &world.hosts[host];
         let stores = SIDES.into_iter().filter_map(|it| Some((it, world.store_of(host, it)?)));
@@ -229,7 +230,42 @@ pub async fn take_over(world: Shared, host: usize) {
         Err(Hindrance::StoreUnclaimed) => "could not claim both stores",
         Err(Hindrance::NotNamed) => "was not named",
         Err(Hindrance::Empty(_)) => "left an empty store alone",
-        Err(Hindrance::Away(..) | Hindrance::Replaced) => return,
+        Err(Hindrance::Away(..) | Hindrance::Replaced) => return None,
     };
     world.note(outcome, (host, length));
+    if let Err(Hindrance::Waiting(left)) = advanced { Some(left) } else { None }
+}
+
+/// The closest race, which single steps seldom bring about. The old hosts renew at the last moment and
+/// then hear nothing, and the new one serves at the first.
+pub async fn race(world: Shared, host: usize) {
+    let Host { timeline, power, .. } = world.borrow().hosts[host];
+    let is_old = |it: &usize| {
+        let other = &world.borrow().hosts[*it];
+        other.timeline.role == timeline.role && other.timeline != timeline && other.serves()
+    };
+    let old = Vec::from_iter((0..world.borrow().hosts.len()).filter(is_old));
+    if power != Power::On || old.is_empty() {
+        return;
+    }
+    for &at in &old {
+        take_over(world.clone(), at).await;
+        for side in SIDES {
+            renew(world.clone(), at, side).await;
+        }
+    }
+    let Some(left) = take_over(world.clone(), host).await else { return };
+    let wait = |world: &mut World| {
+        old.iter().for_each(|at| world.upset_host(*at));
+        world.pass_time((left.as_millis() as u64).next_multiple_of(TICK_MS));
+        for &at in &old {
+            if world.hosts[at].power != Power::Off {
+                world.hosts[at].power = Power::On;
+            }
+        }
+        world.note("raced", (host, &old));
+    };
+    wait(&mut world.borrow_mut());
+    take_over(world.clone(), host).await;
+    renew(world, host, Side::First).await;
 }

@@ -1,6 +1,9 @@
 //! The same search, in which groups serve only under their leases.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    task::{Context, Waker},
+};
 
 use futures::FutureExt;
 use kestrel_protocol::Role;
@@ -45,7 +48,7 @@ impl Run {
         match self.below(1000) {
             0..80 => self.step(),
             80..130 => self.start_on(host, hosts::renew(world, host, SIDES[self.below(2)])),
-            130..165 => self.start_on(host, hosts::take_over(world, host)),
+            130..165 => self.start_on(host, hosts::take_over(world, host).map(drop)),
             165..180 => self.start_on(host, hosts::borrow(world, host, host ^ 1)),
             180..195 => world.borrow_mut().upset_host(host),
             195..235 => {
@@ -59,6 +62,10 @@ impl Run {
             }
             238 => world.borrow_mut().stop_awaiting(timeline.role, None),
             239 if self.below(10) == 0 => world.borrow_mut().lose_a_store(),
+            240..255 => {
+                let mut race = hosts::race(world, host).boxed_local();
+                while race.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {}
+            }
             _ if self.tasks.is_empty() => {}
             _ => self.advance(self.below(self.tasks.len())),
         }
@@ -139,6 +146,7 @@ fn every_seed_keeps_two_chains_from_serving_at_once() {
             "could not claim both stores",
             "was not named",
             "left an empty store alone",
+            "raced",
             "was paused",
             "was suspended",
             "extended",
