@@ -130,13 +130,19 @@ impl Takeover<'_> {
             return;
         }
         for timeline in self.begins.iter().filter(|_| self.flags.are_given()) {
-            // Without them the group only waits longer, so this need not end a command that is half done.
-            if let Err(why) = self.inquiry.confirm_history(*timeline, self.flags.words()).await {
-                eprintln!(
-                    "warning: the archive has not recorded the flags for the {}: {why:#}. If it waits \
-                     for its lease, give them to `kestrel replica confirm-epoch`.",
-                    timeline.role
-                );
+            let role = timeline.role;
+            match self.inquiry.confirm_history(*timeline, self.flags.words()).await {
+                Ok(true) => {}
+                Ok(false) => eprintln!(
+                    "warning: the {role} will serve nobody yet. If the old hosts came back, they could \
+                     renew their lease from a second store that is away, or is no longer in the config. \
+                     Bring it back, or run `kestrel replica confirm-epoch --gone-store second`."
+                ),
+                // The group then only waits longer, so this need not end a command that is half done.
+                Err(why) => eprintln!(
+                    "warning: the archive has not recorded the flags for the {role}: {why:#}. If it \
+                     waits for its lease, give them to `kestrel replica confirm-epoch`."
+                ),
             }
         }
         if let Some(wait) = self.wait().filter(|_| !old_hosts_off) {

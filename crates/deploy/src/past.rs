@@ -66,7 +66,7 @@ call!(ClaimEpoch => Result<(), ClaimError>, "/kestrel/ClaimEpoch", &[Role::Opera
 
 #[derive(Clone, Serialize, Deserialize)]
 struct ConfirmHistory(Timeline, Words);
-call!(ConfirmHistory => Result<(), Unconfirmed>, "/kestrel/ConfirmHistory", &[Role::Operator]);
+call!(ConfirmHistory => Result<bool, Unconfirmed>, "/kestrel/ConfirmHistory", &[Role::Operator]);
 
 /// Gives a restored replica the number that it will start with.
 #[derive(Clone, Serialize, Deserialize)]
@@ -139,7 +139,7 @@ impl ChainArchive {
     async fn confirm(
         &self,
         ConfirmHistory(timeline, words): ConfirmHistory,
-    ) -> Result<(), Unconfirmed> {
+    ) -> Result<bool, Unconfirmed> {
         confirm_in(&epochs::epochs_archive(&self.0).insisting(), timeline.into(), words).await
     }
 
@@ -305,8 +305,8 @@ impl Inquiry {
         self.take(Step::Confirm, epoch).await
     }
 
-    /// Records the operator's `words` about a history that has yet to start.
-    pub async fn confirm_history(&self, timeline: Timeline, words: Words) -> anyhow::Result<()> {
+    /// Records the operator's `words` about a history that has yet to start. See [`confirm_in`].
+    pub async fn confirm_history(&self, timeline: Timeline, words: Words) -> anyhow::Result<bool> {
         let call = ConfirmHistory(timeline, words);
         let confirmed = match self.route.as_ref().context("the archive cannot be opened")? {
             Route::Direct(archive) => archive.confirm(call).await,

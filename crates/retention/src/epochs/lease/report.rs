@@ -88,7 +88,8 @@ pub fn explain(hindrance: &Hindrance) -> String {
         Hindrance::Replaced => "a later epoch has replaced it, so power these hosts off".into(),
         Hindrance::StoreUnclaimed => format!(
             "the old hosts can renew their lease from either of two stores, and it can claim only \
-             one. Bring the other back, or if that is gone for good, run `{CONFIRM} --gone-store second`"
+             one. Bring the other back, or if that is gone for good, take it out of the configs and \
+             run `{CONFIRM} --gone-store second`"
         ),
         Hindrance::Waiting(left) => format!(
             "the old hosts' lease may last for {} more. Wait, or if they are all powered off, run \

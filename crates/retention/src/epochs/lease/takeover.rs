@@ -226,11 +226,12 @@ async fn choose_term<S: Store>(
 }
 
 /// Records the operator's word that `own` is the chain, which lets it claim even in an empty store.
+/// Returns false if it will still be held back by a store in which it cannot claim.
 pub async fn confirm<'a, S: Store + 'a>(
     stores: impl IntoIterator<Item = (Side, &'a S)>,
     own: Holder,
     Words { old_hosts_off, gone }: Words,
-) -> Result<(), Hindrance> {
+) -> Result<bool, Hindrance> {
     let mut stores = Stores::list(own.timeline.role, stores).await;
     stores.get(deciding(gone))?;
     if own.is_replaced(&stores.epochs().await?) {
@@ -242,5 +243,6 @@ pub async fn confirm<'a, S: Store + 'a>(
     for kind in said.chain([Kind::Confirmed]) {
         stores.put(term, kind).await;
     }
-    stores.get(deciding(gone)).map(drop)
+    stores.get(deciding(gone))?;
+    Ok(gone.is_some() || stores.cover_all_but(term))
 }

@@ -403,6 +403,23 @@ async fn either_store_renews_the_lease_so_a_takeover_claims_in_both_or_names_one
     assert_serves_nobody(&old).await;
 }
 
+#[tokio::test]
+async fn a_takeover_from_hosts_that_are_off_warns_of_a_store_that_they_could_come_back_to() {
+    let second = tempfile::tempdir().unwrap();
+    let flags = ["--second-archive", second.path().to_str().unwrap()];
+    let (mut old, new) = start_with_spare_hosts(&flags).await;
+    until_status_says(&old, 0, "The lease lasts").await;
+    old.stop().await;
+    second.close().unwrap();
+    let started = bootstrap(&new, &["--old-hosts-off"]).await;
+    assert_eq!(started.stderr.matches("--gone-store second").count(), 2, "{started:?}");
+    for name in REPLICAS {
+        until_it_needs(&new, name, "operator").await;
+    }
+    new.run(&["replica", "confirm-epoch", "--gone-store", "second"]).await.succeeded();
+    eventually("a read", async || reads(&new).await.then_some(())).await;
+}
+
 /// Release 0.5.0 leaves such an archive.
 #[tokio::test]
 async fn hosts_that_never_held_a_lease_get_one_by_themselves_and_cannot_be_waited_out() {

@@ -78,8 +78,9 @@ pub enum Unconfirmed {
     OutOfTouch,
 }
 
-/// Records the operator's word in `epochs`, for a history that need not have started.
-pub async fn confirm_in(epochs: &Archive, own: Holder, words: Words) -> Result<(), Unconfirmed> {
+/// Records the operator's word in `epochs`, for a history that need not have started. Returns false
+/// if the old hosts use a store in which it cannot claim.
+pub async fn confirm_in(epochs: &Archive, own: Holder, words: Words) -> Result<bool, Unconfirmed> {
     let stores = sides(epochs);
     let lists = stores.iter().map(|(_, store)| timeout(STORE_WAIT, store.names()));
     let answering = stores.iter().zip(join_all(lists).await).filter(|(_, listed)| listed.is_ok());
@@ -172,7 +173,7 @@ impl<M: Machine> Keeper<M> {
                 let is_its_own = over_ms.map_err(failed)? > unix_ms();
                 match is_extension_out && !is_its_own && !words.old_hosts_off {
                     true => Err(Unconfirmed::OldHostsMayServe),
-                    false => confirm_in(&self.epochs, self.holder(), words).await,
+                    false => confirm_in(&self.epochs, self.holder(), words).await.map(drop),
                 }
             }
             Confirm::For(_) if self.is_waiting_out() => Err(Unconfirmed::OldHostsMayServe),
