@@ -55,11 +55,11 @@ async fn until(serves: impl AsyncFn() -> bool) {
     }
 }
 
-async fn assert_serves_nobody(net: &Devnet) {
+async fn assert_serves_nobody(net: &Devnet, time: Duration) {
     tokio::select! {
         () = until(async || reads(net).await) => panic!("a host with no lease has answered a read"),
         () = until(async || transfers(net).await) => panic!("a host with no lease has transferred"),
-        () = sleep(RESTORE_LOSS) => {}
+        () = sleep(time) => {}
     }
 }
 
@@ -159,7 +159,8 @@ async fn replaced_hosts_that_never_paused_and_reach_no_witness_acknowledge_nothi
     use_a_mount(&mut old, &REPLICAS).await;
     unmount(&old);
     take_over(&new).await;
-    let (is_accepted, ()) = tokio::join!(accepts(&old), assert_serves_nobody(&old));
+    let (is_accepted, ()) =
+        tokio::join!(accepts(&old), assert_serves_nobody(&old, 6 * RESTORE_LOSS));
     assert!(!is_accepted, "a replaced log that rests has accepted a transaction");
     until_it_needs(&old, "log-1", "archive").await;
     until_status_says(&old, 1, "STALLED, waiting for the lease of Harrowgate").await;
@@ -173,7 +174,7 @@ async fn replaced_hosts_that_run_on_beside_an_emptied_archive_earn_no_lease_from
     use_a_mount(&mut old, &REPLICAS).await;
     mount_an_empty_folder(&old);
     take_over(&new).await;
-    assert_serves_nobody(&old).await;
+    assert_serves_nobody(&old, 6 * RESTORE_LOSS).await;
     until_status_says(&old, 1, "has no record of this chain").await;
 }
 
@@ -188,8 +189,10 @@ async fn replaced_hosts_that_never_noted_their_archive_acknowledge_nothing_once_
     new.until_ready("ledger-1").await;
     mount_an_empty_folder(&old);
     REPLICAS.iter().for_each(|name| restart_on_the_mount(&mut old, name));
-    tokio::join!(until_it_needs(&old, "ledger-1", "operator"), assert_serves_nobody(&old));
-    assert_serves_nobody(&old).await;
+    tokio::join!(
+        until_it_needs(&old, "ledger-1", "operator"),
+        assert_serves_nobody(&old, 10 * RESTORE_LOSS)
+    );
 }
 
 async fn freeze_through_a_takeover(meanwhile: fn(&Devnet)) -> (Devnet, Devnet) {
@@ -221,7 +224,7 @@ async fn hosts_that_were_replaced_while_frozen_serve_nobody_when_they_wake() {
 #[tokio::test]
 async fn replaced_hosts_that_wake_without_the_archive_serve_nobody() {
     let (old, _new) = freeze_through_a_takeover(unmount).await;
-    assert_serves_nobody(&old).await;
+    assert_serves_nobody(&old, RESTORE_LOSS).await;
     until_status_says(&old, 1, "kestrel replica confirm-epoch --for").await;
     mount(&old);
     until_superseded(&old).await;
@@ -230,7 +233,7 @@ async fn replaced_hosts_that_wake_without_the_archive_serve_nobody() {
 #[tokio::test]
 async fn replaced_hosts_that_wake_to_an_emptied_archive_acknowledge_nothing() {
     let (old, _new) = freeze_through_a_takeover(mount_an_empty_folder).await;
-    assert_serves_nobody(&old).await;
+    assert_serves_nobody(&old, 6 * RESTORE_LOSS).await;
     until_it_needs(&old, "ledger-1", "operator").await;
 }
 
@@ -351,7 +354,7 @@ async fn a_pause_that_only_the_wall_clock_shows_ends_the_lease() {
     let control = Control::beside(&net.node("ledger-1").config);
     control.add("test", &Fault::Clock { offset_ms: 3_600_000 }).unwrap();
     eventually("the leap", async || control.apply().await.ok()).await;
-    assert_serves_nobody(&net).await;
+    assert_serves_nobody(&net, RESTORE_LOSS).await;
     mount(&net);
     until_it_transfers(&net).await;
 }
@@ -374,7 +377,7 @@ async fn a_chain_that_restarts_on_an_emptied_archive_goes_on_at_the_operators_wo
     for name in REPLICAS {
         until_it_needs(&net, name, "operator").await;
     }
-    assert_serves_nobody(&net).await;
+    assert_serves_nobody(&net, RESTORE_LOSS).await;
     net.run(&["replica", "confirm-epoch"]).await.succeeded();
     until_it_transfers(&net).await;
 }
@@ -397,10 +400,13 @@ async fn either_store_renews_the_lease_so_a_takeover_claims_in_both_or_names_one
     for name in REPLICAS {
         until_it_needs(&new, name, "operator").await;
     }
-    tokio::join!(until_status_says(&new, 1, "--gone-store second"), assert_serves_nobody(&new));
+    tokio::join!(
+        until_status_says(&new, 1, "--gone-store second"),
+        assert_serves_nobody(&new, RESTORE_LOSS)
+    );
     new.run(&["replica", "confirm-epoch", "--gone-store", "second"]).await.succeeded();
     new.until_ready("ledger-1").await;
-    assert_serves_nobody(&old).await;
+    assert_serves_nobody(&old, RESTORE_LOSS).await;
 }
 
 #[tokio::test]
@@ -464,7 +470,10 @@ async fn hosts_that_wake_after_a_recovery_without_the_archive_acknowledge_nothin
         eventually("its claim", claim).await;
     };
     let net = wake_after_a_recovery(serve_and_claim).await;
-    tokio::join!(until_it_needs(&net, "ledger-1", "operator"), assert_serves_nobody(&net));
+    tokio::join!(
+        until_it_needs(&net, "ledger-1", "operator"),
+        assert_serves_nobody(&net, RESTORE_LOSS)
+    );
     // The recovery may have been a trial on a copied disk.
     net.run(&["replica", "confirm-epoch", "--old-hosts-off"]).await.succeeded();
     until_it_transfers(&net).await;
@@ -476,10 +485,16 @@ async fn a_recovery_that_has_named_nobody_serves_nobody_with_or_without_the_arch
     let wait = async |net: &mut Devnet| {
         move_archive(net, "archive", "away");
         net.restart("ledger-1");
-        tokio::join!(until_it_needs(net, "ledger-1", "archive"), assert_serves_nobody(net));
+        tokio::join!(
+            until_it_needs(net, "ledger-1", "archive"),
+            assert_serves_nobody(net, RESTORE_LOSS)
+        );
         move_archive(net, "away", "archive");
         eventually("its epoch", async || objects(net, "/epochs/2.mark").pop()).await;
-        tokio::join!(until_it_needs(net, "ledger-1", "operator"), assert_serves_nobody(net));
+        tokio::join!(
+            until_it_needs(net, "ledger-1", "operator"),
+            assert_serves_nobody(net, RESTORE_LOSS)
+        );
     };
     wake_after_a_recovery(wait).await.until_ready("ledger-1").await;
 }
