@@ -39,7 +39,10 @@ pub fn publish(node: &Node, left: Left, hindrance: Option<&Hindrance>, logged: &
     let state = || match (time.is_zero(), left.extension > left.lease) {
         (true, _) => "serves nobody, since it has no lease".into(),
         (_, true) => format!("serves for {} more under an operator's extension", shown(time)),
-        _ => format!("has missed a renewal, and stops in {} unless it gets one", shown(time)),
+        _ => format!(
+            "has missed a renewal, and stops in {} unless some store gives one",
+            shown(time)
+        ),
     };
     let problem = hindrance.map(|it| format!("the {role} {}: {}", state(), explain(it)));
     let now = hindrance.map(|it| (discriminant(it), time.is_zero()));
