@@ -34,10 +34,18 @@ This replaces the rule that the archive clears an officer's token, and the wait 
 **A chain that is restored at version 5** can activate version 6 during the review, which puts every party in doubt and reads the archive again. Otherwise `reopen` waits for every party, and for each lost edit to be redone.
 
 **Edits are carried over too,** so that a bank that rejoins carelessly loses less. Tables alone cannot tell a reduction from a draw. Capping each allocation at what the lost history had left would have refused every lost withdrawal that a wallet sends again.
-Commands alone would count refused and repeated ones. So the commands say what was asked, and the replayed tables bound it. It is exact unless a refused reduction and a lost draw meet on one allocation, and then the draw's amount goes back to the owner too.
+Commands alone would count refused and repeated ones. So the commands say what was asked, and the replayed tables bound it. The replay also drops each refused reduction whose result it has on disk. Only an older one can still take back what a lost leg drew.
 A removal of a confirmer counts only if the replay shows its approval, since one officer can ask for it, and it takes a check away.
 
 **An answer no longer hides a late upload.** After 3 s it is `not_archived`. It has the code of `unavailable`, because a program that took it for a refusal would throw its new token away.
+
+## What a tester found in the first version
+
+A model that tested it on real processes found three faults.
+
+- Release 0.5.0's `reopen` opened upgraded replicas at version 5, and a replaced token then moved 1,000 coins. We had put the check in the command, because only that can tell an old devnet. Harrowgate now checks, and refuses the old call.
+- With old entries removed as the manual allowed, no edit was carried over, and nothing said so. The search took the first piece that was left for the beginning. It now compares that with the history's first time, falls back on the tables, and makes `reopen` refuse.
+- A refused reduction of 5,000 took back a lost draw of 300, and a second recovery within one review reduced by 100 twice.
 
 ## The cost
 

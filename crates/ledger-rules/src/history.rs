@@ -137,6 +137,11 @@ impl Key<'_> {
         in_segments.or_else(|| self.in_old_table(tables))
     }
 
+    /// Whether it can be read without the archive.
+    pub fn is_on_disk(self, tables: &dyn ReadTables) -> bool {
+        self.row(tables).and_then(|at| holding(tables, at)).is_some_and(|it| !it.is_dropped)
+    }
+
     /// The row that the index gives. A view may show an entry of the index that is newer than its rows.
     pub fn read_row(self, tables: &dyn ReadTables) -> Option<Bytes> {
         let position = self.row(tables)?;

@@ -35,6 +35,12 @@ impl Write {
         Some(if action == self.action { outcome } else { Err(CommandError::CommandIdReused) })
     }
 
+    /// Whether these tables show, without the archive, that it was refused.
+    pub fn was_refused(&self, tables: &dyn ReadTables) -> bool {
+        Key(Subject::Command, &self.key()).is_on_disk(tables)
+            && self.first_outcome(tables).is_some_and(|outcome| outcome.is_err())
+    }
+
     /// What the party asked for under this command ID, and the answer.
     pub fn on_record(party: Party, id: &str, tables: &dyn ReadTables) -> Option<(Action, Outcome)> {
         Key(Subject::Command, &party.key(id.as_bytes())).read(tables).map(|row| decode(&row))

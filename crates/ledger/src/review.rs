@@ -7,9 +7,9 @@ use kestrel_net::{CallError, Caller};
 use kestrel_node::Node;
 use kestrel_protocol::Fork;
 use kestrel_protocol::ledger::{
-    Absentees, GetAbsentees, ReclaimToken, Recovery, Reopen, SkipLostHistory,
+    EndReview, GetAbsentees, ReclaimToken, Recovery, Reopen, SkipLostHistory,
 };
-use kestrel_raft::Replica;
+use kestrel_raft::{ReadTables, Replica};
 
 use crate::{
     backup::await_upload,
@@ -24,8 +24,13 @@ pub fn serve(
 ) {
     let (has_archive, uploads) = (archive.is_some(), archive.is_some() && !node.is_drill());
     let this = replica.clone();
-    net.handle(move |_: Caller, Reopen(recovery)| {
-        reopen(this.clone(), keys.clone(), recovery, has_archive)
+    net.handle(move |_: Caller, call: EndReview| {
+        reopen(this.clone(), keys.clone(), call, has_archive)
+    });
+    net.handle(|_: Caller, _: Reopen| async {
+        let problem =
+            "this command is older than Harrowgate, and cannot review it; use the newer one";
+        Err::<(), _>(CallError::Invalid(problem.into()))
     });
     let (this, own_net) = (replica.clone(), net.clone());
     net.handle(move |_: Caller, ReclaimToken(hash)| {
@@ -48,10 +53,13 @@ pub fn serve(
 async fn reopen(
     replica: Replica<Ledger>,
     keys: Arc<ServiceKeys>,
-    reviewed: Recovery,
+    EndReview { review: reviewed, is_devnet }: EndReview,
     has_archive: bool,
 ) -> Result<(), CallError> {
     replica.barrier().await?;
+    if let Some(problem) = replica.read(|it, tables| problem_of_version(it, is_devnet, tables)) {
+        return Err(CallError::Invalid(problem));
+    }
     if has_archive && replica.read(|it, tables| it.awaits_carry_over(tables)) == Some(reviewed) {
         let advice = match replica.read(|ledger, _| ledger.has(Fork::Rejoining)) {
             true => "Run this again later",
@@ -75,13 +83,26 @@ async fn reopen(
     Ok(replica.submit(Command::ReopenAfter(reviewed).into()).await.map(drop)?)
 }
 
-async fn absentees(replica: Replica<Ledger>) -> Result<Absentees, CallError> {
+/// Why a protocol version that cannot hold a party back must not reopen.
+fn problem_of_version(ledger: &Ledger, is_devnet: bool, tables: &dyn ReadTables) -> Option<String> {
+    if ledger.awaits_activation() {
+        return Some(
+            "Harrowgate is below protocol version 5; run `kestrel operator activate`".into(),
+        );
+    }
+    let awaited = ledger.awaited_parties(tables);
+    let example = ledger.registry().name(*awaited.last().filter(|_| !is_devnet)?);
+    Some(format!(
+        "the recovery may have revived any token, and these parties have no new one: {}, such as \
+         {example}. Run `kestrel operator activate`, since protocol version 6 can reopen without \
+         them. Or else have both officers and every bank replace their tokens",
+        awaited.len()
+    ))
+}
+
+async fn absentees(replica: Replica<Ledger>) -> Result<Option<String>, CallError> {
     replica.barrier().await?;
-    Ok(replica.read(|ledger, tables| {
-        let name = |party| ledger.registry().name(party).to_owned();
-        let awaited = ledger.awaited_parties(tables).into_iter().map(name).collect();
-        Absentees { awaited, note: ledger.rejoining_note() }
-    }))
+    Ok(replica.read(|ledger, _| ledger.rejoining_note()))
 }
 
 async fn skip_lost_history(replica: Replica<Ledger>, after: Recovery) -> Result<(), CallError> {

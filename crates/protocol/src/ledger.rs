@@ -95,23 +95,25 @@ pub struct GetReview;
 call!(GetReview => Option<(Recovery, u64)>, "/ledger/GetReview", Role::FOLLOWERS);
 
 /// Ends the review that follows this recovery, and no other. It takes the operator's certificate,
-/// because the operator's token is one of those that the recovery may have brought back.
+/// because the operator's token is one of those that the recovery may have brought back. Its caller
+/// has had [the refusals searched for](crate::undone::SearchRefusals), and accepts any gap.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndReview {
+    pub review: Recovery,
+    /// Its operator has every party's token anyway. Before release 0.4.0, genesis did not say so.
+    pub is_devnet: bool,
+}
+call!(EndReview => (), "/ledger/EndReview", &[Role::Operator]);
+
+/// Release 0.5.0's [`EndReview`], which promises nothing, and so is refused. Drop it after 0.6.0.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reopen(pub Recovery);
 call!(Reopen => (), "/ledger/Reopen", &[Role::Operator]);
 
-/// Reads who has yet to do its part of the last review.
+/// Reads what the operator should know of the parties that have yet to rejoin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetAbsentees;
-call!(GetAbsentees => Absentees, "/ledger/GetAbsentees", &[Role::Operator]);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Absentees {
-    /// The parties that the review must wait for, since this protocol version cannot hold them back.
-    pub awaited: Vec<String>,
-    /// What the operator should know of those that it can.
-    pub note: Option<String>,
-}
+call!(GetAbsentees => Option<String>, "/ledger/GetAbsentees", &[Role::Operator]);
 
 /// Lets this review end although the archive has not been searched for what was lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use kestrel_net::files;
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{
     Genesis, Role, SecretKey, VERSION,
-    ledger::{GetReview, Reopen},
+    ledger::{EndReview, GetReview, Reopen},
 };
 use tokio::process::Child;
 
@@ -407,7 +407,7 @@ async fn allocate(hosts: &Hosts) -> String {
 #[tokio::test]
 async fn what_banks_took_back_stays_so_and_what_wallets_drew_can_be_drawn_again() {
     let mut ids = Vec::new();
-    let (hosts, cluster, _nodes) = first_review(async |hosts| {
+    let (hosts, cluster, mut nodes) = first_review(async |hosts| {
         for _ in 0..5 {
             ids.push(allocate(hosts).await);
         }
@@ -439,11 +439,20 @@ async fn what_banks_took_back_stays_so_and_what_wallets_drew_can_be_drawn_again(
             bank(by, line).await.succeeded();
         }
         bank(1, format!("reduce {accepted} 11")).await.failed_naming(&["allocation_insufficient"]);
+        bank(1, format!("reduce {spent} 5")).await.failed_naming(&["allocation_spent"]);
         bank(1, format!("revoke {spent}")).await.failed_naming(&["allocation_spent"]);
         bank(2, format!("revoke {accepted}")).await.failed_naming(&["forbidden"]);
         None
     })
     .await;
+    // A second restore, from within the first one's review, reduces nothing again.
+    let has_reduced = async || run(&hosts, "operator acts").await.stdout.find("reduced");
+    eventually("the reduction", has_reduced).await;
+    fs::remove_dir_all(hosts.home().join("monday")).unwrap();
+    run(&hosts, "backup monday").await.succeeded();
+    until_archived(&hosts).await;
+    Hosts::kill(&mut nodes).await;
+    let _nodes = restore(&hosts, &cluster, 2).await;
     run(&hosts, "operator reopen").await.succeeded();
     for bank in ["bank-01", "bank-02"] {
         run_as_both(&hosts, &format!("bank --as {bank} rejoin")).await;
@@ -501,7 +510,10 @@ async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_
     let (ledger, limit) =
         (cluster.operator_net().unwrap().group(Role::Ledger), Duration::from_secs(3));
     let review = ledger.call(&GetReview, 10 * limit).await.unwrap().unwrap().0;
-    ledger.call(&Reopen(review), limit).await.unwrap_err();
+    let refusal = ledger.call(&Reopen(review), 10 * limit).await.unwrap_err();
+    assert!(refusal.to_string().contains("older than Harrowgate"), "{refusal}");
+    // Even with no party to wait for, the lost revocation keeps it closed.
+    ledger.call(&EndReview { review, is_devnet: true }, limit).await.unwrap_err();
 
     assert!(run(&hosts, "operator activate").await.succeeded().contains("version 6 waits"));
     let rotate = "operator rotate-token approver --token-file deployment/approver.token";
@@ -518,4 +530,36 @@ async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_
     assert!(run(&hosts, "operator reopen").await.succeeded().contains("yet to rejoin"));
     let acts = run(&hosts, "operator acts").await.succeeded();
     assert!(acts.lines().any(|it| it.contains("carryOver") && it.contains(&id)), "{acts}");
+}
+
+#[tokio::test]
+async fn with_the_old_entries_removed_the_tables_show_what_banks_took_back() {
+    let (hosts, cluster, mut nodes) = start().await;
+    let ids = [allocate(&hosts).await, allocate(&hosts).await, allocate(&hosts).await];
+    run(&hosts, "backup monday").await.succeeded();
+    for line in ["1 revoke", "1 reduce", "2 withdraw-acceptance"].into_iter().zip(&ids) {
+        let amount = if line.0.ends_with("reduce") { " 9" } else { "" };
+        run(&hosts, &format!("bank --as bank-0{} {}{amount}", line.0, line.1)).await.succeeded();
+    }
+    until_archived(&hosts).await;
+    let snapshots = || {
+        let all = crate::archiving::files_under(&hosts.home().join("archive")).into_iter();
+        Vec::from_iter(all.filter(|it| it.to_str().unwrap().contains("/ledger/snapshots/")))
+    };
+    let (old_pieces, old_snapshots) = (pieces(&hosts), snapshots());
+    // The leader mends this with a new snapshot.
+    fs::remove_file(old_pieces.last().unwrap()).unwrap();
+    eventually("a snapshot", async || (snapshots().len() > old_snapshots.len()).then_some(()))
+        .await;
+    until_archived(&hosts).await;
+    Hosts::kill(&mut nodes).await;
+    old_pieces.iter().chain(&old_snapshots).for_each(|it| _ = fs::remove_file(it));
+
+    let _nodes = restore(&hosts, &cluster, 1).await;
+    let acts = run(&hosts, "operator acts").await.succeeded();
+    for (id, act) in ids.iter().zip(["closed", "reduced", "unaccepted"]) {
+        assert!(acts.lines().any(|it| it.contains(id) && it.contains(act)), "{act} in {acts}");
+    }
+    let log = cluster.of_role(Role::Ledger).next().unwrap().log_file();
+    eventually("the warning", async || fs::read_to_string(&log).unwrap().find("are gone")).await;
 }

@@ -204,7 +204,13 @@ impl Found {
             _ => None,
         });
         let carried = BTreeSet::from_iter(carried);
-        all.extend(self.edits.restrictions(&carried));
+        // A review can span several recoveries.
+        let since_reopened = own.acts.iter().rev().take_while(|it| it.deed != Deed::Reopened);
+        let made = since_reopened.filter_map(|act| match act.deed {
+            Deed::CarriedOver(restriction) => Some(restriction),
+            _ => None,
+        });
+        all.extend(self.edits.restrictions(&made.collect()));
         all.retain(|it| !carried.contains(it));
         let lacking = all.into_iter().filter_map(|restriction| match restriction {
             _ if restriction == HAS_APPROVER => (!own.has_approver()).then_some(restriction),
@@ -254,7 +260,8 @@ impl Search<'_> {
             || !commands.is_empty()
             || record.decisions.values().any(|it| it.act.is_none());
         if let Some(snapshot) = snapshot.filter(|_| is_needed) {
-            match self.replayer.replay(self.archive, &snapshot, pieces, self.open.clone()).await? {
+            let wanted = (self.open.clone(), asked.reductions.values().cloned().collect());
+            match self.replayer.replay(self.archive, &snapshot, pieces, wanted).await? {
                 Ok(replayed) => {
                     (reached, record) = replayed;
                     if !has_gap {
@@ -265,7 +272,10 @@ impl Search<'_> {
             }
         }
         let found = &mut self.found;
-        let edits = asked.taken_back(&self.open, &record.allocations, reached >= end);
+        if asked.has_gap {
+            found.unread.get_or_insert("some entries since the restored state are gone".into());
+        }
+        let edits = asked.taken_back(&self.open, &record, reached >= end);
         edits.for_each(|edit| found.edits.add(edit));
         commands.retain(|(last, _)| *last > reached);
         let is_whole = !has_gap && commands.is_empty();
@@ -347,9 +357,17 @@ mod tests {
 
     fn record(tokens: &[(u8, Party)]) -> Record {
         let tokens = tokens.iter().map(|&(byte, party)| (B256::repeat_byte(byte), (party, None)));
-        let (retired, acts, decisions, allocations) = Default::default();
+        let (retired, acts, decisions, allocations, refused) = Default::default();
         let registry = Registry::default().into();
-        Record { registry, tokens: tokens.collect(), retired, acts, decisions, allocations }
+        Record {
+            registry,
+            tokens: tokens.collect(),
+            retired,
+            acts,
+            decisions,
+            allocations,
+            refused,
+        }
     }
 
     /// The first lost history installed token 2. The second has lost its snapshot, so its record is that

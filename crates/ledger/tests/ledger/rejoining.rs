@@ -7,7 +7,7 @@ use kestrel_ledger::rules::{
 };
 use kestrel_protocol::{
     Genesis, Reason, Role, VERSION,
-    ledger::{Reopen, SkipLostHistory},
+    ledger::{EndReview, SkipLostHistory},
 };
 use serde_json::json;
 
@@ -202,7 +202,7 @@ async fn after_a_forced_recovery_no_token_works_alone_until_its_party_has_rejoin
         (close(&group).await, group.cluster.client("operator", Role::Operator));
     let ledger = operator.group(Role::Ledger);
     ledger.call(&SkipLostHistory(review), TIMEOUT).await.unwrap();
-    ledger.call(&Reopen(review), TIMEOUT).await.unwrap();
+    ledger.call(&EndReview { review, is_devnet: false }, TIMEOUT).await.unwrap();
 
     let (none, transfer) = (json!({}), json!({ "recipient": "birch", "amount": "0x1" }));
     let refusal = async |token, method| {

@@ -3,7 +3,7 @@
 use kestrel_ledger::rules::{review_pass, token_hash};
 use kestrel_protocol::{
     Role, VERSION,
-    ledger::{GetReview, ReclaimToken, Recovery, Reopen, SkipLostHistory},
+    ledger::{EndReview, GetReview, ReclaimToken, Recovery, SkipLostHistory},
 };
 use serde_json::json;
 
@@ -16,13 +16,13 @@ const CLOSED: &str = "closed_for_review";
 
 pub async fn reopen(group: &Group, review: Recovery) {
     let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
-    ledger.call(&Reopen(review), TIMEOUT).await.unwrap();
+    ledger.call(&EndReview { review, is_devnet: false }, TIMEOUT).await.unwrap();
 }
 
 /// A deployment reopens only once it is told to do without the lost history.
 async fn reopen_without_archive(group: &Group, review: Recovery) {
     let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
-    let refusal = ledger.call(&Reopen(review), TIMEOUT).await.unwrap_err();
+    let refusal = ledger.call(&EndReview { review, is_devnet: false }, TIMEOUT).await.unwrap_err();
     assert!(refusal.to_string().contains("--without-archive"), "{refusal}");
     ledger.call(&SkipLostHistory(review), TIMEOUT).await.unwrap();
     reopen(group, review).await;

@@ -4,12 +4,10 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use anstream::println;
-use anyhow::Context;
-use kestrel_net::Net;
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{
     Fork, Role,
-    ledger::{Absentees, GetAbsentees, GetHead, GetReview, ReclaimToken, Reopen, SkipLostHistory},
+    ledger::{EndReview, GetAbsentees, GetHead, GetReview, ReclaimToken, SkipLostHistory},
 };
 
 use super::refusals;
@@ -39,33 +37,18 @@ pub async fn reopen(
         "Harrowgate is at protocol version {version}, since the recovery may have undone an \
          activation; run `kestrel operator activate` first"
     );
-    // The operator of a devnet has every party's token anyway.
-    if !crate::devnet::is_devnet(cluster) {
-        check_absentees(&net).await?;
-    }
     refusals::check(&net, recovery, accept_lost_refusals).await?;
     if without_archive {
         ledger.call(&SkipLostHistory(recovery), CALL_LIMIT).await?;
     }
-    ledger.call(&Reopen(recovery), CALL_LIMIT).await?;
+    let is_devnet = crate::devnet::is_devnet(cluster);
+    ledger.call(&EndReview { review: recovery, is_devnet }, CALL_LIMIT).await?;
     anyhow::ensure!(ledger.call(&GetReview, CALL_LIMIT).await?.is_none(), unreviewed);
     println!("Harrowgate is open, in generation {}.", recovery.generation);
-    if let Ok(Absentees { note: Some(note), .. }) = ledger.call(&GetAbsentees, CALL_LIMIT).await {
+    if let Ok(Some(note)) = ledger.call(&GetAbsentees, CALL_LIMIT).await {
         println!("{note}.");
     }
     Ok(())
-}
-
-async fn check_absentees(net: &Net) -> anyhow::Result<()> {
-    let awaited = net.group(Role::Ledger).call(&GetAbsentees, CALL_LIMIT).await;
-    let awaited = awaited.context("no ledger replica of this release answers")?.awaited;
-    let Some(example) = awaited.last() else { return Ok(()) };
-    anyhow::bail!(
-        "the recovery may have revived any token, and these parties have no new one: {}, such as \
-         {example}. Run `kestrel operator activate`, since protocol version 6 can reopen without \
-         them. Or else have both officers and every bank replace their tokens",
-        awaited.len()
-    )
 }
 
 pub async fn reclaim_token(cluster: &Cluster, hash: B256) -> anyhow::Result<()> {

@@ -9,13 +9,13 @@ use std::{
 };
 
 use alloy_primitives::{B256, map::B256Map};
-use futures::{TryStreamExt, future::ready};
+use futures::TryStreamExt;
 use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_protocol::Amount;
 use kestrel_raft::Replica;
 
-use super::{Lost, acts_in};
+use super::{Lost, acts_in, record::Record};
 use crate::{
     backup::{History, entries::Piece},
     rules::{Action, Allocation, Closure, Edit, Entry, Ledger, Party, Payee, Restriction, Write},
@@ -28,11 +28,12 @@ pub(super) type Allocations = B256Map<Allocation>;
 pub(super) struct Asked {
     /// Closures and withdrawn acceptances.
     ends: BTreeSet<(B256, Edit)>,
-    reductions: BTreeMap<B256, Amount>,
-    /// The reductions so far, since a command may be sent many times.
-    counted: BTreeSet<(Party, String)>,
+    /// By their command IDs, since a command may be sent many times.
+    pub reductions: BTreeMap<(Party, String), Write>,
+    /// The reductions that this history had itself carried over.
+    carried: Vec<(B256, Amount)>,
     /// Whether some of its commands could not be read.
-    has_gap: bool,
+    pub has_gap: bool,
 }
 
 impl Asked {
@@ -47,15 +48,23 @@ impl Asked {
         if open.is_empty() {
             return Ok(asked);
         }
-        let earlier =
-            history.every_snapshot(archive).try_filter(|it| ready(it.label.now_ms < since_ms));
-        let start = std::pin::pin!(earlier).try_next().await?.map(|it| it.label.index);
-        let pieces = Piece::after(archive, history.life.lineage, start.unwrap_or(0)).await?;
-        let mut reached = start.or(pieces.first().map(|it| it.after)).unwrap_or(0);
+        // The newest snapshot from before that time, or else the oldest.
+        let (mut snapshots, mut start) = (std::pin::pin!(history.every_snapshot(archive)), None);
+        while start.is_none_or(|(_, ms)| ms >= since_ms)
+            && let Some(snapshot) = snapshots.try_next().await?
+        {
+            start = Some((snapshot.label.index, snapshot.label.now_ms));
+        }
+        let after = start.filter(|(_, ms)| *ms < since_ms).map_or(0, |(index, _)| index);
+        let pieces = Piece::after(archive, history.life.lineage, after).await?;
+        let starts = start.map(|it| it.0).into_iter().chain(pieces.first().map(|it| it.after));
+        let (mut reached, mut first_ms) = (starts.min().unwrap_or(0), start.map(|it| it.1));
         let mut fetched = Piece::fetch_each(archive, pieces);
         while let Some((piece, entries)) = fetched.try_next().await? {
-            asked.has_gap |= entries.is_err() || reached < piece.after;
             let Ok(entries) = entries else { continue };
+            let time_ms = entries.times_ms().map(|(first_ms, _)| first_ms);
+            asked.has_gap |= reached < piece.after && time_ms.is_none_or(|ms| ms >= since_ms);
+            first_ms = first_ms.into_iter().chain(time_ms).min();
             let (own, open, after) = (own.clone(), open.clone(), reached);
             reached = reached.max(piece.last);
             let add = move || {
@@ -70,39 +79,65 @@ impl Asked {
             };
             asked = blocking(add).await?;
         }
+        // Old entries may have been removed, with their snapshots.
+        asked.has_gap |= first_ms.is_some_and(|ms| ms > since_ms.max(history.life.first_ms));
         Ok(asked)
     }
 
     fn add(&mut self, lost: Lost, open: &Allocations) {
-        let edit = match lost {
-            Lost::Write(write) => edit_in(&write, open).filter(|(_, edit)| {
-                !matches!(edit, Edit::Reduce(_))
-                    || self.counted.insert((write.party, write.command_id))
-            }),
-            Lost::CarriedOver(Restriction::Edit(id, edit)) => Some((id, edit)),
-            Lost::CarriedOver(_) => None,
+        let (edit, write) = match lost {
+            Lost::Write(write) => (edit_in(&write, open), Some(*write)),
+            Lost::CarriedOver(Restriction::Edit(id, edit)) => (Some((id, edit)), None),
+            Lost::CarriedOver(_) => return,
         };
-        match edit.filter(|(id, _)| open.contains_key(id)) {
-            Some((id, Edit::Reduce(amount))) => {
-                let sum = self.reductions.entry(id).or_default();
-                *sum = sum.saturating_add(amount);
+        match (edit.filter(|(id, _)| open.contains_key(id)), write) {
+            (Some((_, Edit::Reduce(_))), Some(write)) => {
+                self.reductions.entry((write.party, write.command_id.clone())).or_insert(write);
             }
-            end => self.ends.extend(end),
+            (Some((id, Edit::Reduce(amount))), None) => self.carried.push((id, amount)),
+            (end, _) => self.ends.extend(end),
         }
     }
 
-    pub fn needs_replay(&self) -> bool {
-        self.has_gap || !self.ends.is_empty() || !self.reductions.is_empty()
+    /// How much it asked back of each allocation, leaving out the commands that were `refused`.
+    fn sums(&self, refused: &BTreeSet<(Party, String)>) -> BTreeMap<B256, Amount> {
+        let asked = self.reductions.iter().filter(|(key, _)| !refused.contains(key));
+        let asked = asked.filter_map(|(_, write)| match write.action {
+            Action::Edit(id, Edit::Reduce(amount)) => Some((id, amount)),
+            _ => None,
+        });
+        let mut sums = BTreeMap::<B256, Amount>::new();
+        for (id, amount) in asked.chain(self.carried.iter().copied()) {
+            let sum = sums.entry(id).or_default();
+            *sum = sum.saturating_add(amount);
+        }
+        sums
     }
 
-    /// `replayed` has the same allocations as that history had them. Unless that `is_its_end`, a later
+    pub fn needs_replay(&self) -> bool {
+        self.has_gap
+            || !self.ends.is_empty()
+            || !self.reductions.is_empty()
+            || !self.carried.is_empty()
+    }
+
+    /// The record has the same allocations as that history had them. Unless that `is_its_end`, a later
     /// command may have taken effect, and so every one counts.
     pub fn taken_back(
-        self,
+        mut self,
         open: &Allocations,
-        replayed: &Allocations,
+        Record { allocations: replayed, refused, .. }: &Record,
         is_its_end: bool,
     ) -> impl Iterator<Item = (B256, Edit)> {
+        let mut sums = self.sums(refused);
+        // The missing commands may have asked for all that is gone, even what legs drew.
+        for (id, it) in replayed.iter().filter(|(_, it)| self.has_gap && it.closure.is_none()) {
+            let gone = open[id].amount.saturating_sub(it.amount - it.reducing);
+            sums.entry(*id).and_modify(|sum| *sum = gone.max(*sum)).or_insert(gone);
+            if open[id].accepted && (!it.accepted || it.withdrawing_acceptance) {
+                self.ends.insert((*id, Edit::WithdrawAcceptance));
+            }
+        }
         let last = move |id: &B256| replayed.get(id).filter(|_| is_its_end);
         let revoked = replayed.iter().filter(|(_, it)| it.closure == Some(Closure::Revoke));
         let revoked = revoked.map(|(id, it)| match it.payee {
@@ -113,7 +148,7 @@ impl Asked {
             (Edit::WithdrawAcceptance, Some(last)) => !last.accepted || last.withdrawing_acceptance,
             (_, last) => last.is_none(),
         });
-        let reductions = self.reductions.into_iter().filter_map(move |(id, asked)| {
+        let reductions = sums.into_iter().filter_map(move |(id, asked)| {
             let left = |it: &Allocation| it.amount - it.reducing;
             let excess = left(&open[&id]).saturating_sub(last(&id).map_or(0, left));
             Some(asked.min(excess)).filter(|it| *it > 0).map(|it| (id, Edit::Reduce(it)))

@@ -26,6 +26,8 @@ pub(super) struct Record {
     pub decisions: Decisions,
     /// Only a replay gives any.
     pub allocations: Allocations,
+    /// The reductions that it refused, of those that a replay was asked about.
+    pub refused: BTreeSet<(Party, String)>,
 }
 
 pub(super) type Decisions = BTreeMap<Restriction, Decision>;
@@ -58,6 +60,7 @@ impl Record {
             retired: BTreeMap::new(),
             acts: Vec::new(),
             allocations: Allocations::default(),
+            refused: BTreeSet::new(),
             registry,
         }
     }

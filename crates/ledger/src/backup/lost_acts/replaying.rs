@@ -20,7 +20,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use super::{edits::Allocations, record::Record};
 use crate::{
     backup::{Snapshot, entries::Piece},
-    rules::{Command, GenesisConfig, LONGEST_EDIT_WAIT_MS, Ledger},
+    rules::{Command, GenesisConfig, LONGEST_EDIT_WAIT_MS, Ledger, Write},
 };
 
 const FOLDER: &str = "lost-history";
@@ -67,7 +67,7 @@ impl Replayer {
         archive: &Archive,
         snapshot: &Snapshot,
         pieces: Vec<Piece>,
-        open: Arc<Allocations>,
+        (open, reductions): (Arc<Allocations>, Vec<Write>),
     ) -> anyhow::Result<anyhow::Result<(u64, Record)>> {
         let mut copy = match self.begin(archive, snapshot).await? {
             Ok(copy) => copy,
@@ -90,7 +90,7 @@ impl Replayer {
                 Err(problem) => return Ok(Err(problem)),
             };
         }
-        let (reached, mut record) = blocking(move || copy.finish(&open)).await;
+        let (reached, mut record) = blocking(move || copy.finish(&open, reductions)).await;
         early_tokens.retain(|hash, _| !record.tokens.contains_key(hash));
         record.retired.extend(early_tokens);
         Ok(Ok((reached, record)))
@@ -121,13 +121,16 @@ impl Replayer {
 }
 
 impl Replaying {
-    fn finish(mut self, open: &Allocations) -> (u64, Record) {
+    fn finish(mut self, open: &Allocations, reductions: Vec<Write>) -> (u64, Record) {
         let end = self.replay.place();
         self.replay.edit(|ledger, tables| {
             // A bank's last writes may still be queued.
             ledger.execute(end.now_ms + LONGEST_EDIT_WAIT_MS + 1, Command::Tick, tables);
             let found = open.keys().filter_map(|id| Some((*id, ledger.allocation(*id, tables)?)));
-            (end.index(), Record { allocations: found.collect(), ..Record::read(ledger, tables) })
+            let refused = reductions.into_iter().filter(|it| it.was_refused(tables));
+            let refused = refused.map(|it| (it.party, it.command_id)).collect();
+            let allocations = found.collect();
+            (end.index(), Record { allocations, refused, ..Record::read(ledger, tables) })
         })
     }
 }
