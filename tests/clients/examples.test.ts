@@ -83,12 +83,13 @@ for (const [index, [library, payer]] of Object.entries(PAYERS).entries()) {
   test(`${library}: the wait outlasts a node that cannot tell, and one that is down`, async (t) => {
     let calls = 0;
     const url = await serve(t, (asked) => {
-      if (asked.method !== "eth_getTransactionReceipt" || ++calls > 6) {
+      if (asked.method !== "eth_getTransactionReceipt" || ++calls > 8) {
         return forward(net.url, asked);
       }
       return calls > 3 ? "reset" : failAll(asked, -32002, "behind");
     });
     assert.equal(await pay(url, address), "paid");
+    assert.ok(calls > 8);
   });
 }
 

@@ -21,6 +21,17 @@ STORED = re.compile(
 )
 # No node uses their types, but some have the names of types that nodes do use.
 BENCH = ("bench", "verdict", "workload")
+# What differs from the last release on purpose. Empty this when the formats are recorded.
+EXCUSED = {
+    # The lease replaces these calls. An old replica that gets no answer waits for the archive.
+    *("/retention/ConfirmEpoch", "/retention/LookUp"),
+    *("retention::ConfirmEpoch", "retention::Finding", "retention::LookUp"),
+    # A review reads the record of refusals instead, and needs every node upgraded.
+    *("/rpc/ReportRefused", "protocol::ReportRefused", "protocol::Search"),
+    *("protocol::Search_Done", "protocol::Search_Going"),
+    # A field of each has become an enum, which travels as the same string.
+    *("rpc::Rejection", "rpc::Verdict"),
+}
 ATTRIBUTE = r"#\[[^\[\]]*\]\s*"
 ITEM = re.compile(
     rf"(?P<attributes>(?:{ATTRIBUTE})*)(?:pub(?:\(\w+\))? )?"
@@ -143,7 +154,7 @@ def breaks(released: Formats, now: Formats) -> Iterator[str]:
         name = key.split("::")[-1]
         moved = [new for new in now if new not in released and new.endswith(f"::{name}")]
         faults = [fault(old, now[new]) for new in ([key] if key in now else moved)]
-        if all(faults):
+        if all(faults) and key not in EXCUSED:
             yield f"{key} {faults[0] if faults else 'is gone'}"
 
 

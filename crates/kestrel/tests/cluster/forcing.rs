@@ -237,7 +237,10 @@ async fn a_verifier_goes_back_to_its_key_when_a_forced_ledger_undoes_a_change() 
     tokio::time::sleep(Duration::from_secs(2)).await;
     force(&mut net, Role::Ledger, "ledger-3").await;
     set_fault(&net, "verifier-1", None).await;
-    tokio::join!(crate::restoring::reopen(&net), pay(&net.client, DEV_KEYS[0], PAYEE));
+    tokio::join!(
+        crate::restoring::reopen_without_consent(&net),
+        pay(&net.client, DEV_KEYS[0], PAYEE)
+    );
 }
 
 #[tokio::test]

@@ -150,7 +150,7 @@ async fn recover_names_a_replica_of_another_identity_and_goes_on_once_that_is_em
     net.restart(&stray.name);
     until_halted(&operator, Role::Ledger, 2).await;
     net.force(&["replica", "recover", "--force"]).await.succeeded();
-    crate::restoring::reopen(&net).await;
+    crate::restoring::reopen_without_consent(&net).await;
     pay(&net.client, DEV_KEYS[1], PAYEE).await;
     assert_eq!(paid(&net.client).await, coins(2));
 }

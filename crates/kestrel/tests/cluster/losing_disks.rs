@@ -223,7 +223,7 @@ async fn a_site_is_lost_and_then_a_process_restarts_and_a_machine_reboots(role: 
     scene.net.force(&recover).await.succeeded();
     if role == Role::Ledger {
         scene.until_status_says("`kestrel operator reopen`").await;
-        crate::restoring::reopen(&scene.net).await;
+        crate::restoring::reopen_without_consent(&scene.net).await;
     }
     scene.go_on().await;
     for name in [lost, also_lost] {

@@ -74,7 +74,7 @@ async fn the_ledger_is_forced_back_from_its_one_surviving_disk() {
     net.run(&recover).await.failed_naming(&["a second chain", "--replace 1"]);
     net.force(&recover).await.succeeded();
     LEDGERS.into_iter().for_each(|name| net.restart(name));
-    crate::restoring::reopen(&net).await;
+    crate::restoring::reopen_without_consent(&net).await;
     pay(&net.client, DEV_KEYS[0], PAYEE).await;
     assert_eq!(paid(&net.client).await, coins(2));
 }

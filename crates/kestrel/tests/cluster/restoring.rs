@@ -66,6 +66,12 @@ pub async fn until_review_has_begun(cluster: &Cluster) {
     .await;
 }
 
+/// Reopens a ledger that may still be starting, and whose followers have kept their disks.
+pub async fn reopen_without_consent(net: &Devnet) {
+    until_review_has_begun(&net.client.cluster).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
+}
+
 /// Reopens a ledger that may still be starting, and whose followers may all have been emptied.
 pub async fn reopen(net: &Devnet) {
     until_review_has_begun(&net.client.cluster).await;

@@ -9,7 +9,7 @@ use kestrel_protocol::{
 };
 
 use crate::{
-    lost_orders::under_version_5,
+    lost_orders::{under_version_5, under_version_6},
     version_3::under_version_3,
     version_4::under_version_4,
     world::{HOLD_MS, World, leg},
@@ -112,8 +112,8 @@ fn a_shorter_hold_time_waits_for_the_blocks_that_keep_their_longer_proofs() {
 #[test]
 fn no_leg_settles_after_closes_by_even_if_that_passes_in_an_election() {
     const ELECTION_MS: u64 = 300;
-    for is_late in [false, true] {
-        let mut world = under_version_5();
+    let worlds = [under_version_5(), under_version_6()].into_iter();
+    for (mut world, is_late) in worlds.flat_map(|it| [(it.clone(), false), (it, true)]) {
         let id = world.live(5, None);
         world.open();
         world.hold(&[leg(1, id, 1)]).unwrap();

@@ -223,4 +223,10 @@ async fn a_payment_is_not_shed_for_sharing_an_append_with_a_large_transaction() 
     world.stores().backlog_is_full_for = Some(large.hash);
     let answers = send_batch(&rpc, &[&bob().pay(0, PAYEE, 1), &large]).await;
     assert!(answers[0].is_ok() && is_shed(&answers[1], &large), "{answers:?}");
+
+    // A payment of another request shares the append behind it.
+    let payment = bob().pay(1, PAYEE, 1);
+    let (first, second) = ([&large], [&payment]);
+    let (shed, taken) = tokio::join!(send_batch(&rpc, &first), send_batch(&rpc, &second));
+    assert!(is_shed(&shed[0], &large) && taken[0].is_ok(), "{shed:?} {taken:?}");
 }

@@ -107,3 +107,8 @@ def each_loss_has_a_cause(record: Record) -> Findings:
             yield f"nothing at head {head} explains {loss}"
         if not head < num(loss["blockNumber"]) <= num(loss["lastBlockNumber"]):
             yield f"at head {head}, no such blocks were in flight: {loss}"
+        # A block opens only once the one before it has ended.
+        last, opening = num(loss["lastBlockNumber"]), record.opening
+        latest_ms = num(loss["time"]) + opening["intervalMs"] + opening["skewMs"]
+        if last - 1 > head and record.ends_ms.get(last - 1, math.inf) > latest_ms:
+            yield f"block {last} cannot have opened before {loss}"
