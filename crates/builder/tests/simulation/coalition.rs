@@ -206,7 +206,8 @@ impl Coalition {
 
 #[test]
 fn seeds_keep_every_mandate_against_a_coalition() {
-    let (runs, is_chosen) = crate::run_seeds(|seed| {
+    // The rarest planted bug shows in about one seed of 25.
+    let (runs, is_chosen) = crate::run_seeds_or("0..150", |seed| {
         let mut coalition = Coalition::new(seed);
         (0..STEPS).for_each(|_| coalition.step());
         coalition.expose_false_block();

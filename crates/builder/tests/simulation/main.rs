@@ -46,8 +46,12 @@ fn run_shape(seed: u64, shape: Shape) -> World {
 
 /// The result of each seed, and whether the caller chose them.
 fn run_seeds<T: Send + 'static>(run: fn(u64) -> T) -> (Vec<T>, bool) {
+    run_seeds_or(QUICK_SEEDS, run)
+}
+
+fn run_seeds_or<T: Send + 'static>(usual: &str, run: fn(u64) -> T) -> (Vec<T>, bool) {
     let chosen = std::env::var("KESTREL_SEEDS");
-    let (is_chosen, seeds) = (chosen.is_ok(), chosen.unwrap_or(QUICK_SEEDS.into()));
+    let (is_chosen, seeds) = (chosen.is_ok(), chosen.unwrap_or(usual.into()));
     let (first, end) = seeds.split_once("..").expect("KESTREL_SEEDS is FIRST..END");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     // Execution has rayon's global pool to itself.
