@@ -98,7 +98,9 @@ pub enum Gap {
     Blocks(RangeInclusive<u64>),
     #[error("no record shows what the blocks that were in flight after block {after} refused")]
     InFlight { after: u64 },
-    #[error("no surviving follower saw the lost history end, so it may have had more blocks")]
+    #[error(
+        "no surviving follower saw the lost history end for certain, so it may have had more blocks"
+    )]
     NoWitness {
         /// The review follows a restore, and only the last history lacks a witness. So what the operator
         /// told that restore can stand in for one.
@@ -111,4 +113,6 @@ pub enum Gap {
         crate::Amendment::MAX_REFUSED
     )]
     Overflow,
+    #[error("no answer from {}, whose disk may have the only record of the last blocks", .nodes.join(", "))]
+    Silent { nodes: Vec<String> },
 }

@@ -130,18 +130,40 @@ impl<'a> Search<'a> {
     fn doubt_about_the_end(&self, chain: &Chain, unread: Option<anyhow::Error>) -> Option<Gap> {
         let ends = self.evidence.lock().open_ends(chain, chain.head_history);
         let witnesses = Vec::from_iter(ends.into_iter().map(|end| self.survivors.witnesses(end)));
-        let (oldest, (_, earlier)) = (witnesses.first()?, witnesses.split_last()?);
         // An rpc node that has kept its disk since the first of them has all that it has shown.
-        let topology = self.sources.net.topology();
+        let (topology, oldest) = (self.sources.net.topology(), witnesses.first()?);
         let mut nodes = Vec::from_iter(topology.of_role(Role::Rpc).map(|it| it.name.clone()));
         nodes.retain(|name| !oldest.contains(&&**name));
-        match unread {
-            _ if nodes.is_empty() => None,
-            Some(problem) => Some(Gap::NoSource { archive: format!("{problem:#}"), nodes }),
-            None => witnesses.iter().any(Vec::is_empty).then(|| Gap::NoWitness {
-                is_of_this_restore: chain.is_restore && !earlier.iter().any(Vec::is_empty),
-            }),
+        if nodes.is_empty() {
+            return None;
+        } else if let Some(problem) = unread {
+            return Some(Gap::NoSource { archive: format!("{problem:#}"), nodes });
         }
+        nodes.retain(|name| !self.survivors.has_answered(name));
+        if !nodes.is_empty() {
+            return Some(Gap::Silent { nodes });
+        }
+        let is_unseen = |witnesses: &Vec<&str>| !self.no_block_commits_without(witnesses);
+        let (last, earlier) = witnesses.split_last()?;
+        let has_earlier_unseen = earlier.iter().any(is_unseen);
+        let is_of_this_restore = chain.is_restore && !has_earlier_unseen;
+        (has_earlier_unseen || is_unseen(last)).then_some(Gap::NoWitness { is_of_this_restore })
+    }
+
+    /// Any one follower may have been cut off together with the archive. But over two thirds of the
+    /// participants confirm each block for themselves, so the verifiers of a third miss none.
+    fn no_block_commits_without(&self, nodes: &[&str]) -> bool {
+        let topology = self.sources.net.topology();
+        let is_covered = |participant: &&String| {
+            let verifiers = topology.of_role(Role::Verifier);
+            let mut own =
+                verifiers.filter(|it| it.participant.as_ref() == Some(participant)).peekable();
+            own.peek().is_some() && own.all(|it| nodes.contains(&&*it.name))
+        };
+        self.sources.replica.read(|ledger, _| {
+            let covered = ledger.confirmers().keys().filter(is_covered).count();
+            covered > 0 && 3 * covered >= ledger.confirmers().len()
+        })
     }
 
     async fn news(&self) -> News {

@@ -56,6 +56,11 @@ impl Survivors {
         witnesses.map(|(name, _)| &**name).collect()
     }
 
+    /// Whether it was read to its end at the last try.
+    pub fn has_answered(&self, name: &str) -> bool {
+        self.0.get(name).is_some_and(|it| it.has_answered)
+    }
+
     /// Takes the rpc nodes' stored blocks as evidence. It returns any other hashes that they give.
     pub async fn read_stored(
         &self,
@@ -64,8 +69,7 @@ impl Survivors {
         evidence: &Mutex<Evidence>,
     ) -> Vec<TxHash> {
         let topology = net.topology();
-        let has_answered = |name: &String| self.0.get(name).is_some_and(|it| it.has_answered);
-        let nodes = topology.of_role(Role::Rpc).filter(|it| has_answered(&it.name));
+        let nodes = topology.of_role(Role::Rpc).filter(|it| self.has_answered(&it.name));
         let reads = nodes.map(async |node| {
             loop {
                 match net.peer(&node.name).call(call, CALL_LIMIT).await {

@@ -56,7 +56,10 @@ impl Chain {
     }
 
     async fn with_allocation_of(amount: U256, flags: &[&str]) -> Self {
-        let net = start_small(&[&["--logs", "1"], flags].concat()).await;
+        Self::on(start_small(&[&["--logs", "1"], flags].concat()).await, amount).await
+    }
+
+    async fn on(net: Devnet, amount: U256) -> Self {
         let allocation = net.client.live_allocation(0, 1, amount).await.unwrap();
         net.run(&["backup", "monday"]).await.succeeded();
         let call = withdrawCall::new((B256::ZERO, allocation, "bank-02".to_owned())).abi_encode();
@@ -309,6 +312,33 @@ async fn a_verifier_shows_a_block_that_it_confirmed_although_it_never_heard_of_t
     restore_backup(&chain.net).await;
     chain.net.resume(&[]).await;
     chain.reopens_only_with_consent("no record shows what blocks").await;
+}
+
+#[tokio::test]
+async fn an_rpc_node_that_stopped_with_the_archive_does_not_vouch_for_the_end() {
+    let net = Devnet::start(&["--logs", "1", "--ledgers", "1"]).await;
+    let mut chain = Chain::on(net, coins(2)).await;
+    chain.net.kill("rpc-2").await;
+    chain.move_archive("archive", "away");
+    chain.refuse().await;
+    chain.net.stop().await;
+    chain.move_archive("away", "archive");
+    let disk = chain.net.node(RPC).data_dir.clone();
+    fs::rename(&disk, disk.with_extension("kept")).unwrap();
+    for node in chain.net.client.cluster.nodes.iter().filter(|it| it.role != Role::Rpc) {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+    }
+    restore_backup(&chain.net).await;
+    chain.net.resume(&[]).await;
+    chain.reopen(&[]).await.failed_naming(&["no surviving follower saw"]);
+    chain.net.kill(RPC).await;
+    chain.reopen(&[]).await.failed_naming(&["no answer from rpc-1"]);
+
+    fs::remove_dir_all(&disk).and_then(|()| fs::rename(disk.with_extension("kept"), disk)).unwrap();
+    chain.net.restart(RPC);
+    chain.net.until_ready(RPC).await;
+    chain.reopen(&[ACCEPT]).await.succeeded();
+    chain.assert_stays_refused().await;
 }
 
 /// No system can tell that refusal from a new transaction. The operator is told, and has to consent.
