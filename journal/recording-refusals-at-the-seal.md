@@ -65,6 +65,7 @@ Each sealed block costs an rpc node one append with a sync, and one put and one 
   We found that by listing the cases again after the tests had passed. Each history now needs its own witness, until a later one has passed its review.
 - At first a follower gave only the last head that it had heard. In a run of all the tests, the rpc node showed a refusal and the power went before the surviving verifier had that commit, so `reopen` saw no gap.
   Asking for every block in flight would have made a gap of nearly every crash. A verifier now also keeps the last block that it confirmed, which comes before the commit and a whole proof after the seal.
+  That file was itself written over at first, because a restored ledger's blocks in flight can be confirmed in the instant before it drops them. The test of the fix caught that in its second run.
 - At first any follower that had heard the history until the archive's end was a witness. A model that tested the release cut one rpc node off together with the archive, started only that one for the review, and got a refused withdrawal paid with no warning.
   A witness has to be something that the chain could not have run without. That is now every rpc node, or every verifier of a third of the participants. An rpc node that does not answer is a gap of its own.
 

@@ -25,8 +25,8 @@ use kestrel_protocol::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-/// Past this many restores and recoveries, the oldest is forgotten.
-const MOST_HISTORIES: usize = 16;
+/// Past this the oldest is forgotten. Each history leaves one, or at a verifier two.
+const MOST_HEADS: usize = 30;
 
 fn path(node: &Node) -> PathBuf {
     node.data_dir.join("earlier-heads.json")
@@ -53,14 +53,17 @@ fn confirmed(node: &Node) -> Option<LastHead> {
 
 /// Returns a function that takes each block which this verifier confirms, and makes nobody wait.
 pub fn keep_last_confirmed(node: &Node) -> impl Fn(u64, BlockHash) + Clone + use<> {
-    let ((newest, mut changes), path) = (watch::channel(None::<LastHead>), confirmed_path(node));
+    let ((newest, mut changes), own) = (watch::channel(None::<LastHead>), node.clone());
     node.net.spawn(async move {
+        let mut last = confirmed(&own);
         while changes.changed().await.is_ok() {
-            let (path, Some(block)) = (path.clone(), *changes.borrow_and_update()) else {
-                continue;
-            };
+            let Some(block) = *changes.borrow_and_update() else { continue };
+            // Even in a review it may confirm a block, which was in flight in the restored state.
+            if let Some(last) = last.replace(block).filter(|it| it.history != block.history) {
+                keep(&own, last).await;
+            }
             let bytes = postcard::to_stdvec(&block).expect("it can be encoded");
-            if let Err(error) = write_in_place(path, bytes).await {
+            if let Err(error) = write_in_place(confirmed_path(&own), bytes).await {
                 tracing::debug!(%error, "cannot keep the last confirmed block");
             }
         }
@@ -93,9 +96,11 @@ pub(super) fn of(signed: &SignedUpdate) -> Option<LastHead> {
 pub(super) async fn keep(node: &Node, last: LastHead) {
     let node = node.clone();
     let write = move || {
+        static TURN: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+        let _turn = TURN.lock();
         let mut heads = earlier(&node);
         heads.push(last);
-        heads.drain(..heads.len().saturating_sub(MOST_HISTORIES));
+        heads.drain(..heads.len().saturating_sub(MOST_HEADS));
         files::replace(&path(&node), checked::encode(&File { heads }).as_bytes(), Access::Everyone)
     };
     if let Err(error) = blocking(write).await {
@@ -110,7 +115,7 @@ pub(super) fn serve(node: &Node, newest: fn(&Node) -> Option<LastHead>) {
         let node = own.clone();
         // A head is written to the other file before it is replaced, so this order misses none.
         let read = move || {
-            Vec::from_iter(newest(&node).into_iter().chain(earlier(&node)).chain(confirmed(&node)))
+            Vec::from_iter(newest(&node).into_iter().chain(confirmed(&node)).chain(earlier(&node)))
         };
         async move { Ok(blocking(read).await) }
     });
