@@ -163,7 +163,24 @@ async fn the_past_is_the_reference_executors_after_a_restart_a_wipe_and_a_restor
         check(&net, last).await;
     }
     // The blocks since the backup are undone, and others take their numbers.
+    let shown: U64 = from_value(ask(&net.client, "eth_blockNumber", json!([])).await).unwrap();
     restore(&mut net).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    reopen_with_a_record_up_to(&net, shown.to()).await;
     check(&net, play(&net.client, rng).await).await;
+}
+
+/// With proofs this quick, the only rpc node can be killed before it has sealed the last blocks that
+/// the verifier confirmed. `reopen` must then ask for consent, but for nothing else.
+async fn reopen_with_a_record_up_to(net: &Devnet, shown: u64) {
+    let ran = net.run(&["operator", "reopen"]).await;
+    if ran.code == Some(0) {
+        return;
+    }
+    let gaps = Vec::from_iter(ran.stderr.lines().filter_map(|line| line.strip_prefix("- ")));
+    let first_of = |gap: &str| {
+        gap.strip_prefix("no record shows what blocks ")?.split(' ').next()?.parse::<u64>().ok()
+    };
+    assert!(matches!(gaps[..], [gap] if first_of(gap) > Some(shown)), "{shown} was shown: {ran:?}");
+    println!("block {shown} was shown, and {gaps:?}");
+    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
 }
