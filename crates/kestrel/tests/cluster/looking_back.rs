@@ -162,25 +162,12 @@ async fn the_past_is_the_reference_executors_after_a_restart_a_wipe_and_a_restor
         net.until_ready("rpc-1").await;
         check(&net, last).await;
     }
+    // The only rpc node is stopped first. Blocks that were confirmed after that would have no record
+    // of their refusals, and `reopen` would rightly ask for consent. So the chain stands still by then.
+    net.kill("builder-1").await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     // The blocks since the backup are undone, and others take their numbers.
-    let shown: U64 = from_value(ask(&net.client, "eth_blockNumber", json!([])).await).unwrap();
     restore(&mut net).await;
-    reopen_with_a_record_up_to(&net, shown.to()).await;
+    net.run(&["operator", "reopen"]).await.succeeded();
     check(&net, play(&net.client, rng).await).await;
-}
-
-/// With proofs this quick, the only rpc node can be killed before it has sealed the last blocks that
-/// the verifier confirmed. `reopen` must then ask for consent, but for nothing else.
-async fn reopen_with_a_record_up_to(net: &Devnet, shown: u64) {
-    let ran = net.run(&["operator", "reopen"]).await;
-    if ran.code == Some(0) {
-        return;
-    }
-    let gaps = Vec::from_iter(ran.stderr.lines().filter_map(|line| line.strip_prefix("- ")));
-    let first_of = |gap: &str| {
-        gap.strip_prefix("no record shows what blocks ")?.split(' ').next()?.parse::<u64>().ok()
-    };
-    assert!(matches!(gaps[..], [gap] if first_of(gap) > Some(shown)), "{shown} was shown: {ran:?}");
-    println!("block {shown} was shown, and {gaps:?}");
-    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
 }
