@@ -609,6 +609,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A node that was refilling its history dropped its checkpoint](a-refilling-node-dropped-its-checkpoint.md)
 - [A revived token activated a protocol version](a-revived-token-activated-a-version.md)
 - [An undone head was named beside a send](an-undone-head-beside-a-send.md)
+- [A node called a payment open in a block that it had named](a-status-behind-a-named-head.md)
 - [Do competing builders prolong an overload?](do-rivals-prolong-an-overload.md)
 - [Parsed parameters piled up](parsed-parameters-piled-up.md)
 - [Refusals hid a denied draw on an allocation that anybody may draw on](refusals-hid-a-draw-that-anybody-may-make.md)

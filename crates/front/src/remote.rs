@@ -4,6 +4,7 @@ mod generations;
 mod nodes;
 mod reading;
 mod session;
+mod shown;
 mod subscription;
 mod upkeep;
 
@@ -33,7 +34,6 @@ use kestrel_rpc_types::{
     answers::{answer, sync_progress},
     backend::{Answers, Backend, Counted, Unfinished},
     case::{Case, Step, Verdict},
-    mark::Floor,
     methods::{POLL, lives_at},
     wire::{Fitness, Told, Topic},
 };
@@ -48,6 +48,7 @@ use self::{
     nodes::{Nodes, RpcNode},
     reading::SharedResults,
     session::{Question, Session},
+    shown::ShownSoFar,
 };
 
 /// How many nodes a question is put to, one after another, before it fails.
@@ -68,10 +69,7 @@ struct Shared {
     /// Each node's head and its end in the log, and the newest of those.
     heads: Mutex<BTreeMap<String, (u64, Position)>>,
     head: watch::Sender<(u64, Position)>,
-    /// No client has been shown a later head. An answer from an earlier one is not given even as stale.
-    shown_head: AtomicU64,
-    /// The same for what is not final. An rpc node waits to reach it before it answers.
-    floor: Arc<Mutex<Floor>>,
+    shown: Arc<ShownSoFar>,
     has_checked_head: AtomicBool,
     generations: Generations,
     is_stranded: watch::Sender<bool>,
@@ -94,8 +92,7 @@ impl Remote {
             shared_results: SharedResults::default(),
             heads: Mutex::default(),
             head: watch::Sender::default(),
-            shown_head: AtomicU64::default(),
-            floor: Arc::default(),
+            shown: ShownSoFar::new(node.data.clone()).into(),
             has_checked_head: false.into(),
             generations: Generations::load(node),
             is_stranded: watch::Sender::new(true),
@@ -277,12 +274,13 @@ impl Backend for Remote {
     fn name_trusted_head<'a>(&'a self, request: &'a Request) -> BoxFuture<'a, Option<u64>> {
         Box::pin(async {
             request.mark_stale();
+            let recovery = self.0.data.recovery();
             let number =
                 match self.0.ask(request, request.connection_id(), Topic::TrustedHead).await {
                     Some((Told::TrustedHead { number }, _)) => number,
-                    _ => Some(self.0.shown_head.load(SeqCst)).filter(|shown| *shown > 0)?,
+                    _ => Some(self.0.shown.head()).filter(|shown| *shown > 0)?,
                 };
-            Some(self.0.shown_head.fetch_max(number, SeqCst).max(number))
+            self.0.shown.raise(recovery, number, None)
         })
     }
 

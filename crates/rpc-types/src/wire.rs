@@ -54,7 +54,7 @@ pub struct ToFront {
     /// The chain that these answers are about.
     pub generation: u64,
     pub recovery: u64,
-    /// None of them shows a later block.
+    /// None of them shows a later block. It is 0 while that recovery may have undone the node's blocks.
     pub head: u64,
     /// Nor any more of what is not final.
     pub shown: Shown,

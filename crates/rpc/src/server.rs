@@ -93,14 +93,14 @@ impl Server {
         replies.map(move |items| {
             let _listening = &listening;
             let items = items.into_iter().map(|(replied, _turn)| replied).collect();
-            let (recovery, head) = (sync.data.recovery(), blocks.head_number());
-            Ok(ToFront {
-                generation: sync.generation,
-                recovery,
-                head,
-                shown: sync.marks.at_most(),
-                items,
-            })
+            let recovery = sync.data.recovery();
+            // A front must not keep an undone head under the new number.
+            let is_uncompared = sync.has_uncompared_recovery() && sync.data.recovery() == recovery;
+            let (head, shown) = match is_uncompared {
+                true => Default::default(),
+                false => (blocks.head_number(), sync.marks.at_most()),
+            };
+            Ok(ToFront { generation: sync.generation, recovery, head, shown, items })
         })
     }
 

@@ -155,12 +155,16 @@ impl SyncState {
             && self.progress.log_reachable(Instant::now())
     }
 
-    /// Whether this node may hold for final what is not. It hears of a recovery, itself or from its
-    /// peers, before its feed has shown that its own blocks have outlasted that.
+    /// Whether this node may hold for final what is not.
     pub fn may_be_undone(&self) -> bool {
-        self.data.ledger_forced_s() > self.progress.heartbeat().forced_s
+        self.has_uncompared_recovery()
             || *self.peers_head.lock() == PeersHead::Recovered
             || self.is_alarmed()
+    }
+
+    /// It counts a recovery before its feed has shown that its own blocks have outlasted that.
+    pub fn has_uncompared_recovery(&self) -> bool {
+        self.data.ledger_forced_s() > self.progress.heartbeat().forced_s
     }
 
     pub fn is_alarmed(&self) -> bool {
@@ -174,9 +178,13 @@ impl SyncState {
     }
 
     fn is_behind_peers(&self) -> bool {
-        let named = PeersHead::At(self.named_head.get(self.progress.heartbeat().forced_s));
         let peers_head = *self.peers_head.lock();
-        peers_head.max(named) > PeersHead::At(self.blocks.head_number())
+        peers_head > PeersHead::At(self.blocks.head_number()) || self.lacks_named_head()
+    }
+
+    /// Whether it has [told a client](Self::name_trusted_head) of a block that it does not have.
+    pub fn lacks_named_head(&self) -> bool {
+        self.named_head.get(self.progress.heartbeat().forced_s) > self.blocks.head_number()
     }
 
     /// The newest head that a replica has vouched for, to tell a client. Builders and other rpc nodes

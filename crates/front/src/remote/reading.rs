@@ -1,10 +1,6 @@
 //! Reads that a front passes on.
 
-use std::{
-    collections::VecDeque,
-    sync::{Arc, atomic::Ordering::SeqCst},
-    time::Instant,
-};
+use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use futures::FutureExt;
 use kestrel_admission::{
@@ -99,7 +95,7 @@ impl Shared {
         session: Arc<Session>,
         topic: Arc<Topic>,
     ) -> Option<(Read, Arc<Session>)> {
-        let shown = self.shown_head.load(SeqCst);
+        let shown = self.shown.head();
         let mut question = session.ask(request, topic).await;
         let (answers, stale_head): (Read, _) = match question.next().await? {
             Told::Read { answers, stale_head } => {

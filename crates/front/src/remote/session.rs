@@ -16,12 +16,11 @@ use futures::{
 use kestrel_admission::{Budget, Permit, Request, Reserve, Shape};
 use kestrel_net::{CallError, Peer, Replies};
 use kestrel_protocol::Position;
-use kestrel_rpc_types::{
-    mark::Floor,
-    wire::{Ask, Asked, FromFront, Replied, ToFront, Told, Topic, gather},
-};
+use kestrel_rpc_types::wire::{Ask, Asked, FromFront, Replied, ToFront, Told, Topic, gather};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
+
+use super::shown::ShownSoFar;
 
 const OPENING_TIME: Duration = Duration::from_secs(3);
 /// The bytes of reads and subscriptions that the rpc node is not known to have got to. It takes a
@@ -88,7 +87,7 @@ impl Session {
     pub async fn open(
         peer: Peer,
         appended: Arc<AtomicU64>,
-        floor: Arc<Mutex<Floor>>,
+        shown: Arc<ShownSoFar>,
     ) -> Result<(Arc<Self>, Replies<ToFront>), CallError> {
         let ((outbox, queue), name) = (mpsc::unbounded_channel(), peer.name().to_owned());
         let queued_bytes = Arc::new(Semaphore::new(QUEUED_BYTES));
@@ -117,7 +116,7 @@ impl Session {
             let end = appended.load(SeqCst);
             let appended = (std::mem::replace(&mut told, end) != end).then_some(Position(end));
             let items = items.into_iter().map(|(asked, _)| asked).collect();
-            FromFront { appended, floor: floor.lock().clone(), items }
+            FromFront { appended, floor: shown.floor(), items }
         });
         Ok((session, peer.for_bulk().duplex(messages, OPENING_TIME).await?))
     }

@@ -12,7 +12,6 @@ use kestrel_net::Replies;
 use kestrel_node::{Ping, Slowness};
 use kestrel_protocol::{Position, Role};
 use kestrel_rpc_types::{
-    mark::Floor,
     peers::ask_peers,
     wire::{Fitness, ToFront, Told, Topic},
 };
@@ -70,7 +69,7 @@ impl Shared {
     async fn keep_session(self: Arc<Self>, name: String) {
         loop {
             if let Ok((session, messages)) =
-                Session::open(self.net.peer(&name), self.appended.clone(), self.floor.clone()).await
+                Session::open(self.net.peer(&name), self.appended.clone(), self.shown.clone()).await
             {
                 let in_use = InUse(&self, session);
                 tokio::select! {
@@ -93,7 +92,7 @@ impl Shared {
     }
 
     async fn listen(&self, session: &Session, mut messages: Replies<ToFront>) {
-        let (mut last_recovery, mut doubted_head) = (None, None);
+        let mut last_recovery = None;
         while let Some(Ok(ToFront { generation, recovery, head, shown, items })) =
             messages.next().await
         {
@@ -109,17 +108,13 @@ impl Shared {
             if !self.is_of_last_recovery(recovery) {
                 return;
             }
-            // A node hears of a recovery a moment before it finds that its own head was undone.
             if last_recovery.replace(recovery).is_some_and(|last| last != recovery) {
-                doubted_head = Some(head);
                 // It may have worked out these answers before it heard.
                 session.give_up_unanswered();
             }
-            if Some(head) > doubted_head {
-                self.shown_head.fetch_max(head, SeqCst);
-                if items.iter().any(|item| item.told.is_for_a_client()) {
-                    self.floor.lock().raise(shown);
-                }
+            let is_for_a_client = items.iter().any(|item| item.told.is_for_a_client());
+            if self.shown.raise(recovery, head, is_for_a_client.then_some(shown)).is_none() {
+                return;
             }
             session.deliver(items);
         }
@@ -129,12 +124,10 @@ impl Shared {
     /// has yet to hear of them.
     fn is_of_last_recovery(&self, recovery: u64) -> bool {
         if recovery > self.data.recovery() {
+            // It may have undone that append.
+            self.appended.store(0, SeqCst);
             self.data.note_recovery(recovery);
             self.generations.note_recovery(recovery);
-            // It may have undone all of these.
-            self.appended.store(0, SeqCst);
-            self.shown_head.store(0, SeqCst);
-            *self.floor.lock() = Floor::default();
         }
         recovery == self.data.recovery()
     }
@@ -143,8 +136,8 @@ impl Shared {
         let (mut asked_at, mut floors) = (Instant::now(), VecDeque::new());
         loop {
             let since = std::mem::replace(&mut asked_at, Instant::now());
-            let shown = self.shown_head.load(SeqCst);
-            floors.push_front(self.floor.lock().clone());
+            let shown = self.shown.head();
+            floors.push_front(self.shown.floor());
             let overdue = floors.remove(TRAILING_TICKS).unwrap_or_default();
             let shed_at_distance = self.shed.lock().filter(|(at, _)| *at >= since).map(|it| it.1);
             let is_sending =

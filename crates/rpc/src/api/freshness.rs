@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::U64;
-use kestrel_rpc_types::error::Result;
+use kestrel_rpc_types::error::{Result, left_behind};
 use kestrel_view::read::shown::Unheard;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -85,10 +85,14 @@ impl Api {
 /// What the headers say, for a WebSocket or a library that hides them.
 async fn check_head(api: Arc<Api>, _: Params) -> Result<Value> {
     let is_current = api.head_check.wait(&api.request).await;
+    let recovery = api.sync.data.recovery();
+    if api.sync.has_uncompared_recovery() {
+        return Err(left_behind());
+    }
     Ok(json!({
         "stale": !is_current,
         "number": U64::from(api.blocks.head_number()),
         "generation": U64::from(api.sync.generation),
-        "recovery": U64::from(api.sync.data.recovery()),
+        "recovery": U64::from(recovery),
     }))
 }

@@ -7,7 +7,7 @@ use kestrel_protocol::{BlockHash, TxHash};
 use kestrel_rpc_types::{
     error::{Result, left_behind},
     methods::STATUS,
-    status::StatusReply,
+    status::{Status, StatusReply},
 };
 use kestrel_view::{
     load::Load,
@@ -38,8 +38,13 @@ async fn transaction_statuses(
     if api.head_check.before_read(&api.request).await.is_err() && !api.sync.is_harrowgate_away() {
         return hashes.iter().map(|_| Err(left_behind())).collect();
     }
-    let statuses = api.statuses.statuses(&api.request, &hashes).await.into_iter();
-    statuses.map(|status| Ok(status?.map(|status| status.reply(None)))).collect()
+    // But a node that has named that block would take back its own word.
+    let lacks_named_head = api.sync.lacks_named_head();
+    let reply = |status: Result<Option<Status>>| match status? {
+        Some(open) if lacks_named_head && !open.stage().is_final() => Err(left_behind()),
+        status => Ok(status.map(|status| status.reply(None))),
+    };
+    api.statuses.statuses(&api.request, &hashes).await.into_iter().map(reply).collect()
 }
 
 async fn block_status(api: Arc<Api>, params: Params) -> Result<Option<Value>> {

@@ -326,3 +326,59 @@ async fn no_head_that_a_recovery_may_have_undone_is_named_beside_a_send() {
         assert_eq!(head.unwrap_err()["code"], -32002);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_has_named_a_head_which_it_lacks_calls_none_of_its_payments_open() {
+    const STATUS: &str = "kestrel_getTransactionStatus";
+    let (world, rpc) = World::start().await;
+    let [earlier, paid, beside] = [0, 1, 2].map(|nonce| alice().pay(nonce, PAYEE, 1));
+    rpc.send(&earlier).await;
+    world.finalize(&rpc).await;
+    rpc.send(&paid).await;
+    world.stores().log_tells_head = true;
+    commit_unheard(&world);
+    let head =
+        async || tokio::join!(rpc.try_call("eth_blockNumber", json!([])), rpc.try_send(&beside)).0;
+    until(async || head().await == Ok(hex(2))).await;
+
+    // It gives statuses again once it takes Harrowgate to be away for all.
+    world.stores().log_tells_head = false;
+    rpc.wait_for_status(&earlier, "finalized").await;
+    assert_eq!(rpc.error(STATUS, json!([paid.hash])).await["code"], -32002);
+    world.stores().ledger_is_down_for = None;
+    rpc.wait_for_status(&paid, "finalized").await;
+}
+
+/// The first message of a session cannot show that its node has only just heard of the recovery.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_undone_head_is_named_by_a_front_that_hears_of_the_recovery_in_a_new_session() {
+    let (world, rpc) = World::start().await;
+    let other = world.launch("rpc-2").await.ready().await;
+    let front = world.front("front-1", 2).await;
+    world.finalize(&rpc).await;
+    world.finalize(&other).await;
+    world.stores().ledger_is_down = true;
+    // The first to tell of the recovery ends the other's session, which begins again.
+    for (node, sessions) in [(&rpc, 1), (&other, 2)] {
+        node.node.data.note_forced(kestrel_protocol::Role::Ledger, 1);
+        until(async || front.node.data.recovery() == 1).await;
+        until(async || front.detail("rpcNodes").as_object().unwrap().len() == sessions).await;
+    }
+    let payment = alice().pay(0, PAYEE, 1);
+    let (head, _) =
+        tokio::join!(front.try_call("eth_blockNumber", json!([])), front.try_send(&payment));
+    assert_eq!(head.unwrap_err()["code"], -32002);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_check_of_the_head_gives_none_that_a_recovery_may_have_undone() {
+    let (world, rpc) = World::start().await;
+    let front = world.front("front-1", 1).await;
+    world.finalize(&front).await;
+    world.stores().ledger_is_down = true;
+    rpc.node.data.note_forced(kestrel_protocol::Role::Ledger, 1);
+    for node in [&rpc, &front] {
+        until(async || node.node.data.recovery() == 1).await;
+        assert_eq!(node.error("kestrel_checkHead", json!([])).await["code"], -32002);
+    }
+}
