@@ -18,7 +18,7 @@ A model that stressed the wallets' port found that. At the plain URL it needed n
 | **Hold that call for 25 s, beside large blocks only** | Chosen. |
 
 The second to sixth were ruled out by reading the clients. That also showed why the last works: viem asks for the transaction before it reads any block, and repeats that call 7 times, each with 4 attempts of 10 s. That is 280 s, and its whole wait is 180 s.
-So a hold that is longer than its timeout keeps it from ever seeing the transaction open. No answer is false or partial, and the node need not recognise a client.
+So a hold that is longer than its timeout keeps it from ever seeing the transaction open. No answer is false or partial.
 
 ## Measurements
 
@@ -33,11 +33,37 @@ One payment by each unmodified client, with a head of 20,000 transfers and the p
 | web3.py | 15 s | Failed at its first call, for a cause that was not recorded | 13 calls, 2.4 MB | 94 calls, 2.4 MB | 13 calls, 6.9 kB |
 | | 120 s | 842 calls, 2.4 MB | 23 calls, 2.4 MB | 1,022 calls, 2.4 MB | 25 calls, 7.4 kB |
 
+## The hold was not enough
+
+It served each client on its defaults. With the real libraries, these five still threw for payments that were made:
+
+| Client | Beside | Cause |
+| --- | --- | --- |
+| viem with a timeout of 60 s | A head of 12 MB, and a stall | It outlasted the hold, and was shown the open transaction. |
+| viem with batching, in a program that makes other calls | The same | A mixed batch was not held. |
+| viem with batching | Blocks of 1.9 MB, and no fault | It asks for every block since its last poll in one batch, so their sum counts. We had not foreseen this one. |
+| ethers on a WebSocket, and over HTTP | A head of 139 MB, and a stall | After the hold it read the head, and got the node's error for a reply of over 128 MiB. |
+
+So when the hold ends, the call needs an answer other than the open transaction. The libraries want opposite ones:
+
+| Answer | viem | ethers |
+| --- | --- | --- |
+| The open transaction | Reads blocks | Reads blocks, which works up to 100 MiB |
+| An error for that call | Asks 28 times | Throws |
+| HTTP 429 for the request | Repeats the whole batch, so its other calls fail after four tries | Repeats it for 300 s, which would be wrong for a batch with a send |
+| No answer | The batch's other calls time out | Waits, on a WebSocket for ever |
+| `null` | Goes on polling | Reads blocks |
+
+Only `null` suits both in a mixed batch, and it is false: a program may take it for a dropped transaction, and pay again. So the node tells the two apart after all, by the order in which each writes a call's members. Headers do not do it, since in a browser both send the same.
+That is a guess, and Go's client writes as viem does. But it only chooses between true answers, so a wrong guess costs a delay and a retry, and only beside large blocks.
+
+A mixed batch of viem's is held for 7 s. With no hold, its 28 tries would be used up in 20 s. With 7 s they last 216 s, and the batch's other calls stay within their 10 s.
+
 ## What is left at the plain URL
 
-- A program that asks for an open transaction alone waits too, while blocks are large.
-- viem keeps the transaction once it has seen it. So it can still throw if the chain was quiet then, and a large block passes its transaction by, which happens only to one that is queued or deferred. So it can if its timeout is over 25 s, or if it batches this call with others.
-- ethers is answered after 25 s, and then reads the head block, which fails past 128 MiB. A longer hold would meet the proxies' timeouts.
+- A program that asks for an open transaction waits too, while blocks are large. With batching, viem does from a few hundred transfers a second, since the node adds up all the blocks that it might read.
+- viem keeps the transaction once it has seen it. So it can still throw if the chain was quiet then, and a large block passes its transaction by, which happens only to one that is queued or deferred. No node can prevent that, short of never showing an open transaction.
+- A stall can outlast a library's retries.
 
 ## Filters at `/wallet`
 
@@ -46,4 +72,4 @@ A poll of a filter has no cursor. Through a proxy that lost every third reply, v
 **A wrong guess.** We first used geth's words, so that ethers would fall back too. A model that wrote the client packages then saw it report 30 events for 20 transfers: when two blocks come between its polls, it asks for both ranges from the same start.
 A payment that is counted twice is worse than an error, so the message now avoids those words.
 
-**Tests.** `wallet_url` and `large_blocks` in `crates/rpc/tests/node`, and `tests/clients/large-blocks.test.ts`.
+**Tests.** `wallet_url` and `large_blocks` in `crates/rpc/tests/node`, and `large-blocks`, `batched-blocks` and `huge-blocks` in `tests/clients`.

@@ -7,7 +7,14 @@ import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import { promisify } from "node:util";
 import { JsonRpcProvider, Wallet } from "ethers";
-import { type Hex, createWalletClient, defineChain, http, publicActions } from "viem";
+import {
+  type Hex,
+  type HttpTransportConfig,
+  createWalletClient,
+  defineChain,
+  http,
+  publicActions,
+} from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import { kestrel } from "../../examples/typescript/kestrel.ts";
 import { PAYEE } from "./fixtures.ts";
@@ -38,13 +45,16 @@ export async function meter(target: string) {
 }
 
 /** It knows nothing about Kestrel but the chain's ID. */
-function viem(url: string, key: Hex, timeout?: number) {
+export function viem(url: string, key: Hex, config?: HttpTransportConfig) {
   const { id, name, nativeCurrency } = kestrel;
   const chain = defineChain({ id, name, nativeCurrency, rpcUrls: { default: { http: [url] } } });
   const account = privateKeyToAccount(key);
-  return createWalletClient({ account, chain, transport: http(url, { timeout }) }).extend(
-    publicActions,
-  );
+  return createWalletClient({ account, chain, transport: http(url, config) }).extend(publicActions);
+}
+
+async function payWith(wallet: ReturnType<typeof viem>) {
+  const hash = await wallet.sendTransaction({ to: PAYEE, value: 1n });
+  return (await wallet.waitForTransactionReceipt({ hash })).status === "success";
 }
 
 const WEB3 = `
@@ -56,14 +66,10 @@ print(w3.eth.wait_for_transaction_receipt(sent)["status"])`;
 
 /** Each makes one payment on its client's defaults, and says whether its receipt shows success. */
 export const payers: Record<string, (url: string, key: Hex) => Promise<boolean>> = {
-  async viem(url, key) {
-    const wallet = viem(url, key);
-    const hash = await wallet.sendTransaction({ to: PAYEE, value: 1n });
-    return (await wallet.waitForTransactionReceipt({ hash })).status === "success";
-  },
+  viem: (url, key) => payWith(viem(url, key)),
   async "viem, synchronous"(url, key) {
     // On its defaults it would give up after 5 s, which is less than a proof takes.
-    const wallet = viem(url, key, 60_000);
+    const wallet = viem(url, key, { timeout: 60_000 });
     const receipt = await wallet.sendTransactionSync({ to: PAYEE, value: 1n, timeout: 55_000 });
     return receipt.status === "success";
   },
@@ -77,5 +83,20 @@ export const payers: Record<string, (url: string, key: Hex) => Promise<boolean>>
     const settings = { ETH_RPC_URL: url, PRIVATE_KEY: key, PYTHONPATH: "examples/python" };
     const env = { ...process.env, ...settings };
     return (await promisify(execFile)("python", ["-c", WEB3], { env })).stdout.trim() === "1";
+  },
+};
+
+/** The same with settings that change how viem waits. */
+export const variants: typeof payers = {
+  "viem, patient": (url, key) => payWith(viem(url, key, { timeout: 60_000 })),
+  "viem, batching": (url, key) => payWith(viem(url, key, { batch: true })),
+  /** It keeps reading meanwhile, so that no batch has the wait's calls alone. */
+  async "viem, busy"(url, key) {
+    const wallet = viem(url, key, { batch: { wait: 300 } });
+    const reads: Promise<unknown>[] = [];
+    const read = () => reads.push(wallet.getBalance(wallet.account).catch((error) => error));
+    const reading = setInterval(read, 100);
+    const isPaid = await payWith(wallet).finally(() => clearInterval(reading));
+    return isPaid && (await Promise.all(reads)).every((it) => typeof it === "bigint");
   },
 };

@@ -6,6 +6,7 @@ mod body;
 mod dispatch;
 mod frames;
 mod http;
+mod library;
 mod methods;
 mod pages;
 mod patience;
@@ -24,6 +25,7 @@ use kestrel_net::Net;
 
 pub(crate) use self::pages::count_pages;
 pub use self::{
+    library::Library,
     methods::{Answer, Json, Methods, Params, Push, SubscriptionNames, push},
     patience::Patience,
     relayed::RelayedConnection,

@@ -16,7 +16,7 @@ use kestrel_protocol::Position;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Caller, turns::Turn};
+use crate::{Caller, jsonrpc::Library, turns::Turn};
 
 pub type Effect = Box<dyn FnOnce() + Send>;
 
@@ -58,6 +58,7 @@ pub(crate) struct Shared {
     pub batch_began: Option<Instant>,
     pub waiting: Waiting,
     pub is_on_socket: bool,
+    pub library: Library,
     pub has_write: bool,
     pub is_stale: AtomicBool,
     pub progressed_at: Mutex<Option<Instant>>,
@@ -132,6 +133,14 @@ impl Request {
     /// Whether one of its calls is a write, so that its client cannot simply repeat it.
     pub fn has_write(&self) -> bool {
         self.shared.has_write
+    }
+
+    pub fn library(&self) -> Library {
+        self.shared.library
+    }
+
+    pub fn is_on_socket(&self) -> bool {
+        self.shared.is_on_socket
     }
 
     /// Whether the request may be kept waiting.

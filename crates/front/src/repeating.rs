@@ -10,7 +10,10 @@ use kestrel_admission::{
     Request,
     jsonrpc::{Answer, Encoded},
 };
-use kestrel_rpc_types::{error::is_behind, limits::SEND_TIME};
+use kestrel_rpc_types::{
+    error::{is_behind, is_still_open},
+    limits::SEND_TIME,
+};
 use tokio::time::{sleep, timeout_at};
 
 use crate::hold::RECEIPT;
@@ -18,10 +21,13 @@ use crate::hold::RECEIPT;
 const POLLS: [&str; 3] = [RECEIPT, "eth_blockNumber", "eth_getLogs"];
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
-/// Whether a poll has failed for this node's being behind, in a request that is harmless to repeat.
+/// Whether a poll has failed for this node's being behind, or a hold has run out, in a request that is
+/// harmless to repeat.
 pub fn should_repeat(calls: &[(&str, &Answer<Encoded>)]) -> bool {
     let has_failed = |(method, answer): &(&str, &Answer<Encoded>)| {
-        POLLS.contains(method) && answer.as_ref().is_err_and(is_behind)
+        answer
+            .as_ref()
+            .is_err_and(|it| POLLS.contains(method) && is_behind(it) || is_still_open(it))
     };
     // A second send would get `already known`, and a second poll of a filter would lack its changes.
     let has_effect =

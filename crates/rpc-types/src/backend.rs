@@ -38,9 +38,15 @@ pub struct Unfinished {
     pub age: Duration,
     /// The head when it was looked up.
     pub head_number: u64,
-    /// Whether a wallet that waits for it may come upon a block that is too large to read whole.
     #[serde(default)]
-    pub is_beside_large_block: bool,
+    pub nearby: NearbyBlocks,
+}
+
+/// Upper bounds for the replies with whole blocks that a wallet may ask for, while it waits.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct NearbyBlocks {
+    pub largest_bytes: usize,
+    pub total_bytes: usize,
 }
 
 pub trait Backend: Send + Sync {

@@ -22,6 +22,7 @@ pub const UNAVAILABLE: i32 = -32002;
 pub const LOCAL_FAULT: i32 = -32603;
 /// The `data.reason` of [`Error::Behind`].
 const BEHIND: &str = "behind";
+const STILL_OPEN: &str = "still_open";
 const OVERLOADED: &str = "in doubt: overloaded; send the same bytes again later: ";
 
 /// Why a send is shed. Between nodes it travels as its words.
@@ -60,6 +61,15 @@ impl From<String> for Shed {
             [Self::Early, Self::Unjudged, Self::Behind].into_iter().find(|it| it.words() == words);
         named.unwrap_or(Self::NoRoom(words.into()))
     }
+}
+
+/// What a client's library repeats by itself.
+#[derive(Clone, Copy, Debug)]
+pub enum AskAgain {
+    /// A call that gets -32005.
+    Call,
+    /// A whole request that gets HTTP 429.
+    Request,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -105,6 +115,12 @@ pub enum Error {
          run and is about to be refused; ask again shortly"
     )]
     NonceLost(TxHash),
+    /// A wallet that saw the transaction would go on to read those blocks, and fail.
+    #[error(
+        "still open: {0} is accepted, but is not shown until it is final, since the blocks are too \
+         large for a wallet to search; do not pay again, but ask again shortly"
+    )]
+    StillOpen(TxHash, AskAgain),
     /// This call added nothing to the log. Nobody has looked for a copy from another call.
     #[error("{OVERLOADED}{}", .1.words())]
     Overloaded(TxHash, Shed),
@@ -179,6 +195,8 @@ impl Error {
             Self::NotFound(_) | Self::NoBlock | Self::LostFilter | Self::UndoneFilter => -32001,
             Self::History(error) if error.is_local() => LOCAL_FAULT,
             Self::Behind(_) | Self::Unavailable(_) | Self::History(_) => UNAVAILABLE,
+            Self::StillOpen(_, AskAgain::Request) => UNAVAILABLE,
+            Self::StillOpen(_, AskAgain::Call) => -32005,
             Self::Rejected(_) | Self::AlreadyRefused(_) => -32003,
             Self::Busy(_) | Self::Limit(_) | Self::NonceLost(_) => -32005,
             Self::InDoubt(_)
@@ -206,6 +224,7 @@ impl Error {
             Self::NotFinal(hash) => json!(hash),
             Self::Busy(_) => json!({ "reason": "busy" }),
             Self::Behind(_) => json!({ "reason": BEHIND }),
+            Self::StillOpen(..) => json!({ "reason": STILL_OPEN }),
             Self::NonceLost(_) => json!({ "reason": Reason::NonceUsed }),
             Self::History(error) if error.is_damage() => json!({ "reason": "damaged" }),
             Self::Call(CallError::Reverted(output)) => json!(output),
@@ -227,6 +246,11 @@ pub fn is_nonce_lost(error: &ErrorObject) -> bool {
 /// The same for [`Error::Behind`].
 pub fn is_behind(error: &ErrorObject) -> bool {
     reason_of(error) == Some(BEHIND)
+}
+
+/// The same for [`Error::StillOpen`] with [`AskAgain::Request`].
+pub fn is_still_open(error: &ErrorObject) -> bool {
+    error.code() == UNAVAILABLE && reason_of(error) == Some(STILL_OPEN)
 }
 
 fn reason_of<'a, T: Deserialize<'a>>(error: &'a ErrorObject) -> Option<T> {

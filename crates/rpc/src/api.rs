@@ -68,7 +68,7 @@ use kestrel_view::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-pub use self::blocks::is_beside_large_block;
+pub use self::blocks::nearby_blocks;
 use self::{filters::Filters, freshness::Need, memo::Memo};
 use crate::{judge::Judge, local::Local};
 

@@ -30,7 +30,7 @@ use tokio::{
 };
 
 use crate::{
-    api::{Reads, is_beside_large_block},
+    api::{Reads, nearby_blocks},
     judge::Judge,
 };
 
@@ -108,11 +108,7 @@ impl Backend for Local {
                 position: tx.position,
                 age: Duration::from_millis(now_ms.saturating_sub(tx.timestamp_ms)),
                 head_number,
-                is_beside_large_block: is_beside_large_block(
-                    &blocks.view(),
-                    &txs.open,
-                    tx.position,
-                ),
+                nearby: nearby_blocks(&blocks.view(), &txs.open, tx.position),
             })
         })
     }

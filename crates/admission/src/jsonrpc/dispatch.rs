@@ -16,7 +16,7 @@ use serde_json::value::RawValue;
 use tokio::time::Instant;
 
 use super::{
-    Encoded, Server,
+    Encoded, Library, Server,
     methods::{Kind, Method},
     shared::SharedJson,
     socket::{Accepted, Socket},
@@ -103,6 +103,7 @@ impl Server {
             batch_began: (calls.len() > 1).then(Instant::now),
             waiting,
             is_on_socket: socket.is_some(),
+            library: Library::of(body),
             ..Shared::default()
         };
         let (request, effects) = Request::from(shared).gathering_effects();

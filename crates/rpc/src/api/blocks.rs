@@ -10,6 +10,7 @@ use kestrel_chain::StateView;
 use kestrel_history::{HistoryError, Reach};
 use kestrel_protocol::{BlockHash, Position, TxHash, result::Outcome};
 use kestrel_rpc_types::{
+    backend::NearbyBlocks,
     error::{Error, Result},
     limits::{
         BRIEF_RECEIPT_BYTES, QUOTA_UNIT_BYTES, RECENT_BLOCKS_MIN, SHARED_BLOCK_BYTES, SHARED_BLOCKS,
@@ -138,7 +139,7 @@ impl Replies {
 /// Whether its reply may be too large to share. Its size is worked out only if its count leaves that open.
 fn is_large(live: &LiveBlock) -> bool {
     let is_over = |raw_bytes| most_bytes(live.block.txs.len(), raw_bytes) > SHARED_BLOCK_BYTES;
-    is_over(0) || is_over(live.summary().size_bytes as usize)
+    is_over(0) || is_over(live.size_bytes())
 }
 
 /// Of a full block's reply. Each byte of a transaction is two digits, and more in an access list.
@@ -147,15 +148,25 @@ fn most_bytes(txs: usize, raw_bytes: usize) -> usize {
     txs * FIELDS_BYTES + 3 * raw_bytes
 }
 
-/// Whether a large block may be the head before the open transaction at `position` is final. A client
-/// may also still take one of the last few for the head.
-pub fn is_beside_large_block(view: &View, open: &OpenTxs, position: Position) -> bool {
-    let first = (view.head_number() + 1).saturating_sub(RECENT_BLOCKS_MIN as u64);
-    let recent = (first..=view.head_number()).filter_map(|number| view.finalized(number));
+/// The blocks that may be the head before the open transaction at `position` is final, and those that a
+/// client may still take for new.
+pub fn nearby_blocks(view: &View, open: &OpenTxs, position: Position) -> NearbyBlocks {
+    /// viem polls every 4 s, and a poll can share a batch with a held call.
+    const RECENT_SECONDS: u64 = 12;
+    let since = view.head().block.header.timestamp.saturating_sub(RECENT_SECONDS);
+    let recent = (0..=view.head_number()).rev().map_while(|number| view.finalized(number));
+    let recent = (0..).zip(recent).map_while(|(age, live)| {
+        (age < RECENT_BLOCKS_MIN || live.block.header.timestamp >= since).then_some(live)
+    });
+    let sealed = recent.chain(&view.in_flight);
+    let sealed = sealed.map(|live| most_bytes(live.block.txs.len(), live.size_bytes()));
     let unsealed = position.0.saturating_sub(view.tip().block.manifest.end().0) as usize;
     let units = unsealed + if unsealed > 0 { open.extra_weight() as usize } else { 0 };
     let coming = most_bytes(unsealed, units * QUOTA_UNIT_BYTES);
-    coming > SHARED_BLOCK_BYTES || recent.chain(&view.in_flight).any(|live| is_large(live))
+    sealed.chain([coming]).fold(NearbyBlocks::default(), |nearby, bytes| NearbyBlocks {
+        largest_bytes: nearby.largest_bytes.max(bytes),
+        total_bytes: nearby.total_bytes + bytes,
+    })
 }
 
 fn read_block(blocks: &Blocks, id: BlockId, is_full: bool) -> Result<Option<Json>> {

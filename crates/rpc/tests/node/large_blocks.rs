@@ -131,7 +131,9 @@ async fn an_open_transaction_is_given_only_once_final_while_a_large_block_is_nea
         let early = bob().pay(0, PAYEE, 1);
         rpc.send(&early).await;
         let prompt = async |tx: &SignedTx, beside: &[Value]| {
-            let calls = [&[request(0, FIND, json!([tx.hash]))], beside].concat();
+            // No library that is known writes a call's members in this order.
+            let find = json!({ "id": 0, "jsonrpc": "2.0", "method": FIND, "params": [tx.hash] });
+            let calls = [&[find], beside].concat();
             let asking =
                 tokio::time::timeout(crate::holding::PROMPT, rpc.post(json!(calls).to_string()));
             assert_eq!(asking.await.expect("it was held")[0]["result"]["hash"], json!(tx.hash));
@@ -155,6 +157,20 @@ async fn an_open_transaction_is_given_only_once_final_while_a_large_block_is_nea
         let mut held = pin!(join_all([&rpc, &front].map(|node| node.call(FIND, json!([tx.hash])))));
         assert_waits(&mut held).await;
         prompt(&tx, &[request(1, "eth_blockNumber", json!([]))]).await;
+        if stage == Stage::Proposed {
+            // viem would go on to read the block. The rest of its batch must not wait for the chain.
+            let as_viem = |id, method, params| {
+                format!(r#"{{"jsonrpc":"2.0","id":{id},"method":"{method}","params":{params}}}"#)
+            };
+            let calls = [as_viem(0, FIND, json!([tx.hash])), as_viem(1, "eth_chainId", json!([]))];
+            let batch = format!("[{},{}]", calls.join(","), as_viem(2, "eth_gasPrice", json!([])));
+            for replies in join_all([&rpc, &front].map(|node| node.post(batch.clone()))).await {
+                let error = &replies[0]["error"];
+                assert_eq!(error["code"], -32005, "{replies}");
+                assert_eq!(error["data"]["reason"], "still_open");
+                assert!(replies[2]["result"].is_string(), "{replies}");
+            }
+        }
 
         large.inspect(|block| world.stores().commit(block));
         let number = world.finalize(&rpc).await.header.number;

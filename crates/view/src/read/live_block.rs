@@ -175,6 +175,11 @@ impl LiveBlock {
         })
     }
 
+    /// The length of its encoding, transactions included.
+    pub fn size_bytes(&self) -> usize {
+        self.layout().size_bytes as usize
+    }
+
     pub fn summary(&self) -> Summary {
         Summary {
             header: self.block.header.clone(),
