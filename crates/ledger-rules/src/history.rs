@@ -169,7 +169,7 @@ pub(super) struct History {
     /// `None` until the first row.
     progress: Option<Progress>,
     /// Commands that were issued before this are refused, so their results need not be kept.
-    forgets_before_ms: u64,
+    pub forgets_before_ms: u64,
     /// The records of the row that is being written. There are none between two commands.
     #[serde(skip)]
     row: Vec<u8>,

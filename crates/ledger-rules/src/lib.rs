@@ -115,4 +115,4 @@ pub use tokens::{Appointment, NewToken};
 pub use tokens::{is_unusable_token, read_retired_tokens};
 pub use updates::{About, Kind, LegFacts, Recent, SettledLeg, TracedLeg, Update};
 pub use v1::{Migration, OldRows};
-pub use writes::Write;
+pub use writes::{Write, commands_in_row, may_have_applied};

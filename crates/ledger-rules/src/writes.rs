@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::{
     About, Action, Allocation, BankId, CommandError, Done, Kind, Ledger, Memo, Outcome, Party,
     Payee, Route, Written,
-    history::{Key, Subject},
+    command_id::issued_ms,
+    history::{Key, Subject, records},
 };
 
 pub(super) const MAX_CONFIRMERS: usize = 1024;
@@ -35,19 +36,39 @@ impl Write {
         Some(if action == self.action { outcome } else { Err(CommandError::CommandIdReused) })
     }
 
-    /// Whether these tables show, without the archive, that it was refused.
-    pub fn was_refused(&self, tables: &dyn ReadTables) -> bool {
-        Key(Subject::Command, &self.key()).is_on_disk(tables)
-            && self.first_outcome(tables).is_some_and(|outcome| outcome.is_err())
-    }
-
     /// What the party asked for under this command ID, and the answer.
     pub fn on_record(party: Party, id: &str, tables: &dyn ReadTables) -> Option<(Action, Outcome)> {
         Key(Subject::Command, &party.key(id.as_bytes())).read(tables).map(|row| decode(&row))
     }
 
-    fn key(&self) -> Vec<u8> {
+    /// What its result is recorded under.
+    pub fn key(&self) -> Vec<u8> {
         self.party.key(self.command_id.as_bytes())
+    }
+}
+
+/// The commands whose results lie in a row of history, each with its [key](Write::key).
+pub fn commands_in_row(row: &[u8]) -> impl Iterator<Item = (&[u8], Action, Outcome)> {
+    let commands = records(row).filter(|(Key(subject, _), _)| *subject == Subject::Command);
+    commands.map(|(Key(_, key), record)| {
+        let (action, outcome) = decode(record);
+        (key, action, outcome)
+    })
+}
+
+/// Whether `action` took effect under this [key](Write::key), as far as `tables` show without the
+/// archive. So did any command that is dated before `forgotten_ms`.
+pub fn may_have_applied(
+    key: &[u8],
+    action: &Action,
+    forgotten_ms: u64,
+    tables: &dyn ReadTables,
+) -> bool {
+    let (id, key) = (&key[size_of::<u16>()..], Key(Subject::Command, key));
+    let record = key.is_on_disk(tables).then(|| key.read(tables)).flatten();
+    match record.map(|record| decode::<(Action, Outcome)>(&record)) {
+        Some((first, outcome)) => first == *action && outcome.is_ok(),
+        None => key.exists(tables) || issued_ms(id).is_some_and(|ms| ms < forgotten_ms),
     }
 }
 
@@ -65,6 +86,11 @@ impl Ledger {
             return Err(CommandError::UnknownBank);
         }
         Ok(())
+    }
+
+    /// Commands that are dated before this are refused, and their results may be gone.
+    pub fn forgets_before_ms(&self) -> u64 {
+        self.history.forgets_before_ms
     }
 
     pub fn check_version(&self, action: &Action) -> Result<(), CommandError> {

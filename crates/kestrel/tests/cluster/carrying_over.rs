@@ -46,10 +46,16 @@ async fn start() -> (Hosts, Cluster, Vec<Child>) {
 }
 
 async fn start_at(version: u32) -> (Hosts, Cluster, Vec<Child>) {
+    start_with(version, "").await
+}
+
+/// `settings` are the archive's.
+async fn start_with(version: u32, settings: &str) -> (Hosts, Cluster, Vec<Child>) {
     let hosts = Hosts::new().await;
     let archive = hosts.home().join("archive");
     fs::create_dir(&archive).unwrap();
-    let all = format!("{REPLICAS}\n{WORKERS}\n[archive]\nurl = 'file://{}'", archive.display());
+    let url = format!("url = 'file://{}'", archive.display());
+    let all = format!("{REPLICAS}\n{WORKERS}\n[archive]\n{url}\n{settings}");
     let cluster = hosts.init(&[("all", &all)]).await;
     if version != VERSION {
         let mut genesis = Genesis { version, ..files::read_json(&cluster.genesis).unwrap() };
@@ -562,4 +568,119 @@ async fn with_the_old_entries_removed_the_tables_show_what_banks_took_back() {
     }
     let log = cluster.of_role(Role::Ledger).next().unwrap().log_file();
     eventually("the warning", async || fs::read_to_string(&log).unwrap().find("are gone")).await;
+}
+
+async fn as_owner(hosts: &Hosts, line: String) -> Ran {
+    run(hosts, &format!("bank --as bank-01 {line}")).await
+}
+
+async fn draw(hosts: &Hosts, id: &str, amount: u128) {
+    let client = Client::new(Cluster::read(&hosts.home().join("deployment")).unwrap()).unwrap();
+    let sent = client.withdraw(DEV_KEYS[0], id.parse().unwrap(), "bank-02", coins(amount)).await;
+    assert_eq!(outcome(&client, sent.unwrap().0).await.status, "finalized");
+}
+
+/// Ends the review, and gives what is then left in each allocation.
+async fn amounts_after_review(hosts: &Hosts, ids: &[String]) -> Vec<String> {
+    let reopen = async || Some(run(hosts, "operator reopen").await).filter(|it| it.code == Some(0));
+    eventually("the end of the review", reopen).await;
+    run_as_both(hosts, "bank --as bank-01 rejoin").await;
+    let mut amounts = Vec::new();
+    for id in ids {
+        let shown = as_owner(hosts, format!("allocation {id}")).await.succeeded();
+        amounts.push(field(&shown, "amount").to_owned());
+    }
+    amounts
+}
+
+#[tokio::test]
+async fn a_lost_reduction_counts_only_as_far_as_it_exceeds_the_lost_top_ups() {
+    let (hosts, cluster, mut nodes) = start().await;
+    let ids = [allocate(&hosts).await, allocate(&hosts).await, allocate(&hosts).await];
+    run(&hosts, "backup monday").await.succeeded();
+    for (id, (top_up, reduction)) in ids.iter().zip([(5, 5), (5, 8), (1, 5)]) {
+        as_owner(&hosts, format!("top-up {id} {top_up}")).await.succeeded();
+        as_owner(&hosts, format!("reduce {id} {reduction}")).await.succeeded();
+        draw(&hosts, id, 4).await;
+    }
+    let refused = as_owner(&hosts, format!("top-up {} 99999999999", ids[1])).await;
+    refused.failed_naming(&["insufficient_funds"]);
+    until_archived(&hosts).await;
+    Hosts::kill(&mut nodes).await;
+    let mut nodes = restore_backup(&hosts, &cluster, 1).await;
+    assert_eq!(amounts_after_review(&hosts, &ids).await, ["10", "7", "6"]);
+
+    // The second lost history had carried those reductions over, and had gone on from there.
+    as_owner(&hosts, format!("top-up {} 2", ids[1])).await.succeeded();
+    as_owner(&hosts, format!("reduce {} 2", ids[2])).await.succeeded();
+    until_archived(&hosts).await;
+    Hosts::kill(&mut nodes).await;
+    let _nodes = restore_backup(&hosts, &cluster, 2).await;
+    assert_eq!(amounts_after_review(&hosts, &ids).await, ["10", "9", "4"]);
+}
+
+#[tokio::test]
+async fn a_refused_reduction_counts_for_nothing_after_its_result_has_left_the_disks() {
+    let (hosts, cluster, mut nodes) = start_with(VERSION, "retain = '30s'").await;
+    let ids = [allocate(&hosts).await];
+    run(&hosts, "backup monday").await.succeeded();
+    draw(&hosts, &ids[0], 4).await;
+    as_owner(&hosts, format!("reduce {} 1", ids[0])).await.succeeded();
+    let refused = as_owner(&hosts, format!("reduce {} 6 --command-id too-much", ids[0])).await;
+    refused.failed_naming(&["allocation_insufficient"]);
+    let data_dir = &cluster.of_role(Role::Ledger).next().unwrap().data_dir;
+    let is_on_disk = async || {
+        let mut files = crate::archiving::files_under(data_dir).into_iter();
+        files.any(|file| {
+            let has_it = |bytes: Vec<u8>| bytes.windows(8).any(|it| it == b"too-much");
+            file.parent().unwrap().ends_with("segments") && fs::read(file).is_ok_and(has_it)
+        })
+    };
+    eventually("the result's segment", async || is_on_disk().await.then_some(())).await;
+    eventually("its dropping", async || (!is_on_disk().await).then_some(())).await;
+    until_archived(&hosts).await;
+    Hosts::kill(&mut nodes).await;
+    let _nodes = restore_backup(&hosts, &cluster, 1).await;
+    assert_eq!(amounts_after_review(&hosts, &ids).await, ["9"]);
+}
+
+#[tokio::test]
+async fn edits_that_a_lost_history_inherited_or_made_after_its_review_all_count() {
+    let (hosts, cluster, mut nodes) = start().await;
+    let ids = [allocate(&hosts).await, allocate(&hosts).await];
+    run(&hosts, "backup first").await.succeeded();
+    as_owner(&hosts, format!("reduce {} 2", ids[0])).await.succeeded();
+    run(&hosts, &format!("bank --as bank-02 withdraw-acceptance {}", ids[1])).await.succeeded();
+    run(&hosts, "backup monday").await.succeeded();
+    as_owner(&hosts, format!("reduce {} 1", ids[0])).await.succeeded();
+    let restore_from = async |nodes: &mut Vec<Child>, backup: &str, epoch| {
+        until_archived(&hosts).await;
+        Hosts::kill(nodes).await;
+        if backup != "monday" {
+            fs::remove_dir_all(hosts.home().join("monday")).unwrap();
+            fs::rename(hosts.home().join(backup), hosts.home().join("monday")).unwrap();
+        }
+        *nodes = restore(&hosts, &cluster, epoch).await;
+    };
+    restore_from(&mut nodes, "monday", 1).await;
+    let has_reduced = async || run(&hosts, "operator acts").await.stdout.find("reduced");
+    eventually("the reduction", has_reduced).await;
+    run(&hosts, "backup in-review").await.succeeded();
+    assert_eq!(amounts_after_review(&hosts, &ids).await, ["7", "10"]);
+    as_owner(&hosts, format!("reduce {} 3", ids[0])).await.succeeded();
+
+    restore_from(&mut nodes, "in-review", 2).await;
+    assert_eq!(amounts_after_review(&hosts, &ids).await, ["4", "10"]);
+
+    // Only the later histories' snapshots and rows still show what the first one did.
+    let is_first = |it: &PathBuf| {
+        let parts = ["entries", "snapshots", "manifest"].map(|part| format!("/ledger/{part}/0-"));
+        parts.iter().any(|part| it.to_str().unwrap().contains(part))
+    };
+    let objects = crate::archiving::files_under(&hosts.home().join("archive"));
+    objects.into_iter().filter(is_first).for_each(|it| fs::remove_file(it).unwrap());
+    restore_from(&mut nodes, "first", 3).await;
+    assert_eq!(amounts_after_review(&hosts, &ids).await, ["4", "10"]);
+    let shown = as_owner(&hosts, format!("allocation {}", ids[1])).await.succeeded();
+    assert_eq!(field(&shown, "state"), "offered");
 }

@@ -8,7 +8,9 @@
 //! | `record` | reads what those tables restrict |
 //! | `unjudged` | assumes the worst of commands that no replay reaches |
 //! | `edits` | finds what banks revoked and reduced |
+//! | `applied` | adds up the edits that a replayed history has results for |
 
+mod applied;
 mod edits;
 mod record;
 mod replaying;
@@ -31,6 +33,7 @@ use kestrel_retention::{RESTORE_LOSS, while_leading};
 use tokio::time::Instant;
 
 use self::{
+    applied::{Applied, Own},
     edits::{Allocations, Asked, TakenBack},
     record::{Decisions, Holder, Record},
     replaying::Replayer,
@@ -91,13 +94,16 @@ async fn carry_over_once(
     let (since_ms, kept) = (own.reopened_ms(), Kept::of(&own).into());
     let open = open_allocations(replica).await;
     let lost_ms = replica.read(|ledger, _| first_lost_ms(ledger, since_ms));
-    let found = Found::default();
-    let mut search = Search { since_ms, lost_ms, archive, replayer, replica, kept, open, found };
+    let made = Vec::from_iter(own.carried_edits(since_ms));
+    let found = Found { edits: TakenBack::after(&made), ..Found::default() };
+    let own = Own { replica: replica.clone(), open, lost_ms };
+    let mut search = Search { since_ms, archive, replayer, kept, own, found };
     for history in others.iter().filter(|it| it.life.last_ms >= since_ms) {
         search.read(history).await?;
     }
     // The officers may have acted during the search.
     let (found, own) = (search.found, own_record(replica).await);
+    anyhow::ensure!(own.carried_edits(since_ms).eq(made), "an earlier try has just applied");
     let mut lacking = found.lacking_in(&own);
     let is_left_over = replica.read(|ledger, _| {
         let newer =
@@ -204,14 +210,9 @@ impl Found {
             _ => None,
         });
         let carried = BTreeSet::from_iter(carried);
-        // A review can span several recoveries.
-        let since_reopened = own.acts.iter().rev().take_while(|it| it.deed != Deed::Reopened);
-        let made = since_reopened.filter_map(|act| match act.deed {
-            Deed::CarriedOver(restriction) => Some(restriction),
-            _ => None,
-        });
-        all.extend(self.edits.restrictions(&made.collect()));
+        all.extend(self.edits.ends());
         all.retain(|it| !carried.contains(it));
+        all.extend(self.edits.reductions());
         let lacking = all.into_iter().filter_map(|restriction| match restriction {
             _ if restriction == HAS_APPROVER => (!own.has_approver()).then_some(restriction),
             Restriction::EndToken(party, hash) => {
@@ -235,14 +236,10 @@ impl Found {
 struct Search<'a> {
     /// See [`Record::reopened_ms`].
     since_ms: u64,
-    /// See [`first_lost_ms`].
-    lost_ms: u64,
     archive: &'a Archive,
     replayer: &'a Replayer,
-    replica: &'a Replica<Ledger>,
     kept: Arc<Kept>,
-    /// The allocations and deposits that are open here.
-    open: Arc<Allocations>,
+    own: Own,
     found: Found,
 }
 
@@ -253,15 +250,13 @@ impl Search<'_> {
         let pieces = Piece::after(self.archive, history.life.lineage, reached).await?;
         let end = pieces.iter().map(|piece| piece.last).max().unwrap_or(0);
         let (mut commands, has_gap) = self.read_entries(pieces.clone(), reached, end).await?;
-        let own = (self.replica, &self.open);
-        let asked = Asked::read(self.archive, history, self.lost_ms, own).await?;
+        let asked = Asked::read(self.archive, history, &self.own).await?;
         // Otherwise a replay would add only acts that this history has.
-        let is_needed = asked.needs_replay()
+        let is_needed = !self.own.open.is_empty()
             || !commands.is_empty()
             || record.decisions.values().any(|it| it.act.is_none());
         if let Some(snapshot) = snapshot.filter(|_| is_needed) {
-            let wanted = (self.open.clone(), asked.reductions.values().cloned().collect());
-            match self.replayer.replay(self.archive, &snapshot, pieces, wanted).await? {
+            match self.replayer.replay(self.archive, &snapshot, pieces, &self.own).await? {
                 Ok(replayed) => {
                     (reached, record) = replayed;
                     if !has_gap {
@@ -272,11 +267,14 @@ impl Search<'_> {
             }
         }
         let found = &mut self.found;
+        if record.edits.as_ref().is_some_and(Applied::has_gap) && !self.own.open.is_empty() {
+            found.unread.get_or_insert("the results of some of its commands are gone".into());
+        }
         if asked.has_gap {
             found.unread.get_or_insert("some entries since the restored state are gone".into());
         }
-        let edits = asked.taken_back(&self.open, &record, reached >= end);
-        edits.for_each(|edit| found.edits.add(edit));
+        let edits = asked.with_replay(&mut record, self.since_ms, reached);
+        found.edits.add(edits, &self.own.open, &record.allocations, reached >= end);
         commands.retain(|(last, _)| *last > reached);
         let is_whole = !has_gap && commands.is_empty();
         found.add(record, (!is_whole).then(|| commands.into_iter().map(|(_, it)| it).collect()));
@@ -357,17 +355,9 @@ mod tests {
 
     fn record(tokens: &[(u8, Party)]) -> Record {
         let tokens = tokens.iter().map(|&(byte, party)| (B256::repeat_byte(byte), (party, None)));
-        let (retired, acts, decisions, allocations, refused) = Default::default();
+        let (retired, acts, decisions, allocations, edits) = Default::default();
         let registry = Registry::default().into();
-        Record {
-            registry,
-            tokens: tokens.collect(),
-            retired,
-            acts,
-            decisions,
-            allocations,
-            refused,
-        }
+        Record { registry, tokens: tokens.collect(), retired, acts, decisions, allocations, edits }
     }
 
     /// The first lost history installed token 2. The second has lost its snapshot, so its record is that

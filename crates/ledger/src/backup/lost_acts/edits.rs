@@ -1,24 +1,25 @@
 //! Finds what banks took back, in a lost history, of the allocations and deposits that are open here.
 //!
 //! Tables cannot tell a reduction from a draw, and a draw that was undone must be possible again. So
-//! the commands say what was asked for, and the replayed tables limit that to what took effect.
+//! this counts the reductions that applied, and of the commands that no replay reached, all. A lost
+//! top-up is never made again, so reductions count only as far as they exceed the top-ups.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{B256, map::B256Map};
 use futures::TryStreamExt;
 use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_protocol::Amount;
-use kestrel_raft::Replica;
 
-use super::{Lost, acts_in, record::Record};
+use super::{
+    Lost, acts_in,
+    applied::{Applied, Own, Sums},
+    record::Record,
+};
 use crate::{
     backup::{History, entries::Piece},
-    rules::{Action, Allocation, Closure, Edit, Entry, Ledger, Party, Payee, Restriction, Write},
+    rules::{Action, Allocation, Closure, Edit, Entry, Party, Payee, Restriction, Write},
 };
 
 pub(super) type Allocations = B256Map<Allocation>;
@@ -28,24 +29,30 @@ pub(super) type Allocations = B256Map<Allocation>;
 pub(super) struct Asked {
     /// Closures and withdrawn acceptances.
     ends: BTreeSet<(B256, Edit)>,
-    /// By their command IDs, since a command may be sent many times.
-    pub reductions: BTreeMap<(Party, String), Write>,
-    /// The reductions that this history had itself carried over.
-    carried: Vec<(B256, Amount)>,
+    /// By their keys, since a command may be sent many times.
+    reductions: BTreeMap<Vec<u8>, Reduction>,
+    /// Those that this history had itself carried over.
+    carried: Vec<Reduction>,
     /// Whether some of its commands could not be read.
     pub has_gap: bool,
 }
 
+/// An allocation, an amount, and the last entry of the piece that first asked for that.
+type Reduction = (B256, Amount, u64);
+
+/// What one history took back, or may have.
+pub(super) struct Taken {
+    ends: BTreeSet<(B256, Edit)>,
+    sums: BTreeMap<B256, Sums>,
+    /// Whether it may have had other edits too.
+    has_gap: bool,
+}
+
 impl Asked {
-    /// Reads the commands from `since_ms` on that `own` has not applied, before or during its review.
-    pub async fn read(
-        archive: &Archive,
-        history: &History,
-        since_ms: u64,
-        (own, open): (&Replica<Ledger>, &Arc<Allocations>),
-    ) -> anyhow::Result<Self> {
-        let mut asked = Self::default();
-        if open.is_empty() {
+    /// Reads the lost commands that `own` has not applied, before or during its review.
+    pub async fn read(archive: &Archive, history: &History, own: &Own) -> anyhow::Result<Self> {
+        let (mut asked, since_ms) = (Self::default(), own.lost_ms);
+        if own.open.is_empty() {
             return Ok(asked);
         }
         // The newest snapshot from before that time, or else the oldest.
@@ -65,14 +72,17 @@ impl Asked {
             let time_ms = entries.times_ms().map(|(first_ms, _)| first_ms);
             asked.has_gap |= reached < piece.after && time_ms.is_none_or(|ms| ms >= since_ms);
             first_ms = first_ms.into_iter().chain(time_ms).min();
-            let (own, open, after) = (own.clone(), open.clone(), reached);
+            let (own, after) = (own.clone(), reached);
             reached = reached.max(piece.last);
             let add = move || {
-                let tables = own.view();
-                let is_new = |it: &Write| edit_in(it, &open).is_some() && !it.is_repeat(&tables);
+                let (is_kept, open) = (own.kept(), &own.open);
+                let is_new =
+                    |it: &Write| edit_in(it, open).is_some() && !is_kept(&it.key(), &it.action);
                 for (_, command) in entries.commands_after(after).filter(|it| it.0 >= since_ms) {
                     if let Entry::V2(command) = postcard::from_bytes(command)? {
-                        acts_in(command, is_new).into_iter().for_each(|it| asked.add(it, &open));
+                        acts_in(command, is_new)
+                            .into_iter()
+                            .for_each(|it| asked.add(it, open, piece.last));
                     }
                 }
                 anyhow::Ok(asked)
@@ -84,76 +94,36 @@ impl Asked {
         Ok(asked)
     }
 
-    fn add(&mut self, lost: Lost, open: &Allocations) {
+    fn add(&mut self, lost: Lost, open: &Allocations, last: u64) {
         let (edit, write) = match lost {
             Lost::Write(write) => (edit_in(&write, open), Some(*write)),
             Lost::CarriedOver(Restriction::Edit(id, edit)) => (Some((id, edit)), None),
             Lost::CarriedOver(_) => return,
         };
         match (edit.filter(|(id, _)| open.contains_key(id)), write) {
-            (Some((_, Edit::Reduce(_))), Some(write)) => {
-                self.reductions.entry((write.party, write.command_id.clone())).or_insert(write);
+            (Some((id, Edit::Reduce(amount))), Some(write)) => {
+                self.reductions.entry(write.key()).or_insert((id, amount, last));
             }
-            (Some((id, Edit::Reduce(amount))), None) => self.carried.push((id, amount)),
+            (Some((id, Edit::Reduce(amount))), None) => self.carried.push((id, amount, last)),
             (end, _) => self.ends.extend(end),
         }
     }
 
-    /// How much it asked back of each allocation, leaving out the commands that were `refused`.
-    fn sums(&self, refused: &BTreeSet<(Party, String)>) -> BTreeMap<B256, Amount> {
-        let asked = self.reductions.iter().filter(|(key, _)| !refused.contains(key));
-        let asked = asked.filter_map(|(_, write)| match write.action {
-            Action::Edit(id, Edit::Reduce(amount)) => Some((id, amount)),
-            _ => None,
-        });
-        let mut sums = BTreeMap::<B256, Amount>::new();
-        for (id, amount) in asked.chain(self.carried.iter().copied()) {
-            let sum = sums.entry(id).or_default();
-            *sum = sum.saturating_add(amount);
+    /// Takes what a replay found out, if `record` comes from one, for the entries up to `reached`.
+    pub fn with_replay(mut self, record: &mut Record, since_ms: u64, reached: u64) -> Taken {
+        let judged = if record.edits.is_some() { reached } else { 0 };
+        let has_gap = record.edits.as_ref().map_or(self.has_gap, Applied::has_gap);
+        let mut edits = record.edits.take().unwrap_or_default();
+        if judged > 0 {
+            record.carried_edits(since_ms).for_each(|(id, edit)| edits.add(id, edit));
         }
-        sums
-    }
-
-    pub fn needs_replay(&self) -> bool {
-        self.has_gap
-            || !self.ends.is_empty()
-            || !self.reductions.is_empty()
-            || !self.carried.is_empty()
-    }
-
-    /// The record has the same allocations as that history had them. Unless that `is_its_end`, a later
-    /// command may have taken effect, and so every one counts.
-    pub fn taken_back(
-        mut self,
-        open: &Allocations,
-        Record { allocations: replayed, refused, .. }: &Record,
-        is_its_end: bool,
-    ) -> impl Iterator<Item = (B256, Edit)> {
-        let mut sums = self.sums(refused);
-        // The missing commands may have asked for all that is gone, even what legs drew.
-        for (id, it) in replayed.iter().filter(|(_, it)| self.has_gap && it.closure.is_none()) {
-            let gone = open[id].amount.saturating_sub(it.amount - it.reducing);
-            sums.entry(*id).and_modify(|sum| *sum = gone.max(*sum)).or_insert(gone);
-            if open[id].accepted && (!it.accepted || it.withdrawing_acceptance) {
-                self.ends.insert((*id, Edit::WithdrawAcceptance));
+        for (id, amount, last) in self.reductions.into_values().chain(self.carried) {
+            if last > judged {
+                edits.add(id, Edit::Reduce(amount));
             }
         }
-        let last = move |id: &B256| replayed.get(id).filter(|_| is_its_end);
-        let revoked = replayed.iter().filter(|(_, it)| it.closure == Some(Closure::Revoke));
-        let revoked = revoked.map(|(id, it)| match it.payee {
-            Payee::Backing => (*id, Edit::CancelDeposit),
-            Payee::Bank(_) => (*id, Edit::Revoke),
-        });
-        let ends = self.ends.into_iter().filter(move |(id, edit)| match (edit, last(id)) {
-            (Edit::WithdrawAcceptance, Some(last)) => !last.accepted || last.withdrawing_acceptance,
-            (_, last) => last.is_none(),
-        });
-        let reductions = sums.into_iter().filter_map(move |(id, asked)| {
-            let left = |it: &Allocation| it.amount - it.reducing;
-            let excess = left(&open[&id]).saturating_sub(last(&id).map_or(0, left));
-            Some(asked.min(excess)).filter(|it| *it > 0).map(|it| (id, Edit::Reduce(it)))
-        });
-        revoked.chain(ends).chain(reductions)
+        self.ends.extend(edits.withdrawn.into_iter().map(|id| (id, Edit::WithdrawAcceptance)));
+        Taken { ends: self.ends, sums: edits.sums, has_gap }
     }
 }
 
@@ -168,30 +138,72 @@ fn edit_in(write: &Write, open: &Allocations) -> Option<(B256, Edit)> {
 #[derive(Default)]
 pub(super) struct TakenBack {
     ends: BTreeSet<(B256, Edit)>,
-    /// The largest, since one history may have redone another's.
+    /// What is still to be taken from each allocation.
     reductions: BTreeMap<B256, Amount>,
+    /// What earlier tries have taken. A review can span several recoveries.
+    made: Applied,
 }
 
 impl TakenBack {
-    pub fn add(&mut self, (id, edit): (B256, Edit)) {
-        match edit {
-            Edit::Reduce(amount) => {
-                let most = self.reductions.entry(id).or_default();
-                *most = amount.max(*most);
+    pub fn after(carried: &[(B256, Edit)]) -> Self {
+        let mut made = Applied::default();
+        carried.iter().for_each(|(id, edit)| made.add(*id, *edit));
+        Self { made, ..Self::default() }
+    }
+
+    /// Adds a history, after the older ones. `replayed` are the `open` allocations as it had them. Unless
+    /// that `is_its_end`, a later command may have taken effect, and so every one counts.
+    pub fn add(
+        &mut self,
+        mut taken: Taken,
+        open: &Allocations,
+        replayed: &Allocations,
+        is_its_end: bool,
+    ) {
+        let last = |id: &B256| replayed.get(id).filter(|_| is_its_end);
+        let left = |it: &Allocation| it.amount - it.reducing;
+        for (id, Sums { reduced, topped_up }) in taken.sums {
+            let Some(own) = open.get(&id) else { continue };
+            let due = reduced.saturating_sub(self.made.sums.get(&id).map_or(0, |it| it.reduced));
+            // It has the older histories' reductions too, and any top-ups that came after those.
+            if is_its_end && self.reductions.get(&id).is_some_and(|older| *older <= due) {
+                self.reductions.remove(&id);
             }
-            _ => _ = self.ends.insert((id, edit)),
+            // The bank may have reduced it again already.
+            let excess = left(own).saturating_sub(last(&id).map_or(0, left));
+            self.reduce(id, due.saturating_sub(topped_up).min(excess));
+        }
+        // The missing commands may have asked for all that is gone, even what legs drew.
+        for (id, it) in replayed.iter().filter(|(_, it)| taken.has_gap && it.closure.is_none()) {
+            self.reduce(*id, left(&open[id]).saturating_sub(left(it)));
+            if open[id].accepted && (!it.accepted || it.withdrawing_acceptance) {
+                taken.ends.insert((*id, Edit::WithdrawAcceptance));
+            }
+        }
+        let revoked = replayed.iter().filter(|(_, it)| it.closure == Some(Closure::Revoke));
+        self.ends.extend(revoked.map(|(id, it)| match it.payee {
+            Payee::Backing => (*id, Edit::CancelDeposit),
+            Payee::Bank(_) => (*id, Edit::Revoke),
+        }));
+        self.ends.extend(taken.ends.into_iter().filter(|(id, edit)| match (edit, last(id)) {
+            (Edit::WithdrawAcceptance, Some(last)) => !last.accepted || last.withdrawing_acceptance,
+            (_, last) => last.is_none() && open.contains_key(id),
+        }));
+    }
+
+    /// Keeps the largest, since one history may have redone another's.
+    fn reduce(&mut self, id: B256, amount: Amount) {
+        if amount > 0 {
+            let most = self.reductions.entry(id).or_default();
+            *most = amount.max(*most);
         }
     }
 
-    /// `carried` is what earlier tries have carried over. No reduction is made twice.
-    pub fn restrictions(&self, carried: &BTreeSet<Restriction>) -> Vec<Restriction> {
-        let reduced = BTreeSet::from_iter(carried.iter().filter_map(|it| match it {
-            Restriction::Edit(id, Edit::Reduce(_)) => Some(id),
-            _ => None,
-        }));
-        let reductions = self.reductions.iter().filter(|(id, _)| !reduced.contains(id));
-        let all =
-            reductions.map(|(id, it)| (*id, Edit::Reduce(*it))).chain(self.ends.iter().copied());
-        all.map(|(id, edit)| Restriction::Edit(id, edit)).collect()
+    pub fn ends(&self) -> impl Iterator<Item = Restriction> {
+        self.ends.iter().map(|(id, edit)| Restriction::Edit(*id, *edit))
+    }
+
+    pub fn reductions(&self) -> impl Iterator<Item = Restriction> {
+        self.reductions.iter().map(|(id, amount)| Restriction::Edit(*id, Edit::Reduce(*amount)))
     }
 }

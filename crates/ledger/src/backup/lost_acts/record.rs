@@ -8,10 +8,10 @@ use std::{
 use alloy_primitives::B256;
 use kestrel_raft::ReadTables;
 
-use super::edits::Allocations;
+use super::{applied::Applied, edits::Allocations};
 use crate::rules::{
-    Act, Action, Deed, Done, Ledger, Party, Registry, Restriction, read_acts, read_retired_tokens,
-    read_waiting_freezes,
+    Act, Action, Deed, Done, Edit, Ledger, Party, Registry, Restriction, read_acts,
+    read_retired_tokens, read_waiting_freezes,
 };
 
 /// A token's party, and its name if it only reads.
@@ -26,8 +26,8 @@ pub(super) struct Record {
     pub decisions: Decisions,
     /// Only a replay gives any.
     pub allocations: Allocations,
-    /// The reductions that it refused, of those that a replay was asked about.
-    pub refused: BTreeSet<(Party, String)>,
+    /// The same goes for these.
+    pub edits: Option<Applied>,
 }
 
 pub(super) type Decisions = BTreeMap<Restriction, Decision>;
@@ -60,7 +60,7 @@ impl Record {
             retired: BTreeMap::new(),
             acts: Vec::new(),
             allocations: Allocations::default(),
-            refused: BTreeSet::new(),
+            edits: None,
             registry,
         }
     }
@@ -113,6 +113,14 @@ impl Record {
             };
             decision.time_ms >= since_ms && !is_shared
         }
+    }
+
+    /// The edits that its reviews have carried over from `since_ms` on.
+    pub fn carried_edits(&self, since_ms: u64) -> impl Iterator<Item = (B256, Edit)> {
+        self.acts.iter().filter(move |it| it.time_ms >= since_ms).filter_map(|it| match it.deed {
+            Deed::CarriedOver(Restriction::Edit(id, edit)) => Some((id, edit)),
+            _ => None,
+        })
     }
 
     /// The acts before its last restore or recovery, and those since.

@@ -17,10 +17,13 @@ use kestrel_raft::admin::{AdminError, Origin, Replay};
 use nix::sys::statvfs::statvfs;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
-use super::{edits::Allocations, record::Record};
+use super::{
+    applied::{Applied, Own},
+    record::Record,
+};
 use crate::{
     backup::{Snapshot, entries::Piece},
-    rules::{Command, GenesisConfig, LONGEST_EDIT_WAIT_MS, Ledger, Write},
+    rules::{Command, GenesisConfig, LONGEST_EDIT_WAIT_MS, Ledger},
 };
 
 const FOLDER: &str = "lost-history";
@@ -60,14 +63,14 @@ impl Replayer {
         Self { origin: Origin { role: node.role, genesis: node.genesis.hash }, config, folder }
     }
 
-    /// The last entry that `pieces` lead to from `snapshot`, and the record there, with its copies of the `open` allocations.
+    /// The last entry that `pieces` lead to from `snapshot`, and the record there, with what became of the allocations that are open in `own`.
     /// The inner error says why this host cannot replay them.
     pub async fn replay(
         &self,
         archive: &Archive,
         snapshot: &Snapshot,
         pieces: Vec<Piece>,
-        (open, reductions): (Arc<Allocations>, Vec<Write>),
+        own: &Own,
     ) -> anyhow::Result<anyhow::Result<(u64, Record)>> {
         let mut copy = match self.begin(archive, snapshot).await? {
             Ok(copy) => copy,
@@ -90,7 +93,9 @@ impl Replayer {
                 Err(problem) => return Ok(Err(problem)),
             };
         }
-        let (reached, mut record) = blocking(move || copy.finish(&open, reductions)).await;
+        let compared = own.clone();
+        let (reached, mut record, edits) = blocking(move || copy.finish(&compared)).await;
+        record.edits = Some(edits.fetch(own, archive).await?);
         early_tokens.retain(|hash, _| !record.tokens.contains_key(hash));
         record.retired.extend(early_tokens);
         Ok(Ok((reached, record)))
@@ -121,16 +126,15 @@ impl Replayer {
 }
 
 impl Replaying {
-    fn finish(mut self, open: &Allocations, reductions: Vec<Write>) -> (u64, Record) {
+    fn finish(mut self, own: &Own) -> (u64, Record, Applied) {
         let end = self.replay.place();
         self.replay.edit(|ledger, tables| {
             // A bank's last writes may still be queued.
             ledger.execute(end.now_ms + LONGEST_EDIT_WAIT_MS + 1, Command::Tick, tables);
-            let found = open.keys().filter_map(|id| Some((*id, ledger.allocation(*id, tables)?)));
-            let refused = reductions.into_iter().filter(|it| it.was_refused(tables));
-            let refused = refused.map(|it| (it.party, it.command_id)).collect();
-            let allocations = found.collect();
-            (end.index(), Record { allocations, refused, ..Record::read(ledger, tables) })
+            let found =
+                own.open.keys().filter_map(|id| Some((*id, ledger.allocation(*id, tables)?)));
+            let record = Record { allocations: found.collect(), ..Record::read(ledger, tables) };
+            (end.index(), record, Applied::read(own, tables))
         })
     }
 }
