@@ -14,32 +14,47 @@ const entryPointSalts = {
 /** @param {string} path */
 const here = (path) => new URL(path, import.meta.url);
 
-const input = {
-  language: "Solidity",
-  sources: Object.fromEntries(
-    contracts.map((name) => [`${name}.sol`, { content: readFileSync(here(`${name}.sol`), "utf8") }]),
-  ),
-  settings: {
-    evmVersion: "osaka",
-    viaIR: true,
-    optimizer: { enabled: true, runs: 1_000_000 },
-    // Without metadata, editing a comment leaves the bytecode, and so every genesis hash, alone.
-    metadata: { appendCBOR: false },
-    outputSelection: { "*": { "*": ["abi", "evm.deployedBytecode.object"] } },
-  },
-};
-const output = JSON.parse(solc.compile(JSON.stringify(input)));
-for (const problem of output.errors ?? []) {
-  console.error(problem.formattedMessage);
-  process.exitCode = 1;
+/**
+ * @param {string[]} names of source files
+ * @param {object} optimizing
+ */
+function compile(names, optimizing) {
+  /** @param {string} path */
+  const read = (path) => readFileSync(here(path), "utf8");
+  const input = {
+    language: "Solidity",
+    sources: Object.fromEntries(names.map((name) => [`${name}.sol`, { content: read(`${name}.sol`) }])),
+    settings: {
+      evmVersion: "osaka",
+      ...optimizing,
+      // Without metadata, editing a comment leaves the bytecode, and so every genesis hash, alone.
+      metadata: { appendCBOR: false },
+      outputSelection: { "*": { "*": ["abi", "evm.deployedBytecode.object"] } },
+    },
+  };
+  /** @param {string} path */
+  const fromPackage = (path) => ({ contents: read(`node_modules/${path}`) });
+  const output = JSON.parse(solc.compile(JSON.stringify(input), { import: fromPackage }));
+  for (const problem of output.errors ?? []) {
+    console.error(problem.formattedMessage);
+    process.exitCode = 1;
+  }
+  return Object.assign({}, ...Object.values(output.contracts ?? {}));
 }
+
+const own = compile(contracts, { viaIR: true, optimizer: { enabled: true, runs: 1_000_000 } });
+// These stand for what users deploy, so they get the usual settings.
+const samples = compile(["SampleTokens"], { optimizer: { enabled: true, runs: 200 } });
 
 /** @type {Record<string, string>} */
 const files = {};
 for (const name of process.exitCode ? [] : contracts) {
-  const { abi, evm } = output.contracts[`${name}.sol`][name];
+  const { abi, evm } = own[name];
   files[`compiled/${name}.hex`] = evm.deployedBytecode.object;
   files[`compiled/${name}.abi.json`] = `${JSON.stringify(abi)}\n`;
+}
+for (const name of process.exitCode ? [] : ["PlainToken", "RegulatedToken", "OpaqueToken", "ERC1967Proxy"]) {
+  files[`compiled/${name}.hex`] = samples[name].evm.deployedBytecode.object;
 }
 for (const [version, salt] of Object.entries(entryPointSalts)) {
   const artifact = here(`node_modules/entry-point-${version}/artifacts/EntryPoint.json`);

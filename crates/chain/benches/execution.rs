@@ -1,11 +1,12 @@
 //! Drives a [`Chain`] with the reference mix, with no network and no signatures.
 //!
-//!     cargo bench -p kestrel-chain --bench execution -- ROLE WALLETS TX_PER_S SECONDS [paced]
+//!     cargo bench -p kestrel-chain --bench execution -- ROLE WALLETS TX_PER_S SECONDS [TOKEN] [paced]
 //!
 //! A `builder` predicts every answer, and hears Harrowgate's a little later. A `follower` executes
 //! as far as the hold list answers, and `reference` is a follower on the reference executor. Each
 //! keeps eight blocks in flight. The log's clock runs at `TX_PER_S`. Records arrive as fast as they
 //! are taken, or with `paced`, on that clock, which shows how long after its cut a block is sealed.
+//! `TOKEN` is `plain`, `regulated` or `opaque`, in place of the development token.
 //! Set `MIMALLOC_PURGE_DELAY=600000` to keep freed memory, as a node does.
 
 use std::collections::VecDeque;
@@ -14,13 +15,13 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use cpu_time::{ProcessTime, ThreadTime};
-use kestrel_chain::testing::{self, CREATED_MS, Traffic, hold_all};
+use kestrel_chain::testing::{self, CREATED_MS, Token, Traffic, hold_all};
 use kestrel_chain::{Block, Chain, ChainOptions, Decoded, Event, ExecutorKind, Mode, Predictor};
 use kestrel_protocol::batch::{Batch, PackedTxs};
 use kestrel_protocol::holds::{HoldEntry, HoldUpdate};
 use kestrel_protocol::ledger::LedgerUpdate;
 use kestrel_protocol::log::{Entry, Record};
-use kestrel_protocol::{Answer, NodeTag, Params, Position, Question};
+use kestrel_protocol::{Answer, BlockHash, NodeTag, Params, Position, Question};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -135,6 +136,7 @@ fn run(
             chain.on_ledger(LedgerUpdate { commits, holds, heartbeat: *chain.ledger() });
         }
     }
+    report.print_summary();
     list
 }
 
@@ -142,6 +144,9 @@ fn run(
 struct Report {
     started: Instant,
     last: (Instant, ThreadTime, ProcessTime),
+    /// For each block, the microseconds of each kind that a transaction took.
+    times: Vec<[f64; 3]>,
+    last_hash: BlockHash,
 }
 
 impl Report {
@@ -149,11 +154,25 @@ impl Report {
         println!(
             "block      txs  tx_per_s  wall_us  thread_us  process_us  after_cut_ms  resident_mib"
         );
-        Self { started: Instant::now(), last: Self::now() }
+        Self {
+            started: Instant::now(),
+            last: Self::now(),
+            times: Vec::new(),
+            last_hash: BlockHash::ZERO,
+        }
     }
 
     fn now() -> (Instant, ThreadTime, ProcessTime) {
         (Instant::now(), ThreadTime::now(), ProcessTime::now())
+    }
+
+    /// The means over the blocks after the first. Every role and executor must give the same hash.
+    fn print_summary(&self) {
+        let later = &self.times[1.min(self.times.len() - 1)..];
+        let [wall, thread, process] =
+            [0, 1, 2].map(|kind| later.iter().map(|it| it[kind]).sum::<f64>() / later.len() as f64);
+        let hash = self.last_hash;
+        println!("mean {wall:.3} wall_us {thread:.3} thread_us {process:.3} process_us {hash}");
     }
 
     fn print(&mut self, block: &Block, cut_ms: Option<u64>) {
@@ -161,6 +180,8 @@ impl Report {
         let (number, txs) = (block.header.number, block.txs.len());
         let [wall, thread, process] = [wall.elapsed(), thread.elapsed(), process.elapsed()]
             .map(|time| time.as_secs_f64() * 1e6 / txs as f64);
+        self.times.push([wall, thread, process]);
+        self.last_hash = block.hash();
         let late = cut_ms.map_or(0, |ms| self.started.elapsed().as_millis() as i64 - ms as i64);
         let (rate, mib) = (1e6 / wall, resident_mib().unwrap_or(0));
         println!(
@@ -185,6 +206,10 @@ fn main() {
     pool.build_global().expect("rayon has not started");
     let mut traffic = Traffic::among(wallets as usize);
     let (_, genesis) = testing::genesis(testing::params(), &traffic.addresses);
+    let tokens =
+        [("plain", Token::Plain), ("regulated", Token::Regulated), ("opaque", Token::Opaque)];
+    let token = tokens.into_iter().find(|(name, _)| has(name));
+    let genesis = token.map_or(genesis.clone(), |(_, token)| token.replace_in(&genesis));
     let feed = feed(&mut traffic, &genesis.params, tx_per_s, seconds);
     let chain = |executor, keeps_receipts| {
         Chain::with(genesis.clone(), ChainOptions { executor, keeps_receipts })

@@ -3,6 +3,7 @@
 mod collisions;
 mod heavy;
 mod programs;
+mod tokens;
 mod traffic;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use kestrel_protocol::{Amount, Answer, Genesis, Params, Position, Question, Secr
 pub use collisions::Collisions;
 pub use heavy::Then;
 pub use programs::{CONTRACTS, contract};
+pub use tokens::Token;
 pub use traffic::Traffic;
 
 use crate::{
