@@ -48,6 +48,11 @@ impl Archived {
         self.open.end
     }
 
+    /// When its last row was written. A cut in that row has the earlier time at which it was due.
+    pub fn written_ms(&self) -> u64 {
+        self.sealed.last().map_or(0, |last| last.last_ms).max(self.open.last_ms)
+    }
+
     /// The hash chained over its rows.
     pub fn digest(&self) -> Hash {
         self.open.hash

@@ -142,7 +142,7 @@ impl Archives {
         let mut continued = Vec::new();
         for (other, reach) in past.reaches().into_iter().filter(|(it, _)| it.role == Role::Log) {
             let ends = logs.histories.iter().filter(|it| it.lineage == Some(other.lineage));
-            let mut has_all = ends.clone().any(|it| last_record_ms(it) >= reach.time_ms);
+            let mut has_all = ends.clone().any(|it| it.written_ms() >= reach.time_ms);
             for it in ends {
                 let last = Position(it.end().0.saturating_sub(1))..it.end();
                 has_all = has_all
@@ -248,7 +248,7 @@ fn sort_logs(logs: &mut [Archived], chain: &Chain) {
 
 /// How far both groups are restored. Only the whole of a log's history has a known Raft index.
 fn reached(past: &Past, (lineage, stop): (Lineage, Place), log: &Archived) -> Reaches {
-    let (of_log, time_ms) = (log.lineage.unwrap_or(lineage), last_record_ms(log));
+    let (of_log, time_ms) = (log.lineage.unwrap_or(lineage), log.written_ms());
     let log = Timeline { role: Role::Log, lineage: of_log };
     let whole = past.reaches().remove(&log).filter(|it| it.time_ms == time_ms);
     let ledger = Reach { index: stop.index(), time_ms: stop.now_ms };
