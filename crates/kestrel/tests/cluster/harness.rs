@@ -288,13 +288,20 @@ impl Devnet {
 
     /// Stops the devnet as Ctrl-C would.
     pub async fn stop(&mut self) {
-        for (_, mut child) in self.restarted.drain() {
+        // The rpc nodes go last, so that they have recorded the refusals of every block that was built.
+        let (last, first): (Vec<_>, Vec<_>) = std::mem::take(&mut self.restarted)
+            .into_iter()
+            .partition(|(name, _)| self.node(name).role == Role::Rpc);
+        for (_, mut child) in first {
             child.kill().await.unwrap();
         }
         // Waiting would close its input, and so end it before the signal does.
         let _input = self.process.stdin.take();
         kill(Pid::from_raw(self.process.id().unwrap() as i32), Signal::SIGINT).unwrap();
         assert!(self.process.wait().await.unwrap().success());
+        for (_, mut child) in last {
+            child.kill().await.unwrap();
+        }
         let nodes = self.client.cluster.nodes.iter();
         let urls = nodes.flat_map(|node| std::iter::once(&node.ops).chain(&node.url));
         let ports = urls.filter_map(|url| reqwest::Url::parse(url).unwrap().port());

@@ -162,10 +162,6 @@ async fn the_past_is_the_reference_executors_after_a_restart_a_wipe_and_a_restor
         net.until_ready("rpc-1").await;
         check(&net, last).await;
     }
-    // The only rpc node is stopped first. Blocks that were confirmed after that would have no record
-    // of their refusals, and `reopen` would rightly ask for consent. So the chain stands still by then.
-    net.kill("builder-1").await;
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     // The blocks since the backup are undone, and others take their numbers.
     restore(&mut net).await;
     net.run(&["operator", "reopen"]).await.succeeded();
