@@ -35,6 +35,10 @@ These runs are of release 0.5.0's nodes, with viem 2.58.14 and ethers 6.17.0, on
 - **viem reads the error's words.** Our own error must not contain `already known`, or viem turns it into the advice that we set out to remove.
 - **Histories cannot be ordered by generation.** We first compared the generation and then the recovery number, since a restore with no witness can lower that number. But going back from a restore lowers the generation.
   So only the recovery number counts, and one that stays lower is an error of its own, which ends even the wait that has no limit.
+- **A lost attempt outlives the rejection of a later one.** A model that tested the packages paused a node behind HAProxy. The second attempt got `insufficient_funds` elsewhere, which the package gave as definite, and the first was paid once the wallet had been topped up.
+  Only the package knows of such an attempt, so it now remembers the hash, and calls any rejection that may not last a doubt. An attempt that a node answered with `in doubt` needs none of this, since the log rules that copy out.
+- **Failing to connect is no attempt.** The same model took the first URL down, and two connections with equal bytes both succeeded.
+- **Refusing a stale head skipped events.** A watcher that began in an outage started at the first fresh head, after the backlog had committed: 1 of 5 saw the event, against 5 of 5 stock ones. A stale head is only lower, so a filter takes it.
 
 **Cost.** A filter's poll is two calls where it was one. While Harrowgate is away a payment cannot be prepared, since its nonce and estimate are stale; stock clients go on with those, and so does a connection with `acceptStale`. The logic exists in two languages, so one table of cases drives both.
 

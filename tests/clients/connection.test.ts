@@ -8,7 +8,7 @@ import { type TestContext, after, describe, test } from "node:test";
 import { Connection, type Options } from "kestrel-client";
 import { keccak256, toHex } from "viem";
 import { PATIENCE_MS, eventually } from "../devnet.ts";
-import { type Asked, type Reply, failure, http, result, serve } from "./proxy.ts";
+import { type Asked, type Reply, closedPort, failure, http, result, serve } from "./proxy.ts";
 
 interface Subject {
   request(method: string, ...params: unknown[]): Promise<any>;
@@ -230,6 +230,36 @@ for (const [language, connect] of Object.entries(PACKAGES)) {
       const node = await scripted(t, script);
       await assert.rejects(node.request(SEND, SIGNED), { code: -32003 });
       assert.equal(await node.request(SEND, SIGNED), HASH);
+    });
+
+    test("no rejection that can pass settles an attempt that no node answered", async (t) => {
+      const poor = () => rejected("insufficient_funds");
+      const inDoubt = { name: "InDoubt", hash: HASH, message: /insufficient_funds/ };
+      for (const lost of ["reset", http(504), new Response("<html>")] as const) {
+        const node = await scripted(t, [lost, poor(), poor(), rejected("nonce_too_low")]);
+        await assert.rejects(node.request(SEND, SIGNED), inDoubt);
+        await assert.rejects(node.deliver(SIGNED), inDoubt);
+        await assert.rejects(node.deliver(SIGNED), { name: "NodeError", code: -32003 });
+      }
+      const answered = await scripted(t, [LOSSES["in doubt"](), poor()]);
+      await assert.rejects(answered.deliver(SIGNED), { name: "NodeError", code: -32003 });
+    });
+
+    test("an attempt at a URL that refuses the connection has not run", async (t) => {
+      const script = [known(), rejected("insufficient_funds")];
+      const urls = [await closedPort(), await serve(t, () => script.shift()!)];
+      const [first, second] = [await connect(urls, USUAL), await connect(urls, USUAL)];
+      await assert.rejects(first.request(SEND, SIGNED), { name: "AlreadyAccepted" });
+      await assert.rejects(second.request(SEND, SIGNED), { name: "NodeError", code: -32003 });
+    });
+
+    test("a filter that starts in an outage has all that is committed after it", async (t) => {
+      const chain = new Chain();
+      const stale = result({ number: toHex(chain.head), hash: "block 3" }, STALE);
+      const url = await serve(t, (asked) => (chain.head++ === 3 ? stale : chain.answer(asked)));
+      const node = await connect([url], USUAL);
+      const id = await node.request("eth_newFilter", { address: "0xa" });
+      assert.deepEqual(await node.request("eth_getFilterChanges", id), [4, 5]);
     });
 
     test("a second payment with the same bytes fails, though its first reply is lost", async (t) => {

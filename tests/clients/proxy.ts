@@ -41,6 +41,15 @@ export async function serve(t: TestContext, answer: (asked: Asked) => Reply | Pr
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
+/** The URL of a server that has stopped. */
+export async function closedPort() {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), "close");
+  return `http://127.0.0.1:${port}`;
+}
+
 /** What the node at `url` answers. */
 export async function forward(url: string, { path, body }: Asked): Promise<Response> {
   try {

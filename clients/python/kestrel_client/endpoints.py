@@ -6,10 +6,11 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from typing import Any
+from typing import Any, Literal
 from urllib.parse import urlsplit
 
 import requests
+from urllib3.exceptions import ConnectTimeoutError
 
 from kestrel_client.errors import Code, NoAnswer, NodeError, OlderHistory
 
@@ -31,6 +32,8 @@ class Call:
     is_once: bool = False
     # Whether the result is of use even if it is true only of an earlier block.
     may_be_stale: Callable[[Any], bool] = lambda _: False
+    # Hears of each attempt that has left, and that no node has answered.
+    on_unanswered: Callable[[], object] = lambda: None
 
 
 @dataclass(frozen=True)
@@ -48,7 +51,8 @@ class Failure:
     """Why an attempt gave no answer."""
 
     why: str
-    may_have_run: bool = True
+    # `unanswered` may even be on its way to a node still.
+    fate: Literal["not run", "may have run", "unanswered"] = "may have run"
     can_pass: bool = True
     raises: type[NoAnswer | OlderHistory] = NoAnswer
 
@@ -90,7 +94,9 @@ class Endpoints:
             reply = self.attempt(self.urls[index], call)
             if isinstance(reply, Answer):
                 return replace(reply, may_have_run=may_have_run)
-            may_have_run, attempts = may_have_run or reply.may_have_run, attempts + 1
+            if reply.fate == "unanswered":
+                call.on_unanswered()
+            may_have_run, attempts = may_have_run or reply.fate != "not run", attempts + 1
             self.current = (index + 1) % len(self.urls)
             left_s = deadline - time.monotonic()
             if left_s <= 0 or (not reply.can_pass and attempts >= len(self.urls)):
@@ -120,17 +126,19 @@ class Endpoints:
             response = self.own.session.post(
                 url, json=body, headers=self.headers, timeout=timeout_s
             )
-        except requests.Timeout:
-            return Failure("no reply in time")
         except requests.RequestException as error:
-            return Failure(type(error).__name__)
+            why = (
+                "no reply in time" if isinstance(error, requests.Timeout) else type(error).__name__
+            )
+            return Failure(why, "not run" if had_no_connection(error) else "unanswered")
         reply, status = parse(response), response.status_code
         if not response.ok:
             is_turned_away = status in TURNED_AWAY
             why = f"HTTP {status} {(reply and reply.error) or ''}".strip()
-            return Failure(why, not is_turned_away, can_pass=is_turned_away or status >= 500)
+            can_pass = is_turned_away or status >= 500
+            return Failure(why, "not run" if is_turned_away else "unanswered", can_pass)
         if not reply:
-            return Failure("the reply is not JSON-RPC")
+            return Failure("the reply is not JSON-RPC", "unanswered")
         if reply.error and (unclear := failure_of(reply.error)):
             return unclear
 
@@ -145,6 +153,11 @@ class Endpoints:
         if is_stale and not call.may_be_stale(reply.result):
             return Failure("its reply is stale: it is behind, or cannot reach Harrowgate")
         return replace(reply, recovery=recovery)
+
+
+def had_no_connection(error: requests.RequestException) -> bool:
+    """urllib3 counts a refused connection and an unknown name as kinds of this error."""
+    return any(isinstance(getattr(it, "reason", None), ConnectTimeoutError) for it in error.args)
 
 
 def parse(response: requests.Response) -> Answer | None:
@@ -164,7 +177,8 @@ def failure_of(error: NodeError) -> Failure | None:
         case Code.CANNOT_TELL | Code.DISK_FAULT:
             return Failure(words)
         case Code.BUSY_OR_LIMIT if words.endswith("again shortly"):
-            return Failure(words, may_have_run=not words.startswith("busy"))
+            return Failure(words, "not run" if words.startswith("busy") else "may have run")
         case Code.DOUBT_OR_REPEAT if not words.startswith("already known"):
-            return Failure(words, may_have_run=not words.startswith("in doubt: overloaded"))
+            is_shed = words.startswith("in doubt: overloaded")
+            return Failure(words, "not run" if is_shed else "may have run")
     return None

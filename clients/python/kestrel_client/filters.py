@@ -33,7 +33,8 @@ def block_in(criteria: dict[str, Any], field: str) -> int | None:
 
 
 def header_of(endpoints: Endpoints, block: str) -> Head | None:
-    answer = endpoints.ask(Call("eth_getHeaderByNumber", [block]))
+    # A stale head is merely lower. A filter that waited for a fresh one would start too late.
+    answer = endpoints.ask(Call("eth_getHeaderByNumber", [block], may_be_stale=bool))
     header = answer.result
     return Head(int(header["number"], 16), header["hash"], answer.recovery) if header else None
 

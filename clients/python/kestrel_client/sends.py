@@ -7,6 +7,7 @@ import time
 from collections import OrderedDict
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 from web3 import Web3
@@ -16,13 +17,19 @@ from kestrel_client.endpoints import Answer, Call, Endpoints
 from kestrel_client.errors import AlreadyAccepted, Code, InDoubt, KestrelError, NodeError
 from kestrel_client.outcomes import POLL_S, receipt_call
 
-# How many reported hashes a connection remembers.
+# How many hashes of each kind a connection remembers.
 REMEMBERED = 65_536
 # The node's default and its limit for the wait of a synchronous send.
 USUAL_SYNC_MS, LONGEST_SYNC_MS = 8_000, 55_000
 # What `payment_id` adds to a transaction's gas. An estimate includes it.
 PAYMENT_ID_GAS = 4_300
 ACCEPTED = (Code.DOUBT_OR_REPEAT, Code.NOT_FINAL_YET)
+# The rejections that hold for a copy too, however late it arrives.
+LASTING = re.compile(
+    "refused|nonce_too_low|undecodable|blob|unknown_type|unprotected|wrong_chain|tip_above_max_fee|"
+    "no_authorization|max_nonce|bad_signature|below_base_fee|intrinsic_gas|initcode_size|"
+    "authorization_parity"
+)
 
 
 def payment_id() -> Any:
@@ -45,18 +52,38 @@ def is_of_a_copy(error: NodeError) -> bool:
     )
 
 
+class RecentHashes:
+    def __init__(self) -> None:
+        self.lock = threading.Lock()
+        # Oldest first.
+        self.hashes: OrderedDict[str, None] = OrderedDict()
+
+    def __contains__(self, tx_hash: str) -> bool:
+        return tx_hash in self.hashes
+
+    def add(self, tx_hash: str) -> bool:
+        """Gives whether it is new."""
+        with self.lock:
+            if tx_hash in self:
+                return False
+            self.hashes[tx_hash] = None
+            if len(self.hashes) > REMEMBERED:
+                self.hashes.popitem(last=False)
+            return True
+
+
 class Sends:
     def __init__(self, endpoints: Endpoints) -> None:
-        self.endpoints, self.lock = endpoints, threading.Lock()
-        # Oldest first.
-        self.reported: OrderedDict[str, None] = OrderedDict()
+        self.endpoints, self.reported = endpoints, RecentHashes()
+        # A copy of each may still reach a node, and pass there.
+        self.unanswered = RecentHashes()
 
     def deliver(self, signed: str) -> str:
         """The caller vouches that these bytes are one payment, so who sent them does not matter."""
         tx_hash, answer = self.exchange(Call("eth_sendRawTransaction", [signed]), signed)
         if answer.error and not is_of_a_copy(answer.error):
             raise answer.error
-        self.is_first_report(tx_hash)
+        self.reported.add(tx_hash)
         return tx_hash
 
     def send(self, call: Call, signed: Any) -> str:
@@ -91,27 +118,26 @@ class Sends:
             is_own = answer.may_have_run
         else:
             is_own = not error or error.code == Code.NOT_FINAL_YET
-        if is_own and self.is_first_report(tx_hash):
+        if is_own and self.reported.add(tx_hash):
             return tx_hash, answer
         raise error if error and error.code not in ACCEPTED else AlreadyAccepted(tx_hash)
 
     def exchange(self, call: Call, signed: Any) -> tuple[str, Answer]:
         tx_hash = hash_of(signed)
+        note = partial(self.unanswered.add, tx_hash)
+        call = replace(call, may_be_stale=lambda _: True, on_unanswered=note)
         try:
-            answer = self.endpoints.exchange(replace(call, may_be_stale=lambda _: True))
+            answer = self.endpoints.exchange(call)
         except KestrelError as cause:
             raise InDoubt(tx_hash, signed, str(cause)) from cause
         error = answer.error
-        # Any other error is about this attempt alone.
-        if error and answer.may_have_run and error.code not in (Code.REJECTED, *ACCEPTED):
+        if not error or error.code in ACCEPTED:
+            return tx_hash, answer
+        if error.code == Code.REJECTED:
+            is_in_doubt = tx_hash in self.unanswered and not LASTING.fullmatch(error.reason or "")
+        else:
+            # Any other error is about this attempt alone.
+            is_in_doubt = answer.may_have_run
+        if is_in_doubt:
             raise InDoubt(tx_hash, signed, error.message) from error
         return tx_hash, answer
-
-    def is_first_report(self, tx_hash: str) -> bool:
-        with self.lock:
-            if tx_hash in self.reported:
-                return False
-            self.reported[tx_hash] = None
-            if len(self.reported) > REMEMBERED:
-                self.reported.popitem(last=False)
-            return True

@@ -23,6 +23,8 @@ export interface Call {
   isOnce?: boolean;
   /** Whether the result is of use even if it is true only of an earlier block. */
   mayBeStale?: (result: unknown) => boolean;
+  /** Hears of each attempt that has left, and that no node has answered. */
+  onUnanswered?: () => void;
 }
 
 export interface Answer {
@@ -34,11 +36,14 @@ export interface Answer {
   mayHaveRun: boolean;
 }
 
+/** `unanswered` may even be on its way to a node still. */
+type Fate = "not run" | "may have run" | "unanswered";
+
 /** Why an attempt gave no answer. */
 class Failure {
   constructor(
     readonly why: string,
-    readonly mayHaveRun = true,
+    readonly fate: Fate = "may have run",
     readonly canPass = true,
   ) {}
 }
@@ -49,6 +54,8 @@ const FIRST_PAUSE_MS = 100;
 const LONGEST_PAUSE_MS = 2_000;
 /** After these, no call of the request has run. */
 const TURNED_AWAY = [408, 429];
+/** The causes with which Node.js fails before it has a connection. A browser names none. */
+const NOT_CONNECTED = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
 
 export class Endpoints {
   readonly urls: readonly string[];
@@ -84,8 +91,9 @@ export class Endpoints {
       const index = this.#current;
       const reply = await this.#attempt(this.urls[index], body, call);
       if (!(reply instanceof Failure)) return { ...reply, mayHaveRun };
+      if (reply.fate === "unanswered") call.onUnanswered?.();
       signal?.throwIfAborted();
-      mayHaveRun ||= reply.mayHaveRun;
+      mayHaveRun ||= reply.fate !== "not run";
       this.#current = (index + 1) % this.urls.length;
       const leftMs = deadline - performance.now();
       if (leftMs <= 0 || (!reply.canPass && attempts >= this.urls.length)) {
@@ -119,18 +127,23 @@ export class Endpoints {
       });
       text = await response.text();
     } catch (error) {
-      return new Failure(
-        timeout.aborted ? "no reply in time" : `${(error as Error).cause ?? error}`,
-      );
+      if (timeout.aborted) return new Failure("no reply in time", "unanswered");
+      const { cause } = error as { cause?: { code: string } };
+      const hasLeft = !cause || !NOT_CONNECTED.includes(cause.code);
+      return new Failure(`${cause ?? error}`, hasLeft ? "unanswered" : "not run");
     }
     const { ok, status, headers } = response;
     const reply = parse(text);
     if (!ok) {
       const isTurnedAway = TURNED_AWAY.includes(status);
       const why = `HTTP ${status} ${reply?.error?.message ?? ""}`.trim();
-      return new Failure(why, !isTurnedAway, isTurnedAway || status >= 500);
+      return new Failure(
+        why,
+        isTurnedAway ? "not run" : "unanswered",
+        isTurnedAway || status >= 500,
+      );
     }
-    if (!reply) return new Failure("the reply is not JSON-RPC");
+    if (!reply) return new Failure("the reply is not JSON-RPC", "unanswered");
     const unclear = reply.error && failureOf(reply.error);
     if (unclear) return unclear;
 
@@ -162,15 +175,16 @@ function parse(text: string): Pick<Answer, "result" | "error"> | undefined {
 
 /** The API tells the kinds of two codes apart only by these words, which it documents. */
 function failureOf({ code, message }: NodeError) {
+  const notRunIf = (words: string) =>
+    new Failure(message, message.startsWith(words) ? "not run" : "may have run");
   switch (code) {
     case Code.cannotTell:
     case Code.diskFault:
       return new Failure(message);
     case Code.busyOrLimit:
-      return message.endsWith("again shortly") && new Failure(message, !message.startsWith("busy"));
+      return message.endsWith("again shortly") && notRunIf("busy");
     case Code.doubtOrRepeat:
-      if (message.startsWith("already known")) return false;
-      return new Failure(message, !message.startsWith("in doubt: overloaded"));
+      return !message.startsWith("already known") && notRunIf("in doubt: overloaded");
   }
 }
 

@@ -153,7 +153,11 @@ export class KestrelProvider extends JsonRpcProvider {
     const network = await this.getNetwork();
     const receipt = this._wrapTransactionReceipt(found as TransactionReceiptParams, network);
     // ethers' `wait` calls this where nobody can catch its failure. Every receipt has at least one.
-    const confirmations = receipt.confirmations.bind(receipt);
+    // A stale head is a lower bound, so the count does not wait for Harrowgate.
+    const confirmations = async () => {
+      const head = await this.#ask<{ number: string }>("kestrel_checkHead", [], signal);
+      return Math.max(Number(head.number) - receipt.blockNumber + 1, 1);
+    };
     return Object.defineProperty(receipt, "confirmations", {
       value: () => confirmations().catch(() => 1),
     });

@@ -33,7 +33,8 @@ function blockIn(criteria: Criteria, field: "fromBlock" | "toBlock") {
 }
 
 async function headerOf(endpoints: Endpoints, block: string, signal?: AbortSignal) {
-  const call = { method: "eth_getHeaderByNumber", params: [block], signal };
+  // A stale head is merely lower. A filter that waited for a fresh one would start too late.
+  const call = { method: "eth_getHeaderByNumber", params: [block], signal, mayBeStale: Boolean };
   const { result, recovery } = await endpoints.ask<{ number: Hex; hash: Hex } | null>(call);
   return result && { number: Number(result.number), hash: result.hash, recovery };
 }

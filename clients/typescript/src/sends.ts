@@ -6,10 +6,17 @@ import { type Answer, type Call, type Endpoints, anyOf, sleep } from "./endpoint
 import { AlreadyAccepted, Code, type Hex, InDoubt, NoAnswer, NodeError } from "./errors.ts";
 import { POLL_MS, receiptOf } from "./outcomes.ts";
 
-/** How many reported hashes a connection remembers. */
+/** How many hashes of each kind a connection remembers. */
 const REMEMBERED = 65_536;
 /** The node's default and its limit for the wait of a synchronous send. */
 const SYNC_MS = { usual: 8_000, longest: 55_000 };
+
+/** The rejections that hold for a copy too, however late it arrives. */
+const LASTING = (
+  "refused nonce_too_low undecodable blob unknown_type unprotected wrong_chain tip_above_max_fee " +
+  "no_authorization max_nonce bad_signature below_base_fee intrinsic_gas initcode_size " +
+  "authorization_parity"
+).split(" ");
 
 /** What `paymentId` adds to a transaction's gas. An estimate includes it. */
 export const PAYMENT_ID_GAS = 4_300n;
@@ -34,9 +41,25 @@ const isOfACopy = ({ error }: Answer) =>
   error?.code === Code.doubtOrRepeat ||
   (error?.code === Code.rejected && error.reason === "refused");
 
-export class Sends {
+class RecentHashes {
   /** Oldest first. */
-  readonly #reported = new Set<Hex>();
+  readonly #hashes = new Set<Hex>();
+
+  has = (hash: Hex) => this.#hashes.has(hash);
+
+  /** Gives whether it is new. */
+  add(hash: Hex) {
+    if (this.has(hash)) return false;
+    this.#hashes.add(hash);
+    if (this.#hashes.size > REMEMBERED) this.#hashes.delete(this.#hashes.keys().next().value!);
+    return true;
+  }
+}
+
+export class Sends {
+  readonly #reported = new RecentHashes();
+  /** A copy of each may still reach a node, and pass there. */
+  readonly #unanswered = new RecentHashes();
 
   constructor(private readonly endpoints: Endpoints) {}
 
@@ -45,7 +68,7 @@ export class Sends {
     const call = { method: "eth_sendRawTransaction", params: [signed], signal };
     const [hash, answer] = await this.#exchange(call, signed);
     if (answer.error && !isOfACopy(answer)) throw answer.error;
-    this.#isFirstReport(hash);
+    this.#reported.add(hash);
     return hash;
   }
 
@@ -79,7 +102,7 @@ export class Sends {
     const [hash, answer] = await this.#exchange(call, signed);
     const { error, mayHaveRun } = answer;
     const isOwn = isOfACopy(answer) ? mayHaveRun : !error || error.code === Code.notFinalYet;
-    if (isOwn && this.#isFirstReport(hash)) return [hash, answer] as const;
+    if (isOwn && this.#reported.add(hash)) return [hash, answer] as const;
     throw error && error.code !== Code.doubtOrRepeat && error.code !== Code.notFinalYet
       ? error
       : new AlreadyAccepted(hash);
@@ -89,22 +112,21 @@ export class Sends {
     const hash = hashOf(signed);
     call.signal?.throwIfAborted();
     try {
-      const answer = await this.endpoints.exchange({ ...call, mayBeStale: () => true });
+      const onUnanswered = () => this.#unanswered.add(hash);
+      const answer = await this.endpoints.exchange({
+        ...call,
+        mayBeStale: () => true,
+        onUnanswered,
+      });
       const { error, mayHaveRun } = answer;
       const verdicts: number[] = [Code.rejected, Code.doubtOrRepeat, Code.notFinalYet];
       // Any other error is about this attempt alone.
       if (error && mayHaveRun && !verdicts.includes(error.code)) throw new NoAnswer(error.message);
+      const mayPassLater = error?.code === Code.rejected && !LASTING.includes(error.reason ?? "");
+      if (mayPassLater && this.#unanswered.has(hash)) throw error;
       return [hash, answer] as const;
     } catch (cause) {
       throw new InDoubt(hash, signed, cause instanceof Error ? cause : new Error(`${cause}`));
     }
-  }
-
-  #isFirstReport(hash: Hex) {
-    if (this.#reported.has(hash)) return false;
-    this.#reported.add(hash);
-    if (this.#reported.size > REMEMBERED)
-      this.#reported.delete(this.#reported.keys().next().value!);
-    return true;
   }
 }
