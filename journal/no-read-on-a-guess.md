@@ -57,3 +57,5 @@ A subscription that is open goes on at a node that is only late. Its blocks are 
 - A bank hears from Harrowgate directly, so it can still know of a block that no rpc node has. The stale mark stays for that.
 
 **Tests.** `guessing` in `crates/rpc/tests/node`, and `tests/clients/cut-off.test.ts`.
+
+**What the first version missed.** A model that tested wallets left a node one block behind, and then took Harrowgate and the other node away. A balance rightly failed, but a send at a freed nonce got a definite `nonce_pending`, and finally refused bytes got `already known`: the judge of sends had its own reading of a failed check. Three reads had been classed as needing no head, too. All now wait as a balance does. So in that state such a send takes 4 s longer, and ends in doubt.

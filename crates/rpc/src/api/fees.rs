@@ -26,7 +26,7 @@ pub fn register(methods: &mut Methods) {
     methods.add_plain("eth_maxPriorityFeePerGas", |api| U128::from(suggested_tip(&api.blocks)));
     methods.add_plain("eth_baseFee", |_| U64::from(BASE_FEE));
     methods.add_plain("eth_blobBaseFee", |_| U64::ONE);
-    methods.add("eth_feeHistory", |_| Need::Any, fee_history);
+    methods.add("eth_feeHistory", |_| Need::NewestKnown, fee_history);
 }
 
 fn minimum(blocks: &Blocks) -> u128 {

@@ -59,9 +59,7 @@ impl Api {
         match need {
             Need::Any => Ok(()),
             Need::Block(id) if self.has_final(id) => Ok(()),
-            Need::Newest | Need::Block(_) => {
-                self.head_check.reach_shown(|it| async move { it == Unheard::OldNodes }).await
-            }
+            Need::Newest | Need::Block(_) => self.head_check.reach_all_shown().await,
             // A node that reaches neither its peers nor the log is the one that is cut off.
             Need::NewestKnown => {
                 let may_do_without = |it| async move {

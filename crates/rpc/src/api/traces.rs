@@ -31,7 +31,7 @@ use super::{
 const ADVICE: &str = "call debug_traceTransaction for its transactions in batches";
 
 pub fn register(methods: &mut Methods) {
-    methods.add("debug_traceTransaction", |_| Need::Any, transaction);
+    methods.add("debug_traceTransaction", |_| Need::Newest, transaction);
     methods.add("debug_traceCall", Need::block_at::<1>, call);
     methods.add("debug_traceBlockByNumber", Need::block_at::<0>, |api, params| {
         block(api, params, |args| args.required::<BlockNumberOrTag>("block").map(BlockId::from))

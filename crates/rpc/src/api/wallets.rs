@@ -19,14 +19,14 @@ use super::{Api, Args, Json, Methods, Need, Params};
 pub fn register(methods: &mut Methods) {
     methods.add(
         "kestrel_getTransactionsBySender",
-        |_| Need::Any,
+        |_| Need::Newest,
         |api, params| {
             list::<_, Transaction>(api, params, ["sender", "transactions"], WalletIndex::sent)
         },
     );
     methods.add(
         "kestrel_getTransfers",
-        |_| Need::Any,
+        |_| Need::Newest,
         |api, params| {
             list::<_, Transfer>(api, params, ["address", "transfers"], WalletIndex::transfers)
         },

@@ -95,15 +95,16 @@ impl<'a> Afresh<'a> {
     }
 
     async fn check_head(&self, needed: Head) -> Head {
-        let check = async || match self.judge.head_check.before_read(self.request).await {
+        let head_check = &self.judge.head_check;
+        let mut checked = head_check.before_read(self.request).await;
+        // One check can fail in an election.
+        if !matches!(checked, Ok(true)) && needed == Head::Current {
+            checked = head_check.before_read(self.request).await;
+        }
+        match checked {
             Ok(true) => Head::Current,
-            Ok(false) => Head::Readable,
-            Err(_) => Head::Unchecked,
-        };
-        match check().await {
-            // One check can fail in an election.
-            head if head < needed && needed == Head::Current => check().await,
-            head => head,
+            Ok(false) if head_check.reach_all_shown().await.is_ok() => Head::Readable,
+            _ => Head::Unchecked,
         }
     }
 

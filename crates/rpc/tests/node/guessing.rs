@@ -31,6 +31,9 @@ fn reads_of_the_head() -> Vec<(&'static str, Value)> {
         ("eth_getStorageAt", json!([PAYEE, "0x0", "safe"])),
         ("eth_call", json!([call])),
         ("eth_getLogs", json!([{ "fromBlock": "0x0" }])),
+        ("kestrel_getTransfers", json!([PAYEE])),
+        ("kestrel_getTransactionsBySender", json!([alice().address])),
+        ("debug_traceTransaction", json!([alice().pay(0, PAYEE, 1).hash])),
     ]
 }
 
@@ -68,6 +71,25 @@ async fn no_read_goes_back_behind_a_block_that_another_node_has_shown() {
             peer.stop().await;
         }
         join_all([&rpc, &front].map(|node| assert_cannot_tell(node, reads_of_the_head()))).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_send_is_judged_behind_a_block_that_another_node_may_have_shown() {
+    let (world, rpc) = World::start().await;
+    let peer = world.launch("rpc-2").await.ready().await;
+    let refused = withdrawal(alice(), 0);
+    rpc.send(&bob().pay(0, PAYEE, 1)).await;
+    rpc.wait_for("eth_getTransactionCount", json!([bob().address, "pending"]), |it| *it == hex(1))
+        .await;
+    world.stores().ledger_is_down_for = Some(NodeTag::of("rpc-1"));
+    world.stores().deny(refused.hash, Reason::AllocationInsufficient);
+    rpc.send(&refused).await;
+    commit_before_outage(&world, &peer, None).await;
+    peer.stop().await;
+    for tx in [refused, bob().pay(0, PAYEE, 2)] {
+        let error = rpc.try_call("eth_sendRawTransaction", json!([tx.raw])).await.unwrap_err();
+        assert!(error["message"].as_str().unwrap().starts_with("in doubt"), "{error}");
     }
 }
 

@@ -151,6 +151,11 @@ impl HeadCheck {
         }
     }
 
+    /// The same, but it does without only those nodes that are too old to be asked.
+    pub async fn reach_all_shown(&self) -> Result<()> {
+        self.reach_shown(|it| async move { it == Unheard::OldNodes }).await
+    }
+
     /// Waits until this node has every block that Harrowgate had committed when this was called. If it
     /// cannot be sure of that in time, it marks the reply stale and returns false.
     pub async fn wait(&self, request: &Request) -> bool {
