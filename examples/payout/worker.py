@@ -34,6 +34,7 @@ NEEDS_NEW_COPY = {
     "deferred_too_long",
     "too_heavy_to_rebuild",
     "place_lost",
+    "expired",
     "refused_before",
     "price_floor",
     "underpriced",

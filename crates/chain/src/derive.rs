@@ -98,12 +98,12 @@ fn derive_v2(
     let steps = Vec::from_iter(steps.iter().map(Cow::as_ref));
     let denials = HashMap::<_, _>::from_iter(manifest.denials.iter().copied());
     let kept_orders = manifest.kept();
-    let (end_ms, amendment) = (manifest.end_ms, &manifest.amendment);
+    let end_ms = manifest.end_ms;
     let mut pending = PendingBlock::on(kind, parent);
     let answers = &mut |index, question: &Question| match question {
         _ if let Some(kept) = kept_orders.get(&index) => Some(kept.clone().into()),
-        Question::Close(_) | Question::Rebuild => Some(Answer::Closed),
-        Question::Open { .. } => Some(Answer::End { end_ms, amendment: amendment.clone() }),
+        Question::Close(_) | Question::TimedClose(..) | Question::Rebuild => Some(Answer::Closed),
+        Question::Open { .. } => Some(manifest.opening()),
         Question::Legs { .. } => {
             Some(denials.get(&index).map_or(Answer::Held, |it| Answer::Denied(*it)))
         }

@@ -133,7 +133,9 @@ impl Scenario {
                 (Some(entry), _) => entry.answer.clone(),
                 (None, Question::Open { .. }) => Answer::End { end_ms, amendment: None },
                 (None, Question::Legs { .. }) => assumed.clone(),
-                (None, Question::Close(_) | Question::Rebuild) => Answer::Closed,
+                (None, Question::Close(_) | Question::TimedClose(..) | Question::Rebuild) => {
+                    Answer::Closed
+                }
             })
         };
         loop {

@@ -75,6 +75,7 @@ pub fn genesis_of_version(
         own_secrets: false,
         currency: None,
         decimals: None,
+        settle_within_ms: None,
         version,
         hash: B256::ZERO,
         params,
@@ -100,7 +101,7 @@ pub fn hold_all(params: &Params, question: &Question) -> Answer {
             Answer::End { end_ms: next_cut_ms(params, *timestamp_ms), amendment: None }
         }
         Question::Legs { .. } => Answer::Held,
-        Question::Close(_) | Question::Rebuild => Answer::Closed,
+        Question::Close(_) | Question::TimedClose(..) | Question::Rebuild => Answer::Closed,
     }
 }
 
@@ -113,7 +114,7 @@ pub fn child_with(parent: Arc<Block>, steps: &[Step]) -> Block {
     pending.run(&Vec::from_iter(steps), usize::MAX, &mut |_, question| match question {
         Question::Open { .. } => Some(Answer::End { end_ms, amendment: None }),
         Question::Legs { .. } => Some(Answer::Held),
-        Question::Close(_) | Question::Rebuild => Some(Answer::Closed),
+        Question::Close(_) | Question::TimedClose(..) | Question::Rebuild => Some(Answer::Closed),
     });
     pending.seal()
 }

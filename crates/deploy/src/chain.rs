@@ -368,6 +368,7 @@ impl ChainSecrets {
             own_secrets: !self.tokens.own.is_empty() && self.participants.is_empty(),
             currency: chain.currency,
             decimals: chain.decimals,
+            settle_within_ms: None,
             accounts: self.accounts()?,
             wallets: (count > 0).then_some(BulkWallets { count, balance, token_balance: balance }),
         };

@@ -102,6 +102,7 @@ impl Action {
     /// The protocol version that has to be activated first, if any.
     pub fn needed_fork(&self) -> Option<Fork> {
         match self {
+            Self::Amend(new) if new.settle_within_ms.is_some() => Some(Fork::Deadlines),
             Self::AddBank(_)
             | Self::RetireBank(_)
             | Self::Transfer(_)

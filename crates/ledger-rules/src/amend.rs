@@ -4,14 +4,12 @@
 //! next block that opens then carries the amendment, and the blocks before it commit as they are.
 
 use kestrel_machine::Tables;
-use kestrel_protocol::{
-    Amendment, Answer, Fork, Manifest, Params, Recoveries, parameter::NewValues,
-};
+use kestrel_protocol::{Amendment, Fork, Manifest, Params, Recoveries, parameter::NewValues};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CommandError, Deed, Done, Edition, Ledger, NewHoldTime, Outcome, Schedule, holds::HoldTimer,
-    holds::Listed,
+    CommandError, Deed, Done, Edition, Ledger, NewHoldTime, Outcome, Schedule,
+    holds::{DeadlineState, HoldTimer, Listed},
 };
 
 /// What the operator changes in one command. Longer proofs may need a longer hold time.
@@ -19,6 +17,9 @@ use super::{
 pub struct NewParams {
     pub values: NewValues,
     pub hold_time: NewHoldTime,
+    /// The new [limit](kestrel_protocol::deadline), or 0 for none. No block carries it.
+    #[serde(default)]
+    pub settle_within_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,19 +119,24 @@ impl Ledger {
         self.schedule.open(self.next_block(), self.wallets_per_block())
     }
 
-    pub(super) fn amended(&self, new: &NewParams) -> Result<(Params, HoldTimer), CommandError> {
+    pub(super) fn amended(
+        &self,
+        new: &NewParams,
+    ) -> Result<(Params, HoldTimer, Option<DeadlineState>), CommandError> {
         let params = self.schedule.newest().params.amended(&new.values);
         let params = params.map_err(CommandError::OutOfRange)?;
         let timer = self.hold_timer_after(new.hold_time, params.floor_ms())?;
-        Ok((params, timer))
+        let deadlines = self.deadlines_after(new.settle_within_ms, &params)?;
+        Ok((params, timer, deadlines))
     }
 
     pub(super) fn amend(&mut self, new: &NewParams, tables: &mut dyn Tables) -> Outcome {
-        let (params, timer) = self.amended(new)?;
+        let (params, timer, deadlines) = self.amended(new)?;
         let edition = self.open_edition()?;
         edition.params = params.into();
         let first_block = edition.first_block;
         self.store_hold_timer(timer, tables);
+        deadlines.into_iter().for_each(|state| self.store_deadlines(state, tables));
         Ok(Done::Amended { first_block })
     }
 
@@ -153,15 +159,12 @@ impl Ledger {
                 .list()
                 .range(0..u64::MAX)
                 .filter_map(amendment_in)
-                .last()
+                .next_back()
                 .is_none_or(is_old);
         is_due.then_some(wanted)
     }
 }
 
 fn amendment_in(listed: &Listed) -> Option<&Amendment> {
-    match &listed.entry.answer {
-        Answer::End { amendment, .. } => amendment.as_ref(),
-        _ => None,
-    }
+    listed.entry.answer.amendment()
 }

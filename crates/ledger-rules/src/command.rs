@@ -12,7 +12,7 @@ use kestrel_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Admitted, CarryOver, Ledger, OldRows, Screened, Write, Written, v1};
+use super::{Admitted, CarryOver, Ledger, LostDeadlines, OldRows, Screened, Write, Written, v1};
 
 /// A command as it is stored, under the version of the rules that apply it.
 ///
@@ -80,6 +80,7 @@ pub enum Command {
         call: Extensible<ReportOrder>,
     },
     KeepRefused(Extensible<KeepRefused>),
+    CarryDeadlinesOver(Extensible<LostDeadlines>),
 }
 
 /// Here and in [`Suspension`], `participant` is the one that the topology lists for the calling verifier.
@@ -157,6 +158,10 @@ impl Ledger {
             }
             Command::KeepRefused(report) => {
                 self.keep_refused(&report, tables);
+                Reply::Nothing
+            }
+            Command::CarryDeadlinesOver(lost) => {
+                self.carry_deadlines_over(&lost, tables);
                 Reply::Nothing
             }
             Command::ProvingLate => {

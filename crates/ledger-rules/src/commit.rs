@@ -135,7 +135,7 @@ impl Ledger {
         let indexes = self.holds.list().root.head.len..manifest.holds.len;
         let listed = self.holds.list().range(indexes.clone());
         let answers = || listed.clone().map(|listed| &listed.entry.answer);
-        let end = Answer::End { end_ms: manifest.end_ms, amendment: manifest.amendment.clone() };
+        let end = manifest.opening();
         let mut kept = ManifestV2::default();
         for (index, listed) in indexes.clone().zip(listed.clone()) {
             listed.kept_order().into_iter().for_each(|order| kept.keep(index, order));

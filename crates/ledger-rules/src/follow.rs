@@ -33,6 +33,7 @@ impl Ledger {
             active_version: self.versions.active,
             may_have_mandates: !self.standings.by_name.is_empty(),
             terms: Some(self.schedule.terms(self.next_block())),
+            deadlines: self.deadlines(),
             first_v2_block: self.has(Fork::HoldList).then_some(self.versions.first_v2_block),
         }
     }

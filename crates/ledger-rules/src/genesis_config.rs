@@ -7,7 +7,8 @@ use std::{
 
 use alloy_primitives::{B256, U256, keccak256};
 use kestrel_protocol::{
-    Amount, BlockHash, Genesis, Params, PublicKey,
+    Amount, BlockHash, Fork, Genesis, Params, PublicKey,
+    deadline::UnworkableLimit,
     money::{Currency, Decimals},
 };
 
@@ -31,6 +32,10 @@ pub enum GenesisConfigError {
     UnknownParty(String),
     #[error("`{0}` has the same token as another party")]
     SharedToken(String),
+    #[error("genesis `settleWithinMs` needs protocol version 6")]
+    DeadlinesTooEarly,
+    #[error("genesis `settleWithinMs`: {0}")]
+    UnworkableLimit(#[from] UnworkableLimit),
 }
 
 /// The ledger's opening state. Every replica must be given the same one.
@@ -50,6 +55,7 @@ pub struct GenesisConfig {
     pub(super) own_secrets: bool,
     pub(super) currency: Option<Currency>,
     pub(super) decimals: Option<Decimals>,
+    pub(super) settle_within_ms: Option<u64>,
 }
 
 impl GenesisConfig {
@@ -60,6 +66,12 @@ impl GenesisConfig {
     ) -> Result<Self, GenesisConfigError> {
         if genesis.banks.len() > MAX_BANKS {
             return Err(GenesisConfigError::TooManyBanks);
+        }
+        if let Some(within_ms) = genesis.settle_within_ms {
+            if !Fork::Deadlines.is_active_in(genesis.version) {
+                return Err(GenesisConfigError::DeadlinesTooEarly);
+            }
+            UnworkableLimit::check(within_ms, genesis.params.timing())?;
         }
         let mut registry = Registry::default();
         for name in genesis.banks.keys() {
@@ -86,6 +98,7 @@ impl GenesisConfig {
             own_secrets: genesis.own_secrets,
             currency: genesis.currency,
             decimals: genesis.decimals,
+            settle_within_ms: genesis.settle_within_ms,
         };
         let mut seen = BTreeSet::new();
         for (name, hash) in token_hashes {

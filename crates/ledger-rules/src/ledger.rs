@@ -17,7 +17,7 @@ use super::{
     book::Book,
     filing::Unfiled,
     history::{History, Key},
-    holds::Holds,
+    holds::{DeadlineState, Holds},
     log_recovery::Fencing,
     lost_refusals::LostRefusals,
     mandates::Standings,
@@ -101,6 +101,8 @@ pub struct Ledger {
     pub(super) head: ChainRecord,
     pub(super) unfiled: Option<Unfiled>,
     pub(super) holds: Holds,
+    /// `None` on a chain that has never had a limit.
+    pub(super) deadlines: Option<DeadlineState>,
     pub(super) lost_refusals: LostRefusals,
 
     // What has happened.
@@ -215,6 +217,7 @@ impl Ledger {
             },
             unfiled: None,
             holds: Holds::default(),
+            deadlines: genesis_config.settle_within_ms.map(DeadlineState::of_genesis),
             lost_refusals: LostRefusals::default(),
             history: History::default(),
             feeds: genesis_config.registry.parties().map(|party| Feed::after(party, 0)).collect(),

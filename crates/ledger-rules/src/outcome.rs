@@ -3,6 +3,7 @@
 use alloy_primitives::B256;
 use kestrel_protocol::{
     Amount,
+    deadline::UnworkableLimit,
     gateway::MAX_RECIPIENT_BYTES,
     money::{Currency, Decimals},
     parameter::OutOfRange,
@@ -249,6 +250,10 @@ pub enum CommandError {
          redo your revocations and reductions, and run `kestrel bank rejoin`"
     )]
     BankInReview,
+    #[error("the time limit does not suit the proofs: {0}")]
+    UnworkableLimit(UnworkableLimit),
+    #[error("the time limit was lengthened lately, and can be again in {wait_ms} ms")]
+    LimitIsChanging { wait_ms: u64 },
 }
 
 pub type Outcome = Result<Done, CommandError>;

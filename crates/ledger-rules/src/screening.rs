@@ -41,7 +41,10 @@ impl Ledger {
 pub fn has_only_new_ids(call: &ExtendHolds, tables: &dyn ReadTables) -> bool {
     let mut legs = call.predictions.iter().flat_map(|(question, _)| match question {
         Question::Legs { legs, .. } => &legs.legs[..],
-        Question::Open { .. } | Question::Close(_) | Question::Rebuild => &[],
+        Question::Open { .. }
+        | Question::Close(_)
+        | Question::TimedClose(..)
+        | Question::Rebuild => &[],
     });
     !legs.any(|leg| Key(Subject::Settlement, leg.id.as_slice()).exists(tables))
 }

@@ -22,7 +22,7 @@ use super::{
     amend::Versions,
     filing::Unfiled,
     history::History,
-    holds::{EditWait, Holds, InRoot, ListRoot},
+    holds::{DeadlineState, EditWait, Holds, InRoot, ListRoot},
     ledger::{Cash, Confirmers},
     lost_refusals,
     readers::Reader,
@@ -158,6 +158,7 @@ impl Ledger {
         self.read_standings(tables);
         self.rejoining = Rejoining::read(tables);
         self.lost_refusals = lost_refusals::read(tables);
+        self.deadlines = DeadlineState::read(tables).or(self.deadlines);
         self.schedule.read(tables);
     }
 

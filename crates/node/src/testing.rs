@@ -127,6 +127,7 @@ pub fn empty_genesis() -> (Genesis, Secrets) {
         own_secrets: false,
         currency: None,
         decimals: None,
+        settle_within_ms: None,
         version: kestrel_protocol::VERSION,
         hash: B256::repeat_byte(2),
         params: Params::new(Address::ZERO, key.public(), key.public()),

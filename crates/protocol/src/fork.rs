@@ -126,6 +126,9 @@ pub enum Fork {
     Rejoining,
     /// On a chain that began before this, a participant's first key confirms nothing.
     OwnKeys,
+    /// A chain can have [deadlines](crate::deadline), and a transaction can sign a time by which the
+    /// log must accept it.
+    Deadlines,
 }
 
 impl Fork {
@@ -181,6 +184,7 @@ impl Fork {
             Self::ReviewOpensNoBlock => 6,
             Self::EveryChainHolds => 6,
             Self::Rejoining | Self::OwnKeys => 6,
+            Self::Deadlines => 6,
         }
     }
 }

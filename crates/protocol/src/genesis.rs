@@ -55,6 +55,11 @@ pub struct Genesis {
     /// camt statements: `journal/amounts-that-iso-cannot-write.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decimals: Option<Decimals>,
+    /// The first [limit](crate::deadline) on the time from acceptance to commit. With one, a payment
+    /// is final in time or never. It is off by default, because one late block then expires a proof's
+    /// time of everybody's payments. Set it if payers cannot wait: `journal/deadlines.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settle_within_ms: Option<u64>,
 }
 
 impl Genesis {

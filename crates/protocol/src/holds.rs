@@ -10,6 +10,7 @@ use std::sync::Arc;
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
+use crate::deadline::Cutoff;
 use crate::order::{Forfeit, Kept, RunOrder};
 use crate::{Amendment, Params, Position, Reason, Role, TxLegs, call, encoding};
 
@@ -42,15 +43,28 @@ pub enum Question {
     Close(Arc<RunOrder>),
     /// Nobody asks this. It stands in the entry of a [kept](Answer::kept) order or an [`Answer::Lost`].
     Rebuild,
+    /// In place of [`Close`](Self::Close), in a block with a cut-off. It also says when the oldest
+    /// transaction that the block includes was accepted.
+    TimedClose(Arc<RunOrder>, Option<u64>),
 }
 
 impl Question {
+    /// The order of the block that it closes.
+    pub fn closing(&self) -> Option<&Arc<RunOrder>> {
+        match self {
+            Self::Close(order) | Self::TimedClose(order, _) => Some(order),
+            _ => None,
+        }
+    }
+
     /// The record that was executing when it was asked.
     pub fn position(&self) -> Position {
         match self {
             Self::Open { position, .. } => *position,
             Self::Legs { legs, .. } => legs.position,
-            Self::Close(order) => Position(order.end.0.saturating_sub(1)),
+            Self::Close(order) | Self::TimedClose(order, _) => {
+                Position(order.end.0.saturating_sub(1))
+            }
             Self::Rebuild => Position(0),
         }
     }
@@ -60,7 +74,7 @@ impl Question {
         match self {
             Self::Open { .. } | Self::Rebuild => 1,
             Self::Legs { legs, .. } => legs.legs.len().max(1),
-            Self::Close(order) => order.size_in_legs(),
+            Self::Close(order) | Self::TimedClose(order, _) => order.size_in_legs(),
         }
     }
 
@@ -87,6 +101,12 @@ pub enum Answer {
     Lost(Loss),
     /// In place of a [`Keep`](Self::Keep) whose whole order would be too large.
     KeepPart(Arc<RunOrder>, Forfeit),
+    /// In place of [`End`](Self::End), on a chain that has had [deadlines](crate::deadline).
+    TimedEnd {
+        end_ms: u64,
+        amendment: Option<Amendment>,
+        cutoff: Cutoff,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +118,33 @@ pub struct Loss {
 }
 
 impl Answer {
+    /// The answer that opens a block.
+    pub fn end(end_ms: u64, amendment: Option<Amendment>, cutoff: Option<Cutoff>) -> Self {
+        match cutoff {
+            None => Self::End { end_ms, amendment },
+            Some(cutoff) => Self::TimedEnd { end_ms, amendment, cutoff },
+        }
+    }
+
+    /// The end of the block that it opens.
+    pub fn end_ms(&self) -> Option<u64> {
+        match self {
+            Self::End { end_ms, .. } | Self::TimedEnd { end_ms, .. } => Some(*end_ms),
+            _ => None,
+        }
+    }
+
+    pub fn amendment(&self) -> Option<&Amendment> {
+        match self {
+            Self::End { amendment, .. } | Self::TimedEnd { amendment, .. } => amendment.as_ref(),
+            _ => None,
+        }
+    }
+
+    pub fn cutoff(&self) -> Option<Cutoff> {
+        if let Self::TimedEnd { cutoff, .. } = self { Some(*cutoff) } else { None }
+    }
+
     /// Whether execution goes on in the same way after both. Why legs were denied changes no state.
     pub fn agrees_with(&self, other: &Self) -> bool {
         matches!((self, other), (Self::Denied(_), Self::Denied(_))) || self == other

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use alloy_primitives::{B256, Bytes};
 use serde::{Deserialize, Serialize};
 
+use crate::deadline::Deadlines;
 use crate::holds::HoldUpdate;
 use crate::terms::{Handover, Terms};
 use crate::{
@@ -275,6 +276,8 @@ pub struct Heartbeat {
     /// `None` only in the default, which stands for no heartbeat.
     #[serde(default)]
     pub terms: Option<Terms>,
+    #[serde(default)]
+    pub deadlines: Option<Deadlines>,
 }
 
 /// Differs whenever the confirming participants may. The epoch alone can repeat after a recovery.

@@ -21,6 +21,7 @@ pub mod batch;
 mod block;
 mod call;
 mod changes;
+pub mod deadline;
 pub mod encoding;
 mod fork;
 pub mod gateway;

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use alloy_primitives::{B256, keccak256};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::deadline::Cutoff;
 use crate::order::{Forfeit, Kept, RunOrder};
-use crate::{Amendment, Denial, Fork, HoldPoint, Position, v1};
+use crate::{Amendment, Answer, Denial, Fork, HoldPoint, Position, v1};
 
 /// A header's `extraData` is its manifest's [hash](Manifest::hash).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,12 +58,20 @@ pub struct ManifestV2 {
     /// What came with those of them that were kept only in part. It too is left out while empty.
     #[serde(skip)]
     pub forfeits: Forfeits,
+    /// The cut-off that the hold list named for it. It is left out on a chain with no deadlines.
+    #[serde(skip)]
+    pub cutoff: Option<Cutoff>,
 }
 
 pub type KeptOrders = Vec<(u64, Arc<RunOrder>)>;
 pub type Forfeits = Vec<(u64, Forfeit)>;
 
 impl ManifestV2 {
+    /// The answer with which the block opened.
+    pub fn opening(&self) -> Answer {
+        Answer::end(self.end_ms, self.amendment.clone(), self.cutoff)
+    }
+
     /// Notes what the hold list's entry at `index` kept.
     pub fn keep(&mut self, index: u64, Kept { order, forfeit }: Kept) {
         self.kept_orders.push((index, order));
@@ -92,6 +101,9 @@ impl Manifest {
                 }
                 if !manifest.forfeits.is_empty() {
                     bytes = postcard::to_extend(&manifest.forfeits, bytes).expect("so can they");
+                }
+                if let Some(cutoff) = manifest.cutoff {
+                    bytes = postcard::to_extend(&("cutoff", cutoff), bytes).expect("so can it");
                 }
                 keccak256(bytes)
             }
@@ -140,6 +152,7 @@ enum Tagged<'a> {
     WithHashes(Cow<'a, ManifestV2>, B256),
     WithKeptOrders(Cow<'a, ManifestV2>, B256, KeptOrders),
     WithForfeits(Cow<'a, ManifestV2>, B256, KeptOrders, Forfeits),
+    WithCutoff(Cow<'a, ManifestV2>, B256, KeptOrders, Forfeits, Cutoff),
 }
 
 /// In JSON a manifest is a plain object, whose fields tell its version.
@@ -164,6 +177,17 @@ enum Untagged<'a> {
         kept_orders: KeptOrders,
         forfeits: Forfeits,
     },
+    WithCutoff {
+        #[serde(flatten)]
+        rest: Cow<'a, ManifestV2>,
+        #[serde(default, skip_serializing_if = "B256::is_zero")]
+        hashes: B256,
+        #[serde(default, rename = "keptOrders", skip_serializing_if = "Vec::is_empty")]
+        kept_orders: KeptOrders,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        forfeits: Forfeits,
+        cutoff: Cutoff,
+    },
 }
 
 impl Serialize for Manifest {
@@ -171,6 +195,16 @@ impl Serialize for Manifest {
         use Cow::Borrowed;
         match (self, to.is_human_readable()) {
             (Self::V1(it), true) => Untagged::V1(Borrowed(it)).serialize(to),
+            (Self::V2(it), is_json) if let Some(cutoff) = it.cutoff => {
+                let (rest, hashes) = (Borrowed(it), it.hashes);
+                let (kept_orders, forfeits) = (it.kept_orders.clone(), it.forfeits.clone());
+                match is_json {
+                    true => Untagged::WithCutoff { rest, hashes, kept_orders, forfeits, cutoff }
+                        .serialize(to),
+                    false => Tagged::WithCutoff(rest, hashes, kept_orders, forfeits, cutoff)
+                        .serialize(to),
+                }
+            }
             (Self::V2(it), is_json) if !it.forfeits.is_empty() => {
                 let (rest, hashes) = (Borrowed(it), it.hashes);
                 let (kept_orders, forfeits) = (it.kept_orders.clone(), it.forfeits.clone());
@@ -209,6 +243,9 @@ impl<'de> Deserialize<'de> for Manifest {
                 Untagged::WithForfeits { rest, hashes, kept_orders, forfeits } => {
                     Tagged::WithForfeits(rest, hashes, kept_orders, forfeits)
                 }
+                Untagged::WithCutoff { rest, hashes, kept_orders, forfeits, cutoff } => {
+                    Tagged::WithCutoff(rest, hashes, kept_orders, forfeits, cutoff)
+                }
             },
             false => Tagged::deserialize(from)?,
         };
@@ -223,6 +260,10 @@ impl<'de> Deserialize<'de> for Manifest {
             }
             Tagged::WithForfeits(rest, hashes, kept_orders, forfeits) => {
                 Self::V2(ManifestV2 { hashes, kept_orders, forfeits, ..rest.into_owned() })
+            }
+            Tagged::WithCutoff(rest, hashes, kept_orders, forfeits, cutoff) => {
+                let cutoff = Some(cutoff);
+                Self::V2(ManifestV2 { hashes, kept_orders, forfeits, cutoff, ..rest.into_owned() })
             }
         })
     }
@@ -245,7 +286,11 @@ mod tests {
         let forfeits = vec![(3, Forfeit { start: Position(8), end: Position(9), last_ms: 1 })];
         let in_part = Manifest::V2(ManifestV2 { forfeits, ..rebuilt.v2().unwrap().clone() });
         assert_ne!(rebuilt.hash(), in_part.hash());
-        for manifest in [&old, &new, &rebuilt, &in_part] {
+        let cutoff = Some(Cutoff { before_ms: 5, spared: None });
+        let [timed, timed_in_part] = [&new, &in_part]
+            .map(|it| Manifest::V2(ManifestV2 { cutoff, ..it.v2().unwrap().clone() }));
+        assert!(timed.hash() != new.hash() && timed_in_part.hash() != in_part.hash());
+        for manifest in [&old, &new, &rebuilt, &in_part, &timed, &timed_in_part] {
             let bytes = postcard::to_stdvec(manifest).unwrap();
             assert_eq!(&postcard::from_bytes::<Manifest>(&bytes).unwrap(), manifest);
             let mut json = serde_json::to_value(manifest).unwrap();

@@ -62,6 +62,7 @@ pub enum Reason {
     TooHeavyToRebuild,
     RefusedBefore,
     PlaceLost,
+    Expired,
 }
 
 impl Reason {
@@ -112,6 +113,9 @@ impl Reason {
             }
             Self::PlaceLost => {
                 "Its block was lost, and Harrowgate had no room to keep its place in the order; sign again."
+            }
+            Self::Expired => {
+                "It could not be final within the chain's time limit, or came after its own acceptBefore; sign again."
             }
             Self::RefusedBefore => {
                 "It was refused in a block that a restore or a recovery has undone, and stays refused."

@@ -131,7 +131,8 @@ impl Case {
 
     fn new(Admitted { tx, nonce, gas_limit, max_cost }: Admitted, verdict: Verdict) -> Self {
         let SignedTx { hash, sender, key, raw, .. } = tx;
-        let record = Tx { hash, sender, nonce, position: Position(0), timestamp_ms: 0, raw };
+        let (position, timestamp_ms, is_too_late) = Default::default();
+        let record = Tx { hash, sender, nonce, position, timestamp_ms, raw, is_too_late };
         let tx = Candidate { record, key, max_cost, gas_limit, sealed_nonce: 0 };
         Self { tx, verdict, unread_from: Position(0), is_confirmed: false }
     }

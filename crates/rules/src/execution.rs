@@ -1,15 +1,18 @@
 //! One block's execution: where it starts and ends, and the order of work inside a step.
 
+mod deadlines;
 mod order;
 mod rewind;
 mod transactions;
 mod waiting;
 
 use std::mem::take;
+use std::num::NonZeroU64;
 use std::sync::{Arc, OnceLock};
 
 use alloy_eips::eip4895::{GWEI_TO_WEI, Withdrawal};
 use alloy_primitives::Address;
+use kestrel_protocol::deadline::Cutoff;
 use kestrel_protocol::genesis::Limits;
 use kestrel_protocol::{Amendment, Answer, BlockHash, Manifest, Position, Question, VERSION};
 
@@ -106,6 +109,8 @@ pub struct Execution<E: Executor> {
     asked: Vec<Asked>,
     /// The last is being followed. Those before it are for rewinds.
     kept_orders: Vec<KeptOrder>,
+    /// The one that came with the block's end, on a chain with deadlines.
+    cutoff: Option<Cutoff>,
 }
 
 /// The scalars of an execution, which a rewind restores by copying.
@@ -125,6 +130,8 @@ struct Progress {
     late_runs_passed: usize,
     /// The first that was newer than the kept order, with its timestamp.
     newer_record: Option<(Position, u64)>,
+    /// When the oldest included transaction was accepted, of those that have a deadline.
+    oldest_ms: Option<NonZeroU64>,
 }
 
 /// What counts towards a block's limits. Refused transactions count too, except for their gas.
@@ -183,6 +190,7 @@ impl<E: Executor> Execution<E> {
                 parent.cross_block.kept_order.clone().unwrap_or_default(),
                 parent.cross_block.forfeit,
             )],
+            cutoff: None,
             env,
         }
     }
@@ -253,19 +261,19 @@ impl<E: Executor> Execution<E> {
     /// Asks where the block ends, which fixes its timestamp and its rules.
     fn open(&mut self, timestamp_ms: u64, answers: &mut Answers) -> Result<u64, Stop> {
         let question = Question::Open { position: self.end(), timestamp_ms };
-        let Some(Answer::End { end_ms, amendment }) = self.answer(&question, answers) else {
-            return Err(Stop::Unanswered);
-        };
-        if let Some(Amendment { version, params, .. }) = amendment.clone() {
+        let answer = self.answer(&question, answers).ok_or(Stop::Unanswered)?;
+        let (end_ms, amendment) = (answer.end_ms().ok_or(Stop::Unanswered)?, answer.amendment());
+        if let Some(Amendment { version, params, .. }) = amendment.cloned() {
             if !(self.env.version..=VERSION).contains(&version) {
                 return Err(Stop::UnknownVersion(version));
             }
             (self.env.version, self.env.params) = (version, params);
         }
-        let blocks_wallets = amendment.as_ref().and_then(|amendment| {
+        let blocks_wallets = amendment.and_then(|amendment| {
             self.env.blocked.amend(amendment, self.executor.account(blocked::ADDRESS))
         });
-        self.add_entry(question, Answer::End { end_ms, amendment }, Vec::new());
+        self.cutoff = answer.cutoff();
+        self.add_entry(question, answer, Vec::new());
         self.progress.end_ms = Some(end_ms);
         self.env.timestamp = block_timestamp(&self.env.params, self.start.timestamp, end_ms);
         self.executor.enter(&self.env);

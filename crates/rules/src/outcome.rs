@@ -129,8 +129,9 @@ impl Outcome {
         };
         for (question, answer) in &self.body.entries {
             match answer {
-                Answer::End { end_ms, amendment } => {
-                    (manifest.end_ms, manifest.amendment) = (*end_ms, amendment.clone());
+                _ if let Some(end_ms) = answer.end_ms() => {
+                    (manifest.end_ms, manifest.cutoff) = (end_ms, answer.cutoff());
+                    manifest.amendment = answer.amendment().cloned();
                 }
                 Answer::Denied(denial) => manifest.denials.push((manifest.holds.len, *denial)),
                 _ if let Some(kept) = answer.kept() => manifest.keep(manifest.holds.len, kept),

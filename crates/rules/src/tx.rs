@@ -5,7 +5,7 @@ use std::sync::Arc;
 use alloy_consensus::{Transaction, TxEnvelope, transaction::SignerRecoverable};
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use kestrel_protocol::log::{Entry, Record, SignedTx};
-use kestrel_protocol::{Position, TxHash, tx::decode};
+use kestrel_protocol::{Position, TxHash, deadline::accept_before, tx::decode};
 use serde::{Deserialize, Serialize};
 
 /// An accepted transaction. Millions are in flight, so it keeps its bytes and is decoded on demand.
@@ -20,13 +20,19 @@ pub struct Tx {
     pub timestamp_ms: u64,
     /// The EIP-2718 encoding.
     pub raw: Bytes,
+    /// Whether the log accepted it at or after its own `acceptBefore`. Only its arrival asks, so
+    /// a checkpoint's queue need not keep this.
+    #[serde(skip)]
+    pub is_too_late: bool,
 }
 
 impl Tx {
     pub fn new(position: Position, timestamp_ms: u64, signed: SignedTx) -> Self {
         let SignedTx { hash, sender, raw, .. } = signed;
-        let nonce = decode(&raw).map_or(0, |tx| tx.nonce());
-        Self { hash, sender, nonce, position, timestamp_ms, raw }
+        let (nonce, before_ms) =
+            decode(&raw).map_or((0, None), |tx| (tx.nonce(), accept_before(&tx)));
+        let is_too_late = before_ms.is_some_and(|before_ms| timestamp_ms >= before_ms);
+        Self { hash, sender, nonce, position, timestamp_ms, raw, is_too_late }
     }
 
     /// The decoded transaction. Every included transaction has one.

@@ -29,7 +29,7 @@ impl Predictor for Scene {
         Some(match question {
             Question::Open { .. } => testing::hold_all(&self.genesis.params, question),
             Question::Legs { .. } => self.answer.clone(),
-            Question::Close(_) | Question::Rebuild => Answer::Closed,
+            Question::Close(_) | Question::TimedClose(..) | Question::Rebuild => Answer::Closed,
         })
     }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use kestrel_chain::{Block, Chain, MAX_DEPTH, next_cut_ms};
 use kestrel_protocol::Position;
+use kestrel_protocol::deadline::{Cutoff, Deadlines};
 use kestrel_protocol::holds::latest_end_ms;
 
 use super::pace::Pace;
@@ -32,6 +33,9 @@ pub struct Ends {
     latest_ms: u64,
     parent_end_ms: u64,
     parent_timestamp: u64,
+    deadlines: Option<Deadlines>,
+    /// Harrowgate's time at its last heartbeat.
+    ledger_ms: u64,
 }
 
 impl Ends {
@@ -54,6 +58,8 @@ impl Ends {
             latest_ms: last_cut(latest_end_ms(params, chain.ledger().time_ms)),
             parent_end_ms: parent.end_ms,
             parent_timestamp: parent.timestamp,
+            deadlines: chain.ledger().deadlines,
+            ledger_ms: chain.ledger().time_ms,
         })
     }
 
@@ -65,6 +71,12 @@ impl Ends {
         }
         let next_cut_ms = (first_ms + 1).next_multiple_of(self.interval_ms);
         let mut end_ms = self.wanted_ms.max(next_cut_ms);
+        // An expired backlog gets a block of its own, which cannot be late however long it takes.
+        let expired_ms =
+            self.cutoff(0).map_or(0, |it| it.before_ms - it.before_ms % self.interval_ms);
+        if (next_cut_ms..end_ms).contains(&expired_ms) {
+            return Some(expired_ms);
+        }
         // Full blocks leave the timestamp ahead, and blocks of about a second would keep it there.
         let is_ahead = self.parent_timestamp * 1000 >= end_ms - self.interval_ms;
         let was_parent_full = first_ms < self.parent_end_ms;
@@ -77,6 +89,11 @@ impl Ends {
             end_ms += self.interval_ms;
         }
         (next_cut_ms <= self.latest_ms).then(|| end_ms.min(self.latest_ms))
+    }
+
+    /// What Harrowgate should name for a block with this end.
+    pub fn cutoff(&self, end_ms: u64) -> Option<Cutoff> {
+        Some(self.deadlines?.cutoff(end_ms, self.ledger_ms))
     }
 }
 

@@ -122,9 +122,9 @@ impl Holds {
             false => (self.in_flight.len() < slots && since_last_ms >= spacing_ms, MOST_OVERLAPPED),
         };
         // A block's order comes last, and no earlier call has it.
-        let repeated = |(question, _): &(Question, Answer)| match question {
-            Question::Close(_) => 1,
-            _ => question.size(),
+        let repeated = |(question, _): &(Question, Answer)| match question.closing() {
+            Some(_) => 1,
+            None => question.size(),
         };
         has_slot
             && (1..=most).contains(&chain.predictions().len())

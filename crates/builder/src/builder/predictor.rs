@@ -34,13 +34,15 @@ impl Predictor for Predictions<'_> {
         match question {
             Question::Open { timestamp_ms, .. } => {
                 let end_ms = self.ends?.name(*timestamp_ms)?;
-                Some(Answer::End { end_ms, amendment: self.amendment.take() })
+                Some(Answer::end(end_ms, self.amendment.take(), self.ends?.cutoff(end_ms)))
             }
             Question::Legs { legs, timestamp_ms } => self.judges_legs.then(|| {
                 self.book.rewind(index);
                 self.book.judge(&legs.legs, *timestamp_ms)
             }),
-            Question::Close(_) | Question::Rebuild => self.closes_block.then_some(Answer::Closed),
+            Question::Close(_) | Question::TimedClose(..) | Question::Rebuild => {
+                self.closes_block.then_some(Answer::Closed)
+            }
         }
     }
 

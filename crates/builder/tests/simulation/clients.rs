@@ -6,6 +6,7 @@ use kestrel_chain::testing::{Then, Wallet, unsigned};
 use kestrel_chain::{Event, Tx};
 use kestrel_ledger::rules::{Action, BankId, Done, Edit, Expiry, Party};
 use kestrel_protocol::Amount;
+use kestrel_protocol::deadline::accept_before_entry;
 use kestrel_protocol::log::SignedTx;
 use rand::Rng;
 
@@ -26,6 +27,7 @@ pub fn is_heavy(tx: &Tx) -> bool {
     tx.envelope().is_some_and(|tx| tx.to().is_none_or(|to| to == FAILING_PRECOMPILE))
 }
 
+#[derive(Clone)]
 pub struct Clients {
     /// Each with its next nonce.
     wallets: Vec<(Wallet, u64)>,
@@ -125,6 +127,14 @@ impl World {
             (7..9, _) => wallet.pay_token(nonce, to, serial.into()),
             _ => wallet.pay(nonce, to, serial.into()),
         }
+    }
+
+    pub fn sign_with_accept_before(&mut self, time_ms: u64) -> SignedTx {
+        let (serial, index) = (self.clients.next_serial(), self.rng.random_range(0..WALLETS));
+        let (wallet, nonce) = &mut self.clients.wallets[index as usize];
+        *nonce += 1;
+        let tx = unsigned(*nonce - 1, wallet.address.into(), serial.into(), Vec::new());
+        wallet.sign(TxEip1559 { access_list: vec![accept_before_entry(time_ms)].into(), ..tx })
     }
 
     fn sign_heavy(&mut self, wallet: Wallet, nonce: u64, serial: u64) -> SignedTx {

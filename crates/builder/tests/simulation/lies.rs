@@ -82,12 +82,14 @@ impl World {
                 *timestamp_ms = 0;
             }
             (2 | 3, Question::Close(order)) => Arc::make_mut(order).last_ms += 1,
+            (2, Question::TimedClose(_, oldest_ms)) => *oldest_ms = oldest_ms.xor(Some(0)),
+            (3, Question::TimedClose(_, oldest_ms)) => *oldest_ms = Some(0),
             _ => {}
         }
         let answer = match question {
             Question::Open { .. } => self.draw_end(),
             Question::Legs { .. } => Answer::Held,
-            Question::Close(_) | Question::Rebuild => Answer::Closed,
+            Question::Close(_) | Question::TimedClose(..) | Question::Rebuild => Answer::Closed,
         };
         (question, answer)
     }

@@ -10,6 +10,7 @@ mod amendments;
 mod business;
 mod clients;
 mod coalition;
+mod deadlines;
 mod faults;
 mod lies;
 mod nodes;
@@ -25,7 +26,7 @@ use std::panic::catch_unwind;
 use rayon::prelude::*;
 
 use promises::Count;
-use strum::EnumCount;
+use strum::{EnumCount, VariantArray};
 use world::{Shape, World};
 
 const QUICK_SEEDS: &str = "0..60";
@@ -104,6 +105,13 @@ fn seeds_keep_every_promise_while_the_operator_amends_the_rules() {
     let (runs, is_chosen) = run_seeds(|seed| seed.is_multiple_of(4).then(|| amendments::run(seed)));
     let seen = std::collections::BTreeSet::from_iter(runs.into_iter().flatten().flatten());
     assert!(amendments::REASONS.iter().all(|it| seen.contains(it)) || is_chosen, "only {seen:?}");
+}
+
+#[test]
+fn seeds_make_nothing_final_past_its_deadline_and_pay_again_once_faults_stop() {
+    let (runs, is_chosen) = run_seeds_or("0..30", deadlines::run);
+    let seen = std::collections::BTreeSet::from_iter(runs.into_iter().flatten());
+    assert!(seen.iter().eq(deadlines::Seen::VARIANTS) || is_chosen, "only {seen:?}");
 }
 
 /// Only every second seed is played.

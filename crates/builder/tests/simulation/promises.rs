@@ -2,6 +2,7 @@
 
 mod commits;
 mod counts;
+mod deadlines;
 mod hold_list;
 mod observer;
 mod oracle;
@@ -133,6 +134,12 @@ impl Promises {
         self.list.has_forgery = true;
     }
 
+    /// The log has gone on as in `other`.
+    pub fn take_log_of(&mut self, other: &Self) {
+        self.accepted.clone_from(&other.accepted);
+        other.forged.iter().for_each(|position| self.on_forged(*position));
+    }
+
     pub fn on_proof_started(&mut self, block: BlockHash) {
         *self.proofs.entry(block).or_default() += 1;
     }
@@ -174,6 +181,7 @@ impl Promises {
             self.list.loss_at(chain.holds().1).map(|from| from.max(chain.head().holds().len));
         let shows_lost = heard.is_some_and(|from| chain.next_index() > from);
         assert!(!shows_lost, "P4: a node shows results that it knows to be lost");
+        self.list.deadlines.hear(chain);
         self.observer.hear(now_ms, chain, events, &self.list.losses);
     }
 
@@ -202,6 +210,8 @@ impl Promises {
         let (chain, cursor) = &mut self.truth;
         let batch = log.read(chain.log_end());
         chain.on_log(batch.first, Decoded::batch(batch.first, batch.records, Mode::Verify));
+        let txs = chain.steps_from(batch.first).filter_map(|step| step.tx());
+        txs.for_each(|tx| self.list.deadlines.on_record(tx));
         let update = ledger.machine.ledger_update(cursor, &ledger.tables);
         assert!(cursor.advance(&update), "P4: Harrowgate's feed has a gap");
         if update.holds.epoch > chain.holds().0 {

@@ -188,6 +188,19 @@ impl World {
         self.log.apply(Command::V2(kestrel_log::Request::Publish(vec![padding; records as usize])));
     }
 
+    /// Leaps to the time of `other`, which went on from this world, and takes its log. Every node
+    /// starts again.
+    pub fn take_log_of(&mut self, other: &mut Self) {
+        std::mem::swap(&mut self.log, &mut other.log);
+        self.now_ms = other.now_ms;
+        self.ledger.clock.now_ms = other.ledger.clock.now_ms.max(self.log.clock.now_ms) + 1_000;
+        self.clients.clone_from(&other.clients);
+        self.promises.take_log_of(&other.promises);
+        self.in_flight.clear();
+        self.jobs = JobTable::default();
+        self.nodes.iter_mut().for_each(|node| node.process = None);
+    }
+
     pub fn run_idle(&mut self, for_ms: u64) {
         (0..for_ms / TICK_MS).for_each(|_| self.tick());
     }

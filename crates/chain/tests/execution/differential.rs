@@ -59,7 +59,11 @@ impl Guesses<'_> {
             Answer::End { end_ms, amendment } => Answer::End { end_ms: end_ms + 2000, amendment },
             Answer::Held => Answer::Denied(Denial { leg: 0, reason: Reason::BankFrozen }),
             Answer::Denied(_) => Answer::Held,
-            right @ (Answer::Closed | Answer::Keep(_) | Answer::KeepPart(..) | Answer::Lost(_)) => {
+            right @ (Answer::Closed
+            | Answer::TimedEnd { .. }
+            | Answer::Keep(_)
+            | Answer::KeepPart(..)
+            | Answer::Lost(_)) => {
                 return Some((right, true));
             }
         };

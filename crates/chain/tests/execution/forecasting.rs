@@ -63,7 +63,7 @@ fn answering<'a>(source: &'a Harness, legs: &'a Answer) -> impl Fn(&Question) ->
     |question| match question {
         Question::Open { .. } => hold_all(&source.params, question),
         Question::Legs { .. } => legs.clone(),
-        Question::Close(_) | Question::Rebuild => Answer::Closed,
+        Question::Close(_) | Question::TimedClose(..) | Question::Rebuild => Answer::Closed,
     }
 }
 

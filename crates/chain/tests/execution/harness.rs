@@ -90,7 +90,7 @@ impl Harness {
                 let deny = |leg| Denial { leg: leg as u32, reason: Reason::AllocationRevoked };
                 bad.map(deny).map_or(Answer::Held, Answer::Denied)
             }
-            Question::Close(_) | Question::Rebuild => Answer::Closed,
+            Question::Close(_) | Question::TimedClose(..) | Question::Rebuild => Answer::Closed,
         }
     }
 

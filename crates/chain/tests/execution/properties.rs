@@ -75,7 +75,9 @@ fn a_block_with_drops_equals_a_fresh_execution_of_what_it_includes() {
             serial_child(&parent, &Vec::from_iter(steps), &mut |_, question| match question {
                 Question::Open { .. } => Some(Answer::End { end_ms, amendment: None }),
                 Question::Legs { .. } => Some(Answer::Held),
-                Question::Close(_) | Question::Rebuild => Some(Answer::Closed),
+                Question::Close(_) | Question::TimedClose(..) | Question::Rebuild => {
+                    Some(Answer::Closed)
+                }
             });
         assert_eq!(fresh.refusals, []);
         assert_eq!(fresh.header.state_root, block.header.state_root);
@@ -98,7 +100,11 @@ fn run_on_guesses(chain: &Harness, pending: &mut PendingBlock, rng: &mut impl Rn
             Answer::End { end_ms, amendment } => Answer::End { end_ms: end_ms + 4000, amendment },
             Answer::Held => Answer::Denied(Denial { leg: 0, reason: Reason::BankFrozen }),
             Answer::Denied(_) => Answer::Held,
-            Answer::Closed | Answer::Keep(_) | Answer::KeepPart(..) | Answer::Lost(_) => right,
+            Answer::Closed
+            | Answer::TimedEnd { .. }
+            | Answer::Keep(_)
+            | Answer::KeepPart(..)
+            | Answer::Lost(_) => right,
         })
     });
     first_wrong

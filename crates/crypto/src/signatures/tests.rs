@@ -34,7 +34,15 @@ fn number(value: impl PrimeField<BigInt = BigInt<4>>) -> U256 {
 #[track_caller]
 fn assert_forged(forged: &[SignedTx]) {
     for SignedTx { hash, sender, raw, .. } in forged.iter().cloned() {
-        let tx = Tx { hash, sender, raw, nonce: 0, position: Position(0), timestamp_ms: 0 };
+        let tx = Tx {
+            hash,
+            sender,
+            raw,
+            nonce: 0,
+            position: Position(0),
+            timestamp_ms: 0,
+            is_too_late: false,
+        };
         assert!(!tx.is_authentic());
     }
     assert!(!are_all_authentic(honest().iter().chain(forged)));

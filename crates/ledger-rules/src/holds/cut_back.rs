@@ -1,5 +1,5 @@
-//! The three things that cut the hold list back: a freeze, an edit that has waited as long as it
-//! may, and a verifier's objection.
+//! What cuts the hold list back: a freeze, an edit that has waited as long as it may, a block that
+//! misses its deadline, and a verifier's objection.
 //!
 //! Every entry rests on the answers before it, so a cut always takes the rest of the list too.
 //!
@@ -41,6 +41,8 @@ pub enum LossCause {
     Objection,
     /// Either group was restored, or forced to go on.
     Recovery,
+    /// A block had not committed by the deadline of its oldest transaction.
+    Miss,
 }
 
 impl Ledger {
@@ -87,6 +89,7 @@ impl Ledger {
 
     /// Ends the holds from `index` on, and with them their blocks.
     pub(crate) fn lose_blocks(&mut self, index: u64, cause: LossCause, tables: &mut dyn Tables) {
+        let index = self.start_of_loss(index);
         if !self.has(Fork::OrderIsKept) {
             self.cut_back(index, tables);
         } else if index < self.holds.list.lost_from().unwrap_or(self.holds.list.tip().len) {

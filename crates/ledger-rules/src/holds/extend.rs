@@ -59,7 +59,7 @@ impl Ledger {
                 let mut answer = self.answer(&question, &predicted, screened, tables)?;
                 if let Some(kept) = self.holds.order_to_keep(&question, &answer, tables) {
                     // The question will be asked again.
-                    if let Answer::End { end_ms, .. } = answer {
+                    if let Some(end_ms) = answer.end_ms() {
                         self.holds.list.root.kept_ends_ms.push_front(end_ms);
                     }
                     answer = kept.into();
@@ -139,9 +139,9 @@ impl Ledger {
             (Question::Open { .. }, _) if !self.holds.has_room_for_order() => {
                 Err(Stopped::ListFull)
             }
-            (Question::Open { timestamp_ms, .. }, Answer::End { end_ms, .. }) => {
-                let end_ms = self.name_end(*timestamp_ms, *end_ms)?;
-                Ok(Answer::End { end_ms, amendment: self.due_amendment() })
+            (Question::Open { timestamp_ms, .. }, _) if let Some(end_ms) = predicted.end_ms() => {
+                let end_ms = self.name_end(*timestamp_ms, end_ms)?;
+                Ok(Answer::end(end_ms, self.due_amendment(), self.cutoff_for(end_ms)))
             }
             (Question::Legs { .. }, _) if self.is_closed() => Err(Stopped::ClosedForReview),
             (Question::Legs { legs, timestamp_ms }, Answer::Held | Answer::Denied(_))
@@ -152,6 +152,9 @@ impl Ledger {
                 Ok(judged.map_or_else(Answer::Denied, |()| Answer::Held))
             }
             (Question::Close(_), Answer::Closed) if self.has(Fork::OrderIsKept) => {
+                Ok(Answer::Closed)
+            }
+            (Question::TimedClose(..), Answer::Closed) if self.has(Fork::Deadlines) => {
                 Ok(Answer::Closed)
             }
             _ => Err(Stopped::BadQuestion),
@@ -220,6 +223,9 @@ impl Ledger {
                 self.note_denial(&legs.legs, *denial, tables).unwrap_or_default()
             }
             (Question::Close(order), _) => Note::Ran(order.clone()),
+            (Question::TimedClose(order, oldest_ms), _) => {
+                Note::RanSince(order.clone(), *oldest_ms)
+            }
             _ => Note::None,
         };
         let entry = HoldEntry::new(&question, answer);

@@ -76,6 +76,8 @@ pub(crate) enum Note {
         id: B256,
         banks: [BankId; 2],
     },
+    /// In place of `Ran` in a block with a cut-off, with when its oldest transaction was accepted.
+    RanSince(Arc<RunOrder>, Option<u64>),
 }
 
 impl Listed {
@@ -86,10 +88,7 @@ impl Listed {
     }
 
     pub fn end_ms(&self) -> Option<u64> {
-        match self.entry.answer {
-            Answer::End { end_ms, .. } => Some(end_ms),
-            _ => None,
-        }
+        self.entry.answer.end_ms()
     }
 
     /// The order that it reports or keeps.
@@ -100,7 +99,11 @@ impl Listed {
 
     /// The order of the block that it closes.
     fn own_order(&self) -> Option<&Arc<RunOrder>> {
-        if let Note::Ran(order) = &self.note { Some(order) } else { None }
+        if let Note::Ran(order) | Note::RanSince(order, _) = &self.note {
+            Some(order)
+        } else {
+            None
+        }
     }
 
     /// The order of the blocks that were lost in its place.
@@ -130,6 +133,8 @@ pub(crate) struct HoldList {
     entries: VecDeque<Listed>,
     /// The IDs in all of them.
     ids: B256Set,
+    /// The indexes of those that open or close a block.
+    edges: BTreeSet<u64>,
     past_head: Counts,
     unsaved_pages: BTreeSet<u64>,
 }
@@ -231,9 +236,21 @@ impl HoldList {
     }
 
     /// The uncommitted entries among those with these indexes.
-    pub fn range(&self, indexes: Range<u64>) -> impl Iterator<Item = &Listed> + Clone {
+    pub fn range(&self, indexes: Range<u64>) -> impl DoubleEndedIterator<Item = &Listed> + Clone {
         let head = self.root.head.len;
         self.kept(indexes.start.max(head)..indexes.end.max(head))
+    }
+
+    /// The uncommitted entries that open or close a block, with their indexes.
+    pub fn edges(&self) -> impl Iterator<Item = (u64, &Listed)> {
+        let indexes = self.edges.range(self.root.head.len..);
+        indexes.map(|index| (*index, &self.entries[(index - self.root.first) as usize]))
+    }
+
+    /// The first entry of the block that opens at `index`. Kept orders may come before its opening.
+    pub fn start_of_block(&self, index: u64) -> u64 {
+        let before = self.range(0..index).rev();
+        index - before.take_while(|listed| listed.kept_order().is_some()).count() as u64
     }
 
     /// The committed entries that are yet to be filed.
@@ -241,7 +258,10 @@ impl HoldList {
         self.kept(0..self.root.head.len)
     }
 
-    fn kept(&self, indexes: Range<u64>) -> impl Iterator<Item = &Listed> + Clone + use<'_> {
+    fn kept(
+        &self,
+        indexes: Range<u64>,
+    ) -> impl DoubleEndedIterator<Item = &Listed> + Clone + use<'_> {
         let offset = |index: u64| index.clamp(self.root.first, self.len()) - self.root.first;
         self.entries.range(offset(indexes.start) as usize..offset(indexes.end) as usize)
     }
@@ -322,11 +342,15 @@ impl HoldList {
 
     fn keep(&mut self, listed: Listed) {
         self.ids.extend(listed.legs.iter().map(|held| held.leg.id));
+        if listed.end_ms().is_some() || listed.entry.answer == Answer::Closed {
+            self.edges.insert(self.len());
+        }
         self.entries.push_back(listed);
     }
 
     fn remove(&mut self, indexes: Range<u64>) -> Vec<Listed> {
         self.unsaved_pages.extend(indexes.start / PAGE..indexes.end.div_ceil(PAGE));
+        self.edges.retain(|index| !indexes.contains(index));
         let offset = |index: u64| (index - self.root.first) as usize;
         let removed: Vec<_> =
             self.entries.drain(offset(indexes.start)..offset(indexes.end)).collect();

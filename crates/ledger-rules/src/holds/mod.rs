@@ -6,7 +6,7 @@
 //! | --- | --- | --- |
 //! | A builder's call | `extend` | `extend`, and `lost_blocks` for the order that a rebuild must keep |
 //! | A bank's write | `write_or_queue` | `edit_wait`; `hold_time` says how long it may then wait for holds |
-//! | Time passes | `stop_time_at_deadline`, `pass_time_for_holds` | this one |
+//! | Time passes | `stop_time_at_deadline`, `pass_time_for_holds` | this one, and `deadlines` for blocks that are late |
 //! | A block commits | `commit_holds`, `on_new_head` | this one |
 //! | A freeze, a recovery or a verifier's word | `break_holds_of`, `abandon_list`, `object`, `report_order` | `cut_back` |
 //!
@@ -14,6 +14,7 @@
 //! `abandon_list`.
 
 mod cut_back;
+mod deadlines;
 mod edit_wait;
 mod extend;
 mod hold_time;
@@ -26,6 +27,8 @@ use kestrel_machine::{ReadTables, Tables};
 use kestrel_protocol::{Fork, HoldPoint, Manifest};
 
 pub use cut_back::{Bar, LossCause};
+pub(crate) use deadlines::DeadlineState;
+pub use deadlines::LostDeadlines;
 pub(crate) use edit_wait::EditWait;
 pub use edit_wait::{LONGEST_EDIT_WAIT_MS, WRONG_PREDICTIONS_BEFORE_WAIT, Written};
 pub use extend::extension_size;
@@ -120,6 +123,7 @@ impl Ledger {
     pub(crate) fn pass_time_for_holds(&mut self, tables: &mut dyn Tables) {
         let ahead_ms = if self.has(Fork::LapseAhead) { LAPSE_AHEAD_MS } else { 0 };
         self.lapse_holds_within(ahead_ms, tables);
+        self.lose_late_blocks(tables);
         if self.holds.edit_wait.is_overdue(self.now_ms) {
             self.end_edit_wait(tables);
         }
@@ -142,5 +146,6 @@ impl Ledger {
     pub(crate) fn on_new_head(&mut self, manifest: &Manifest, tables: &mut dyn Tables) {
         self.holds.has_lapsed_early = false;
         self.relax_hold_time(manifest, tables);
+        self.relax_deadlines(manifest, tables);
     }
 }

@@ -24,12 +24,14 @@ pub fn amendment(fields: &mut Fields) -> Result<Action, Error> {
     }
     let usual_ms = fields.optional("holdMs", Fields::number)?;
     let cap_ms = fields.optional("holdCapMs", Fields::number)?;
-    if values.is_empty() {
+    let settle_within_ms = fields.optional("settleWithinMs", Fields::number)?;
+    if values.is_empty() && settle_within_ms.is_none() {
         std::mem::take(fields).finish()?;
         let problem = "name a parameter to change; for the hold time alone, call setHoldTime";
         return Err(Error::invalid("params", problem));
     }
-    Ok(Action::Amend(NewParams { values, hold_time: NewHoldTime { usual_ms, cap_ms } }.into()))
+    let hold_time = NewHoldTime { usual_ms, cap_ms };
+    Ok(Action::Amend(NewParams { values, hold_time, settle_within_ms }.into()))
 }
 
 pub fn blocking(fields: &mut Fields, is_blocked: bool) -> Result<Action, Error> {
@@ -98,10 +100,14 @@ fn quantities(all: impl Iterator<Item = (&'static str, u64)>) -> Map<String, Val
 }
 
 /// The fields of the call that gave `new`.
-pub fn amendment_call(NewParams { values, hold_time }: &NewParams) -> Value {
-    let holds = [("holdMs", hold_time.usual_ms), ("holdCapMs", hold_time.cap_ms)];
-    let holds = holds.into_iter().filter_map(|(name, ms)| Some((name, ms?)));
-    quantities(values.iter().map(|(name, value)| (name.into(), *value)).chain(holds)).into()
+pub fn amendment_call(NewParams { values, hold_time, settle_within_ms }: &NewParams) -> Value {
+    let times = [
+        ("holdMs", hold_time.usual_ms),
+        ("holdCapMs", hold_time.cap_ms),
+        ("settleWithinMs", *settle_within_ms),
+    ];
+    let times = times.into_iter().filter_map(|(name, ms)| Some((name, ms?)));
+    quantities(values.iter().map(|(name, value)| (name.into(), *value)).chain(times)).into()
 }
 
 pub fn wallet(WalletRow { change, first_block }: WalletRow) -> Value {

@@ -138,6 +138,9 @@ impl From<Error> for ErrorObjectOwned {
                     CommandError::WalletNotBlocked | CommandError::WalletNeeded => {
                         (-32000, Some("wallet"))
                     }
+                    CommandError::UnworkableLimit(_) | CommandError::LimitIsChanging { .. } => {
+                        (-32000, Some("settleWithinMs"))
+                    }
                     CommandError::BadFeeAccount => (-32000, Some("address")),
                     CommandError::ReadTokenMissing => (-32000, Some("name")),
                     _ => (-32000, None),

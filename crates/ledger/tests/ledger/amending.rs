@@ -103,6 +103,7 @@ fn what_would_halt_the_chain_is_refused_and_changes_nothing() {
     first_block(&mut world, block(WALLET, true));
     let before = (world.ledger.schedule().clone(), world.ledger.hold_time());
     let slow = |usual_ms| NewParams {
+        settle_within_ms: None,
         values: [(LongestProofMs, 40_000)].into(),
         hold_time: NewHoldTime { usual_ms, cap_ms: None },
     };

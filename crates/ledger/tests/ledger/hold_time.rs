@@ -98,7 +98,12 @@ fn a_shorter_hold_time_waits_for_the_blocks_that_keep_their_longer_proofs() {
         let short = NewHoldTime { usual_ms: Some(6_000), cap_ms: Some(6_000) };
         let values = [(ShortestProofMs, 1_000), (LongestProofMs, 1_000)].into();
         let hold_time = if is_one_command { short } else { NewHoldTime::default() };
-        world.write("operator", Action::Amend(NewParams { values, hold_time }.into())).unwrap();
+        world
+            .write(
+                "operator",
+                Action::Amend(NewParams { values, hold_time, settle_within_ms: None }.into()),
+            )
+            .unwrap();
         if !is_one_command {
             set(&mut world, short.usual_ms, short.cap_ms).unwrap();
         }

@@ -31,6 +31,7 @@ fn a_request_that_cannot_apply_is_refused_at_once() {
     let mut world = just_activated();
     let fees = Rotation::Fees { address: Address::ZERO };
     let price = NewParams {
+        settle_within_ms: None,
         values: [(Parameter::MinGasPrice, 5_000_000_000)].into(),
         hold_time: NewHoldTime { usual_ms: Some(1), cap_ms: None },
     };

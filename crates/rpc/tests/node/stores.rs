@@ -115,7 +115,7 @@ impl Predictor for Judge {
             Question::Legs { legs, .. } => {
                 self.denials.get(&legs.tx).copied().map_or(Answer::Held, Answer::Denied)
             }
-            Question::Close(_) | Question::Rebuild => Answer::Closed,
+            Question::Close(_) | Question::TimedClose(..) | Question::Rebuild => Answer::Closed,
         })
     }
 

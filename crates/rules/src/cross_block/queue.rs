@@ -163,7 +163,8 @@ mod tests {
             } else {
                 let (hash, raw) = (TxHash::with_last_byte(draw), Default::default());
                 queue.insert(
-                    Tx { hash, sender, nonce, position, timestamp_ms: 0, raw }.into(),
+                    Tx { hash, sender, nonce, position, timestamp_ms: 0, raw, is_too_late: false }
+                        .into(),
                     false,
                 );
             }

@@ -165,12 +165,17 @@ impl<E: Executor> Execution<E> {
             && self.env.has(Fork::OrderIsKept)
     }
 
+    /// Under a cut-off even an empty block reports, so that Harrowgate knows that it cannot be late.
     fn has_order(&self) -> bool {
-        self.env.has(Fork::OrderIsKept) && self.progress.work > 0
+        self.env.has(Fork::OrderIsKept) && (self.progress.work > 0 || self.cutoff.is_some())
     }
 
     pub(super) fn owes_its_order(&self) -> bool {
-        self.has_order() && !matches!(self.body.entries.last(), Some((Question::Close(_), _)))
+        self.has_order() && !self.has_reported_order()
+    }
+
+    pub(super) fn has_reported_order(&self) -> bool {
+        self.body.entries.last().is_some_and(|(question, _)| question.closing().is_some())
     }
 
     /// The order in which the block has run so far.
@@ -190,7 +195,7 @@ impl<E: Executor> Execution<E> {
 
     pub(super) fn report_order(&mut self, answers: &mut Answers) -> Result<(), Stop> {
         if self.owes_its_order() {
-            let question = Question::Close(Arc::new(self.order()));
+            let question = self.closing_question(Arc::new(self.order()));
             if self.answer(&question, answers) != Some(Answer::Closed) {
                 return Err(Stop::Unanswered);
             }

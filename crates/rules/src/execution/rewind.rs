@@ -100,7 +100,7 @@ impl<E: Executor> Execution<E> {
         } else if let Some(mark) = self.step_marks.get((to.0 - self.start.position.0) as usize) {
             self.restore(*mark);
         } else if to == self.end() && self.progress.phase == Phase::PastEnd {
-            if let Some((Question::Close(_), _)) = self.body.entries.last() {
+            if self.has_reported_order() {
                 self.rewind_to_entry(self.next_entry() - 1);
             }
             self.progress.phase = Phase::NotBegun;
@@ -128,7 +128,7 @@ impl<E: Executor> Execution<E> {
         body.raised_nonces.retain(|(index, _)| *index < mark.txs);
         body.records.truncate((end.0 - self.start.position.0) as usize);
         if mark.progress.end_ms.is_none() {
-            self.env = self.start_env.clone();
+            (self.env, self.cutoff) = (self.start_env.clone(), None);
         }
     }
 }

@@ -79,6 +79,10 @@ impl<E: Executor> Execution<E> {
                 return Ok(());
             }
         }
+        if let Some(decision) = self.judge_arrival_by_deadlines(tx) {
+            self.carry_out(tx, Funding::Own, decision);
+            return Ok(());
+        }
         let place = self.place_of_arrival(tx);
         let funding =
             if place == Some(Place::OnArrival) { Funding::KeptPlace } else { Funding::Own };
@@ -160,7 +164,7 @@ impl<E: Executor> Execution<E> {
     }
 
     /// Its sender's later transactions fall with it at once, unless another waits to take its nonce.
-    fn refusal_unrun(&self, tx: &Tx, reason: Reason) -> Decision {
+    pub(super) fn refusal_unrun(&self, tx: &Tx, reason: Reason) -> Decision {
         let has_rival = self.first_free_nonce(tx.sender) > tx.nonce
             && !self.cross_block.queue.has(tx.sender, tx.hash);
         let is_next = tx.nonce == self.nonce(tx.sender);
@@ -181,6 +185,8 @@ impl<E: Executor> Execution<E> {
         let next_nonce = self.nonce(tx.sender);
         if tx.nonce < next_nonce {
             Some(Decision::Refuse(Reason::NonceUsed))
+        } else if self.has_expired(tx) {
+            Some(self.refusal_unrun(tx, Reason::Expired))
         } else if self.env.blocked.was_refused(&tx.hash) {
             // Anybody can send it, so it must not disturb the sender's others.
             Some(Decision::Refuse(Reason::RefusedBefore))
@@ -266,6 +272,7 @@ impl<E: Executor> Execution<E> {
 
     fn include(&mut self, tx: &Arc<Tx>, mut executed: Executed, legs: Option<TxLegs>) {
         self.executor.commit();
+        self.note_age(tx);
         self.progress.work += executed.work;
         self.progress.budgets.earn(&self.env.params, executed.gas_used);
         self.progress.used.gas += executed.gas_used;

@@ -124,7 +124,10 @@ impl<E: Executor> Execution<E> {
         while is_cut && let Some((&sender, _)) = self.cross_block.blocked.first_key_value() {
             self.edit(Edit::Blocked(sender, None));
         }
-        self.funded_by(Funding::Debt, |this| this.expire(is_cut));
+        self.funded_by(Funding::Debt, |this| {
+            this.refuse_expired_queue();
+            this.expire(is_cut);
+        });
         if is_cut {
             self.progress.budgets.refill_at_cut();
             let served = self.cross_block.turns.after_cut();

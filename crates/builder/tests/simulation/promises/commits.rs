@@ -45,6 +45,7 @@ impl Promises {
         self.check_settlements(submission, before, ledger);
         self.check_outcomes(&block);
         self.check_lost_orders(&block);
+        self.list.deadlines.on_commit(&block, ledger.clock.now_ms);
         self.check_time(&parent, &block, &steps);
         self.stood_in += usize::from(submission.confirmations.len() < before.0.confirmers().len());
         self.counts.add(Count::Blocks, 1);

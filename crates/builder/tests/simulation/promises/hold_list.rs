@@ -10,6 +10,7 @@ use kestrel_protocol::holds::{
 };
 use kestrel_protocol::{Amendment, Answer, HoldPoint, Leg, Params, Position, Question, VERSION};
 
+use super::deadlines::Deadlines;
 use super::oracle::{Earlier, could_settle, source_of};
 use super::{Count, Counts};
 use crate::stores::Store;
@@ -27,6 +28,7 @@ pub enum Cause {
     ProvingLate,
     Freeze(BankId),
     Recovery,
+    Miss,
     Objection(Object),
     /// A verifier has reported the order of lost blocks, in which it got this far.
     Order(Object),
@@ -53,6 +55,7 @@ impl Entry {
 #[derive(Default)]
 pub struct HoldList {
     pub counts: Counts,
+    pub deadlines: Deadlines,
     /// From the chain's first entry on.
     pub entries: Vec<Entry>,
     pub settled: BTreeSet<B256>,
@@ -106,6 +109,11 @@ impl HoldList {
 
     fn lost_from(&self) -> Option<usize> {
         self.entries.last()?.answer.lost_from().map(|from| from as usize)
+    }
+
+    fn is_abandoned(&self) -> bool {
+        let last = self.entries.last().map(|entry| &entry.answer);
+        matches!(last, Some(Answer::Lost(loss)) if loss.is_recovery)
     }
 
     /// The uncommitted entries that are not lost.
@@ -166,7 +174,7 @@ impl HoldList {
             match answer {
                 Answer::Held => assert!(could_settle, "P8: a leg that cannot settle was held"),
                 Answer::Denied(_) => assert!(!could_settle, "P8: a good leg was denied"),
-                Answer::End { end_ms, amendment } => {
+                Answer::End { end_ms, amendment } | Answer::TimedEnd { end_ms, amendment, .. } => {
                     // Harrowgate moves the chain to the newest version with its first block.
                     let params = ledger.genesis_config().params().clone();
                     let number = self.block_at(self.entries.len()) + 1;
@@ -174,8 +182,10 @@ impl HoldList {
                     let due = self.amendments.get(&number).cloned().or(due);
                     assert_eq!(*amendment, due, "P2: a builder changed the rules");
                     self.check_end(&question, *end_ms, ledger);
+                    let (now_ms, params) = (ledger.clock.now_ms, ledger.genesis_config().params());
+                    self.deadlines.check_cutoff(answer.cutoff(), *end_ms, now_ms, params);
                 }
-                Answer::Closed => assert!(matches!(question, Question::Close(_))),
+                Answer::Closed => assert!(question.closing().is_some()),
                 Answer::Lost(_) => panic!("P6: a builder's call lost blocks"),
                 Answer::Keep(_) | Answer::KeepPart(..) => {
                     assert!(
@@ -231,8 +241,7 @@ impl HoldList {
 
     /// The number of the last block that opens among the list's first `len` entries.
     fn block_at(&self, len: usize) -> u64 {
-        self.entries[..len].iter().filter(|it| matches!(it.answer, Answer::End { .. })).count()
-            as u64
+        self.entries[..len].iter().filter(|it| it.answer.end_ms().is_some()).count() as u64
     }
 
     /// The parameters of the block `later` blocks after that one.
@@ -283,7 +292,7 @@ impl HoldList {
                 let source = |leg| ledger.allocation(source_of(leg)).expect("a hold has a source");
                 self.entries[*index].held().iter().any(|leg| source(leg).involves(bank))
             }),
-            Cause::Objection(_) | Cause::Order(_) | Cause::Other => None,
+            Cause::Objection(_) | Cause::Order(_) | Cause::Miss | Cause::Other => None,
         };
         let call = match (cause, self.lost_from()) {
             (Cause::Objection(call), None) | (Cause::Order(call), Some(_)) => Some(call),
@@ -293,7 +302,13 @@ impl HoldList {
             .find(|index| call.is_some_and(|call| self.entries[*index].after == call.entry));
         self.check_bars(stopped_at, ledger);
         if let Some(from) = lost_from {
-            self.lose(from, cause);
+            let is_timed = self.deadlines.are_running(now_ms);
+            self.lose(if is_timed { self.start_of_block(from) } else { from }, cause);
+        }
+        if let Cause::Time = cause
+            && let Some(late) = self.deadlines.first_late(&self.entries, self.live(), now_ms)
+        {
+            self.lose(self.start_of_block(late), Cause::Miss);
         }
         if let Some((index, call)) = stopped_at.zip(call) {
             assert!(epoch > self.epoch, "P8: entries outlived a verifier's report");
@@ -303,6 +318,24 @@ impl HoldList {
         assert_eq!((epoch, tip), (self.epoch, self.end()), "P6: the list was cut without cause");
         self.check_holds(ledger);
         self.check_losses_are_told(ledger);
+    }
+
+    /// The first entry of the block that has the one at `index`, with the orders that it was given.
+    fn start_of_block(&self, index: usize) -> usize {
+        let opening = (self.head..=index).rfind(|it| self.entries[*it].answer.end_ms().is_some());
+        let opening = opening.unwrap_or(index);
+        let is_kept = |it: &usize| self.entries[*it].answer.kept().is_some();
+        (self.head..opening).rev().take_while(is_kept).last().unwrap_or(opening)
+    }
+
+    /// Harrowgate has just been made to go on from this state.
+    pub fn on_restore(&mut self, ledger: &Store<Ledger>) {
+        if self.head < self.entries.len() && !self.is_abandoned() {
+            self.lose(self.head, Cause::Recovery);
+        }
+        self.epoch = ledger.machine.holds_tip().0;
+        self.losses.insert(self.epoch);
+        self.lost_ends_ms.clear();
     }
 
     fn expect_update(&mut self, index: usize, cause: LossCause) {
@@ -327,11 +360,14 @@ impl HoldList {
             match cause {
                 Cause::Freeze(_) => LossCause::Freeze,
                 Cause::Recovery => LossCause::Recovery,
+                Cause::Miss => LossCause::Miss,
                 _ => LossCause::Lapse,
             },
         );
         if let Cause::Freeze(_) = cause {
             self.counts.add(Count::FreezesThatCut, 1);
+        } else if let Cause::Miss = cause {
+            self.deadlines.misses += 1;
         } else if !is_recovery {
             self.counts.add(Count::Lapses, 1);
             self.doublings = MOST_DOUBLINGS.min(self.doublings + 1);
@@ -355,7 +391,8 @@ impl HoldList {
         let is_objection = first.answer.lost_from().is_none();
         if is_objection {
             assert!(first.is_liars || self.has_forgery, "P6: a true entry was objected to");
-            let is_barred = self.bars.contains(&first.builder);
+            // After a recovery nobody can tell a lie from an entry for records that are gone.
+            let is_barred = self.bars.contains(&first.builder) || self.is_abandoned();
             assert!(is_barred || self.has_forgery, "P4: a liar was not barred");
             assert!(is_barred || !call.blames_builder, "P4: a liar was not barred");
             self.counts.add(Count::Objections, 1);
@@ -366,8 +403,8 @@ impl HoldList {
         self.losses.extend((lost_from.is_some() || self.has_forgery).then_some(self.epoch));
         let removed = self.entries.split_off(lost_from.map_or(index, |from| from.min(index)));
         for Entry { question, answer, .. } in &removed {
-            if let Answer::End { end_ms, .. } = answer {
-                self.lost_ends_ms.insert(question.position(), *end_ms);
+            if let Some(end_ms) = answer.end_ms() {
+                self.lost_ends_ms.insert(question.position(), end_ms);
             }
         }
         let is_recovery = |it: &Entry| matches!(it.answer, Answer::Lost(loss) if loss.is_recovery);

@@ -110,7 +110,7 @@ fn longest_wait_behind_true_entries(ticks_per_entry: u64, names_far_ends: bool) 
             let answer = match question {
                 Question::Open { .. } => Answer::End { end_ms, amendment: None },
                 Question::Legs { .. } => Answer::Held,
-                Question::Close(_) | Question::Rebuild => Answer::Closed,
+                Question::Close(_) | Question::TimedClose(..) | Question::Rebuild => Answer::Closed,
             };
             world.lie("builder-0", vec![(question, answer)]);
         }

@@ -82,7 +82,8 @@ fn blocks_go_on_committing_when_proofs_and_the_hold_time_are_shortened_together(
         [Parameter::ShortestProofMs, Parameter::LongestProofMs].map(|it| (it, SHORT_MS)).into();
     let params = world.params.amended(&values).unwrap();
     let least_ms = Some(2 * params.floor_ms());
-    let new = NewParams { values, hold_time: NewHoldTime { usual_ms: least_ms, cap_ms: least_ms } };
+    let hold_time = NewHoldTime { usual_ms: least_ms, cap_ms: least_ms };
+    let new = NewParams { values, hold_time, settle_within_ms: None };
     let Some(Done::Amended { first_block }) =
         world.write(Party::Operator, Action::Amend(new.into()))
     else {

@@ -37,7 +37,7 @@ fn block_of_version(version: u32) -> (Arc<LiveBlock>, BlockResult) {
         Question::Legs { .. } => {
             Some(Answer::Denied(Denial { leg: 0, reason: Reason::BankFrozen }))
         }
-        Question::Close(_) | Question::Rebuild => Some(Answer::Closed),
+        Question::Close(_) | Question::TimedClose(..) | Question::Rebuild => Some(Answer::Closed),
     });
     let live = LiveBlock::new(pending.seal().into(), BlockStage::Proved, Times::default());
     let Summary { header, payout, .. } = live.summary();

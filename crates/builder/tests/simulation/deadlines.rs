@@ -1,0 +1,164 @@
+//! The operator sets and changes a limit on the time to settle, among the usual load and faults. Some
+//! runs then restore Harrowgate to an earlier moment.
+
+use std::collections::BTreeSet;
+
+use kestrel_chain::testing::Wallet;
+use kestrel_ledger::rules::{Action, Command, Done, LostDeadlines, NewParams, Party};
+use kestrel_protocol::ledger::LogRecovery;
+use kestrel_protocol::undone::KeepRefused;
+use kestrel_protocol::{Amendment, Reason, TxHash, VERSION};
+use kestrel_raft::Machine;
+use rand::Rng;
+
+use crate::clients::WALLETS;
+use crate::promises::{Cause, Count};
+use crate::stores::Store;
+use crate::world::{Shape, World};
+
+const STEP_MS: u64 = 500;
+const STEPS: u64 = 80;
+
+/// What the seeds must bring about between them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray)]
+pub enum Seen {
+    Miss,
+    EarlyAnswer,
+    Lapse,
+    Freeze,
+    KeptPlace,
+    FullBlock,
+    LateRunAfterRestore,
+    ExpiryAfterRestore,
+}
+
+impl World {
+    /// Returns whether Harrowgate took it. A limit of 0 is none.
+    pub fn set_limit(&mut self, within_ms: u64) -> bool {
+        let new = NewParams { settle_within_ms: Some(within_ms), ..NewParams::default() };
+        let done = self.write(Party::Operator, Action::Amend(new.into()));
+        let Some(Done::Amended { first_block }) = done else { return false };
+        let list = &mut self.promises.list;
+        list.amendments.insert(first_block, Amendment::new(VERSION, self.params.clone()));
+        list.deadlines.set_limit(within_ms, self.ledger.machine.heartbeat().time_ms);
+        true
+    }
+
+    /// With few provers a block may wait a whole proof for one.
+    fn least_limit_ms(&self) -> u64 {
+        let Shape { provers, interval_ms, proof_ms: (_, proof_ms), .. } = self.shape;
+        let has_enough = provers as u64 > proof_ms.div_ceil(interval_ms);
+        proof_ms * if has_enough { 1 } else { 2 } + 5 * interval_ms / 2
+    }
+
+    /// Harrowgate goes on from this world's state, while the log has all that `lost` accepted.
+    fn restore_after(&mut self, lost: &mut World) {
+        self.take_log_of(lost);
+        let Store { machine, tables, clock, .. } = &mut self.ledger;
+        machine.go_on_by_force(None, clock.now_ms / 1000, tables);
+        let (after, head) = (machine.recovery(), lost.ledger.machine.heartbeat());
+        let undone = &lost.promises.committed[self.promises.committed.len()..];
+        let refusals = undone.iter().flat_map(|block| &block.refusals);
+        let is_first = |hash: &TxHash| !lost.promises.list.deadlines.included.contains(hash);
+        let hashes = refusals.map(|it| it.tx.hash).filter(is_first).collect();
+        let mark_ms = head.deadlines.and_then(|it| it.mark_ms).unwrap_or(0);
+        let found = LostDeadlines { after, committed_end: head.end, mark_ms };
+        for command in [
+            Command::NoteLogRecovery(Some(LogRecovery { forced_s: 0, now_ms: clock.now_ms })),
+            Command::KeepRefused(KeepRefused { after, hashes }.into()),
+            Command::CarryDeadlinesOver(found.into()),
+            Command::ReopenAfter(after),
+        ] {
+            machine.execute(clock.now_ms, command, tables);
+        }
+        assert!(!machine.is_closed());
+        self.promises.list.on_restore(&self.ledger);
+        let Store { machine, tables, .. } = &self.ledger;
+        let refused = kestrel_ledger::rules::read_kept_refusals(tables).collect::<BTreeSet<_>>();
+        let due =
+            Amendment::new(VERSION, self.params.clone()).after(machine.heartbeat().recoveries());
+        let (list, number) = (&mut self.promises.list, machine.record().number + 1);
+        list.amendments.split_off(&number);
+        list.amendments.insert(number, Amendment { refused: refused.into(), ..due });
+        list.deadlines.spared_to = head.end;
+        list.deadlines.inherit(&lost.promises.list.deadlines);
+        list.follow(Cause::Other, &self.ledger);
+    }
+}
+
+/// Plays the first `steps` of a seed's story. The limit changes only in its first half.
+fn play(seed: u64, steps: u64) -> World {
+    let mut world = World::new(seed, Shape { wallets: WALLETS + 2, ..Shape::drawn(seed) });
+    world.is_chaotic = true;
+    let (least_ms, first_step) = (world.least_limit_ms(), seed % 3 * 8);
+    for step in 0..steps {
+        if step == first_step || (step < STEPS / 2 && world.rng.random_ratio(1, 20)) {
+            let within_ms = least_ms + (world.rng.random_range(0..16_000) >> (seed % 5));
+            let is_off = step > first_step && world.rng.random_bool(0.2);
+            world.set_limit(if is_off { 0 } else { within_ms });
+        }
+        let tx = world.sign_with_accept_before(world.now_ms + 1_000);
+        for _ in 0..2 {
+            let delay_ms = world.rng.random_range(0..2_000);
+            world.post(delay_ms, tx.clone());
+        }
+        world.run_with_load(STEP_MS);
+    }
+    world
+}
+
+pub fn run(seed: u64) -> BTreeSet<Seen> {
+    let mut world = play(seed, STEPS);
+    let mut seen = BTreeSet::new();
+    if seed.is_multiple_of(3) {
+        let mut lost = std::mem::replace(&mut world, play(seed, STEPS / 2));
+        let undone = world.promises.committed.len();
+        world.restore_after(&mut lost);
+        world.run_with_load(10_000);
+        finish(&mut world);
+        let was_final = |hash| lost.promises.list.deadlines.included.contains(hash);
+        for block in &world.promises.committed[undone..] {
+            for refusal in block.refusals.iter().filter(|it| it.reason == Reason::Expired) {
+                // Its predecessor may have drawn on an allocation that the restore has undone.
+                let could_run = refusal.tx.nonce == refusal.next_nonce;
+                assert!(
+                    !(could_run && was_final(&refusal.tx.hash)),
+                    "P13: a restore expired what was final"
+                );
+                seen.insert(Seen::ExpiryAfterRestore);
+            }
+            let has_rerun = block.txs.iter().any(|tx| was_final(&tx.hash));
+            seen.extend(has_rerun.then_some(Seen::LateRunAfterRestore));
+        }
+    } else {
+        finish(&mut world);
+    }
+    let (promises, deadlines) = (&world.promises, &world.promises.list.deadlines);
+    let counts = [
+        (Seen::Miss, deadlines.misses),
+        (Seen::EarlyAnswer, deadlines.called_expired.len()),
+        (Seen::Lapse, promises.count(Count::Lapses)),
+        (Seen::Freeze, promises.count(Count::FreezesThatCut)),
+        (Seen::KeptPlace, promises.count(Count::KeptPlaces)),
+        (Seen::FullBlock, promises.count(Count::FullBlocks)),
+    ];
+    seen.extend(counts.into_iter().filter_map(|(it, count)| (count > 0).then_some(it)));
+    seen
+}
+
+/// Once faults have stopped and the clocks agree, the chain pays again.
+fn finish(world: &mut World) {
+    world.heal();
+    world.run_until("the clocks agree", |it| {
+        (it.log.clock.now_ms, it.ledger.clock.now_ms) == (it.now_ms, it.now_ms)
+    });
+    world.drain();
+    let wallet = Wallet::new(WALLETS + 1);
+    let is_paid = (0..3).any(|attempt| {
+        let payment = wallet.pay(0, wallet.address, attempt);
+        world.post(0, payment.clone());
+        world.drain();
+        world.promises.list.deadlines.included.contains(&payment.hash)
+    });
+    assert!(is_paid, "P13: the chain does not pay again");
+}

@@ -1,0 +1,70 @@
+//! Refusing what is past a [deadline](kestrel_protocol::deadline), and reporting the block's age.
+
+use std::{num::NonZeroU64, sync::Arc};
+
+use kestrel_protocol::{Question, Reason, order::RunOrder};
+
+use super::{Execution, transactions::Decision};
+use crate::{Executor, Fork, Tx};
+
+impl<E: Executor> Execution<E> {
+    /// The cut-off, unless the present step is one that a restore has spared.
+    fn cutoff_ms(&self) -> Option<u64> {
+        let cutoff = self.cutoff.as_ref()?;
+        let is_spared = cutoff.spared.is_some_and(|it| it.covers(self.end(), self.progress.now_ms));
+        (!is_spared).then_some(cutoff.before_ms)
+    }
+
+    pub(super) fn has_expired(&self, tx: &Tx) -> bool {
+        self.cutoff_ms().is_some_and(|cutoff_ms| tx.timestamp_ms < cutoff_ms)
+    }
+
+    /// The refusal of a transaction that has expired by the time it arrives.
+    ///
+    /// It takes no item in the block's order, or a long stall would fill Harrowgate's room for orders.
+    /// A rebuilt block thus takes it to have run on arrival, which moves no other transaction.
+    pub(super) fn judge_arrival_by_deadlines(&self, tx: &Tx) -> Option<Decision> {
+        let is_too_late = tx.is_too_late && self.env.has(Fork::Deadlines);
+        if !(is_too_late || self.has_expired(tx))
+            || tx.nonce < self.nonce(tx.sender)
+            || tx.validated(&self.env).is_err()
+        {
+            return None;
+        }
+        // Anybody can send one that has passed its own time, so it must not disturb the sender's others.
+        Some(match is_too_late {
+            true => Decision::Refuse(Reason::Expired),
+            false => self.refusal_unrun(tx, Reason::Expired),
+        })
+    }
+
+    /// Refuses all that waits behind the cut-off, whatever it waits for.
+    pub(super) fn refuse_expired_queue(&mut self) {
+        while self.cutoff.is_some()
+            && let Some(tx) = self.cross_block.queue.oldest().filter(|tx| self.has_expired(tx))
+        {
+            let tx = self.dequeue(tx.position);
+            match self.refusal_unrun(&tx, Reason::Expired) {
+                Decision::Drop { .. } => self.drop_with_later(&tx, Reason::Expired, 0),
+                _ => self.refuse(&tx, Reason::Expired),
+            }
+            self.end_turn_if_done(tx.sender);
+        }
+    }
+
+    /// Notes that the block includes `tx`.
+    pub(super) fn note_age(&mut self, tx: &Tx) {
+        if self.cutoff_ms().is_some() {
+            let accepted_ms = NonZeroU64::new(tx.timestamp_ms).unwrap_or(NonZeroU64::MIN);
+            let oldest_ms = &mut self.progress.oldest_ms;
+            *oldest_ms = Some(oldest_ms.map_or(accepted_ms, |it| it.min(accepted_ms)));
+        }
+    }
+
+    pub(super) fn closing_question(&self, order: Arc<RunOrder>) -> Question {
+        match self.cutoff {
+            None => Question::Close(order),
+            Some(_) => Question::TimedClose(order, self.progress.oldest_ms.map(u64::from)),
+        }
+    }
+}
