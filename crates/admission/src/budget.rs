@@ -1,7 +1,7 @@
 //! A quantity that callers share fairly: bytes of memory, calls in progress, or threads.
 //!
-//! While there is enough, a caller just takes it. Otherwise the client that has used least lately
-//! goes first, and within a client the connection that has. No client may hold everything, and a
+//! While there is enough, a caller just takes it. Otherwise the client that has lately used least
+//! of its resource goes first, and within a client the connection that has. No client may hold everything, and a
 //! reserve lets small requests past whatever waits.
 
 mod accounts;
@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use self::accounts::{Accounts, Waiter};
-use crate::{Caller, Client, Request, SHEDDING_LASTS};
+use crate::{Caller, Client, Request, Resource};
 
 /// The longest wait in a line whose work keeps [succeeding](Permit::note_success).
 const MOVING_LINE_WAIT: Duration = Duration::from_secs(60);
@@ -27,6 +27,7 @@ const CROWDED_WAIT: Duration = Duration::from_millis(200);
 pub struct Shape {
     /// The label of its metrics.
     pub name: &'static str,
+    pub resource: Resource,
     pub capacity: usize,
     /// The most that one client may hold. A single larger request runs alone.
     pub client_share: usize,
@@ -41,7 +42,7 @@ pub struct Reserve {
     /// One client may have half of it.
     pub capacity: usize,
     pub per_connection: usize,
-    /// If set, a connection that lately held its part for longer than this has no claim on it.
+    /// If set, a connection has no claim once its score is above that for holding its part this long.
     pub longest_use: Option<Duration>,
 }
 
@@ -94,13 +95,9 @@ impl Budget {
 
     async fn wait_in_line(&self, request: &Request, units: usize) -> Result<Permit, Busy> {
         let (start, mut taking) = (Instant::now(), pin!(self.take_patiently(request, units)));
-        let (client, mut since) = (request.client, start);
-        let longest_wait = {
-            let accounts = self.0.lock();
-            let is_crowded =
-                accounts.refused_at(client).is_some_and(|at| start < at + SHEDDING_LASTS);
-            accounts.shape.longest_wait.min(if is_crowded { CROWDED_WAIT } else { Duration::MAX })
-        };
+        let (Shape { resource, longest_wait, .. }, mut since) = (self.0.lock().shape, start);
+        let is_crowded = request.usage.was_turned_away(resource);
+        let longest_wait = longest_wait.min(if is_crowded { CROWDED_WAIT } else { Duration::MAX });
         loop {
             if let Ok(permit) = timeout_at(since + longest_wait, &mut taking).await {
                 return Ok(permit);
@@ -110,7 +107,7 @@ impl Budget {
             match succeeded_at.max(request.last_progress()) {
                 Some(moved_at) if moved_at > since => since = moved_at,
                 _ => {
-                    self.0.lock().note_refused(client);
+                    request.usage.note_turned_away(resource, units);
                     return Err(self.refuse());
                 }
             }
@@ -218,7 +215,7 @@ impl Permit {
 
     /// Whether its connection has lately kept within [`Reserve::longest_use`].
     pub fn is_light(&self) -> bool {
-        self.budget.0.lock().is_light(&self.caller)
+        self.budget.0.lock().shape.is_light(&self.caller)
     }
 
     /// Whether its client holds as much as `count` such permits, beyond the reserve.

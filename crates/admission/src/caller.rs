@@ -7,8 +7,14 @@ use std::{
 
 use http::HeaderMap;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
-use crate::{Settings, connections::Connection};
+use crate::{Settings, connections::Connection, usage::Usage};
+
+/// Rates of writes are told apart up to two to the power of this.
+pub(crate) const DOUBLINGS: f64 = 20.0;
+/// How much more a client's rate counts than its connection's, so that opening more gains little.
+const CLIENT_WEIGHT: f64 = 3.0;
 
 /// Budgets are shared first between these.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,12 +33,43 @@ pub enum Client {
 #[derive(Clone, Default)]
 pub struct Caller {
     pub client: Client,
+    /// That of its client.
+    pub(crate) usage: Arc<Usage>,
     pub(crate) connection: Arc<Connection>,
     /// The path by which it came, if that asks for [patience](crate::jsonrpc::Patience).
     pub patient_path: Option<&'static str>,
 }
 
 impl Caller {
+    pub(crate) fn new(client: Client, connection: Arc<Connection>) -> Self {
+        Self { client, usage: connection.clients.usage_of(client), connection, patient_path: None }
+    }
+
+    /// Its request has turned out to be this client's.
+    pub(crate) fn identify(&mut self, client: Client) {
+        (self.client, self.usage) = (client, self.connection.clients.usage_of(client));
+    }
+
+    /// That of its client, and that of its connection.
+    pub(crate) fn usages(&self) -> [&Usage; 2] {
+        [&self.usage, &self.connection.usage]
+    }
+
+    /// How many writes it has lately asked for, from 0 to 1 on a logarithmic scale.
+    pub(crate) fn rank_in_writes(&self, now: Instant) -> f64 {
+        let scaled = |it: &Usage| ((1.0 + it.writes_per_s(now)).log2() / DOUBLINGS).min(1.0);
+        let [client, connection] = self.usages().map(scaled);
+        (CLIENT_WEIGHT * client + connection) / (CLIENT_WEIGHT + 1.0)
+    }
+
+    /// A new connection of a client. All that a thread makes share one table of clients.
+    #[cfg(test)]
+    pub(crate) fn of_token(token: u8) -> Self {
+        thread_local!(static CLIENTS: crate::Clients = crate::Clients::default());
+        let connection = CLIENTS.with(|it| Connection::new(it, Client::Unknown, false));
+        Self::new(Client::Token([token; 32]), connection.into())
+    }
+
     /// No two connections of a process have the same.
     pub fn connection_id(&self) -> u64 {
         self.connection.id

@@ -16,7 +16,7 @@ use tokio::{sync::Notify, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use self::ranking::{Ranking, with_overdraft};
-use crate::{Client, gate::Visitor};
+use crate::{Client, Clients, usage::Usage};
 
 /// A reader that takes less than this is not moving.
 pub(crate) const PROGRESS_BYTES: usize = 16 << 10;
@@ -33,7 +33,9 @@ pub(crate) struct Connection {
     pub closing: CancellationToken,
     /// Its port is closing, and it is this connection's turn to go.
     pub dismissed: CancellationToken,
-    pub at_gate: Mutex<Visitor>,
+    pub usage: Usage,
+    /// Where the usage of each client that calls through it is kept.
+    pub clients: Clients,
     pub is_marked: AtomicBool,
     opened_at: Instant,
     is_http2: AtomicBool,
@@ -69,12 +71,12 @@ pub(crate) struct Working(Arc<Connection>);
 
 impl Default for Connection {
     fn default() -> Self {
-        Self::new(Client::Unknown, false)
+        Self::new(&Clients::default(), Client::Unknown, false)
     }
 }
 
 impl Connection {
-    pub fn new(client: Client, is_known: bool) -> Self {
+    pub fn new(clients: &Clients, client: Client, is_known: bool) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let now = Instant::now();
         let state = State {
@@ -95,7 +97,8 @@ impl Connection {
             id: NEXT_ID.fetch_add(1, Relaxed),
             closing: CancellationToken::new(),
             dismissed: CancellationToken::new(),
-            at_gate: Mutex::default(),
+            usage: Usage::default(),
+            clients: clients.clone(),
             is_marked: false.into(),
             opened_at: now,
             is_http2: false.into(),

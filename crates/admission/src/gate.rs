@@ -16,12 +16,11 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use self::lane::Lane;
+pub(crate) use self::rate::Rate;
 pub use self::window::{Fill, Window};
-use self::{lane::Lane, rate::Rate};
-use crate::Caller;
+use crate::{Caller, Resource, SHEDDING_LASTS};
 
-/// How long the gate, and each caller that it turned away, count as overloaded after that.
-pub const SHEDDING_LASTS: Duration = Duration::from_secs(2);
 /// This many groups of a request get in together or not at all. A request is answered whole, so if
 /// each got a little in, all that are shed would wait for that, and their callers would send again.
 const TOGETHER: usize = 16;
@@ -100,7 +99,7 @@ impl Gate {
     pub fn arrive(&self, caller: &Caller, units: usize) -> Visit<'_> {
         let (caller, mut state, now) = (caller.clone(), self.state.lock(), Instant::now());
         state.offered.add(units, now);
-        state.lane.note(&caller, |it| _ = it.offered.add(units, now));
+        caller.usages().iter().for_each(|usage| usage.add_writes(units, now));
         let until = if is_recent(state.shed_at, now) { now } else { now + state.shape.patience };
         Visit { gate: self, caller, units, until }
     }
@@ -133,30 +132,23 @@ impl Visit<'_> {
 
     /// Notes that some of this request was turned away. Returns the [distance](Ticket::note_service).
     pub fn note_shed(&self) -> Duration {
-        let (mut state, now) = (self.gate.state.lock(), Some(Instant::now()));
-        state.shed_at = now;
-        state.lane.note(&self.caller, |it| (it.shed_at, it.shed_units) = (now, self.units));
+        for usage in self.caller.usages() {
+            usage.note_turned_away(Resource::Writes, self.units);
+        }
+        let mut state = self.gate.state.lock();
+        state.shed_at = Some(Instant::now());
         state.service()
     }
 
     /// Whether this request's connection has lately been turned away.
     pub fn is_connection_crowded(&self) -> bool {
-        is_recent(self.caller.connection.at_gate.lock().shed_at, Instant::now())
+        self.caller.connection.usage.was_turned_away(Resource::Writes)
     }
 
     /// The size of its client's last request that was turned away, if that was lately.
     pub fn clients_shed_units(&self) -> Option<usize> {
-        let client = self.gate.state.lock().lane.client(self.caller.client);
-        is_recent(client.shed_at, Instant::now()).then_some(client.shed_units)
+        self.caller.usage.shed_units()
     }
-}
-
-/// What the gate knows of a client or a connection.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Visitor {
-    offered: Rate,
-    shed_at: Option<Instant>,
-    shed_units: usize,
 }
 
 impl State {

@@ -34,7 +34,7 @@ pub use self::{
     wire::no_such_method,
 };
 use crate::{
-    Budget, Caller, Client, Reserve, Settings, Shape, Site,
+    Budget, Caller, Client, Reserve, Resource, Settings, Shape, Site,
     settings::{mebibytes, seconds},
 };
 
@@ -114,7 +114,14 @@ pub fn subscription_budget(settings: &Settings) -> Budget {
 
 fn bytes(name: &'static str, capacity: usize, reserve: Reserve) -> Budget {
     let (client_share, longest_wait) = (capacity / 2, LONGEST_WAIT);
-    Budget::new(Shape { name, capacity, client_share, reserve, longest_wait })
+    Budget::new(Shape {
+        name,
+        resource: Resource::Memory,
+        capacity,
+        client_share,
+        reserve,
+        longest_wait,
+    })
 }
 
 impl Server {
@@ -125,7 +132,7 @@ impl Server {
         token: Option<[u8; 32]>,
     ) -> Option<ErrorObjectOwned> {
         let checked = self.service.tokens.as_ref()?.check(token).await;
-        caller.client = checked.as_ref().map_or(Client::Unknown, |hash| Client::Token(*hash));
+        caller.identify(checked.as_ref().map_or(Client::Unknown, |hash| Client::Token(*hash)));
         if checked.is_ok() {
             caller.connection.authenticate(caller.client);
         }

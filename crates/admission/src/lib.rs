@@ -4,7 +4,8 @@
 //! limit. Each [`Request`] names its [`Caller`]: a client, and one of its connections. Whatever the request
 //! then needs of the node, be it memory for its body and its reply or a turn on a thread, it takes
 //! from a [`Budget`] before it uses it, and budgets share themselves out between callers. Work whose cost
-//! lies further on, as a send's does, passes a [`Gate`] instead.
+//! lies further on, as a send's does, passes a [`Gate`] instead. Wherever callers wait, those who have
+//! lately used least of that [`Resource`] go first.
 
 mod budget;
 mod caller;
@@ -18,13 +19,15 @@ mod settings;
 mod site;
 mod turns;
 mod turnstile;
+mod usage;
 
 pub use budget::{Budget, Busy, Permit, Reserve, Shape};
 pub use caller::{Caller, Client};
-pub use gate::{Fill, Gate, GateShape, SHEDDING_LASTS, Ticket, Visit, Window};
+pub use gate::{Fill, Gate, GateShape, Ticket, Visit, Window};
 pub use listener::serve;
 pub use recent::Recent;
 pub use request::{Effect, Effects, ReadPoint, Request};
 pub use settings::Settings;
 pub use site::{Responding, Site};
 pub use turnstile::Turnstile;
+pub use usage::{Clients, Resource, SHEDDING_LASTS};

@@ -22,14 +22,12 @@ use hyper_util::{
 };
 use kestrel_faults::{Injector, Remote};
 use kestrel_net::{listen, threads};
-use parking_lot::Mutex;
 use rlimit::Resource;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite},
     net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::Instant,
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{
@@ -37,11 +35,11 @@ use tokio_util::{
 };
 
 use self::{
-    door::{Door, Kind, REMEMBERED},
+    door::{Door, Kind},
     streams::{MOST_STREAMS, Streams},
 };
 use crate::{
-    Busy, Caller, Client, Recent, Settings, Site,
+    Busy, Caller, Client, Settings, Site,
     connections::{CloseAll, Connection, Connections, HTTP2_WEIGHT, count_closed},
     jsonrpc::count_pages,
     settings::seconds,
@@ -73,8 +71,6 @@ struct Port {
     connections: Arc<Connections>,
     streams: Streams,
     closing: CancellationToken,
-    /// When each client last had a connection closed for its unread replies.
-    hoarders: Mutex<Recent<Client, Instant>>,
 }
 
 /// Serves HTTP/1.1, HTTP/2 and upgrades to WebSocket, until it is dropped. The port takes at most
@@ -90,18 +86,9 @@ pub async fn serve(
     closing: CancellationToken,
 ) {
     let (site, connections) = (site.map_router(count_pages).into(), Arc::default());
-    let (hoarders, streams) = (Mutex::default(), Streams::new(&settings));
-    let port = Port {
-        tls,
-        site,
-        injector,
-        settings,
-        descriptor_share,
-        connections,
-        streams,
-        closing,
-        hoarders,
-    };
+    let streams = Streams::new(&settings);
+    let port =
+        Port { tls, site, injector, settings, descriptor_share, connections, streams, closing };
     let port = Arc::new(port);
     let _close_all = CloseAll(port.connections.clone());
     // On a thread of its own, the door hands connections to the back of the request threads' queue.
@@ -133,8 +120,7 @@ impl Port {
                 }
                 accepted = listener.accept(), if !is_closing && door.is_open(most) => match accepted {
                     Ok((stream, peer)) => {
-                        let (peer, kind) = (peer.ip(), self.known_kind(peer.ip()));
-                        if door.join(Client::at(peer), kind, (stream, peer), most).is_some() {
+                        if door.join(self.kind_of(peer.ip()), (stream, peer.ip()), most).is_some() {
                             count_closed("crowd");
                         }
                     }
@@ -147,12 +133,11 @@ impl Port {
         }
     }
 
-    fn known_kind(&self, peer: IpAddr) -> Option<Kind> {
-        if self.settings.trusts(peer) {
-            return Some(Kind::Returning);
+    fn kind_of(&self, peer: IpAddr) -> Kind {
+        match self.settings.trusts(peer) {
+            true => Kind::Returning,
+            false => Kind::of(self.site.clients.known(Client::at(peer)).as_deref()),
         }
-        let hoarded_at = self.hoarders.lock().get(&Client::at(peer))?;
-        (hoarded_at.elapsed() < REMEMBERED).then_some(Kind::Hoarder)
     }
 
     /// The descriptor limit can change while the process runs.
@@ -173,7 +158,9 @@ impl Port {
         turn: OwnedSemaphorePermit,
     ) -> Option<impl Future<Output = std::io::Result<()>>> {
         let stream = stream.into_std().ok()?;
-        let connection = Connection::new(Client::at(peer), self.settings.trusts(peer));
+        let (clients, client) = (&self.site.clients, Client::at(peer));
+        clients.usage_of(client).note_visit();
+        let connection = Connection::new(clients, client, self.settings.trusts(peer));
         let connection = Arc::new(connection.returning(kind == Kind::Returning));
         let (place, writer) = (self.connections.add(connection.clone()), connection.clone());
         self.connections.shed(self.limit(), &connection);
@@ -197,7 +184,7 @@ impl Port {
                 () = idled => connection.close("idle"),
             }
             if connection.has_hoarded() {
-                self.hoarders.lock().insert(Client::at(peer), Instant::now());
+                self.site.clients.usage_of(client).note_hoarded();
             }
             Ok(())
         })
@@ -272,7 +259,7 @@ impl Port {
             self.connections.count_as_http2(connection, self.limit().max(HTTP2_WEIGHT));
         }
         let client = Client::behind(peer, request.headers(), &self.settings);
-        let caller = Caller { client, connection: connection.clone(), patient_path: None };
+        let caller = Caller::new(client, connection.clone());
         let port = self.clone();
         let (head, body) = request.into_parts();
         let body = match head.version {

@@ -19,6 +19,16 @@ impl<K: Eq + Hash, V: Clone, const KEPT: usize> Recent<K, V, KEPT> {
         self.newer.get(key).or_else(|| self.older.get(key)).cloned()
     }
 
+    /// It counts as written, so a key that is in use is never dropped.
+    pub fn get_or_insert_with(&mut self, key: K, new: impl FnOnce() -> V) -> V {
+        if let Some(value) = self.newer.get(&key) {
+            return value.clone();
+        }
+        let value = self.older.remove(&key).unwrap_or_else(new);
+        self.insert(key, value.clone());
+        value
+    }
+
     pub fn insert(&mut self, key: K, value: V) {
         self.newer.insert(key, value);
         if self.newer.len() == KEPT {

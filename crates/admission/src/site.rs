@@ -10,7 +10,7 @@ use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use http::{HeaderMap, Method};
 use tower::ServiceExt;
 
-use crate::Caller;
+use crate::{Caller, Clients};
 
 pub type Responding = BoxFuture<'static, Response>;
 type Calls = Box<dyn Fn(Caller, Request) -> Responding + Send + Sync>;
@@ -22,11 +22,12 @@ pub struct Site {
     /// It gets every `POST`.
     calls: Option<Calls>,
     stamp: Option<Stamp>,
+    pub(crate) clients: Clients,
 }
 
 impl From<Router> for Site {
     fn from(router: Router) -> Self {
-        Self { router, calls: None, stamp: None }
+        Self { router, calls: None, stamp: None, clients: Clients::default() }
     }
 }
 
@@ -40,6 +41,11 @@ impl Site {
 
     pub(crate) fn takes_calls(&self) -> bool {
         self.calls.is_some()
+    }
+
+    /// For a node whose clients also come by other ways than this site.
+    pub fn among(self, clients: Clients) -> Self {
+        Self { clients, ..self }
     }
 
     pub fn map_router(self, change: impl FnOnce(Router) -> Router) -> Self {

@@ -4,59 +4,212 @@
 //! With no bound on how many begin, every turn gets slower, the node's own feeds included, until no
 //! payment ends in time. A bound on those in progress would also count the ones that wait for a far or
 //! absent store. So a place here is held only for one trip through the threads' queue.
+//!
+//! The line is long enough for the pause that each block brings. Once a wait has been in vain it is
+//! kept to half of that, and whoever finds it full is turned away at once, or takes the place of a
+//! heavier caller. Places come free all the time while anybody waits, so no waiter needs a timer.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, task::spawn_blocking};
+use tokio::{runtime::Handle, sync::oneshot, task::spawn_blocking, time::Instant};
 
-use crate::{Budget, Busy, Permit, Request, Reserve, Shape};
+use crate::{Busy, Caller, SHEDDING_LASTS, caller::DOUBLINGS, gate::Rate, usage::is_within};
 
 const PLACES_PER_THREAD: usize = 32;
 /// The places come free in this many groups, so that each call need not send a task round.
 const GROUPS: usize = 2;
 
-pub struct Turnstile {
-    places: Budget,
+pub struct Turnstile(Arc<Shared>);
+
+struct Shared {
+    /// The places in a group.
     group: usize,
-    used: Mutex<Vec<Permit>>,
+    longest_wait: Duration,
+    refusals: metrics::Counter,
+    line: Mutex<Line>,
+}
+
+#[derive(Default)]
+struct Line {
+    /// The places that are taken, and how many of those have yet to set out on their trip.
+    taken: usize,
+    gathered: usize,
+    /// By the callers' ranks, and then by arrival. No queue here is empty.
+    waiting: BTreeMap<u8, VecDeque<Waiter>>,
+    length: usize,
+    passed: Rate,
+    refused_at: Option<Instant>,
+}
+
+/// Dropping it turns its call away.
+struct Waiter {
+    since: Instant,
+    admit: oneshot::Sender<()>,
 }
 
 impl Turnstile {
     pub fn new(name: &'static str, longest_wait: Duration) -> Self {
-        let capacity = PLACES_PER_THREAD * Handle::current().metrics().num_workers();
-        let shape =
-            Shape { name, capacity, client_share: capacity, reserve: Reserve::NONE, longest_wait };
-        Self { places: Budget::new(shape), group: capacity / GROUPS, used: Mutex::default() }
+        let group = PLACES_PER_THREAD * Handle::current().metrics().num_workers() / GROUPS;
+        let refusals = metrics::counter!("kestrel_admission_busy_total", "budget" => name);
+        Self(Arc::new(Shared { group, longest_wait, refusals, line: Mutex::default() }))
     }
 
-    pub async fn pass(&self, request: &Request) -> Result<(), Busy> {
-        let place = self.places.take(request, 1).await?;
-        let mut used = self.used.lock();
-        used.push(place);
-        if used.len() == self.group {
-            let group = std::mem::take(&mut *used);
-            // Only a task from another thread joins the back of the queue.
-            spawn_blocking(|| tokio::spawn(async move { drop(group) }));
+    pub async fn pass(&self, caller: &Caller) -> Result<(), Busy> {
+        let passed = match self.0.arrive(caller) {
+            Ok(Some(admitted)) => admitted.await.or(Err(Busy)),
+            at_once => at_once.map(drop),
+        };
+        passed.inspect_err(|_| self.0.refusals.increment(1))
+    }
+}
+
+impl Shared {
+    /// Gives what to wait for, unless the call may pass at once.
+    fn arrive(self: &Arc<Self>, caller: &Caller) -> Result<Option<oneshot::Receiver<()>>, Busy> {
+        let now = Instant::now();
+        caller.usages().iter().for_each(|usage| usage.add_writes(1, now));
+        let line = &mut *self.line.lock();
+        if line.taken < GROUPS * self.group {
+            self.take_place(line, now);
+            return Ok(None);
         }
-        Ok(())
+        let rank = (caller.rank_in_writes(now) * DOUBLINGS) as u8;
+        if self.is_full(line, now) {
+            line.refused_at = Some(now);
+            line.waiting.last_key_value().filter(|(last, _)| **last > rank).ok_or(Busy)?;
+            line.pop_last();
+        }
+        let (admit, admitted) = oneshot::channel();
+        line.waiting.entry(rank).or_default().push_back(Waiter { since: now, admit });
+        line.length += 1;
+        Ok(Some(admitted))
+    }
+
+    /// Until somebody has waited in vain, only the budget for calls bounds the line.
+    fn is_full(&self, line: &Line, now: Instant) -> bool {
+        let served_in_time = line.passed.per_s(now) * self.longest_wait.as_secs_f64() / 2.0;
+        is_within(line.refused_at, SHEDDING_LASTS)
+            && line.length >= (served_in_time as usize).max(GROUPS * self.group)
+    }
+
+    fn take_place(self: &Arc<Self>, line: &mut Line, now: Instant) {
+        (line.taken, line.gathered) = (line.taken + 1, (line.gathered + 1) % self.group);
+        if line.gathered == 0 {
+            line.passed.add(self.group, now);
+            let shared = self.clone();
+            // Only a task from another thread joins the back of the queue.
+            spawn_blocking(|| tokio::spawn(async move { shared.end_trip() }));
+        }
+    }
+
+    fn end_trip(self: &Arc<Self>) {
+        let (line, now) = (&mut *self.line.lock(), Instant::now());
+        line.taken -= self.group;
+        line.expire(|waiter| now - waiter.since >= self.longest_wait, now);
+        while line.taken < GROUPS * self.group
+            && let Some(Waiter { admit, .. }) = line.pop_first()
+        {
+            // It fails if the client has hung up.
+            if admit.send(()).is_ok() {
+                self.take_place(line, now);
+            }
+        }
+    }
+}
+
+impl Line {
+    fn pop_first(&mut self) -> Option<Waiter> {
+        let mut queue = self.waiting.first_entry()?;
+        self.length -= 1;
+        if queue.get().len() > 1 { queue.get_mut().pop_front() } else { queue.remove().pop_front() }
+    }
+
+    fn pop_last(&mut self) -> Option<Waiter> {
+        let mut queue = self.waiting.last_entry()?;
+        self.length -= 1;
+        if queue.get().len() > 1 { queue.get_mut().pop_back() } else { queue.remove().pop_back() }
+    }
+
+    fn expire(&mut self, is_overdue: impl Fn(&Waiter) -> bool, now: Instant) {
+        self.waiting.retain(|_, queue| {
+            while queue.pop_front_if(|waiter| is_overdue(waiter)).is_some() {
+                (self.length, self.refused_at) = (self.length - 1, Some(now));
+            }
+            !queue.is_empty()
+        });
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
+    use futures::{FutureExt, future::BoxFuture};
 
     use super::*;
 
+    const WAIT: Duration = Duration::from_secs(60);
+
+    /// Those that get no answer at once, up to the first that is turned away.
+    fn crowd<'a>(
+        turnstile: &'a Turnstile,
+        caller: &'a Caller,
+        count: usize,
+    ) -> Vec<BoxFuture<'a, Result<(), Busy>>> {
+        let mut waiting = Vec::new();
+        for _ in 0..count {
+            let mut passing = turnstile.pass(caller).boxed();
+            match (&mut passing).now_or_never() {
+                Some(Err(Busy)) => break,
+                Some(Ok(())) => {}
+                None => waiting.push(passing),
+            }
+        }
+        waiting
+    }
+
     #[tokio::test]
     async fn only_so_many_pass_until_the_thread_has_got_through_its_queue() {
-        let turnstile = Turnstile::new("test", Duration::from_secs(60));
+        let turnstile = Turnstile::new("test", WAIT);
         let at_once =
-            std::iter::from_fn(|| turnstile.pass(&Request::default()).now_or_never()).take(1_000);
+            std::iter::from_fn(|| turnstile.pass(&Caller::default()).now_or_never()).take(1_000);
         assert_eq!(at_once.count(), PLACES_PER_THREAD);
         for _ in 0..10 * PLACES_PER_THREAD {
-            assert_eq!(turnstile.pass(&Request::default()).await, Ok(()));
+            assert_eq!(turnstile.pass(&Caller::default()).await, Ok(()));
         }
+    }
+
+    #[tokio::test]
+    async fn a_burst_waits_and_is_served_whole() {
+        let (turnstile, caller) = (Turnstile::new("test", WAIT), Caller::default());
+        let waiting = crowd(&turnstile, &caller, 5_000);
+        assert_eq!(waiting.len(), 5_000 - PLACES_PER_THREAD);
+        assert!(futures::future::join_all(waiting).await.iter().all(Result::is_ok));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn after_a_wait_in_vain_a_full_line_refuses_at_once_but_takes_a_lighter_caller() {
+        let turnstile = Turnstile::new("test", Duration::ZERO);
+        let [heavy, light] = [1, 2].map(Caller::of_token);
+        let late = crowd(&turnstile, &heavy, 1_000).pop().unwrap();
+        assert_eq!(late.await, Err(Busy));
+
+        let mut waiting = crowd(&turnstile, &heavy, 1_000);
+        assert_eq!(waiting.len(), PLACES_PER_THREAD);
+        assert_eq!(crowd(&turnstile, &light, 1).len(), 1);
+        assert_eq!(waiting.pop().unwrap().now_or_never(), Some(Err(Busy)));
+        assert!(waiting.iter_mut().all(|it| it.now_or_never().is_none()));
+    }
+
+    #[tokio::test]
+    async fn a_light_caller_passes_before_those_of_a_heavy_one_that_came_first() {
+        let turnstile = Turnstile::new("test", WAIT);
+        let [heavy, light] = [1, 2].map(Caller::of_token);
+        let last = crowd(&turnstile, &heavy, 100_000);
+        assert_eq!(turnstile.pass(&light).await, Ok(()));
+        assert!(last.into_iter().next_back().unwrap().now_or_never().is_none());
     }
 }

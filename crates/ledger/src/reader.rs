@@ -213,7 +213,7 @@ impl ReadTables for WithFetched<'_> {
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
-    use kestrel_admission::{Reserve, Shape};
+    use kestrel_admission::{Reserve, Resource, Shape};
 
     use super::*;
 
@@ -221,7 +221,14 @@ mod tests {
     async fn only_reads_that_have_a_turn_on_the_archive_keep_fetched_rows() {
         const ROUNDS: u64 = 4;
         let (reserve, longest_wait) = (Reserve::NONE, Duration::from_secs(600));
-        let two = Shape { name: "test", capacity: 2, client_share: 2, reserve, longest_wait };
+        let two = Shape {
+            name: "test",
+            resource: Resource::SlowReads,
+            capacity: 2,
+            client_share: 2,
+            reserve,
+            longest_wait,
+        };
         let (turns, row) = (
             Turns {
                 disk: Budget::new(two),

@@ -6,7 +6,7 @@ use std::{
 };
 
 use alloy_primitives::keccak256;
-use kestrel_admission::Settings;
+use kestrel_admission::{Clients, Settings};
 use kestrel_archive::Archive;
 use kestrel_faults::Injector;
 use kestrel_net::{Net, SetupError, files, listen, threads, tls, topology};
@@ -69,6 +69,8 @@ pub struct Node {
     pub group_thread: Option<Handle>,
     /// The limits of the public port.
     pub limits: Settings,
+    /// What each client has lately used, at the public port or through a front.
+    pub clients: Clients,
     public: Arc<Mutex<Option<PublicListener>>>,
     drain: drain::Settings,
     pub(crate) opened_archive: Arc<OnceLock<Result<Archive, kestrel_archive::Error>>>,
@@ -192,6 +194,7 @@ impl Node {
             health,
             group_thread,
             limits: config.public.as_ref().map(|public| public.limits.clone()).unwrap_or_default(),
+            clients: Clients::default(),
             public,
             drain: config.drain,
         })
@@ -204,7 +207,7 @@ impl Node {
         let public = self.public.lock().take().ok_or(SetupError::NoPublicListener)?;
         let (data, role) = (self.data.clone(), self.role);
         let site = site.map_router(|router| router.merge(ops::probes(&self.health)));
-        let site = site.stamped(move |headers| {
+        let site = site.among(self.clients.clone()).stamped(move |headers| {
             headers.insert(GENERATION_HEADER, data.generation().into());
             if role.serves_wallets() {
                 headers.insert(RECOVERY_HEADER, data.recovery().into());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_admission::{GateShape, Reserve, Shape, jsonrpc};
+use kestrel_admission::{GateShape, Reserve, Resource, Shape, jsonrpc};
 
 pub const SERVER: jsonrpc::Limits = jsonrpc::Limits {
     request_bytes: 16 << 20,
@@ -17,6 +17,7 @@ pub const PARAM_VALUES: usize = 32_768;
 /// The values in the parameters of running calls, but for calls with no more than [`FEW_VALUES`].
 pub const PARSED_VALUES: Shape = Shape {
     name: "parameters",
+    resource: Resource::Memory,
     capacity: 16 * PARAM_VALUES,
     client_share: 8 * PARAM_VALUES,
     reserve: Reserve { capacity: 2 * PARAM_VALUES, per_connection: 1_024, longest_use: None },
@@ -33,6 +34,7 @@ pub const SHARED_BLOCK_BYTES: usize = 8 << 20;
 /// Running calls, other than sends.
 pub const CALLS: Shape = Shape {
     name: "calls",
+    resource: Resource::Memory,
     capacity: 32_768,
     client_share: 16_384,
     reserve: Reserve::for_each(16),
@@ -60,6 +62,7 @@ pub const REJECTIONS_PER_S: u32 = 10_000;
 /// Reads that wait for the archive, each on a thread of low priority.
 pub const ARCHIVE_READS: Shape = Shape {
     name: "archive",
+    resource: Resource::SlowReads,
     capacity: 64,
     client_share: 32,
     reserve: Reserve { capacity: 8, per_connection: 1, longest_use: Some(Duration::from_secs(1)) },
@@ -70,6 +73,7 @@ pub const BATCH_ARCHIVE_TIME: Duration = Duration::from_secs(7);
 /// Reads of the archive that hold more than a few MiB, which may be as much as a reply and a block take.
 pub const LARGE_ARCHIVE_READS: Shape = Shape {
     name: "large_archive",
+    resource: Resource::SlowReads,
     capacity: 3,
     client_share: 2,
     reserve: Reserve::NONE,
@@ -79,6 +83,7 @@ pub const LARGE_ARCHIVE_READS: Shape = Shape {
 /// their legs. Until a result is a reply, nothing else counts it.
 pub const RESULTS: Shape = Shape {
     name: "results",
+    resource: Resource::Memory,
     capacity: 6 * TRACE_BYTES,
     client_share: 4 * TRACE_BYTES,
     reserve: Reserve {
@@ -117,6 +122,7 @@ pub const SEND_TIME: Duration = Duration::from_secs(8);
 /// Calls that wait for a transaction to be final. One that finds no room is answered at once.
 pub const HELD_CALLS: Shape = Shape {
     name: "held_calls",
+    resource: Resource::Memory,
     capacity: 262_144,
     client_share: 196_608,
     reserve: Reserve::for_each(1),

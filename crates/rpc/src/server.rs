@@ -12,7 +12,7 @@ use std::{
 
 use futures::{FutureExt, Stream, StreamExt};
 use kestrel_admission::{
-    Budget, Recent, Request,
+    Budget, Clients, Recent, Request,
     jsonrpc::{RelayedConnection, reply_budget},
 };
 use kestrel_net::{CallError, Caller, Replies};
@@ -43,6 +43,7 @@ const LONGEST_DRAIN: Duration = Duration::from_secs(10);
 struct Server {
     backend: Arc<Local>,
     health: Health,
+    clients: Clients,
     keeps_past_state: bool,
     keeps_wallet_index: bool,
     /// What fronts have yet to take. They count a result only once it is whole, so this bounds them too.
@@ -58,6 +59,7 @@ pub fn serve(node: &Node, backend: Arc<Local>) {
     let server = Arc::new(Server {
         backend,
         health: node.health.clone(),
+        clients: node.clients.clone(),
         keeps_past_state: node.keeps_past_state,
         keeps_wallet_index: node.keeps_wallet_index,
         replies: reply_budget("fronts_replies", &node.limits),
@@ -120,8 +122,9 @@ impl Server {
                 match ask {
                     Ask::Open { client, connection: number, topic, batch_age } => {
                         let known = connections.get(&number).filter(|it| !it.is_closed());
-                        let connection =
-                            known.unwrap_or_else(|| RelayedConnection::new(&self.replies));
+                        let connection = known.unwrap_or_else(|| {
+                            RelayedConnection::new(&self.clients, &self.replies)
+                        });
                         connections.insert(number, connection.clone());
                         let caller = connection.caller(client);
                         let Some((exchange, ended)) = exchanges.open(id, caller.clone()) else {

@@ -3,7 +3,7 @@
 
 use std::{sync::LazyLock, time::Duration};
 
-use kestrel_admission::{Budget, Permit, Request, Reserve, Shape};
+use kestrel_admission::{Budget, Permit, Request, Reserve, Resource, Shape};
 use kestrel_history::Reach;
 use kestrel_rpc_types::{
     cpu::quarter_of_cores,
@@ -37,6 +37,7 @@ impl Workers {
         let threads = quarter_of_cores();
         Self(Budget::new(Shape {
             name: "workers",
+            resource: Resource::Cpu,
             // One client can keep a quarter of the cores busy, and never all the threads.
             capacity: threads + 1,
             client_share: threads,

@@ -5,10 +5,10 @@ use super::{
     accounts::{STALE_LINE, STALLED},
     *,
 };
-use crate::Client;
 
 const SHAPE: Shape = Shape {
     name: "test",
+    resource: Resource::Memory,
     capacity: 100,
     client_share: 100,
     reserve: Reserve { capacity: 8, per_connection: 2, longest_use: Some(Duration::from_secs(1)) },
@@ -19,7 +19,7 @@ type Asking = BoxFuture<'static, Result<Permit, Busy>>;
 
 /// A new connection of this client.
 fn caller(client: u8) -> Caller {
-    Caller { client: Client::Token([client; 32]), ..Caller::default() }
+    Caller::of_token(client)
 }
 
 fn ask(budget: &Budget, caller: &Caller, units: usize) -> Asking {
@@ -80,6 +80,30 @@ async fn behind_one_address_a_connection_that_has_used_little_goes_first() {
     let requests = [&heavy, &heavy, &caller(1)].map(|caller| waiting(&budget, caller, 60));
     drop(full);
     assert_eq!(order(requests).await, [2, 0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn heavy_use_of_a_budget_puts_a_client_behind_in_those_of_its_resource_and_in_no_other() {
+    let earlier = at_once(&Budget::new(SHAPE), &caller(1), 100);
+    advance(Duration::from_secs(1)).await;
+    drop(earlier);
+    for (resource, expected) in [(SHAPE.resource, [1, 0]), (Resource::Cpu, [0, 1])] {
+        let budget = Budget::new(Shape { resource, ..SHAPE });
+        let full = at_once(&budget, &caller(0), 100);
+        let requests = [1, 2].map(|client| waiting(&budget, &caller(client), 100));
+        drop(full);
+        assert_eq!(order(requests).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_budget_keeps_no_account_of_a_caller_that_neither_holds_nor_waits() {
+    let budget = Budget::new(SHAPE);
+    let (full, nothing) = (at_once(&budget, &caller(0), 100), at_once(&budget, &caller(1), 0));
+    assert!(budget.try_take(&caller(2), 50).is_err() && budget.claim(&caller(3), 50).is_none());
+    assert!(budget.take_from_hoarders(&caller(4), 90, false).is_err());
+    drop((waiting(&budget, &caller(5), 100), nothing, full));
+    assert!(budget.0.lock().is_empty());
 }
 
 #[tokio::test(start_paused = true)]

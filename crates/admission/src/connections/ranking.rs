@@ -204,7 +204,8 @@ mod tests {
     use super::{super::*, *};
 
     fn open(all: &Arc<Connections>, last: u8) -> Place {
-        all.add(Arc::new(Connection::new(Client::at([192, 0, 2, last].into()), false)))
+        let client = Client::at([192, 0, 2, last].into());
+        all.add(Arc::new(Connection::new(&Clients::default(), client, false)))
     }
 
     fn is_closed(place: &Place) -> bool {

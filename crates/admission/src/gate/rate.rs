@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::usage::faded;
+
 /// The past fades by a factor of e in this time. It is the default block interval, over which
 /// execution's pauses even out.
 const MEMORY: Duration = Duration::from_secs(2);
@@ -21,8 +23,4 @@ impl Rate {
         let per_s = self.per_s(now) + units as f64 / MEMORY.as_secs_f64();
         self.0.insert((per_s, now)).0
     }
-}
-
-pub fn faded(value: f64, passed: Duration, memory: Duration) -> f64 {
-    value * (-passed.div_duration_f64(memory)).exp()
 }

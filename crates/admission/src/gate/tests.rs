@@ -8,7 +8,6 @@ use std::{
 use futures::{StreamExt, future::join_all, stream};
 
 use super::*;
-use crate::Client;
 
 const SHAPE: GateShape = GateShape {
     delay: Duration::from_millis(200),
@@ -105,7 +104,7 @@ impl Node {
     }
 
     async fn offer(&self, seconds: usize, &(client, connections, per_s): &Sender<'_>) -> Vec<f64> {
-        let caller = |_| Caller { client: Client::Token([client; 32]), ..Caller::default() };
+        let caller = |_| Caller::of_token(client);
         let callers = Vec::from_iter((0..connections).map(caller));
         let beats = stream::iter(callers.iter().cycle()).take(seconds * STEPS_PER_S);
         let requests = beats.then(|caller| async move { (sleep(STEP).await, caller).1 });
@@ -195,8 +194,7 @@ async fn a_first_stage_that_has_stopped_holds_a_bounded_amount_even_at_a_light_l
 #[tokio::test(start_paused = true)]
 async fn a_flood_takes_no_more_than_the_capacity_and_leaves_some_for_a_modest_caller() {
     let (gate, mut held) = (Gate::new(SHAPE), Vec::new());
-    let [flood, modest] =
-        [0, 1].map(|it| Caller { client: Client::Token([it; 32]), ..Caller::default() });
+    let [flood, modest] = [0, 1].map(Caller::of_token);
     let enter =
         async |caller, units| gate.arrive(caller, units).enter(&[units], || usize::MAX).await;
     for _ in 0..100 {

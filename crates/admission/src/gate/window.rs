@@ -9,7 +9,8 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
-use super::rate::{Rate, faded};
+use super::Rate;
+use crate::usage::faded;
 
 /// Until a queue has stood for this long, its rate shows what was offered and not what it can do.
 const STANDING: Duration = Duration::from_millis(100);

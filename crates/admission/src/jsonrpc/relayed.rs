@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::{Answer, Json, Sink, Unsent, sink::Outlet, wire};
-use crate::{Budget, Caller, Client, Permit, connections::Connection};
+use crate::{Budget, Caller, Client, Clients, Permit, connections::Connection};
 
 /// Stands for a connection that another node holds.
 #[derive(Clone)]
@@ -17,8 +17,9 @@ pub struct RelayedConnection {
 
 impl RelayedConnection {
     /// `replies` counts what the other node has yet to take.
-    pub fn new(replies: &Budget) -> Self {
-        Self { connection: Arc::default(), outlet: Outlet::new(replies.clone()) }
+    pub fn new(clients: &Clients, replies: &Budget) -> Self {
+        let connection = Connection::new(clients, Client::Unknown, false).into();
+        Self { connection, outlet: Outlet::new(replies.clone()) }
     }
 
     /// Whether it has been closed for hoarding replies.
@@ -31,7 +32,7 @@ impl RelayedConnection {
     }
 
     pub fn caller(&self, client: Client) -> Caller {
-        Caller { client, connection: self.connection.clone(), patient_path: None }
+        Caller::new(client, self.connection.clone())
     }
 
     /// Counts a large reply.

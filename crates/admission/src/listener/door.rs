@@ -9,15 +9,13 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
-use crate::{Client, Recent, SHEDDING_LASTS};
+use crate::{SHEDDING_LASTS, usage::Usage};
 
 /// A pause or a burst fills the line too, and then the kernel's queue holds the rest. So nobody is
 /// refused until the line has been full for this long, and while this many have passed through it.
 const PATIENCE: (Duration, usize) = (Duration::from_millis(700), 1_024);
 /// A wallet connects again each time that it gives up on a held call, which viem does three times.
 const RETURNS: u8 = 4;
-/// A client that has not got in for this long is a stranger again. It outlasts a held call.
-pub const REMEMBERED: Duration = Duration::from_secs(60);
 
 /// From the first to get in to the first to be refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,10 +28,20 @@ pub enum Kind {
     Hoarder,
 }
 
+impl Kind {
+    /// That of a client's new connection. One with no `usage` has not been seen lately.
+    pub fn of(usage: Option<&Usage>) -> Self {
+        match usage.map_or(0, Usage::visits) {
+            _ if usage.is_some_and(Usage::has_hoarded) => Self::Hoarder,
+            0 => Self::Stranger,
+            1..=RETURNS => Self::Returning,
+            _ => Self::Frequent,
+        }
+    }
+}
+
 pub struct Door<T> {
-    lines: [VecDeque<(Client, Kind, T)>; 4],
-    /// How often each client has got in, and when it last did.
-    visits: Recent<Client, (u8, Instant), { 1 << 17 }>,
+    lines: [VecDeque<(Kind, T)>; 4],
     /// Since when the line has been nearly full, and how many have got in meanwhile.
     crowded: Option<(Instant, usize)>,
     refused_at: Option<Instant>,
@@ -41,8 +49,8 @@ pub struct Door<T> {
 
 impl<T> Door<T> {
     pub fn new() -> Self {
-        let (lines, visits, crowded, refused_at) = Default::default();
-        Self { lines, visits, crowded, refused_at }
+        let (lines, crowded, refused_at) = Default::default();
+        Self { lines, crowded, refused_at }
     }
 
     pub fn waiting(&self) -> usize {
@@ -63,21 +71,9 @@ impl<T> Door<T> {
         !self.lines[Kind::Hoarder as usize].is_empty()
     }
 
-    /// Returns the connection that is refused, if this one overflows the line. With no `kind`, its
-    /// client's visits decide that.
-    pub fn join(
-        &mut self,
-        client: Client,
-        kind: Option<Kind>,
-        connection: T,
-        most: usize,
-    ) -> Option<T> {
-        let kind = kind.unwrap_or_else(|| match self.visits_of(client) {
-            0 => Kind::Stranger,
-            1..=RETURNS => Kind::Returning,
-            _ => Kind::Frequent,
-        });
-        self.lines[kind as usize].push_back((client, kind, connection));
+    /// Returns the connection that is refused, if this one overflows the line.
+    pub fn join(&mut self, kind: Kind, connection: T, most: usize) -> Option<T> {
+        self.lines[kind as usize].push_back((kind, connection));
         if self.waiting() >= most {
             self.crowded.get_or_insert_with(|| (Instant::now(), 0));
         } else if self.waiting() <= most / 2 {
@@ -91,21 +87,14 @@ impl<T> Door<T> {
     }
 
     pub fn let_in(&mut self) -> Option<(Kind, T)> {
-        let (client, kind, connection) = self.lines.iter_mut().find_map(VecDeque::pop_front)?;
-        self.visits.insert(client, (self.visits_of(client).saturating_add(1), Instant::now()));
+        let (kind, connection) = self.lines.iter_mut().find_map(VecDeque::pop_front)?;
         self.crowded.iter_mut().for_each(|(_, passed)| *passed += 1);
         Some((kind, connection))
-    }
-
-    fn visits_of(&self, client: Client) -> u8 {
-        self.visits.get(&client).filter(|(_, at)| at.elapsed() < REMEMBERED).map_or(0, |it| it.0)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::net::Ipv4Addr;
-
     use tokio::time::advance;
 
     use super::*;
@@ -113,7 +102,7 @@ mod tests {
     const MOST: usize = 4;
 
     fn join(door: &mut Door<u32>, client: u32) -> Option<u32> {
-        door.join(Client::at(Ipv4Addr::from(client).into()), None, client, MOST)
+        door.join(Kind::Stranger, client, MOST)
     }
 
     fn all_let_in(door: &mut Door<u32>) -> Vec<u32> {
@@ -143,11 +132,10 @@ mod tests {
     async fn a_wallet_that_returns_goes_first_and_a_client_that_keeps_connecting_is_refused_first()
     {
         let mut door = Door::new();
-        for client in [1, 9, 9, 9, 9, 9] {
-            join(&mut door, client);
-            door.let_in();
-        }
-        let refused = [2, 9, 3, 4, 5, 1, 9].map(|client| join(&mut door, client));
+        let usages: [Usage; 10] = Default::default();
+        [1, 9, 9, 9, 9, 9].into_iter().for_each(|client| usages[client].note_visit());
+        let join = |client: u32| door.join(Kind::of(Some(&usages[client as usize])), client, MOST);
+        let refused = [2, 9, 3, 4, 5, 1, 9].map(join);
         assert_eq!(refused[4..], [Some(9), Some(2), Some(9)]);
         assert_eq!(all_let_in(&mut door), [1, 3, 4, 5]);
     }
@@ -155,7 +143,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_hoarder_that_connects_again_keeps_nobody_in_the_kernels_queue() {
         let mut door = Door::new();
-        (0..MOST).for_each(|_| _ = door.join(Client::Unknown, Some(Kind::Hoarder), 9, MOST));
+        (0..MOST).for_each(|_| _ = door.join(Kind::Hoarder, 9, MOST));
         for wallet in 0..4 {
             assert!(door.is_open(MOST));
             assert_eq!(join(&mut door, wallet), Some(9));

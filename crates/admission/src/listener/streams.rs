@@ -14,7 +14,9 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
 
-use crate::{Budget, Busy, Caller, Permit, Reserve, Settings, Shape, settings::mebibytes};
+use crate::{
+    Budget, Busy, Caller, Permit, Reserve, Resource, Settings, Shape, settings::mebibytes,
+};
 
 /// The streams that one connection may have open.
 pub const MOST_STREAMS: u32 = 200;
@@ -43,6 +45,7 @@ impl Streams {
         let capacity = mebibytes(settings.requests_mib) / STREAM_BYTES;
         Self(Budget::new(Shape {
             name: "streams",
+            resource: Resource::Memory,
             capacity,
             client_share: capacity / 2,
             reserve: Reserve::for_each(RESERVED_STREAMS),

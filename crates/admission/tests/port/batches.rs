@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use kestrel_admission::{Budget, Reserve, Shape, jsonrpc::Methods};
+use kestrel_admission::{Budget, Reserve, Resource, Shape, jsonrpc::Methods};
 use serde_json::{Value, json, value::to_raw_value};
 use tokio::sync::{Semaphore, mpsc};
 
@@ -16,6 +16,7 @@ use crate::{LIMITS, Port, call, text};
 
 const ONE_AT_A_TIME: Shape = Shape {
     name: "test",
+    resource: Resource::Memory,
     capacity: 1,
     client_share: 1,
     reserve: Reserve::NONE,

@@ -13,7 +13,7 @@ use futures::{
     StreamExt,
     channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded},
 };
-use kestrel_admission::{Budget, Permit, Request, Reserve, Shape};
+use kestrel_admission::{Budget, Permit, Request, Reserve, Resource, Shape};
 use kestrel_net::{CallError, Peer, Replies};
 use kestrel_protocol::Position;
 use kestrel_rpc_types::wire::{Ask, Asked, FromFront, Replied, ToFront, Told, Topic, gather};
@@ -28,6 +28,7 @@ const OPENING_TIME: Duration = Duration::from_secs(3);
 /// of the question whose late answer would make the node count as silent.
 const UNHEARD: Shape = Shape {
     name: "rpc_questions",
+    resource: Resource::Memory,
     capacity: 2 << 20,
     client_share: 1 << 20,
     reserve: Reserve { capacity: 512 << 10, per_connection: 4 << 10, longest_use: None },

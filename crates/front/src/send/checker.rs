@@ -12,7 +12,7 @@ use std::{
 };
 
 use alloy_primitives::Bytes;
-use kestrel_admission::{Budget, Caller, Permit, Reserve};
+use kestrel_admission::{Budget, Caller, Permit, Reserve, Resource};
 use kestrel_net::batcher::{Batcher, Pace, Paced, Shape};
 use kestrel_rpc_types::{
     backend::Backend,
@@ -53,6 +53,7 @@ impl Checker {
         let (checking, at_once) = (backend.clone(), shape.slots * BATCH * GROUP);
         let turns = Budget::new(kestrel_admission::Shape {
             name: "checks",
+            resource: Resource::Writes,
             capacity: at_once,
             client_share: at_once,
             reserve: Reserve { capacity: at_once, per_connection: GROUP, longest_use: None },

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kestrel_admission::{Budget, Caller, Reserve, Shape};
+use kestrel_admission::{Budget, Caller, Reserve, Resource, Shape};
 use kestrel_rpc_types::{
     error::{Error, Result, Shed},
     limits::{FREE_REJECTIONS, REJECTIONS_PER_S, SEND_TIME, SEND_UNIT_BYTES},
@@ -18,6 +18,7 @@ impl RejectionPace {
     pub fn new() -> Self {
         Self(Budget::new(Shape {
             name: "rejections",
+            resource: Resource::Writes,
             capacity: 1,
             client_share: 1,
             reserve: Reserve::NONE,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_admission::{Reserve, Shape, jsonrpc::Limits};
+use kestrel_admission::{Reserve, Resource, Shape, jsonrpc::Limits};
 
 pub const TRANSPORT: Limits = Limits {
     // Enough for a full block of legs with no payment details, as JSON. Builders do not use JSON.
@@ -52,6 +52,7 @@ pub const LONGEST_WAIT: Duration = Duration::from_secs(3);
 /// can find ahead of it.
 pub const WRITES: Shape = Shape {
     name: "writes",
+    resource: Resource::Writes,
     capacity: 2_560,
     client_share: 1_280,
     reserve: Reserve { capacity: 1_024, per_connection: 32, longest_use: None },
@@ -60,6 +61,7 @@ pub const WRITES: Shape = Shape {
 /// Every other running call.
 pub const CALLS: Shape = Shape {
     name: "calls",
+    resource: Resource::Memory,
     capacity: 16_384,
     client_share: 2_048,
     reserve: Reserve::for_each(16),
@@ -68,21 +70,28 @@ pub const CALLS: Shape = Shape {
 /// Reads of history that run at once.
 pub const HISTORY_READERS: Shape = Shape {
     name: "history",
+    resource: Resource::Cpu,
     capacity: 4,
     client_share: 2,
     reserve: Reserve::NONE,
     longest_wait: LONGEST_WAIT,
 };
 /// Those that wait for the archive at once.
-pub const ARCHIVE_READERS: Shape =
-    Shape { name: "archive", longest_wait: Duration::from_secs(5), ..HISTORY_READERS };
+pub const ARCHIVE_READERS: Shape = Shape {
+    name: "archive",
+    resource: Resource::SlowReads,
+    longest_wait: Duration::from_secs(5),
+    ..HISTORY_READERS
+};
 /// Calls that need the archive, such as old repeats and returns of old withdrawals.
 pub const ARCHIVE_WAITERS: Shape = Shape { name: "old_repeats", ..CALLS };
 /// Notifications that are being fetched from the archive, or have been and wait for their socket.
-pub const OLD_UPDATES: Shape = Shape { name: "old_updates", client_share: 2, ..SUBSCRIPTIONS };
+pub const OLD_UPDATES: Shape =
+    Shape { name: "old_updates", resource: Resource::SlowReads, client_share: 2, ..SUBSCRIPTIONS };
 /// Only each party's number is bounded.
 pub const SUBSCRIPTIONS: Shape = Shape {
     name: "subscriptions",
+    resource: Resource::Memory,
     capacity: usize::MAX,
     client_share: 256,
     reserve: Reserve::NONE,

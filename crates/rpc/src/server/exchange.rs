@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use kestrel_admission::{Budget, Caller, Permit, Reserve, Shape};
+use kestrel_admission::{Budget, Caller, Permit, Reserve, Resource, Shape};
 use kestrel_rpc_types::wire::{Replied, Told};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc::UnboundedSender, oneshot};
@@ -20,6 +20,7 @@ const MOST_OPEN: usize = 1 << 19;
 const SMALL_BYTES: usize = 4 << 10;
 const OUTBOX: Shape = Shape {
     name: "fronts_outbox",
+    resource: Resource::Memory,
     capacity: 1 << 20,
     client_share: 1 << 20,
     reserve: Reserve::NONE,
