@@ -9,6 +9,7 @@
 
 mod lane;
 mod rate;
+mod shedding;
 mod window;
 
 use std::{sync::Arc, time::Duration};
@@ -16,10 +17,16 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use self::lane::Lane;
 pub(crate) use self::rate::Rate;
-pub use self::window::{Fill, Window};
-use crate::{Caller, Resource, SHEDDING_LASTS};
+use self::{
+    lane::Lane,
+    shedding::{Shedding, Weight},
+};
+pub use self::{
+    shedding::FAR_SMALLER,
+    window::{Fill, Window},
+};
+use crate::{Caller, Resource};
 
 /// This many groups of a request get in together or not at all. A request is answered whole, so if
 /// each got a little in, all that are shed would wait for that, and their callers would send again.
@@ -61,7 +68,7 @@ struct State {
     offered: Rate,
     admitted: Rate,
     lane: Lane,
-    shed_at: Option<Instant>,
+    shedding: Shedding,
 }
 
 /// One request at the gate.
@@ -90,7 +97,7 @@ impl Gate {
             offered: Rate::default(),
             admitted: Rate::default(),
             lane: Lane::new(now),
-            shed_at: None,
+            shedding: Shedding::default(),
         };
         Self { state: Arc::new(state.into()), line: Default::default() }
     }
@@ -100,7 +107,7 @@ impl Gate {
         let (caller, mut state, now) = (caller.clone(), self.state.lock(), Instant::now());
         state.offered.add(units, now);
         caller.usages().iter().for_each(|usage| usage.add_writes(units, now));
-        let until = if is_recent(state.shed_at, now) { now } else { now + state.shape.patience };
+        let until = if state.shedding.goes_on(now) { now } else { now + state.shape.patience };
         Visit { gate: self, caller, units, until }
     }
 }
@@ -135,9 +142,19 @@ impl Visit<'_> {
         for usage in self.caller.usages() {
             usage.note_turned_away(Resource::Writes, self.units);
         }
-        let mut state = self.gate.state.lock();
-        state.shed_at = Some(Instant::now());
+        let (mut state, now) = (self.gate.state.lock(), Instant::now());
+        state.shedding.note(self.weight(now), now);
         state.service()
+    }
+
+    /// Whether an earlier request of the same user may have just been turned away, wherever it came from.
+    pub fn may_follow_shed(&self) -> bool {
+        let now = Instant::now();
+        self.gate.state.lock().shedding.has_shed_the_like_of(|| self.weight(now), now)
+    }
+
+    fn weight(&self, now: Instant) -> Weight {
+        Weight { rank: self.caller.rank_in_writes(now), units: self.units }
     }
 
     /// Whether this request's connection has lately been turned away.
@@ -190,7 +207,7 @@ impl State {
         if self.offered.per_s(now) <= self.shape.light_per_s {
             return usize::MAX;
         }
-        let (service, is_shedding) = (self.service(), is_recent(self.shed_at, now));
+        let (service, is_shedding) = (self.service(), self.shedding.goes_on(now));
         let delay = self.shape.delay / if is_shedding { 2 } else { 1 };
         let own = self.window.fill(delay + service, is_shedding, now);
         // What is inside will join the queue ahead, apart from what the distance always keeps on its way.
@@ -217,10 +234,6 @@ impl Drop for Ticket {
         state.left += self.units as u64;
         state.window.note(state.entered, state.left, Instant::now());
     }
-}
-
-fn is_recent(shed_at: Option<Instant>, now: Instant) -> bool {
-    shed_at.is_some_and(|at| now - at < SHEDDING_LASTS)
 }
 
 #[cfg(test)]

@@ -25,7 +25,7 @@ use std::{
 
 use alloy_primitives::Bytes;
 use futures::{StreamExt, stream};
-use kestrel_admission::{Gate, Request};
+use kestrel_admission::{FAR_SMALLER, Gate, Request};
 use kestrel_crypto::keccak_each;
 use kestrel_node::{Health, Node, data_dir::DataIdentity};
 use kestrel_protocol::{Role, TxHash};
@@ -48,7 +48,6 @@ const QUEUED_GROUPS: usize = 2 * SENDS.capacity;
 /// How long a send waits for a node that has heard of a recovery from a peer, just before its own
 /// feed brings it. Stock wallets do not repeat a send that is in doubt.
 const FOLLOWING_TIME: Duration = Duration::from_secs(2);
-const FAR_SMALLER: usize = 32;
 const CROWDED: &str = "too many sends are waiting";
 
 pub struct Admission {
@@ -127,7 +126,8 @@ impl Admission {
         let is_alike = |shed: usize| raws.len() > (shed / FAR_SMALLER).clamp(1, GROUP);
         let is_crowded =
             visit.is_connection_crowded() || visit.clients_shed_units().is_some_and(is_alike);
-        let batch = &Batch { admission: self, request, is_crowded, deadline: arrived + SEND_TIME };
+        let (sheds_early, deadline) = (is_crowded || visit.may_follow_shed(), arrived + SEND_TIME);
+        let batch = &Batch { admission: self, request, is_crowded, sheds_early, deadline };
         let tickets = stream::unfold(&units[..], |rest| async move {
             self.backend.room().ok().filter(|_| !rest.is_empty())?;
             let tickets = visit.enter(rest, || self.backend.room().unwrap_or(0)).await;

@@ -169,7 +169,7 @@ pub fn among<'a>(
 /// One question for a judge. None relies on which node answered the one before.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Step {
-    /// Passes the screened cases that need no wait. `is_crowded` if their caller has lately had sends shed.
+    /// Passes the screened cases that need no wait. If `is_crowded`, it sheds those behind a missing nonce.
     Admit { is_crowded: bool },
     /// The slow path. It decides the cases that the first step left, against everything that any node
     /// has accepted, and makes sure of each rejection and of what has become of each open copy.

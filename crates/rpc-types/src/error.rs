@@ -29,7 +29,7 @@ const OVERLOADED: &str = "in doubt: overloaded; send the same bytes again later:
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", from = "String")]
 pub enum Shed {
-    /// Its caller is being shed, and its sender's earlier nonces are missing.
+    /// Sends like it are being shed, and its sender's earlier nonces are missing.
     Early,
     /// Its caller is being shed, and it would need the slow path.
     Unjudged,

@@ -174,8 +174,11 @@ impl Judge {
     /// Under overload, a missing nonce has mostly been turned away. What is taken behind it would
     /// only be refused, at the cost of the room that payments need.
     fn hold_back_early(&self, cases: &mut [&mut Case]) {
+        let mut open = among(cases, |it| matches!(it, Verdict::Passes | Verdict::Suspect));
+        // A nonce that comes later among these is not missing.
+        open.sort_by_key(|case| case.tx.record.nonce);
         let mut in_order = self.in_order.lock();
-        for case in among(cases, |it| matches!(it, Verdict::Passes | Verdict::Suspect)) {
+        for case in open {
             let Tx { sender, nonce, .. } = case.tx.record;
             let follows = in_order.get(&sender).is_some_and(|last| last + 1 == nonce);
             if follows || !self.leaves_a_gap(&case.tx) {

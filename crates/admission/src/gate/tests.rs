@@ -56,7 +56,7 @@ impl Node {
     }
 
     fn room_ahead(&self) -> usize {
-        let is_shedding = is_recent(self.gate.state.lock().shed_at, Instant::now());
+        let is_shedding = self.gate.state.lock().shedding.goes_on(Instant::now());
         self.ahead.borrow().fill(DELAY_AHEAD, is_shedding, Instant::now()).room()
     }
 
@@ -203,4 +203,23 @@ async fn a_flood_takes_no_more_than_the_capacity_and_leaves_some_for_a_modest_ca
     }
     assert!(64 * held.len() <= SHAPE.capacity, "{} are inside", 64 * held.len());
     assert_eq!(enter(&modest, 1).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_request_like_one_that_was_just_shed_may_follow_it() {
+    let (gate, flood) = (Gate::new(SHAPE), Caller::of_token(1));
+    let may_follow = |caller: &Caller, units| gate.arrive(caller, units).may_follow_shed();
+    (0..1_000).for_each(|_| _ = gate.arrive(&flood, 1));
+    gate.arrive(&flood, 1_000).note_shed();
+    assert!(may_follow(&flood, 100) && !may_follow(&flood, 10));
+    assert!(
+        !may_follow(&Caller::of_token(2), 100),
+        "a flood makes others' sends wait for no nonce"
+    );
+
+    gate.arrive(&Caller::of_token(3), 1).note_shed();
+    gate.arrive(&flood, 1_000).note_shed();
+    assert!(may_follow(&Caller::of_token(4), 1));
+    sleep(crate::SHEDDING_LASTS).await;
+    assert!(!may_follow(&Caller::of_token(5), 1));
 }

@@ -43,6 +43,8 @@ pub struct Batch<'a> {
     pub request: &'a Request,
     /// Whether its caller has lately had sends shed.
     pub is_crowded: bool,
+    /// Whether a missing nonce may be one that this node has just shed, so that nothing is taken behind it.
+    pub sheds_early: bool,
     /// Whatever is undecided by then is in doubt.
     pub deadline: Instant,
 }
@@ -67,7 +69,7 @@ impl<'a> Batch<'a> {
     pub async fn admit(&self, raws: &'a [Bytes], ticket: Ticket, turn: Permit) -> Group<'a> {
         let checks = self.in_time(self.admission.checker.check(raws, turn)).await.flatten();
         let mut group = Group { raws, checks, counted: None, ticket: Some(ticket) };
-        let step = Step::Admit { is_crowded: self.is_crowded };
+        let step = Step::Admit { is_crowded: self.sheds_early };
         group.counted = self.ask(step, &mut Vec::from_iter(group.cases()), self.deadline).await;
         // A batch is answered whole. If one slow answer held it up, all would be sent again.
         for case in group.cases().filter(|it| self.is_crowded && it.may_be_rejected()) {
@@ -78,7 +80,7 @@ impl<'a> Batch<'a> {
 
     /// Gives one answer for each send, in order.
     pub async fn decide(&self, admitted: BoxStream<'_, Group<'a>>) -> Vec<Result<TxHash>> {
-        let (mut admitted, mut order) = (admitted.fuse(), Order::new(self.is_crowded));
+        let (mut admitted, mut order) = (admitted.fuse(), Order::new(self.sheds_early));
         let (mut gathered, mut answers) = (Vec::new(), Vec::new());
         let (mut stepping, mut finishing) = (FuturesOrdered::new(), FuturesOrdered::new());
         let (mut is_slow, mut has_unchecked) = (false, false);

@@ -22,7 +22,7 @@ pub struct Order {
     /// The answer for all that follow the first send that was left out.
     stopped: Option<Verdict>,
     /// Whether sends may be shed as early. Only then are the next two kept.
-    is_crowded: bool,
+    sheds_early: bool,
     /// Each sender's lowest nonce that was shed as early.
     early: AddressMap<u64>,
     taken: AddressSet,
@@ -39,8 +39,8 @@ pub enum Next {
 }
 
 impl Order {
-    pub fn new(is_crowded: bool) -> Self {
-        Self { is_crowded, ..Self::default() }
+    pub fn new(sheds_early: bool) -> Self {
+        Self { sheds_early, ..Self::default() }
     }
 
     /// Call it with the same cases after each step, until it is done with them.
@@ -89,7 +89,9 @@ impl Order {
             _ if has_spent_nonce(case) => {}
             Verdict::Shed(_) => self.stopped = Some(Verdict::Shed(Shed::Behind)),
             Verdict::InDoubt => self.stopped = Some(Verdict::InDoubt),
-            Verdict::Passes | Verdict::Accepted if self.is_crowded => _ = self.taken.insert(sender),
+            Verdict::Passes | Verdict::Accepted if self.sheds_early => {
+                _ = self.taken.insert(sender)
+            }
             _ => {}
         }
         // The batch itself may have brought the missing nonces, and then that send could have run.

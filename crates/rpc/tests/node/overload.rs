@@ -1,8 +1,9 @@
 //! Sends under overload.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use kestrel_admission::SHEDDING_LASTS;
 use kestrel_chain::{Tx, testing};
 use kestrel_protocol::log::SignedTx;
 use serde_json::{Value, json};
@@ -74,6 +75,32 @@ async fn a_batch_from_a_client_that_was_shed_waits_for_no_rejection_and_is_taken
     world.stores().feed_stops_at = None;
     let rpc = rpc.used_by(2);
     assert_eq!(rpc.resend(&early).await, Ok(json!(early.hash)), "another client may be early");
+}
+
+/// A wallet's calls can come over any of a proxy's connections, and a phone changes its address.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_send_is_accepted_behind_a_nonce_that_was_just_shed_from_another_address() {
+    let (world, mut rpc) = World::start().await;
+    fall_behind(&world, &rpc, &alice().pay(0, PAYEE, 1)).await;
+    let [shed, behind] = [0, 1].map(|nonce| bob().pay(nonce, PAYEE, 1));
+    let mut shed_at = Instant::now();
+    assert!(is_shed(&rpc.try_send(&shed).await, &shed));
+    world.stores().feed_stops_at = None;
+    for address in (2..=255).cycle() {
+        rpc = rpc.used_by(address);
+        let (asked_at, answer) = (Instant::now(), rpc.try_send(&behind).await);
+        if !is_shed(&answer, &behind) {
+            // A node forgets a shed send so soon that a starved machine can miss the moment.
+            return assert!(shed_at.elapsed() > SHEDDING_LASTS / 2, "{answer:?} follows a gap");
+        } else if answer.unwrap_err().to_string().contains("earlier nonces must come first") {
+            break;
+        }
+        shed_at = asked_at;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    for tx in [&shed, &behind] {
+        assert_eq!(rpc.resend(tx).await, Ok(json!(tx.hash)));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
