@@ -220,6 +220,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [a-second-officer](a-second-officer.md) | An approver from genesis agrees to each pay-in and pay-out, and the audit reads all statements up to one moment. | Its lost token, and upgraded chains: [appointing-an-officer](appointing-an-officer.md) |
 | [init-holds-no-secret](init-holds-no-secret.md) | `init` takes only hashes and public keys, version 6 ends first keys, and nothing is served below version 5. | |
 | [each-bank-rejoins](each-bank-rejoins.md) | After a restore, the review goes on for each party until it has acted, and `reopen` freezes the banks that have not. | |
+| [keys-after-a-restore](keys-after-a-restore.md) | `reopen` replaces the secrets that cost nothing to replace, and waits for each other key that the archive or a verifier shows to have changed. | |
 | [epochs](epochs.md) | The archive records each restore and forced recovery as an epoch, and a command stops only the epochs that it names. | |
 | [copies-and-late-epochs](copies-and-late-epochs.md) | A nonce in the log tells it from copies of its disks, and a forced log records where it left its parent. | |
 | [naming-what-an-epoch-replaces](naming-what-an-epoch-replaces.md) | `--replace` is optional, and a claim without it stops nobody. | |

@@ -54,7 +54,7 @@ A model that tested it on real processes found three faults.
 - Each waiting leg of a bank that has not rejoined is refused for good. The operator chooses when to reopen.
 - Every forced recovery of the ledger takes one approval for each bank, even if nothing was lost.
 - The search reads the entries of the whole lost period, and not only those after the last snapshot.
-- A participant's key or a service key that was replaced in the lost period is not carried over. The review's steps say to redo those.
+- A participant's key or a service key that was replaced in the lost period was not carried over at first. [That came later](keys-after-a-restore.md).
 
 ## How it is checked
 

@@ -32,6 +32,7 @@ class Deployment(House):
         self.init(hosts=3)
         super().__init__(home / "deployment")
         self.approver = "--token-file approver.token"
+        self.use_key: list[str] = []
 
     def local(self, *words: str) -> str:
         """Runs a command that names files, and no cluster."""
@@ -102,7 +103,8 @@ class Deployment(House):
             self.start_node(node)
             self.until_ready()
         key = re.findall(r"0x[0-9a-f]{64}", said)[0]
-        self.insist("participant", "use-key", key, "--config", str(self.config(first)))
+        self.use_key = ["participant", "use-key", key, "--config", str(self.config(first))]
+        self.insist(*self.use_key)
 
     def grow(self) -> None:
         self.init(hosts=5)
@@ -130,4 +132,5 @@ class Deployment(House):
             if node["name"] in ("log-1", "ledger-1"):
                 self.local("restore", str(self.folder / backup), "--config", str(self.config(node)))
         self.start_all()
+        self.insist(*self.use_key)
         self.insist("operator", "reopen", "--without-archive", "--cluster", ".")

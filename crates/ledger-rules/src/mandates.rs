@@ -171,7 +171,12 @@ impl Ledger {
             let NewKey { participant, key, .. } = &signed.statement;
             let accepted = self.accept(signed, tables);
             self.confirmers.keys.insert(participant.clone(), *key);
+            // The old key may be a revived one, with which a thief has signed a mandate.
+            let is_doubted = self.has(Fork::Rejoining) && self.is_closed();
             self.edit_standing(participant, tables, |standing| {
+                if is_doubted {
+                    standing.end_mandate();
+                }
                 standing.handovers.push_back(accepted);
                 standing.handovers.drain(..standing.handovers.len().saturating_sub(HANDOVERS_KEPT));
             });

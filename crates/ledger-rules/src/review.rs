@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alloy_primitives::{Address, B256, keccak256};
+use alloy_primitives::{Address, B256, FixedBytes, keccak256};
 use kestrel_machine::{ReadTables, Tables, decode, encode};
 use kestrel_protocol::{
     BlockHash, Fork,
@@ -15,8 +15,8 @@ use kestrel_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Action, BankId, Blocking, CommandError, Deed, Done, Edit, Ledger, Party, Registry, Write,
-    blocked::read_wallet, fold_name, read_acts, tables::ROOT,
+    Action, BankId, Blocking, CommandError, Deed, Done, Edit, KeyOf, Ledger, Party, Registry,
+    Write, blocked::read_wallet, fold_name, read_acts, tables::ROOT,
 };
 
 /// The last recovery whose lost history has been dealt with.
@@ -25,6 +25,9 @@ const CARRIED_ROW: &[u8] = b"carried-over";
 const UNBLOCKED_ROW: &[u8] = b"not-carried-over";
 /// The same for a participant that could not be removed again.
 const UNREMOVED_ROW: &[u8] = b"not-removed";
+
+/// A node's name is a label in its certificate, so it is shorter than this.
+const NODE_NAME_BYTES: usize = 64;
 
 /// Rights that the lost history had taken away.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +50,10 @@ pub enum Restriction {
     Edit(B256, Edit),
     /// Removes the confirming participant whose name has this digest.
     RemoveConfirmer(B256),
+    /// The review does not end until this key has been set again.
+    ReplacedKey(KeyOf),
+    /// Bars the builder with this name, which is padded with zeros.
+    Bar(FixedBytes<NODE_NAME_BYTES>),
 }
 
 /// What keeps a review from ending.
@@ -72,6 +79,11 @@ pub enum Unfinished {
          `kestrel operator set-confirmer` for another, and then `remove-confirmer`"
     )]
     Confirmer(String),
+    #[error(
+        "the lost history had replaced the key of {0}, and the recovery has brought the old one \
+         back; run `kestrel operator {1}`"
+    )]
+    Key(String, &'static str),
 }
 
 /// Every spelling of a name has the same.
@@ -88,9 +100,22 @@ impl Restriction {
         Self::RemoveConfirmer(keccak256(name))
     }
 
+    pub fn bar(builder: &str) -> Self {
+        let name = &builder.as_bytes()[..builder.len().min(NODE_NAME_BYTES)];
+        Self::Bar(FixedBytes::right_padding_from(name))
+    }
+
+    pub fn barred_builder(&self) -> Option<&str> {
+        let Self::Bar(name) = self else { return None };
+        Some(std::str::from_utf8(&name[..]).ok()?.trim_end_matches('\0'))
+    }
+
     /// Whether a ledger can take it only once it has [`Fork::Rejoining`].
     pub fn needs_rejoining(&self) -> bool {
-        matches!(self, Self::Edit(..) | Self::RemoveConfirmer(_))
+        matches!(
+            self,
+            Self::Edit(..) | Self::RemoveConfirmer(_) | Self::ReplacedKey(_) | Self::Bar(_)
+        )
     }
 }
 
@@ -232,6 +257,10 @@ impl Ledger {
         (self.lacks_token(Party::Operator).then_some(Unfinished::OperatorsToken))
             .or_else(|| self.wallet_to_block(tables).map(Unfinished::Wallet))
             .or_else(|| self.confirmer_to_remove(tables).map(Unfinished::Confirmer))
+            .or_else(|| {
+                let (whose, command) = self.describe_key(self.revived_keys(tables).pop_last()?);
+                Some(Unfinished::Key(whose, command))
+            })
     }
 
     /// Whether it needs [`Fork::Rejoining`], and would take something away here.
@@ -241,6 +270,12 @@ impl Ledger {
                 self.book.open(id).is_some_and(|it| it.accepted || edit != Edit::WithdrawAcceptance)
             }
             Restriction::RemoveConfirmer(_) => self.confirmer_named_by(restriction).is_some(),
+            // `reopen` replaces these two in every review, except on a devnet.
+            Restriction::ReplacedKey(KeyOf::Ledger | KeyOf::Prover) => !self.needs_lost_history(),
+            Restriction::ReplacedKey(key) => self.keys().contains_key(&key),
+            Restriction::Bar(_) => {
+                restriction.barred_builder().is_some_and(|it| !self.bars().contains_key(it))
+            }
             _ => false,
         }
     }
@@ -311,6 +346,10 @@ impl Ledger {
                 _ if restriction.needs_rejoining() && !self.has(Fork::Rejoining) => false,
                 Restriction::Edit(id, edit) => self.edit_again(id, edit, tables),
                 Restriction::RemoveConfirmer(_) => self.remove_again(restriction, tables),
+                Restriction::ReplacedKey(_) => self.lacks_restriction(&restriction),
+                Restriction::Bar(_) => {
+                    restriction.barred_builder().is_some_and(|it| self.bar_again(it, tables))
+                }
                 // The lost history had appointed one, and so had ended the banks' first tokens.
                 Restriction::EndToken(Party::Approver, hash) if !self.has_approver() => {
                     self.give_unusable_token(Party::Approver, hash, tables);

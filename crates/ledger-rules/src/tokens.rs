@@ -180,8 +180,7 @@ impl Ledger {
     ) {
         // Only a hash that somebody has guessed and taken is refused.
         loop {
-            let mut unusable = self.new_id(secret);
-            unusable[..ENDED.len()].copy_from_slice(&ENDED);
+            let unusable = unusable_token(self.new_id(secret));
             if self.rotate_token(party, unusable, tables).is_ok() {
                 return;
             }
@@ -227,6 +226,12 @@ impl Ledger {
 /// Keeps a token that has ended from being given to anybody again.
 pub(super) fn retire(token_hash: &B256, party: Party, tables: &mut dyn Tables) {
     tables.put(ROOT, &retired_key(token_hash), encode(&party));
+}
+
+/// A hash for which nobody can find a token.
+pub fn unusable_token(mut random: B256) -> B256 {
+    random[..ENDED.len()].copy_from_slice(&ENDED);
+    random
 }
 
 pub fn is_unusable_token(token_hash: &B256) -> bool {

@@ -1,19 +1,21 @@
 //! The calls with which the operator's certificate conducts a review.
 
+mod renewal;
+
 use std::sync::Arc;
 
 use alloy_primitives::B256;
-use kestrel_net::{CallError, Caller};
+use kestrel_net::{CallError, Caller, Net};
 use kestrel_node::Node;
-use kestrel_protocol::Fork;
 use kestrel_protocol::ledger::{
     EndReview, GetAbsentees, ReclaimToken, Recovery, Reopen, SkipLostHistory,
 };
+use kestrel_protocol::{Fork, PublicKey};
 use kestrel_raft::{ReadTables, Replica};
 
 use crate::{
     backup::await_upload,
-    rules::{Action, CarryOver, Command, Ledger, Party, Unfinished, Write, Written},
+    rules::{Action, CarryOver, Command, KeyOf, Ledger, Party, Unfinished, Write, Written},
     service_keys::ServiceKeys,
 };
 
@@ -23,9 +25,9 @@ pub fn serve(
     keys: Arc<ServiceKeys>,
 ) {
     let (has_archive, uploads) = (archive.is_some(), archive.is_some() && !node.is_drill());
-    let this = replica.clone();
+    let (this, own_net) = (replica.clone(), net.clone());
     net.handle(move |_: Caller, call: EndReview| {
-        reopen(this.clone(), keys.clone(), call, has_archive)
+        reopen(this.clone(), (keys.clone(), own_net.clone()), call, has_archive)
     });
     net.handle(|_: Caller, _: Reopen| async {
         let problem =
@@ -52,11 +54,14 @@ pub fn serve(
 
 async fn reopen(
     replica: Replica<Ledger>,
-    keys: Arc<ServiceKeys>,
-    EndReview { review: reviewed, is_devnet }: EndReview,
+    (keys, net): (Arc<ServiceKeys>, Net),
+    EndReview { review: reviewed, is_devnet, newest_keys }: EndReview,
     has_archive: bool,
 ) -> Result<(), CallError> {
     replica.barrier().await?;
+    if replica.read(|ledger, _| ledger.review().is_none_or(|it| it.0 != reviewed)) {
+        return Ok(());
+    }
     if let Some(problem) = replica.read(|it, tables| problem_of_version(it, is_devnet, tables)) {
         return Err(CallError::Invalid(problem));
     }
@@ -65,7 +70,7 @@ async fn reopen(
             true => "Run this again later",
             false => {
                 "Run this again later, or after `kestrel operator activate`, since only protocol \
-                 version 6 carries revocations over"
+                 version 6 carries revocations and changes of keys over"
             }
         };
         return Err(CallError::Unavailable(format!(
@@ -73,14 +78,41 @@ async fn reopen(
             Unfinished::LostHistory
         )));
     }
-    if let Some(unfinished) = replica.read(|ledger, tables| ledger.unfinished(tables)) {
-        return Err(CallError::Invalid(unfinished.to_string()));
-    }
+    let unfinished = || replica.read(|ledger, tables| ledger.unfinished(tables));
+    let refuse = |it: Unfinished| Err(CallError::Invalid(it.to_string()));
+    unfinished().filter(|it| !matches!(it, Unfinished::Key(..))).map_or(Ok(()), refuse)?;
     // A block that opened under a prover's key which nobody has could never be proved.
     if let Some(problem) = replica.read(|ledger, _| keys.problem(ledger)) {
         return Err(CallError::Invalid(problem.into()));
     }
+    renewal::renew_secrets(&replica, &keys, &net).await?;
+    replica.barrier().await?;
+    unfinished().map_or(Ok(()), refuse)?;
+    if let Some(problem) = replica.read(|it, tables| problem_of_keys(it, &newest_keys, tables))
+        && !is_devnet
+    {
+        return Err(CallError::Invalid(problem));
+    }
     Ok(replica.submit(Command::ReopenAfter(reviewed).into()).await.map(drop)?)
+}
+
+/// The archive may lack a change of a participant's key, but its verifiers had the new one first.
+fn problem_of_keys(
+    ledger: &Ledger,
+    newest_keys: &[(String, PublicKey)],
+    tables: &dyn ReadTables,
+) -> Option<String> {
+    let renewed = ledger.renewed_keys(tables);
+    let (name, key) = newest_keys.iter().find(|(name, key)| {
+        ledger.confirmers().get(name).is_some_and(|named| named != key)
+            && !renewed.contains(&KeyOf::participant(name))
+    })?;
+    let key = B256::from(*key);
+    Some(format!(
+        "{name} has made a newer key than Harrowgate names, so the recovery may have revived one \
+         that it had replaced. Have it run `kestrel participant use-key {key}`, or register the \
+         key that it wants with `kestrel operator set-confirmer`"
+    ))
 }
 
 /// Why a protocol version that cannot hold a party back must not reopen.
@@ -115,7 +147,6 @@ async fn skip_lost_history(replica: Replica<Ledger>, after: Recovery) -> Result<
     Ok(())
 }
 
-/// It is an ordinary rotation in the present token's name, so every protocol version has it.
 async fn reclaim_token(replica: Replica<Ledger>, new: B256) -> Result<(), CallError> {
     replica.barrier().await?;
     let party = Party::Operator;
@@ -132,6 +163,14 @@ async fn reclaim_token(replica: Replica<Ledger>, new: B256) -> Result<(), CallEr
         true => Action::Rejoin,
         false => Action::RotateToken(party, new),
     };
+    write_as_operator(&replica, action).await
+}
+
+/// It is in the present token's name, so every protocol version has it.
+async fn write_as_operator(replica: &Replica<Ledger>, action: Action) -> Result<(), CallError> {
+    let party = Party::Operator;
+    let present = replica.read(|ledger, _| ledger.token_hashes().find(|it| it.0 == party));
+    let token_hash = present.map(|it| it.1).unwrap_or_default();
     let command_id = format!("by-certificate-{:x}", rand::random::<u64>());
     let write = Write { party, token_hash, command_id, action };
     match replica.submit(Command::Writes(vec![write]).into()).await?.written().remove(0) {

@@ -122,7 +122,8 @@ pub enum Fork {
     /// A devnet that chose another [`LegPolicy`](crate::LegPolicy) holds its legs like any other chain.
     EveryChainHolds,
     /// After a restore, each bank is frozen until it has rejoined, and an officer's token is in doubt
-    /// until it has. A review also carries over banks' edits and removals of confirmers.
+    /// until it has. A review also carries over banks' edits, removals of confirmers, changes of keys and
+    /// builders' bars.
     Rejoining,
     /// On a chain that began before this, a participant's first key confirms nothing.
     OwnKeys,

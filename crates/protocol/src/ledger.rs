@@ -103,6 +103,8 @@ pub struct EndReview {
     pub review: Recovery,
     /// Its operator has every party's token anyway. Before release 0.4.0, genesis did not say so.
     pub is_devnet: bool,
+    /// The newest key that each running verifier has, with its participant.
+    pub newest_keys: Vec<(String, PublicKey)>,
 }
 call!(EndReview => (), "/ledger/EndReview", &[Role::Operator]);
 

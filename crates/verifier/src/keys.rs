@@ -29,6 +29,7 @@ pub fn follow(
     shared: Arc<Shared>,
 ) -> watch::Receiver<bool> {
     node.health.set("keys", Vec::from_iter(ring.keys.iter().map(SecretKey::public)));
+    node.health.set("newestKey", ring.keys.last().map(SecretKey::public));
     node.health.set("issuedKey", participant.key.as_ref().map(SecretKey::public));
     let (can_confirm, result) = watch::channel(false);
     let (ledger, health) = (node.net.group(Role::Ledger), node.health.clone());
@@ -57,6 +58,7 @@ pub fn follow(
 /// The seeds in `participant.keys`, and the one from `keys.json`.
 pub struct KeyRing {
     path: PathBuf,
+    /// The oldest first.
     keys: Vec<SecretKey>,
 }
 
@@ -81,7 +83,7 @@ impl KeyRing {
             return Ok(ring);
         }
         if genesis.confirmers.get(&participant.name) == Some(&given.public()) {
-            ring.keys.push(given);
+            ring.keys.insert(0, given);
         } else if let Err(error) = ring.add(given) {
             tracing::warn!(%error, "the participant's key is only in keys.json; keep a copy of it");
         }

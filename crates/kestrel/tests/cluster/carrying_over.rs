@@ -1,5 +1,7 @@
 //! What a restored deployment with two officers takes from the archive of its lost history.
 
+mod keys;
+
 use std::{fs, path::PathBuf, time::Duration};
 
 use alloy_primitives::{Address, B256};
@@ -248,6 +250,7 @@ async fn a_refused_blocking_of_a_new_account_for_fees_counts_for_nothing() {
         None
     };
     review(lose, async |hosts| {
+        run_as_both(hosts, &format!("operator rotate-key fees --address {}", wallet(3))).await;
         run(hosts, "operator reopen").await.succeeded();
         let listed = run(hosts, "operator blocked-wallets").await.succeeded();
         assert!(!listed.contains(&wallet(2)), "a refused blocking took effect");
@@ -362,15 +365,10 @@ async fn what_the_backup_has_is_not_carried_over() {
     .await;
 }
 
-/// Nothing that survives shows the replacement, or that the archive lacks it.
-#[tokio::test]
-async fn a_restore_revives_no_token_that_was_replaced_while_the_archive_was_away() {
-    let (hosts, cluster, mut nodes) = start().await;
-    run_as_both(&hosts, "operator rotate-token bank-01 --new-token-file leaked").await;
-    run(&hosts, "backup monday").await.succeeded();
-    until_archived(&hosts).await;
-    // With a file in their folder's place, no piece or snapshot can be stored.
-    let folder = pieces(&hosts)[0].ancestors().nth(4).unwrap().to_owned();
+/// With a file in their folder's place, no piece or snapshot can be stored until the result is called.
+async fn take_archive_away(hosts: &Hosts) -> impl FnOnce() + use<> {
+    until_archived(hosts).await;
+    let folder = pieces(hosts)[0].ancestors().nth(4).unwrap().to_owned();
     let aside = hosts.home().join("aside");
     fs::rename(&folder, &aside).unwrap();
     let replace = async || {
@@ -378,12 +376,24 @@ async fn a_restore_revives_no_token_that_was_replaced_while_the_archive_was_away
         fs::write(&folder, "").ok()
     };
     eventually("a file in the folder's place", replace).await;
+    move || {
+        fs::remove_file(&folder).unwrap();
+        fs::rename(&aside, &folder).unwrap();
+    }
+}
+
+/// Nothing that survives shows the replacement, or that the archive lacks it.
+#[tokio::test]
+async fn a_restore_revives_no_token_that_was_replaced_while_the_archive_was_away() {
+    let (hosts, cluster, mut nodes) = start().await;
+    run_as_both(&hosts, "operator rotate-token bank-01 --new-token-file leaked").await;
+    run(&hosts, "backup monday").await.succeeded();
+    let put_back = take_archive_away(&hosts).await;
     let replaced = run(&hosts, "bank --token-file leaked rotate-token --new-token-file new").await;
     replaced.failed_naming(&["has applied", "not_archived", "--command-id"]);
     run(&hosts, "bank --token-file new balance").await.succeeded();
     Hosts::kill(&mut nodes).await;
-    fs::remove_file(&folder).unwrap();
-    fs::rename(&aside, &folder).unwrap();
+    put_back();
 
     let _nodes = restore_backup(&hosts, &cluster, 1).await;
     let acts = async || run(&hosts, "operator acts").await.stdout.contains("restore").then_some(());
@@ -519,7 +529,10 @@ async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_
     let refusal = ledger.call(&Reopen(review), 10 * limit).await.unwrap_err();
     assert!(refusal.to_string().contains("older than Harrowgate"), "{refusal}");
     // Even with no party to wait for, the lost revocation keeps it closed.
-    ledger.call(&EndReview { review, is_devnet: true }, limit).await.unwrap_err();
+    ledger
+        .call(&EndReview { review, is_devnet: true, newest_keys: Vec::new() }, limit)
+        .await
+        .unwrap_err();
 
     assert!(run(&hosts, "operator activate").await.succeeded().contains("version 6 waits"));
     let rotate = "operator rotate-token approver --token-file deployment/approver.token";

@@ -237,6 +237,11 @@ async fn a_verifier_goes_back_to_its_key_when_a_forced_ledger_undoes_a_change() 
     tokio::time::sleep(Duration::from_secs(2)).await;
     force(&mut net, Role::Ledger, "ledger-3").await;
     set_fault(&net, "verifier-1", None).await;
+    crate::restoring::until_review_has_begun(&net.client.cluster).await;
+    net.run(&["operator", "reopen"]).await.failed_naming(&[participant, "set-confirmer"]);
+    // The key that it has already raises no epoch, so only the recovery tells the verifier.
+    let old = confirmers["confirmers"][participant].as_str().unwrap();
+    net.run(&["operator", "set-confirmer", participant, old]).await.succeeded();
     tokio::join!(
         crate::restoring::reopen_without_consent(&net),
         pay(&net.client, DEV_KEYS[0], PAYEE)

@@ -95,7 +95,7 @@ pub async fn append_unchecked(net: &Devnet, appends: &[(&str, PackedTxs)]) {
     .await;
 }
 
-async fn bars(net: &Devnet) -> String {
+pub async fn bars(net: &Devnet) -> String {
     let token = &net.client.cluster.operator_token;
     let bars =
         async || net.client.ledger::<Value>(token, "harrowgate_listBars", json!({})).await.ok();
@@ -157,7 +157,7 @@ async fn forged_senders_and_malformed_batches_are_void_and_the_true_copies_still
 }
 
 /// Holds all of `allocation` for a transaction that does not exist.
-async fn hold_falsely(net: &Devnet, builder: &str, allocation: B256) {
+pub async fn hold_falsely(net: &Devnet, builder: &str, allocation: B256) {
     let params = files::read_genesis(&net.client.cluster.genesis).unwrap().params;
     let liar = net.acting_as(builder);
     let leg = Leg {

@@ -25,7 +25,7 @@ use crate::{
 /// Why a builder may not extend the hold list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bar {
-    /// The confirming participant whose verifier objected.
+    /// The confirming participant whose verifier objected. It is empty if a review has carried the bar over.
     pub participant: String,
     /// The false entry's index in the list.
     pub entry: u64,
@@ -190,6 +190,18 @@ impl Ledger {
             self.holds.bars.insert(builder.clone(), bar);
             self.tell(Party::Operator, Kind::BuilderBarred, 0, About::Builder(builder), tables);
         }
+    }
+
+    /// A lost history had barred it. Returns whether this one had not.
+    pub(crate) fn bar_again(&mut self, builder: &str, tables: &mut dyn Tables) -> bool {
+        if self.holds.bars.contains_key(builder) {
+            return false;
+        }
+        self.holds.list.root.lead.take_if(|lead| **lead == *builder);
+        let bar = Bar { participant: String::new(), entry: 0, since_ms: self.now_ms };
+        self.holds.bars.insert(builder.into(), bar);
+        self.tell(Party::Operator, Kind::BuilderBarred, 0, About::Builder(builder.into()), tables);
+        true
     }
 
     pub(crate) fn lift_bar(&mut self, builder: &str, tables: &mut dyn Tables) -> Outcome {

@@ -14,8 +14,8 @@ use super::{
     writes::result,
 };
 use crate::rules::{
-    Act, Action, Deed, Edit, NUMBERS_PER_GENERATION, Numbering, Order, Party, Payment, Registry,
-    Restriction, Stage, Undone, read_acts,
+    Act, Action, Deed, Edit, KeyOf, NUMBERS_PER_GENERATION, Numbering, Order, Party, Payment,
+    Registry, Restriction, Stage, Undone, read_acts,
 };
 
 impl Api {
@@ -90,6 +90,13 @@ fn view(Act { number, time_ms, deed }: Act, registry: &Registry) -> Value {
                 Restriction::Edit(id, Edit::WithdrawAcceptance) => json!({ "unaccepted": id }),
                 Restriction::Edit(id, _) => json!({ "closed": id }),
                 Restriction::RemoveConfirmer(digest) => json!({ "removedConfirmer": digest }),
+                Restriction::ReplacedKey(key) => json!({ "replacedKey": match key {
+                    KeyOf::Ledger => json!("ledger"),
+                    KeyOf::Prover => json!("prover"),
+                    KeyOf::Fees => json!("fees"),
+                    KeyOf::Participant(digest) => json!(digest),
+                } }),
+                Restriction::Bar(_) => json!({ "barred": restriction.barred_builder() }),
             };
             json!({ "act": "carryOver", "params": params })
         }

@@ -54,7 +54,7 @@ pub enum Error {
     )]
     ProversMissing,
     #[error(
-        "this change of tokens has applied, but the archive does not have it yet, so a restore could \
+        "this change of a token or a key has applied, but the archive does not have it yet, so a restore could \
          undo it; send it again unchanged, with the new token if it replaced yours"
     )]
     NotArchived,

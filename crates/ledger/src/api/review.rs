@@ -38,7 +38,7 @@ impl Api {
         review.map_or(Ok(()), |it| self.verify_pass(it, Credential(write.token_hash), pass))
     }
 
-    /// Keeps the banks' business from an officer's token that the lost history may have replaced.
+    /// Keeps the banks' business from a token that the lost history may have replaced.
     pub fn check_reader(
         &self,
         method: Read,
@@ -46,6 +46,9 @@ impl Api {
         fields: &mut Fields<'_>,
     ) -> Result<(), Error> {
         let pass = fields.optional("reviewPass", Fields::take)?;
+        if party == Party::Builder && self.replica.read(|it, all| it.doubts_builders_token(all)) {
+            return Err(CommandError::ClosedForReview.into());
+        }
         // The requests are those of the review, which the approver has to answer.
         let is_private = !method.allows(Party::Builder) && !matches!(method, Read::ListRequests);
         if !(is_private && party.is_officer()) {

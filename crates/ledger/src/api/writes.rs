@@ -75,12 +75,15 @@ impl Api {
         // Repeats are not rationed, so they must not cause uploads.
         let is_new_act = write.is_privileged() && !write.is_repeat(&self.replica.view());
         let done = self.write(write, forced_s).await;
-        let has_ended_token = match done {
+        let has_ended_secret = match done {
             Ok(Done::Takeover(_, stage)) => stage == Stage::Settled || ends_own_token,
-            ref done => matches!(done, Ok(Done::TokenRotated(_) | Done::Reader(_))),
+            Ok(Done::Order(ref order, _, Some(_))) => order.action.key_set().is_some(),
+            Ok(Done::TokenRotated(_) | Done::Reader(_)) => true,
+            Ok(Done::KeyRotated { .. } | Done::Confirmers(_)) => true,
+            _ => false,
         };
         let is_unarchived =
-            has_ended_token && self.uploads && !await_upload(&self.net, is_new_act).await;
+            has_ended_secret && self.uploads && !await_upload(&self.net, is_new_act).await;
         // A first result may have been read from tables that have been replaced since.
         if self.replica.forced_s() != forced_s {
             return Err(kestrel_raft::Error::InDoubt.into());

@@ -1,4 +1,5 @@
-//! Finds the rights that a lost history took away: tokens, banks, wallets, allocations and confirmers.
+//! Finds the rights that a lost history took away: tokens, keys, banks, wallets, allocations,
+//! confirmers and builders.
 //!
 //! Nothing that gives a right is taken from there, since the restore may have been made to undo it.
 //!
@@ -27,7 +28,7 @@ use futures::TryStreamExt;
 use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_node::Node;
-use kestrel_protocol::Fork;
+use kestrel_protocol::{Fork, Signature};
 use kestrel_raft::{Bytes, Machine, MemoryTables, Replica};
 use kestrel_retention::{RESTORE_LOSS, while_leading};
 use tokio::time::Instant;
@@ -40,8 +41,8 @@ use self::{
 };
 use super::{History, Snapshot, entries::Piece, lineage_of};
 use crate::rules::{
-    Action, CarryOver, Command, Deed, Entry, GenesisConfig, Ledger, Party, ROOT, Restriction,
-    Write, is_unusable_token,
+    Action, CarryOver, Command, Deed, Entry, GenesisConfig, KeyOf, Ledger, Party, ROOT,
+    Restriction, Write, is_unusable_token,
 };
 
 const POLL: Duration = Duration::from_millis(100);
@@ -147,6 +148,10 @@ enum Lost {
     Write(Box<Write>),
     /// That history had itself taken this from an earlier one, which may be gone.
     CarriedOver(Restriction),
+    /// A participant's change of its own key.
+    NewKey(KeyOf, Signature),
+    /// A verifier's objection, which may have barred a builder.
+    Objection,
 }
 
 /// The acts that the restore kept, by their authors and IDs. Those of the present review are left
@@ -176,8 +181,8 @@ struct Found {
     edits: TakenBack,
     /// Each history's, the oldest first.
     decisions: Vec<Decisions>,
-    /// The commands that no replay reached, each list with its history's record before them.
-    unjudged: Vec<(Vec<Lost>, Record)>,
+    /// Each history's record, and the commands after it that no replay reached.
+    records: Vec<(Record, Option<Vec<Lost>>)>,
     /// The last part of the lost history that could not be read.
     unread: Option<String>,
 }
@@ -190,19 +195,26 @@ impl Found {
         self.ended_tokens.extend(retired.map(|(hash, party)| Restriction::EndToken(party, hash)));
         self.ended_tokens.extend(record.has_approver().then_some(HAS_APPROVER));
         let mut decisions = std::mem::take(&mut record.decisions);
-        if let Some(commands) = unjudged {
+        if unjudged.is_some() {
             // What is missing may have taken back a lifting.
             decisions.retain(|_, it| it.restricts);
-            self.unjudged.push((commands, record));
         }
+        record.allocations = Allocations::default();
+        self.records.push((record, unjudged));
         self.decisions.push(decisions);
     }
 
     fn lacking_in(&self, own: &Record) -> Vec<Restriction> {
         let mut all = record::standing(&self.decisions, own.has_lost());
         all.extend(&self.ended_tokens);
-        for (commands, lost) in &self.unjudged {
-            all.extend(unjudged::worst_case(commands, lost, own, &self.tokens));
+        for (lost, unjudged) in &self.records {
+            all.extend(lost.replaced_keys(own).map(Restriction::ReplacedKey));
+            if let Some(commands) = unjudged {
+                all.extend(unjudged::worst_case(commands, lost, own, &self.tokens));
+            }
+        }
+        for key in own.split_at_restore().1.iter().filter_map(|act| act.deed.key_set()) {
+            all.remove(&Restriction::ReplacedKey(key));
         }
         // The operator may have lifted what an earlier try in this review carried over.
         let carried = own.split_at_restore().1.iter().filter_map(|act| match act.deed {
@@ -344,6 +356,10 @@ fn acts_in(command: Command, is_wanted: impl Fn(&Write) -> bool) -> Vec<Lost> {
             writes.into_iter().filter(is_wanted).map(|it| Lost::Write(it.into())).collect()
         }
         Command::CarryOver(it) => it.restrictions.iter().copied().map(Lost::CarriedOver).collect(),
+        Command::ReplaceKey(it) => {
+            vec![Lost::NewKey(KeyOf::participant(&it.statement.participant), it.signature)]
+        }
+        Command::Object { .. } => vec![Lost::Objection],
         _ => Vec::new(),
     }
 }
@@ -351,13 +367,10 @@ fn acts_in(command: Command, is_wanted: impl Fn(&Write) -> bool) -> Vec<Lost> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::rules::Registry;
 
     fn record(tokens: &[(u8, Party)]) -> Record {
         let tokens = tokens.iter().map(|&(byte, party)| (B256::repeat_byte(byte), (party, None)));
-        let (retired, acts, decisions, allocations, edits) = Default::default();
-        let registry = Registry::default().into();
-        Record { registry, tokens: tokens.collect(), retired, acts, decisions, allocations, edits }
+        Record { tokens: tokens.collect(), ..Record::default() }
     }
 
     /// The first lost history installed token 2. The second has lost its snapshot, so its record is that

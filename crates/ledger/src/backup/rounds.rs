@@ -1,6 +1,6 @@
 //! Paces the leader's uploads, and lets an answer wait for one.
 //!
-//! A restore revives any token whose end the archive lacks, so such an end is uploaded at once.
+//! A restore revives any token or key whose end the archive lacks, so such an end is uploaded at once.
 
 use std::{sync::Arc, time::Duration};
 
@@ -22,8 +22,7 @@ const UPLOAD_WAIT: Duration = Duration::from_secs(3);
 #[must_use]
 pub(crate) async fn await_upload(net: &Net, is_urgent: bool) -> bool {
     let uploaded = net.group(Role::Ledger).call(&AwaitUpload { is_urgent }, UPLOAD_WAIT).await;
-    let warn =
-        |error: &_| tracing::warn!(%error, "a token has ended, and the archive may lack that");
+    let warn = |error: &_| tracing::warn!(%error, "a token or a key has ended, and the archive may lack that");
     uploaded.inspect_err(warn).is_ok()
 }
 

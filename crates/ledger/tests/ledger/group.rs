@@ -13,7 +13,7 @@ use kestrel_faults::{Fault, Injected, Injector};
 use kestrel_ledger::rules::token_hash;
 use kestrel_net::Net;
 use kestrel_node::{Node, Secrets, testing::TestCluster};
-use kestrel_protocol::{Answer, Genesis, Leg, Role, VERSION};
+use kestrel_protocol::{Answer, Genesis, Leg, Role, VERSION, terms::DeriveProverKey};
 use kestrel_raft::admin::GroupSurvey;
 use kestrel_retention::epochs::lease::confirm_for_test;
 use serde_json::{Value, json};
@@ -32,6 +32,7 @@ pub struct Group {
     injector: Injector,
     pub cluster: TestCluster,
     pub nodes: Vec<Node>,
+    _prover: Option<Node>,
     http: reqwest::Client,
     turn: AtomicU64,
 }
@@ -99,7 +100,9 @@ impl Group {
         std::fs::create_dir_all(&dir).unwrap();
         let others =
             [("builder-1", Role::Builder), ("rpc-1", Role::Rpc), ("verifier-1", Role::Verifier)];
-        let layout = [&LEDGERS.map(|name| (name, Role::Ledger))[..], &others].concat();
+        let mut layout = [&LEDGERS.map(|name| (name, Role::Ledger))[..], &others].concat();
+        // A deployment's review ends with a new key for the provers.
+        layout.extend((!genesis.single_officer).then_some(("prover-1", Role::Prover)));
         let cluster = TestCluster::new(&dir, &genesis, &layout);
         let names =
             BANKS.into_iter().chain(["operator", "builder"]).chain(officers.iter().copied());
@@ -113,13 +116,21 @@ impl Group {
             tokio::spawn(kestrel_ledger::run(node.clone()));
             nodes.push(node);
         }
+        let mut _prover = None;
+        if !genesis.single_officer {
+            let secrets = Secrets { prover_key: Some(key("prover")), ..Default::default() };
+            let prover = cluster.open("prover-1", secrets, None).await;
+            let derive = |salt| std::future::ready(Ok(key("prover").derive(Some(salt)).public()));
+            prover.net.handle(move |_, DeriveProverKey { salt }| derive(salt));
+            _prover = Some(prover);
+        }
         kestrel_raft::admin::bootstrap_for_test(&cluster, LEDGERS[0]).await;
         if nodes[0].archive.is_some() {
             confirm_for_test(&cluster, LEDGERS[0]).await;
         }
         until(|| nodes.iter().all(|node| node.health.is_in_service())).await;
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        Self { injector, cluster, nodes, http, turn: AtomicU64::new(0) }
+        Self { injector, cluster, nodes, _prover, http, turn: AtomicU64::new(0) }
     }
 
     pub fn builder(&self) -> Net {

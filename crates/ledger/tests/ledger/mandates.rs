@@ -64,6 +64,19 @@ fn a_mandate_that_could_never_apply_is_refused_and_leaves_no_trace() {
 }
 
 #[test]
+fn a_change_of_key_during_a_review_ends_a_mandate_that_the_revived_key_has_signed() {
+    let mut world = with_four(under_version_4());
+    world.builder.is_recovering = true;
+    world.execute(Command::activate(kestrel_protocol::VERSION.try_into().unwrap()));
+    crate::restores::begin(&mut world, 1);
+    give(&mut world, "fir", 1, &["west"]).unwrap();
+    let place = ("fir", world.ledger.recovery(), next_sequence(&world, "fir"));
+    let new = Signed::new(CHAIN_ID, NewKey::new(CHAIN_ID, place, &key("new")), &key("fir"));
+    world.execute(Command::ReplaceKey(Box::new(new.into()))).stated().unwrap();
+    assert!(world.ledger.covers().is_empty());
+}
+
+#[test]
 fn a_repeat_succeeds_and_a_days_limit_never_keeps_a_mandate_in_force() {
     let mut world = with_four(under_version_4());
     let first = mandate(&world, "fir", 1, &["west"]);

@@ -2,8 +2,8 @@
 
 use alloy_primitives::B256;
 use kestrel_ledger::rules::{
-    Action, CarryOver, Command, CommandError, Done, Edit, Kind, NewReader, NewToken, Outcome,
-    Party, Request, Restriction, Stage, State, Unfinished, Write, Written, token_hash,
+    Action, CarryOver, Command, CommandError, Done, Edit, KeyOf, Kind, NewReader, NewToken,
+    Outcome, Party, Request, Restriction, Stage, State, Unfinished, Write, Written, token_hash,
 };
 use kestrel_protocol::{
     Genesis, Reason, Role, VERSION,
@@ -194,6 +194,22 @@ fn lost_removals_of_confirmers_are_made_again_and_the_last_is_named() {
     assert!(world.ledger.is_closed());
 }
 
+#[test]
+fn a_replaced_key_keeps_the_ledger_closed_until_both_officers_have_set_it() {
+    let mut world = deployment();
+    begin(&mut world, 1);
+    let keys = [CONFIRMERS[0], "stranger"].map(KeyOf::participant);
+    carry_over(&mut world, keys.map(Restriction::ReplacedKey).into());
+    let new = Some(blocks::key("new").public().into());
+    let asked = world.write("operator", Action::SetConfirmer(CONFIRMERS[0].into(), new));
+    let Ok(Done::Order(order, ..)) = asked else { panic!("{asked:?}") };
+    reopen(&mut world);
+    assert!(world.ledger.is_closed());
+    world.write("approver", Action::Approve(Request { id: order.id }.into())).unwrap();
+    reopen(&mut world);
+    assert!(!world.ledger.is_closed());
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn after_a_forced_recovery_no_token_works_alone_until_its_party_has_rejoined() {
     const CLOSED: &str = "closed_for_review";
@@ -202,7 +218,10 @@ async fn after_a_forced_recovery_no_token_works_alone_until_its_party_has_rejoin
         (close(&group).await, group.cluster.client("operator", Role::Operator));
     let ledger = operator.group(Role::Ledger);
     ledger.call(&SkipLostHistory(review), TIMEOUT).await.unwrap();
-    ledger.call(&EndReview { review, is_devnet: false }, TIMEOUT).await.unwrap();
+    ledger
+        .call(&EndReview { review, is_devnet: false, newest_keys: Vec::new() }, TIMEOUT)
+        .await
+        .unwrap();
 
     let (none, transfer) = (json!({}), json!({ "recipient": "birch", "amount": "0x1" }));
     let refusal = async |token, method| {

@@ -16,13 +16,19 @@ const CLOSED: &str = "closed_for_review";
 
 pub async fn reopen(group: &Group, review: Recovery) {
     let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
-    ledger.call(&EndReview { review, is_devnet: false }, TIMEOUT).await.unwrap();
+    ledger
+        .call(&EndReview { review, is_devnet: false, newest_keys: Vec::new() }, TIMEOUT)
+        .await
+        .unwrap();
 }
 
 /// A deployment reopens only once it is told to do without the lost history.
 async fn reopen_without_archive(group: &Group, review: Recovery) {
     let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
-    let refusal = ledger.call(&EndReview { review, is_devnet: false }, TIMEOUT).await.unwrap_err();
+    let refusal = ledger
+        .call(&EndReview { review, is_devnet: false, newest_keys: Vec::new() }, TIMEOUT)
+        .await
+        .unwrap_err();
     assert!(refusal.to_string().contains("--without-archive"), "{refusal}");
     ledger.call(&SkipLostHistory(review), TIMEOUT).await.unwrap();
     reopen(group, review).await;

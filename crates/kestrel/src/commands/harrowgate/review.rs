@@ -1,12 +1,16 @@
 //! What the operator does with its certificate while Harrowgate is closed for review.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use alloy_primitives::B256;
-use anstream::println;
-use kestrel_node::cluster::Cluster;
+use anstream::{eprintln, println};
+use kestrel_net::Net;
+use kestrel_node::{cluster::Cluster, survey};
 use kestrel_protocol::{
-    Fork, Role,
+    Fork, PublicKey, Role,
     ledger::{EndReview, GetAbsentees, GetHead, GetReview, ReclaimToken, SkipLostHistory},
 };
 
@@ -42,13 +46,33 @@ pub async fn reopen(
         ledger.call(&SkipLostHistory(recovery), CALL_LIMIT).await?;
     }
     let is_devnet = crate::devnet::is_devnet(cluster);
-    ledger.call(&EndReview { review: recovery, is_devnet }, CALL_LIMIT).await?;
+    let (newest_keys, silent) = newest_keys(&net).await?;
+    ledger.call(&EndReview { review: recovery, is_devnet, newest_keys }, CALL_LIMIT).await?;
     anyhow::ensure!(ledger.call(&GetReview, CALL_LIMIT).await?.is_none(), unreviewed);
     println!("Harrowgate is open, in generation {}.", recovery.generation);
+    for name in silent.iter().filter(|_| !is_devnet) {
+        eprintln!(
+            "warning: no verifier of {name} shows its newest key, so check the key with {name}"
+        );
+    }
     if let Ok(Some(note)) = ledger.call(&GetAbsentees, CALL_LIMIT).await {
         println!("{note}.");
     }
     Ok(())
+}
+
+/// Each running verifier's, with its participant, and the participants of which none shows one.
+async fn newest_keys(net: &Net) -> anyhow::Result<(Vec<(String, PublicKey)>, BTreeSet<String>)> {
+    let (topology, http) = (net.topology(), reqwest::Client::builder().no_proxy().build()?);
+    let asks = topology.nodes.iter().map(async |node| {
+        let name = node.participant.clone()?;
+        let mut status = survey::ask(&http, &node.name, &node.ops).await?;
+        Some((name, serde_json::from_value(status.details.remove("newestKey")?).ok()?))
+    });
+    let keys = Vec::from_iter(futures::future::join_all(asks).await.into_iter().flatten());
+    let names = topology.nodes.iter().filter_map(|node| node.participant.clone());
+    let silent = names.filter(|name| !keys.iter().any(|it: &(String, _)| it.0 == *name)).collect();
+    Ok((keys, silent))
 }
 
 pub async fn reclaim_token(cluster: &Cluster, hash: B256) -> anyhow::Result<()> {

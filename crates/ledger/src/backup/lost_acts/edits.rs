@@ -98,7 +98,7 @@ impl Asked {
         let (edit, write) = match lost {
             Lost::Write(write) => (edit_in(&write, open), Some(*write)),
             Lost::CarriedOver(Restriction::Edit(id, edit)) => (Some((id, edit)), None),
-            Lost::CarriedOver(_) => return,
+            _ => return,
         };
         match (edit.filter(|(id, _)| open.contains_key(id)), write) {
             (Some((id, Edit::Reduce(amount))), Some(write)) => {

@@ -6,23 +6,28 @@ use std::{
 };
 
 use alloy_primitives::B256;
+use kestrel_protocol::Signature;
 use kestrel_raft::ReadTables;
 
 use super::{applied::Applied, edits::Allocations};
 use crate::rules::{
-    Act, Action, Deed, Done, Edit, Ledger, Party, Registry, Restriction, read_acts,
+    Act, Action, Deed, Done, Edit, KeyOf, Ledger, Party, Registry, Restriction, read_acts,
     read_retired_tokens, read_waiting_freezes,
 };
 
 /// A token's party, and its name if it only reads.
 pub(super) type Holder = (Party, Option<String>);
 
+#[derive(Default)]
 pub(super) struct Record {
     pub registry: Arc<Registry>,
     pub tokens: BTreeMap<B256, Holder>,
     pub retired: BTreeMap<B256, Party>,
     pub acts: Vec<Act>,
-    /// The last on each bank, wallet and confirmer. A bank goes by its name, since its ID is only this history's.
+    pub keys: BTreeMap<KeyOf, B256>,
+    /// See [`Ledger::own_key_changes`].
+    pub own_key_changes: BTreeMap<KeyOf, Vec<Signature>>,
+    /// The last on each bank, wallet, confirmer and builder. A bank goes by its name, since its ID is only this history's.
     pub decisions: Decisions,
     /// Only a replay gives any.
     pub allocations: Allocations,
@@ -54,14 +59,20 @@ impl Record {
         // A freeze from before version 4 has no act to give its time.
         let undated = Decision { time_ms: ledger.heartbeat().time_ms, restricts: true, act: None };
         let frozen = registry.banks().filter(|bank| ledger.account(*bank).frozen);
+        let bars = ledger.bars().iter();
+        let bars = bars.map(|(name, it)| {
+            (Restriction::bar(name), Decision { time_ms: it.since_ms, ..undated })
+        });
         Self {
-            decisions: frozen.map(|bank| (Restriction::Freeze(bank), undated)).collect(),
+            decisions: frozen
+                .map(|bank| (Restriction::Freeze(bank), undated))
+                .chain(bars)
+                .collect(),
             tokens: main.chain(readers).collect(),
-            retired: BTreeMap::new(),
-            acts: Vec::new(),
-            allocations: Allocations::default(),
-            edits: None,
+            keys: ledger.keys(),
+            own_key_changes: ledger.own_key_changes(),
             registry,
+            ..Self::default()
         }
     }
 
@@ -71,12 +82,22 @@ impl Record {
         for (freeze, time_ms) in read_waiting_freezes(tables) {
             self.decisions.insert(freeze, Decision { time_ms, restricts: true, act: None });
         }
+        // A bar has no act, so one that stands came after any that lifted an earlier one.
+        let bars = self.decisions.iter().filter(|it| matches!(it.0, Restriction::Bar(_)));
+        let mut standing = Vec::from_iter(bars.map(|(bar, decision)| (*bar, *decision)));
         for &Act { number, time_ms, ref deed } in &self.acts {
+            let decision = |restricts| Decision { time_ms, restricts, act: Some(number) };
             if let Some((restriction, restricts)) = decided(deed) {
-                self.decisions
-                    .insert(restriction, Decision { time_ms, restricts, act: Some(number) });
+                self.decisions.insert(restriction, decision(restricts));
+            }
+            // A bank cannot be retired again while it has cash, so it is frozen.
+            if let Deed::Command { outcome, .. } = deed
+                && let Ok(Done::BankRetired(bank)) = **outcome
+            {
+                standing.push((Restriction::Freeze(bank), decision(true)));
             }
         }
+        self.decisions.extend(standing);
         // Before version 5 two banks could have spellings of one name, and then a freeze prevails.
         let mut by_id = Vec::from_iter(std::mem::take(&mut self.decisions));
         by_id.sort_by_key(|(_, it)| (it.restricts, it.time_ms));
@@ -91,6 +112,28 @@ impl Record {
             Restriction::Freeze(bank) => self.registry.freeze_by_name(bank),
             other => other,
         }
+    }
+
+    /// The keys that this history, which is a lost one, had replaced and `own` has not.
+    pub fn replaced_keys(&self, own: &Record) -> impl Iterator<Item = KeyOf> {
+        let is_lost = own.has_lost();
+        let by_officers = self.acts.iter().filter_map(move |&Act { number, time_ms, ref deed }| {
+            let key = match *deed {
+                Deed::CarriedOver(Restriction::ReplacedKey(key)) => key,
+                _ => deed.key_set().filter(|key| self.keys.get(key) != own.keys.get(key))?,
+            };
+            let decision = Decision { time_ms, restricts: true, act: Some(number) };
+            is_lost(&Restriction::ReplacedKey(key), &decision).then_some(key)
+        });
+        let by_owners = self.own_key_changes.iter().filter(|(key, changes)| {
+            changes.last().is_some_and(|last| !own.has_key_change(**key, last))
+                && self.keys.get(key) != own.keys.get(key)
+        });
+        by_officers.chain(by_owners.map(|(key, _)| *key))
+    }
+
+    pub fn has_key_change(&self, key: KeyOf, signature: &Signature) -> bool {
+        self.own_key_changes.get(&key).is_some_and(|changes| changes.contains(signature))
     }
 
     pub fn has_approver(&self) -> bool {
@@ -133,12 +176,15 @@ impl Record {
 /// The restriction that a deed set (true) or lifted.
 fn decided(deed: &Deed) -> Option<(Restriction, bool)> {
     match deed {
-        Deed::CarriedOver(Restriction::EndToken(..) | Restriction::Edit(..)) => None,
+        Deed::CarriedOver(
+            Restriction::EndToken(..) | Restriction::Edit(..) | Restriction::ReplacedKey(_),
+        ) => None,
         Deed::CarriedOver(restriction) => Some((*restriction, true)),
         Deed::Command { action, outcome, .. } => match **outcome {
             Ok(Done::Confirmers(_)) => confirmer_in(action),
             Ok(Done::Order(ref order, _, Some(_))) => confirmer_in(&order.action),
             Ok(Done::Frozen(bank, is_frozen)) => Some((Restriction::Freeze(bank), is_frozen)),
+            Ok(Done::BarLifted(ref builder)) => Some((Restriction::bar(builder), false)),
             Ok(Done::Wallet(row)) => {
                 Some((Restriction::Block(row.change.wallet), row.change.is_blocked))
             }
@@ -153,7 +199,7 @@ fn confirmer_in(action: &Action) -> Option<(Restriction, bool)> {
     Some((Restriction::remove_confirmer(name), key.is_none()))
 }
 
-/// The freezes, blockings and removals that were lost and that nobody lifted. The oldest history comes first.
+/// The freezes, blockings, removals and bars that were lost and that nobody lifted. The oldest history comes first.
 ///
 /// Histories can run side by side, and their clocks can differ. So one lifts another's restriction
 /// only if it is the newer history and also has the later time.

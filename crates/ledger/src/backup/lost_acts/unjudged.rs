@@ -2,6 +2,7 @@
 //!
 //! Nothing here tries to tell which of them applied. Every freeze and blocking counts, and no lifting
 //! does. Every token that they could have replaced ends, and so does every token that they offer.
+//! Every key that they could have replaced must be set again.
 //! No removal of a confirmer counts, since one officer can ask for that, and it takes a check away.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +26,11 @@ pub(super) fn worst_case(
     let (mut found, mut actions) = (BTreeSet::new(), open_requests(lost, own));
     for command in commands {
         match command {
-            Lost::CarriedOver(Restriction::Edit(..)) => {}
+            Lost::CarriedOver(Restriction::Edit(..)) | Lost::Objection => {}
+            Lost::NewKey(key, signature) => {
+                let is_lost = !own.has_key_change(*key, signature);
+                found.extend(is_lost.then_some(Restriction::ReplacedKey(*key)));
+            }
             Lost::CarriedOver(restriction) => _ = found.insert(*restriction),
             Lost::Write(write) => {
                 actions.push((write.party, &write.action));
@@ -38,9 +43,14 @@ pub(super) fn worst_case(
     let (mut holders, mut admitted) = (BTreeSet::new(), Vec::new());
     for (by, action) in actions {
         let holder = replaced(by, action);
+        let key = action.key_set().filter(|_| by == Party::Operator);
+        found.extend(key.map(Restriction::ReplacedKey));
         match (by, action) {
             (Party::Operator, &Action::SetFrozen(bank, true)) => {
                 found.insert(Restriction::Freeze(bank));
+            }
+            (Party::Operator, Action::RetireBank(terms)) => {
+                found.insert(Restriction::Freeze(terms.bank));
             }
             (Party::Operator, Action::SetBlocked(it))
                 if it.is_blocked && !NEVER_BLOCKED.contains(&it.wallet) =>
