@@ -49,7 +49,8 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let outages = Outages::read(&node);
     calls::serve(&node.net, &replica, &reader, outages.clone());
     keys.clone().serve(&node.net, replica.clone());
-    review::serve(&node, &replica, keys.clone());
+    let shortfall = backup::Shortfall::default();
+    review::serve(&node, &replica, keys.clone(), shortfall.clone());
     participants::serve(&node.net, &replica);
     undone::spawn(&node, &replica, genesis_config.clone(), reads.as_ref())?;
     {
@@ -74,7 +75,8 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let carry_over = async {
         match &reads {
             Some(archive) => {
-                backup::carry_over(&node, &replica, genesis_config.clone(), archive).await
+                backup::carry_over(&node, &replica, genesis_config.clone(), archive, &shortfall)
+                    .await
             }
             None => pending().await,
         }

@@ -14,7 +14,7 @@ use kestrel_protocol::{Fork, PublicKey};
 use kestrel_raft::{ReadTables, Replica};
 
 use crate::{
-    backup::await_upload,
+    backup::{Shortfall, await_upload},
     rules::{Action, CarryOver, Command, KeyOf, Ledger, Party, Unfinished, Write, Written},
     service_keys::ServiceKeys,
 };
@@ -23,11 +23,17 @@ pub fn serve(
     node @ Node { net, archive, .. }: &Node,
     replica: &Replica<Ledger>,
     keys: Arc<ServiceKeys>,
+    shortfall: Shortfall,
 ) {
     let (has_archive, uploads) = (archive.is_some(), archive.is_some() && !node.is_drill());
     let (this, own_net) = (replica.clone(), net.clone());
     net.handle(move |_: Caller, call: EndReview| {
-        reopen(this.clone(), (keys.clone(), own_net.clone()), call, has_archive)
+        reopen(
+            this.clone(),
+            (keys.clone(), own_net.clone()),
+            call,
+            has_archive.then(|| shortfall.clone()),
+        )
     });
     net.handle(|_: Caller, _: Reopen| async {
         let problem =
@@ -56,7 +62,7 @@ async fn reopen(
     replica: Replica<Ledger>,
     (keys, net): (Arc<ServiceKeys>, Net),
     EndReview { review: reviewed, is_devnet, newest_keys }: EndReview,
-    has_archive: bool,
+    search: Option<Shortfall>,
 ) -> Result<(), CallError> {
     replica.barrier().await?;
     if replica.read(|ledger, _| ledger.review().is_none_or(|it| it.0 != reviewed)) {
@@ -65,7 +71,9 @@ async fn reopen(
     if let Some(problem) = replica.read(|it, tables| problem_of_version(it, is_devnet, tables)) {
         return Err(CallError::Invalid(problem));
     }
-    if has_archive && replica.read(|it, tables| it.awaits_carry_over(tables)) == Some(reviewed) {
+    if let Some(shortfall) = search
+        && replica.read(|it, tables| it.awaits_carry_over(tables)) == Some(reviewed)
+    {
         let advice = match replica.read(|ledger, _| ledger.has(Fork::Rejoining)) {
             true => "Run this again later",
             false => {
@@ -73,10 +81,14 @@ async fn reopen(
                  version 6 carries revocations and changes of keys over"
             }
         };
-        return Err(CallError::Unavailable(format!(
-            "{advice}. So far {}",
-            Unfinished::LostHistory
-        )));
+        let so_far = match shortfall.lock().clone().filter(|it| it.0 == reviewed) {
+            Some((_, problem)) => format!(
+                "Harrowgate has carried over all that it could read, but {problem}. If that cannot \
+                 be mended, check the restrictions against your own records, and give --without-archive"
+            ),
+            None => format!("So far {}", Unfinished::LostHistory),
+        };
+        return Err(CallError::Unavailable(format!("{advice}. {so_far}")));
     }
     let unfinished = || replica.read(|ledger, tables| ledger.unfinished(tables));
     let refuse = |it: Unfinished| Err(CallError::Invalid(it.to_string()));

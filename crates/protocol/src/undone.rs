@@ -101,11 +101,7 @@ pub enum Gap {
     #[error(
         "no surviving follower saw the lost history end for certain, so it may have had more blocks"
     )]
-    NoWitness {
-        /// The review follows a restore, and only the last history lacks a witness. So what the operator
-        /// told that restore can stand in for one.
-        is_of_this_restore: bool,
-    },
+    NoWitness,
     #[error("{archive}, and {} cannot show how the lost history ended", .nodes.join(", "))]
     NoSource { archive: String, nodes: Vec<String> },
     #[error(

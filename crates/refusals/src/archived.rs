@@ -20,11 +20,15 @@ const BLOCKS_PER_FOLDER: u64 = 1_000;
 pub struct Object {
     pub sealed: Sealed,
     pub count: usize,
-    digest: B64,
+    pub(crate) digest: B64,
 }
 
 fn digest(bytes: &[u8]) -> B64 {
     B64::from_slice(&blake3::hash(bytes).as_bytes()[..B64::len_bytes()])
+}
+
+pub(crate) fn digest_of(refused: &[TxHash]) -> B64 {
+    digest(&refused.concat())
 }
 
 fn folder_of(Recovery { generation, forced_s }: Recovery) -> String {
@@ -101,7 +105,9 @@ pub async fn list(
     folders.sort_unstable();
     for folder in folders.into_iter().rev() {
         let (names, before) = (archive.list(&format!("{of_history}/{folder}")).await?, found.len());
-        found.extend(names.iter().filter_map(|(name, _)| Object::named(history, name)));
+        let objects = names.iter().filter_map(|(name, _)| Object::named(history, name));
+        // An old block's name in a newer folder would end the listing too early.
+        found.extend(objects.filter(|it| it.sealed.block.number / BLOCKS_PER_FOLDER == folder));
         if are_needless(&found[before..]) {
             break;
         }
@@ -139,6 +145,8 @@ mod tests {
         for number in [999, 2_000, 9_999, 10_000] {
             store(&archive, &entry(0, number, &[])).await.unwrap();
         }
+        let stray = Object { sealed: entry(0, 7, &[]).sealed, count: 0, digest: B64::ZERO };
+        archive.store(&stray.name().replace("/0/", "/11/"), Default::default()).await.unwrap();
         let number = |object: &Object| object.sealed.block.number;
         let listed = list(&archive, history(0), |some| some.iter().any(|it| number(it) < 5_000));
         assert_eq!(

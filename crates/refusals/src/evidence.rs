@@ -1,27 +1,38 @@
 //! Works out which blocks are undone, and which of them nobody has an entry for. It does no I/O.
 //!
+//! An rpc node may be wrong or hostile, so what one reports only ever adds to what the others do. A
+//! block has the union of its entries' hashes, and every parent that any of them names.
+//!
 //! An entry is made before its block's fate is known. Keeping the refusals of a block that never
 //! committed is allowed, since those transactions were told `refusing`. But a rebuilt block may have
-//! included them for good, so a block is left out if a rival is known to have replaced it.
+//! included them for good, so a block is left out if Harrowgate's own record shows a rival in its place.
 
 #[cfg(test)]
 mod tests;
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
+    ops::Range,
 };
 
+use alloy_primitives::B64;
 use kestrel_protocol::{
     BlockHash, Position, TxHash,
     ledger::Recovery,
     undone::{BlockLink, Gap},
 };
 
-use crate::{Entry, Sealed, archived::Object};
+use crate::{
+    Entry, Sealed,
+    archived::{self, Object},
+};
 
 /// How far a block's timestamp can be ahead of the time at which it opens.
 const MOST_AHEAD_S: u64 = 2;
+
+/// A block's number and hash.
+type Id = (u64, BlockHash);
 
 /// The chain that is under review.
 pub trait Restored {
@@ -30,6 +41,9 @@ pub trait Restored {
     /// Whether it has committed this block.
     fn has(&self, number: u64, hash: BlockHash) -> bool;
 
+    /// Whether that history committed these very blocks, up to the head.
+    fn descends_from(&self, history: Recovery) -> bool;
+
     /// Whether it is another history than the present one, and its wallets were this chain's.
     fn has_lost(&self, history: Recovery) -> bool;
 
@@ -37,42 +51,37 @@ pub trait Restored {
     fn ignores(&self, history: Recovery, last_ms: u64) -> bool;
 }
 
-/// A block's refusals, or where to find them.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Refusals {
-    Known(Vec<TxHash>),
-    Archived(Object),
-}
-
-impl Refusals {
-    pub fn count(&self) -> usize {
-        match self {
-            Self::Known(hashes) => hashes.len(),
-            Self::Archived(object) => object.count,
-        }
-    }
-
-    /// The lowest is the best.
-    fn rank(&self) -> (usize, bool) {
-        (self.count(), matches!(self, Self::Archived(_)))
-    }
+/// All that the sources say of one block.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Block {
+    pub number: u64,
+    pub refused: BTreeSet<TxHash>,
+    /// Entries with hashes that are yet to be fetched.
+    pub objects: Vec<Object>,
+    /// Whether a node has read the block itself, which stands in for a damaged object.
+    pub is_stored: bool,
+    /// Those of the entries whose hashes are in `refused`.
+    digests: BTreeSet<B64>,
+    parents: BTreeSet<BlockHash>,
+    timestamp_s: u64,
+    end: Position,
 }
 
 /// All that the archive and the surviving nodes have shown of other histories.
 #[derive(Default)]
 pub struct Evidence {
-    blocks: HashMap<BlockHash, (BlockLink, Refusals)>,
+    blocks: BTreeMap<Id, Block>,
     histories: BTreeMap<Recovery, History>,
-    /// The numbers and hashes of blocks that were final in some history.
-    stored: BTreeSet<(u64, BlockHash)>,
 }
 
 #[derive(Default)]
 struct History {
-    /// The blocks that have entries, by epoch, number and hash.
-    sealed: BTreeSet<(u64, u64, BlockHash)>,
-    /// Blocks that are known to have committed.
-    heads: BTreeSet<(u64, BlockHash)>,
+    /// The blocks that have entries.
+    sealed: BTreeSet<Id>,
+    /// Blocks that are said to have committed.
+    heads: BTreeSet<Id>,
+    /// The last that Harrowgate's archived entries commit.
+    archived_head: Option<Id>,
     /// The furthest that a block with an entry reaches.
     sealed_to: Position,
     /// The latest timestamp of such a block.
@@ -85,31 +94,43 @@ struct History {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Undone<'a> {
     /// The newest first.
-    pub blocks: Vec<&'a (BlockLink, Refusals)>,
+    pub blocks: Vec<(BlockHash, &'a Block)>,
     pub gaps: Vec<Gap>,
 }
 
 impl Evidence {
     pub fn add_entry(&mut self, Entry { sealed, refused }: Entry) {
-        self.add_sealed(sealed, Refusals::Known(refused));
+        let (block, digest) = (self.add_sealed(sealed), archived::digest_of(&refused));
+        if block.digests.insert(digest) {
+            block.objects.retain(|object| object.digest != digest);
+            block.refused.extend(refused);
+        }
     }
 
     pub fn add_object(&mut self, object: Object) {
-        self.add_sealed(object.sealed, Refusals::Archived(object));
+        let block = self.add_sealed(object.sealed);
+        let is_known = block.digests.contains(&object.digest) || block.objects.contains(&object);
+        if object.count > 0 && !is_known {
+            block.objects.push(object);
+        }
     }
 
     /// A final block, of a history that is not known.
-    pub fn add_stored(&mut self, block: BlockLink, refused: Vec<TxHash>) {
-        // An entry also has what the block's amendment lists, so this never takes the place of one.
-        self.blocks.entry(block.hash).or_insert_with(|| {
-            self.stored.insert((block.number, block.hash));
-            (block, Refusals::Known(refused))
-        });
+    pub fn add_stored(&mut self, link: BlockLink, refused: Vec<TxHash>) {
+        let block = self.block(link);
+        block.is_stored = true;
+        block.refused.extend(refused);
     }
 
-    /// `history` had committed this block by `time_ms`.
+    /// A follower says that `history` had committed this block by `time_ms`.
     pub fn add_head(&mut self, history: Recovery, number: u64, hash: BlockHash, time_ms: u64) {
         self.history(history, time_ms).heads.insert((number, hash));
+    }
+
+    /// The same, from Harrowgate's own entries. Only such a head can rule a block out.
+    pub fn add_archived_head(&mut self, of: Recovery, number: u64, hash: BlockHash, time_ms: u64) {
+        self.add_head(of, number, hash, time_ms);
+        self.history(of, time_ms).archived_head = Some((number, hash));
     }
 
     /// `history` had opened a block at `position`.
@@ -117,27 +138,27 @@ impl Evidence {
         self.history(history, 0).opened_at = position;
     }
 
-    fn add_sealed(&mut self, Sealed { block, history, epoch }: Sealed, refusals: Refusals) {
+    fn add_sealed(&mut self, Sealed { block, history, .. }: Sealed) -> &mut Block {
         let history = self.history(history, block.timestamp_s.saturating_mul(1000));
-        history.sealed.insert((epoch, block.number, block.hash));
+        history.sealed.insert((block.number, block.hash));
         history.sealed_to = history.sealed_to.max(block.end);
         history.sealed_s = history.sealed_s.max(block.timestamp_s);
-        let is_stored = self.stored.remove(&(block.number, block.hash));
-        if is_stored || self.blocks.get(&block.hash).is_none_or(|it| refusals.rank() < it.1.rank())
-        {
-            self.blocks.insert(block.hash, (block, refusals));
-        }
+        self.block(block)
+    }
+
+    fn block(&mut self, link: BlockLink) -> &mut Block {
+        let block = self.blocks.entry((link.number, link.hash)).or_default();
+        block.number = link.number;
+        block.parents.insert(link.parent);
+        block.timestamp_s = block.timestamp_s.max(link.timestamp_s);
+        block.end = block.end.max(link.end);
+        block
     }
 
     fn history(&mut self, history: Recovery, time_ms: u64) -> &mut History {
         let history = self.histories.entry(history).or_default();
         history.last_ms = history.last_ms.max(time_ms);
         history
-    }
-
-    /// Notes that the archive cannot give this block's refusals after all.
-    pub fn forget(&mut self, block: BlockHash) {
-        self.blocks.remove(&block);
     }
 
     /// The lost histories whose end no review has judged, the oldest first, each with the last time at
@@ -161,112 +182,89 @@ impl Evidence {
     }
 
     pub fn undone(&self, chain: &impl Restored) -> Undone<'_> {
-        let (mut blocks, mut missing, mut gaps) = (HashMap::new(), BTreeSet::new(), Vec::new());
-        let mut take = |walk: Walk<'_, _>| {
-            missing.extend(walk.missing());
-            blocks.extend(walk.chosen.values().filter_map(|hash| self.blocks.get_key_value(hash)));
-        };
-        // A block that is said to have been final counts even if it has a rival that is said so too.
-        let mut finals = Vec::from_iter(self.stored.iter().rev().copied());
+        let (mut undone, mut gaps) = (BTreeSet::new(), Vec::new());
         let histories = self.histories.iter().filter(|(id, it)| !chain.ignores(**id, it.last_ms));
-        for (_, history) in histories {
-            let mut walk = Walk::new(self, chain);
-            finals.extend(walk.follow_all(history));
-            let last = walk.last_block();
-            if last.end.max(history.sealed_to) < history.opened_at {
-                gaps.push(Gap::InFlight { after: last.number });
+        for (id, history) in histories {
+            let lost = self.lost_blocks(chain, *id, history);
+            let last = lost.iter().rev().find_map(|id| self.blocks.get(id));
+            let head = chain.head();
+            let (after, end) = last.map_or((head.number, head.end), |it| (it.number, it.end));
+            if end.max(history.sealed_to) < history.opened_at {
+                gaps.push(Gap::InFlight { after });
             }
-            take(walk);
+            undone.extend(lost);
         }
-        finals.retain(|&(number, hash)| !chain.has(number, hash));
-        while !finals.is_empty() {
-            let mut walk = Walk::new(self, chain);
-            finals.retain(|&(number, hash)| !walk.follow(number, hash));
-            take(walk);
-        }
-        let mut blocks = Vec::from_iter(blocks.into_values());
-        blocks.sort_by_key(|(block, _)| Reverse((block.timestamp_s, block.number, block.hash)));
-        let missing = missing.into_iter().map(|(first, last)| Gap::Blocks(first..=last));
-        Undone { blocks, gaps: missing.chain(gaps).collect() }
-    }
-}
+        let stored = self.blocks.iter().filter(|(_, it)| it.is_stored).map(|(id, _)| *id);
+        undone.extend(self.ancestry(chain, stored));
 
-/// Finds one history's undone blocks, by following parents back to a block that the chain has.
-struct Walk<'a, Chain> {
-    evidence: &'a Evidence,
-    chain: &'a Chain,
-    /// The history's undone block of each number, whether or not it has an entry.
-    chosen: BTreeMap<u64, BlockHash>,
-    replaced: HashSet<BlockHash>,
-    /// The last block that the history is known to share with the chain.
-    shared: Option<u64>,
-}
-
-impl<'a, Chain: Restored> Walk<'a, Chain> {
-    fn new(evidence: &'a Evidence, chain: &'a Chain) -> Self {
-        Self { evidence, chain, chosen: BTreeMap::new(), replaced: HashSet::new(), shared: None }
+        let missing = self.missing(&undone, chain.head().number);
+        let known = undone.iter().filter_map(|id| Some((id.1, self.blocks.get(id)?)));
+        let mut blocks = Vec::from_iter(known);
+        blocks.sort_by_key(|(hash, block)| Reverse((block.timestamp_s, block.number, *hash)));
+        Undone { blocks, gaps: missing.into_iter().chain(gaps).collect() }
     }
 
-    /// Of two rivals, the one that is followed first wins. It returns the heads that lost.
-    fn follow_all(&mut self, history: &History) -> Vec<(u64, BlockHash)> {
-        let sealed = || history.sealed.iter().rev().map(|&(_, number, hash)| (number, hash));
-        let mut by_number = Vec::from_iter(sealed());
-        by_number.sort_by_key(|(number, _)| Reverse(*number));
-        let shared = by_number.into_iter().find(|&(number, hash)| self.chain.has(number, hash));
-        self.shared = shared.map(|(number, _)| number);
-        let mut heads = Vec::from_iter(history.heads.iter().rev().copied());
-        heads.retain(|&(number, hash)| !self.follow(number, hash));
-        sealed().for_each(|(number, hash)| _ = self.follow(number, hash));
-        heads
-    }
-
-    /// Chooses this block and its ancestors, unless one of them has lost to a rival.
-    fn follow(&mut self, mut number: u64, mut hash: BlockHash) -> bool {
-        let mut path = Vec::new();
-        let is_chosen = loop {
-            if let Some(chosen) = self.chosen.get(&number) {
-                break *chosen == hash;
-            } else if self.replaced.contains(&hash)
-                || (path.is_empty() && Some(number) < self.shared)
-            {
-                break false;
-            } else if self.chain.has(number, hash) {
-                let is_current = Some(number) >= self.shared;
-                self.shared = self.shared.max(Some(number));
-                break is_current;
-            } else if Some(number) <= self.shared {
-                break false;
+    /// The blocks that this history may have committed and the chain lacks, with or without entries.
+    fn lost_blocks(&self, chain: &impl Restored, id: Recovery, history: &History) -> BTreeSet<Id> {
+        // A block that is said to have been final counts even if it has a rival that is said so too.
+        let mut lost = self.ancestry(chain, history.heads.iter().copied());
+        let decided = self.decided(chain, history);
+        let first = if chain.descends_from(id) { chain.head().number + 1 } else { 0 };
+        let is_decided = |(number, _): &Id| *number < first || decided.contains(number);
+        let mut replaced = HashSet::new();
+        for block in history.sealed.iter().filter(|it| !is_decided(it)) {
+            if lost.contains(block) || chain.has(block.0, block.1) {
+                continue;
             }
-            path.push((number, hash));
-            let block = self.evidence.blocks.get(&hash).filter(|_| number > 0);
-            let Some((block, _)) = block else { break true };
-            (number, hash) = (number - 1, block.parent);
-        };
-        match is_chosen {
-            true => self.chosen.extend(path),
-            false => self.replaced.extend(path.into_iter().map(|(_, hash)| hash)),
+            let (kept, mut others): (Vec<_>, _) =
+                self.parents(block).partition(|it| chain.has(it.0, it.1) || lost.contains(it));
+            others.retain(|parent| !is_decided(parent) && !replaced.contains(parent));
+            match kept.is_empty() && others.is_empty() {
+                true => _ = replaced.insert(*block),
+                false => lost.extend(self.ancestry(chain, others).into_iter().chain([*block])),
+            }
         }
-        is_chosen
+        lost
     }
 
-    /// The last that has an entry, or else the chain's head.
-    fn last_block(&self) -> BlockLink {
-        let mut blocks = self.chosen.values().rev().filter_map(|it| self.evidence.blocks.get(it));
-        blocks.next().map_or_else(|| self.chain.head(), |(block, _)| *block)
+    /// The numbers at which the archived head's ancestors show which block was final. The head's own
+    /// is not among them, since Harrowgate may have gone on to reject that commit.
+    fn decided(&self, chain: &impl Restored, history: &History) -> Range<u64> {
+        let Some(head) = history.archived_head else { return 0..0 };
+        let ancestry = self.ancestry(chain, [head]);
+        let hole = ancestry.iter().rfind(|id| !self.blocks.contains_key(id));
+        hole.map_or(0, |(number, _)| *number)..head.0
     }
 
-    /// The first and last numbers of each run of undone blocks that have no entry.
-    fn missing(&self) -> Vec<(u64, u64)> {
-        let (mut runs, mut first) = (Vec::<(u64, u64)>::new(), None);
-        for (&number, hash) in &self.chosen {
-            if self.evidence.blocks.contains_key(hash) {
-                first = Some(number + 1);
+    /// These blocks and their ancestors, as far as entries name those and the chain lacks them.
+    fn ancestry(&self, chain: &impl Restored, of: impl IntoIterator<Item = Id>) -> BTreeSet<Id> {
+        let (mut found, mut next) = (BTreeSet::new(), Vec::from_iter(of));
+        while let Some(id) = next.pop() {
+            if !chain.has(id.0, id.1) && found.insert(id) {
+                next.extend(self.parents(&id));
+            }
+        }
+        found
+    }
+
+    fn parents(&self, id: &Id) -> impl Iterator<Item = Id> {
+        let parents = self.blocks.get(id).into_iter().flat_map(|block| &block.parents);
+        let number = id.0.checked_sub(1);
+        parents.filter_map(move |hash| Some((number?, *hash)))
+    }
+
+    /// Each undone block that has no entry, with the unknown ones before it.
+    fn missing(&self, undone: &BTreeSet<Id>, head: u64) -> Vec<Gap> {
+        let (mut runs, mut known) = (Vec::<(u64, u64)>::new(), None);
+        for id @ &(number, _) in undone {
+            if self.blocks.contains_key(id) {
+                known = Some(number);
             } else {
-                let first = *first.get_or_insert(number.min(self.chain.head().number + 1));
-                runs.pop_if(|run| run.0 == first);
+                let first = known.unwrap_or(head).saturating_add(1).min(number);
+                let first = runs.pop_if(|run| run.1 >= first).map_or(first, |run| run.0);
                 runs.push((first, number));
             }
         }
-        runs
+        runs.into_iter().map(|(first, last)| Gap::Blocks(first..=last)).collect()
     }
 }

@@ -16,7 +16,7 @@
 //! - Each block has an entry, even if it refuses nothing, and the entry names its parent. So a loss
 //!   anywhere but at the very end shows as a gap.
 //! - An entry may have too many hashes, while it is in doubt whether a record was a later copy of an
-//!   included transaction, but never too few. So of two entries for a block, the shorter is right.
+//!   included transaction, but an honest one never has too few. A review takes the union of them all.
 //!
 //! # Crash recovery
 //!
@@ -27,7 +27,7 @@ mod evidence;
 pub mod journal;
 mod recorder;
 
-pub use evidence::{Evidence, Refusals, Restored, Undone};
+pub use evidence::{Block, Evidence, Restored, Undone};
 use kestrel_protocol::{TxHash, ledger::Recovery, undone::BlockLink};
 pub use recorder::{Recorder, Stopped, Ticket};
 use serde::{Deserialize, Serialize};

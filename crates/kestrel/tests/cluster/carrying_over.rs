@@ -154,6 +154,28 @@ async fn reopen_refuses_while_a_piece_is_lost_and_the_others_are_carried_over() 
 }
 
 #[tokio::test]
+async fn with_the_second_store_gone_what_the_first_shows_is_carried_over_and_reopening_needs_consent()
+ {
+    let second = tempfile::tempdir().unwrap();
+    let settings = format!("second = 'file://{}'", second.path().display());
+    let (hosts, cluster, mut nodes) = start_with(VERSION, &settings).await;
+    run(&hosts, "backup monday").await.succeeded();
+    run(&hosts, &format!("operator block-wallet {}", wallet(1))).await.succeeded();
+    until_archived(&hosts).await;
+    Hosts::kill(&mut nodes).await;
+    second.close().unwrap();
+    let _nodes = restore_backup(&hosts, &cluster, 1).await;
+    let is_searched = async || {
+        let ran = run(&hosts, "operator reopen").await;
+        assert_ne!(ran.code, Some(0), "{ran:?}");
+        ran.stderr.contains("only the first store was searched").then_some(())
+    };
+    eventually("a search of the first store", is_searched).await;
+    run(&hosts, "operator reopen --without-archive").await.succeeded();
+    assert!(run(&hosts, "operator blocked-wallets").await.succeeded().contains(&wallet(1)));
+}
+
+#[tokio::test]
 async fn commands_that_were_refused_or_cancelled_count_for_nothing() {
     let lose = async |hosts: &Hosts| {
         let line = format!("operator block-wallet {}", wallet(0));

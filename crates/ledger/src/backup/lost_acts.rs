@@ -28,7 +28,7 @@ use futures::TryStreamExt;
 use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_node::Node;
-use kestrel_protocol::{Fork, Signature};
+use kestrel_protocol::{Fork, Signature, ledger::Recovery};
 use kestrel_raft::{Bytes, Machine, MemoryTables, Replica};
 use kestrel_retention::{RESTORE_LOSS, while_leading};
 use tokio::time::Instant;
@@ -53,18 +53,22 @@ const RESTRICTIONS_PER_COMMAND: usize = 256;
 /// Gives a ledger that has no approver one whose token nobody has.
 const HAS_APPROVER: Restriction = Restriction::EndToken(Party::Approver, B256::ZERO);
 
+/// Why a review's search cannot finish, once it has carried over all that it could read.
+pub(crate) type Shortfall = Arc<parking_lot::Mutex<Option<(Recovery, String)>>>;
+
 /// The leader does this once in each review.
 pub(crate) async fn carry_over(
     node: &Node,
     replica: &Replica<Ledger>,
     config: Arc<GenesisConfig>,
     archive: &Archive,
+    shortfall: &Shortfall,
 ) -> ! {
     let (archive, replayer) = (&archive.listing_both(), &Replayer::new(node, config).await);
     let watch = || async {
         loop {
             let began = Instant::now();
-            if let Err(error) = carry_over_once(replica, archive, replayer).await {
+            if let Err(error) = carry_over_once(replica, archive, replayer, shortfall).await {
                 tracing::warn!(%error, "cannot carry over what the lost history restricted");
                 tokio::time::sleep(began.elapsed().clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
             }
@@ -78,11 +82,21 @@ async fn carry_over_once(
     replica: &Replica<Ledger>,
     archive: &Archive,
     replayer: &Replayer,
+    shortfall: &Shortfall,
 ) -> anyhow::Result<()> {
     let Some(after) = replica.read(|it, tables| it.awaits_carry_over(tables)) else {
         return Ok(());
     };
-    let mut others = History::all(archive).await?;
+    // A store that is away may have later entries. The search goes on without it, but cannot finish.
+    let (archive, mut others, away) = match History::all(archive).await {
+        Err(error) if archive.has_second() => {
+            let first = archive.first();
+            let all = History::all(&first).await?;
+            (first, all, Some(format!("only the first store was searched: {error}")))
+        }
+        all => (archive.clone(), all?, None),
+    };
+    let archive = &archive;
     others.retain(|history| history.life.lineage != lineage_of(replica));
     others.sort_by_key(|history| history.life.lineage.rank());
     let kept_ms = replica.read(|ledger, _| ledger.jumps().last().map_or(0, |(_, ms)| ms));
@@ -117,8 +131,9 @@ async fn carry_over_once(
         replica.propose(Command::CarryOver(part.into()).into()).await?;
     }
     let left_over = is_left_over.then(|| "only protocol version 6 can take all of it".to_owned());
-    let problem = found.unread.or(left_over);
+    let problem = found.unread.or(away).or(left_over);
     if let Some(problem) = problem.filter(|_| replica.read(|it, _| it.needs_lost_history())) {
+        *shortfall.lock() = Some((after, problem.clone()));
         anyhow::bail!(problem);
     }
     let end = CarryOver { after, restrictions: Vec::new(), is_last: true };

@@ -17,15 +17,12 @@ pub(super) struct Chain {
     pub head_history: Recovery,
     /// The end of the last review.
     reopened_ms: u64,
-    /// Whether the review follows a restore, and not a forced recovery.
-    pub is_restore: bool,
 }
 
 impl Chain {
     pub async fn read(replica: &Replica<Ledger>, review: Recovery) -> Self {
         let replica = replica.clone();
-        let (head, recoveries, jump) =
-            replica.read(|it, _| (it.heartbeat(), it.head_recoveries(), it.jumps().last()));
+        let (head, recoveries) = replica.read(|it, _| (it.heartbeat(), it.head_recoveries()));
         blocking(move || {
             let tables = replica.view();
             let reopened = read_acts(0, &tables).filter(|it| it.deed == Deed::Reopened).last();
@@ -41,7 +38,6 @@ impl Chain {
                     forced_s: recoveries.ledger_forced_s,
                 },
                 reopened_ms: reopened.map_or(0, |it| it.time_ms),
-                is_restore: jump.is_some_and(|((_, forced_s), _)| forced_s == 0),
                 replica,
             }
         })
@@ -59,6 +55,10 @@ impl Restored for Chain {
             || read_proposal(number, &self.replica.view()).map(|it| it.header.hash());
         // Every history starts from the same genesis.
         number == 0 || (number <= self.head.number && is_committed() == Some(hash))
+    }
+
+    fn descends_from(&self, history: Recovery) -> bool {
+        history == self.head_history || history == self.review
     }
 
     fn has_lost(&self, history: Recovery) -> bool {

@@ -18,7 +18,7 @@ use kestrel_protocol::{
 };
 use kestrel_raft::{Replica, admin::Origin};
 use kestrel_refusals::{
-    Evidence, Refusals, Restored,
+    Block, Evidence, Restored,
     archived::{self, Object},
 };
 use parking_lot::Mutex;
@@ -143,11 +143,7 @@ impl<'a> Search<'a> {
         if !nodes.is_empty() {
             return Some(Gap::Silent { nodes });
         }
-        let is_unseen = |witnesses: &Vec<&str>| !self.no_block_commits_without(witnesses);
-        let (last, earlier) = witnesses.split_last()?;
-        let has_earlier_unseen = earlier.iter().any(is_unseen);
-        let is_of_this_restore = chain.is_restore && !has_earlier_unseen;
-        (has_earlier_unseen || is_unseen(last)).then_some(Gap::NoWitness { is_of_this_restore })
+        witnesses.iter().any(|it| !self.no_block_commits_without(it)).then_some(Gap::NoWitness)
     }
 
     /// Any one follower may have been cut off together with the archive. But over two thirds of the
@@ -179,28 +175,20 @@ impl<'a> Search<'a> {
         let (blocks, mut gaps) = blocking(move || {
             let evidence = evidence.lock();
             let undone = evidence.undone(&chain);
-            let refusing = undone.blocks.into_iter().filter(|(_, it)| it.count() > 0);
+            let blocks = undone.blocks.into_iter().map(|(_, block)| block);
+            let refusing = blocks.filter(|it| !it.refused.is_empty() || !it.objects.is_empty());
             (Vec::from_iter(refusing.cloned()), undone.gaps)
         })
         .await;
         let archive = Mutex::new(self.sources.archive.as_ref().map(|(entries, _)| entries));
-        let mut fetches = Vec::new();
-        for (block, refusals) in blocks {
-            let archive = &archive;
-            fetches.push(async move { (block, fetch(refusals, archive).await) });
-        }
+        let fetches = Vec::from_iter(blocks.into_iter().map(|block| fetch(block, &archive)));
         let (mut news, mut fetched) =
             (self.news().await, stream::iter(fetches).buffered(FETCHES_AT_ONCE));
         while !news.has_overflowed
-            && let Some((block, hashes)) = fetched.next().await
+            && let Some((hashes, gap)) = fetched.next().await
         {
-            match hashes {
-                Some(hashes) => news.extend(hashes),
-                None => {
-                    self.evidence.lock().forget(block.hash);
-                    gaps.push(Gap::Blocks(block.number..=block.number));
-                }
-            }
+            news.extend(hashes);
+            gaps.extend(gap);
         }
         (news, gaps)
     }
@@ -211,18 +199,25 @@ fn last_block_of(gap: &Gap) -> u64 {
     if let Gap::Blocks(blocks) = gap { *blocks.end() } else { u64::MAX }
 }
 
-/// It gives up an archive that has gone away, so that the other fetches do not wait for it.
-async fn fetch(refusals: Refusals, archive: &Mutex<Option<&Archive>>) -> Option<Vec<TxHash>> {
-    let object = match refusals {
-        Refusals::Known(hashes) => return Some(hashes),
-        Refusals::Archived(object) => object,
-    };
-    let entries = (*archive.lock())?;
-    let fetched = object.fetch(entries).await.inspect_err(|error| {
-        tracing::warn!(%error, "cannot read what an undone block refused");
-        archive.lock().take_if(|_| !error.is_loss());
-    });
-    fetched.ok()
+/// All the hashes that can be read, and a gap if some cannot. It gives up an archive that has gone
+/// away, so that the other fetches do not wait for it.
+async fn fetch(block: Block, archive: &Mutex<Option<&Archive>>) -> (Vec<TxHash>, Option<Gap>) {
+    let (mut hashes, mut is_whole) = (Vec::from_iter(block.refused), true);
+    for object in block.objects {
+        let Some(entries) = *archive.lock() else {
+            is_whole = false;
+            break;
+        };
+        match object.fetch(entries).await {
+            Ok(fetched) => hashes.extend(fetched),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read what an undone block refused");
+                archive.lock().take_if(|_| !error.is_loss());
+                is_whole = false;
+            }
+        }
+    }
+    (hashes, (!is_whole && !block.is_stored).then_some(Gap::Blocks(block.number..=block.number)))
 }
 
 async fn read_archive(
@@ -249,7 +244,7 @@ async fn read_archive(
     for (history, end) in ends.read(is_wanted).await? {
         let mut evidence = evidence.lock();
         if let Some((number, hash, time_ms)) = end.head {
-            evidence.add_head(history, number, hash, time_ms);
+            evidence.add_archived_head(history, number, hash, time_ms);
         }
         end.opened_at.into_iter().for_each(|position| evidence.add_opening(history, position));
     }

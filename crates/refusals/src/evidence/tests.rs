@@ -15,6 +15,10 @@ impl Restored for RestoredTo {
         number <= self.0 && block == hash(0, number)
     }
 
+    fn descends_from(&self, of: Recovery) -> bool {
+        of == history(0) || of == history(8)
+    }
+
     fn has_lost(&self, of: Recovery) -> bool {
         of != history(8)
     }
@@ -45,9 +49,15 @@ fn first_branch(numbers: impl IntoIterator<Item = u64>) -> impl Iterator<Item = 
 /// The undone blocks by branch and number, and the gaps.
 fn undone(evidence: &Evidence, head: u64) -> (Vec<(u8, u64)>, Vec<Gap>) {
     let Undone { blocks, gaps } = evidence.undone(&RestoredTo(head));
-    let mut blocks = Vec::from_iter(blocks.iter().map(|(block, _)| (block.hash[0], block.number)));
+    let mut blocks = Vec::from_iter(blocks.iter().map(|(hash, block)| (hash[0], block.number)));
     blocks.sort_unstable();
     (blocks, gaps)
+}
+
+/// The first byte of each hash that would be listed.
+fn refused(evidence: &Evidence, head: u64) -> BTreeSet<u8> {
+    let blocks = evidence.undone(&RestoredTo(head)).blocks;
+    blocks.iter().flat_map(|(_, block)| &block.refused).map(|hash| hash[0]).collect()
 }
 
 #[test]
@@ -71,16 +81,26 @@ fn a_block_in_flight_needs_an_entry_once_its_child_has_opened() {
 }
 
 #[test]
-fn a_rebuilt_block_replaces_its_rival_and_that_ones_descendants() {
-    let found = evidence(first_branch(1..=7).chain([fork(0, 1, 5, 0, 1)]));
-    assert_eq!(undone(&found, 3), (vec![(0, 4), (1, 5)], vec![]));
+fn a_rebuilt_block_replaces_its_rival_and_that_ones_descendants_once_the_ledger_shows_it() {
+    let rebuilt = [fork(0, 1, 5, 0, 1), fork(1, 1, 6, 0, 1)];
+    let mut found = evidence(first_branch(1..=7).chain(rebuilt));
+    found.add_head(history(0), 6, hash(1, 6), 0);
+    assert_eq!(undone(&found, 3).0, [(0, 4), (0, 5), (0, 6), (0, 7), (1, 5), (1, 6)]);
+    found.add_archived_head(history(0), 6, hash(1, 6), 0);
+    assert_eq!(undone(&found, 3), (vec![(0, 4), (1, 5), (1, 6)], vec![]));
+}
+
+#[test]
+fn the_restored_chain_replaces_its_own_historys_rivals() {
+    let found = evidence(first_branch(1..=6).chain([fork(0, 1, 5, 0, 1), fork(1, 1, 6, 0, 1)]));
+    assert_eq!(undone(&found, 5), (vec![(0, 6)], vec![]));
 }
 
 #[test]
 fn a_rival_does_not_stand_in_for_a_committed_block_that_has_no_entry() {
-    let mut found = evidence(first_branch(1..=5));
-    found.add_head(history(0), 5, hash(1, 5), 0);
-    assert_eq!(undone(&found, 3), (vec![(0, 4)], vec![Gap::Blocks(5..=5)]));
+    let mut found = evidence(first_branch(1..=5).chain([fork(1, 1, 6, 0, 1)]));
+    found.add_archived_head(history(0), 6, hash(1, 6), 0);
+    assert_eq!(undone(&found, 3), (vec![(0, 4), (1, 6)], vec![Gap::Blocks(5..=5)]));
 }
 
 #[test]
@@ -124,16 +144,57 @@ fn stored_blocks_fill_gaps_but_take_no_hash_from_an_entry() {
         found.add_stored(stored.sealed.block, stored.refused);
     }
     assert_eq!(undone(&found, 3), (vec![(0, 4), (0, 5), (0, 6), (1, 5)], vec![]));
-    let newest = &found.undone(&RestoredTo(5)).blocks[0].1;
-    assert_eq!(*newest, Refusals::Known(entry(0, 6, &[1, 2]).refused));
+    assert_eq!(refused(&found, 5), BTreeSet::from([0, 1, 2]));
 }
 
 #[test]
-fn of_two_entries_for_a_block_the_one_with_fewer_doubts_counts() {
-    for entries in [[&[1, 2][..], &[1]], [&[1], &[1, 2]]] {
+fn a_shorter_entry_takes_no_hash_from_another() {
+    for entries in [[&[1, 2][..], &[3]], [&[], &[1, 2, 3]], [&[1, 2, 3], &[]]] {
         let found = evidence(entries.map(|refused| entry(0, 4, refused)));
-        let kept = &found.undone(&RestoredTo(3)).blocks[0].1;
-        assert_eq!(*kept, Refusals::Known(entry(0, 4, &[1]).refused));
+        assert_eq!(refused(&found, 3), BTreeSet::from([1, 2, 3]));
+    }
+}
+
+#[test]
+fn an_archived_entry_is_fetched_unless_a_journal_has_the_same_hashes() {
+    let Entry { sealed, refused } = entry(0, 4, &[1, 2]);
+    let object = Object { sealed, count: 2, digest: archived::digest_of(&refused) };
+    for (in_journal, fetches) in [(&[1, 2][..], 0), (&[1, 3], 1), (&[], 1)] {
+        let mut found = Evidence::default();
+        found.add_object(object.clone());
+        found.add_entry(entry(0, 4, in_journal));
+        found.add_object(object.clone());
+        assert_eq!(found.undone(&RestoredTo(3)).blocks[0].1.objects.len(), fetches);
+    }
+}
+
+/// It invents rivals, heads and stored blocks, and gives real blocks other parents and no hashes.
+#[test]
+fn whatever_a_hostile_node_adds_the_refusals_of_an_honest_nodes_blocks_are_listed() {
+    for seed in 0..5_000 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        // The lost history may be another than the chain's, which has left it below the head.
+        let (generation, restored) = [(0, 3), (1, 6)][rng.random_range(0..2)];
+        let honest = (4..=10).map(|number| Entry {
+            refused: entry(0, number, &[100 + number as u8]).refused,
+            ..fork((number > 4).into(), 1, number, generation, 0)
+        });
+        let mut found = evidence(honest);
+        if rng.random_bool(0.5) {
+            let head = rng.random_range(4..=10);
+            found.add_archived_head(history(generation), head, hash(1, head), 0);
+        }
+        for _ in 0..rng.random_range(1..12) {
+            let (from, branch) = (rng.random_range(0..3), rng.random_range(0..3));
+            let number = rng.random_range(1..13);
+            let Entry { sealed, .. } = fork(from, branch, number, generation, rng.random());
+            match rng.random_range(0..6) {
+                0 => found.add_head(history(generation), number, hash(branch, number), 0),
+                1 => found.add_stored(sealed.block, Vec::new()),
+                _ => found.add_entry(Entry { sealed, refused: Vec::new() }),
+            }
+        }
+        assert_eq!(refused(&found, restored), BTreeSet::from_iter(104..=110), "seed {seed}");
     }
 }
 
@@ -166,10 +227,11 @@ fn with_its_head_known_a_history_gives_all_its_final_blocks_and_no_rival_or_else
             entries.iter().any(|it| it.sealed.block.hash == hash(branch, number))
         };
         let mut found = evidence(entries.clone());
-        found.add_head(history(0), head, hash(branches[head as usize], head), 0);
+        found.add_archived_head(history(0), head, hash(branches[head as usize], head), 0);
 
         let (mut blocks, gaps) = undone(&found, restored);
-        blocks.retain(|(_, number)| *number <= head);
+        // Harrowgate may have rejected its last commit, so that one's rivals count too.
+        blocks.retain(|block| block.1 < head || committed.contains(block));
         blocks.sort_by_key(|(_, number)| *number);
         match committed.iter().all(has_entry) {
             true => assert_eq!(blocks, committed, "seed {seed}"),

@@ -17,8 +17,8 @@ use crate::{
 
 pub struct Refusals {
     recorder: Recorder,
-    /// The blocks in flight that refuse anything, each with how many hashes its entry has.
-    in_flight: B256Map<(Sealed, usize, Ticket)>,
+    /// The blocks in flight that refuse anything.
+    in_flight: B256Map<Ticket>,
 }
 
 impl Refusals {
@@ -41,7 +41,7 @@ impl Refusals {
         let refused = refused_by(live);
         let (count, ticket) = (refused.len(), self.recorder.record(Entry { sealed, refused }));
         if count > 0 {
-            self.in_flight.insert(block.hash, (sealed, count, ticket));
+            self.in_flight.insert(block.hash, ticket);
         }
     }
 
@@ -51,15 +51,8 @@ impl Refusals {
 
     /// Blocks until the block's refusals may be shown as final.
     pub(super) fn before_final(&mut self, live: &LiveBlock) -> Result<(), Stopped> {
-        let Some((sealed, count, ticket)) = self.in_flight.remove(&live.id().hash) else {
-            return Ok(());
-        };
-        // The proof has given the node time to settle its doubts.
-        let refused = refused_by(live);
-        if refused.len() < count {
-            self.recorder.record(Entry { sealed, refused });
-        }
-        self.recorder.wait_until_stored(ticket)
+        let ticket = self.in_flight.remove(&live.id().hash);
+        ticket.map_or(Ok(()), |ticket| self.recorder.wait_until_stored(ticket))
     }
 }
 

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use anstream::{eprintln, println};
-use futures::future::join_all;
 use kestrel_net::Net;
 use kestrel_node::Node;
 use kestrel_protocol::{
@@ -13,10 +12,7 @@ use kestrel_protocol::{
 };
 use tokio::time::sleep;
 
-use crate::restore::provenance::AskProvenance;
-
 const CALL_LIMIT: Duration = Duration::from_secs(30);
-const PROVENANCE_LIMIT: Duration = Duration::from_secs(2);
 /// Followers start over when they see a restore or a recovery, so a gap may close within this.
 const STARTING_WAIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(500);
@@ -32,21 +28,13 @@ pub async fn check(net: &Net, review: Recovery, accepts_loss: bool) -> anyhow::R
     let may_go_on = accepts_loss || review.generation == Node::DRILL_GENERATION;
     let started = Instant::now();
     let problems = loop {
-        let Findings { listed, mut gaps } = match search(net, review, started).await {
+        let Findings { listed, gaps } = match search(net, review, started).await {
             Ok(Some(findings)) => findings,
             Ok(None) => return Ok(()),
             Err(error) => {
                 break vec![format!("Harrowgate's leader cannot search for them ({error})")];
             }
         };
-        let unwitnessed = Gap::NoWitness { is_of_this_restore: true };
-        if gaps.contains(&unwitnessed) && is_end_vouched_for(net).await {
-            gaps.retain(|gap| *gap != unwitnessed);
-            eprintln!(
-                "note: no follower saw the lost history end, so only your --not-before shows that \
-                 the archive has the refusals of its last blocks."
-            );
-        }
         if gaps.is_empty() || may_go_on || started.elapsed() >= STARTING_WAIT {
             if listed > 0 {
                 println!("Refused transactions of undone blocks that stay refused: {listed}.");
@@ -85,12 +73,4 @@ async fn search(net: &Net, review: Recovery, started: Instant) -> anyhow::Result
         }
     }
     Ok(None)
-}
-
-/// Whether the operator told the restore when the chain stopped, and the archive reached that time.
-async fn is_end_vouched_for(net: &Net) -> bool {
-    let topology = net.topology();
-    let ask = async |name| net.peer(name).call(&AskProvenance, PROVENANCE_LIMIT).await;
-    let answers = join_all(topology.of_role(Role::Ledger).map(|it| ask(&it.name))).await;
-    answers.into_iter().flatten().any(|it| it.must_be_current && it.seen.is_some())
 }

@@ -206,7 +206,7 @@ async fn a_refusal_outlasts_every_disk_although_its_commit_was_not_archived() {
     let since = &of_ledger(&chain.net) - &before_the_commit;
     since.iter().for_each(|object| fs::remove_file(object).unwrap());
     restore_and_start(&mut chain.net, &[]).await;
-    chain.reopen(&[]).await.succeeded();
+    chain.reopens_only_with_consent("no surviving follower saw").await;
     let ended = outcome(&chain.net.client, hash).await;
     assert_eq!(ended.reason.as_deref(), Some("refused_before"), "it is {}", ended.status);
 }
@@ -355,6 +355,45 @@ async fn with_no_record_and_no_witness_of_the_last_blocks_reopening_needs_consen
     // Followers that have seen only that review are no witnesses of what came before it.
     chain.restore_without(&[]).await;
     chain.reopens_only_with_consent("no surviving follower saw").await;
+}
+
+/// The archive reaches `--not-before`, as it does if it missed only the last seconds.
+#[tokio::test]
+async fn a_restore_from_an_archive_that_missed_a_refusal_reopens_only_with_consent() {
+    let mut chain = Chain::start(&[]).await;
+    until_archived(&chain.net).await;
+    chain.move_archive("archive", "away");
+    chain.refuse().await;
+    destroy(&mut chain.net).await;
+    chain.move_archive("away", "archive");
+    restore_and_start(&mut chain.net, &[]).await;
+    chain.reopens_only_with_consent("no surviving follower saw").await;
+}
+
+#[tokio::test]
+async fn an_rpc_node_that_denies_a_refusal_and_invents_a_rival_hides_nothing() {
+    let mut chain = Chain::start(&[]).await;
+    chain.refuse().await;
+    let is_archived =
+        || objects(&chain.net, ENTRIES).iter().any(|it| it.metadata().is_ok_and(|it| it.len() > 0));
+    eventually("the true entry", async || is_archived().then_some(())).await;
+    chain.net.stop().await;
+    let folder = chain.net.node(RPC).data_dir.join(journal::FOLDER);
+    let file = journal::read(&folder, 0).unwrap().unwrap();
+    let entry = journal::entries(&file).into_iter().find(|it| !it.refused.is_empty());
+    let mut sealed = entry.unwrap().sealed;
+    fs::remove_dir_all(&folder).unwrap();
+    let (recorder, work) = Recorder::open(folder, None).unwrap();
+    recorder.record(Entry { sealed, refused: Vec::new() });
+    (sealed.epoch, sealed.block.hash) = (u64::MAX, B256::repeat_byte(1));
+    recorder.record(Entry { sealed, refused: Vec::new() });
+    drop(recorder);
+    work.await.unwrap();
+    REPLICAS.iter().for_each(|it| fs::remove_dir_all(&chain.net.node(it).data_dir).unwrap());
+    restore_backup(&chain.net).await;
+    chain.net.resume(&[]).await;
+    chain.reopen(&[ACCEPT]).await.succeeded();
+    chain.assert_stays_refused().await;
 }
 
 #[tokio::test]
