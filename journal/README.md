@@ -241,7 +241,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [certificates-that-expire](certificates-that-expire.md) | Nodes reread their keys, and an authority is replaced in three steps, with new keys. | |
 | [a-manual-for-newcomers](a-manual-for-newcomers.md) | The manual has six parts by reader, CI runs the guides' own commands, and tables are generated. | |
 | [recording-refusals-at-the-seal](recording-refusals-at-the-seal.md) | An rpc node records each block's refusals when it seals it, on its disk and in the archive. The review follows those records' parents, and refuses a gap. | |
-| [a-report-could-hide-a-refusal](a-report-could-hide-a-refusal.md) | Reports of refusals only add, and only Harrowgate's own record rules a block out. `--not-before` is no witness, and a review searches the first store when the second is gone. | |
+| [a-report-could-hide-a-refusal](a-report-could-hide-a-refusal.md) | Reports of refusals only add, and only Harrowgate's own record rules a block out. Only the operator can say where a lost history ended, and a review searches the first store when the second is gone. | |
 
 ## Testing
 

@@ -1,6 +1,6 @@
-# One rpc node's report could hide a refusal, and so could the operator's clock
+# One rpc node's report could hide a refusal, and so could a false witness
 
-**Found by** the model that wrote [the record of refusals](recording-refusals-at-the-seal.md), and by reading that code again.
+**Found by** the model that wrote [the record of refusals](recording-refusals-at-the-seal.md), by reading that code again, and by a model that tested restores from outside.
 
 ## Reports that took something away
 
@@ -28,10 +28,29 @@ A node is still believed about a block of which nobody else has a record. Nothin
 
 `whatever_a_hostile_node_adds_the_refusals_of_an_honest_nodes_blocks_are_listed` adds random rivals, heads, parents and empty records to an honest journal, for 5,000 seeds.
 
-## `--not-before` as a witness
+## Where the lost history ended
 
-With too few surviving followers, `reopen` went on with only a note if the restore had been given `--not-before`. But the manual tells the operator to give the time of the stop less 10 s, and an archive that went away in those seconds lacks refusals that wallets had seen as final.
-So a correct use of the flag could revive a refusal. `a_restore_from_an_archive_that_missed_a_refusal_reopens_only_with_consent` showed it. The exception is deleted, and every restore after a total loss now needs `--accept-lost-refusals`.
+A missing block shows only through a later one. So `reopen` inferred that the record's end was whole if every rpc node had kept its disk, or the verifiers of a third of the participants, or if the restore had `--not-before`.
+That inference had been mended twice. Four more runs broke it, and in the first three a finally refused withdrawal was paid with no warning:
+
+| Run | The wrong step |
+| --- | --- |
+| One rpc node is cut off with the archive. The other shows the refusal, dies, and is taken out of the topology. | "Every rpc node" came from the present topology. |
+| A participant is cut off with the archive, and the officers remove it so that the chain goes on. | "A third of the participants" came from the restored ledger. |
+| An rpc node's disk is slow, so it shows a refusal that only the archive has. The archive is lost. | A kept disk was taken to have all that its node had shown. |
+| The archive goes away in the last seconds, and every disk is lost. | The manual says to give `--not-before` the time of the stop less 10 s, so a correct use passed. |
+
+| Option | Outcome |
+| --- | --- |
+| Store each history's topology and confirmers with the witnesses | A witness knows them only as of when it was cut off. |
+| A mark in the archive at a clean stop | Disasters have no clean stop. |
+| Always need `--accept-lost-refusals` | Scripts would then pass it blindly, and go on past a gap that starting one node would close. |
+| **Infer nothing. Name the last block that has a record, and need the operator's word that the chain ended there** | Chosen. |
+
+No proof can exist: any set of survivors sees the same whether the chain stopped, or they were cut off and then removed. The operator does know, from its own acts and records. `--confirm-end` gives that word and accepts no known gap.
+An archive that cannot be read, and an rpc node that does not answer, are now always gaps. The witnesses, their times and the rule of a third are deleted.
+
+**The cost.** Every review needs one more flag, even when nothing was lost.
 
 ## A second store that is gone
 

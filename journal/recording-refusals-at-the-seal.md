@@ -73,4 +73,4 @@ Each sealed block costs an rpc node one append with a sync, and one put and one 
 
 [The limit](../docs/limits.md#what-no-system-can-do): blocks of which no record is left. One review still lists at most 262,144 hashes, and refusals are free, so a flood before a disaster forces the operator's consent.
 Whoever can write to the rpc nodes' part of the archive, or runs an rpc node, can have a waiting transaction refused during a review, as before.
-The rules above on epochs, shorter records and `--not-before` each let a refusal go missing, and [were replaced](a-report-could-hide-a-refusal.md).
+The rules above on epochs, shorter records, witnesses and `--not-before` each let a refusal go missing, and [were replaced](a-report-could-hide-a-refusal.md).

@@ -133,4 +133,4 @@ class Deployment(House):
                 self.local("restore", str(self.folder / backup), "--config", str(self.config(node)))
         self.start_all()
         self.insist(*self.use_key)
-        self.insist("operator", "reopen", "--without-archive", "--cluster", ".")
+        self.insist("operator", "reopen", "--confirm-end", "--without-archive", "--cluster", ".")

@@ -129,9 +129,9 @@ impl Searches {
     fn publish(&self, began: Moment, findings: Findings) {
         let before = self.found.send_replace(Some((began, findings.clone())));
         if before.is_none_or(|((review, _), before)| review != began.0 || before != findings) {
-            let Findings { listed, gaps } = findings;
+            let Findings { listed, gaps, .. } = findings;
             match gaps.first() {
-                None => tracing::info!(listed, "every refusal of the undone blocks is listed"),
+                None => tracing::info!(listed, "the record of the undone blocks has no known gap"),
                 Some(gap) => tracing::warn!(listed, %gap, "some undone refusals may be missing"),
             }
         }

@@ -89,6 +89,8 @@ pub struct Findings {
     /// How many hashes the first new block will list.
     pub listed: u64,
     pub gaps: Vec<Gap>,
+    /// The number and the timestamp of the newest block that has a record, or else of the head.
+    pub last: (u64, u64),
 }
 
 /// Why the list may lack a refusal.
@@ -98,12 +100,8 @@ pub enum Gap {
     Blocks(RangeInclusive<u64>),
     #[error("no record shows what the blocks that were in flight after block {after} refused")]
     InFlight { after: u64 },
-    #[error(
-        "no surviving follower saw the lost history end for certain, so it may have had more blocks"
-    )]
-    NoWitness,
-    #[error("{archive}, and {} cannot show how the lost history ended", .nodes.join(", "))]
-    NoSource { archive: String, nodes: Vec<String> },
+    #[error("the archive cannot be read, and may have the only record of some blocks: {0}")]
+    Archive(String),
     #[error(
         "there are more refusals than the {} that one review can list",
         crate::Amendment::MAX_REFUSED

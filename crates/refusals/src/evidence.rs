@@ -28,9 +28,6 @@ use crate::{
     archived::{self, Object},
 };
 
-/// How far a block's timestamp can be ahead of the time at which it opens.
-const MOST_AHEAD_S: u64 = 2;
-
 /// A block's number and hash.
 type Id = (u64, BlockHash);
 
@@ -44,9 +41,6 @@ pub trait Restored {
     /// Whether that history committed these very blocks, up to the head.
     fn descends_from(&self, history: Recovery) -> bool;
 
-    /// Whether it is another history than the present one, and its wallets were this chain's.
-    fn has_lost(&self, history: Recovery) -> bool;
-
     /// Whether a history that ran until this time is none of this review's business.
     fn ignores(&self, history: Recovery, last_ms: u64) -> bool;
 }
@@ -55,6 +49,7 @@ pub trait Restored {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Block {
     pub number: u64,
+    pub timestamp_s: u64,
     pub refused: BTreeSet<TxHash>,
     /// Entries with hashes that are yet to be fetched.
     pub objects: Vec<Object>,
@@ -63,7 +58,6 @@ pub struct Block {
     /// Those of the entries whose hashes are in `refused`.
     digests: BTreeSet<B64>,
     parents: BTreeSet<BlockHash>,
-    timestamp_s: u64,
     end: Position,
 }
 
@@ -84,8 +78,6 @@ struct History {
     archived_head: Option<Id>,
     /// The furthest that a block with an entry reaches.
     sealed_to: Position,
-    /// The latest timestamp of such a block.
-    sealed_s: u64,
     /// Where the last block starts that is known to have opened. Its parent may have committed.
     opened_at: Position,
     last_ms: u64,
@@ -142,7 +134,6 @@ impl Evidence {
         let history = self.history(history, block.timestamp_s.saturating_mul(1000));
         history.sealed.insert((block.number, block.hash));
         history.sealed_to = history.sealed_to.max(block.end);
-        history.sealed_s = history.sealed_s.max(block.timestamp_s);
         self.block(block)
     }
 
@@ -159,26 +150,6 @@ impl Evidence {
         let history = self.histories.entry(history).or_default();
         history.last_ms = history.last_ms.max(time_ms);
         history
-    }
-
-    /// The lost histories whose end no review has judged, the oldest first, each with the last time at
-    /// which it is known to have run. `chain` was cut from the history `own`.
-    pub fn open_ends(&self, chain: &impl Restored, own: Recovery) -> Vec<(Recovery, u64)> {
-        let mut ends = BTreeMap::from([(own, chain.head().timestamp_s * 1000)]);
-        let mut reopened_s = 0;
-        for (id, history) in &self.histories {
-            if chain.has_lost(*id) && !chain.ignores(*id, history.last_ms) {
-                let last_ms = ends.entry(*id).or_default();
-                *last_ms = history.last_ms.max(*last_ms);
-                if history.sealed_s > id.forced_s.saturating_add(MOST_AHEAD_S) {
-                    reopened_s = reopened_s.max(id.forced_s);
-                }
-            }
-        }
-        // A history that made blocks of its own had passed its review of the earlier ones.
-        let mut ends = Vec::from_iter(ends.into_iter().filter(|(id, _)| id.forced_s >= reopened_s));
-        ends.sort_by_key(|(id, _)| id.forced_s);
-        ends
     }
 
     pub fn undone(&self, chain: &impl Restored) -> Undone<'_> {

@@ -14,7 +14,7 @@
 //!
 //! - A node shows a refusal as final only once its entry is on the node's disk or in the archive.
 //! - Each block has an entry, even if it refuses nothing, and the entry names its parent. So a loss
-//!   anywhere but at the very end shows as a gap.
+//!   anywhere but at the very end shows as a gap. Nothing can show that the end is whole.
 //! - An entry may have too many hashes, while it is in doubt whether a record was a later copy of an
 //!   included transaction, but an honest one never has too few. A review takes the union of them all.
 //!

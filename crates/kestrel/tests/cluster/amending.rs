@@ -225,9 +225,9 @@ async fn rotated_keys_need_no_new_files_even_on_empty_disks_or_after_a_restore()
 
     restore(&mut net).await;
     assert_eq!(keys(&net).await, at_backup);
-    net.run(&["operator", "reopen"]).await.failed_naming(&["rotate-key fees"]);
+    net.run(&["operator", "reopen", "--confirm-end"]).await.failed_naming(&["rotate-key fees"]);
     operator(&net, "rotate-key fees").await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--confirm-end"]).await.succeeded();
     pay(&net.client, DEV_KEYS[0], SHOP).await;
     assert!(keys(&net).await.iter().all(|key| !at_backup.contains(key)));
     rotate_all(&net).await;

@@ -154,7 +154,7 @@ async fn history_outlasts_the_window_and_a_bad_archive_costs_only_disk() {
     // A backup has the window, and the hashes of what is before it. The others copy that window.
     net.run(&["backup", "monday"]).await.succeeded();
     crate::restoring::restore(&mut net).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--confirm-end"]).await.succeeded();
     pay(&net.client, DEV_KEYS[9], Address::repeat_byte(9)).await;
     assert!(["log-1", "log-2", "log-3"].iter().all(|name| segments(&net, name)[0].0 > start));
     net.run(&["audit", "--from-genesis"]).await.succeeded();

@@ -130,7 +130,7 @@ async fn commands_that_were_forbidden_count_for_nothing() {
         None
     };
     review(lose, async |hosts| {
-        run(hosts, "operator reopen").await.succeeded();
+        run(hosts, "operator reopen --confirm-end").await.succeeded();
         let listed = run(hosts, "operator blocked-wallets").await.succeeded();
         assert!(listed.contains(&wallet(1)) && !listed.contains(&wallet(2)), "{listed}");
     })
@@ -145,8 +145,8 @@ async fn reopen_refuses_while_a_piece_is_lost_and_the_others_are_carried_over() 
         Some(count - 1)
     };
     review(lose, async |hosts| {
-        run(hosts, "operator reopen").await.failed_naming(&["--without-archive"]);
-        run(hosts, "operator reopen --without-archive").await.succeeded();
+        run(hosts, "operator reopen --confirm-end").await.failed_naming(&["--without-archive"]);
+        run(hosts, "operator reopen --confirm-end --without-archive").await.succeeded();
         assert_eq!(run(hosts, "operator acts").await.succeeded().matches("carryOver").count(), 1);
         assert!(run(hosts, "operator blocked-wallets").await.succeeded().contains(&wallet(1)));
     })
@@ -165,13 +165,14 @@ async fn with_the_second_store_gone_what_the_first_shows_is_carried_over_and_reo
     Hosts::kill(&mut nodes).await;
     second.close().unwrap();
     let _nodes = restore_backup(&hosts, &cluster, 1).await;
+    run(&hosts, "replica confirm-epoch --gone-store second").await.succeeded();
     let is_searched = async || {
-        let ran = run(&hosts, "operator reopen").await;
+        let ran = run(&hosts, "operator reopen --confirm-end").await;
         assert_ne!(ran.code, Some(0), "{ran:?}");
         ran.stderr.contains("only the first store was searched").then_some(())
     };
     eventually("a search of the first store", is_searched).await;
-    run(&hosts, "operator reopen --without-archive").await.succeeded();
+    run(&hosts, "operator reopen --confirm-end --without-archive").await.succeeded();
     assert!(run(&hosts, "operator blocked-wallets").await.succeeded().contains(&wallet(1)));
 }
 
@@ -194,7 +195,7 @@ async fn commands_that_were_refused_or_cancelled_count_for_nothing() {
         let listed = run(hosts, "operator blocked-wallets").await.succeeded();
         assert!(listed.contains(&wallet(1)) && !listed.contains(&wallet(2)), "{listed}");
         assert_eq!(run(hosts, "operator acts").await.succeeded().matches("carryOver").count(), 1);
-        run(hosts, "operator reopen").await.succeeded();
+        run(hosts, "operator reopen --confirm-end").await.succeeded();
     })
     .await;
 }
@@ -208,7 +209,7 @@ async fn a_second_restore_takes_what_the_first_carried_over() {
         None
     })
     .await;
-    run(&hosts, "operator reopen").await.succeeded();
+    run(&hosts, "operator reopen --confirm-end").await.succeeded();
     until_archived(&hosts).await;
     Hosts::kill(&mut nodes).await;
     fs::remove_dir_all(piece.ancestors().nth(2).unwrap()).unwrap();
@@ -235,7 +236,7 @@ async fn a_freeze_is_not_carried_over_to_a_bank_that_was_admitted_again() {
     until_archived(&hosts).await;
     Hosts::kill(&mut nodes).await;
     let _nodes = restore(&hosts, &cluster, 2).await;
-    run(&hosts, "operator reopen").await.succeeded();
+    run(&hosts, "operator reopen --confirm-end").await.succeeded();
     let acts = run(&hosts, "operator acts").await.succeeded();
     assert_eq!(acts.matches("carryOver").count(), acts.matches(&wallet(1)).count(), "{acts}");
 }
@@ -251,7 +252,7 @@ async fn a_token_that_the_officers_replaced_for_a_bank_of_the_lost_history_stays
         None
     };
     review(lose, async |hosts| {
-        run(hosts, "operator reopen").await.succeeded();
+        run(hosts, "operator reopen --confirm-end").await.succeeded();
         let reuse = ["operator", "rotate-token", "bank-01", "--token-hash", &leaked];
         hosts.run(&reuse).await.failed_naming(&["token_in_use"]);
     })
@@ -273,7 +274,7 @@ async fn a_refused_blocking_of_a_new_account_for_fees_counts_for_nothing() {
     };
     review(lose, async |hosts| {
         run_as_both(hosts, &format!("operator rotate-key fees --address {}", wallet(3))).await;
-        run(hosts, "operator reopen").await.succeeded();
+        run(hosts, "operator reopen --confirm-end").await.succeeded();
         let listed = run(hosts, "operator blocked-wallets").await.succeeded();
         assert!(!listed.contains(&wallet(2)), "a refused blocking took effect");
     })
@@ -293,7 +294,7 @@ async fn a_bank_that_was_admitted_and_frozen_after_the_backup_is_frozen_when_it_
     };
     review(lose, async |hosts| {
         hosts.run_as_both(&admit).await.succeeded();
-        run(hosts, "operator reopen").await.succeeded();
+        run(hosts, "operator reopen --confirm-end").await.succeeded();
         let acts = run(hosts, "operator acts").await.succeeded();
         assert_eq!(acts.matches("carryOver").count(), 2, "the lost freeze is not carried over");
     })
@@ -339,7 +340,7 @@ async fn redoing_a_lost_act_installs_no_token_that_was_later_replaced_or_removed
     assert_none_is_installed_again(&hosts).await;
     run_as_both(&hosts, &with_hash("rotate-token bank-01", 4)).await;
     run_as_both(&hosts, &with_hash("add-bank oak", 5)).await;
-    run(&hosts, "operator reopen").await.succeeded();
+    run(&hosts, "operator reopen --confirm-end").await.succeeded();
     let has_copy =
         || cluster.of_role(Role::Ledger).any(|it| it.data_dir.join("lost-history").exists());
     eventually("the copy is deleted", async || (!has_copy()).then_some(())).await;
@@ -358,8 +359,8 @@ async fn past_a_lost_piece_no_token_is_installed_again_and_no_restriction_is_lif
         assert_none_is_installed_again(hosts).await;
         run_as_both(hosts, &with_hash("rotate-token bank-01", 6)).await;
         // The leader searches again while this waits, and must leave that new token alone.
-        run(hosts, "operator reopen").await.failed_naming(&["--without-archive"]);
-        run(hosts, "operator reopen --without-archive").await.succeeded();
+        run(hosts, "operator reopen --confirm-end").await.failed_naming(&["--without-archive"]);
+        run(hosts, "operator reopen --confirm-end --without-archive").await.succeeded();
         run_as_both(hosts, &with_hash("add-bank oak", 7)).await;
         assert!(run(hosts, "operator blocked-wallets").await.succeeded().contains(&wallet(1)));
         // They are the first token of bank-01, the blocking and the freeze.
@@ -380,7 +381,7 @@ async fn what_the_backup_has_is_not_carried_over() {
         None
     };
     review(lose, async |hosts| {
-        run(hosts, "operator reopen").await.succeeded();
+        run(hosts, "operator reopen --confirm-end").await.succeeded();
         let acts = run(hosts, "operator acts").await.succeeded();
         assert_eq!(acts.matches("carryOver").count(), 1, "{acts}");
     })
@@ -420,7 +421,7 @@ async fn a_restore_revives_no_token_that_was_replaced_while_the_archive_was_away
     let _nodes = restore_backup(&hosts, &cluster, 1).await;
     let acts = async || run(&hosts, "operator acts").await.stdout.contains("restore").then_some(());
     eventually("the review", acts).await;
-    run(&hosts, "operator reopen").await.succeeded();
+    run(&hosts, "operator reopen --confirm-end").await.succeeded();
     run(&hosts, "bank --token-file new balance").await.failed_naming(&["unauthenticated"]);
     let allocate =
         |token| format!("bank --token-file {token} allocate 1 --to bank-02 --drawer any");
@@ -491,7 +492,7 @@ async fn what_banks_took_back_stays_so_and_what_wallets_drew_can_be_drawn_again(
     until_archived(&hosts).await;
     Hosts::kill(&mut nodes).await;
     let _nodes = restore(&hosts, &cluster, 2).await;
-    run(&hosts, "operator reopen").await.succeeded();
+    run(&hosts, "operator reopen --confirm-end").await.succeeded();
     for bank in ["bank-01", "bank-02"] {
         run_as_both(&hosts, &format!("bank --as {bank} rejoin")).await;
     }
@@ -525,7 +526,7 @@ async fn a_confirmer_stays_removed_if_both_officers_had_removed_it() {
         None
     })
     .await;
-    run(&hosts, "operator reopen").await.succeeded();
+    run(&hosts, "operator reopen --confirm-end").await.succeeded();
     let listed = run(&hosts, "operator confirmers").await.succeeded();
     assert!(!listed.contains("birch") && listed.contains("cedar"), "{listed}");
 }
@@ -543,7 +544,9 @@ async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_
     let has_searched = async || fs::read_to_string(&log).unwrap().find("only protocol version 6");
     eventually("the search end", has_searched).await;
 
-    run(&hosts, "operator reopen").await.failed_naming(&["no new one: 42", "operator activate"]);
+    run(&hosts, "operator reopen --confirm-end")
+        .await
+        .failed_naming(&["no new one: 42", "operator activate"]);
     // As the command of the earlier release would.
     let (ledger, limit) =
         (cluster.operator_net().unwrap().group(Role::Ledger), Duration::from_secs(3));
@@ -568,7 +571,9 @@ async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_
     let activate =
         async || Some(run(&hosts, "operator activate").await).filter(|it| it.code == Some(0));
     assert!(eventually("an activation", activate).await.stdout.contains("version 6 is active"));
-    assert!(run(&hosts, "operator reopen").await.succeeded().contains("yet to rejoin"));
+    assert!(
+        run(&hosts, "operator reopen --confirm-end").await.succeeded().contains("yet to rejoin")
+    );
     let acts = run(&hosts, "operator acts").await.succeeded();
     assert!(acts.lines().any(|it| it.contains("carryOver") && it.contains(&id)), "{acts}");
 }
@@ -617,7 +622,9 @@ async fn draw(hosts: &Hosts, id: &str, amount: u128) {
 
 /// Ends the review, and gives what is then left in each allocation.
 async fn amounts_after_review(hosts: &Hosts, ids: &[String]) -> Vec<String> {
-    let reopen = async || Some(run(hosts, "operator reopen").await).filter(|it| it.code == Some(0));
+    let reopen = async || {
+        Some(run(hosts, "operator reopen --confirm-end").await).filter(|it| it.code == Some(0))
+    };
     eventually("the end of the review", reopen).await;
     run_as_both(hosts, "bank --as bank-01 rejoin").await;
     let mut amounts = Vec::new();

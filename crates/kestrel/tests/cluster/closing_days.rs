@@ -48,7 +48,7 @@ async fn a_restore_keeps_the_days_in_its_backup_and_a_day_that_it_undid_is_close
     run(&net, "operator statement --day 2020-01-02").await.failed_naming(&["day_not_closed"]);
     let anew = close(&net, "2020-01-02").await;
     assert!(anew.contains(&before_backup) && !anew.contains(&after_backup), "{anew}");
-    run(&net, "operator reopen").await.succeeded();
+    run(&net, "operator reopen --confirm-end").await.succeeded();
     let days = json(&net, "bank --as bank-02 days").await;
     assert_eq!((&days[0], &days[1]["opening"]), (&seen[0], &seen[1]["opening"]));
     assert_ne!(days[1]["seq"], seen[1]["seq"]);

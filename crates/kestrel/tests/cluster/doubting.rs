@@ -51,8 +51,11 @@ async fn reopen_refuses_while_nothing_shows_which_tokens_were_replaced() {
             };
             eventually(read[0], passes).await;
         }
-        hosts.run(&["operator", "reopen"]).await.failed_naming(&["tokens", "--without-archive"]);
-        hosts.run(&["operator", "reopen", "--without-archive"]).await.succeeded();
+        hosts
+            .run(&["operator", "reopen", "--confirm-end"])
+            .await
+            .failed_naming(&["tokens", "--without-archive"]);
+        hosts.run(&["operator", "reopen", "--confirm-end", "--without-archive"]).await.succeeded();
     }
 }
 

@@ -238,7 +238,9 @@ async fn a_verifier_goes_back_to_its_key_when_a_forced_ledger_undoes_a_change() 
     force(&mut net, Role::Ledger, "ledger-3").await;
     set_fault(&net, "verifier-1", None).await;
     crate::restoring::until_review_has_begun(&net.client.cluster).await;
-    net.run(&["operator", "reopen"]).await.failed_naming(&[participant, "set-confirmer"]);
+    net.run(&["operator", "reopen", "--confirm-end"])
+        .await
+        .failed_naming(&[participant, "set-confirmer"]);
     // The key that it has already raises no epoch, so only the recovery tells the verifier.
     let old = confirmers["confirmers"][participant].as_str().unwrap();
     net.run(&["operator", "set-confirmer", participant, old]).await.succeeded();
@@ -257,17 +259,18 @@ async fn a_reopen_that_was_waiting_does_not_open_the_recovery_that_ends_its_wait
         net.signal(name, Signal::SIGSTOP);
     }
     let home = net.home().to_owned();
-    let (waited, ()) = tokio::join!(kestrel(&home, &["operator", "reopen"]), async {
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        force(&mut net, Role::Ledger, "ledger-3").await;
-    });
+    let (waited, ()) =
+        tokio::join!(kestrel(&home, &["operator", "reopen", "--confirm-end"]), async {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            force(&mut net, Role::Ledger, "ledger-3").await;
+        });
     assert_ne!(waited.code, Some(0), "{waited:?}");
     let balance = async || {
         ask(&net.client, &net.client.cluster.banks[0].token, "harrowgate_getBalance", json!({}))
             .await
     };
     assert_eq!(balance().await.unwrap_err()["reason"], "closed_for_review");
-    kestrel(&home, &["operator", "reopen"]).await.succeeded();
+    kestrel(&home, &["operator", "reopen", "--confirm-end"]).await.succeeded();
     balance().await.unwrap();
 }
 

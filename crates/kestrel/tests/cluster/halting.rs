@@ -119,7 +119,7 @@ async fn recover_refuses_to_pass_over_a_newcomers_log_and_the_way_that_it_names_
     let client = Client::new(cluster.clone()).unwrap();
     until_all_are_ready(&cluster).await;
     crate::restoring::until_review_has_begun(&cluster).await;
-    run(&hosts, &["operator", "reopen", "--without-archive"]).await.succeeded();
+    run(&hosts, &["operator", "reopen", "--confirm-end", "--without-archive"]).await.succeeded();
     pay(&client, DEV_KEYS[1], PAYEE).await;
     assert_eq!(paid(&client).await, coins(2));
 }

@@ -164,6 +164,6 @@ async fn the_past_is_the_reference_executors_after_a_restart_a_wipe_and_a_restor
     }
     // The blocks since the backup are undone, and others take their numbers.
     restore(&mut net).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--confirm-end"]).await.succeeded();
     check(&net, play(&net.client, rng).await).await;
 }

@@ -165,7 +165,7 @@ async fn the_archive_alone_brings_back_all_but_the_last_seconds_and_clients_can_
     restore(&net, "ledger-2").await.failed_naming(&["move it aside"]);
     fs::rename(net.home().join("manifest"), &manifest).unwrap();
     net.resume(&[]).await;
-    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
+    net.run(&["operator", "reopen", "--confirm-end"]).await.succeeded();
     let client = net.client.clone();
     let head = ask(&client, operator, "harrowgate_getHead", json!({})).await.unwrap();
     assert_eq!(head["generation"], "0x1");
@@ -190,7 +190,7 @@ async fn the_archive_alone_brings_back_all_but_the_last_seconds_and_clients_can_
     assert!(restored.code == Some(0) && restored.stderr.contains("is damaged"), "{restored:?}");
     restore(&net, "log-1").await.succeeded();
     net.resume(&[]).await;
-    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
+    net.run(&["operator", "reopen", "--confirm-end"]).await.succeeded();
     assert_eq!(outcome(&net.client, paid).await.status, "finalized");
     assert_eq!(net.status().await["generation"], 2);
     net.run(&["audit"]).await.succeeded();

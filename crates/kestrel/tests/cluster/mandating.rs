@@ -184,7 +184,7 @@ async fn a_restore_ends_every_mandate_and_a_participant_can_sign_again() {
     let mut net = start(&["--deputies", "2"]).await;
     run(&net, "backup monday").await.succeeded();
     restore(&mut net).await;
-    run(&net, "operator reopen").await.succeeded();
+    run(&net, "operator reopen --confirm-end").await.succeeded();
     assert!(participant(&net, 4, "deputies").await.succeeded().contains("has no mandate"));
 
     net.kill("verifier-4").await;

@@ -149,9 +149,9 @@ async fn undo_a_refusal(reopens_before_emptying: bool) {
     net.force(&["replica", "recover", "--config", &config, "--force"]).await.succeeded();
     LEDGERS.into_iter().for_each(|name| net.restart(name));
 
-    until_logged(&net, &LEDGERS, "every refusal of the undone blocks is listed").await;
+    until_logged(&net, &LEDGERS, "the record of the undone blocks has no known gap").await;
     if reopens_before_emptying {
-        let ran = net.run(&["operator", "reopen"]).await;
+        let ran = net.run(&["operator", "reopen", "--confirm-end"]).await;
         assert!(ran.code == Some(0) && ran.stderr.is_empty(), "{ran:?}");
     }
     let followers = client.cluster.nodes.iter().filter(|it| Role::FOLLOWERS.contains(&it.role));
@@ -161,7 +161,7 @@ async fn undo_a_refusal(reopens_before_emptying: bool) {
     }
     followers.for_each(|node| net.restart(&node.name));
     if !reopens_before_emptying {
-        net.run(&["operator", "reopen"]).await.succeeded();
+        net.run(&["operator", "reopen", "--confirm-end"]).await.succeeded();
     }
     assert_eq!(outcome(&client, refused).await.reason.as_deref(), Some("refused_before"));
     assert_eq!(outcome(&client, instead).await.status, "finalized");
@@ -243,7 +243,7 @@ async fn banks_can_tell_what_was_lost(force: impl AsyncFnOnce(&mut Devnet)) {
     let says_so = async || net.run(&["status"]).await.stdout.contains("reopen").then_some(());
     eventually("the status to ask for a review", says_so).await;
     eventually("wallets to be told", async || recovery(&client).await.filter(|it| *it > 0)).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--confirm-end"]).await.succeeded();
 
     assert_ne!(client.live_allocation(2, 1, coins(1)).await.unwrap(), lost);
     let undone = updates(&client, &payee, &seen.last().unwrap()["seq"]).await.unwrap_err();

@@ -69,7 +69,7 @@ pub async fn until_review_has_begun(cluster: &Cluster) {
 /// Reopens a ledger that may still be starting, and whose followers have kept their disks.
 pub async fn reopen_without_consent(net: &Devnet) {
     until_review_has_begun(&net.client.cluster).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--confirm-end"]).await.succeeded();
 }
 
 /// Reopens a ledger that may still be starting, and whose followers may all have been emptied.
@@ -156,7 +156,7 @@ async fn a_restore_shows_to_every_client_and_stays_shut_until_the_operator_reope
     net.run(&ROTATE).await.succeeded();
     net.run(&["audit"]).await.succeeded();
     net.run(&["operator", "freeze", "bank-01"]).await.succeeded();
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--confirm-end"]).await.succeeded();
     assert_eq!(outcome(&client, waiting).await.reason.as_deref(), Some("bank_frozen"));
     assert_generation(&net, 1).await;
     assert_eq!(balance(&client).await.unwrap_err()["reason"], "unauthenticated");
@@ -179,7 +179,7 @@ async fn a_restore_shows_to_every_client_and_stays_shut_until_the_operator_reope
 
     // The same backup again, which knows nothing of the first restore.
     restore(&mut net).await;
-    net.run(&["operator", "reopen"]).await.succeeded();
+    net.run(&["operator", "reopen", "--confirm-end"]).await.succeeded();
     pay(&net.client, DEV_KEYS[1], Address::repeat_byte(1)).await;
     assert_generation(&net, 2).await;
     let undone = updates(&net.client, &payee, &since[0]["seq"]).await.unwrap_err();

@@ -14,7 +14,7 @@ pub(super) struct Chain {
     review: Recovery,
     head: BlockLink,
     /// The history in which the head was built.
-    pub head_history: Recovery,
+    head_history: Recovery,
     /// The end of the last review.
     reopened_ms: u64,
 }
@@ -43,6 +43,12 @@ impl Chain {
         })
         .await
     }
+
+    /// Whether it is another history than the present one, and its wallets were this chain's.
+    pub fn has_lost(&self, history: Recovery) -> bool {
+        let is_drill = |it: Recovery| it.generation == Node::DRILL_GENERATION;
+        history != self.review && (is_drill(self.review) || !is_drill(history))
+    }
 }
 
 impl Restored for Chain {
@@ -59,11 +65,6 @@ impl Restored for Chain {
 
     fn descends_from(&self, history: Recovery) -> bool {
         history == self.head_history || history == self.review
-    }
-
-    fn has_lost(&self, history: Recovery) -> bool {
-        let is_drill = |it: Recovery| it.generation == Node::DRILL_GENERATION;
-        history != self.review && (is_drill(self.review) || !is_drill(history))
     }
 
     /// A review that still stands has dealt with a history that had ended before it did.

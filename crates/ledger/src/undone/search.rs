@@ -101,18 +101,18 @@ impl<'a> Search<'a> {
             self.survivors.read(net, &self.evidence),
             read_archive(archive.as_ref(), &chain, &self.evidence)
         );
-        let end = self.doubt_about_the_end(&chain, archived.err());
-        let (mut news, mut gaps) = self.collect(&chain).await;
+        let unread = self.unread_sources(archived.err());
+        let (mut news, mut gaps, mut last) = self.collect(&chain).await;
         // Blocks of release 0.5.0 have no entries, and nor have those that every rpc node missed.
-        if let Some(last_block) = gaps.iter().chain(&end).map(last_block_of).max() {
+        if let Some(last_block) = gaps.iter().chain(&unread).map(last_block_of).max() {
             let (review, first_block) = (self.review, chain.head().number + 1);
             let call = ReadStoredRefusals { review, first_block, last_block };
             let reported = self.survivors.read_stored(net, &call, &self.evidence).await;
-            (news, gaps) = self.collect(&chain).await;
+            (news, gaps, last) = self.collect(&chain).await;
             news.extend(reported);
         }
         gaps.drain(..gaps.len().saturating_sub(MOST_GAPS));
-        gaps.extend(end.into_iter().chain(news.has_overflowed.then_some(Gap::Overflow)));
+        gaps.extend(unread.into_iter().chain(news.has_overflowed.then_some(Gap::Overflow)));
 
         let report = KeepRefused { after: self.review, hashes: news.hashes };
         let (hashes, count) = (report.hashes.clone(), report.hashes.len());
@@ -123,43 +123,16 @@ impl<'a> Search<'a> {
             anyhow::ensure!(hashes.iter().all(|it| known.contains(it)), "the list has changed");
         }
         let listed = replica.read(|ledger, _| ledger.lost_refusal_count()) as u64;
-        Ok(Findings { listed, gaps })
+        Ok(Findings { listed, gaps, last })
     }
 
-    /// A missing block shows only through a later one, so somebody has to know which was the last.
-    fn doubt_about_the_end(&self, chain: &Chain, unread: Option<anyhow::Error>) -> Option<Gap> {
-        let ends = self.evidence.lock().open_ends(chain, chain.head_history);
-        let witnesses = Vec::from_iter(ends.into_iter().map(|end| self.survivors.witnesses(end)));
-        // An rpc node that has kept its disk since the first of them has all that it has shown.
-        let (topology, oldest) = (self.sources.net.topology(), witnesses.first()?);
-        let mut nodes = Vec::from_iter(topology.of_role(Role::Rpc).map(|it| it.name.clone()));
-        nodes.retain(|name| !oldest.contains(&&**name));
-        if nodes.is_empty() {
-            return None;
-        } else if let Some(problem) = unread {
-            return Some(Gap::NoSource { archive: format!("{problem:#}"), nodes });
-        }
-        nodes.retain(|name| !self.survivors.has_answered(name));
-        if !nodes.is_empty() {
-            return Some(Gap::Silent { nodes });
-        }
-        witnesses.iter().any(|it| !self.no_block_commits_without(it)).then_some(Gap::NoWitness)
-    }
-
-    /// Any one follower may have been cut off together with the archive. But over two thirds of the
-    /// participants confirm each block for themselves, so the verifiers of a third miss none.
-    fn no_block_commits_without(&self, nodes: &[&str]) -> bool {
+    /// An entry may be only in the archive, or only in one journal.
+    fn unread_sources(&self, archive: Option<anyhow::Error>) -> Vec<Gap> {
         let topology = self.sources.net.topology();
-        let is_covered = |participant: &&String| {
-            let verifiers = topology.of_role(Role::Verifier);
-            let mut own =
-                verifiers.filter(|it| it.participant.as_ref() == Some(participant)).peekable();
-            own.peek().is_some() && own.all(|it| nodes.contains(&&*it.name))
-        };
-        self.sources.replica.read(|ledger, _| {
-            let covered = ledger.confirmers().keys().filter(is_covered).count();
-            covered > 0 && 3 * covered >= ledger.confirmers().len()
-        })
+        let mut nodes = Vec::from_iter(topology.of_role(Role::Rpc).map(|it| it.name.clone()));
+        nodes.retain(|name| !self.survivors.has_answered(name));
+        let archive = archive.map(|problem| Gap::Archive(format!("{problem:#}")));
+        archive.into_iter().chain((!nodes.is_empty()).then_some(Gap::Silent { nodes })).collect()
     }
 
     async fn news(&self) -> News {
@@ -169,15 +142,21 @@ impl<'a> Search<'a> {
         News { known, room, hashes: BTreeSet::new(), has_overflowed: false }
     }
 
-    /// The newest blocks' refusals get the room first.
-    async fn collect(&self, chain: &Chain) -> (News, Vec<Gap>) {
+    /// The newest blocks' refusals get the room first. It also gives [`Findings::last`].
+    async fn collect(&self, chain: &Chain) -> (News, Vec<Gap>, (u64, u64)) {
         let (evidence, chain) = (self.evidence.clone(), chain.clone());
-        let (blocks, mut gaps) = blocking(move || {
+        let (blocks, mut gaps, last) = blocking(move || {
             let evidence = evidence.lock();
             let undone = evidence.undone(&chain);
+            let (newest, head) = (undone.blocks.first(), chain.head());
+            let last = newest.map(|(_, it)| (it.number, it.timestamp_s));
             let blocks = undone.blocks.into_iter().map(|(_, block)| block);
             let refusing = blocks.filter(|it| !it.refused.is_empty() || !it.objects.is_empty());
-            (Vec::from_iter(refusing.cloned()), undone.gaps)
+            (
+                Vec::from_iter(refusing.cloned()),
+                undone.gaps,
+                last.unwrap_or((head.number, head.timestamp_s)),
+            )
         })
         .await;
         let archive = Mutex::new(self.sources.archive.as_ref().map(|(entries, _)| entries));
@@ -190,7 +169,7 @@ impl<'a> Search<'a> {
             news.extend(hashes);
             gaps.extend(gap);
         }
-        (news, gaps)
+        (news, gaps, last)
     }
 }
 
@@ -225,9 +204,9 @@ async fn read_archive(
     chain: &Chain,
     evidence: &Mutex<Evidence>,
 ) -> anyhow::Result<()> {
-    let (entries, ends) = archive.context("the chain has no archive")?;
+    let Some((entries, ends)) = archive else { return Ok(()) };
     let histories = timeout(FIRST_CALL_LIMIT, archived::histories(entries)).await;
-    for history in histories.context("the archive does not answer")?? {
+    for history in histories.context("it does not answer")?? {
         let mut last_ms = 0;
         let are_needless = |objects: &[Object]| {
             let mut blocks = objects.iter().map(|it| it.sealed.block);

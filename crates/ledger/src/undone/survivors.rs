@@ -6,11 +6,9 @@ use futures::future::join_all;
 use kestrel_net::{CallError, Net, blocking};
 use kestrel_protocol::{
     Role, TxHash,
-    ledger::Recovery,
-    undone::{GetLastHeads, JournalFile, LastHead, ReadJournal, ReadStoredRefusals},
+    undone::{GetLastHeads, LastHead, ReadJournal, ReadStoredRefusals},
 };
 use kestrel_refusals::{Evidence, journal};
-use kestrel_retention::RESTORE_LOSS;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -25,10 +23,8 @@ const MOST_HEADS: usize = 32;
 #[derive(Default)]
 pub(super) struct Survivors(BTreeMap<String, Survivor>);
 
-#[derive(Clone, Default)]
+#[derive(Clone, Copy, Default)]
 struct Survivor {
-    /// The last time at which it is known to have followed each history.
-    followed_ms: BTreeMap<Recovery, u64>,
     /// The file of its journal that was read last, and may have grown since.
     file: u64,
     has_answered: bool,
@@ -39,21 +35,12 @@ impl Survivors {
         let topology = net.topology();
         let followers = topology.nodes.iter().filter(|it| Role::FOLLOWERS.contains(&it.role));
         let reads = followers.map(async |node| {
-            let known = self.0.get(&node.name).cloned().unwrap_or_default();
-            // A node is a witness only once all that it has was read.
-            let read = known.clone().read(net, &node.name, node.role, evidence).await;
+            let known = self.0.get(&node.name).copied().unwrap_or_default();
+            let read = known.read(net, &node.name, node.role, evidence).await;
             (node.name.clone(), read.unwrap_or(Survivor { has_answered: false, ..known }))
         });
         let read = join_all(Vec::from_iter(reads)).await;
         self.0.extend(read);
-    }
-
-    /// The names of those that followed a history to about the last time at which it is known to have run.
-    pub fn witnesses(&self, (history, last_ms): (Recovery, u64)) -> Vec<&str> {
-        let since_ms = last_ms.saturating_sub(RESTORE_LOSS.as_millis() as u64);
-        let witnesses =
-            self.0.iter().filter(|(_, it)| it.followed_ms.get(&history) >= Some(&since_ms));
-        witnesses.map(|(name, _)| &**name).collect()
     }
 
     /// Whether it was read to its end at the last try.
@@ -103,7 +90,6 @@ impl Survivor {
         let heads = node.call(&GetLastHeads, FIRST_CALL_LIMIT).await?;
         for LastHead { history, number, hash, time_ms } in heads.into_iter().take(MOST_HEADS) {
             evidence.lock().add_head(history, number, hash, time_ms);
-            self.note(history, time_ms);
         }
         let (mut next, mut room) =
             ((role == Role::Rpc).then_some(self.file), 2 * journal::MOST_BYTES);
@@ -115,22 +101,9 @@ impl Survivor {
             room = room.checked_sub(bytes).ok_or_else(endless)?;
             (self.file, next) = (file.id, file.id.checked_add(1));
             let evidence = evidence.clone();
-            self = blocking(move || self.add(&file, &evidence)).await;
+            let add = move |entry| evidence.lock().add_entry(entry);
+            blocking(move || journal::entries(&file).for_each(add)).await;
         }
         Ok(Self { has_answered: true, ..self })
-    }
-
-    fn add(mut self, file: &JournalFile, evidence: &Mutex<Evidence>) -> Self {
-        for entry in journal::entries(file) {
-            // A power cut takes the newest head, which is never synced, but not the journal.
-            self.note(entry.sealed.history, entry.sealed.block.timestamp_s.saturating_mul(1000));
-            evidence.lock().add_entry(entry);
-        }
-        self
-    }
-
-    fn note(&mut self, history: Recovery, time_ms: u64) {
-        let known_ms = self.followed_ms.entry(history).or_default();
-        *known_ms = time_ms.max(*known_ms);
     }
 }

@@ -19,10 +19,6 @@ impl Restored for RestoredTo {
         of == history(0) || of == history(8)
     }
 
-    fn has_lost(&self, of: Recovery) -> bool {
-        of != history(8)
-    }
-
     fn ignores(&self, of: Recovery, _: u64) -> bool {
         of == history(9)
     }
@@ -123,18 +119,6 @@ fn every_lost_history_counts_even_below_the_head_unless_a_standing_review_has_de
         [fork(0, 1, 3, 1, 0), fork(1, 1, 4, 1, 0), fork(0, 2, 7, 2, 0), fork(8, 9, 7, 9, 0)];
     let found = evidence(first_branch(1..=7).chain(others));
     assert_eq!(undone(&found, 5), (vec![(0, 6), (0, 7), (1, 3), (1, 4), (2, 7)], vec![]));
-}
-
-#[test]
-fn a_historys_end_stays_open_until_a_later_one_has_made_blocks_of_its_own() {
-    let ends = |found: &Evidence| found.open_ends(&RestoredTo(3), history(0));
-    assert_eq!(ends(&Evidence::default()), [(history(0), 3_000)]);
-    // In its review, the second history's nodes only seal old blocks again.
-    let mut found = evidence(first_branch(1..=5).chain([1, 8].map(|it| fork(0, 0, 2, it, 0))));
-    found.add_head(history(1), 3, hash(0, 3), 1_005_000);
-    assert_eq!(ends(&found), [(history(0), 5_000), (history(1), 1_005_000)]);
-    found.add_entry(fork(1, 1, 1_010, 1, 0));
-    assert_eq!(ends(&found), [(history(1), 1_010_000)]);
 }
 
 #[test]

@@ -180,9 +180,8 @@ enum Command {
         /// Go on although no archive has shown which tokens, banks and wallets the lost history had shut out
         #[arg(long)]
         without_archive: bool,
-        /// Go on although a transaction that an undone block had refused for good may then run
-        #[arg(long)]
-        accept_lost_refusals: bool,
+        #[command(flatten)]
+        consent: super::refusals::Consent,
     },
     /// Start the newest protocol version that every node supports. No node can then go back to a release without it
     Activate {
@@ -207,9 +206,9 @@ struct Payment {
 }
 
 pub async fn run(Args { options, command }: Args) -> anyhow::Result<()> {
-    if let Command::Reopen { without_archive, accept_lost_refusals } = command {
+    if let Command::Reopen { without_archive, consent } = command {
         let cluster = Cluster::read(&options.cluster)?;
-        return review::reopen(&cluster, without_archive, accept_lost_refusals).await;
+        return review::reopen(&cluster, without_archive, consent).await;
     }
     if let Command::ReclaimToken(token) = command {
         return review::reclaim_token(&Cluster::read(&options.cluster)?, token.hash()?).await;

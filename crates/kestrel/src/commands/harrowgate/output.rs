@@ -81,7 +81,7 @@ pub fn number(value: &Value) -> Option<u64> {
     U64::deserialize(value).ok().map(|number| number.to())
 }
 
-fn time(unix_ms: u64) -> String {
+pub(super) fn time(unix_ms: u64) -> String {
     if unix_ms > END_OF_YEAR_9999_MS {
         return "after 9999".to_owned();
     }

@@ -21,14 +21,26 @@ const REPORT_AFTER: Duration = Duration::from_secs(10);
 const DANGER: &str = "A transaction that was finally refused could run, although its wallet may \
     have paid by another";
 
-/// Has Harrowgate list what the undone blocks refused. It fails if that list may be incomplete,
-/// unless the operator `accepts_loss`.
-pub async fn check(net: &Net, review: Recovery, accepts_loss: bool) -> anyhow::Result<()> {
+/// What the operator accepts about the refusals of the undone blocks.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Consent {
+    /// Say that the lost history had no final block after the last one that has a record. Run the
+    /// command without this to see which block that is
+    #[arg(long)]
+    confirm_end: bool,
+    /// Go on although a transaction that an undone block had refused for good may then run
+    #[arg(long)]
+    accept_lost_refusals: bool,
+}
+
+/// Has Harrowgate list what the undone blocks refused. It fails if that list may be incomplete in a way
+/// that the operator has not accepted.
+pub async fn check(net: &Net, review: Recovery, consent: Consent) -> anyhow::Result<()> {
     // No wallet relies on a drill.
-    let may_go_on = accepts_loss || review.generation == Node::DRILL_GENERATION;
+    let may_go_on = consent.accept_lost_refusals || review.generation == Node::DRILL_GENERATION;
     let started = Instant::now();
     let problems = loop {
-        let Findings { listed, gaps } = match search(net, review, started).await {
+        let Findings { listed, gaps, last } = match search(net, review, started).await {
             Ok(Some(findings)) => findings,
             Ok(None) => return Ok(()),
             Err(error) => {
@@ -38,6 +50,9 @@ pub async fn check(net: &Net, review: Recovery, accepts_loss: bool) -> anyhow::R
         if gaps.is_empty() || may_go_on || started.elapsed() >= STARTING_WAIT {
             if listed > 0 {
                 println!("Refused transactions of undone blocks that stay refused: {listed}.");
+            }
+            if gaps.is_empty() && !may_go_on && !consent.confirm_end {
+                anyhow::bail!(unproven_end(last));
             }
             break gaps.iter().map(Gap::to_string).collect();
         }
@@ -55,6 +70,19 @@ pub async fn check(net: &Net, review: Recovery, accepts_loss: bool) -> anyhow::R
     );
     eprintln!("warning: {problems}.");
     Ok(())
+}
+
+/// Any nodes that survive may have been cut off, and left out, while the others went on. So no node can
+/// know where the lost history ended.
+fn unproven_end((number, timestamp_s): (u64, u64)) -> String {
+    let time = super::output::time(timestamp_s.saturating_mul(1000));
+    format!(
+        "the record of what blocks refused has no gap up to block {number}, of {time}, but no node can \
+         prove that the lost history ended there, so Harrowgate stays closed. If your own records and \
+         the banks' show no later final block, give --confirm-end. Otherwise start any rpc node that has \
+         one. {DANGER}. If no node has them, have the banks revoke and reduce again, and give \
+         --accept-lost-refusals"
+    )
 }
 
 /// The findings of a search that begins now. `None` means that this review is over.

@@ -23,7 +23,7 @@ const CALL_LIMIT: Duration = Duration::from_secs(30);
 pub async fn reopen(
     cluster: &Cluster,
     without_archive: bool,
-    accept_lost_refusals: bool,
+    consent: refusals::Consent,
 ) -> anyhow::Result<()> {
     let net = cluster.operator_net()?;
     let ledger = net.group(Role::Ledger);
@@ -41,7 +41,7 @@ pub async fn reopen(
         "Harrowgate is at protocol version {version}, since the recovery may have undone an \
          activation; run `kestrel operator activate` first"
     );
-    refusals::check(&net, recovery, accept_lost_refusals).await?;
+    refusals::check(&net, recovery, consent).await?;
     if without_archive {
         ledger.call(&SkipLostHistory(recovery), CALL_LIMIT).await?;
     }

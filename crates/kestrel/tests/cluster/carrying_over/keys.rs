@@ -69,9 +69,9 @@ async fn no_key_works_that_was_replaced_while_the_archive_was_away() {
         answer.unwrap_err()["reason"].take()
     };
     assert_eq!(as_builder().await, "closed_for_review");
-    run(&hosts, "operator reopen").await.failed_naming(&["alder", "use-key", &key]);
+    run(&hosts, "operator reopen --confirm-end").await.failed_naming(&["alder", "use-key", &key]);
     as_participant(&hosts, &config, &["use-key", &key]).await;
-    run(&hosts, "operator reopen").await.succeeded();
+    run(&hosts, "operator reopen --confirm-end").await.succeeded();
     assert_eq!(as_builder().await, "unauthenticated");
     let present = service_keys(&client).await;
     assert!(present[0] != leaked[0] && present[1] != leaked[1], "{present:?}");
@@ -96,8 +96,11 @@ async fn replaced_keys_must_be_set_again(damages_a_piece: bool) {
     fs::remove_file(std::path::Path::new(&config).with_file_name("participant.keys")).unwrap();
 
     let _nodes = restore(&hosts, &cluster, 1).await;
-    let reopen =
-        if damages_a_piece { "operator reopen --without-archive" } else { "operator reopen" };
+    let reopen = if damages_a_piece {
+        "operator reopen --confirm-end --without-archive"
+    } else {
+        "operator reopen"
+    };
     run(&hosts, reopen).await.failed_naming(&["alder", "set-confirmer"]);
     let asked = run(&hosts, &format!("operator set-confirmer alder {key} --unchecked")).await;
     run(&hosts, reopen).await.failed_naming(&["alder", "set-confirmer"]);

@@ -72,7 +72,7 @@ async fn the_first_secrets_and_a_backup_give_no_key_from_after_a_new_authority()
     hosts.run(&["bootstrap"]).await.succeeded();
     let says_so = async || hosts.run(&["status"]).await.stdout.contains("rotate-key").then_some(());
     eventually("status names the remedy", says_so).await;
-    let reopen = ["operator", "reopen", "--without-archive"];
+    let reopen = ["operator", "reopen", "--confirm-end", "--without-archive"];
     hosts.run(&reopen).await.failed_naming(&["rotate-key"]);
     for key in ["ledger", "prover"] {
         let rotate = async || hosts.run(&["operator", "rotate-key", key]).await;

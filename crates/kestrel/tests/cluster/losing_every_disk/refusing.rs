@@ -26,6 +26,7 @@ use crate::{
 const PAYEE: Address = Address::repeat_byte(1);
 const ENTRIES: &str = "/history/refusals/";
 const ACCEPT: &str = "--accept-lost-refusals";
+const CONFIRM: &str = "--confirm-end";
 const REPLICAS: [&str; 2] = ["log-1", "ledger-1"];
 const RPC: &str = "rpc-1";
 
@@ -127,13 +128,19 @@ impl Chain {
     }
 
     async fn reopens_only_with_consent(&self, why: &str) {
-        self.reopen(&[]).await.failed_naming(&[why, "stays closed", ACCEPT]);
+        self.reopen(&[CONFIRM]).await.failed_naming(&[why, "stays closed", ACCEPT]);
         self.net
             .run(&["bank", "--as", "bank-02", "transfer", "1", "--to", "bank-01"])
             .await
             .failed_naming(&["closed_for_review"]);
         let accepted = self.reopen(&[ACCEPT]).await;
         assert!(accepted.code == Some(0) && accepted.stderr.contains(why), "{accepted:?}");
+    }
+
+    async fn reopens_only_on_the_operators_word(&self) {
+        let named = ["no gap up to block", "stays closed", CONFIRM, ACCEPT];
+        self.reopen(&[]).await.failed_naming(&named);
+        self.reopen(&[CONFIRM]).await.succeeded();
     }
 
     async fn assert_stays_refused(&self) {
@@ -164,10 +171,10 @@ async fn the_archive_alone_keeps_a_refusal_through_several_lost_histories() {
     // The second history is lost before its review ends, and the third after its first blocks.
     chain.restore_without(&[RPC]).await;
     chain.restore_without(&[RPC]).await;
-    chain.reopen(&[]).await.succeeded();
+    chain.reopen(&[CONFIRM]).await.succeeded();
     pay_once_ready(&chain.net).await;
     chain.restore_without(&[RPC]).await;
-    chain.reopen(&[]).await.succeeded();
+    chain.reopen(&[CONFIRM]).await.succeeded();
     chain.assert_stays_refused().await;
 }
 
@@ -176,7 +183,7 @@ async fn a_listing_that_is_undone_outlasts_the_record_of_the_first_refusal() {
     let mut chain = Chain::start(&[]).await;
     chain.refuse().await;
     chain.restore_without(&[RPC]).await;
-    chain.reopen(&[]).await.succeeded();
+    chain.reopen(&[CONFIRM]).await.succeeded();
     pay_once_ready(&chain.net).await;
     remove_all(&chain.net, &format!("{ENTRIES}0-"));
     chain.restore_without(&[RPC]).await;
@@ -206,7 +213,7 @@ async fn a_refusal_outlasts_every_disk_although_its_commit_was_not_archived() {
     let since = &of_ledger(&chain.net) - &before_the_commit;
     since.iter().for_each(|object| fs::remove_file(object).unwrap());
     restore_and_start(&mut chain.net, &[]).await;
-    chain.reopens_only_with_consent("no surviving follower saw").await;
+    chain.reopens_only_on_the_operators_word().await;
     let ended = outcome(&chain.net.client, hash).await;
     assert_eq!(ended.reason.as_deref(), Some("refused_before"), "it is {}", ended.status);
 }
@@ -237,7 +244,7 @@ async fn a_refusal_is_final_and_is_kept_while_the_rpc_nodes_disk_is_stuck() {
     chain.refuse().await;
     set_fault(&chain.net, RPC, None).await;
     chain.restore_without(&[RPC]).await;
-    chain.reopen(&[]).await.succeeded();
+    chain.reopen(&[CONFIRM]).await.succeeded();
     chain.assert_stays_refused().await;
 }
 
@@ -251,7 +258,7 @@ async fn an_rpc_node_that_was_down_records_the_blocks_that_it_missed() {
     chain.net.restart(RPC);
     pay_once_ready(&chain.net).await;
     chain.restore_without(&[RPC]).await;
-    chain.reopen(&[]).await.succeeded();
+    chain.reopen(&[CONFIRM]).await.succeeded();
     chain.assert_stays_refused().await;
 }
 
@@ -330,9 +337,9 @@ async fn an_rpc_node_that_stopped_with_the_archive_does_not_vouch_for_the_end() 
     }
     restore_backup(&chain.net).await;
     chain.net.resume(&[]).await;
-    chain.reopen(&[]).await.failed_naming(&["no surviving follower saw"]);
+    chain.reopen(&[]).await.failed_naming(&["no node can prove", CONFIRM]);
     chain.net.kill(RPC).await;
-    chain.reopen(&[]).await.failed_naming(&["no answer from rpc-1"]);
+    chain.reopen(&[CONFIRM]).await.failed_naming(&["no answer from rpc-1"]);
 
     fs::remove_dir_all(&disk).and_then(|()| fs::rename(disk.with_extension("kept"), disk)).unwrap();
     chain.net.restart(RPC);
@@ -351,10 +358,9 @@ async fn with_no_record_and_no_witness_of_the_last_blocks_reopening_needs_consen
     chain.move_archive("away", "archive");
     restore_backup(&chain.net).await;
     chain.net.resume(&[]).await;
-    chain.reopen(&[]).await.failed_naming(&["no surviving follower saw"]);
-    // Followers that have seen only that review are no witnesses of what came before it.
+    chain.reopen(&[]).await.failed_naming(&["no node can prove", CONFIRM]);
     chain.restore_without(&[]).await;
-    chain.reopens_only_with_consent("no surviving follower saw").await;
+    chain.reopens_only_on_the_operators_word().await;
 }
 
 /// The archive reaches `--not-before`, as it does if it missed only the last seconds.
@@ -367,7 +373,7 @@ async fn a_restore_from_an_archive_that_missed_a_refusal_reopens_only_with_conse
     destroy(&mut chain.net).await;
     chain.move_archive("away", "archive");
     restore_and_start(&mut chain.net, &[]).await;
-    chain.reopens_only_with_consent("no surviving follower saw").await;
+    chain.reopens_only_on_the_operators_word().await;
 }
 
 #[tokio::test]
@@ -380,7 +386,7 @@ async fn an_rpc_node_that_denies_a_refusal_and_invents_a_rival_hides_nothing() {
     chain.net.stop().await;
     let folder = chain.net.node(RPC).data_dir.join(journal::FOLDER);
     let file = journal::read(&folder, 0).unwrap().unwrap();
-    let entry = journal::entries(&file).into_iter().find(|it| !it.refused.is_empty());
+    let entry = journal::entries(&file).find(|it| !it.refused.is_empty());
     let mut sealed = entry.unwrap().sealed;
     fs::remove_dir_all(&folder).unwrap();
     let (recorder, work) = Recorder::open(folder, None).unwrap();
@@ -396,6 +402,28 @@ async fn an_rpc_node_that_denies_a_refusal_and_invents_a_rival_hides_nothing() {
     chain.assert_stays_refused().await;
 }
 
+/// They look the same if they were all cut off, and left out, while other nodes went on.
+#[tokio::test]
+async fn followers_that_all_survive_do_not_prove_the_end() {
+    let mut chain = Chain::start(&[]).await;
+    chain.refuse().await;
+    chain.restore_without(&[]).await;
+    chain.reopens_only_on_the_operators_word().await;
+    chain.assert_stays_refused().await;
+}
+
+/// A node shows a refusal once the archive has it, so its own disk may lack that.
+#[tokio::test]
+async fn an_archive_that_cannot_be_read_is_a_gap_although_every_disk_survives() {
+    let mut chain = Chain::start(&[]).await;
+    chain.refuse().await;
+    chain.restore_without(&[]).await;
+    chain.net.until_ready(RPC).await;
+    until_review_has_begun(&chain.net.client.cluster).await;
+    chain.move_archive("archive", "away");
+    chain.reopen(&[CONFIRM]).await.failed_naming(&["the archive cannot be read", ACCEPT]);
+}
+
 #[tokio::test]
 async fn a_damaged_entry_is_a_gap_until_a_disk_that_has_it_comes_back() {
     let mut chain = Chain::start(&[]).await;
@@ -409,13 +437,13 @@ async fn a_damaged_entry_is_a_gap_until_a_disk_that_has_it_comes_back() {
     REPLICAS.iter().for_each(|it| fs::remove_dir_all(&chain.net.node(it).data_dir).unwrap());
     restore_backup(&chain.net).await;
     chain.net.resume(&[]).await;
-    chain.reopen(&[]).await.failed_naming(&["no record shows what blocks"]);
+    chain.reopen(&[CONFIRM]).await.failed_naming(&["no record shows what blocks"]);
 
     chain.net.kill(RPC).await;
     fs::remove_dir_all(&disk).and_then(|()| fs::rename(disk.with_extension("kept"), disk)).unwrap();
     chain.net.restart(RPC);
     chain.net.until_ready(RPC).await;
-    chain.reopen(&[]).await.succeeded();
+    chain.reopen(&[CONFIRM]).await.succeeded();
     chain.assert_stays_refused().await;
 }
 
@@ -433,7 +461,7 @@ async fn a_lost_payment_can_be_made_again_although_a_copy_of_it_was_refused() {
     let mut chain = Chain::start(&[]).await;
     let payment = pay_and_copy(&chain).await;
     chain.restore_without(&[RPC]).await;
-    chain.reopen(&[]).await.succeeded();
+    chain.reopen(&[CONFIRM]).await.succeeded();
     assert_eq!(outcome(&chain.net.client, chain.send(&payment).await).await.status, "finalized");
 }
 

@@ -45,13 +45,13 @@ async fn tokens_banks_and_wallets_that_the_archive_shows_shut_out_stay_so() {
     until_archived(&net).await;
     restore(&mut net).await;
 
-    run(&net, "operator reopen").await.failed_naming(&["reclaim-token"]);
+    run(&net, "operator reopen --confirm-end").await.failed_naming(&["reclaim-token"]);
     run(&net, "operator banks").await.failed_naming(&["unauthenticated"]);
     run(&net, "operator reclaim-token --new-token-file own").await.succeeded();
     run(&net, "operator rotate-token bank-02 --new-token-file two --token-file own")
         .await
         .succeeded();
-    run(&net, "operator reopen").await.succeeded();
+    run(&net, "operator reopen --confirm-end").await.succeeded();
     for old in ["--as bank-01", "--as bank-02", "--token-file auditor"] {
         run(&net, &format!("bank {old} balance")).await.failed_naming(&["unauthenticated"]);
     }
@@ -79,10 +79,10 @@ async fn the_blocking_of_a_former_account_for_fees_is_not_dropped() {
     until_archived(&net).await;
     restore(&mut net).await;
     for line in &acts {
-        run(&net, "operator reopen").await.failed_naming(&[old, "block-wallet"]);
+        run(&net, "operator reopen --confirm-end").await.failed_naming(&[old, "block-wallet"]);
         run(&net, line).await.succeeded();
     }
-    run(&net, "operator reopen").await.succeeded();
+    run(&net, "operator reopen --confirm-end").await.succeeded();
 }
 
 #[tokio::test]
@@ -99,7 +99,7 @@ async fn what_a_review_decides_holds_from_the_first_new_block() {
     let wallet = wallet::address_of(DEV_KEYS[0]).unwrap();
     run(&net, &format!("operator block-wallet {wallet}")).await.succeeded();
     run(&net, &format!("bank --as bank-01 revoke {allocation}")).await.succeeded();
-    run(&net, "operator reopen").await.succeeded();
+    run(&net, "operator reopen --confirm-end").await.succeeded();
     for (hash, reason) in [(payment, "wallet_blocked"), (leg, "allocation_revoked")] {
         assert_eq!(outcome(&net.client, hash).await.reason.as_deref(), Some(reason));
     }
