@@ -96,13 +96,18 @@ async fn first_review(
 }
 
 async fn restore_backup(hosts: &Hosts, cluster: &Cluster, epoch: u64) -> Vec<Child> {
+    restore_with(hosts, cluster, &format!("--replace {epoch}")).await
+}
+
+/// `flags` are for `bootstrap`.
+async fn restore_with(hosts: &Hosts, cluster: &Cluster, flags: &str) -> Vec<Child> {
     for node in cluster.of_role(Role::Log).chain(cluster.of_role(Role::Ledger)) {
         fs::remove_dir_all(&node.data_dir).unwrap();
         let restore = ["restore", "monday", "--config", node.config.to_str().unwrap()];
         kestrel(hosts.home(), &restore).await.succeeded();
     }
     let nodes = hosts.spawn(cluster, "all");
-    run(hosts, &format!("bootstrap --replace {epoch} --old-hosts-off")).await.succeeded();
+    run(hosts, &format!("bootstrap {flags} --old-hosts-off")).await.succeeded();
     nodes
 }
 
@@ -164,8 +169,7 @@ async fn with_the_second_store_gone_what_the_first_shows_is_carried_over_and_reo
     until_archived(&hosts).await;
     Hosts::kill(&mut nodes).await;
     second.close().unwrap();
-    let _nodes = restore_backup(&hosts, &cluster, 1).await;
-    run(&hosts, "replica confirm-epoch --gone-store second").await.succeeded();
+    let _nodes = restore_with(&hosts, &cluster, "--replace 1 --gone-store second").await;
     let is_searched = async || {
         let ran = run(&hosts, "operator reopen --confirm-end").await;
         assert_ne!(ran.code, Some(0), "{ran:?}");
