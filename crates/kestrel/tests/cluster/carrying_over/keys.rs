@@ -99,7 +99,7 @@ async fn replaced_keys_must_be_set_again(damages_a_piece: bool) {
     let reopen = if damages_a_piece {
         "operator reopen --confirm-end --without-archive"
     } else {
-        "operator reopen"
+        "operator reopen --confirm-end"
     };
     run(&hosts, reopen).await.failed_naming(&["alder", "set-confirmer"]);
     let asked = run(&hosts, &format!("operator set-confirmer alder {key} --unchecked")).await;
