@@ -29,5 +29,12 @@ export function kestrelTransport(
   const names = { key: "kestrel", name: "Kestrel JSON-RPC", type: "kestrel" } as const;
   // A retry by viem would look like a second payment, or like the next poll.
   const config = { ...names, request: request as EIP1193RequestFn, retryCount: 0 };
-  return () => createTransport(config, { connection });
+  return () => {
+    const transport = createTransport(config, { connection });
+    // A read that joined an earlier one could be older than a head that viem has seen since. After such
+    // a `null` receipt, viem would return that of another transaction with the same nonce.
+    const unshared: EIP1193RequestFn = (body, options) =>
+      transport.request(body, { ...options, dedupe: false });
+    return { ...transport, request: unshared };
+  };
 }

@@ -1,5 +1,5 @@
 //! Calls that wait until a transaction is final: `eth_sendRawTransactionSync`, and a receipt that is
-//! asked for at [the URL for wallets](wallet_url), or whose transaction has lost its nonce to another.
+//! asked for at [the URL for wallets](wallet_url), or whose transaction is losing its nonce to another.
 //! At the plain URL, a call for the transaction itself waits [beside large blocks](large_blocks).
 //!
 //! A stock wallet that hears `null` for its receipt downloads every block whole, to look for a
@@ -19,17 +19,18 @@ use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 use futures::FutureExt;
 use kestrel_admission::{
     Budget, Request,
-    jsonrpc::{Answer, Encoded, Params},
+    jsonrpc::{Answer, Encoded, Library, Params},
 };
 use kestrel_node::drain::Drain;
 use kestrel_protocol::{Position, TxHash};
 use kestrel_rpc_types::{
     backend::{Backend, Unfinished},
-    error::is_nonce_lost,
+    error::{has_rival, is_nonce_lost},
     limits::{HELD_CALLS, LONGEST_HOLD, SHORTEST_HOLD},
     params::Args,
 };
 use parking_lot::Mutex;
+use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -103,11 +104,11 @@ impl Holds {
                 .receipt_once_final(request, call, hash, |age| arrived + hold_time(age))
                 .await;
         }
-        let read =
-            || self.backend.read(request, RECEIPT, vec![call.clone()]).map(|mut it| it.remove(0));
-        match beside_send(request, read).await {
+        match beside_send(request, || self.read_receipt(request, &call)).await {
             // Its refusal is near, and an error would end a stock client's wait.
-            Err(error) if is_nonce_lost(&error) && request.has_room_to_wait() => {
+            Err(error)
+                if (is_nonce_lost(&error) || has_rival(&error)) && request.has_room_to_wait() =>
+            {
                 Box::pin(self.receipt_once_final(request, call, hash, |_| arrived + SHORTEST_HOLD))
                     .await
             }
@@ -124,11 +125,7 @@ impl Holds {
         hash: Option<TxHash>,
         deadline: impl FnOnce(Duration) -> Instant,
     ) -> Answer<Encoded> {
-        let read = |point| {
-            self.backend
-                .read(&request.reading_from(point), RECEIPT, vec![call.clone()])
-                .map(|mut it| it.remove(0))
-        };
+        let read = |point| self.read_receipt(&request.reading_from(point), &call);
         if let Some(hash) = hash
             && let Some(mut unfinished) = self.backend.find_unfinished(request, hash).await
             && let Ok(_room) = self.room.try_take(request, 1)
@@ -147,6 +144,25 @@ impl Holds {
             }
         }
         read(request.point).await
+    }
+
+    /// viem lets the handler of a new head share a call for a receipt that is already under way. If that
+    /// gives a `null` from before the head, viem searches the head, and returns a rival's receipt as its own.
+    fn read_receipt(
+        &self,
+        request: &Request,
+        call: &Params,
+    ) -> impl Future<Output = Answer<Encoded>> + use<'_> {
+        let searches_blocks = request.patient_path.is_none()
+            && matches!(request.library(), Library::Viem | Library::BatchingViem);
+        self.backend.read(request, RECEIPT, vec![call.clone()]).map(move |mut it| {
+            match it.remove(0) {
+                Err(error) if !searches_blocks && has_rival(&error) => {
+                    Ok(RawValue::NULL.to_owned().into())
+                }
+                answer => answer,
+            }
+        })
     }
 
     /// Whether a block that may have ended the transaction is committed in time.

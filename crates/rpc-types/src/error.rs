@@ -22,6 +22,7 @@ pub const UNAVAILABLE: i32 = -32002;
 pub const LOCAL_FAULT: i32 = -32603;
 /// The `data.reason` of [`Error::Behind`].
 const BEHIND: &str = "behind";
+const HAS_RIVAL: &str = "has_rival";
 const STILL_OPEN: &str = "still_open";
 const OVERLOADED: &str = "in doubt: overloaded; send the same bytes again later: ";
 
@@ -115,6 +116,12 @@ pub enum Error {
          run and is about to be refused; ask again shortly"
     )]
     NonceLost(TxHash),
+    /// viem can take a `null` for newer than it is, so it must get none while the other may yet commit.
+    #[error(
+        "no receipt yet: {0} is being refused, and another transaction may be about to spend its \
+         nonce; ask again shortly"
+    )]
+    HasRival(TxHash),
     /// A wallet that saw the transaction would go on to read those blocks, and fail.
     #[error(
         "still open: {0} is accepted, but is not shown until it is final, since the blocks are too \
@@ -198,7 +205,7 @@ impl Error {
             Self::StillOpen(_, AskAgain::Request) => UNAVAILABLE,
             Self::StillOpen(_, AskAgain::Call) => -32005,
             Self::Rejected(_) | Self::AlreadyRefused(_) => -32003,
-            Self::Busy(_) | Self::Limit(_) | Self::NonceLost(_) => -32005,
+            Self::Busy(_) | Self::Limit(_) | Self::NonceLost(_) | Self::HasRival(_) => -32005,
             Self::InDoubt(_)
             | Self::Overloaded(..)
             | Self::Repeat(_)
@@ -224,6 +231,7 @@ impl Error {
             Self::NotFinal(hash) => json!(hash),
             Self::Busy(_) => json!({ "reason": "busy" }),
             Self::Behind(_) => json!({ "reason": BEHIND }),
+            Self::HasRival(_) => json!({ "reason": HAS_RIVAL }),
             Self::StillOpen(..) => json!({ "reason": STILL_OPEN }),
             Self::NonceLost(_) => json!({ "reason": Reason::NonceUsed }),
             Self::History(error) if error.is_damage() => json!({ "reason": "damaged" }),
@@ -241,6 +249,11 @@ impl Error {
 /// Whether an answer, which may be another node's, is [`Error::NonceLost`].
 pub fn is_nonce_lost(error: &ErrorObject) -> bool {
     reason_of(error) == Some(Reason::NonceUsed)
+}
+
+/// The same for [`Error::HasRival`].
+pub fn has_rival(error: &ErrorObject) -> bool {
+    reason_of(error) == Some(HAS_RIVAL)
 }
 
 /// The same for [`Error::Behind`].

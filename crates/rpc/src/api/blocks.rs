@@ -15,6 +15,7 @@ use kestrel_rpc_types::{
     limits::{
         BRIEF_RECEIPT_BYTES, QUOTA_UNIT_BYTES, RECENT_BLOCKS_MIN, SHARED_BLOCK_BYTES, SHARED_BLOCKS,
     },
+    status::Status,
 };
 use kestrel_view::read::{
     block_reader::BlockReader,
@@ -250,7 +251,7 @@ async fn transaction(api: Arc<Api>, params: Params) -> Result<Option<Transaction
 }
 
 /// `null` also says that no other transaction has finally spent its nonce, since viem would return
-/// that one's receipt as this one's.
+/// that one's receipt as this one's. A front gives `null` for [`Error::HasRival`] to those who can take it.
 async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<Json>> {
     let is_current = api.head_check.before_read(&api.request).await?;
     let hash: TxHash = Args::new(&params).required("transactionHash")?;
@@ -265,10 +266,25 @@ async fn receipt(api: Arc<Api>, params: Params) -> Result<Option<Json>> {
         Box::pin(api.head_check.reach_shown(has_no_rival)).await?;
         found = Box::pin(find_receipt(api, hash)).await?;
     }
-    Ok(match found {
-        Some(Receipt::Final(receipt)) => Some(receipt),
-        Some(Receipt::Open { .. }) | None => None,
-    })
+    match found {
+        Some(Receipt::Final(receipt)) => Ok(Some(receipt)),
+        Some(Receipt::Open { sender, nonce }) if is_losing_nonce(&api, hash, sender, nonce) => {
+            Err(Error::HasRival(hash))
+        }
+        Some(Receipt::Open { .. }) | None => Ok(None),
+    }
+}
+
+/// Whether another transaction may commit with this one's nonce in less than a proof's time. The one that
+/// has run is never held back, since only a new block, with a new proof, could make it lose.
+fn is_losing_nonce(api: &Api, hash: TxHash, sender: Address, nonce: u64) -> bool {
+    let (open, view) = (&api.txs.open, api.blocks.view());
+    open.sender(sender).is_some_and(|it| it.may_have_rivals)
+        && match open.read(hash, |it| it.status(view.head_number())) {
+            Some(Status::Ran(_) | Status::Proposed(_) | Status::Finalized(_)) => false,
+            Some(Status::Accepted) => nonce < view.tip().block.account(sender).nonce,
+            _ => true,
+        }
 }
 
 enum Receipt {

@@ -287,6 +287,37 @@ async fn a_receipt_is_never_null_once_another_transaction_has_finally_spent_its_
     }
 }
 
+/// viem may use a `null` after it has seen a later head, so one that was true is not enough.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn viem_gets_no_null_receipt_while_a_rival_for_the_nonce_may_commit() {
+    let (world, rpc) = World::start().await;
+    let front = world.front("front-1", 1).await;
+    let (winner, loser) = (alice().pay(0, PAYEE, 1), alice().pay(0, PAYEE, 2));
+    [&winner, &loser].into_iter().for_each(|tx| _ = world.stores().append(tx.clone()));
+    let block = world.stores().propose();
+    rpc.wait_for_status(&winner, "proposed").await;
+    rpc.wait_for_status(&loser, "refusing").await;
+
+    let ask = async |start: &str, tx: &kestrel_protocol::log::SignedTx| {
+        let body = format!(r#"{start},"method":"{RECEIPT}","params":["{}"]}}"#, tx.hash);
+        join_all([&rpc, &front].map(|node| node.post(body.clone()))).await
+    };
+    let (viem, other) = (r#"{"jsonrpc":"2.0","id":0"#, r#"{"id":0,"jsonrpc":"2.0""#);
+    for reply in [ask(viem, &winner).await, ask(other, &loser).await].concat() {
+        assert_eq!(reply.get("result"), Some(&Value::Null), "{reply}");
+    }
+    for reply in ask(viem, &loser).await {
+        assert_eq!(reply["error"]["code"], -32005, "{reply}");
+        assert_eq!(reply["error"]["data"]["reason"], "has_rival");
+    }
+    let mut replies = pin!(ask(viem, &loser));
+    assert_waits(&mut replies).await;
+    world.stores().commit(&block);
+    for reply in replies.await {
+        assert_eq!(reply["result"]["refusalReason"], "nonce_used", "{reply}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_draining_node_serves_a_socket_for_as_long_as_it_holds_one_of_its_calls() {
     let (_world, rpc) = World::start().await;
