@@ -36,7 +36,7 @@ This replaces the rule that the archive clears an officer's token, and the wait 
 **Edits are carried over too,** so that a bank that rejoins carelessly loses less. Tables alone cannot tell a reduction from a draw. Capping each allocation at what the lost history had left would have refused every lost withdrawal that a wallet sends again.
 Commands alone would count refused and repeated ones. So the commands say what was asked, and the replayed tables bound it. That bound alone was wrong in two ways, since it cannot tell why an allocation shrank. With 10 in the backup, a top-up of 5, a reduction of 5 and a draw of 4, it reduced by 4. And a refused reduction whose result had left the disks counted as far as legs had drawn.
 A model that tested restores found three more: reductions in two successive histories were not added up, a backup from during a review dropped all later ones, and an edit that only a snapshot showed was missed. All came from reading commands in entries.
-So the search now adds up the edits that applied from each lost history's own rows of results, in the archive if need be, and carries over the net. Those rows include what a history inherited. Replaying from the backup would give the same, but takes hours for each day of a busy ledger. Redoing the gross reductions would spend an allocation that its bank had kept alive by top-ups.
+So the search now adds up the edits that applied from each lost history's own rows of results, in the archive if need be, and carries over the net. Those rows include what a history inherited. It subtracts the same sum the other way round, since a bank may have redone a reduction under a new ID, and a newer backup may have one that a lost history had carried over. Replaying from the backup would give the same, but takes hours for each day of a busy ledger. Redoing the gross reductions would spend an allocation that its bank had kept alive by top-ups.
 A removal of a confirmer counts only if the replay shows its approval, since one officer can ask for it, and it takes a check away.
 
 **An answer no longer hides a late upload.** After 3 s it is `not_archived`. It has the code of `unavailable`, because a program that took it for a refusal would throw its new token away.

@@ -620,8 +620,9 @@ async fn as_owner(hosts: &Hosts, line: String) -> Ran {
 
 async fn draw(hosts: &Hosts, id: &str, amount: u128) {
     let client = Client::new(Cluster::read(&hosts.home().join("deployment")).unwrap()).unwrap();
-    let sent = client.withdraw(DEV_KEYS[0], id.parse().unwrap(), "bank-02", coins(amount)).await;
-    assert_eq!(outcome(&client, sent.unwrap().0).await.status, "finalized");
+    let id = id.parse().unwrap();
+    let send = async || client.withdraw(DEV_KEYS[0], id, "bank-02", coins(amount)).await.ok();
+    assert_eq!(outcome(&client, eventually("a send", send).await.0).await.status, "finalized");
 }
 
 /// Ends the review, and gives what is then left in each allocation.
@@ -729,4 +730,26 @@ async fn edits_that_a_lost_history_inherited_or_made_after_its_review_all_count(
     assert_eq!(amounts_after_review(&hosts, &ids).await, ["4", "10"]);
     let shown = as_owner(&hosts, format!("allocation {}", ids[1])).await.succeeded();
     assert_eq!(field(&shown, "state"), "offered");
+}
+
+#[tokio::test]
+async fn a_reduction_that_this_history_has_under_another_name_is_not_made_again() {
+    let (hosts, cluster, mut nodes) = start().await;
+    let ids = [allocate(&hosts).await];
+    run(&hosts, "backup monday").await.succeeded();
+    as_owner(&hosts, format!("reduce {} 3", ids[0])).await.succeeded();
+    run(&hosts, "backup tuesday").await.succeeded();
+    until_archived(&hosts).await;
+    Hosts::kill(&mut nodes).await;
+    let mut nodes = restore_backup(&hosts, &cluster, 1).await;
+    assert_eq!(amounts_after_review(&hosts, &ids).await, ["7"]);
+    run_as_both(&hosts, "bank --as bank-02 rejoin").await;
+    draw(&hosts, &ids[0], 2).await;
+    until_archived(&hosts).await;
+    Hosts::kill(&mut nodes).await;
+
+    fs::remove_dir_all(hosts.home().join("monday")).unwrap();
+    fs::rename(hosts.home().join("tuesday"), hosts.home().join("monday")).unwrap();
+    let _nodes = restore_backup(&hosts, &cluster, 2).await;
+    assert_eq!(amounts_after_review(&hosts, &ids).await, ["7"]);
 }

@@ -9,7 +9,7 @@
 //! | `record` | reads what those tables restrict |
 //! | `unjudged` | assumes the worst of commands that no replay reaches |
 //! | `edits` | finds what banks revoked and reduced |
-//! | `applied` | adds up the edits that a replayed history has results for |
+//! | `applied` | adds up the edits by which a replayed history and this one differ |
 
 mod applied;
 mod edits;
@@ -34,7 +34,7 @@ use kestrel_retention::{RESTORE_LOSS, while_leading};
 use tokio::time::Instant;
 
 use self::{
-    applied::{Applied, Own},
+    applied::Own,
     edits::{Allocations, Asked, TakenBack},
     record::{Decisions, Holder, Record},
     replaying::Replayer,
@@ -294,7 +294,7 @@ impl Search<'_> {
             }
         }
         let found = &mut self.found;
-        if record.edits.as_ref().is_some_and(Applied::has_gap) && !self.own.open.is_empty() {
+        if record.edits.as_ref().is_some_and(|it| it.lost.has_gap()) && !self.own.open.is_empty() {
             found.unread.get_or_insert("the results of some of its commands are gone".into());
         }
         if asked.has_gap {

@@ -1,4 +1,4 @@
-//! Adds up the edits that a lost history applied and this one has not, from that history's own rows.
+//! Adds up the edits that one history applied and another has not, from the first one's own rows.
 //!
 //! Its entries would not do: they have no results, and they lack what it inherited from an earlier
 //! history. Nor would its index, which forgets dated commands.
@@ -29,20 +29,40 @@ pub(super) struct Own {
     pub lost_ms: u64,
 }
 
+/// Says of a command, by its key, whether the other history has it too.
+pub(super) type IsShared = Arc<dyn Fn(&[u8], &Action) -> bool + Send + Sync>;
+
 impl Own {
-    /// Says of a command, by its key, whether it has applied here, before the restore or since.
-    pub fn kept(&self) -> impl Fn(&[u8], &Action) -> bool + use<> {
-        let restored_ms = self.lost_ms + RESTORE_LOSS.as_millis() as u64;
-        let forgotten_ms = self.replica.read(|it, _| it.forgets_before_ms()).min(restored_ms);
-        let tables = self.replica.view();
-        move |key, action| may_have_applied(key, action, forgotten_ms, &tables)
+    /// A command from before the restore that an index has forgotten was in both histories.
+    pub fn forgotten_ms(&self, ledger: &Ledger) -> u64 {
+        ledger.forgets_before_ms().min(self.lost_ms + RESTORE_LOSS.as_millis() as u64)
     }
+
+    /// Whether a command has applied here, before the restore or since.
+    pub fn kept(&self) -> IsShared {
+        let (forgotten_ms, tables) =
+            (self.replica.read(|it, _| self.forgotten_ms(it)), self.replica.view());
+        Arc::new(move |key, action| may_have_applied(key, action, forgotten_ms, &tables))
+    }
+}
+
+/// A history's segments, the newest first. That one is open, and listed as it began, with no times.
+pub(super) fn segments(tables: &dyn ReadTables) -> impl Iterator<Item = Segment> {
+    let before = |it: &Segment| holding(tables, Position(it.first.0.checked_sub(1)?));
+    successors(holding(tables, Position(u64::MAX - 1)), before)
 }
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sums {
     pub reduced: Amount,
     pub topped_up: Amount,
+}
+
+/// What each of two histories applied that the other has not.
+#[derive(Default)]
+pub(super) struct Difference {
+    pub lost: Applied,
+    pub own: Applied,
 }
 
 #[derive(Default)]
@@ -54,31 +74,35 @@ pub(super) struct Applied {
 }
 
 impl Applied {
-    /// Reads the rows that the lost history's `tables` have.
-    pub fn read(own: &Own, tables: &dyn ReadTables) -> Self {
-        let before = |it: &Segment| holding(tables, Position(it.first.0.checked_sub(1)?));
+    /// Reads those of the `segments` that `tables` have.
+    pub fn read(
+        segments: impl Iterator<Item = Segment>,
+        tables: &dyn ReadTables,
+        (open, is_shared): (&Allocations, &IsShared),
+    ) -> Self {
         let mut applied = Self::default();
-        // The open segment is listed as it began, with no times.
-        let Some(open) = holding(tables, Position(u64::MAX - 1)) else { return applied };
-        let sealed = successors(before(&open), before).take_while(|it| it.last_ms >= own.lost_ms);
-        for segment in [open].into_iter().chain(sealed) {
+        for segment in segments {
             let mut rows = segment.rows(tables, segment.first).peekable();
             if rows.peek().is_none() && segment.bytes > 0 {
                 applied.unread.push(segment);
             }
-            applied.add_rows(own, rows);
+            applied.add_rows(rows, open, is_shared);
         }
         applied
     }
 
     /// Reads the rest from the archive.
-    pub async fn fetch(mut self, own: &Own, archive: &Archive) -> anyhow::Result<Self> {
+    pub async fn fetch(
+        mut self,
+        archive: &Archive,
+        (open, is_shared): (&Arc<Allocations>, &IsShared),
+    ) -> anyhow::Result<Self> {
         for segment in std::mem::take(&mut self.unread) {
             match fetch_segment(segment, archive).await {
                 Ok(rows) => {
-                    let own = own.clone();
+                    let (open, is_shared) = (open.clone(), is_shared.clone());
                     let add = move || {
-                        self.add_rows(&own, rows.into_iter());
+                        self.add_rows(rows.into_iter(), &open, &is_shared);
                         self
                     };
                     self = blocking(add).await;
@@ -90,14 +114,18 @@ impl Applied {
         Ok(self)
     }
 
-    fn add_rows(&mut self, own: &Own, rows: impl Iterator<Item = (Position, Bytes)>) {
-        let is_kept = own.kept();
+    fn add_rows(
+        &mut self,
+        rows: impl Iterator<Item = (Position, Bytes)>,
+        open: &Allocations,
+        is_shared: &IsShared,
+    ) {
         for (_, row) in rows {
             for (key, action, outcome) in commands_in_row(&row) {
                 if let Action::Edit(id, edit) = action
                     && outcome.is_ok()
-                    && own.open.contains_key(&id)
-                    && !is_kept(key, &action)
+                    && open.contains_key(&id)
+                    && !is_shared(key, &action)
                 {
                     self.add(id, edit);
                 }

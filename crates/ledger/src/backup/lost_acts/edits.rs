@@ -14,7 +14,7 @@ use kestrel_protocol::Amount;
 
 use super::{
     Lost, acts_in,
-    applied::{Applied, Own, Sums},
+    applied::{Applied, Difference, Own, Sums},
     record::Record,
 };
 use crate::{
@@ -44,6 +44,8 @@ type Reduction = (B256, Amount, u64);
 pub(super) struct Taken {
     ends: BTreeSet<(B256, Edit)>,
     sums: BTreeMap<B256, Sums>,
+    /// The edits of this history that it lacks, such as those that a bank has redone under new IDs.
+    own: BTreeMap<B256, Sums>,
     /// Whether it may have had other edits too.
     has_gap: bool,
 }
@@ -112,8 +114,8 @@ impl Asked {
     /// Takes what a replay found out, if `record` comes from one, for the entries up to `reached`.
     pub fn with_replay(mut self, record: &mut Record, since_ms: u64, reached: u64) -> Taken {
         let judged = if record.edits.is_some() { reached } else { 0 };
-        let has_gap = record.edits.as_ref().map_or(self.has_gap, Applied::has_gap);
-        let mut edits = record.edits.take().unwrap_or_default();
+        let has_gap = record.edits.as_ref().map_or(self.has_gap, |it| it.lost.has_gap());
+        let Difference { lost: mut edits, own } = record.edits.take().unwrap_or_default();
         if judged > 0 {
             record.carried_edits(since_ms).for_each(|(id, edit)| edits.add(id, edit));
         }
@@ -123,7 +125,7 @@ impl Asked {
             }
         }
         self.ends.extend(edits.withdrawn.into_iter().map(|id| (id, Edit::WithdrawAcceptance)));
-        Taken { ends: self.ends, sums: edits.sums, has_gap }
+        Taken { ends: self.ends, sums: edits.sums, own: own.sums, has_gap }
     }
 }
 
@@ -164,12 +166,14 @@ impl TakenBack {
         let left = |it: &Allocation| it.amount - it.reducing;
         for (id, Sums { reduced, topped_up }) in taken.sums {
             let Some(own) = open.get(&id) else { continue };
-            let due = reduced.saturating_sub(self.made.sums.get(&id).map_or(0, |it| it.reduced));
+            let made = self.made.sums.get(&id).map_or(0, |it| it.reduced);
+            let redone = taken.own.get(&id).map_or(0, |it| it.reduced.saturating_sub(it.topped_up));
+            let due = reduced.saturating_sub(made).saturating_sub(redone);
             // It has the older histories' reductions too, and any top-ups that came after those.
             if is_its_end && self.reductions.get(&id).is_some_and(|older| *older <= due) {
                 self.reductions.remove(&id);
             }
-            // The bank may have reduced it again already.
+            // It never ends with less than that history had left.
             let excess = left(own).saturating_sub(last(&id).map_or(0, left));
             self.reduce(id, due.saturating_sub(topped_up).min(excess));
         }

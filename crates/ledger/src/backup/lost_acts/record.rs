@@ -9,7 +9,7 @@ use alloy_primitives::B256;
 use kestrel_protocol::Signature;
 use kestrel_raft::ReadTables;
 
-use super::{applied::Applied, edits::Allocations};
+use super::{applied::Difference, edits::Allocations};
 use crate::rules::{
     Act, Action, Deed, Done, Edit, KeyOf, Ledger, Party, Registry, Restriction, read_acts,
     read_retired_tokens, read_waiting_freezes,
@@ -32,7 +32,7 @@ pub(super) struct Record {
     /// Only a replay gives any.
     pub allocations: Allocations,
     /// The same goes for these.
-    pub edits: Option<Applied>,
+    pub edits: Option<Difference>,
 }
 
 pub(super) type Decisions = BTreeMap<Restriction, Decision>;

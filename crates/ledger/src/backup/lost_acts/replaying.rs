@@ -13,17 +13,22 @@ use kestrel_archive::Archive;
 use kestrel_net::blocking;
 use kestrel_node::Node;
 use kestrel_protocol::Fork;
-use kestrel_raft::admin::{AdminError, Origin, Replay};
+use kestrel_raft::{
+    Tables,
+    admin::{AdminError, Origin, Replay},
+};
+use kestrel_retention::{Segment, holding};
 use nix::sys::statvfs::statvfs;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use super::{
-    applied::{Applied, Own},
+    applied::{Applied, Difference, IsShared, Own, segments},
+    edits::Allocations,
     record::Record,
 };
 use crate::{
     backup::{Snapshot, entries::Piece},
-    rules::{Command, GenesisConfig, LONGEST_EDIT_WAIT_MS, Ledger},
+    rules::{Command, GenesisConfig, LONGEST_EDIT_WAIT_MS, Ledger, may_have_applied},
 };
 
 const FOLDER: &str = "lost-history";
@@ -93,9 +98,12 @@ impl Replayer {
                 Err(problem) => return Ok(Err(problem)),
             };
         }
-        let compared = own.clone();
-        let (reached, mut record, edits) = blocking(move || copy.finish(&compared)).await;
-        record.edits = Some(edits.fetch(own, archive).await?);
+        let (copy, open) = (Arc::new(parking_lot::Mutex::new(copy)), own.open.clone());
+        let finished = copy.clone();
+        let (reached, mut record) = blocking(move || finished.lock().finish(&open)).await;
+        let edits = compare_edits(&copy, own, archive).await;
+        blocking(move || drop(copy)).await;
+        record.edits = Some(edits?);
         early_tokens.retain(|hash, _| !record.tokens.contains_key(hash));
         record.retired.extend(early_tokens);
         Ok(Ok((reached, record)))
@@ -126,17 +134,49 @@ impl Replayer {
 }
 
 impl Replaying {
-    fn finish(mut self, own: &Own) -> (u64, Record, Applied) {
+    fn finish(&mut self, open: &Allocations) -> (u64, Record) {
         let end = self.replay.place();
         self.replay.edit(|ledger, tables| {
             // A bank's last writes may still be queued.
             ledger.execute(end.now_ms + LONGEST_EDIT_WAIT_MS + 1, Command::Tick, tables);
-            let found =
-                own.open.keys().filter_map(|id| Some((*id, ledger.allocation(*id, tables)?)));
+            let found = open.keys().filter_map(|id| Some((*id, ledger.allocation(*id, tables)?)));
             let record = Record { allocations: found.collect(), ..Record::read(ledger, tables) };
-            (end.index(), record, Applied::read(own, tables))
+            (end.index(), record)
         })
     }
+}
+
+async fn compare_edits(
+    copy: &Arc<parking_lot::Mutex<Replaying>>,
+    own: &Own,
+    archive: &Archive,
+) -> anyhow::Result<Difference> {
+    let (replayed, compared) = (copy.clone(), own.clone());
+    let is_in_lost: IsShared = Arc::new(move |key, action| {
+        let has_it = |it: &mut Ledger, tables: &mut dyn Tables| {
+            may_have_applied(key, action, compared.forgotten_ms(it), tables)
+        };
+        replayed.lock().replay.edit(has_it)
+    });
+    let (is_kept, copy, compared) = (own.kept(), copy.clone(), own.clone());
+    let tests = (is_kept.clone(), is_in_lost.clone());
+    let read = move || {
+        let (view, open) = (compared.replica.view(), &*compared.open);
+        let (lost, parted) = copy.lock().replay.edit(|_, tables| {
+            let is_lost = |it: &Segment| it.bytes == 0 || it.last_ms >= compared.lost_ms;
+            let lost =
+                Applied::read(segments(tables).take_while(is_lost), tables, (open, &tests.0));
+            let is_sealed_there = |it: &Segment| {
+                it.bytes > 0
+                    && holding(tables, it.first).is_some_and(|there| there.point() == it.point())
+            };
+            (lost, Vec::from_iter(segments(&view).take_while(|it| !is_sealed_there(it))))
+        });
+        (lost, Applied::read(parted.into_iter(), &view, (open, &tests.1)))
+    };
+    let (lost, kept) = blocking(read).await;
+    let lost = lost.fetch(archive, (&own.open, &is_kept)).await?;
+    Ok(Difference { lost, own: kept.fetch(archive, (&own.open, &is_in_lost)).await? })
 }
 
 fn check_room(folder: &Path, bytes: u64) -> anyhow::Result<()> {
