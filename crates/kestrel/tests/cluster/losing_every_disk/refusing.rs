@@ -380,9 +380,12 @@ async fn a_restore_from_an_archive_that_missed_a_refusal_reopens_only_with_conse
 async fn an_rpc_node_that_denies_a_refusal_and_invents_a_rival_hides_nothing() {
     let mut chain = Chain::start(&[]).await;
     chain.refuse().await;
-    let is_archived =
-        || objects(&chain.net, ENTRIES).iter().any(|it| it.metadata().is_ok_and(|it| it.len() > 0));
-    eventually("the true entry", async || is_archived().then_some(())).await;
+    let has_hashes = |it: &std::path::PathBuf| it.metadata().is_ok_and(|it| it.len() > 0);
+    let archived = async || objects(&chain.net, ENTRIES).into_iter().find(has_hashes);
+    let object = eventually("the true entry", archived).await;
+    // It tells the archive too, which a search may read first. A name ends with a count and a digest.
+    let link = object.to_str().unwrap().rsplitn(3, '-').last().unwrap();
+    fs::write(format!("{link}-0-0000000000000000"), []).unwrap();
     chain.net.stop().await;
     let folder = chain.net.node(RPC).data_dir.join(journal::FOLDER);
     let file = journal::read(&folder, 0).unwrap().unwrap();
