@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, parser::ValueSource};
 
 use crate::commands::{
-    archive, audit, backup, bench, bootstrap, certificates, devnet,
+    archive, audit, backup, bench, bootstrap, certificates, completions, devnet,
     harrowgate::{bank, operator},
     init, make_token, node, ok_to_stop, participant, replica, status,
 };
@@ -46,6 +46,7 @@ enum Command {
     Archive(archive::Args),
     Backup(backup::BackupArgs),
     Restore(backup::RestoreArgs),
+    Completions(completions::Args),
 }
 
 impl Cli {
@@ -85,6 +86,7 @@ impl Cli {
             Command::MakeToken(args) => make_token::run(args).map(succeeded),
             Command::Init(args) => block_on(init::run(args)).map(succeeded),
             Command::Certificates(args) => block_on(certificates::run(args)).map(succeeded),
+            Command::Completions(args) => completions::run(args, Self::command()).map(succeeded),
             Command::Node(args) => node::run(args),
         }
     }

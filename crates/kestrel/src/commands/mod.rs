@@ -7,6 +7,7 @@ pub mod bench;
 pub mod bootstrap;
 pub mod certificates;
 mod cluster_arg;
+pub mod completions;
 pub mod devnet;
 pub mod harrowgate;
 pub mod init;
