@@ -59,10 +59,12 @@ That is a guess, and Go's client writes as viem does. But it only chooses betwee
 
 A mixed batch of viem's is held for 7 s. With no hold, its 28 tries would be used up in 20 s. With 7 s they last 216 s, and the batch's other calls stay within their 10 s.
 
+viem keeps the transaction once it has seen it, so it also threw when a large block came later and passed a queued payment by. We first called that impossible to fix, since the node cannot foresee the block.
+A second reader pointed out that it need not: to hold the call is right whether the block comes or not. So viem is shown a transaction only once that has run, which usually takes milliseconds. The cost is that its `getTransaction` fails for one that stays queued or deferred.
+
 ## What is left at the plain URL
 
 - A program that asks for an open transaction waits too, while blocks are large. With batching, viem does from a few hundred transfers a second, since the node adds up all the blocks that it might read.
-- viem keeps the transaction once it has seen it. So it can still throw if the chain was quiet then, and a large block passes its transaction by, which happens only to one that is queued or deferred. No node can prevent that, short of never showing an open transaction.
 - A stall can outlast a library's retries.
 
 ## Filters at `/wallet`

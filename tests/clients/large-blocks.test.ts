@@ -22,21 +22,20 @@ function hasWaited(calls: Call[]) {
 }
 
 // This comes first, while the chain is quiet.
-test("a queued payment that an unforeseen large block passes by has its receipt", async () => {
+test("viem's wait for a queued payment outlasts an unforeseen large block", async () => {
   const key = devKey(99);
   const { cost, url } = await meter(net.url);
   const payment = { to: PAYEE, value: 1n, gas: 21_000n } as const;
   const hash = await viem(net.url, key).sendTransaction({ ...payment, nonce: 1 });
-  const wait = (url: string) => viem(url, key).waitForTransactionReceipt({ hash });
-  const atWallet = wait(`${net.url}/wallet`);
-  const first = wait(url).catch(() => {});
-  const isShown = (call: Call) => call.method === "eth_getTransactionByHash" && call.isAnswered;
-  await eventually("the open transaction", () => cost.calls.some(isShown));
+  const waiting = viem(url, key).waitForTransactionReceipt({ hash });
+  const outcome = waiting.then((it) => it.transactionHash).catch((error: Error) => error.name);
+  const count = (method: string) => cost.calls.filter((call) => call.method === method).length;
+  await eventually("a call for the transaction", () => count("eth_getTransactionByHash"));
   await fill(net.url, net.cluster.chainId, FILLERS);
+  const polls = count("eth_blockNumber");
+  await Promise.race([outcome, eventually("a poll", () => count("eth_blockNumber") > polls)]);
   await viem(net.url, key).sendTransaction({ ...payment, nonce: 0 });
-  await first;
-  assert.equal((await atWallet).transactionHash, hash);
-  assert.deepEqual(await wait(net.url), await atWallet);
+  assert.equal(await outcome, hash);
 });
 
 test("every client pays at either URL, through a stall with a head of over 10 MiB", async () => {

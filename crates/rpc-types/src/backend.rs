@@ -40,6 +40,9 @@ pub struct Unfinished {
     pub head_number: u64,
     #[serde(default)]
     pub nearby: NearbyBlocks,
+    /// It has not run yet, so it may be queued or deferred, and passed by blocks of any size.
+    #[serde(default)]
+    pub may_be_passed: bool,
 }
 
 /// Upper bounds for the replies with whole blocks that a wallet may ask for, while it waits.

@@ -124,8 +124,8 @@ pub enum Error {
     HasRival(TxHash),
     /// A wallet that saw the transaction would go on to read those blocks, and fail.
     #[error(
-        "still open: {0} is accepted, but is not shown until it is final, since the blocks are too \
-         large for a wallet to search; do not pay again, but ask again shortly"
+        "still open: {0} is accepted, but is not shown yet, since a wallet would then search \
+         blocks that may be too large for it; do not pay again, but ask again shortly"
     )]
     StillOpen(TxHash, AskAgain),
     /// This call added nothing to the log. Nobody has looked for a copy from another call.

@@ -17,6 +17,7 @@ use kestrel_rpc_types::{
     backend::{Answers, Backend, Counted, Unfinished},
     case::{Case, Step},
     limits::{CATCH_UP_TIME, FIND_TIME},
+    status::Status,
 };
 use kestrel_view::{
     backoff::LetIn,
@@ -102,12 +103,16 @@ impl Backend for Local {
             }
             txs.vet_hashes(&[hash]);
             let (head_number, now_ms) = (blocks.head_number(), sync.progress.unix_ms());
-            let open = |it: &OpenTx| it.may_be_unfinished(head_number).then(|| it.tx.clone());
-            let tx = txs.open.read(hash, open)??;
+            let open = |it: &OpenTx| {
+                let may_be_passed = matches!(it.status(head_number), Status::Accepted);
+                it.may_be_unfinished(head_number).then(|| (it.tx.clone(), may_be_passed))
+            };
+            let (tx, may_be_passed) = txs.open.read(hash, open)??;
             Some(Unfinished {
                 position: tx.position,
                 age: Duration::from_millis(now_ms.saturating_sub(tx.timestamp_ms)),
                 head_number,
+                may_be_passed,
                 nearby: nearby_blocks(&blocks.view(), &txs.open, tx.position),
             })
         })

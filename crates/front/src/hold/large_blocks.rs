@@ -38,6 +38,8 @@ const ETHERS_REPLY_BYTES: usize = 100 << 20;
 const ETHERS_REPEAT_TIME: Duration = Duration::from_secs(240);
 /// On a WebSocket ethers repeats nothing, but neither it nor a proxy times a call.
 const ETHERS_SOCKET_HOLD: Duration = Duration::from_secs(24 * 3_600);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -54,8 +56,17 @@ struct Delay {
 }
 
 impl Delay {
-    fn of(request: &Request, Unfinished { nearby, age, .. }: Unfinished) -> Option<Self> {
+    fn of(
+        request: &Request,
+        Unfinished { nearby, age, may_be_passed, .. }: Unfinished,
+    ) -> Option<Self> {
         let is_unreadable = match request.library() {
+            // It keeps the transaction once it has seen it, whatever blocks come later.
+            Library::Viem | Library::BatchingViem
+                if may_be_passed && request.has_room_to_wait() =>
+            {
+                true
+            }
             Library::Viem => nearby.largest_bytes > VIEM_REPLY_BYTES,
             Library::BatchingViem => nearby.total_bytes > VIEM_REPLY_BYTES,
             Library::Ethers => nearby.largest_bytes > ETHERS_REPLY_BYTES,
@@ -91,7 +102,7 @@ impl Holds {
             && (request.is_patient() || request.library() != Library::Other)
             && let Ok(Found { hash, block_number: None }) = serde_json::from_str(first.get())
             && let Some(mut unfinished) = self.backend.find_unfinished(request, hash).await
-            && let Some(Delay { hold, then }) = Delay::of(request, unfinished)
+            && let Some(Delay { hold, .. }) = Delay::of(request, unfinished)
         {
             // A transaction can be 128 KiB, and nothing counts it here.
             drop(first);
@@ -100,15 +111,23 @@ impl Holds {
             {
                 request.leave_turn();
                 metrics::counter!("kestrel_rpc_held_calls_total").increment(1);
-                while self.passes_by(unfinished, arrived + hold).await {
+                let (deadline, mut pause) = (arrived + hold, FIRST_PAUSE);
+                loop {
+                    // No commit tells that a transaction has run, so that is polled for.
+                    let next = Some(Instant::now() + pause).filter(|_| unfinished.may_be_passed);
+                    let next = next.unwrap_or(deadline).min(deadline);
+                    let is_passed = self.passes_by(unfinished, next).await;
+                    if !is_passed && !(next..deadline).contains(&Instant::now()) {
+                        break;
+                    }
+                    pause = LONGEST_PAUSE.min(pause * 2);
                     match self.backend.find_unfinished(request, hash).await {
-                        Some(still) => unfinished = still,
-                        None => return read().await,
+                        Some(still) if Delay::of(request, still).is_some() => unfinished = still,
+                        _ => return read().await,
                     }
                 }
             }
-            // The blocks that came during the hold count too.
-            return match then.or_else(|| Delay::of(request, unfinished)?.then) {
+            return match Delay::of(request, unfinished).and_then(|delay| delay.then) {
                 Some(how) => Err(Error::StillOpen(hash, how).into()),
                 None => read().await,
             };

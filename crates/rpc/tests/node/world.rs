@@ -339,8 +339,9 @@ impl Pushes {
     }
 }
 
+/// Its members are in an order that a node takes for no library's.
 pub fn request(id: usize, method: &str, params: Value) -> Value {
-    json!({ "jsonrpc": "2.0", "id": id, "method": method, "params": params })
+    json!({ "id": id, "jsonrpc": "2.0", "method": method, "params": params })
 }
 
 pub fn is_in_doubt(answer: &Result<Value, Value>) -> bool {
