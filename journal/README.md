@@ -256,6 +256,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [checking-from-outside](checking-from-outside.md) | Which of that check's assumptions stopped holding, and what replaced them. | |
 | [load-generator](load-generator.md) | The generator is cheap enough to share a machine with the cluster. | |
 | [checking-contract-legs](checking-contract-legs.md) | The bench plays and checks legs whose terms depend on execution. | |
+| [a-debian-package](a-debian-package.md) | One script packs the guided binary for Debian, and restarts nothing. The dashboard's queries run against a real Prometheus. | |
 | [one-pool-of-tests](one-pool-of-tests.md) | CI runs every test and suite as one pool, each in its own namespaces. | |
 | [second-reading-of-changed-tests](second-reading-of-changed-tests.md) | What a second reader found in the tests that changed after 0.3.0, and in five arguments that a promise cannot be kept. | |
 | [virtual-time](virtual-time.md) | The nodes' tests run on a clock that leaves out waits for a busy machine. | |

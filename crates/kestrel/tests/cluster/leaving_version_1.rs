@@ -53,11 +53,14 @@ pub async fn assert_goes_on_with_holds(net: &Devnet, may_last: bool) {
     let InFlight { accepted_late, open, version } =
         files::read_json(&net.home().join("open.json")).unwrap();
     let client = &net.client;
+    let generation: U256 = client.rpc("kestrel_getGeneration", json!([])).await.unwrap();
     for (hash, status, reason) in open {
         let ended = outcome(client, hash).await;
         let is_held = may_last && reason.as_deref() == Some("allocation_revoked");
         // A restore keeps refused what this test's first run refused.
-        let is_kept = status == "refused" && ended.reason.as_deref() == Some("refused_before");
+        let is_kept = !generation.is_zero()
+            && status == "refused"
+            && ended.reason.as_deref() == Some("refused_before");
         if !(is_kept || is_held && ended.status == "finalized") {
             assert_eq!((ended.status, ended.reason), (status, reason), "{hash}");
         }
