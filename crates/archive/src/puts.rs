@@ -20,6 +20,8 @@ use object_store::{
 use crate::{bucket::reply, calls::INSIST_FOR};
 
 const PART_PAUSE: Duration = Duration::from_secs(1);
+/// S3 gives status 400 to a part whose bytes stood still. The library does not show which 400 it was.
+const BAD_REQUEST_ATTEMPTS: usize = 3;
 
 pub(crate) struct Puts {
     plain: AmazonS3,
@@ -77,8 +79,9 @@ struct RepeatParts;
 
 #[async_trait]
 impl RetryPolicy for RepeatParts {
-    async fn retry(&self, RetryContext { failure, elapsed, .. }: RetryContext) -> bool {
+    async fn retry(&self, RetryContext { failure, elapsed, attempt, .. }: RetryContext) -> bool {
         let may_pass = match failure {
+            RetryFailure::Status(status) if status == 400 => attempt < BAD_REQUEST_ATTEMPTS,
             RetryFailure::Status(status) => matches!(status.as_u16(), 408 | 429 | 500..),
             _ => true,
         };

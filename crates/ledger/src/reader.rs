@@ -15,7 +15,7 @@ use kestrel_protocol::Position;
 use kestrel_raft::{Bytes, ReadTables, Replica, Rows, Table, View};
 use kestrel_retention::{Index, SEGMENTS, Segment, holding};
 use parking_lot::Mutex;
-use tokio::{sync::OnceCell, time::timeout};
+use tokio::{sync::OnceCell, time::{timeout, timeout_at}};
 
 use crate::rules::Ledger;
 
@@ -26,6 +26,8 @@ const ROWS_AT_ONCE: usize = 8;
 const NEAR_ROWS: u64 = 32;
 /// For all that one run of a read lacks.
 const FETCH_LIMIT: Duration = Duration::from_secs(10);
+/// A batch is answered whole, so its calls stop waiting for the archive once it is this old.
+const BATCH_LIMIT: Duration = Duration::from_secs(7);
 
 /// How clients share the reads of the disk, and those of the archive.
 pub struct Turns {
@@ -133,23 +135,30 @@ where
         }
         drop(answer);
         let (_, fetched, archive_turn) = &mut state;
-        if let (Some((turns, request)), None) = (turns, &archive_turn) {
-            let crowded = |_| Error::Unavailable("too many reads wait for it".into());
-            _waiting = Some(turns.waiting.try_take(request, 1).map_err(crowded)?);
-            request.leave_turn();
-            *archive_turn = Some(turns.archive.take(request, 1).await.map_err(crowded)?);
-        }
         let fetching = async {
-            let rows = stream::iter(lacking).map(|(position, place)| fetch(position, place));
-            let mut rows = rows.buffer_unordered(ROWS_AT_ONCE);
-            while let Some((position, row)) = rows.try_next().await? {
-                fetched.insert(position, row);
-                archive_turn.iter().for_each(Permit::note_success);
+            if let (Some((turns, request)), None) = (turns, &archive_turn) {
+                let crowded = |_| Error::Unavailable("too many reads wait for it".into());
+                _waiting = Some(turns.waiting.try_take(request, 1).map_err(crowded)?);
+                request.leave_turn();
+                *archive_turn = Some(turns.archive.take(request, 1).await.map_err(crowded)?);
             }
-            Ok(())
+            let rows = async {
+                let rows = stream::iter(lacking).map(|(position, place)| fetch(position, place));
+                let mut rows = rows.buffer_unordered(ROWS_AT_ONCE);
+                while let Some((position, row)) = rows.try_next().await? {
+                    fetched.insert(position, row);
+                    archive_turn.iter().for_each(Permit::note_success);
+                }
+                Ok(())
+            };
+            let late = || Error::Unavailable(format!("no answer in {} s", FETCH_LIMIT.as_secs()));
+            timeout(FETCH_LIMIT, rows).await.unwrap_or_else(|_| Err(late()))
         };
-        let late = || Error::Unavailable(format!("no answer in {} s", FETCH_LIMIT.as_secs()));
-        timeout(FETCH_LIMIT, fetching).await.unwrap_or_else(|_| Err(late()))?;
+        let late = |_| Error::Unavailable("its batch has waited for long enough".into());
+        match turns.and_then(|(_, request)| request.deadline(BATCH_LIMIT)) {
+            Some(deadline) => timeout_at(deadline, fetching).await.map_err(late)??,
+            None => fetching.await?,
+        }
     }
 }
 
@@ -215,28 +224,46 @@ mod tests {
     use futures::future::join_all;
     use kestrel_admission::{Reserve, Resource, Shape};
 
+    use tokio::time::Instant;
+
     use super::*;
 
-    #[tokio::test]
-    async fn only_reads_that_have_a_turn_on_the_archive_keep_fetched_rows() {
-        const ROUNDS: u64 = 4;
-        let (reserve, longest_wait) = (Reserve::NONE, Duration::from_secs(600));
+    fn turns() -> Turns {
         let two = Shape {
             name: "test",
             resource: Resource::SlowReads,
             capacity: 2,
             client_share: 2,
-            reserve,
-            longest_wait,
+            reserve: Reserve::NONE,
+            longest_wait: Duration::from_secs(600),
         };
-        let (turns, row) = (
-            Turns {
-                disk: Budget::new(two),
-                archive: Budget::new(two),
-                waiting: Budget::new(Shape { capacity: 1_000, client_share: 1_000, ..two }),
-            },
-            Arc::new(()),
-        );
+        Turns {
+            disk: Budget::new(two),
+            archive: Budget::new(two),
+            waiting: Budget::new(Shape { capacity: 1_000, client_share: 1_000, ..two }),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_of_old_reads_gets_its_answers_in_time_although_not_all_succeed() {
+        let request = Request::new(Default::default(), Some(Instant::now()));
+        let (turns, began) = (turns(), Instant::now());
+        let read = |rows: &BTreeMap<Position, ()>| {
+            ((), rows.is_empty().then_some((Position(0), ())).into_iter().collect())
+        };
+        let fetch = async |position, ()| {
+            tokio::time::sleep(Duration::from_millis(25)).await;
+            Ok((position, ()))
+        };
+        let reads = (0..1_000).map(|_| in_rounds(Some((&turns, &request)), read, &fetch));
+        let answered = join_all(reads).await.into_iter().flatten().count();
+        assert!(began.elapsed() < Duration::from_secs(10) && answered > 400, "{answered}");
+    }
+
+    #[tokio::test]
+    async fn only_reads_that_have_a_turn_on_the_archive_keep_fetched_rows() {
+        const ROUNDS: u64 = 4;
+        let (turns, row) = (turns(), Arc::new(()));
         let read = |rows: &BTreeMap<Position, Arc<()>>| {
             let next = Some(rows.len() as u64).filter(|count| *count < ROUNDS);
             (rows.len(), next.map(|it| (Position(it), ())).into_iter().collect())

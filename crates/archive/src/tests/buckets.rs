@@ -172,6 +172,17 @@ async fn a_throttled_part_does_not_end_its_upload() {
 }
 
 #[tokio::test]
+async fn a_part_that_times_out_is_sent_again_and_one_that_is_wrong_ends_its_upload() {
+    let server = Server::start().await;
+    let mut faults = vec![Fault::Refuse(400, "RequestTimeout")];
+    server.set_faults(move |method, _| (method == "PUT").then(|| faults.pop())?);
+    assert_eq!(store_in_parts(&server.archive(URL, "chain")).await, Ok(7));
+    server.set_faults(|method, _| (method == "PUT").then_some(Fault::Refuse(400, "InvalidPart")));
+    let error = store_in_parts(&server.archive(URL, "chain")).await.unwrap_err();
+    assert!(error.to_string().contains("InvalidPart"), "{error}");
+}
+
+#[tokio::test]
 async fn a_bucket_with_object_lock_gets_the_checksums_that_it_demands() {
     let server = Server::start().await;
     let words = "Content-MD5 OR x-amz-checksum- HTTP header is required";
