@@ -15,7 +15,10 @@ use kestrel_protocol::Position;
 use kestrel_raft::{Bytes, ReadTables, Replica, Rows, Table, View};
 use kestrel_retention::{Index, SEGMENTS, Segment, holding};
 use parking_lot::Mutex;
-use tokio::{sync::OnceCell, time::{timeout, timeout_at}};
+use tokio::{
+    sync::OnceCell,
+    time::{timeout, timeout_at},
+};
 
 use crate::rules::Ledger;
 

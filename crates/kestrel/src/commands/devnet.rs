@@ -162,7 +162,9 @@ async fn until_ready(client: &Client) {
     while !waiting.is_empty() {
         tokio::time::sleep(LONGEST_POLL.min(POLL_PER_NODE * waiting.len() as u32)).await;
         let mut statuses = client.node_statuses(&waiting).await.into_iter();
-        waiting.retain(|_| !statuses.next().flatten().is_some_and(|status| status.ready));
+        // A barred builder is not ready until the operator, who needs cluster.json, lifts its bar.
+        let has_started = |it: kestrel_node::Status| it.ready || it.details.contains_key("barred");
+        waiting.retain(|_| !statuses.next().flatten().is_some_and(has_started));
         if reported.elapsed() >= PROGRESS_INTERVAL && !waiting.is_empty() {
             println!("Waiting for {}", census(&waiting));
             reported = Instant::now();

@@ -148,6 +148,8 @@ async fn a_devnet_keeps_a_bar_and_revives_no_key_that_its_archive_shows_as_repla
     restoring::restore(&mut net).await;
     restoring::reopen(&net).await;
     assert!(is_barred(&net).await);
+    net.stop().await;
+    net.resume(&[]).await;
     let present = service_keys(&net.client).await;
     assert!(present[0] != leaked[0] && present[1] == leaked[1], "{present:?}");
     pay(&net.client, DEV_KEYS[0], Address::repeat_byte(9)).await;
