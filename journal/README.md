@@ -34,6 +34,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [slow-proofs](slow-proofs.md) | Each lapse of the holds doubles the hold time, until a block commits on time. | |
 | [texts-in-any-language](texts-in-any-language.md) | The gateway checks for exact UTF-8, and keeps its old code as a base. | |
 | [returns-refills-and-denials](returns-refills-and-denials.md) | A return is a linked deposit, a refill is the repayment put back, and refused draws are counted at the commit. | |
+| [deadlines](deadlines.md) | Harrowgate enforces one time to settle, with a mark that never falls and a cut-off for each block. | |
 | [one-home-for-the-holds](one-home-for-the-holds.md) | The ledger's rules are a crate with named forks, and one module owns the hold list. | |
 
 ## The chain's rules

@@ -108,6 +108,29 @@ groups:
         annotations:
           summary: Harrowgate was restored, and banks and blocks wait for `kestrel operator reopen`.
 
+      - alert: DeadlineMissed
+        expr: max(increase(kestrel_ledger_misses_total[5m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A block missed its deadline, so payments have expired. `kestrel status` says what is late.
+
+      - alert: DeadlineIsNear
+        expr: >-
+          max(min_over_time(kestrel_ledger_deadline_left_seconds[5m]))
+          < max(kestrel_ledger_deadline_slack_seconds) / 4
+        labels: { severity: ticket }
+        annotations:
+          summary: A block used three quarters of its slack. Find what delayed it, or lengthen the time to settle.
+
+      - alert: LogClockIsBehind
+        expr: >-
+          min(kestrel_rpc_log_time_behind_seconds) > max(kestrel_ledger_deadline_grace_seconds)
+          and max(kestrel_ledger_deadline_slack_seconds) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: The log's time is behind Harrowgate's. Once that uses up the slack, every payment expires.
+
       - alert: ClockIsOff
         expr: abs(kestrel_raft_wall_clock_ahead_seconds) > 2
         for: 30s

@@ -208,3 +208,34 @@ tests:
           - exp_labels: { severity: page, participant: alder }
             exp_annotations:
               summary: A verifier of alder had an alarm, and suspended its mandate. See `kestrel status`.
+
+  - name: a block comes near its deadline, then one misses it, and the log's clock falls behind
+    interval: 10s
+    input_series:
+      - { series: "kestrel_ledger_deadline_slack_seconds", values: 23x60 }
+      - { series: "kestrel_ledger_deadline_grace_seconds", values: 7.7x60 }
+      - { series: "kestrel_ledger_deadline_left_seconds", values: 24x11 5 24x47 }
+      - { series: "kestrel_ledger_misses_total", values: 0x23 1x36 }
+      - { series: "kestrel_rpc_log_time_behind_seconds", values: 0x35 9x24 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: DeadlineIsNear, exp_alerts: [] }
+      - { eval_time: 3m, alertname: DeadlineMissed, exp_alerts: [] }
+      - { eval_time: 5m, alertname: LogClockIsBehind, exp_alerts: [] }
+      - eval_time: 3m
+        alertname: DeadlineIsNear
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: A block used three quarters of its slack. Find what delayed it, or lengthen the time to settle.
+      - eval_time: 5m
+        alertname: DeadlineMissed
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: A block missed its deadline, so payments have expired. `kestrel status` says what is late.
+      - eval_time: 8m
+        alertname: LogClockIsBehind
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: The log's time is behind Harrowgate's. Once that uses up the slack, every payment expires.

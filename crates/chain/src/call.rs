@@ -17,7 +17,7 @@ mod trial;
 use alloy_eips::eip2930::{AccessList, AccessListItem};
 use alloy_primitives::{B256, Bytes, U256, map::AddressSet};
 use alloy_rpc_types_trace::geth::GethTrace;
-use kestrel_protocol::{Leg, Params, Reason};
+use kestrel_protocol::{Leg, Params, Reason, deadline::accept_before_in};
 use kestrel_rules::{StateView, validate::ValidationError};
 use revm::context_interface::transaction::AuthorizationTr;
 
@@ -144,6 +144,9 @@ pub fn access_list(
             items.push(AccessListItem { address, storage_keys });
         }
     }
+    // Such an entry is there for its meaning, though nothing reads its address.
+    items.retain(|item| accept_before_in(item).is_none());
+    items.extend(request.access_list.iter().filter(|it| accept_before_in(it).is_some()).cloned());
     items.sort_by_key(|item| item.address);
     trial.tx.access_list = AccessList(items);
     let Run { gas_used, result, .. } = trial.run(trial.most_gas, payer(request)).started()?;

@@ -9,8 +9,10 @@ use kestrel_net::tls::Authority;
 use kestrel_node::config::LaterSecrets;
 use kestrel_protocol::{
     Genesis, Params, PublicKey, SecretKey,
+    deadline::UnworkableLimit,
     genesis::{BulkWallets, COIN, GenesisAccount, LegPolicy},
     money::{Currency, Decimals},
+    terms::Timing,
 };
 use serde::{Deserialize, Deserializer, Serialize, de};
 
@@ -36,6 +38,9 @@ pub struct ChainSpec {
     pub block_time: Millis,
     pub proof_latency: MillisRange,
     pub hold_time: Millis,
+    /// See [`Genesis::settle_within_ms`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub settle_within: Option<Millis>,
     /// In wei.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_gas_price: Option<u64>,
@@ -72,6 +77,7 @@ impl Default for ChainSpec {
             block_time: Millis(2_000),
             proof_latency: MillisRange(Millis(15_000), Millis(15_000)),
             hold_time: Millis(60_000),
+            settle_within: None,
             min_gas_price: None,
             limits: LimitSpec::default(),
             leg_policy: LegPolicy::Hold,
@@ -128,6 +134,11 @@ impl ChainSpec {
              would lapse under their proofs",
             self.hold_time
         );
+        if let Some(Millis(within_ms)) = self.settle_within {
+            let proof_ms = (self.proof_latency.0.0, self.proof_latency.1.0);
+            let timing = Timing { block_interval_ms: self.block_time.0, proof_ms };
+            UnworkableLimit::check(within_ms, timing).context("settle_within")?;
+        }
         let any_key = SecretKey::from(B256::ZERO).public();
         self.with_limits(&Params::new(Address::ZERO, any_key, any_key))?;
         ensure!(self.dev_wallets <= MAX_WALLETS, "dev_wallets: must be at most {MAX_WALLETS}");
@@ -238,7 +249,7 @@ impl ChainSpec {
             existing.single_officer
         );
         let advice = |key: &str| match key {
-            "proof_latency" | "hold_time" | "min_gas_price" | "limits" => {
+            "proof_latency" | "hold_time" | "settle_within" | "min_gas_price" | "limits" => {
                 " there. Leave it as it was, and use `kestrel operator amend`"
             }
             _ => "",
@@ -368,7 +379,7 @@ impl ChainSecrets {
             own_secrets: !self.tokens.own.is_empty() && self.participants.is_empty(),
             currency: chain.currency,
             decimals: chain.decimals,
-            settle_within_ms: None,
+            settle_within_ms: chain.settle_within.map(|it| it.0),
             accounts: self.accounts()?,
             wallets: (count > 0).then_some(BulkWallets { count, balance, token_balance: balance }),
         };

@@ -74,6 +74,7 @@ fn differs_from_genesis(secrets: &ChainSecrets, genesis: &Genesis) -> Option<Str
             (chain.proof_latency.0.0, chain.proof_latency.1.0) == params.proof_ms,
         ),
         ("chain.hold_time", chain.hold_time.0 == params.hold_ms),
+        ("chain.settle_within", chain.settle_within.map(|it| it.0) == genesis.settle_within_ms),
         ("chain.limits", chain.with_limits(params).is_ok_and(|named| named == *params)),
         ("chain.banks", chain.banks.count() == genesis.banks.len()),
         ("chain.single_officer", chain.single_officer == genesis.single_officer),

@@ -9,6 +9,7 @@
 //! The backend says where a transaction lies in the log, and how far each new head reaches. So a
 //! block wakes only the calls that it may have ended, and waiting costs the backend nothing.
 
+mod expiry;
 mod large_blocks;
 mod recheck;
 mod sync_send;

@@ -228,7 +228,8 @@ impl fmt::Display for Report {
         let leaders = self.nodes.iter().filter(|node| node.leads());
         leaders
             .flat_map(|it| {
-                ["holdTimeNote", "officersNote", "rejoiningNote"].map(|note| it.detail(note))
+                ["deadlinesNote", "holdTimeNote", "officersNote", "rejoiningNote"]
+                    .map(|note| it.detail(note))
             })
             .flatten()
             .try_for_each(|it| writeln!(f, "{it}"))?;

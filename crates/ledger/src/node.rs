@@ -6,10 +6,10 @@ use anyhow::Context;
 use futures::future::join;
 use kestrel_net::threads;
 use kestrel_node::{Health, Node};
-use kestrel_protocol::Fork;
+use kestrel_protocol::{Fork, deadline::Deadlines};
 use kestrel_raft::Replica;
 use kestrel_retention::{Retention, open_archive};
-use metrics::gauge;
+use metrics::{counter, gauge};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -160,6 +160,7 @@ async fn report(replica: &Replica<Ledger>, keys: &ServiceKeys, health: &Health) 
         health.set("rejoiningNote", replica.read(|ledger, _| ledger.rejoining_note()));
         health.set("keyProblem", replica.read(|ledger, _| keys.problem(ledger)));
         report_hold_time(replica.read(|ledger, _| ledger.hold_time()), health);
+        report_deadlines(replica, health);
         barred = report_bars(replica, health, &barred);
         kestrel_net::next_tick(REPORT_INTERVAL).await;
     }
@@ -175,6 +176,29 @@ fn report_hold_time(HoldTime { present_ms, usual_ms, cap_ms }: HoldTime, health:
         )
     });
     health.set("holdTimeNote", note);
+}
+
+fn report_deadlines(replica: &Replica<Ledger>, health: &Health) {
+    let (deadlines, floor_ms) =
+        replica.read(|it, _| (it.deadlines(), it.schedule().newest().params.floor_ms()));
+    let Deadlines { limit, grace_ms, misses, left_ms, .. } = deadlines.unwrap_or_default();
+    let (within_ms, seconds) = (limit.within_ms.unwrap_or(0), |ms: u64| ms as f64 / 1e3);
+    let left_ms = limit.within_ms.and(left_ms).unwrap_or(within_ms);
+    let slack_ms = within_ms.saturating_sub(floor_ms);
+    counter!("kestrel_ledger_misses_total").absolute(misses);
+    gauge!("kestrel_ledger_deadline_slack_seconds").set(seconds(slack_ms));
+    gauge!("kestrel_ledger_deadline_grace_seconds").set(seconds(grace_ms));
+    gauge!("kestrel_ledger_deadline_left_seconds").set(seconds(left_ms));
+    let note = limit.within_ms.map(|_| {
+        format!(
+            "A payment is final within {} s or never. The oldest in flight has {:.1} s left, and the \
+             slack is {} s. Misses so far: {misses}",
+            seconds(within_ms),
+            seconds(left_ms),
+            seconds(slack_ms),
+        )
+    });
+    health.set("deadlinesNote", note);
 }
 
 /// Returns the builders that are barred now.

@@ -244,6 +244,7 @@ impl Health {
     /// | `data` | log, ledger | `empty` or `restored`, until it has an identity |
     /// | `activeVersion`, `versionInForce` | ledger | the active protocol version, and that of the next block to commit; a log shows the first after an activation |
     /// | `barredBuilders` | ledger | the names of the builders that may not extend the hold list |
+    /// | `deadlinesNote` | ledger | the time to settle, how near a miss is, and how many there were |
     /// | `holdTimeNote` | ledger | that lapses have raised the hold time |
     /// | `officersNote` | ledger | what is left to do before no one officer can take cash |
     /// | `mandates` | ledger | the mandates in force, and who is being stood in for, once anybody has signed one |

@@ -98,6 +98,10 @@ pub struct Deadlines {
     pub proof_ms: u64,
     pub grace_ms: u64,
     pub spared: Option<Spared>,
+    /// How many times blocks have been lost because they were late.
+    pub misses: u64,
+    /// How long the oldest transaction in the ended blocks has left, if they include any.
+    pub left_ms: Option<u64>,
 }
 
 impl Deadlines {

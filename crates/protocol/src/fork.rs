@@ -130,6 +130,9 @@ pub enum Fork {
     /// A chain can have [deadlines](crate::deadline), and a transaction can sign a time by which the
     /// log must accept it.
     Deadlines,
+    /// A manifest has a digest of when the log accepted each transaction that the block ends, so that
+    /// an rpc node's history can keep those times.
+    AcceptanceIsKept,
 }
 
 impl Fork {
@@ -185,7 +188,7 @@ impl Fork {
             Self::ReviewOpensNoBlock => 6,
             Self::EveryChainHolds => 6,
             Self::Rejoining | Self::OwnKeys => 6,
-            Self::Deadlines => 6,
+            Self::Deadlines | Self::AcceptanceIsKept => 6,
         }
     }
 }

@@ -61,12 +61,20 @@ pub struct ManifestV2 {
     /// The cut-off that the hold list named for it. It is left out on a chain with no deadlines.
     #[serde(skip)]
     pub cutoff: Option<Cutoff>,
+    /// A [digest](crate::result::acceptance_digest) of its outcomes' times of acceptance, from protocol
+    /// version 6 on. It is left out while zero.
+    #[serde(skip)]
+    pub accepted: B256,
 }
 
 pub type KeptOrders = Vec<(u64, Arc<RunOrder>)>;
 pub type Forfeits = Vec<(u64, Forfeit)>;
 
 impl ManifestV2 {
+    fn has_times(&self) -> bool {
+        self.cutoff.is_some() || !self.accepted.is_zero()
+    }
+
     /// The answer with which the block opened.
     pub fn opening(&self) -> Answer {
         Answer::end(self.end_ms, self.amendment.clone(), self.cutoff)
@@ -102,8 +110,9 @@ impl Manifest {
                 if !manifest.forfeits.is_empty() {
                     bytes = postcard::to_extend(&manifest.forfeits, bytes).expect("so can they");
                 }
-                if let Some(cutoff) = manifest.cutoff {
-                    bytes = postcard::to_extend(&("cutoff", cutoff), bytes).expect("so can it");
+                if manifest.has_times() {
+                    let times = ("times", manifest.accepted, manifest.cutoff);
+                    bytes = postcard::to_extend(&times, bytes).expect("so can they");
                 }
                 keccak256(bytes)
             }
@@ -152,7 +161,7 @@ enum Tagged<'a> {
     WithHashes(Cow<'a, ManifestV2>, B256),
     WithKeptOrders(Cow<'a, ManifestV2>, B256, KeptOrders),
     WithForfeits(Cow<'a, ManifestV2>, B256, KeptOrders, Forfeits),
-    WithCutoff(Cow<'a, ManifestV2>, B256, KeptOrders, Forfeits, Cutoff),
+    WithTimes(Cow<'a, ManifestV2>, B256, KeptOrders, Forfeits, B256, Option<Cutoff>),
 }
 
 /// In JSON a manifest is a plain object, whose fields tell its version.
@@ -177,7 +186,7 @@ enum Untagged<'a> {
         kept_orders: KeptOrders,
         forfeits: Forfeits,
     },
-    WithCutoff {
+    WithTimes {
         #[serde(flatten)]
         rest: Cow<'a, ManifestV2>,
         #[serde(default, skip_serializing_if = "B256::is_zero")]
@@ -186,7 +195,10 @@ enum Untagged<'a> {
         kept_orders: KeptOrders,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         forfeits: Forfeits,
-        cutoff: Cutoff,
+        #[serde(default, skip_serializing_if = "B256::is_zero")]
+        accepted: B256,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        cutoff: Option<Cutoff>,
     },
 }
 
@@ -195,14 +207,24 @@ impl Serialize for Manifest {
         use Cow::Borrowed;
         match (self, to.is_human_readable()) {
             (Self::V1(it), true) => Untagged::V1(Borrowed(it)).serialize(to),
-            (Self::V2(it), is_json) if let Some(cutoff) = it.cutoff => {
-                let (rest, hashes) = (Borrowed(it), it.hashes);
+            (Self::V2(it), is_json) if it.has_times() => {
+                let (rest, hashes, accepted, cutoff) =
+                    (Borrowed(it), it.hashes, it.accepted, it.cutoff);
                 let (kept_orders, forfeits) = (it.kept_orders.clone(), it.forfeits.clone());
                 match is_json {
-                    true => Untagged::WithCutoff { rest, hashes, kept_orders, forfeits, cutoff }
-                        .serialize(to),
-                    false => Tagged::WithCutoff(rest, hashes, kept_orders, forfeits, cutoff)
-                        .serialize(to),
+                    true => Untagged::WithTimes {
+                        rest,
+                        hashes,
+                        kept_orders,
+                        forfeits,
+                        accepted,
+                        cutoff,
+                    }
+                    .serialize(to),
+                    false => {
+                        Tagged::WithTimes(rest, hashes, kept_orders, forfeits, accepted, cutoff)
+                            .serialize(to)
+                    }
                 }
             }
             (Self::V2(it), is_json) if !it.forfeits.is_empty() => {
@@ -243,8 +265,8 @@ impl<'de> Deserialize<'de> for Manifest {
                 Untagged::WithForfeits { rest, hashes, kept_orders, forfeits } => {
                     Tagged::WithForfeits(rest, hashes, kept_orders, forfeits)
                 }
-                Untagged::WithCutoff { rest, hashes, kept_orders, forfeits, cutoff } => {
-                    Tagged::WithCutoff(rest, hashes, kept_orders, forfeits, cutoff)
+                Untagged::WithTimes { rest, hashes, kept_orders, forfeits, accepted, cutoff } => {
+                    Tagged::WithTimes(rest, hashes, kept_orders, forfeits, accepted, cutoff)
                 }
             },
             false => Tagged::deserialize(from)?,
@@ -261,9 +283,9 @@ impl<'de> Deserialize<'de> for Manifest {
             Tagged::WithForfeits(rest, hashes, kept_orders, forfeits) => {
                 Self::V2(ManifestV2 { hashes, kept_orders, forfeits, ..rest.into_owned() })
             }
-            Tagged::WithCutoff(rest, hashes, kept_orders, forfeits, cutoff) => {
-                let cutoff = Some(cutoff);
-                Self::V2(ManifestV2 { hashes, kept_orders, forfeits, cutoff, ..rest.into_owned() })
+            Tagged::WithTimes(rest, hashes, kept_orders, forfeits, accepted, cutoff) => {
+                let rest = rest.into_owned();
+                Self::V2(ManifestV2 { hashes, kept_orders, forfeits, accepted, cutoff, ..rest })
             }
         })
     }
@@ -290,7 +312,10 @@ mod tests {
         let [timed, timed_in_part] = [&new, &in_part]
             .map(|it| Manifest::V2(ManifestV2 { cutoff, ..it.v2().unwrap().clone() }));
         assert!(timed.hash() != new.hash() && timed_in_part.hash() != in_part.hash());
-        for manifest in [&old, &new, &rebuilt, &in_part, &timed, &timed_in_part] {
+        let accepted = B256::repeat_byte(2);
+        let dated = Manifest::V2(ManifestV2 { accepted, ..new.v2().unwrap().clone() });
+        assert_ne!(dated.hash(), new.hash());
+        for manifest in [&old, &new, &rebuilt, &in_part, &timed, &timed_in_part, &dated] {
             let bytes = postcard::to_stdvec(manifest).unwrap();
             assert_eq!(&postcard::from_bytes::<Manifest>(&bytes).unwrap(), manifest);
             let mut json = serde_json::to_value(manifest).unwrap();

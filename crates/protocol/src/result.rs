@@ -60,30 +60,59 @@ pub enum Ending {
     Denied(Grounds, DeniedLegs),
     /// Either of those from version 3 on, after this many of the block's included transactions.
     RefusedAfter(Grounds, Option<DeniedLegs>, u32),
+    /// From version 6 on, these two take the others' place. They end with the time of acceptance.
+    DatedInclusion(Executed, u64),
+    DatedRefusal(Grounds, Option<DeniedLegs>, u32, u64),
 }
 
 impl Ending {
     pub fn executed(&self) -> Option<&Executed> {
         match self {
-            Self::Included(executed) => Some(executed),
-            Self::Refused(_) | Self::Denied(..) | Self::RefusedAfter(..) => None,
+            Self::Included(executed) | Self::DatedInclusion(executed, _) => Some(executed),
+            Self::Refused(_)
+            | Self::Denied(..)
+            | Self::RefusedAfter(..)
+            | Self::DatedRefusal(..) => None,
         }
     }
 
     pub fn refusal(&self) -> Option<(Grounds, Option<&DeniedLegs>)> {
         match self {
-            Self::Included(_) => None,
+            Self::Included(_) | Self::DatedInclusion(..) => None,
             Self::Refused(grounds) => Some((*grounds, None)),
             Self::Denied(grounds, denied) => Some((*grounds, Some(denied))),
-            Self::RefusedAfter(grounds, denied, _) => Some((*grounds, denied.as_ref())),
+            Self::RefusedAfter(grounds, denied, _) | Self::DatedRefusal(grounds, denied, ..) => {
+                Some((*grounds, denied.as_ref()))
+            }
         }
     }
 
     /// Where a refusal lies among its block's included transactions, if the block says.
     pub fn included_before(&self) -> Option<u32> {
         match self {
-            Self::RefusedAfter(.., included) => Some(*included),
+            Self::RefusedAfter(.., included) | Self::DatedRefusal(.., included, _) => {
+                Some(*included)
+            }
             _ => None,
+        }
+    }
+
+    /// When the log accepted the transaction, if the block says.
+    pub fn accepted_ms(&self) -> Option<u64> {
+        match self {
+            Self::DatedInclusion(_, time_ms) | Self::DatedRefusal(.., time_ms) => Some(*time_ms),
+            _ => None,
+        }
+    }
+
+    /// The same ending in a block that says when the log accepted its transactions.
+    pub fn dated(self, accepted_ms: u64) -> Self {
+        match self {
+            Self::Included(executed) => Self::DatedInclusion(executed, accepted_ms),
+            Self::RefusedAfter(grounds, denied, included) => {
+                Self::DatedRefusal(grounds, denied, included, accepted_ms)
+            }
+            other => other,
         }
     }
 }
@@ -130,4 +159,11 @@ pub fn refusals_root<'a>(
         included_before.into_iter().for_each(|count| hasher.update(count.to_be_bytes()));
     }
     hasher.finalize()
+}
+
+/// The manifest's digest of when the log accepted each of a block's outcomes, in their order. It is
+/// zero if there are none.
+pub fn acceptance_digest(times_ms: impl Iterator<Item = u64>) -> B256 {
+    let bytes = Vec::from_iter(times_ms.flat_map(u64::to_be_bytes));
+    if bytes.is_empty() { B256::ZERO } else { blake3::hash(&bytes).as_bytes().into() }
 }

@@ -64,6 +64,7 @@ pub enum Fate {
     Refusing(#[serde(with = "WholeCause")] Cause),
     Finalized,
     Refused(#[serde(with = "WholeCause")] Cause),
+    Expired,
 }
 
 /// A client's form leaves a field out, which only JSON allows.
@@ -81,6 +82,7 @@ impl From<Status> for Verdict {
             Status::Refusing(cause) => Fate::Refusing(cause),
             Status::Finalized(_) => Fate::Finalized,
             Status::Refused(_, cause) => Fate::Refused(cause),
+            Status::Expired => Fate::Expired,
             _ => Fate::Open,
         })
     }
@@ -149,6 +151,7 @@ impl Case {
         Err(match (self.verdict, self.is_confirmed) {
             (Verdict::Accepted, _) => return Ok(hash),
             (Verdict::Known(Fate::Refused(cause)), _) => Error::AlreadyRefused(cause),
+            (Verdict::Known(Fate::Expired), _) => Rejection::past_deadline().into(),
             (Verdict::Known(Fate::Refusing(cause)), true) => Error::AlreadyRefusing { hash, cause },
             (Verdict::Known(Fate::Finalized), _) | (Verdict::Known(_), true) => Error::Repeat(hash),
             (Verdict::Rejected(rejection), true) => rejection.into(),

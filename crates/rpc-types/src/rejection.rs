@@ -50,6 +50,7 @@ pub enum RejectionReason {
     GasCap,
     Oversized,
     WalletBlocked,
+    Expired,
 }
 
 /// What a rejection rests on, which says how it could be wrong.
@@ -71,9 +72,8 @@ impl RejectionReason {
         match self {
             Undecodable | Blob | UnknownType | Unprotected | WrongChain | TipAboveMaxFee
             | NoAuthorization | MaxNonce | BadSignature => Basis::Bytes,
-            BelowBaseFee | IntrinsicGas | InitcodeSize | AuthorizationParity | NonceTooLow => {
-                Basis::Final
-            }
+            BelowBaseFee | IntrinsicGas | InitcodeSize | AuthorizationParity | NonceTooLow
+            | Expired => Basis::Final,
             NoncePending | InsufficientFunds | SenderQuota | SenderBackoff | PriceFloor => {
                 Basis::Account
             }
@@ -95,6 +95,22 @@ impl TryFrom<String> for RejectionReason {
 }
 
 impl Rejection {
+    /// For bytes whose accepted copy is past its deadline.
+    pub fn past_deadline() -> Self {
+        RejectionReason::Expired.because(
+            "expired: this transaction was not final within the chain's time limit, and can never \
+             run; once it has a receipt, sign a different one with the same nonce",
+        )
+    }
+
+    /// For bytes of which the log has no copy, and which it can only take too late.
+    pub fn past_accept_before(before_ms: u64, log_ms: u64) -> Self {
+        RejectionReason::Expired.because(format!(
+            "expired: this transaction had to be accepted before {before_ms} ms, and the chain's \
+             clock reads {log_ms} ms, so it can never run; check your clock, and sign it again"
+        ))
+    }
+
     pub fn under(floor: PriceFloor) -> Self {
         RejectionReason::PriceFloor.because(format!(
             "transaction underpriced: so many of this sender's transactions were refused that up \

@@ -18,6 +18,7 @@ pub enum Stage {
     Proposed,
     Refusing,
     Unknown,
+    Expired,
     Finalized,
     Refused,
 }
@@ -25,6 +26,11 @@ pub enum Stage {
 impl Stage {
     pub fn is_final(self) -> bool {
         matches!(self, Self::Finalized | Self::Refused)
+    }
+
+    /// Whether it says for good whether the transaction runs.
+    pub fn is_definite(self) -> bool {
+        self.is_final() || self == Self::Expired
     }
 }
 
@@ -105,6 +111,8 @@ pub enum Status {
     Proposed(Included),
     Refusing(Cause),
     Unknown,
+    /// It is past its deadline and can never run. The commit that refuses it is yet to come.
+    Expired,
     Finalized(Included),
     Refused(BlockRef, Cause),
 }
@@ -124,36 +132,62 @@ impl Status {
             Self::Proposed(_) => Stage::Proposed,
             Self::Refusing(_) => Stage::Refusing,
             Self::Unknown => Stage::Unknown,
+            Self::Expired => Stage::Expired,
             Self::Finalized(_) => Stage::Finalized,
             Self::Refused(..) => Stage::Refused,
         }
     }
 
-    /// What to tell a client. While Harrowgate is silent, anything that is not final may have been
+    /// What to tell a client. While Harrowgate is silent, anything that is not definite may have been
     /// overtaken by a commit that this node has not seen.
     pub fn reported(self, harrowgate_reachable: bool) -> Self {
-        if harrowgate_reachable || self.stage().is_final() { self } else { Self::Unknown }
+        if harrowgate_reachable || self.stage().is_definite() { self } else { Self::Unknown }
+    }
+}
+
+/// A status with its times, in Unix milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Report {
+    pub status: Status,
+    /// Blocks before protocol version 6 do not keep it.
+    pub accepted_ms: Option<u64>,
+    /// The last time at which it can be committed, if it is open and has a deadline.
+    pub final_by_ms: Option<u64>,
+}
+
+impl Report {
+    /// As [`Status::ended`].
+    pub fn ended(block: BlockRef, ending: &Ending) -> Self {
+        let status = Status::ended(block, ending);
+        Self { status, accepted_ms: ending.accepted_ms(), final_by_ms: None }
+    }
+
+    /// As [`Status::reported`].
+    pub fn reported(self, harrowgate_reachable: bool) -> Self {
+        Self { status: self.status.reported(harrowgate_reachable), ..self }
     }
 
     /// The JSON form. Subscriptions name the hash; a reply to a query does not.
     pub fn reply(&self, hash: Option<TxHash>) -> StatusReply {
-        let (block, result, cause) = match *self {
-            Self::Accepted | Self::Queued { .. } | Self::Deferred | Self::Unknown => {
-                (None, None, None)
-            }
-            Self::Ran(result) => (None, Some(result), None),
-            Self::Proposed(it) | Self::Finalized(it) => (Some(it.block), Some(it.result), None),
-            Self::Refusing(cause) => (None, None, Some(cause)),
-            Self::Refused(block, cause) => (Some(block), None, Some(cause)),
+        let (block, result, cause) = match self.status {
+            Status::Accepted
+            | Status::Queued { .. }
+            | Status::Deferred
+            | Status::Unknown
+            | Status::Expired => (None, None, None),
+            Status::Ran(result) => (None, Some(result), None),
+            Status::Proposed(it) | Status::Finalized(it) => (Some(it.block), Some(it.result), None),
+            Status::Refusing(cause) => (None, None, Some(cause)),
+            Status::Refused(block, cause) => (Some(block), None, Some(cause)),
         };
-        let (waiting_for, missing) = match *self {
-            Self::Queued { next_nonce } => (Some("nonce"), Some(U64::from(next_nonce))),
-            Self::Deferred => (Some("capacity"), None),
+        let (waiting_for, missing) = match self.status {
+            Status::Queued { next_nonce } => (Some("nonce"), Some(U64::from(next_nonce))),
+            Status::Deferred => (Some("capacity"), None),
             _ => (None, None),
         };
         StatusReply {
             hash,
-            status: self.stage(),
+            status: self.status.stage(),
             result,
             block_number: block.map(|block| U64::from(block.number)),
             block_hash: block.map(|block| block.hash),
@@ -162,6 +196,8 @@ impl Status {
             leg: cause.and_then(|cause| cause.leg),
             waiting_for,
             next_nonce: cause.map(|cause| cause.next_nonce).or(missing),
+            accepted_at: self.accepted_ms.map(U64::from),
+            final_by: self.final_by_ms.map(U64::from),
         }
     }
 }
@@ -188,4 +224,8 @@ pub struct StatusReply {
     waiting_for: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     next_nonce: Option<U64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    accepted_at: Option<U64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    final_by: Option<U64>,
 }

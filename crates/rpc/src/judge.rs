@@ -104,7 +104,7 @@ impl Judge {
     /// Returns the head's number from before it looked.
     fn screen_once(&self, cases: &mut [&mut Case], unread_from: Position) -> u64 {
         let (view, txs) = (self.parts.blocks.view(), &self.parts.txs);
-        let tip = &view.tip().block;
+        let (tip, log_ms) = (&view.tip().block, self.parts.sync.progress.read_ms());
         let accounts = accounts_in(tip, cases.iter().map(|case| case.tx.record.sender));
         for (case, account) in cases.iter_mut().zip(accounts) {
             (case.tx.sealed_nonce, case.unread_from) = (account.nonce, unread_from);
@@ -118,7 +118,7 @@ impl Judge {
                     let pending = &PendingAccount { account, ..Default::default() };
                     let (head, open) = (&view.head().block, txs.open.sender(record.sender));
                     let has_rival = |open: &_| txs.open.latest_nonce(open) == Some(record.nonce);
-                    Standing { head, tip, pending, open }.screen(&case.tx, has_rival)
+                    Standing { head, tip, pending, open, log_ms }.screen(&case.tx, has_rival)
                 }
                 Err(_) => Verdict::Old,
             };
@@ -200,7 +200,8 @@ impl Judge {
 
     fn against(&self, tx: &Candidate, pending: &PendingAccount) -> Result<(), Rejection> {
         let (open, view) = (self.parts.txs.open.sender(tx.record.sender), self.parts.blocks.view());
-        Standing { head: &view.head().block, tip: &view.tip().block, pending, open }.judge(tx)
+        let (head, tip) = (&view.head().block, &view.tip().block);
+        Standing { head, tip, pending, open, log_ms: self.parts.sync.progress.read_ms() }.judge(tx)
     }
 
     /// Counts it against its sender's allowance. `is_fresh` if it has just passed [`Self::against`]
@@ -245,9 +246,9 @@ impl Judge {
 
 /// The status of an earlier copy of `tx`, whose sender has been recovered. A forged record is no copy.
 fn status_of_copy(txs: &TxIndex, tx: &Tx) -> Result<Option<Status>> {
-    let head_number = txs.blocks.head_number();
+    let horizon = txs.blocks.horizon();
     let is_forged =
         |it: &First| matches!(it, First::Open(it) if !it.is_copy_of(tx.sender, &tx.raw));
     let first = txs.first_copy(tx)?.filter(|first| !is_forged(first));
-    first.map(|first| txs.status_of(&first, head_number)).transpose()
+    first.map(|first| Ok(txs.status_of(&first, &horizon)?.status)).transpose()
 }

@@ -125,6 +125,7 @@ impl Outcome {
             carried: self.cross_block.digest(&self.env),
             unpaid_fees: self.end.unpaid_fees,
             hashes: self.hashes(parent.v2().map_or(B256::ZERO, |parent| parent.hashes)),
+            accepted: self.acceptance_digest(),
             ..ManifestV2::default()
         };
         for (question, answer) in &self.body.entries {
@@ -148,6 +149,14 @@ impl Outcome {
         }
         let refused = self.body.refusals.iter().map(|refusal| refusal.tx.hash);
         BlockDigest::of(self.body.txs.iter().map(|tx| tx.hash).chain(refused)).after(parent_hashes)
+    }
+
+    fn acceptance_digest(&self) -> B256 {
+        if !self.env.has(Fork::AcceptanceIsKept) {
+            return B256::ZERO;
+        }
+        let txs = self.body.txs.iter().chain(self.body.refusals.iter().map(|refusal| &refusal.tx));
+        result::acceptance_digest(txs.map(|tx| tx.timestamp_ms))
     }
 
     fn log_hash(&self, parent_log: B256) -> B256 {

@@ -8,6 +8,7 @@ pub mod code_changes;
 pub mod first;
 pub mod forecaster;
 pub mod head_check;
+pub mod horizon;
 pub mod index;
 pub mod legs;
 pub mod live_block;

@@ -13,7 +13,7 @@ use std::{
 use alloy_primitives::{Address, map::HashMap};
 use kestrel_admission::{Caller, Client};
 use kestrel_chain::Tx;
-use kestrel_protocol::TxHash;
+use kestrel_protocol::{Position, TxHash};
 use kestrel_rpc_types::{
     error::{Error, Result},
     limits::{
@@ -31,6 +31,9 @@ pub struct Change {
     pub sender: Address,
     pub status: Status,
     pub occasion: Occasion,
+    pub position: Position,
+    /// It is left out once a block that does not keep it is final.
+    pub accepted_ms: Option<u64>,
 }
 
 /// Why a change is published.
@@ -49,7 +52,9 @@ pub enum Occasion {
 
 impl Change {
     pub fn new(tx: &Tx, status: Status) -> Self {
-        Self { hash: tx.hash, sender: tx.sender, status, occasion: Occasion::Execution }
+        let Tx { hash, sender, position, timestamp_ms, .. } = *tx;
+        let (occasion, accepted_ms) = (Occasion::Execution, Some(timestamp_ms));
+        Self { hash, sender, status, occasion, position, accepted_ms }
     }
 
     pub fn on(self, occasion: Occasion) -> Self {
@@ -337,7 +342,8 @@ mod tests {
 
     fn accepted(hash: u8, sender: u8) -> Change {
         let (hash, sender) = (TxHash::with_last_byte(hash), Address::with_last_byte(sender));
-        Change { hash, sender, status: Status::Accepted, occasion: Occasion::Arrival }
+        let (status, occasion) = (Status::Accepted, Occasion::Arrival);
+        Change { hash, sender, status, occasion, position: Position(0), accepted_ms: None }
     }
 
     fn interest(hashes: &[u8], senders: &[u8], stage: Stage) -> Interest {

@@ -55,6 +55,7 @@ enum Stage {
     Proposed,
     Refusing,
     Unknown,
+    Expired,
     Finalized,
     Refused,
 }
@@ -91,7 +92,9 @@ pub fn read_status(reply: Option<StatusReply>) -> Status {
         return Status::NeverAccepted;
     };
     match status {
-        Stage::Accepted | Stage::Proposed | Stage::Refusing | Stage::Unknown => Status::Open,
+        Stage::Accepted | Stage::Proposed | Stage::Refusing | Stage::Unknown | Stage::Expired => {
+            Status::Open
+        }
         Stage::Finalized => {
             Status::Finalized { block: block_number.unwrap_or_default().saturating_to() }
         }

@@ -62,6 +62,10 @@ impl Decoded {
         Self { step, origin, key, control, is_forged }
     }
 
+    pub fn timestamp_ms(&self) -> u64 {
+        self.step.timestamp_ms()
+    }
+
     /// The record's transaction, the node that appended it, and the key that it gave for the sender.
     pub fn tx(&self) -> Option<(&Arc<Tx>, NodeTag, &B512)> {
         self.step.tx().map(|tx| (tx, self.origin, &self.key))

@@ -1,8 +1,8 @@
 //! `eth_sendRawTransactionSync` (EIP-7966): a send that is answered with its final receipt.
 //!
 //! It fails as a send does until the transaction is accepted. After that its only error is
-//! [`Error::NotFinal`], since any other could be taken to mean that nothing was paid. But an answer
-//! that a recovery may have undone while it was held becomes a doubt.
+//! [`Error::NotFinal`], since any other could be taken to mean that nothing was paid, unless it has
+//! expired. But an answer that a recovery may have undone while it was held becomes a doubt.
 
 use std::{
     ops::Range,
@@ -27,10 +27,11 @@ use kestrel_rpc_types::{
     error::{Error, Result},
     limits::{LONGEST_SYNC_SEND, SERVER, SHORTEST_HOLD},
     params::Args,
+    rejection::Rejection,
 };
 use tokio::time::{Instant, timeout_at};
 
-use super::{Holds, recheck::Recheck};
+use super::{Holds, expiry::until_expired, recheck::Recheck};
 use crate::send::{Admission, SEND};
 
 const SYNC_SEND: &str = "eth_sendRawTransactionSync";
@@ -99,9 +100,18 @@ async fn answer_all(
             let fits = |it: &Encoded| {
                 reply_bytes.fetch_add(it.get().len(), Relaxed) <= SERVER.response_bytes
             };
-            let receipt = final_receipt(holds, request, hash, deadline).await.filter(fits);
+            let call = Params::new(Some(&format!(r#"["{hash}"]"#))).into_owned();
+            let (error, receipt) = tokio::select! {
+                biased;
+                receipt = final_receipt(holds, request, (hash, call.clone()), deadline) => {
+                    (Error::NotFinal(hash), receipt.filter(fits))
+                }
+                () = until_expired(&*holds.backend, request, call) => {
+                    (Rejection::past_deadline().into(), None)
+                }
+            };
             let receipt = receipt.map(|it| (it, Instant::now()));
-            Ok(Held { raw, hash, answer: Err(Error::NotFinal(hash)), receipt })
+            Ok(Held { raw, hash, answer: Err(error), receipt })
         }
     });
     let held: Vec<Result<Held>> = join_all(Vec::from_iter(answers)).await;
@@ -130,10 +140,9 @@ async fn rechecked(
 async fn final_receipt(
     holds: &Holds,
     request: &Request,
-    hash: TxHash,
+    (hash, call): (TxHash, Params<'static>),
     deadline: Instant,
 ) -> Option<Encoded> {
-    let call = Params::new(Some(&format!(r#"["{hash}"]"#))).into_owned();
     let held =
         holds.receipt_once_final(request, call, request.has_room_to_wait().then_some(hash), |_| {
             deadline

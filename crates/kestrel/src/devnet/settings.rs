@@ -103,6 +103,9 @@ pub struct Flags {
     /// The longest that a bank's edit waits for a leg in flight [default: 60s]
     #[arg(long, value_name = "TIME", help_heading = GENESIS)]
     hold_time: Option<Millis>,
+    /// A payment is final this soon after it is accepted, or never; one late block expires many [default: no limit]
+    #[arg(long, value_name = "TIME", help_heading = GENESIS)]
+    settle_within: Option<Millis>,
     /// The least that a transaction pays for a unit of gas [default: 1000000000]
     #[arg(long, value_name = "WEI", help_heading = GENESIS)]
     min_gas_price: Option<u64>,
@@ -318,6 +321,7 @@ impl Settings {
                 proof_latency: flags.proof_latency.unwrap_or(self.chain.proof_latency),
                 min_gas_price: flags.min_gas_price.or(self.chain.min_gas_price),
                 hold_time: flags.hold_time.unwrap_or(self.chain.hold_time),
+                settle_within: flags.settle_within.or(self.chain.settle_within),
                 currency: flags.currency.or(self.chain.currency),
                 decimals: flags.decimals.or(self.chain.decimals),
                 ..self.chain

@@ -17,6 +17,7 @@ mod crowd;
 mod deploying;
 mod doubting;
 mod draining;
+mod expiring;
 mod failing;
 mod flooding;
 mod following;

@@ -71,16 +71,12 @@ impl Ledger {
             proof_ms: params.proof_ms.1,
             grace_ms: self.slack_ms(params) / if is_slow { 1 } else { GRACES_IN_SLACK },
             spared: unknown.or(state.spared),
+            misses: state.misses,
+            left_ms: self.time_to_miss_ms(),
         })
     }
 
-    /// How many times blocks have been lost because they were late.
-    pub fn misses(&self) -> u64 {
-        self.deadlines.map_or(0, |state| state.misses)
-    }
-
-    /// How long the oldest transaction of the ended blocks in flight has left, if there is one.
-    pub fn time_to_miss_ms(&self) -> Option<u64> {
+    fn time_to_miss_ms(&self) -> Option<u64> {
         let ages = self.blocks_in_flight().filter(|it| it.has_ended).filter_map(|it| it.age_ms);
         let age_ms = ages.min()?;
         let within_ms = self.deadlines?.limit.within_ms_for(age_ms)?;

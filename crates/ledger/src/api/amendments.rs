@@ -82,6 +82,8 @@ pub fn params(ledger: &Ledger) -> Value {
     let (mut head, mut newest) =
         (edition(ledger.schedule().head()), edition(ledger.schedule().newest()));
     newest.retain(|name, value| head[name] != *value);
+    let within_ms = ledger.deadlines().and_then(|it| it.limit.within_ms);
+    head.extend(quantities(within_ms.map(|ms| ("settleWithinMs", ms)).into_iter()));
     head.insert("pending".into(), json!(Some(newest).filter(|it| !it.is_empty())));
     head.into()
 }

@@ -3,11 +3,11 @@
 use std::{sync::Arc, time::Instant};
 
 use alloy_primitives::U64;
-use kestrel_protocol::{BlockHash, TxHash};
+use kestrel_protocol::{BlockHash, TxHash, deadline::Deadlines};
 use kestrel_rpc_types::{
     error::{Result, left_behind},
     methods::STATUS,
-    status::{Status, StatusReply},
+    status::{Report, StatusReply},
 };
 use kestrel_view::{
     load::Load,
@@ -40,8 +40,8 @@ async fn transaction_statuses(
     }
     // But a node that has named that block would take back its own word.
     let lacks_named_head = api.sync.lacks_named_head();
-    let reply = |status: Result<Option<Status>>| match status? {
-        Some(open) if lacks_named_head && !open.stage().is_final() => Err(left_behind()),
+    let reply = |status: Result<Option<Report>>| match status? {
+        Some(open) if lacks_named_head && !open.status.stage().is_definite() => Err(left_behind()),
         status => Ok(status.map(|status| status.reply(None))),
     };
     api.statuses.statuses(&api.request, &hashes).await.into_iter().map(reply).collect()
@@ -109,7 +109,16 @@ fn pipeline(api: &Api) -> Value {
         "busy": load.is_busy(Instant::now()),
         "stalled": reading.is_stalled(&blocks.params()),
         "waitingFor": reading.waiting_for(),
+        "deadlines": view.deadlines.and_then(|(it, _)| deadlines(it)),
     })
+}
+
+fn deadlines(Deadlines { limit, misses, left_ms, .. }: Deadlines) -> Option<Value> {
+    Some(json!({
+        "settleWithinMs": U64::from(limit.within_ms?),
+        "leftMs": left_ms.map(U64::from),
+        "misses": U64::from(misses),
+    }))
 }
 
 fn in_flight(live: &LiveBlock) -> Value {

@@ -12,7 +12,7 @@ use kestrel_protocol::{
 use kestrel_rpc_types::{
     error::{Error, Result},
     limits::HEAD_CHECK_TIME,
-    status::Status,
+    status::{Report, Status},
 };
 use kestrel_view::read::{
     index::{FoundTx, TxIndex},
@@ -33,7 +33,7 @@ pub fn register(methods: &mut Methods) {
 
 struct Story {
     hash: TxHash,
-    status: Status,
+    report: Report,
     sender: Address,
     raw: Bytes,
     accepted_ms: Option<u64>,
@@ -57,7 +57,7 @@ async fn story(api: Arc<Api>, params: Params) -> Result<Json> {
         }
     }
     let Some(mut story) = found? else { return json(&Value::Null) };
-    story.status = story.status.reported(is_current);
+    story.report = story.report.reported(is_current);
     let mut reply = story.render();
     // The story is told without these if they cannot be had.
     if story.is_refused() || story.is_reverted() {
@@ -81,9 +81,9 @@ async fn withdrawal_status(api: Arc<Api>, params: Params) -> Result<Option<Value
     let id = (LegKind::Withdrawal, Args::new(&params).required("id")?);
     let story = api.known_of_leg(id, is_current).await?;
     Ok(story.map(|story| {
-        let mut reply = json!(story.status.reply(None));
+        let mut reply = json!(story.report.reply(None));
         reply["transactionHash"] = json!(story.hash);
-        if let Status::Finalized(_) = story.status {
+        if let Status::Finalized(_) = story.report.status {
             reply["status"] = json!(if story.is_reverted() { "reverted" } else { "settled" });
         }
         reply
@@ -92,11 +92,11 @@ async fn withdrawal_status(api: Arc<Api>, params: Params) -> Result<Option<Value
 
 impl Api {
     async fn story_of_transaction(&self, hash: TxHash) -> Result<Option<Story>> {
-        let Some(status) = self.statuses.status(&self.request, hash).await? else {
+        let Some(report) = self.statuses.status(&self.request, hash).await? else {
             return Ok(None);
         };
         self.txs
-            .work(&self.request, move |txs: &TxIndex| Story::read(txs, hash, status))
+            .work(&self.request, move |txs: &TxIndex| Story::read(txs, hash, report))
             .await
             .map(Some)
     }
@@ -111,7 +111,8 @@ impl Api {
     /// asked for the ID again, and been paid, in a block that the node has not seen.
     async fn known_of_leg(&self, id: LegId, is_current: bool) -> Result<Option<Story>> {
         let story = self.story_of_leg(id).await?;
-        let stands = |story: &Story| story.has_settled() || !story.status.stage().is_final();
+        let stands =
+            |story: &Story| story.has_settled() || !story.report.status.stage().is_definite();
         if is_current || story.as_ref().is_some_and(stands) {
             return Ok(story);
         }
@@ -151,7 +152,7 @@ impl Api {
         match pending.filter(|(maker, _)| *maker == hash) {
             Some((_, legs)) if story.ending.is_none() => story.legs = legs,
             // A rebuild has made it ask for other legs since it was found.
-            _ if story.status.stage().is_final() && !has_leg(&story.legs, id) => {
+            _ if story.report.status.stage().is_final() && !has_leg(&story.legs, id) => {
                 return Err(Error::Unavailable(
                     "its block has just been rebuilt; ask again".into(),
                 ));
@@ -163,13 +164,13 @@ impl Api {
 }
 
 impl Story {
-    fn read(txs: &TxIndex, hash: TxHash, status: Status) -> Result<Self> {
+    fn read(txs: &TxIndex, hash: TxHash, report: Report) -> Result<Self> {
         let void = || Error::Unavailable("the record has proved to be forged; ask again".into());
         let chain_id = txs.blocks.chain_id;
         Ok(match txs.find_tx(hash)?.ok_or_else(void)? {
             FoundTx::Open(open) => Self {
                 hash,
-                status,
+                report,
                 sender: open.tx.sender,
                 raw: open.tx.raw.clone(),
                 accepted_ms: Some(open.tx.timestamp_ms),
@@ -186,9 +187,9 @@ impl Story {
                 let tx = block.live.as_ref().and_then(|live| live.txs().nth(index as usize));
                 Self {
                     hash,
-                    status: Status::ended(block.id(), &outcome.ending),
+                    report: Report::ended(block.id(), &outcome.ending),
                     sender: outcome.sender,
-                    accepted_ms: tx.map(|tx| tx.timestamp_ms),
+                    accepted_ms: outcome.ending.accepted_ms().or(tx.map(|tx| tx.timestamp_ms)),
                     block: Some((block.id().number, block.summary.times)),
                     is_proved: true,
                     legs: legs_of(chain_id, &outcome),
@@ -200,7 +201,7 @@ impl Story {
     }
 
     fn has_settled(&self) -> bool {
-        matches!(self.status, Status::Finalized(_)) && !self.is_reverted()
+        matches!(self.report.status, Status::Finalized(_)) && !self.is_reverted()
     }
 
     fn is_reverted(&self) -> bool {
@@ -208,7 +209,7 @@ impl Story {
     }
 
     fn is_refused(&self) -> bool {
-        matches!(self.status, Status::Refusing(_))
+        matches!(self.report.status, Status::Refusing(_) | Status::Expired)
             || self.ending.as_ref().and_then(Ending::refusal).is_some()
     }
 
@@ -226,7 +227,7 @@ impl Story {
             false => json!({ "kind": leg.kind, "id": leg.id }),
         };
         json!({
-            "status": self.status.reply(Some(self.hash)),
+            "status": self.report.reply(Some(self.hash)),
             "sender": self.sender,
             "nonce": tx.as_ref().map(|tx| U64::from(tx.nonce())),
             "to": to,

@@ -1,8 +1,9 @@
-//! The rules of admission that need state: nonce, blocking, funds, price floor and quota.
+//! The rules of admission that need state: `acceptBefore`, nonce, blocking, funds, price floor and quota.
 //!
 //! Each is a pure function of the send and of what the judge has read.
 
 use kestrel_chain::{AccountView, Block, StateView, Tx};
+use kestrel_protocol::{Fork, deadline::accept_before};
 use kestrel_rpc_types::{
     case::{Candidate, Verdict},
     rejection::{Rejection, RejectionReason},
@@ -21,6 +22,8 @@ pub struct Standing<'a> {
     /// Its account at the tip or later.
     pub pending: &'a PendingAccount,
     pub open: Option<Sender>,
+    /// A time that the log has reached.
+    pub log_ms: u64,
 }
 
 impl Standing<'_> {
@@ -54,7 +57,9 @@ impl Standing<'_> {
     fn check(self, Candidate { record, max_cost, .. }: &Candidate) -> Result<(), Rejection> {
         let PendingAccount { account, is_partial, deferred_from, .. } = self.pending;
         let (Tx { sender, nonce, .. }, quota) = (record, self.tip.params.limits.sender_open);
-        Err(if *nonce < account.nonce {
+        Err(if let Some(before_ms) = self.passed_accept_before(record) {
+            Rejection::past_accept_before(before_ms, self.log_ms)
+        } else if *nonce < account.nonce {
             taken_nonce(*nonce, self.head.account(*sender).nonce, account.nonce)
         } else if self.tip.env().blocked.has(sender) {
             RejectionReason::WalletBlocked.because("the chain's operator has blocked this sender")
@@ -73,6 +78,12 @@ impl Standing<'_> {
         } else {
             return Ok(());
         })
+    }
+
+    /// The time binds only once every block that can still take the transaction has the fork.
+    fn passed_accept_before(self, tx: &Tx) -> Option<u64> {
+        let before_ms = accept_before(&tx.envelope()?)?;
+        (before_ms <= self.log_ms && self.head.manifest.has(Fork::Deadlines)).then_some(before_ms)
     }
 }
 

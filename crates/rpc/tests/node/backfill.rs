@@ -109,7 +109,7 @@ async fn a_peer_that_forges_a_block_is_named_and_another_is_asked() {
     let peer = forger.net.peer("rpc-1");
     until(async || peer.call(&fetch, TIMEOUT).await.is_ok()).await;
     let mut forged = peer.call(&fetch, TIMEOUT).await.unwrap().result;
-    let Ending::Included(Executed { success, .. }) = &mut forged.outcomes[0].ending else {
+    let Ending::DatedInclusion(Executed { success, .. }, _) = &mut forged.outcomes[0].ending else {
         panic!("the payment comes first")
     };
     *success = false;

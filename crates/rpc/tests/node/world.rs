@@ -270,8 +270,13 @@ impl Rpc {
         answer.into_inner()
     }
 
+    /// Without `acceptedAt`, which every status has.
     pub async fn status(&self, tx: &SignedTx) -> Value {
-        self.call("kestrel_getTransactionStatus", json!([tx.hash])).await
+        let mut status = self.call("kestrel_getTransactionStatus", json!([tx.hash])).await;
+        if let Some(fields) = status.as_object_mut() {
+            fields.remove("acceptedAt");
+        }
+        status
     }
 
     pub async fn wait_for_status(&self, tx: &SignedTx, status: &str) {

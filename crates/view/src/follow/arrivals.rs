@@ -76,6 +76,8 @@ impl Arrivals {
             // The log stores every copy, and only one can pay.
             self.backoff.charge(copy.sender, weight(copy), copy.nonce);
         }
+        let last = input.records.last().map(Decoded::timestamp_ms);
+        last.into_iter().for_each(|time_ms| self.sync.progress.set_read_ms(time_ms));
         self.sync.progress.set_read(Position(input.first.0 + input.records.len() as u64));
 
         let status = Status::Accepted.reported(self.sync.harrowgate_reachable());

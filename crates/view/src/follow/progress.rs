@@ -38,6 +38,8 @@ pub struct Progress {
     applied: watch::Sender<Position>,
     /// Every transaction before this has a status, whether or not it has been executed.
     read: watch::Sender<Position>,
+    /// The timestamp of the last of those records.
+    read_ms: AtomicU64,
     /// How far the published view has been executed. It goes back when a block is lost.
     executed: AtomicU64,
     heard: Mutex<Heard>,
@@ -63,7 +65,7 @@ impl Progress {
     pub fn new(applied: Position) -> Self {
         let executed = applied.0.into();
         let [applied, read] = [applied; 2].map(watch::Sender::new);
-        Self { applied, read, executed, heard: Mutex::default() }
+        Self { applied, read, read_ms: 0.into(), executed, heard: Mutex::default() }
     }
 
     pub fn applied(&self) -> Position {
@@ -106,6 +108,15 @@ impl Progress {
 
     pub fn read(&self) -> Position {
         *self.read.borrow()
+    }
+
+    /// Every record that this node has yet to read is at least this late.
+    pub fn read_ms(&self) -> u64 {
+        self.read_ms.load(Ordering::Acquire)
+    }
+
+    pub fn set_read_ms(&self, time_ms: u64) {
+        self.read_ms.store(time_ms, Ordering::Release);
     }
 
     pub fn set_read(&self, end: Position) {

@@ -78,6 +78,10 @@ impl Publisher {
         metrics::gauge!("kestrel_rpc_blocks_in_flight").set(view.in_flight.len() as f64);
         metrics::gauge!("kestrel_rpc_open_transactions").set(txs.open.count() as f64);
         metrics::gauge!("kestrel_rpc_lag_seconds").set(sync.progress.lag(now));
+        // An idle log has a record only once in each interval.
+        let log_ms = sync.progress.read_ms() + blocks.params().block_interval_ms;
+        let behind_ms = sync.progress.heartbeat().time_ms.saturating_sub(log_ms);
+        metrics::gauge!("kestrel_rpc_log_time_behind_seconds").set(behind_ms as f64 / 1e3);
         metrics::gauge!("kestrel_rpc_busy").set(u8::from(load.is_busy(now)));
         metrics::gauge!("kestrel_rpc_stalled").set(u8::from(reading.is_stalled(&blocks.params())));
     }

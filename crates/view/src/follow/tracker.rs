@@ -9,7 +9,7 @@ use std::{
 
 use kestrel_chain::{Block, Event, Refusal, Tx};
 use kestrel_history::Times;
-use kestrel_protocol::{BlockHash, Position};
+use kestrel_protocol::{BlockHash, Fork, Position};
 use kestrel_refusals::Stopped;
 use kestrel_rpc_types::status::{Stage, Status};
 
@@ -57,6 +57,8 @@ pub struct Tracker {
     undone: BTreeSet<Position>,
     /// The furthest that execution has ever got.
     furthest: Position,
+    /// Subscribers have heard of every transaction before this that has expired.
+    expired_to: Position,
     reviewed_at: Instant,
     /// What subscribers were last told.
     harrowgate_reachable: bool,
@@ -76,6 +78,7 @@ impl Tracker {
             withheld: Vec::new(),
             undone: BTreeSet::new(),
             furthest: Position(0),
+            expired_to: Position(0),
             reviewed_at: Instant::now(),
             harrowgate_reachable: true,
             moved_at: Instant::now(),
@@ -119,7 +122,35 @@ impl Tracker {
         }
         self.take_back(turn);
         turn.queued.iter().rev().for_each(|(tx, status)| self.queue(tx, *status));
+        self.expire(turn);
         Ok(finalized)
+    }
+
+    /// Moves the mark, and announces what it has passed. Timestamps rise with positions.
+    fn expire(&mut self, turn: &Turn) {
+        let Some((deadlines, _)) = turn.deadlines else { return };
+        let last = std::mem::replace(&mut self.view.deadlines, turn.deadlines);
+        if last == turn.deadlines {
+            return;
+        } else if last.is_some_and(|(last, _)| last.spared != deadlines.spared) {
+            self.expired_to = Position(0);
+        }
+        self.publish_view();
+        let (horizon, unseen) = (self.view.horizon(), self.expired_to..turn.reading.read_end);
+        self.expired_to = unseen.end;
+        let read = |open: &OpenTx| {
+            let expired = (horizon.report(open).status == Status::Expired).then(|| open.tx.clone());
+            (open.tx.position, Some(open.tx.timestamp_ms) < deadlines.mark_ms, expired)
+        };
+        let mut entries = self.txs.open.read_range(unseen, read).peekable();
+        let passed = std::iter::from_fn(|| entries.next_if(|(_, is_passed, _)| *is_passed));
+        let expired = Vec::from_iter(passed.filter_map(|(.., expired)| expired));
+        self.expired_to = entries.next().map_or(self.expired_to, |(position, ..)| position);
+        let mut wanted = self.watchers.wanted(Stage::Expired, expired.into_iter());
+        self.txs.vet(wanted.iter());
+        wanted.retain(|tx| self.txs.open.novelty(tx).is_some_and(Novelty::may_be_pushed));
+        self.watchers
+            .publish(Stage::Expired, wanted.iter().map(|tx| Change::new(tx, Status::Expired)));
     }
 
     fn set_refusing(&mut self, tx: &Arc<Tx>, refusal: Option<&Refusal>) {
@@ -246,10 +277,15 @@ impl Tracker {
         assert_eq!(id.hash, block.header.hash(), "the view follows the preferred branch");
         live.times.lock().finalized_ms = self.now_ms();
         self.publish_view();
-        let included = live.included().map(|(tx, it)| Change::new(tx, Status::Finalized(it)));
+        let is_dated = block.manifest.has(Fork::AcceptanceIsKept);
+        let ended = |tx: &Tx, status| Change {
+            accepted_ms: is_dated.then_some(tx.timestamp_ms),
+            ..Change::new(tx, status)
+        };
+        let included = live.included().map(|(tx, it)| ended(tx, Status::Finalized(it)));
         self.watchers.publish(Stage::Finalized, included);
         let refused = live.refusals().map(|(refusal, standing)| {
-            let change = Change::new(&refusal.tx, Status::Refused(id, refusal.into()));
+            let change = ended(&refusal.tx, Status::Refused(id, refusal.into()));
             if standing == Standing::Doubted { change.on(Occasion::DoubtedRefusal) } else { change }
         });
         self.watchers.publish(Stage::Refused, refused);
@@ -301,7 +337,7 @@ impl Tracker {
     }
 
     fn announce_all_open(&self) {
-        let (head, reachable) = (self.view.head_number(), self.harrowgate_reachable);
+        let (horizon, reachable) = (self.view.horizon(), self.harrowgate_reachable);
         let stages: &[Stage] = match reachable {
             true => &[Stage::Accepted, Stage::Ran, Stage::Proposed, Stage::Refusing],
             false => &[Stage::Unknown],
@@ -310,7 +346,7 @@ impl Tracker {
             let txs = self.txs.open.read_all(|open| open.tx.clone());
             self.txs.vet(self.watchers.wanted(*stage, txs).iter());
             let change = |open: &OpenTx| {
-                let status = open.status(head).reported(reachable);
+                let status = horizon.report(open).status.reported(reachable);
                 open.novelty
                     .may_be_pushed()
                     .then(|| Change::new(&open.tx, status).on(Occasion::Reminder))
@@ -320,10 +356,14 @@ impl Tracker {
         }
     }
 
-    /// Pushes changes to a stage that is not final, unless subscribers have been told `unknown`.
+    /// Pushes changes to a stage that is not final, unless subscribers have been told `unknown` or
+    /// `expired`.
     fn announce(&self, stage: Stage, changes: impl Iterator<Item = Change>) {
         if self.harrowgate_reachable {
-            self.watchers.publish(stage, changes);
+            let horizon = self.view.horizon();
+            let has_expired =
+                |it: &Change| it.accepted_ms.is_some_and(|ms| horizon.has_expired(it.position, ms));
+            self.watchers.publish(stage, changes.filter(|change| !has_expired(change)));
         }
     }
 

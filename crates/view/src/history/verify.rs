@@ -6,7 +6,7 @@ use alloy_primitives::{keccak256, logs_bloom};
 use kestrel_history::{Summary, Times, rlp_length};
 use kestrel_protocol::{
     Fork, Proposal,
-    result::{BlockResult, Executed, Outcome, refusals_root},
+    result::{BlockResult, Executed, Outcome, acceptance_digest, refusals_root},
 };
 use kestrel_state::ordered_root;
 use rayon::prelude::*;
@@ -35,6 +35,8 @@ pub enum Forgery {
     Refusals,
     #[error("its withdrawal does not match the header")]
     Payout,
+    #[error("its times of acceptance do not match the manifest")]
+    Times,
 }
 
 /// The summary of a result that is true in every field that the history keeps. No block of version
@@ -63,6 +65,11 @@ pub fn verify(result: &BlockResult, committed: &Proposal) -> Result<Summary, For
     check(committed.manifest.v2().is_some_and(|it| it.refusals == root), Forgery::Refusals)?;
     let root = calculate_withdrawals_root(payout.map(Withdrawal::from).as_slice());
     check(Some(root) == header.withdrawals_root, Forgery::Payout)?;
+    let times_ms = outcomes.iter().map(|outcome| outcome.ending.accepted_ms());
+    let is_dated = committed.manifest.has(Fork::AcceptanceIsKept);
+    check(times_ms.clone().all(|it| it.is_some() == is_dated), Forgery::Times)?;
+    let digest = acceptance_digest(times_ms.flatten());
+    check(committed.manifest.v2().is_some_and(|it| it.accepted == digest), Forgery::Times)?;
 
     Ok(Summary {
         header: header.clone(),

@@ -23,6 +23,7 @@ use crate::{
     history::writer,
     read::{
         block_reader::BlockReader,
+        horizon::Horizon,
         live_block::{BlockStage, LiveBlock},
         past::Past,
         reach,
@@ -103,6 +104,10 @@ impl Blocks {
 
     pub fn head_number(&self) -> u64 {
         self.views.borrow().head_number()
+    }
+
+    pub fn horizon(&self) -> Horizon {
+        self.views.borrow().horizon()
     }
 
     pub(super) fn reader(&self, live: &Arc<LiveBlock>) -> BlockReader<'_> {

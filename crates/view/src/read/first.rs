@@ -8,9 +8,9 @@ use alloy_primitives::Address;
 use kestrel_chain::{AccountView, Block, PriceFloor, StateView, Tx};
 use kestrel_history::{Key, Match, Place};
 use kestrel_protocol::{Reason, TxHash, result::Outcome};
-use kestrel_rpc_types::{error::Result, status::Status};
+use kestrel_rpc_types::{error::Result, status::Report};
 
-use crate::read::{index::TxIndex, novelty::Novelty, open::OpenTx};
+use crate::read::{horizon::Horizon, index::TxIndex, novelty::Novelty, open::OpenTx};
 
 /// Where the first copy of a transaction is.
 pub enum First {
@@ -121,13 +121,13 @@ impl TxIndex {
             }))
     }
 
-    /// `head_number` must be read before `first` was.
-    pub fn status_of(&self, first: &First, head_number: u64) -> Result<Status> {
+    /// `horizon` must be read before `first` was.
+    pub fn status_of(&self, first: &First, horizon: &Horizon) -> Result<Report> {
         let place = match first {
-            First::Open(open) => return Ok(open.status(head_number)),
+            First::Open(open) => return Ok(horizon.report(open)),
             First::Stored(place) => place,
         };
         let block = self.blocks.finalized(&self.blocks.view(), place.number)?;
-        Ok(Status::ended(block.id(), &block.outcome(place.index)?.ending))
+        Ok(Report::ended(block.id(), &block.outcome(place.index)?.ending))
     }
 }

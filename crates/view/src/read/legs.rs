@@ -28,8 +28,8 @@ pub fn legs_of(chain_id: u64, outcome: &Outcome) -> Vec<Leg> {
 }
 
 fn legs(chain_id: u64, sender: Address, raw: &[u8], ending: Option<&Ending>) -> Vec<Leg> {
-    match (ending, ending.and_then(Ending::refusal)) {
-        (Some(Ending::Included(ran)), _) if ran.success => legs_from_logs(&ran.logs),
+    match (ending.and_then(Ending::executed), ending.and_then(Ending::refusal)) {
+        (Some(ran), _) if ran.success => legs_from_logs(&ran.logs),
         (_, Some((_, Some(denied)))) => denied.legs.clone(),
         _ => Vec::from_iter(asked_directly(chain_id, sender, raw)),
     }

@@ -158,6 +158,8 @@ impl LiveBlock {
                 (&self.block.txs[index as usize], Ending::Included(executed))
             }
         };
+        let is_dated = self.block.manifest.has(Fork::AcceptanceIsKept);
+        let ending = if is_dated { ending.dated(tx.timestamp_ms) } else { ending };
         Outcome { hash: tx.hash, sender: tx.sender, raw: tx.raw.clone(), ending }
     }
 

@@ -8,9 +8,12 @@
 //!
 //! Entries lie in log order. Only an arrival and a client's question find one by its hash.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use alloy_consensus::Transaction;
@@ -187,6 +190,14 @@ impl OpenTxs {
 
     pub fn read_all<T>(&self, read: impl Fn(&OpenTx) -> T) -> impl Iterator<Item = T> {
         self.entries.read_all(read)
+    }
+
+    pub fn read_range<T>(
+        &self,
+        range: Range<Position>,
+        read: impl Fn(&OpenTx) -> T,
+    ) -> impl Iterator<Item = T> {
+        self.entries.read_range(range, read)
     }
 
     /// `None` unless an entry follows this very record.

@@ -1,7 +1,7 @@
 //! Values by their position in the log. Records arrive, are placed in blocks and are closed in about
 //! that order, so each of those passes walks through memory instead of jumping about in it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use kestrel_protocol::Position;
 use kestrel_state::prefetch;
@@ -44,6 +44,23 @@ impl<T> Slots<T> {
     pub fn read_all<R>(&self, read: impl Fn(&T) -> R) -> impl Iterator<Item = R> {
         let chunks = Vec::from_iter(self.0.read().values().cloned());
         chunks.into_iter().flat_map(move |it| Vec::from_iter(it.read().iter().flatten().map(&read)))
+    }
+
+    /// The same for the values in `range`, in order.
+    pub fn read_range<R>(
+        &self,
+        range: Range<Position>,
+        read: impl Fn(&T) -> R,
+    ) -> impl Iterator<Item = R> {
+        let (start, end) = (range.start.0, range.end.0.max(range.start.0));
+        let chunks = self.0.read();
+        let chunks = Vec::from_iter(
+            chunks.range(start / CHUNK..=end / CHUNK).map(|(at, it)| (*at, it.clone())),
+        );
+        chunks.into_iter().flat_map(move |(number, chunk)| {
+            let index = |at: u64| at.saturating_sub(number * CHUNK).min(CHUNK) as usize;
+            Vec::from_iter(chunk.read()[index(start)..index(end)].iter().flatten().map(&read))
+        })
     }
 
     /// Positions come in order.

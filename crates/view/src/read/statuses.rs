@@ -10,7 +10,7 @@ use kestrel_protocol::TxHash;
 use kestrel_rpc_types::{
     error::Result,
     limits::{CALLS, MISSING_NONCE_TIME},
-    status::Status,
+    status::{Report, Status},
 };
 use tokio::time::timeout;
 
@@ -39,7 +39,7 @@ const FIRST_STATUSES: kestrel_admission::Shape = kestrel_admission::Shape {
 const SEARCHED_TOGETHER: usize = 64;
 
 /// Where a status goes, and whose it is.
-type Query<'a> = (&'a mut Result<Option<Status>>, &'a TxHash);
+type Query<'a> = (&'a mut Result<Option<Report>>, &'a TxHash);
 
 pub struct Statuses {
     txs: Arc<TxIndex>,
@@ -69,21 +69,23 @@ impl Statuses {
     }
 
     /// `None` only if the log has never accepted the hash.
-    pub async fn status(&self, request: &Request, hash: TxHash) -> Result<Option<Status>> {
+    pub async fn status(&self, request: &Request, hash: TxHash) -> Result<Option<Report>> {
         let look = move |txs: &TxIndex| look_up(txs, hash);
         let found = match look(&self.txs) {
             Ok(Some(found)) => Some(found),
             // Boxed, so that the usual poll, which memory answers, allocates a small future.
             _ => Box::pin(self.look_everywhere(request, look)).await?,
         };
-        let Some((status, first)) = found else { return Ok(None) };
-        let status = match (status.reported(self.sync.harrowgate_reachable()), &first) {
+        let Some((report, first)) = found else { return Ok(None) };
+        let report = report.reported(self.sync.harrowgate_reachable());
+        let status = match (report.status, &first) {
             (Status::Accepted, First::Open(open)) if self.may_be_queued(open) => {
                 Box::pin(self.accepted_status(open)).await
             }
             (status, _) => status,
         };
-        Ok(Some(status))
+        let final_by_ms = report.final_by_ms.filter(|_| !status.stage().is_final());
+        Ok(Some(Report { status, final_by_ms, ..report }))
     }
 
     /// The log comes first, since a transaction that is only just on its way should cost no search.
@@ -106,16 +108,16 @@ impl Statuses {
         &self,
         request: &Request,
         hashes: &[TxHash],
-    ) -> Vec<Result<Option<Status>>> {
-        let (head, reachable) = (self.txs.blocks.head_number(), self.sync.harrowgate_reachable());
+    ) -> Vec<Result<Option<Report>>> {
+        let (horizon, reachable) = (self.txs.blocks.horizon(), self.sync.harrowgate_reachable());
         let at_once = |open: &OpenTx| {
-            if !open.is_first(head) {
+            if !open.is_first(horizon.head_number) {
                 // Its signature is about to be checked.
                 open.prefetch();
                 return None;
             }
-            let status = open.status(head).reported(reachable);
-            (status != Status::Accepted || !self.may_be_queued(open)).then_some(status)
+            let report = horizon.report(open).reported(reachable);
+            (report.status != Status::Accepted || !self.may_be_queued(open)).then_some(report)
         };
         let in_memory =
             |hashes: &[TxHash]| self.txs.open.read_each(hashes.iter().copied(), at_once);
@@ -141,7 +143,7 @@ impl Statuses {
         &self,
         request: &Request,
         hashes: &[TxHash],
-    ) -> Vec<Result<Option<Status>>> {
+    ) -> Vec<Result<Option<Report>>> {
         let _turn = self.first_statuses.take_patiently(request, hashes.len()).await;
         self.statuses(request, hashes).await
     }
@@ -194,8 +196,8 @@ impl Statuses {
         let reading = self.pending_reads.account(tx.sender, tx.position.next());
         let pending = timeout(MISSING_NONCE_TIME, reading).await;
         // Executing it may have changed its status meanwhile.
-        let head_number = self.txs.blocks.head_number();
-        match (self.txs.open.read(tx.hash, |open| open.status(head_number)), pending) {
+        let horizon = self.txs.blocks.horizon();
+        match (self.txs.open.read(tx.hash, |open| horizon.report(open).status), pending) {
             (Some(Status::Accepted), Ok(Ok(pending))) if pending.account.nonce < tx.nonce => {
                 Status::Queued { next_nonce: pending.account.nonce }
             }
@@ -235,8 +237,8 @@ impl Statuses {
     }
 }
 
-fn look_up(txs: &TxIndex, hash: TxHash) -> Result<Option<(Status, First)>> {
-    let (head_number, gap) = (txs.blocks.head_number(), txs.blocks.gap_for(hash));
+fn look_up(txs: &TxIndex, hash: TxHash) -> Result<Option<(Report, First)>> {
+    let (horizon, gap) = (txs.blocks.horizon(), txs.blocks.gap_for(hash));
     let Some(first) = txs.first(hash)? else { return gap().map(|()| None) };
-    Ok(Some((txs.status_of(&first, head_number)?, first)))
+    Ok(Some((txs.status_of(&first, &horizon)?, first)))
 }

@@ -3,10 +3,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use kestrel_protocol::BlockHash;
+use kestrel_protocol::{BlockHash, deadline::Deadlines};
 use kestrel_rpc_types::limits::{RECENT_BLOCKS, RECENT_BLOCKS_MIN, RECENT_BYTES};
 
-use crate::read::live_block::LiveBlock;
+use crate::read::{horizon::Horizon, live_block::LiveBlock};
 
 #[derive(Clone)]
 pub struct View {
@@ -15,11 +15,13 @@ pub struct View {
     recent: VecDeque<Arc<LiveBlock>>,
     /// The preferred uncommitted branch, oldest first.
     pub in_flight: VecDeque<Arc<LiveBlock>>,
+    /// Those of the last heartbeat that was not past the head, with its time.
+    pub deadlines: Option<(Deadlines, u64)>,
 }
 
 impl View {
     pub fn new(head: Arc<LiveBlock>) -> Self {
-        Self { recent: [head].into(), in_flight: VecDeque::new() }
+        Self { recent: [head].into(), in_flight: VecDeque::new(), deadlines: None }
     }
 
     pub fn head(&self) -> &Arc<LiveBlock> {
@@ -28,6 +30,10 @@ impl View {
 
     pub fn head_number(&self) -> u64 {
         self.head().block.header.number
+    }
+
+    pub fn horizon(&self) -> Horizon {
+        Horizon { head_number: self.head_number(), deadlines: self.deadlines }
     }
 
     pub fn tip(&self) -> &Arc<LiveBlock> {

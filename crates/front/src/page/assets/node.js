@@ -23,6 +23,7 @@
  * @typedef {{
  *   head: { number: string, hash: string }, openTransactions: string, blocksDiscarded: string,
  *   busy: boolean, stalled: boolean, waitingFor: string,
+ *   deadlines?: { settleWithinMs: string, leftMs: string | null, misses: string } | null,
  * }} Pipeline
  * @typedef {{ sender: string, allocation: string, recipient: string, amount: string }} Terms
  * @typedef {{ kind: string, id: string, settledBy?: string | null }} LegId
@@ -30,7 +31,7 @@
  * @typedef {{
  *   status: {
  *     hash: string, status: string, reason?: string, message?: string, nextNonce?: string,
- *     waitingFor?: string, leg?: { index: string },
+ *     waitingFor?: string, leg?: { index: string }, finalBy?: string,
  *   },
  *   sender: string, nonce: string | null, to: string | null, value: string | null,
  *   acceptedAt: number | null, block: number | null, stamps: Stamps | null,

@@ -105,6 +105,14 @@ export function figures(pipeline, { timeline, floorMs }) {
       html("dd", {}, value),
       html("dd", { class: "quiet" }, note),
     );
+  const { deadlines } = pipeline;
+  const nearness = deadlines && [
+    figure(
+      "Time left to settle",
+      deadlines.leftMs ? seconds(Number(deadlines.leftMs)) : "–",
+      `of ${seconds(Number(deadlines.settleWithinMs))}; missed: ${count(deadlines.misses)}`,
+    ),
+  ];
   return [
     figure("Final block", count(pipeline.head.number), short(pipeline.head.hash)),
     figure(`Worst p99, ${lately}`, worstMs ? seconds(worstMs) : "–", `floor ${seconds(floorMs)}`),
@@ -115,6 +123,7 @@ export function figures(pipeline, { timeline, floorMs }) {
       `${count(timeline.inFlight.length)} blocks in flight`,
     ),
     figure("Blocks rewound", count(pipeline.blocksDiscarded), "since this node started"),
+    ...(nearness ?? []),
   ];
 }
 

@@ -144,7 +144,7 @@ function steps(story) {
   );
   const [proved, committed] = [
     "Block proved",
-    status.reason ? "Refusal made final" : "Committed by Harrowgate",
+    status.reason || status.status === "expired" ? "Refusal made final" : "Committed by Harrowgate",
   ];
   if (status.status === "unknown")
     return [accepted, ...["In a block", proved, committed].map((title) => step(title, "Unknown"))];
@@ -170,6 +170,7 @@ function facts(story, searched) {
     ["Hash", code(status.hash)],
     ["Signed by", link(sender), nonce ? ` with nonce ${count(nonce)}` : ""],
   );
+  if (status.finalBy) all.push(["Deadline", clock(Number(status.finalBy))]);
   if (value && legs.length === 0) {
     const payee = to ? link(to) : "a new contract";
     all.push([isPaid(story) ? "Sent" : "Asked to send", `${coins(value)} coins to `, payee]);
@@ -188,6 +189,8 @@ function outcome(story, isAnothersFault) {
   const nextNonce = count(status.nextNonce ?? 0);
   if (status.status === "unknown")
     return [["Outcome", "Unknown until this node hears from Harrowgate again."]];
+  if (status.status === "expired")
+    return [["Outcome", "It was not final by its deadline, so it can never run, and pays no fee."]];
   if (status.waitingFor === "nonce")
     return [["Waiting for", `The sender's transaction with nonce ${nextNonce}.`]];
   if (status.waitingFor) return [["Waiting for", "Room for heavy transactions, in a later block."]];

@@ -23,8 +23,22 @@ pub struct Args {
     /// The most that lapses may double the hold time to [default: eight times the usual]
     #[arg(long, value_name = "TIME")]
     hold_time_cap: Option<Millis>,
+    /// A payment is final this soon after it is accepted, or never; one late block expires many. `off` ends the limit
+    #[arg(long, value_name = "TIME", value_parser = limit_ms)]
+    settle_within: Option<u64>,
     #[command(flatten)]
     limits: LimitSpec,
+}
+
+/// Harrowgate takes 0 for no limit.
+fn limit_ms(text: &str) -> Result<u64, String> {
+    match text {
+        "off" => Ok(0),
+        _ => match text.parse::<Millis>().map_err(|error| format!("{error}, or `off`"))? {
+            Millis(0) => Err("nothing can settle in no time; for no limit, give `off`".into()),
+            Millis(ms) => Ok(ms),
+        },
+    }
 }
 
 pub async fn run(session: &Session, args: Args) -> anyhow::Result<()> {
@@ -33,12 +47,13 @@ pub async fn run(session: &Session, args: Args) -> anyhow::Result<()> {
         values.extend([(ShortestProofMs, shortest.0), (LongestProofMs, longest.0)]);
     }
     let [usual, cap] = [args.hold_time, args.hold_time_cap].map(|it| it.map(|ms| U64::from(ms.0)));
-    if values.is_empty() {
+    if values.is_empty() && args.settle_within.is_none() {
         ensure!(usual.or(cap).is_some(), "name a parameter to change, such as --min-gas-price");
         let reply = session.write("setHoldTime", json!({ "usualMs": usual, "capMs": cap })).await?;
         return show_hold_time(session, &reply);
     }
     let mut terms = json!({ "holdMs": usual, "holdCapMs": cap });
+    args.settle_within.inspect(|ms| terms["settleWithinMs"] = json!(U64::from(*ms)));
     for (parameter, value) in values {
         terms[<&str>::from(parameter)] = json!(U64::from(value));
     }

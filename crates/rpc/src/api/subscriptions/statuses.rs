@@ -8,10 +8,10 @@ use kestrel_protocol::TxHash;
 use kestrel_rpc_types::{
     error::{Error, Result},
     limits::{CALLS, SUBSCRIPTION_TERMS},
-    status::{Stage, Status},
+    status::{Report, Stage, Status},
 };
 use kestrel_view::{
-    read::reach::is_out_of_reach,
+    read::{novelty::Novelty, open::OpenTx, reach::is_out_of_reach},
     watchers::{Change, Interest, Occasion, Watch},
 };
 use serde::Deserialize;
@@ -34,7 +34,7 @@ const AUTHENTICATED: usize = 256;
 /// Final refusals that may wait for a search of the history. Past this the subscription ends.
 const DOUBTS: usize = 16_384;
 
-type Found = Vec<Result<Option<Status>>>;
+type Found = Vec<Result<Option<Report>>>;
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -104,8 +104,8 @@ pub async fn push(api: &Api, mut watch: Watch, sink: &Sink) -> Result<()> {
                 subscriber.tell_first(&mut watch, &hashes, found).await?;
             }
             Some(searched) = searches.join_next() => {
-                if let Some(Change { hash, status, .. }) = searched.expect("a search does not panic")? {
-                    subscriber.tell(hash, status).await?;
+                if let Some(change) = searched.expect("a search does not panic")? {
+                    subscriber.tell(change.hash, subscriber.report(&change, change.status)).await?;
                 }
             }
         }
@@ -139,7 +139,7 @@ async fn look_again(api: Arc<Api>, hashes: Vec<TxHash>) -> (Vec<TxHash>, Found) 
 /// A doubted refusal, unless its hash has an earlier outcome.
 async fn if_first(api: Arc<Api>, change: Change) -> Result<Option<Change>> {
     let status = patiently(|| api.statuses.status(&api.request, change.hash)).await?;
-    Ok((status == Some(change.status)).then_some(change))
+    Ok((status.map(|it| it.status) == Some(change.status)).then_some(change))
 }
 
 struct Subscriber<'a> {
@@ -173,7 +173,8 @@ impl Subscriber<'_> {
             let has_changed = self.listed[&hash].has_changed;
             if matches!(status, Err(Error::Unavailable(_) | Error::Busy(_))) {
                 self.unfound.push(hash);
-            } else if let Some(status) = status?.filter(|it| it.stage().is_final() || !has_changed)
+            } else if let Some(status) =
+                status?.filter(|it| it.status.stage().is_definite() || !has_changed)
             {
                 self.tell(hash, status).await?;
             }
@@ -190,12 +191,28 @@ impl Subscriber<'_> {
                 if change.occasion == Occasion::DoubtedRefusal {
                     self.doubted.push_back(*change);
                     continue;
+                } else if change.status == Status::Expired && !self.is_certain(change) {
+                    continue;
                 }
                 self.listed.entry(change.hash).and_modify(|listed| listed.has_changed = true);
-                self.tell(change.hash, self.with_wait(change).await).await?;
+                self.tell(change.hash, self.report(change, self.with_wait(change).await)).await?;
             }
         }
         if self.doubted.len() > DOUBTS { Err(too_slow()) } else { Ok(()) }
+    }
+
+    /// False if the true record has since taken the place of a forged one, which its hash cannot show.
+    fn is_certain(&self, change: &Change) -> bool {
+        let is_it =
+            |it: &OpenTx| (it.tx.position, it.novelty) == (change.position, Novelty::Certain);
+        self.api.txs.open.read(change.hash, is_it) == Some(true)
+    }
+
+    fn report(&self, &Change { position, accepted_ms, .. }: &Change, status: Status) -> Report {
+        let open_since_ms = accepted_ms.filter(|_| !status.stage().is_final());
+        let final_by_ms =
+            open_since_ms.and_then(|ms| self.api.blocks.horizon().final_by_ms(position, ms));
+        Report { status, accepted_ms, final_by_ms }
     }
 
     /// A reminder does not say what an accepted transaction waits for.
@@ -204,26 +221,29 @@ impl Subscriber<'_> {
             && self.api.txs.open.read(hash, |open| open.was_queued) == Some(true)
             && let Ok(Some(found)) =
                 Box::pin(self.api.statuses.status(&self.api.request, hash)).await
-            && found.stage() == Stage::Accepted
+            && found.status.stage() == Stage::Accepted
         {
-            return found;
+            return found.status;
         }
         status
     }
 
-    async fn tell(&mut self, hash: TxHash, status: Status) -> Result<()> {
+    async fn tell(&mut self, hash: TxHash, report: Report) -> Result<()> {
+        let status = report.status;
         if !self.stages.contains(&status.stage()) {
             return Ok(());
         }
         if let Some(Listed { told, .. }) = self.listed.get_mut(&hash) {
-            if told.is_some_and(|told| told == status || told.stage().is_final()) {
+            let is_past =
+                |told: Stage| told.is_final() || (told.is_definite() && !status.stage().is_final());
+            if told.is_some_and(|told| told == status || is_past(told.stage())) {
                 return Ok(());
             }
             // With some stages left out, a repeat may be a real return to that status.
             let is_whole = self.stages.len() == Stage::VARIANTS.len();
-            *told = Some(status).filter(|_| is_whole || status.stage().is_final());
+            *told = Some(status).filter(|_| is_whole || status.stage().is_definite());
         }
-        self.sink.send(json(&status.reply(Some(hash)))?).await;
+        self.sink.send(json(&report.reply(Some(hash)))?).await;
         Ok(())
     }
 }

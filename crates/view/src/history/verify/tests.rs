@@ -119,6 +119,31 @@ fn a_refusals_place_is_checked_from_version_3_on() {
 }
 
 #[test]
+fn times_of_acceptance_are_kept_and_checked_from_version_6_on() {
+    for version in [5, 6] {
+        let (live, result) = block_of_version(version);
+        let verdict = |result: &BlockResult| verify(result, &live.block.proposal()).map(drop);
+        assert_eq!(verdict(&result), Ok(()));
+        for (index, tx) in live.txs().enumerate() {
+            let ending = &result.outcomes[index].ending;
+            assert_eq!(ending.accepted_ms(), (version == 6).then_some(tx.timestamp_ms));
+            let undated = match (ending.executed(), ending.refusal().zip(ending.included_before()))
+            {
+                (_, Some(((grounds, legs), place))) => {
+                    Ending::RefusedAfter(grounds, legs.cloned(), place)
+                }
+                (ran, None) => Ending::Included(ran.unwrap().clone()),
+            };
+            for forged in [undated.clone().dated(tx.timestamp_ms + 1), undated] {
+                let (mut result, is_true) = (result.clone(), forged == *ending);
+                result.outcomes[index].ending = forged;
+                assert_eq!(verdict(&result), if is_true { Ok(()) } else { Err(Forgery::Times) });
+            }
+        }
+    }
+}
+
+#[test]
 fn no_peer_is_believed_about_a_block_of_version_1() {
     let (live, result) = block();
     let committed =
