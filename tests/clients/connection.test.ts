@@ -14,6 +14,8 @@ interface Subject {
   request(method: string, ...params: unknown[]): Promise<any>;
   deliver(signed: string): Promise<unknown>;
   outcome(hash: string): Promise<unknown>;
+  /** Gives the verdict, and its block or its reason. */
+  settle(signed: string, timeoutMs?: number, isResumed?: boolean): Promise<string>;
 }
 type Settings = Required<Options>;
 
@@ -38,6 +40,11 @@ const PACKAGES: Record<string, (urls: string[], settings: Settings) => Promise<S
         const { hash: _, blockNumber, ...rest } = await connection.outcome(hash);
         return { ...rest, blockNumber: Number(blockNumber) };
       },
+      async settle(signed, timeoutMs, isResumed) {
+        const fate = await connection.settle(signed, { timeoutMs, isResumed });
+        if (fate.verdict === "unknown") return fate.verdict;
+        return `${fate.verdict} ${fate.verdict === "paid" ? fate.blockNumber : fate.reason}`;
+      },
     };
   },
   async Python(urls, { patienceMs, timeoutMs, acceptStale, headers }) {
@@ -54,6 +61,8 @@ const PACKAGES: Record<string, (urls: string[], settings: Settings) => Promise<S
       request: (method, ...params) => call("request", method, params),
       deliver: (signed) => call("deliver", signed),
       outcome: (hash) => call("outcome", hash),
+      settle: (signed, timeoutMs = PATIENCE_MS, isResumed = false) =>
+        call("settle", signed, timeoutMs, isResumed),
     };
   },
 };
@@ -381,6 +390,46 @@ for (const [language, connect] of Object.entries(PACKAGES)) {
       const node = await scripted(t, [result("0x1"), "reset"]);
       const id = await node.request("eth_newPendingTransactionFilter");
       await assert.rejects(node.request("eth_getFilterChanges", id), { name: "NoAnswer" });
+    });
+
+    test("`settle` waits through every status that may change", async (t) => {
+      const open = ["proposed", "refusing", "unknown"].map((status) => ({ status }));
+      const ends = {
+        "paid 7": { status: "finalized", result: "success", blockNumber: "0x7" },
+        "not paid reverted": { status: "finalized", result: "reverted", blockNumber: "0x7" },
+        "not paid bank_frozen": { status: "refused", reason: "bank_frozen" },
+        "not paid expired": { status: "expired" },
+      };
+      for (const [verdict, end] of Object.entries(ends)) {
+        const statuses = [...open.splice(0), end].map((status) => result(status, STALE));
+        const node = await scripted(t, [result(HASH), ...statuses]);
+        assert.equal(await node.settle(SIGNED), verdict);
+      }
+    });
+
+    test("`settle` sends again what a recovery has lost", async (t) => {
+      const node = await scripted(t, [known(), result(null), rejected("expired")]);
+      assert.equal(await node.settle(SIGNED), "not paid expired");
+    });
+
+    test("a rejection that may not last settles nothing while a copy may be on its way", async (t) => {
+      const poor = () => rejected("insufficient_funds");
+      assert.equal(
+        await (await scripted(t, [poor()])).settle(SIGNED),
+        "not paid insufficient_funds",
+      );
+      const lost = await scripted(t, ["reset", poor(), rejected("expired")]);
+      assert.equal(await lost.settle(SIGNED), "not paid expired");
+      const resumed = await scripted(t, [poor(), rejected("expired")]);
+      assert.equal(await resumed.settle(SIGNED, PATIENCE_MS, true), "not paid expired");
+    });
+
+    test("`settle` says `unknown` when its time is up, and never guesses", async (t) => {
+      const open = ({ method }: Asked) => result(method === SEND ? HASH : { status: "unknown" });
+      for (const answer of [open, () => http(502), () => http(401), () => "hang" as const]) {
+        const node = await connect([await serve(t, answer)], USUAL);
+        assert.equal(await node.settle(SIGNED, 300), "unknown");
+      }
     });
 
     test("bad input is named, and nothing is sent", async (t) => {

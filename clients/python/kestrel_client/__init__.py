@@ -5,6 +5,7 @@ file for file, and one table of cases tests both.
 """
 
 from kestrel_client.connection import Connection
+from kestrel_client.deadlines import ACCEPT_BEFORE_GAS, Settlement, accept_before, with_deadline
 from kestrel_client.errors import (
     AlreadyAccepted,
     InDoubt,
@@ -19,6 +20,7 @@ from kestrel_client.provider import KestrelProvider
 from kestrel_client.sends import PAYMENT_ID_GAS, payment_id
 
 __all__ = [
+    "ACCEPT_BEFORE_GAS",
     "PAYMENT_ID_GAS",
     "AlreadyAccepted",
     "Connection",
@@ -30,5 +32,8 @@ __all__ = [
     "NotAccepted",
     "OlderHistory",
     "Outcome",
+    "Settlement",
+    "accept_before",
     "payment_id",
+    "with_deadline",
 ]

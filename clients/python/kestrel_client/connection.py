@@ -7,11 +7,12 @@ from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
+from kestrel_client.deadlines import Settlement, settle
 from kestrel_client.endpoints import Call, Endpoints
 from kestrel_client.errors import Code, NodeError
 from kestrel_client.filters import Filter
 from kestrel_client.outcomes import Outcome, outcome
-from kestrel_client.sends import Sends
+from kestrel_client.sends import Sends, hash_of
 
 MOST_FILTERS = 10_000
 # A receipt is final. The others say for themselves that the node cannot tell, with `unknown` and
@@ -69,6 +70,18 @@ class Connection:
         Raises `NotAccepted` if the chain does not have it, and `TimeoutError` after `timeout_s`.
         """
         return outcome(self._endpoints, as_hex(tx_hash), time.monotonic() + timeout_s)
+
+    def settle(
+        self, signed: bytes | str, *, timeout_s: float = 120, is_resumed: bool = False
+    ) -> Settlement:
+        """Delivers a payment, and waits until it is `paid` or `not paid`, or else says `unknown`.
+
+        Like `deliver`, it is safe to repeat. `is_resumed` says that another connection may have
+        sent these bytes, as before a crash.
+        """
+        if is_resumed:
+            self._sends.unanswered.add(hash_of(as_hex(signed)))
+        return settle(self._endpoints, self._sends, as_hex(signed), time.monotonic() + timeout_s)
 
     def request(self, method: str, params: Any = ()) -> Any:
         """Makes any call of JSON-RPC. `params` and the result are plain JSON."""

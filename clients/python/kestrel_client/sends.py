@@ -1,5 +1,6 @@
 """Sends signed bytes, and reports each accepted transaction to at most one caller."""
 
+import math
 import re
 import secrets
 import threading
@@ -28,7 +29,7 @@ ACCEPTED = (Code.DOUBT_OR_REPEAT, Code.NOT_FINAL_YET)
 LASTING = re.compile(
     "refused|nonce_too_low|undecodable|blob|unknown_type|unprotected|wrong_chain|tip_above_max_fee|"
     "no_authorization|max_nonce|bad_signature|below_base_fee|intrinsic_gas|initcode_size|"
-    "authorization_parity"
+    "authorization_parity|expired"
 )
 
 
@@ -78,9 +79,10 @@ class Sends:
         # A copy of each may still reach a node, and pass there.
         self.unanswered = RecentHashes()
 
-    def deliver(self, signed: str) -> str:
+    def deliver(self, signed: str, until: float = math.inf) -> str:
         """The caller vouches that these bytes are one payment, so who sent them does not matter."""
-        tx_hash, answer = self.exchange(Call("eth_sendRawTransaction", [signed]), signed)
+        call = Call("eth_sendRawTransaction", [signed], until=until)
+        tx_hash, answer = self.exchange(call, signed)
         if answer.error and not is_of_a_copy(answer.error):
             raise answer.error
         self.reported.add(tx_hash)

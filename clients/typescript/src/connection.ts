@@ -1,3 +1,4 @@
+import { type Settlement, type Settling, settle } from "./deadlines.ts";
 import { type Call, Endpoints, type Options } from "./endpoints.ts";
 import { Code, type Hex, NodeError } from "./errors.ts";
 import { type Criteria, Filter } from "./filters.ts";
@@ -47,6 +48,14 @@ export class Connection {
    */
   outcome(hash: string, { signal }: Stoppable = {}): Promise<Outcome> {
     return outcome(this.#endpoints, hash as Hex, signal);
+  }
+
+  /**
+   * Delivers a payment, and waits until it is `paid` or `not paid`. If it cannot tell in time, the
+   * verdict is `unknown`. Like `deliver`, it is safe to repeat.
+   */
+  settle(signed: string, options: Settling = {}): Promise<Settlement> {
+    return settle(this.#endpoints, this.#sends, signed as Hex, options);
   }
 
   /** Makes any call of JSON-RPC. */

@@ -6,6 +6,7 @@ import {
   type JsonRpcResult,
   type LogParams,
   type Networkish,
+  type Signer,
   type Subscriber,
   type Subscription,
   Transaction,
@@ -13,12 +14,29 @@ import {
   type TransactionReceiptParams,
   type TransactionResponse,
   type TransactionResponseParams,
+  accessListify,
+  getBigInt,
   makeError,
 } from "ethers";
 import { type Connection, connectionTo } from "./connection.ts";
+import { ACCEPT_WITHIN_MS, missingLimit } from "./deadlines.ts";
 import { anyOf, sleep } from "./endpoints.ts";
 import { NoAnswer, NodeError } from "./errors.ts";
 import { Poller, type Polls } from "./poller.ts";
+
+/** Changes the signer, so that each transaction that it populates or sends has `acceptBefore`. */
+export function withDeadlines<T extends Signer>(signer: T, withinMs = ACCEPT_WITHIN_MS): T {
+  const populate = signer.populateTransaction.bind(signer);
+  signer.populateTransaction = async (request) => {
+    const own = accessListify(request.accessList ?? []);
+    const { entries, gas } = missingLimit(own, request.type === 0, withinMs);
+    const gasLimit = request.gasLimit && getBigInt(request.gasLimit) + gas;
+    // With a `gasPrice` and no type, ethers would make it a legacy transaction.
+    const type = request.type ?? (request.gasPrice == null ? undefined : 1);
+    return populate({ ...request, type, gasLimit, accessList: [...own, ...entries] });
+  };
+  return signer;
+}
 
 /**
  * An ethers provider, in place of `JsonRpcProvider`.

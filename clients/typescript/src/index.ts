@@ -2,6 +2,7 @@
 // can, so this package keeps the bytes and the cursors. Nothing here needs viem, ethers or Node.js.
 
 export { Connection } from "./connection.ts";
+export { ACCEPT_BEFORE_GAS, type Settlement, acceptBefore } from "./deadlines.ts";
 export type { Options } from "./endpoints.ts";
 export {
   AlreadyAccepted,

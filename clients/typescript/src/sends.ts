@@ -15,7 +15,7 @@ const SYNC_MS = { usual: 8_000, longest: 55_000 };
 const LASTING = (
   "refused nonce_too_low undecodable blob unknown_type unprotected wrong_chain tip_above_max_fee " +
   "no_authorization max_nonce bad_signature below_base_fee intrinsic_gas initcode_size " +
-  "authorization_parity"
+  "authorization_parity expired"
 ).split(" ");
 
 /** What `paymentId` adds to a transaction's gas. An estimate includes it. */
@@ -28,7 +28,7 @@ export function paymentId(): { address: Hex; storageKeys: Hex[] }[] {
 
 export const randomHex = (bytes: number): Hex => `0x${bytesToHex(randomBytes(bytes))}`;
 
-function hashOf(signed: unknown): Hex {
+export function hashOf(signed: unknown): Hex {
   if (typeof signed !== "string" || !/^0x[\da-f]+$/i.test(signed) || signed.length % 2) {
     const message = "invalid transaction: it must be 0x and an even number of hex digits";
     throw new NodeError({ code: Code.badParameter, message });
@@ -70,6 +70,11 @@ export class Sends {
     if (answer.error && !isOfACopy(answer)) throw answer.error;
     this.#reported.add(hash);
     return hash;
+  }
+
+  /** Something else has sent these bytes, and may have had no answer. */
+  noteUnanswered(hash: Hex) {
+    this.#unanswered.add(hash);
   }
 
   /** `eth_sendRawTransaction` */

@@ -1,12 +1,30 @@
 import {
   BaseError,
+  type Chain,
   type EIP1193RequestFn,
   RpcRequestError,
   type Transport,
   createTransport,
 } from "viem";
 import { type Connection, connectionTo } from "./connection.ts";
+import { ACCEPT_WITHIN_MS, missingLimit } from "./deadlines.ts";
 import { KestrelError, NodeError } from "./errors.ts";
+
+/** The chain, on which each transaction that viem prepares for a local account has `acceptBefore`. */
+export function withDeadlines<T extends Chain>(chain: T, withinMs = ACCEPT_WITHIN_MS): T {
+  if (chain.prepareTransactionRequest) {
+    throw new TypeError(
+      "this chain has its own `prepareTransactionRequest`: add `acceptBefore` there",
+    );
+  }
+  const prepareTransactionRequest: Chain["prepareTransactionRequest"] = async (request) => {
+    const own = request.accessList ?? [];
+    const { entries, gas } = missingLimit(own, request.type === "legacy", withinMs);
+    const added = { accessList: [...own, ...entries], gas: request.gas && request.gas + gas };
+    return { ...request, ...added } as typeof request;
+  };
+  return { ...chain, prepareTransactionRequest };
+}
 
 /**
  * A viem transport, in place of `http`. The client has the connection as `transport.connection`.

@@ -1,0 +1,87 @@
+// Each real library signs `acceptBefore`, and its package gives a payment a definite end.
+
+import assert from "node:assert/strict";
+import { after, describe, test } from "node:test";
+import { Wallet } from "ethers";
+import { Connection, acceptBefore } from "kestrel-client";
+import { KestrelProvider, withDeadlines as signerWithDeadlines } from "kestrel-client/ethers";
+import { kestrelTransport, withDeadlines } from "kestrel-client/viem";
+import { type Hex, createWalletClient, publicActions } from "viem";
+import { privateKeyToAccount } from "viem/accounts";
+import { kestrel } from "../../examples/typescript/kestrel.ts";
+import { PATIENCE_MS, devKey, eventually, startDevnet } from "../devnet.ts";
+import { PAYEE } from "./fixtures.ts";
+
+const net = await startDevnet({ wallets: "400" }, "--settle-within=4s");
+const connection = new Connection(net.url);
+const provider = new KestrelProvider(connection);
+after(() => provider.destroy());
+const NEVER_PAID = `0x${"aa".repeat(20)}` as const;
+let keys = 0;
+const newKey = () => devKey(keys++);
+
+function viem(withinMs: number) {
+  const [account, chain] = [privateKeyToAccount(newKey()), withDeadlines(kestrel, withinMs)];
+  const transport = kestrelTransport(connection);
+  return createWalletClient({ account, chain, transport }).extend(publicActions);
+}
+
+async function settle(signed: string) {
+  const fate = await connection.settle(signed);
+  return "reason" in fate ? `${fate.verdict} ${fate.reason}` : fate.verdict;
+}
+
+/** Each pays from a new wallet, with the gas of a plain transfer, and gives the verdict. */
+const LIBRARIES: Record<string, (to: Hex, withinMs: number) => Promise<string>> = {
+  async viem(to, withinMs) {
+    const wallet = viem(withinMs);
+    const request = await wallet.prepareTransactionRequest({ to, value: 1n, gas: 21_000n });
+    return settle(await wallet.signTransaction(request));
+  },
+  async ethers(to, withinMs) {
+    const wallet = signerWithDeadlines(new Wallet(newKey(), provider), withinMs);
+    const payment = { to, value: 1n, gasLimit: 21_000, gasPrice: 2n * 10n ** 9n };
+    return settle(await wallet.signTransaction(await wallet.populateTransaction(payment)));
+  },
+  "web3.py"(to, withinMs) {
+    const settings = [`PRIVATE_KEY=${newKey()}`, "PYTHONPATH=examples/python"];
+    const program = ["python", "tests/clients/web3_deadlines.py", to, `${withinMs}`];
+    return net.run("env", ...settings, ...program);
+  },
+};
+
+for (const [library, pay] of Object.entries(LIBRARIES)) {
+  describe(library, () => {
+    test("a payment that comes after its `acceptBefore` is not paid", async () => {
+      assert.equal(await pay(NEVER_PAID, -PATIENCE_MS), "not paid expired");
+    });
+
+    test("while every prover is paused it hears `not paid`, and then it pays again", async () => {
+      const verdict = await net.whilePaused("prover", () => pay(NEVER_PAID, PATIENCE_MS));
+      assert.equal(verdict, "not paid expired");
+      // A busy machine can expire any payment.
+      await eventually("a payment", async () => (await pay(PAYEE, PATIENCE_MS)) === "paid");
+      assert.equal(await provider.getBalance(NEVER_PAID), 0n);
+    });
+  });
+}
+
+test("a library's own send has the entry, and keeps one that its caller gave", async () => {
+  const [payment, own] = [{ to: PAYEE, value: 1n } as const, acceptBefore(2 ** 47)];
+  const [client, signer] = [viem(PATIENCE_MS), new Wallet(newKey(), provider)];
+  const sends = [
+    (more: object) => client.sendTransaction({ ...payment, ...more }),
+    async (more: object) => (await signer.sendTransaction({ ...payment, ...more })).hash as Hex,
+  ];
+  signerWithDeadlines(signer, PATIENCE_MS);
+  for (const send of sends) {
+    const sent = async (more: object) => client.getTransaction({ hash: await send(more) });
+    const { accessList, gas } = await sent({});
+    assert.match(accessList![0].address, /^0xacce97ed0{20}/);
+    assert.ok(gas >= 23_400n);
+    assert.deepEqual((await sent({ accessList: own })).accessList, own);
+  }
+  await assert.rejects(sends[0]({ type: "legacy" }), /legacy transaction has no access list/);
+  await assert.rejects(sends[1]({ type: 0 }), /legacy transaction has no access list/);
+  assert.throws(() => acceptBefore(1.5), RangeError);
+});
