@@ -20,7 +20,7 @@ use kestrel_node::Node;
 use kestrel_protocol::{
     BlockHash,
     ledger::{Recovery, SignedUpdate},
-    undone::{GetLastHeads, LastHead},
+    undone::{GetLastHeads, GetLastMark, LastHead},
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -92,6 +92,31 @@ pub(super) fn of(signed: &SignedUpdate) -> Option<LastHead> {
     Some(LastHead { history: head.recovery(), number, hash, time_ms })
 }
 
+fn mark_path(node: &Node) -> PathBuf {
+    node.data_dir.join("earlier-mark")
+}
+
+fn earlier_mark_ms(node: &Node) -> u64 {
+    let bytes = fs::read(mark_path(node)).ok().and_then(|it| it.try_into().ok());
+    bytes.map_or(0, u64::from_be_bytes)
+}
+
+fn mark_ms_of(signed: &SignedUpdate) -> Option<u64> {
+    signed.claims()?.0.heartbeat.deadlines?.mark_ms
+}
+
+/// Keeps the mark of a history that the node has left, whose limit the next one may lack.
+pub(super) async fn keep_mark(node: &Node, last: &SignedUpdate) {
+    let (Some(mark_ms), node) = (mark_ms_of(last), node.clone()) else { return };
+    let write = move || {
+        let bytes = mark_ms.max(earlier_mark_ms(&node)).to_be_bytes();
+        files::replace(&mark_path(&node), &bytes, Access::Everyone)
+    };
+    if let Err(error) = blocking(write).await {
+        tracing::warn!(%error, "cannot keep the mark of Harrowgate's earlier history");
+    }
+}
+
 /// Keeps the end of a history that the node has left. The node goes on if that fails.
 pub(super) async fn keep(node: &Node, last: LastHead) {
     let node = node.clone();
@@ -109,13 +134,23 @@ pub(super) async fn keep(node: &Node, last: LastHead) {
 }
 
 /// `newest` reads the head of the history that the node heard last.
-pub(super) fn serve(node: &Node, newest: fn(&Node) -> Option<LastHead>) {
+pub(super) fn serve(node: &Node, newest: fn(&Node) -> Option<SignedUpdate>) {
+    let own = node.clone();
+    node.net.handle(move |_, GetLastMark| {
+        let node = own.clone();
+        let read = move || {
+            let newest_ms = newest(&node).and_then(|it| mark_ms_of(&it)).unwrap_or(0);
+            newest_ms.max(earlier_mark_ms(&node))
+        };
+        async move { Ok(blocking(read).await) }
+    });
     let own = node.clone();
     node.net.handle(move |_, GetLastHeads| {
         let node = own.clone();
         // A head is written to the other file before it is replaced, so this order misses none.
         let read = move || {
-            Vec::from_iter(newest(&node).into_iter().chain(confirmed(&node)).chain(earlier(&node)))
+            let newest = newest(&node).and_then(|it| of(&it));
+            Vec::from_iter(newest.into_iter().chain(confirmed(&node)).chain(earlier(&node)))
         };
         async move { Ok(blocking(read).await) }
     });

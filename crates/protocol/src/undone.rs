@@ -64,13 +64,19 @@ pub struct StoredRefusals {
 pub struct GetLastHeads;
 call!(GetLastHeads => Vec<LastHead>, "/follower/GetLastHeads", &[Role::Ledger]);
 
+/// Reads the highest [mark](crate::deadline) that an rpc node heard in any history that it has left, or
+/// is in. It may have called everything before that expired.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLastMark;
+call!(GetLastMark => u64, "/follower/GetLastMark", &[Role::Ledger]);
+
 /// Followers store it, so it is frozen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LastHead {
     pub history: Recovery,
     pub number: u64,
     pub hash: BlockHash,
-    /// Harrowgate's time when it was heard.
+    /// Harrowgate's time when it was heard, or 0 for a block that was only confirmed.
     pub time_ms: u64,
 }
 

@@ -74,6 +74,8 @@ struct History {
     sealed: BTreeSet<Id>,
     /// Blocks that are said to have committed.
     heads: BTreeSet<Id>,
+    /// Those of them that a follower has heard Harrowgate announce. Any other may have missed its deadline.
+    heard: BTreeSet<Id>,
     /// The last that Harrowgate's archived entries commit.
     archived_head: Option<Id>,
     /// The furthest that a block with an entry reaches.
@@ -114,14 +116,16 @@ impl Evidence {
         block.refused.extend(refused);
     }
 
-    /// A follower says that `history` had committed this block by `time_ms`.
+    /// A follower says that `history` had committed this block by `time_ms`, or with 0 that it may have.
     pub fn add_head(&mut self, history: Recovery, number: u64, hash: BlockHash, time_ms: u64) {
-        self.history(history, time_ms).heads.insert((number, hash));
+        let history = self.history(history, time_ms);
+        history.heads.insert((number, hash));
+        history.heard.extend((time_ms > 0).then_some((number, hash)));
     }
 
     /// The same, from Harrowgate's own entries. Only such a head can rule a block out.
     pub fn add_archived_head(&mut self, of: Recovery, number: u64, hash: BlockHash, time_ms: u64) {
-        self.add_head(of, number, hash, time_ms);
+        self.add_head(of, number, hash, 0);
         self.history(of, time_ms).archived_head = Some((number, hash));
     }
 
@@ -173,6 +177,18 @@ impl Evidence {
         let mut blocks = Vec::from_iter(known);
         blocks.sort_by_key(|(hash, block)| Reverse((block.timestamp_s, block.number, *hash)));
         Undone { blocks, gaps: missing.into_iter().chain(gaps).collect() }
+    }
+
+    /// Where in the log the last block ends that has surely committed, and has an entry.
+    pub fn committed_end(&self, chain: &impl Restored) -> Position {
+        let histories = self.histories.iter().filter(|(id, it)| !chain.ignores(**id, it.last_ms));
+        let heads = histories.flat_map(|(_, history)| {
+            let archived = history.archived_head.iter().flat_map(|head| self.parents(head));
+            history.heard.iter().copied().chain(archived)
+        });
+        let stored = self.blocks.iter().filter(|(_, it)| it.is_stored).map(|(id, _)| *id);
+        let undone = heads.chain(stored).filter(|id| !chain.has(id.0, id.1));
+        undone.filter_map(|id| Some(self.blocks.get(&id)?.end)).fold(chain.head().end, Ord::max)
     }
 
     /// The blocks that this history may have committed and the chain lacks, with or without entries.

@@ -294,7 +294,8 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     };
     println!(
         "Restored {name} from {source}.\nOnce one log node and one ledger node hold it, start \
-         every node and run `kestrel bootstrap`."
+         every node and run `kestrel bootstrap`.\nIf the chain has deadlines, the lost period's \
+         payments will expire, except those that the archive or a follower shows to have been final."
     );
     let archive = config.archive.as_ref().filter(|_| !args.drill);
     let inquiry = runtime.block_on(Inquiry::briefly(archive, genesis.hash));

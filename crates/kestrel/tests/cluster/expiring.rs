@@ -15,8 +15,10 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::{
+    forcing::force,
     forging::{append, append_unchecked},
     harness::{Devnet, coins, eventually, outcome},
+    restoring::reopen,
 };
 
 /// Only payments that must never be made go here.
@@ -189,6 +191,39 @@ async fn an_expired_hash_never_runs_after_a_copy_a_restart_or_the_end_of_the_lim
     assert_nothing_was_paid(&net).await;
     assert!(number(&accepted_at) > 0);
     assert_eq!(status(&net, "rpc-2", paid).await["acceptedAt"], accepted_at);
+}
+
+/// The log keeps its records, so every payment of the lost period is executed again.
+async fn lose_blocks_of_harrowgate(flags: &[&str]) {
+    let mut net = Devnet::start(flags).await;
+    pay_in_time(&net).await;
+    net.kill("ledger-3").await;
+    net.run(&["operator", "amend", "--settle-within", WITHIN]).await.succeeded();
+    let paid = [pay_in_time(&net).await, pay_in_time(&net).await];
+    // No block refuses it, so only the mark can keep it from running.
+    let tx = Wallet::new(0).pay(0, NEVER_PAID, 1);
+    signal_all(&net, Role::Builder, Signal::SIGSTOP);
+    send(&net, &tx).await;
+    until_status(&net, "rpc-1", tx.hash, "expired").await;
+
+    force(&mut net, Role::Ledger, "ledger-3").await;
+    signal_all(&net, Role::Builder, Signal::SIGCONT);
+    reopen(&net).await;
+    assert_nothing_was_paid(&net).await;
+    assert_eq!(outcome(&net.client, tx.hash).await.reason.as_deref(), Some("expired"));
+    for hash in paid {
+        assert_eq!(outcome(&net.client, hash).await.status, "finalized");
+    }
+}
+
+#[tokio::test]
+async fn after_a_recovery_what_was_final_runs_again_and_what_had_expired_does_not() {
+    lose_blocks_of_harrowgate(&["--settle-within", WITHIN]).await;
+}
+
+#[tokio::test]
+async fn what_had_expired_stays_so_even_if_a_recovery_undoes_the_limit_itself() {
+    lose_blocks_of_harrowgate(&[]).await;
 }
 
 #[tokio::test]

@@ -74,7 +74,7 @@ async fn start_group(net: &mut Devnet, role: Role) {
 }
 
 /// Loses every disk of a group but that of `survivor`, which has been killed, and goes on from it.
-async fn force(net: &mut Devnet, role: Role, survivor: &str) {
+pub async fn force(net: &mut Devnet, role: Role, survivor: &str) {
     lose_all_but(net, role, survivor).await;
     order(net, survivor, &[]).await.succeeded();
     start_group(net, role).await;

@@ -27,7 +27,7 @@ use tokio::time::timeout;
 use super::{chain::Chain, survivors::Survivors};
 use crate::{
     backup::Ends,
-    rules::{Command, GenesisConfig, Ledger, read_kept_refusals},
+    rules::{Command, GenesisConfig, Ledger, LostDeadlines, read_kept_refusals},
 };
 
 /// The operator waits for a search, so an archive that is this slow to answer at all counts as away.
@@ -122,8 +122,20 @@ impl<'a> Search<'a> {
             let known = self.news().await.known;
             anyhow::ensure!(hashes.iter().all(|it| known.contains(it)), "the list has changed");
         }
+        self.carry_deadlines_over(&chain).await?;
         let listed = replica.read(|ledger, _| ledger.lost_refusal_count()) as u64;
         Ok(Findings { listed, gaps, last })
+    }
+
+    async fn carry_deadlines_over(&self, chain: &Chain) -> anyhow::Result<()> {
+        let (evidence, chain) = (self.evidence.clone(), chain.clone());
+        let committed_end = blocking(move || evidence.lock().committed_end(&chain)).await;
+        let mark_ms = self.survivors.mark_ms();
+        let lost = LostDeadlines { after: self.review, committed_end, mark_ms };
+        if self.sources.replica.read(|ledger, _| ledger.lacks(&lost)) {
+            self.sources.replica.propose(Command::CarryDeadlinesOver(lost.into()).into()).await?;
+        }
+        Ok(())
     }
 
     /// An entry may be only in the archive, or only in one journal.

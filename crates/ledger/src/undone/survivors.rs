@@ -6,7 +6,7 @@ use futures::future::join_all;
 use kestrel_net::{CallError, Net, blocking};
 use kestrel_protocol::{
     Role, TxHash,
-    undone::{GetLastHeads, LastHead, ReadJournal, ReadStoredRefusals},
+    undone::{GetLastHeads, GetLastMark, LastHead, ReadJournal, ReadStoredRefusals},
 };
 use kestrel_refusals::{Evidence, journal};
 use parking_lot::Mutex;
@@ -28,6 +28,7 @@ struct Survivor {
     /// The file of its journal that was read last, and may have grown since.
     file: u64,
     has_answered: bool,
+    mark_ms: u64,
 }
 
 impl Survivors {
@@ -46,6 +47,11 @@ impl Survivors {
     /// Whether it was read to its end at the last try.
     pub fn has_answered(&self, name: &str) -> bool {
         self.0.get(name).is_some_and(|it| it.has_answered)
+    }
+
+    /// Wallets may have been told that whatever was accepted before this has expired.
+    pub fn mark_ms(&self) -> u64 {
+        self.0.values().map(|it| it.mark_ms).max().unwrap_or(0)
     }
 
     /// Takes the rpc nodes' stored blocks as evidence. It returns any other hashes that they give.
@@ -90,6 +96,9 @@ impl Survivor {
         let heads = node.call(&GetLastHeads, FIRST_CALL_LIMIT).await?;
         for LastHead { history, number, hash, time_ms } in heads.into_iter().take(MOST_HEADS) {
             evidence.lock().add_head(history, number, hash, time_ms);
+        }
+        if role == Role::Rpc {
+            self.mark_ms = self.mark_ms.max(node.call(&GetLastMark, CALL_LIMIT).await?);
         }
         let (mut next, mut room) =
             ((role == Role::Rpc).then_some(self.file), 2 * journal::MOST_BYTES);

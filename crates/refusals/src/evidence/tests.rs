@@ -224,3 +224,19 @@ fn with_its_head_known_a_history_gives_all_its_final_blocks_and_no_rival_or_else
         assert!(loss > 0.0 || gaps.is_empty(), "seed {seed}");
     }
 }
+
+#[test]
+fn only_a_block_that_has_surely_committed_is_spared_its_deadline() {
+    let mut found = evidence(first_branch(1..=9));
+    let end = |found: &Evidence| found.committed_end(&RestoredTo(2)).0;
+    // A verifier has confirmed one, and a history that an earlier review dealt with had another.
+    found.add_head(history(0), 9, hash(0, 9), 0);
+    found.add_head(history(9), 8, hash(0, 8), 1);
+    assert_eq!(end(&found), 2);
+    found.add_archived_head(history(0), 5, hash(0, 5), 1);
+    assert_eq!(end(&found), 4);
+    found.add_head(history(0), 6, hash(0, 6), 1);
+    assert_eq!(end(&found), 6);
+    found.add_stored(entry(0, 7, &[]).sealed.block, Vec::new());
+    assert_eq!(end(&found), 7);
+}
