@@ -407,6 +407,11 @@ fn close_books(
 
 /// This comes after the last read of the head, so that the commits cover every head that was seen.
 async fn read_commits(api: &Api, history: &mut History) {
+    if let Some(limit) = history.setting.time_limit
+        && let Err(error) = api.read_commit_times(limit, &mut history.expiries).await
+    {
+        history.note(&describe(error), 1);
+    }
     match api.commits(history.opening.number).await {
         Ok(commits) => history.commits = commits,
         Err(error) => {

@@ -52,6 +52,8 @@ pub struct System {
     pub block_interval: Duration,
     pub proof: RangeInclusive<Duration>,
     pub confirmers: u32,
+    /// The chain's limit on the time from acceptance to commit. Zero is none.
+    pub settle_within: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -202,6 +204,7 @@ impl System {
             block_interval: keys.get("block_interval_s", SOME_TIME, Duration::from_secs(2))?,
             proof: keys.get("proof_s", Range(ANY_TIME), proof..=proof)?,
             confirmers: keys.get("confirmers", Integer(1..=1000), 40)?,
+            settle_within: keys.get("settle_within_s", ANY_TIME, Duration::ZERO)?,
         };
         keys.finish(system)
     }

@@ -14,8 +14,9 @@ import tempfile
 from functools import partial
 from pathlib import Path
 
-from blackbox.checks import doctor, verdict
+from blackbox.checks import deadlines, doctor, verdict
 from blackbox.faults import forging, scenarios
+from blackbox.faults.deadlines import record as record_deadlines
 from blackbox.faults.devnet import Devnet
 from blackbox.faults.nemesis import Nemesis
 from blackbox.faults.stage import Stage
@@ -26,6 +27,7 @@ from blackbox.load.session import BANKS, Session
 from blackbox.recorder import PATIENCE_S, Recorder, StallError, now
 
 ROOT = Path(__file__).resolve().parents[3]
+BINARY = Path(os.environ.get("KESTREL", ROOT / "target/debug/kestrel")).resolve()
 # How far a group's time may be from this machine's: on a devnet of our own, and elsewhere.
 OWN_SKEW_MS, OUTSIDE_SKEW_MS = 250, 5000
 UNITS_MS = {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
@@ -102,8 +104,7 @@ async def play(args: argparse.Namespace, devnet: Devnet, recorder: Recorder) -> 
 
 
 async def record_devnet(args: argparse.Namespace, folder: Path) -> None:
-    binary = Path(os.environ.get("KESTREL", ROOT / "target/debug/kestrel")).resolve()
-    devnet = Devnet(binary, folder / "devnet", [*devnet_flags(args), f"--retain={args.retain}"])
+    devnet = Devnet(BINARY, folder / "devnet", [*devnet_flags(args), f"--retain={args.retain}"])
     try:
         cluster = await devnet.cluster()
         cluster["rpc"] = [n["url"] for n in cluster["nodes"] if n["role"] in ("rpc", "front")]
@@ -171,10 +172,22 @@ def arguments() -> argparse.Namespace:
         command.add_argument("--crowd", type=int, default=0, help="add bursts of this many tx/s")
         command.add_argument("--hold", type=int, default=hold_s, help="the hold time, in seconds")
         command.add_argument("--interval", type=int, default=interval_ms, help="of blocks, in ms")
+    timed = commands.add_parser("deadlines", help="the same on a chain with a time to settle")
+    timed.add_argument("--seed", type=int, default=1)
+    timed.add_argument("--seconds", type=float, default=0, help="of random faults, at the end")
     check = commands.add_parser("check", help="check a record")
     check.add_argument("record", type=Path)
     check.add_argument("--doctor", action="store_true", help="also show that each check can fail")
     return parser.parse_args()
+
+
+def check_deadlines(args: argparse.Namespace) -> bool:
+    path = Path(tempfile.mkdtemp(prefix="kestrel-independent-")) / "record.jsonl"
+    print(f"Seed {args.seed}, in {path.parent}", flush=True)
+    asyncio.run(record_deadlines(BINARY, path, args.seed, args.seconds))
+    if passed := deadlines.report(path):
+        shutil.rmtree(path.parent)
+    return passed
 
 
 def main() -> bool:
@@ -182,6 +195,8 @@ def main() -> bool:
     # A crowd leaves millions of objects, and looking through them would hold up every client.
     gc.set_threshold(200_000, 50, 1000)
     args = arguments()
+    if args.command == "deadlines":
+        return check_deadlines(args)
     if args.command == "run":
         folder = args.dir or Path(tempfile.mkdtemp(prefix="kestrel-independent-"))
         folder.mkdir(parents=True, exist_ok=not args.dir)

@@ -73,6 +73,7 @@ impl Api {
             gas_price: self.rpc.read::<U64>(None, "eth_gasPrice", json!([])).await?.to(),
             token: self.cluster.token.context("the cluster has no development token")?,
             banks: self.cluster.banks.iter().map(|bank| bank.name.clone()).collect(),
+            time_limit: self.time_limit().await?,
             ..Setting::default()
         })
     }
@@ -101,7 +102,7 @@ impl Api {
         Ok(accounts)
     }
 
-    async fn as_operator<T: DeserializeOwned>(
+    pub(super) async fn as_operator<T: DeserializeOwned>(
         &self,
         method: &'static str,
         fields: Value,

@@ -49,6 +49,13 @@ struct Ran {
     result: Option<String>,
 }
 
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Expired {
+    hash: TxHash,
+    final_by: Option<U64>,
+}
+
 pub enum News {
     Finalized {
         seen: Time,
@@ -62,6 +69,11 @@ pub enum News {
     Ran {
         hash: TxHash,
         result: FirstResult,
+    },
+    Expired {
+        seen: Time,
+        hash: TxHash,
+        final_by_ms: Option<u64>,
     },
     Head(HeadRead),
     Updates {
@@ -85,6 +97,7 @@ struct Listener {
     ask_head: Arc<Notify>,
     /// The wallets whose results it listens for. Only the first listener has any.
     sampled: Vec<Address>,
+    has_time_limit: bool,
 }
 
 /// Listens from the opening books on, until the tasks are dropped.
@@ -100,6 +113,7 @@ pub fn listen(api: &Api, history: &History, news: Sender<News>, is_shared: bool)
         committed: watch::Sender::new(opening.number),
         ask_head: Arc::default(),
         sampled: Vec::new(),
+        has_time_limit: history.setting.time_limit.is_some(),
     };
     let mut tasks = JoinSet::new();
     let nodes = api.rpc.count();
@@ -160,6 +174,11 @@ impl Listener {
             let params = rpc_params!["transactionStatus", filter];
             results = client.subscribe::<Ran, _>(subscribe, params, end).await?.boxed();
         }
+        let mut expiries = stream::pending().boxed();
+        if self.has_time_limit {
+            let params = rpc_params!["transactionStatus", json!({"statuses": ["expired"]})];
+            expiries = client.subscribe::<Expired, _>(subscribe, params, end).await?.boxed();
+        }
         let (mut lagging, mut proposed) = (Box::pin(self.lags(*next)), None);
         loop {
             tokio::select! {
@@ -188,6 +207,11 @@ impl Listener {
                     let Some(has_reverted) = result.map(|it| it != "success") else { continue };
                     let result = FirstResult { seen: self.api.clock.now(), has_reverted };
                     self.tell(News::Ran { hash, result });
+                }
+                expired = expiries.next() => {
+                    let Some(Expired { hash, final_by }) = expired.transpose()? else { return Ok("it ended") };
+                    let (seen, final_by_ms) = (self.api.clock.now(), final_by.map(|ms| ms.to()));
+                    self.tell(News::Expired { seen, hash, final_by_ms });
                 }
                 () = &mut lagging => return Ok("it fell behind Harrowgate"),
             }

@@ -4,6 +4,7 @@ mod balancer;
 mod balances;
 mod body;
 mod books;
+mod deadlines;
 mod endpoints;
 pub mod feeds;
 mod harrowgate;

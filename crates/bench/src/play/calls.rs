@@ -12,8 +12,8 @@ use serde::Deserialize;
 use crate::{
     client::RpcError,
     history::{
-        AdmissionRefusal, Answer, AppCall, Burst, History, PAYEES, Payment, Route, Status, TxId,
-        UNIT, WalletId,
+        AdmissionRefusal, Answer, AppCall, Burst, DeadlineHeard, History, PAYEES, Payment, Route,
+        Status, Time, TxId, UNIT, WalletId,
     },
     workload::BurstKind,
 };
@@ -46,6 +46,19 @@ pub struct StatusReply {
     status: Stage,
     block_number: Option<U64>,
     reason: Option<Reason>,
+    final_by: Option<U64>,
+}
+
+impl StatusReply {
+    pub fn deadline(&self, tx: TxId, seen: Time) -> Option<DeadlineHeard> {
+        let expired = matches!(self.status, Stage::Expired).then_some(seen);
+        let final_by_ms = self.final_by.map(|ms| ms.to());
+        (expired.is_some() || final_by_ms.is_some()).then_some(DeadlineHeard {
+            tx,
+            final_by_ms,
+            expired,
+        })
+    }
 }
 
 #[derive(Deserialize)]
@@ -75,6 +88,8 @@ pub fn read_answer(
         _ if error.is_shed() => AdmissionRefusal::Overloaded,
         // What other Ethereum nodes say to a resend.
         None if error.message.contains("already") => return Answer::Accepted,
+        // No transaction of a run has an `acceptBefore`, so the log has these bytes.
+        Some("expired") => return Answer::Accepted,
         Some("nonce_too_low" | "nonce_pending") => AdmissionRefusal::NonceTooLow,
         Some("insufficient_funds") => AdmissionRefusal::InsufficientFunds,
         Some("underpriced") => AdmissionRefusal::Underpriced,
@@ -88,7 +103,7 @@ pub fn read_answer(
 }
 
 pub fn read_status(reply: Option<StatusReply>) -> Status {
-    let Some(StatusReply { status, block_number, reason }) = reply else {
+    let Some(StatusReply { status, block_number, reason, .. }) = reply else {
         return Status::NeverAccepted;
     };
     match status {

@@ -171,6 +171,9 @@ impl Player {
                 News::Report(report) => history.reports.push(report),
                 News::Refusing { seen, refusal } => self.wallets.refusing(history, seen, &refusal),
                 News::Ran { hash, result } => self.wallets.ran(history, &hash, result),
+                News::Expired { seen, hash, final_by_ms } => {
+                    self.wallets.expired(history, &hash, seen, final_by_ms);
+                }
                 News::Head(read) => history.heads.push(read),
                 News::Updates { bank, seen, updates } => {
                     self.banks.read_statement(history, bank, seen, updates);

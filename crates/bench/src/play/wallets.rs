@@ -27,8 +27,8 @@ use crate::{
         outcomes::{Outcomes, Refusal},
     },
     history::{
-        AdmissionRefusal, AllocationId, Answer, Block, Clock, FirstResult, History, Inclusion,
-        Payment, Poll, Resend, Status, Time, Tx, TxId, WalletId,
+        AdmissionRefusal, AllocationId, Answer, Block, Clock, DeadlineHeard, FirstResult, History,
+        Inclusion, Payment, Poll, Resend, Status, Time, Tx, TxId, WalletId,
     },
 };
 
@@ -334,7 +334,8 @@ impl Wallets {
     fn receive_statuses(&mut self, history: &mut History) {
         let (first, mut unanswered) = (history.polls.len(), 0);
         let mut record = |history: &mut History, heard| match heard {
-            Heard::Answer { call: tx, asked, result: Ok(reply), .. } => {
+            Heard::<StatusReply>::Answer { call: tx, asked, at, result: Ok(reply), .. } => {
+                history.expiries.heard.extend(reply.as_ref().and_then(|it| it.deadline(tx, at)));
                 history.polls.push(Poll { tx, asked, status: read_status(reply) });
             }
             _ => unanswered += 1,
@@ -442,6 +443,20 @@ impl Wallets {
         self.learn_hashes(history);
         if let Some(id) = self.find(history, hash) {
             history.results.entry(id).or_insert(result);
+        }
+    }
+
+    /// The wallet keeps its nonce until execution has refused the transaction.
+    pub fn expired(
+        &mut self,
+        history: &mut History,
+        hash: &TxHash,
+        seen: Time,
+        final_by_ms: Option<u64>,
+    ) {
+        self.learn_hashes(history);
+        if let Some(tx) = self.find(history, hash) {
+            history.expiries.heard.push(DeadlineHeard { tx, final_by_ms, expired: Some(seen) });
         }
     }
 

@@ -3,7 +3,9 @@
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::{allocations, apps, balances, bursts, deadlines, heads, legs, order, outcomes, stock};
+use super::{
+    allocations, apps, balances, bursts, deadlines, heads, legs, order, outcomes, stock, time_limit,
+};
 use crate::history::{Fate, History};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -24,6 +26,8 @@ pub enum Promise {
     P7,
     /// Cash is conserved, and no leg settles against a closed allocation.
     P8,
+    /// With a limit on the time to settle, a transaction is final in time or never.
+    P13,
 }
 
 /// One rule, and how often it was broken.
@@ -83,6 +87,7 @@ pub fn check(history: &History) -> Vec<Violation> {
             heads::advance_by_one as Check,
             heads::come_before_finality,
             legs::settle_with_their_block,
+            time_limit::is_kept,
         ]);
     }
     if history.read_at_rest {

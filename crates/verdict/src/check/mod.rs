@@ -13,5 +13,6 @@ mod outcomes;
 mod stock;
 #[cfg(test)]
 pub(crate) mod tests;
+mod time_limit;
 
 pub use findings::{Promise, Violation, check};

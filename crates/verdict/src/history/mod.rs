@@ -3,6 +3,7 @@
 //! Records name each other by index, which keeps a transaction to about a hundred bytes.
 
 mod apps;
+mod expiries;
 mod harrowgate;
 mod kestrel;
 mod legs;
@@ -11,6 +12,7 @@ mod stock;
 mod time;
 
 pub use apps::{AppCall, AppState, Excuse, LONG_QUEUEING, Overtaken, PAYEES};
+pub use expiries::*;
 pub use harrowgate::{
     Allocation, AllocationId, AllocationState, BankBalance, BankId, Commit, Edit, EditAnswer,
     EditId, HeadRead, LedgerMs, Listed, Update, UpdateKind,

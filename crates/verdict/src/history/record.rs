@@ -34,6 +34,8 @@ pub struct Setting {
     pub first_wallet: u32,
     /// The banks of the generators that play other shares of the workload.
     pub other_banks: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_limit: Option<TimeLimit>,
 }
 
 impl Setting {
@@ -125,6 +127,7 @@ pub struct History {
     /// One after another: each was asked after the one before was answered.
     pub heads: Vec<HeadRead>,
     pub commits: Vec<Commit>,
+    pub expiries: Expiries,
     /// Counts of errors and other things that no record has room for.
     pub notes: BTreeMap<String, u64>,
 }
@@ -234,6 +237,8 @@ impl History {
         table(out, "listed", &self.listed)?;
         table(out, "head", &self.heads)?;
         table(out, "commit", &self.commits)?;
+        table(out, "deadline", &self.expiries.heard)?;
+        table(out, "committedAt", &self.expiries.committed_ms)?;
         table(out, "note", &self.notes)?;
         out.flush()
     }

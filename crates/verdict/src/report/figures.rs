@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     check::Violation,
-    history::{Block, Excuse, Fate, History, Payment, Time, Tx},
+    history::{Block, DeadlineHeard, Excuse, Fate, History, Payment, Time, Tx},
     workload::Workload,
 };
 
@@ -68,6 +68,8 @@ pub struct Report {
     pub run: Figures,
     pub phases: Vec<Figures>,
     pub bursts: Vec<BurstFigures>,
+    /// How often blocks missed their deadlines, on a chain that has them.
+    pub misses: Option<usize>,
     pub blocks_committed: usize,
     pub proofs_per_block: f64,
     pub max_commit_gap_s: f64,
@@ -129,6 +131,8 @@ pub struct Figures {
     /// For a sample of the wallets.
     pub result: Spread,
     pub refusing: Spread,
+    /// From its `finalBy` until a wallet first heard `expired`.
+    pub expired: Spread,
     pub refusals: BTreeMap<Class, RefusalFigures>,
     pub edits: EditFigures,
 }
@@ -224,6 +228,7 @@ impl Report {
             invalid,
             caveats,
             phases,
+            misses: history.setting.time_limit.map(|_| history.expiries.misses),
             blocks_committed,
             usage,
             faults: faults
@@ -321,9 +326,20 @@ impl Facts<'_> {
             accept,
             result,
             refusing,
+            expired: self.waits_for_expired(sent),
             refusals,
             edits,
         }
+    }
+
+    fn waits_for_expired(&self, sent: &Range<Time>) -> Spread {
+        let heard = self.history.expiries.heard.iter();
+        let heard = heard.filter(|it| sent.contains(&self.history.tx(it.tx).scheduled));
+        let wait = |it: &DeadlineHeard| Some((it.tx, it.expired? - Time::from_ms(it.final_by_ms?)));
+        let mut waits = Vec::from_iter(heard.filter_map(wait));
+        waits.sort_unstable();
+        waits.dedup_by_key(|(tx, _)| *tx);
+        waits.into_iter().map(|(_, wait)| wait).collect()
     }
 
     /// The time until a bad leg was reported `refusing`, and the figures for each class.

@@ -23,6 +23,7 @@ pub enum Class {
     Bad,
     Overtaken,
     Behind,
+    Expired,
     Unexplained,
 }
 
@@ -169,6 +170,7 @@ impl Evidence<'_> {
                 let has_cause = self.was_behind_a_gap(tx) || self.was_behind_a_doubt(tx, block);
                 (Class::Behind, has_cause && !self.was_next_before(tx, block))
             }
+            (Reason::Expired, _) => (Class::Expired, self.history.setting.time_limit.is_some()),
             (Reason::PriceFloor, _) => (Class::Behind, self.may_have_a_floor(tx)),
             (Reason::NonceUsed, _) => (Class::Behind, self.shares_nonce(tx)),
             (_, Payment::Leg { bad: Some(why), .. }) => (Class::Bad, reason == reason_for(why)),

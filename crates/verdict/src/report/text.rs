@@ -53,6 +53,10 @@ impl Report {
             row(f, "to final, shed and resent", &self.run.resent_after_shed)?;
         }
         row(f, "to `refusing`, bad legs", &self.run.refusing)?;
+        if let Some(misses) = self.misses {
+            heading(f, &format!("Deadlines, with {misses} misses"))?;
+            row(f, "from finalBy to `expired`", &self.run.expired)?;
+        }
         if self.wallets.balance_reads.count + self.wallets.receipt_reads.count > 0 {
             heading(f, "Reads")?;
             row(f, "of balances", &self.wallets.balance_reads)?;
@@ -69,6 +73,8 @@ impl Report {
                 Class::Bad => "bad from the start",
                 Class::Overtaken => "overtaken by edit or expiry",
                 Class::Behind => "behind a refused nonce",
+                Class::Expired if self.misses.is_none() => continue,
+                Class::Expired => "past the time limit",
                 Class::Unexplained => "unexplained",
             };
             row(f, name, &figures.time)?;
