@@ -2,7 +2,7 @@
 //!
 //! A busy machine can expire any payment here, so one that must succeed is signed again until it does.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256, U64, U256};
@@ -18,7 +18,7 @@ use crate::{
     forcing::force,
     forging::{append, append_unchecked},
     harness::{Devnet, coins, eventually, outcome},
-    restoring::reopen,
+    restoring::until_review_has_begun,
 };
 
 /// Only payments that must never be made go here.
@@ -208,7 +208,17 @@ async fn lose_blocks_of_harrowgate(flags: &[&str]) {
 
     force(&mut net, Role::Ledger, "ledger-3").await;
     signal_all(&net, Role::Builder, Signal::SIGCONT);
-    reopen(&net).await;
+    until_review_has_begun(&net.client.cluster).await;
+    // It fails until the rpc nodes have started over with their alarms, and shown what they had.
+    let reopen = async || net.run(&["operator", "reopen", "--confirm-end"]).await;
+    eventually("the review end", async || (reopen().await.code == Some(0)).then_some(())).await;
+    let nodes = net.client.cluster.nodes.clone();
+    let followers = nodes.iter().filter(|node| Role::FOLLOWERS.contains(&node.role));
+    for node in followers.clone() {
+        net.kill(&node.name).await;
+        fs::remove_dir_all(&node.data_dir).unwrap();
+    }
+    followers.for_each(|node| net.restart(&node.name));
     assert_nothing_was_paid(&net).await;
     assert_eq!(outcome(&net.client, tx.hash).await.reason.as_deref(), Some("expired"));
     for hash in paid {

@@ -97,7 +97,8 @@ async fn a_long_batch_of_statuses_agrees_with_single_queries_and_needs_the_log_f
         assert_eq!(replies[id]["result"]["status"], status);
     }
     for (id, tx) in txs.iter().enumerate() {
-        assert_eq!(replies[id].get("result"), Some(&rpc.status(tx).await));
+        let alone = rpc.call("kestrel_getTransactionStatus", json!([tx.hash])).await;
+        assert_eq!(replies[id].get("result"), Some(&alone));
     }
     world.stores().log_is_down = true;
     let replies = rpc.post(batch).await;

@@ -1,0 +1,147 @@
+//! What each hiccup expires, with the reference deployment's 2 s blocks and 15 s proofs.
+
+use kestrel_chain::testing::Then;
+use kestrel_protocol::ledger::Verdict;
+
+use super::*;
+
+const INTERVAL_MS: u64 = 2_000;
+const USUAL_PROOF_MS: u64 = 15_000;
+const PROVERS: usize = 48;
+const GAP_MS: u64 = 500;
+
+/// Each payment is from a new wallet, so that none falls with another.
+struct Payers {
+    world: World,
+    sent: Vec<SignedTx>,
+}
+
+impl Payers {
+    fn within(within_ms: u64) -> Self {
+        let (proof_ms, interval_ms) = ((USUAL_PROOF_MS, USUAL_PROOF_MS), INTERVAL_MS);
+        let shape =
+            Shape { proof_ms, interval_ms, hold_ms: 60_000, wallets: 500, ..shape(2, PROVERS) };
+        let mut world = World::new(1, shape);
+        assert!(world.set_limit(within_ms));
+        Self { world, sent: Vec::new() }
+    }
+
+    fn send(&mut self, sign: impl FnOnce(Wallet) -> SignedTx) -> SignedTx {
+        let tx = sign(Wallet::new(self.sent.len() as u64));
+        self.world.post(0, tx.clone());
+        self.sent.push(tx.clone());
+        self.world.run_idle(GAP_MS);
+        tx
+    }
+
+    fn pay_for(&mut self, for_ms: u64) -> Vec<SignedTx> {
+        let pay = |wallet: Wallet| wallet.pay(0, wallet.address, 1);
+        (0..for_ms / GAP_MS).map(|_| self.send(pay)).collect()
+    }
+
+    fn set_proof_time(&mut self, proof_ms: u64) {
+        for name in provers::names(0..PROVERS) {
+            self.world.node(&name).extra_proof_ms = proof_ms - USUAL_PROOF_MS;
+        }
+    }
+
+    fn expired(&self, txs: &[SignedTx]) -> usize {
+        txs.iter().filter(|tx| outcome(&self.world, tx) == Err(Reason::Expired)).count()
+    }
+
+    fn misses(&self) -> usize {
+        self.world.promises.list.deadlines.misses
+    }
+}
+
+#[test]
+fn a_commit_that_is_delayed_past_the_mark_is_rejected_and_a_repeat_of_a_timely_one_is_not() {
+    for is_timely in [true, false] {
+        let mut payers = Payers::within(20_000);
+        kill(&mut payers.world, "builder-1");
+        payers.world.run_idle(USUAL_PROOF_MS + 2 * INTERVAL_MS);
+        let (sent, world) = (payers.pay_for(GAP_MS), &mut payers.world);
+        world.run_idle(USUAL_PROOF_MS - GAP_MS);
+        world.stuck = Some(Vec::new());
+        world.run_until("a submission", |it| it.stuck.as_ref().is_some_and(|it| !it.is_empty()));
+        let submission = world.stuck.as_mut().unwrap().remove(0);
+        assert!(submission.header.gas_used > 0);
+        if is_timely {
+            assert_eq!(world.submit(submission.clone()), Verdict::Committed);
+        }
+        world.run_idle(5_000);
+        let verdict = world.submit(submission);
+        assert_eq!(matches!(verdict, Verdict::Rejected(_)), !is_timely, "{verdict:?}");
+        world.stuck = None;
+        world.drain();
+        assert_eq!(payers.expired(&sent), usize::from(!is_timely));
+    }
+}
+
+#[test]
+fn proofs_that_are_slow_but_fit_the_limit_cost_two_misses_at_most_and_then_pay() {
+    let mut payers = Payers::within(40_000);
+    payers.pay_for(20_000);
+    payers.set_proof_time(40_000 - 3 * INTERVAL_MS / 2);
+    payers.pay_for(120_000);
+    let late = payers.pay_for(20_000);
+    payers.world.drain();
+    assert!(payers.expired(&late) == 0 && payers.misses() <= 2, "{} misses", payers.misses());
+}
+
+#[test]
+fn with_proofs_of_twice_the_limit_every_payment_expires_and_still_gets_its_receipt() {
+    let mut payers = Payers::within(20_000);
+    payers.set_proof_time(40_000);
+    let early = payers.pay_for(20_000);
+    payers.pay_for(120_000);
+    assert_eq!(payers.expired(&early), early.len());
+}
+
+#[test]
+fn heavy_calls_that_run_a_block_late_expire_nothing_under_the_shortest_limit() {
+    let mut payers = Payers::within(20_000);
+    for _ in 0..12 {
+        payers.send(|wallet| wallet.heavy(0, 30_000, Then::Stop));
+        payers.pay_for(2 * GAP_MS);
+    }
+    payers.world.drain();
+    assert!(payers.world.promises.count(IncludedAfterDeferral) > 0);
+    assert_eq!((payers.expired(&payers.sent), payers.misses()), (0, 0));
+}
+
+/// The simulation itself checks that the survivors keep their order.
+#[test]
+fn a_freeze_expires_nothing_once_the_slack_is_one_and_a_half_proofs() {
+    for (within_ms, is_free) in [(40_000, true), (20_000, false)] {
+        let mut payers = Payers::within(within_ms);
+        let id = lasting_allocation(&mut payers.world, 1);
+        payers.pay_for(20_000);
+        let leg = payers.send(|wallet| wallet.withdraw(0, B256::ZERO, id, BANKS[0], 1));
+        let in_flight = payers.pay_for(USUAL_PROOF_MS - GAP_MS);
+        payers.world.set_frozen(payers.world.bank(BANKS[0]), true);
+        let later = payers.pay_for(20_000);
+        payers.world.drain();
+        assert!(
+            outcome(&payers.world, &leg).is_err() && payers.world.promises.count(Discarded) > 5
+        );
+        assert_eq!(payers.expired(&in_flight) == 0, is_free);
+        assert_eq!((payers.expired(&later), payers.misses()), (0, 0));
+    }
+}
+
+#[test]
+fn new_payments_succeed_one_proof_after_every_prover_returns() {
+    let mut payers = Payers::within(40_000);
+    payers.pay_for(20_000);
+    provers::names(0..PROVERS).for_each(|name| kill(&mut payers.world, &name));
+    let stalled = payers.pay_for(60_000);
+    payers.pay_for(60_000);
+    let called_expired = &payers.world.promises.list.deadlines.called_expired;
+    assert!(stalled.iter().all(|tx| called_expired.contains_key(&tx.hash)));
+    provers::names(0..PROVERS).for_each(|name| restart(&mut payers.world, &name));
+    let fresh = payers.pay_for(USUAL_PROOF_MS + 2 * INTERVAL_MS);
+    assert_eq!(outcome(&payers.world, &fresh[0]), Ok(()));
+    payers.world.drain();
+    assert_eq!((payers.expired(&stalled), payers.expired(&fresh)), (stalled.len(), 0));
+}
