@@ -108,6 +108,15 @@ groups:
         annotations:
           summary: Harrowgate was restored, and banks and blocks wait for `kestrel operator reopen`.
 
+      # The threshold fits the default proof and block times.
+      - alert: PaymentsLate
+        expr: >-
+          max(rate(kestrel_rpc_longest_wait_seconds_sum[1m]) / rate(kestrel_rpc_longest_wait_seconds_count[1m])) > 20
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: Payments become final, but late. Find the stage that has grown.
+
       - alert: DeadlineMissed
         expr: max(increase(kestrel_ledger_misses_total[5m])) > 0
         labels: { severity: page }

@@ -239,3 +239,17 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations:
               summary: The log's time is behind Harrowgate's. Once that uses up the slack, every payment expires.
+
+  - name: each block's longest wait grows from 17 s to 25 s
+    interval: 10s
+    input_series:
+      - { series: "kestrel_rpc_longest_wait_seconds_count", values: 0+5x60 }
+      - { series: "kestrel_rpc_longest_wait_seconds_sum", values: 0+85x29 2590+125x30 }
+    alert_rule_test:
+      - { eval_time: 6m, alertname: PaymentsLate, exp_alerts: [] }
+      - eval_time: 9m
+        alertname: PaymentsLate
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: Payments become final, but late. Find the stage that has grown.
