@@ -3,18 +3,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use alloy_consensus::TxEip1559;
 use alloy_eips::eip7002::WITHDRAWAL_REQUEST_PREDEPLOY_ADDRESS;
 use alloy_eips::eip7251::CONSOLIDATION_REQUEST_PREDEPLOY_ADDRESS;
 use alloy_primitives::{Address, B256, Bytes, TxKind, U256};
 use kestrel_chain::testing::unsigned;
 use kestrel_chain::{Block, StateView, token_balance_slot};
+use kestrel_protocol::deadline::accept_before_entry;
 use kestrel_protocol::genesis::BulkWallets;
 use kestrel_protocol::{apps, gateway, payout};
 use kestrel_rules::contracts::standard_contracts;
 use serde_json::{Value, json};
 
 use crate::differential::{self, CONTRACTS, History, contract};
-use crate::harness::{Harness, WALLETS, denials};
+use crate::harness::{Harness, WALLETS, denials, included};
 use crate::traffic::Traffic;
 
 /// The cuts of each chain of random contracts, and about how many transactions lie between two.
@@ -49,7 +51,21 @@ fn chain_of_every_kind() -> Value {
         }
         blocks.push(chain.block());
     }
+    blocks.push(block_with_accept_before(&mut chain));
     describe(&blocks, &WALLETS.map(|wallet| wallet.address))
+}
+
+/// To Ethereum the entry is like any other. The payment that comes too late is left out.
+fn block_with_accept_before(chain: &mut Harness) -> Arc<Block> {
+    let pending = chain.build();
+    let [timely, late] = [(0, u64::MAX), (1, 1)].map(|(index, time_ms)| {
+        let (wallet, access_list) = (WALLETS[index], vec![accept_before_entry(time_ms)].into());
+        let payment = unsigned(pending.nonce(wallet.address), WALLETS[2].address.into(), 1, vec![]);
+        chain.send(wallet.sign(TxEip1559 { access_list, ..payment })).hash
+    });
+    let block = chain.block();
+    assert!(included(&block).contains(&timely) && !included(&block).contains(&late));
+    block
 }
 
 /// `blocks` start with block 0, which funds `wallets`.

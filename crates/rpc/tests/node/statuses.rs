@@ -215,7 +215,10 @@ async fn a_transaction_past_a_gap_names_the_missing_nonce_at_once() {
     rpc.send(&txs[0]).await;
     rpc.pending_nonce(alice()).await;
     let batch = json!([request(0, "kestrel_getTransactionStatus", json!([txs[2].hash]))]);
-    assert_eq!(rpc.post(batch.to_string()).await[0]["result"], waiting(1));
+    let mut timed = waiting(1);
+    timed["acceptedAt"] =
+        rpc.call("kestrel_getTransactionStatus", json!([txs[2].hash])).await["acceptedAt"].take();
+    assert_eq!(rpc.post(batch.to_string()).await[0]["result"], timed);
     rpc.send(&txs[1]).await;
     assert_eq!(rpc.pending_nonce(alice()).await, hex(3));
     for tx in &txs {

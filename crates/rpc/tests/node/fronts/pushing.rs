@@ -115,7 +115,7 @@ async fn calls_overtake_the_answer_to_a_large_batch_of_statuses() {
     let (front, paid) = (world.front("front-1", 1).await, alice().pay(0, PAYEE, 1));
     world.stores().append(paid.clone());
     world.finalize(&front).await;
-    let status = front.status(&paid).await;
+    let status = front.call("kestrel_getTransactionStatus", json!([paid.hash])).await;
     let kbit_s = 2_000.try_into().unwrap();
     let _narrow = rpc.node.net.injector().unwrap().inject(Fault::CappedLink { kbit_s });
     // A bad parameter is brief, so it is the answer that takes the link's time.
