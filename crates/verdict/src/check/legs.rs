@@ -78,6 +78,7 @@ fn blames_a_leg(reason: Reason) -> bool {
     !matches!(
         reason,
         EarlierTransactionRefused
+            | Expired
             | NonceGap
             | NonceUsed
             | InsufficientFunds
